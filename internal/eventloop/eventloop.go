@@ -1,0 +1,66 @@
+// Package eventloop defines the environment of a deterministic state machine.
+//
+// Protocol code has no goroutines, sockets, files or clocks of its own. It
+// reaches them through [Loop] and [Network], which a server implements with
+// real I/O and the simulator with seeded I/O. All callbacks of one Loop run one
+// at a time, and no method here invokes a callback before it returns.
+package eventloop
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Loop schedules callbacks. Its methods may be called only from its callbacks.
+type Loop interface {
+	// Now returns the time since an arbitrary origin, on a monotonic clock that
+	// counts suspend. The result is positive.
+	Now() time.Duration
+	// After runs callback once after delay.
+	After(delay time.Duration, callback func()) Timer
+	// Defer runs callback after the events that are ready now, before the loop
+	// writes to its connections and blocks. State machines batch work with it.
+	Defer(callback func())
+	// RunBlocking runs work outside the loop, concurrently with callbacks and
+	// other work, and then runs done on the loop.
+	RunBlocking(work, done func())
+	// Random returns the loop's only source of randomness.
+	Random() *rand.Rand
+}
+
+// Timer is a callback scheduled by [Loop.After].
+type Timer interface {
+	// Stop cancels the callback. It does nothing if the callback has run.
+	Stop()
+}
+
+// Network opens connections.
+type Network interface {
+	// Dial returns a connection to address at once. Messages queue until it is
+	// established; a failure is reported to handler.HandleClose.
+	Dial(address string, handler Handler) Connection
+}
+
+// Connection delivers a prefix of the sent messages, in order and once each.
+// Implementations are pointers, so a Connection can be a map key.
+type Connection interface {
+	// Send encodes message before it returns, so the caller may reuse message.
+	// It never blocks, and does nothing on a closed connection. A connection
+	// whose send queue passes its limit closes with an error.
+	Send(message wire.Message)
+	// GetQueuedBytes returns the encoded bytes not yet handed to the network.
+	GetQueuedBytes() int
+	// Close sends what is queued, if it can, and ends the connection. The local
+	// handler gets no further call, not even HandleClose.
+	Close()
+}
+
+// Handler receives the events of a connection, on the loop.
+type Handler interface {
+	// HandleMessage takes ownership of message and of the memory it refers to.
+	HandleMessage(connection Connection, message wire.Message)
+	// HandleClose reports that the connection failed or that the peer closed it.
+	HandleClose(connection Connection, cause error)
+}

@@ -1,0 +1,136 @@
+// Package ring maps keys to slots and slots to replicas, and plans placement.
+package ring
+
+import (
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// SlotCount is the number of slots on the ring.
+	SlotCount = 1 << 16
+	// ReplicaCount is the number of voters of a healthy range.
+	ReplicaCount = 3
+	// QuorumSize is the number of voters that save a write, whatever the voter count.
+	QuorumSize = 2
+)
+
+// Slot is a position on the ring.
+type Slot uint16
+
+// HashKey returns the slot of key. If key has a non-empty {tag}, only the first
+// tag is hashed.
+func HashKey(key string) Slot {
+	if open := strings.IndexByte(key, '{'); open >= 0 {
+		if length := strings.IndexByte(key[open+1:], '}'); length > 0 {
+			key = key[open+1 : open+1+length]
+		}
+	}
+	return Slot(xxh3.HashString(key) >> 48)
+}
+
+// NodeID identifies a storage node within its cluster. Zero means none.
+type NodeID uint32
+
+// NodeState is the controller's opinion of a node.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeUp          NodeState = "up"
+	NodeDown        NodeState = "down"
+	NodeMaintenance NodeState = "maintenance"
+	NodeLeaving     NodeState = "leaving"
+	// NodeReplaced is a down node whose arc was given to its neighbors.
+	NodeReplaced NodeState = "replaced"
+)
+
+// Node is a member of the cluster.
+type Node struct {
+	ID      NodeID
+	Address string
+	Rack    string
+	State   NodeState
+	// DiskID names the contents that the controller admitted. A node whose own
+	// disk ID differs has lost data, and has no role in any range.
+	DiskID uint64
+}
+
+// Span is the slots from First to Last inclusive. It does not wrap.
+type Span struct {
+	First, Last Slot
+}
+
+// Contains reports whether slot is in s.
+func (s Span) Contains(slot Slot) bool { return s.First <= slot && slot <= s.Last }
+
+// Overlaps reports whether s and other share a slot.
+func (s Span) Overlaps(other Span) bool { return s.First <= other.Last && other.First <= s.Last }
+
+// Range is a run of slots with one replica set.
+type Range struct {
+	Span
+	// Epoch is unique in the cluster's history, so it also identifies the range.
+	// It changes with Span, Voters or Joining, and when Previous becomes non-empty.
+	Epoch  uint64
+	Voters []NodeID
+	// Previous holds the intact voters from before a removal, until the two
+	// remaining voters have drained each other. Its members keep their data.
+	Previous []NodeID
+	// Learners copy the range from one voter, and neither vote nor serve.
+	Learners []NodeID
+	// Joining is the learner that is about to become a voter, or zero.
+	Joining NodeID
+	// Target is the voter set that the planner expects in the end.
+	Target []NodeID
+}
+
+// HasVoter reports whether id votes in r.
+func (r *Range) HasVoter(id NodeID) bool { return slices.Contains(r.Voters, id) }
+
+// IsChanging reports whether a voter change is under way. Voters purge nothing meanwhile.
+func (r *Range) IsChanging() bool { return len(r.Previous) > 0 || r.Joining != 0 }
+
+// Ring is one immutable version of the cluster's placement.
+type Ring struct {
+	ClusterID uint64
+	// Version increases with every change.
+	Version uint64
+	// Incarnation increases when versions of keys may have gone back.
+	Incarnation uint64
+	// Nodes is sorted by ID.
+	Nodes []Node
+	// Ranges is sorted by First and covers every slot once.
+	Ranges []Range
+	// Controllers lists the nodes that run a controller replica.
+	Controllers []NodeID
+}
+
+// FindRangeIndex returns the index in Ranges of the range that contains slot.
+func (r *Ring) FindRangeIndex(slot Slot) int {
+	return sort.Search(len(r.Ranges), func(index int) bool { return r.Ranges[index].Last >= slot })
+}
+
+// FindRange returns the range that contains slot.
+func (r *Ring) FindRange(slot Slot) *Range { return &r.Ranges[r.FindRangeIndex(slot)] }
+
+// FindNode returns the node with id, or nil.
+func (r *Ring) FindNode(id NodeID) *Node {
+	index := sort.Search(len(r.Nodes), func(index int) bool { return r.Nodes[index].ID >= id })
+	if index == len(r.Nodes) || r.Nodes[index].ID != id {
+		return nil
+	}
+	return &r.Nodes[index]
+}
+
+// FindNodeByAddress returns the node that advertises address, or nil.
+func (r *Ring) FindNodeByAddress(address string) *Node {
+	index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.Address == address })
+	if index < 0 {
+		return nil
+	}
+	return &r.Nodes[index]
+}

@@ -1,0 +1,272 @@
+// Package wire defines the messages of the cluster and their encoding.
+package wire
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+const (
+	// FormatVersion is the version of the wire format.
+	FormatVersion = 1
+	// MaxMessageBytes is the limit on one encoded message.
+	MaxMessageBytes = 16 << 20
+	// MaxListLength is the limit on the elements of one list in a message.
+	MaxListLength = 1 << 17
+)
+
+// ErrMalformed reports bytes that are not a valid message.
+var ErrMalformed = errors.New("malformed message")
+
+// Kind is the first byte of a message. Its block says who may send it:
+// 1-39 clients and replies to them, 40-79 nodes, 80-119 operators and replies to them.
+type Kind uint8
+
+// Message is a pointer to a message struct.
+type Message interface {
+	Kind() Kind
+	// Transcode passes every field to codec, which encodes or decodes it.
+	Transcode(codec *Codec)
+}
+
+var constructors [256]func() Message
+
+// register makes the message type T decodable.
+func register[T any, P interface {
+	*T
+	Message
+}]() {
+	kind := P(new(T)).Kind()
+	if constructors[kind] != nil {
+		panic(fmt.Sprintf("wire: kind %d is registered twice", kind))
+	}
+	constructors[kind] = func() Message { return P(new(T)) }
+}
+
+// Codec encodes or decodes messages, so that each lists its fields only once.
+// The zero Codec is ready to use. It is not safe for concurrent use.
+type Codec struct {
+	buffer     []byte
+	isDecoding bool
+	err        error
+	// writerNames interns decoded names, which repeat in every record.
+	writerNames map[string]string
+}
+
+// Encode appends message to buffer.
+func (c *Codec) Encode(buffer []byte, message Message) []byte {
+	c.buffer, c.isDecoding = append(buffer, byte(message.Kind())), false
+	message.Transcode(c)
+	buffer, c.buffer = c.buffer, nil
+	return buffer
+}
+
+// Decode parses one message. The result shares no memory with data.
+func (c *Codec) Decode(data []byte) (Message, error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: no kind byte", ErrMalformed)
+	}
+	if constructors[data[0]] == nil {
+		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, data[0])
+	}
+	message := constructors[data[0]]()
+	c.buffer, c.isDecoding, c.err = data[1:], true, nil
+	message.Transcode(c)
+	if len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
+	}
+	if c.err != nil {
+		return nil, fmt.Errorf("%w: %T: %w", ErrMalformed, message, c.err)
+	}
+	return message, nil
+}
+
+// IsDecoding reports the direction of the current call.
+func (c *Codec) IsDecoding() bool { return c.isDecoding }
+
+// Fail ends decoding with an error. Later fields keep their zero values.
+func (c *Codec) Fail(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf(format, arguments...)
+	}
+	c.buffer = nil
+}
+
+func (c *Codec) takeBytes(length uint64) []byte {
+	if length > uint64(len(c.buffer)) {
+		c.Fail("field of %d bytes exceeds the remaining %d", length, len(c.buffer))
+		return nil
+	}
+	data := c.buffer[:length]
+	c.buffer = c.buffer[length:]
+	return data
+}
+
+func (c *Codec) takeVarint() uint64 {
+	value, length := binary.Uvarint(c.buffer)
+	if length <= 0 {
+		c.Fail("truncated or overlong varint")
+		return 0
+	}
+	c.buffer = c.buffer[length:]
+	return value
+}
+
+// Integer transcodes an integer as a varint.
+func Integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, value *T) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded := c.takeVarint()
+	if *value = T(decoded); uint64(*value) != decoded {
+		c.Fail("integer %d overflows %T", decoded, *value)
+	}
+}
+
+// Flags transcodes up to 8 booleans as one byte.
+func (c *Codec) Flags(values ...*bool) {
+	if c.isDecoding {
+		if data := c.takeBytes(1); data != nil {
+			for index, value := range values {
+				*value = data[0]>>index&1 == 1
+			}
+		}
+		return
+	}
+	var bits byte
+	for index, value := range values {
+		if *value {
+			bits |= 1 << index
+		}
+	}
+	c.buffer = append(c.buffer, bits)
+}
+
+// String transcodes a length-prefixed string.
+func (c *Codec) String(value *string) {
+	if c.isDecoding {
+		*value = string(c.takeBytes(c.takeVarint()))
+		return
+	}
+	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+}
+
+// Bytes transcodes a length-prefixed byte slice. An empty one decodes as nil.
+func (c *Codec) Bytes(value *[]byte) {
+	if c.isDecoding {
+		*value = append([]byte(nil), c.takeBytes(c.takeVarint())...)
+		return
+	}
+	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+}
+
+// JSON transcodes the value that pointer refers to as length-prefixed JSON. It
+// is for messages off the read and write path.
+func (c *Codec) JSON(pointer any) {
+	if c.isDecoding {
+		if err := json.Unmarshal(c.takeBytes(c.takeVarint()), pointer); err != nil {
+			c.Fail("%w", err)
+		}
+		return
+	}
+	data, err := json.Marshal(pointer)
+	if err != nil {
+		panic(fmt.Sprintf("wire: encode %T: %v", pointer, err))
+	}
+	c.Bytes(&data)
+}
+
+// List transcodes a length-prefixed list, calling transcode for each element.
+func List[T any](c *Codec, list *[]T, transcode func(*Codec, *T)) {
+	length := uint64(len(*list))
+	Integer(c, &length)
+	if c.isDecoding && length > 0 {
+		if length > uint64(min(len(c.buffer), MaxListLength)) {
+			c.Fail("list of %d elements in %d bytes, limit %d", length, len(c.buffer), MaxListLength)
+			return
+		}
+		*list = make([]T, length)
+	}
+	for index := range *list {
+		transcode(c, &(*list)[index])
+	}
+}
+
+// Key transcodes a key or a prefix.
+func (c *Codec) Key(key *string) {
+	c.String(key)
+	if c.isDecoding && len(*key) > record.MaxKeyBytes {
+		c.Fail("key of %d bytes exceeds the limit of %d", len(*key), record.MaxKeyBytes)
+	}
+}
+
+// Version transcodes a version.
+func (c *Codec) Version(version *record.Version) {
+	Integer(c, &version.Generation)
+	Integer(c, &version.Counter)
+}
+
+const maxInternedWriterNames = 1024
+
+// Writer transcodes a writer.
+func (c *Codec) Writer(writer *record.Writer) {
+	Integer(c, &writer.Epoch)
+	if !c.isDecoding {
+		c.String(&writer.Name)
+		return
+	}
+	data := c.takeBytes(c.takeVarint())
+	if len(data) > record.MaxWriterNameBytes {
+		c.Fail("writer name of %d bytes exceeds the limit of %d", len(data), record.MaxWriterNameBytes)
+		return
+	}
+	name, isInterned := c.writerNames[string(data)]
+	if !isInterned {
+		if c.writerNames == nil || len(c.writerNames) >= maxInternedWriterNames {
+			c.writerNames = map[string]string{}
+		}
+		name = string(data)
+		c.writerNames[name] = name
+	}
+	writer.Name = name
+}
+
+// Header transcodes a header.
+func (c *Codec) Header(header *record.Header) {
+	c.Version(&header.Version)
+	if header.Version.IsZero() {
+		return
+	}
+	c.Writer(&header.Owner)
+	c.Flags(&header.Deleted, &header.Compressed)
+	Integer(c, &header.ValueLength)
+	Integer(c, &header.Checksum)
+}
+
+// Record transcodes a record. Its Value may be omitted, whatever its ValueLength.
+func (c *Codec) Record(value *record.Record) {
+	c.Key(&value.Key)
+	c.Header(&value.Header)
+	c.Bytes(&value.Value)
+}
+
+// Position transcodes a log position.
+func (c *Codec) Position(position *record.Position) {
+	Integer(c, &position.LogEpoch)
+	Integer(c, &position.Entry)
+}
+
+// Span transcodes a span.
+func (c *Codec) Span(span *ring.Span) {
+	Integer(c, &span.First)
+	Integer(c, &span.Last)
+	if c.isDecoding && span.First > span.Last {
+		c.Fail("span starts at slot %d, after its last slot %d", span.First, span.Last)
+	}
+}
