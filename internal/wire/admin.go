@@ -1,0 +1,188 @@
+package wire
+
+import (
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// The messages in this file address one node, and are not forwarded. They have
+// no request ID: a connection carries one request at a time.
+
+func init() {
+	register[CloseWriter]()
+	register[InspectDigests]()
+	register[InspectDigestsReply]()
+	register[InspectRecords]()
+	register[InspectRecordsReply]()
+	register[Scrub]()
+	register[ScrubReply]()
+	register[StartRepair]()
+	register[StartRepairReply]()
+	register[InspectWriters]()
+	register[InspectWritersReply]()
+}
+
+// CloseWriter removes Writer from the advisory list of the writers that use this
+// connection. It has no reply and no effect on fencing or ownership.
+type CloseWriter struct {
+	Writer record.Writer
+}
+
+// Kind implements Message.
+func (*CloseWriter) Kind() Kind { return 39 }
+
+// Transcode implements Message.
+func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }
+
+// InspectDigests asks a voter to run a barrier and summarize the range with RangeEpoch.
+type InspectDigests struct {
+	RangeEpoch uint64
+}
+
+// Kind implements Message.
+func (*InspectDigests) Kind() Kind { return 100 }
+
+// Transcode implements Message.
+func (m *InspectDigests) Transcode(c *Codec) { Integer(c, &m.RangeEpoch) }
+
+// InspectDigestsReply answers InspectDigests.
+type InspectDigestsReply struct {
+	Status Status
+	// Digests holds the digest of the live records of each slot of the range.
+	Digests             []uint64
+	KeyCount, LiveBytes int64
+}
+
+// Kind implements Message.
+func (*InspectDigestsReply) Kind() Kind { return 101 }
+
+// Transcode implements Message.
+func (m *InspectDigestsReply) Transcode(c *Codec) {
+	Integer(c, &m.Status)
+	List(c, &m.Digests, Integer[uint64])
+	Integer(c, &m.KeyCount)
+	Integer(c, &m.LiveBytes)
+}
+
+// ScanPosition is a position in the order by slot, then key. A Slot equal to
+// ring.SlotCount is the end of the ring.
+type ScanPosition struct {
+	Slot uint32
+	Key  string
+}
+
+func (p *ScanPosition) transcode(c *Codec) {
+	Integer(c, &p.Slot)
+	c.Key(&p.Key)
+}
+
+// InspectRecords asks a voter to run a barrier and return one page of the saved
+// records of the range with RangeEpoch, from Start through LastSlot. Tombstones
+// without an owner are omitted.
+type InspectRecords struct {
+	RangeEpoch  uint64
+	Start       ScanPosition
+	LastSlot    ring.Slot
+	NeedsValues bool
+}
+
+// Kind implements Message.
+func (*InspectRecords) Kind() Kind { return 102 }
+
+// Transcode implements Message.
+func (m *InspectRecords) Transcode(c *Codec) {
+	Integer(c, &m.RangeEpoch)
+	m.Start.transcode(c)
+	Integer(c, &m.LastSlot)
+	c.Flags(&m.NeedsValues)
+}
+
+// InspectRecordsReply answers InspectRecords.
+type InspectRecordsReply struct {
+	Status  Status
+	Records []record.Record
+	// Next is the Start of the next page. After the last page its Slot exceeds LastSlot.
+	Next ScanPosition
+}
+
+// Kind implements Message.
+func (*InspectRecordsReply) Kind() Kind { return 103 }
+
+// Transcode implements Message.
+func (m *InspectRecordsReply) Transcode(c *Codec) {
+	Integer(c, &m.Status)
+	List(c, &m.Records, (*Codec).Record)
+	m.Next.transcode(c)
+}
+
+// Scrub asks a node to read and checksum every live value in Span.
+type Scrub struct {
+	Span ring.Span
+}
+
+// Kind implements Message.
+func (*Scrub) Kind() Kind { return 104 }
+
+// Transcode implements Message.
+func (m *Scrub) Transcode(c *Codec) { c.Span(&m.Span) }
+
+// ScrubReply answers Scrub. The node repairs the corrupt values by itself.
+type ScrubReply struct {
+	Status       Status
+	CorruptCount int
+	// CorruptKeys is a sample of the corrupt keys.
+	CorruptKeys []string
+}
+
+// Kind implements Message.
+func (*ScrubReply) Kind() Kind { return 105 }
+
+// Transcode implements Message.
+func (m *ScrubReply) Transcode(c *Codec) {
+	Integer(c, &m.Status)
+	Integer(c, &m.CorruptCount)
+	List(c, &m.CorruptKeys, (*Codec).Key)
+}
+
+// StartRepair asks a voter to compare Span with the other voters and merge the differences.
+type StartRepair struct {
+	Span ring.Span
+}
+
+// Kind implements Message.
+func (*StartRepair) Kind() Kind { return 106 }
+
+// Transcode implements Message.
+func (m *StartRepair) Transcode(c *Codec) { c.Span(&m.Span) }
+
+// StartRepairReply says that the repair has started.
+type StartRepairReply struct{}
+
+// Kind implements Message.
+func (*StartRepairReply) Kind() Kind { return 107 }
+
+// Transcode implements Message.
+func (*StartRepairReply) Transcode(*Codec) {}
+
+// InspectWriters asks a node which writers use its open connections.
+type InspectWriters struct {
+	// Name restricts the answer to one writer name, unless it is empty.
+	Name string
+}
+
+// Kind implements Message.
+func (*InspectWriters) Kind() Kind { return 108 }
+
+// Transcode implements Message.
+func (m *InspectWriters) Transcode(c *Codec) { c.String(&m.Name) }
+
+// InspectWritersReply answers InspectWriters with the highest epoch of each name.
+type InspectWritersReply struct {
+	Writers []record.Writer
+}
+
+// Kind implements Message.
+func (*InspectWritersReply) Kind() Kind { return 109 }
+
+// Transcode implements Message.
+func (m *InspectWritersReply) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer) }
