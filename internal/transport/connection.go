@@ -1,0 +1,338 @@
+package transport
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// frameHeaderBytes is the size of the big-endian length before each message.
+	frameHeaderBytes = 4
+	// lingerTimeout is how long a closed connection may take to send its queue.
+	lingerTimeout = 5 * time.Second
+)
+
+// Connection implements [eventloop.Connection] with frames on a TCP stream. Its
+// methods may be called only on the loop.
+type Connection struct {
+	loop          *Loop
+	network       *Network
+	remoteAddress string
+	// handler is nil once it may get no further call.
+	handler eventloop.Handler
+	// listener is nil for a dialed connection.
+	listener   *Listener
+	cancelDial context.CancelFunc
+	// socket is nil before the handshake ends and after release.
+	socket socket
+	// cipher is nil without TLS.
+	cipher *cipherStream
+	// timer ends the connection when the peer's certificate expires, or its linger.
+	timer eventloop.Timer
+
+	// isClosed ends Send and the delivery of messages.
+	isClosed, isWriteClosed, isUnflushed bool
+	// refusal is the Refusal that the peer sent, as an error.
+	refusal error
+
+	// The send queue is writeBuffer[writeOffset:], which is ready for the socket,
+	// then fullChunks, then lastChunk.
+	writeBuffer []byte
+	writeOffset int
+	fullChunks  [][]byte
+	lastChunk   []byte
+	queuedBytes int
+	// partialFrame is the start of a frame whose end has not arrived.
+	partialFrame []byte
+}
+
+// GetRemoteAddress returns the dialed address, or the source of an accepted connection.
+func (c *Connection) GetRemoteAddress() string { return c.remoteAddress }
+
+// GetPeerCertificate returns the peer's verified certificate, or nil without TLS.
+func (c *Connection) GetPeerCertificate() *x509.Certificate {
+	if c.cipher == nil {
+		return nil
+	}
+	return c.cipher.peerCertificate
+}
+
+// GetQueuedBytes implements [eventloop.Connection].
+func (c *Connection) GetQueuedBytes() int { return c.queuedBytes }
+
+// Send implements [eventloop.Connection].
+func (c *Connection) Send(message wire.Message) {
+	if c.isClosed {
+		return
+	}
+	if len(c.lastChunk) >= chunkBytes {
+		c.fullChunks, c.lastChunk = append(c.fullChunks, c.lastChunk), nil
+	}
+	if c.lastChunk == nil {
+		c.lastChunk = c.loop.buffers.takeBuffer()
+	}
+	start := len(c.lastChunk)
+	c.lastChunk = c.loop.codec.Encode(append(c.lastChunk, 0, 0, 0, 0), message)
+	length := len(c.lastChunk) - start - frameHeaderBytes
+	binary.BigEndian.PutUint32(c.lastChunk[start:], uint32(length))
+	c.queuedBytes += frameHeaderBytes + length
+	c.network.stats.SentMessages++
+	switch limit := c.network.config.MaxQueuedBytes; {
+	case length > wire.MaxMessageBytes:
+		c.fail(fmt.Errorf("send %T: %w: %d bytes, limit %d", message, ErrFrameTooLarge, length, wire.MaxMessageBytes))
+	case c.queuedBytes > limit:
+		c.fail(fmt.Errorf("%w: %d bytes, limit %d", ErrQueueFull, c.queuedBytes, limit))
+	default:
+		c.scheduleFlush()
+	}
+}
+
+// Close implements [eventloop.Connection].
+func (c *Connection) Close() {
+	c.handler = nil
+	c.startLinger()
+}
+
+// startLinger sends the queue and a FIN, then discards input until the peer's FIN.
+// Closing a socket with unread input would reset it and lose the last messages.
+func (c *Connection) startLinger() {
+	if c.isClosed {
+		return
+	}
+	if c.socket == nil && c.queuedBytes == 0 {
+		c.release()
+		return
+	}
+	c.isClosed = true
+	c.setTimer(lingerTimeout, c.release)
+	c.scheduleFlush()
+}
+
+func (c *Connection) setTimer(delay time.Duration, callback func()) {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.timer = c.loop.After(delay, callback)
+}
+
+// release frees the socket and the buffers at once. It is idempotent.
+func (c *Connection) release() {
+	c.isClosed = true
+	delete(c.loop.connections, c)
+	if c.cancelDial != nil {
+		c.cancelDial()
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	if c.socket != nil {
+		c.socket.close()
+		c.socket = nil
+		c.network.stats.ConnectionCount--
+		if c.listener != nil {
+			c.listener.connectionCount.Add(-1)
+		}
+	}
+	c.writeBuffer, c.fullChunks, c.lastChunk, c.partialFrame = nil, nil, nil, nil
+	c.writeOffset, c.queuedBytes = 0, 0
+}
+
+// reportClose tells the handler, outside the current call, unless it calls Close first.
+func (c *Connection) reportClose(cause error) {
+	if c.isClosed {
+		return
+	}
+	c.loop.Defer(func() {
+		if handler := c.handler; handler != nil {
+			c.handler = nil
+			handler.HandleClose(c, fmt.Errorf("connection with %s: %w", c.remoteAddress, cause))
+		}
+	})
+}
+
+func (c *Connection) fail(cause error) {
+	c.reportClose(cause)
+	c.release()
+}
+
+// refuse ends the connection and reports cause to both sides.
+func (c *Connection) refuse(cause error) {
+	c.network.reportRefusal(c.remoteAddress, cause)
+	c.Send(&wire.Refusal{Reason: cause.Error()})
+	c.reportClose(cause)
+	c.startLinger()
+}
+
+func (c *Connection) handleSocketError(cause error) {
+	if c.refusal != nil {
+		cause = c.refusal
+	} else if errors.Is(cause, io.EOF) {
+		cause = fmt.Errorf("closed by the peer: %w", cause)
+	}
+	c.fail(cause)
+}
+
+// establish continues on the loop after a successful handshake.
+func (c *Connection) establish(result handshakeResult) {
+	if _, isLive := c.loop.connections[c]; !isLive {
+		_ = result.stream.Close()
+		return
+	}
+	attached, err := c.loop.poller.attach(result.stream, c)
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.socket, c.cipher = attached, result.cipher
+	c.network.stats.ConnectionCount++
+	if c.listener != nil {
+		c.listener.connectionCount.Add(1)
+	}
+	c.scheduleFlush()
+	if certificate := c.GetPeerCertificate(); certificate != nil && !c.isClosed {
+		c.setTimer(time.Until(certificate.NotAfter), func() {
+			c.refuse(fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339)))
+		})
+	}
+	c.handleBytes(nil) // the TLS handshake may have read past its last record
+}
+
+func (c *Connection) scheduleFlush() {
+	if !c.isUnflushed {
+		c.isUnflushed = true
+		c.loop.unflushed = append(c.loop.unflushed, c)
+	}
+}
+
+// flush writes until the queue is empty or the socket is full.
+func (c *Connection) flush() {
+	for c.socket != nil && c.queuedBytes > 0 {
+		if c.writeBuffer == nil {
+			if err := c.fillWriteBuffer(); err != nil {
+				c.fail(err)
+				return
+			}
+		}
+		length, err := c.socket.write(c.writeBuffer[c.writeOffset:])
+		if err != nil {
+			c.handleSocketError(err)
+			return
+		}
+		if length > 0 {
+			c.network.stats.WriteCalls++
+			c.network.stats.SentBytes += uint64(length)
+		}
+		c.queuedBytes -= length
+		if c.writeOffset += length; c.writeOffset < len(c.writeBuffer) {
+			return
+		}
+		c.loop.buffers.returnBuffer(c.writeBuffer)
+		c.writeBuffer, c.writeOffset = nil, 0
+	}
+	if c.socket != nil && c.isClosed && !c.isWriteClosed {
+		c.isWriteClosed = true
+		c.socket.closeWrite()
+	}
+}
+
+// fillWriteBuffer moves the oldest chunk to writeBuffer, encrypting it under TLS.
+func (c *Connection) fillWriteBuffer() error {
+	if len(c.fullChunks) > 0 {
+		c.writeBuffer, c.fullChunks[0] = c.fullChunks[0], nil
+		c.fullChunks = c.fullChunks[1:]
+	} else {
+		c.writeBuffer, c.lastChunk = c.lastChunk, nil
+	}
+	if c.cipher == nil {
+		return nil
+	}
+	plaintext := c.writeBuffer
+	var err error
+	c.writeBuffer, err = c.cipher.encrypt(c.loop.buffers.takeBuffer(), plaintext)
+	c.queuedBytes += len(c.writeBuffer) - len(plaintext)
+	c.loop.buffers.returnBuffer(plaintext)
+	return err
+}
+
+// handleBytes takes bytes from the socket. It does not retain data.
+func (c *Connection) handleBytes(data []byte) {
+	c.network.stats.ReceivedBytes += uint64(len(data))
+	if c.cipher == nil {
+		c.parseFrames(data)
+		return
+	}
+	if c.loop.plaintext == nil {
+		c.loop.plaintext = make([]byte, maxRecordBytes)
+	}
+	c.cipher.input = data
+	for !c.isClosed {
+		length, err := c.cipher.decrypt(c.loop.plaintext)
+		c.parseFrames(c.loop.plaintext[:length])
+		if err != nil {
+			c.handleSocketError(err)
+		} else if length == 0 {
+			break
+		}
+	}
+	c.cipher.input = nil
+}
+
+// parseFrames delivers every frame that data completes, and keeps the remainder.
+// Memory grows with the bytes received, not with the length that a header claims.
+func (c *Connection) parseFrames(data []byte) {
+	for len(data) > 0 && !c.isClosed {
+		if c.partialFrame == nil {
+			if size := c.getFrameSize(data); size <= len(data) && !c.isClosed {
+				c.deliverMessage(data[frameHeaderBytes:size])
+				data = data[size:]
+				continue
+			}
+			c.partialFrame = c.loop.buffers.takeBuffer()
+		}
+		if c.isClosed {
+			return
+		}
+		length := min(c.getFrameSize(c.partialFrame)-len(c.partialFrame), len(data))
+		c.partialFrame, data = append(c.partialFrame, data[:length]...), data[length:]
+		if frame := c.partialFrame; c.getFrameSize(frame) == len(frame) && !c.isClosed {
+			c.partialFrame = nil
+			c.deliverMessage(frame[frameHeaderBytes:])
+			c.loop.buffers.returnBuffer(frame)
+		}
+	}
+}
+
+// getFrameSize returns the size of the frame that starts with prefix, or that of
+// its header if prefix is shorter. It refuses an oversized frame.
+func (c *Connection) getFrameSize(prefix []byte) int {
+	if len(prefix) < frameHeaderBytes {
+		return frameHeaderBytes
+	}
+	length := binary.BigEndian.Uint32(prefix)
+	if length > wire.MaxMessageBytes {
+		c.refuse(fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, length, wire.MaxMessageBytes))
+		return frameHeaderBytes
+	}
+	return frameHeaderBytes + int(length)
+}
+
+func (c *Connection) deliverMessage(encoded []byte) {
+	message, err := c.loop.codec.Decode(encoded)
+	if err != nil {
+		c.refuse(err)
+		return
+	}
+	c.network.stats.ReceivedMessages++
+	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
+		c.refusal = fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	}
+	c.handler.HandleMessage(c, message)
+}

@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Each side first sends a preamble: the magic, the format version and a mode.
+// This layout is the same in every format version.
+const (
+	preambleMagic = "ringkv"
+	preambleBytes = len(preambleMagic) + 2
+
+	modePlaintext byte = 0
+	modeTLS       byte = 1
+	// modeFull refuses a connection past the listener's limit.
+	modeFull byte = 2
+)
+
+func encodePreamble(mode byte) []byte { return append([]byte(preambleMagic), wire.FormatVersion, mode) }
+
+type handshakeResult struct {
+	stream *net.TCPConn
+	cipher *cipherStream
+}
+
+// runHandshake blocks until stream is ready for frames or ctx ends. tlsConfig is
+// nil for plaintext; wrapTLS is [tls.Client] or [tls.Server]. On failure it closes stream.
+func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, tlsConfig *tls.Config,
+	wrapTLS func(net.Conn, *tls.Config) *tls.Conn,
+) (handshakeResult, error) {
+	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
+	result := handshakeResult{stream: stream}
+	err := n.configureStream(stream)
+	if err == nil {
+		err = exchangePreambles(stream, tlsConfig != nil)
+	}
+	if err == nil && tlsConfig != nil {
+		result.cipher, err = startTLS(ctx, stream, tlsConfig, wrapTLS)
+	}
+	if err != nil && ctx.Err() == nil {
+		drainAndClose(stream)
+	}
+	if !stopCancellation() || err != nil && ctx.Err() != nil {
+		_ = stream.Close()
+		err = fmt.Errorf("not completed within %s: %w", n.config.HandshakeTimeout, ctx.Err())
+	}
+	if err != nil {
+		return handshakeResult{}, fmt.Errorf("handshake: %w", err)
+	}
+	return result, nil
+}
+
+func (n *Network) configureStream(stream *net.TCPConn) error {
+	raw, err := stream.SyscallConn()
+	if err != nil {
+		return err
+	}
+	timeout := n.config.PeerTimeout
+	// Old systems lack some keepalive options and keep their defaults.
+	_ = stream.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: timeout / 2, Interval: timeout / 10, Count: 5})
+	return setUserTimeout(raw, timeout)
+}
+
+func exchangePreambles(stream net.Conn, usesTLS bool) error {
+	mode := modePlaintext
+	if usesTLS {
+		mode = modeTLS
+	}
+	_, writeErr := stream.Write(encodePreamble(mode))
+	var preamble [preambleBytes]byte
+	if _, err := io.ReadFull(stream, preamble[:]); err != nil {
+		return errors.Join(writeErr, err)
+	}
+	switch peerVersion, peerMode := preamble[preambleBytes-2], preamble[preambleBytes-1]; {
+	case string(preamble[:len(preambleMagic)]) != preambleMagic:
+		return fmt.Errorf("%w: the peer is not ringkv: it sent %q", ErrIncompatible, preamble[:])
+	case peerVersion != wire.FormatVersion:
+		return fmt.Errorf("%w: the peer uses wire format %d, this process uses %d", ErrIncompatible, peerVersion, wire.FormatVersion)
+	case peerMode == mode:
+		return writeErr
+	case peerMode == modeFull:
+		return fmt.Errorf("%w: it is at its connection limit", ErrRefused)
+	case peerMode == modeTLS:
+		return fmt.Errorf("%w: the peer requires credentials, and this process has none", ErrCredentials)
+	case peerMode == modePlaintext:
+		return fmt.Errorf("%w: this process has credentials, and the peer has none", ErrCredentials)
+	default:
+		return fmt.Errorf("%w: unknown preamble mode %d", ErrIncompatible, peerMode)
+	}
+}
+
+func startTLS(ctx context.Context, stream net.Conn, config *tls.Config, wrapTLS func(net.Conn, *tls.Config) *tls.Conn) (*cipherStream, error) {
+	cipher := &cipherStream{Conn: stream}
+	cipher.session = wrapTLS(cipher, config)
+	if err := cipher.session.HandshakeContext(ctx); err != nil {
+		return nil, classifyTLSError(err)
+	}
+	if certificates := cipher.session.ConnectionState().PeerCertificates; len(certificates) > 0 {
+		cipher.peerCertificate = certificates[0]
+	}
+	cipher.isDetached = true
+	return cipher, nil
+}
+
+// drainAndClose closes stream without the reset that unread input causes, so
+// that the peer can still read why it was refused.
+func drainAndClose(stream *net.TCPConn) {
+	_ = stream.CloseWrite()
+	_ = stream.SetReadDeadline(time.Now().Add(250 * time.Millisecond))
+	_, _ = io.Copy(io.Discard, stream)
+	_ = stream.Close()
+}

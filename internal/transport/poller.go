@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"net"
+	"time"
+)
+
+// readBufferBytes is the most that one connection delivers in one batch. The rest
+// stays in the kernel, where TCP flow control slows the sender.
+const readBufferBytes = 256 << 10
+
+// poller waits for the events of a loop.
+type poller interface {
+	// run runs batches until the loop is closed.
+	run()
+	// wake makes run start a batch. It is safe on any goroutine.
+	wake()
+	// setTimer makes run call runExpiredTimers after delay, replacing the last delay.
+	setTimer(delay time.Duration)
+	// attach takes ownership of stream, even if it fails. It reports the stream's
+	// events to connection's handleBytes, handleSocketError and flush.
+	attach(stream *net.TCPConn, connection *Connection) (socket, error)
+}
+
+// socket is a stream whose methods are called on the loop and never block.
+type socket interface {
+	// write returns how much of data it took. If that is not all, it calls the
+	// connection's flush when it can take more.
+	write(data []byte) (int, error)
+	// closeWrite ends the stream after the bytes taken so far.
+	closeWrite()
+	close()
+}

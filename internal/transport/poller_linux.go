@@ -1,0 +1,218 @@
+package transport
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"runtime"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// epollPoller serves every socket of a loop from one goroutine, so that one
+// batch holds the events of all of them.
+type epollPoller struct {
+	loop *Loop
+	// file owns epollDescriptor, and registers it with Go's network poller if isNested.
+	file                                             *os.File
+	isNested                                         bool
+	epollDescriptor, wakeDescriptor, timerDescriptor int
+	// sockets is keyed by an ID, not a descriptor: a descriptor can be reused
+	// between epoll_wait and the batch.
+	sockets    map[int32]*epollSocket
+	lastID     int32
+	events     [256]unix.EpollEvent
+	eventCount int
+	readBuffer []byte
+}
+
+// Event IDs that are not sockets.
+const (
+	wakeEventID  = -1
+	timerEventID = -2
+)
+
+func newPlatformPoller(loop *Loop) poller {
+	return newEpollPoller(loop, runtime.GOMAXPROCS(0) < 3)
+}
+
+// newEpollPoller falls back to the portable poller if the kernel refuses a descriptor.
+func newEpollPoller(loop *Loop, isNested bool) poller {
+	epollDescriptor, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	timerDescriptor, timerErr := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	p := &epollPoller{
+		loop: loop, isNested: isNested, sockets: map[int32]*epollSocket{}, readBuffer: make([]byte, readBufferBytes),
+		epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, timerDescriptor: timerDescriptor,
+	}
+	// Both are edge-triggered, so neither is ever read.
+	if errors.Join(epollErr, wakeErr, timerErr, unix.SetNonblock(epollDescriptor, isNested),
+		p.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, wakeEventID),
+		p.control(unix.EPOLL_CTL_ADD, timerDescriptor, unix.EPOLLIN|unix.EPOLLET, timerEventID)) != nil {
+		closeDescriptors(epollDescriptor, wakeDescriptor, timerDescriptor)
+		return newPortablePoller(loop)
+	}
+	p.file = os.NewFile(uintptr(epollDescriptor), "epoll")
+	return p
+}
+
+func closeDescriptors(descriptors ...int) {
+	for _, descriptor := range descriptors {
+		_ = unix.Close(descriptor)
+	}
+}
+
+func (p *epollPoller) control(operation, descriptor int, events uint32, id int32) error {
+	event := unix.EpollEvent{Events: events, Fd: id}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &event))
+}
+
+func (p *epollPoller) run() {
+	raw, _ := p.file.SyscallConn() // fails only for a nil file
+	pollEvents := func(uintptr) bool {
+		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
+			uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+		if errno == 0 {
+			p.eventCount = int(count)
+		}
+		return count != 0
+	}
+	handleEvents := p.handleEvents
+	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
+		p.eventCount = 0
+		if !p.isNested || raw.Read(pollEvents) != nil {
+			count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
+			p.eventCount = max(count, 0)
+		}
+	}
+	closeDescriptors(p.wakeDescriptor, p.timerDescriptor)
+	_ = p.file.Close()
+}
+
+// handleEvents runs timers last, so that a reply that has arrived beats its timeout.
+func (p *epollPoller) handleEvents() {
+	hasTimerExpired := false
+	for _, event := range p.events[:p.eventCount] {
+		if event.Fd == timerEventID {
+			hasTimerExpired = true
+		} else if ready := p.sockets[event.Fd]; ready != nil {
+			ready.handleEvent(event.Events)
+		}
+	}
+	if hasTimerExpired {
+		p.loop.runExpiredTimers()
+	}
+}
+
+func (p *epollPoller) wake() {
+	increment := uint64(1)
+	_, _, _ = syscall.RawSyscall(unix.SYS_WRITE, uintptr(p.wakeDescriptor), uintptr(unsafe.Pointer(&increment)), 8)
+}
+
+func (p *epollPoller) setTimer(delay time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_ = unix.TimerfdSettime(p.timerDescriptor, 0, &setting, nil) // fails only for invalid arguments
+}
+
+// attach duplicates the descriptor and closes stream, which takes the socket out
+// of Go's network poller.
+func (p *epollPoller) attach(stream *net.TCPConn, connection *Connection) (socket, error) {
+	defer func() { _ = stream.Close() }()
+	raw, err := stream.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	attached := &epollSocket{poller: p, connection: connection}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		attached.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	if err = errors.Join(controlErr, os.NewSyscallError("dup", err)); err != nil {
+		return nil, err
+	}
+	for isUsed := true; isUsed; isUsed = p.sockets[p.lastID] != nil {
+		p.lastID = max(p.lastID+1, 0)
+	}
+	attached.id = p.lastID
+	if err := p.control(unix.EPOLL_CTL_ADD, attached.descriptor, unix.EPOLLIN, attached.id); err != nil {
+		closeDescriptors(attached.descriptor)
+		return nil, err
+	}
+	p.sockets[attached.id] = attached
+	return attached, nil
+}
+
+// epollSocket makes raw system calls: they never block, so the Go scheduler need
+// not know of them.
+type epollSocket struct {
+	poller           *epollPoller
+	connection       *Connection
+	descriptor       int
+	id               int32
+	isAwaitingOutput bool
+}
+
+func (s *epollSocket) handleEvent(events uint32) {
+	if events&unix.EPOLLOUT != 0 {
+		s.connection.scheduleFlush()
+		if err := s.setAwaitingOutput(false); err != nil {
+			s.connection.handleSocketError(err)
+			return
+		}
+	}
+	if events&^unix.EPOLLOUT == 0 {
+		return
+	}
+	buffer := s.poller.readBuffer
+	length, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+	case errno != 0:
+		s.connection.handleSocketError(os.NewSyscallError("read", errno))
+	case length == 0:
+		s.connection.handleSocketError(io.EOF)
+	default:
+		s.connection.handleBytes(buffer[:length])
+	}
+}
+
+func (s *epollSocket) setAwaitingOutput(isAwaiting bool) error {
+	s.isAwaitingOutput = isAwaiting
+	events := uint32(unix.EPOLLIN)
+	if isAwaiting {
+		events |= unix.EPOLLOUT
+	}
+	return s.poller.control(unix.EPOLL_CTL_MOD, s.descriptor, events, s.id)
+}
+
+func (s *epollSocket) write(data []byte) (int, error) {
+	if s.isAwaitingOutput {
+		return 0, nil
+	}
+	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	switch {
+	case errno == unix.EAGAIN || errno == unix.EINTR:
+		return 0, s.setAwaitingOutput(true)
+	case errno != 0:
+		return 0, os.NewSyscallError("write", errno)
+	case int(length) < len(data):
+		return int(length), s.setAwaitingOutput(true)
+	}
+	return len(data), nil
+}
+
+func (s *epollSocket) closeWrite() {
+	_ = unix.Shutdown(s.descriptor, unix.SHUT_WR) // the next read reports a broken connection
+}
+
+func (s *epollSocket) close() {
+	delete(s.poller.sockets, s.id)
+	// Closing alone leaves the registration while a forked child shares the socket.
+	_ = s.poller.control(unix.EPOLL_CTL_DEL, s.descriptor, 0, s.id)
+	closeDescriptors(s.descriptor)
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bytes"
+	"math"
+	"net"
+	"syscall"
+	"time"
+)
+
+// portablePoller uses Go's network poller, with one reading goroutine for each
+// connection, which runs the callbacks itself.
+type portablePoller struct {
+	loop    *Loop
+	wakeups chan struct{}
+	timer   *time.Timer
+}
+
+func newPortablePoller(loop *Loop) poller {
+	return &portablePoller{loop: loop, wakeups: make(chan struct{}, 1), timer: time.NewTimer(math.MaxInt64)}
+}
+
+func (p *portablePoller) run() {
+	defer p.timer.Stop()
+	for isOpen := true; isOpen; {
+		select {
+		case <-p.wakeups:
+			isOpen = p.loop.Call(func() {})
+		case <-p.timer.C:
+			isOpen = p.loop.Call(p.loop.runExpiredTimers)
+		}
+	}
+}
+
+func (p *portablePoller) wake() {
+	select {
+	case p.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (p *portablePoller) setTimer(delay time.Duration) { p.timer.Reset(delay) }
+
+func (p *portablePoller) attach(stream *net.TCPConn, connection *Connection) (socket, error) {
+	raw, err := stream.SyscallConn()
+	if err != nil {
+		_ = stream.Close()
+		return nil, err
+	}
+	attached := &portableSocket{loop: p.loop, stream: stream, raw: raw, connection: connection}
+	p.loop.goroutines.Go(attached.readUntilError)
+	return attached, nil
+}
+
+type portableSocket struct {
+	loop       *Loop
+	stream     *net.TCPConn
+	raw        syscall.RawConn
+	connection *Connection
+	// isWriting is set while a goroutine writes what the kernel did not take at once.
+	isWriting, isWriteClosed bool
+}
+
+func (s *portableSocket) readUntilError() {
+	buffer := make([]byte, readBufferBytes/4)
+	var length int
+	deliverBytes := func() { s.connection.handleBytes(buffer[:length]) }
+	for {
+		var err error
+		if length, err = s.stream.Read(buffer); err != nil {
+			s.loop.Call(func() { s.connection.handleSocketError(err) })
+			return
+		}
+		s.loop.Call(deliverBytes)
+	}
+}
+
+func (s *portableSocket) write(data []byte) (int, error) {
+	if s.isWriting {
+		return 0, nil
+	}
+	length := writeWithoutBlocking(s.raw, data)
+	if length == len(data) {
+		return length, nil
+	}
+	remainder := bytes.Clone(data[length:min(len(data), length+chunkBytes)])
+	s.isWriting = true
+	s.loop.goroutines.Go(func() {
+		_, err := s.stream.Write(remainder)
+		s.loop.Call(func() { s.finishWrite(err) })
+	})
+	return length + len(remainder), nil
+}
+
+func (s *portableSocket) finishWrite(err error) {
+	s.isWriting = false
+	switch {
+	case err != nil:
+		s.connection.handleSocketError(err)
+	case s.isWriteClosed:
+		s.closeWrite()
+	default:
+		s.connection.flush()
+	}
+}
+
+func (s *portableSocket) closeWrite() {
+	s.isWriteClosed = true
+	if !s.isWriting {
+		_ = s.stream.CloseWrite() // the reader reports a broken connection
+	}
+}
+
+func (s *portableSocket) close() { _ = s.stream.Close() }

@@ -1,0 +1,23 @@
+package transport
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func readSuspendClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an invalid clock
+	return time.Duration(now.Nano())
+}
+
+// setUserTimeout makes the kernel end a connection whose sent bytes stay
+// unacknowledged for timeout. Keepalive covers only an idle connection.
+func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
+	return raw.Control(func(descriptor uintptr) {
+		// Some sandboxes lack the option; keepalive and protocol timeouts remain.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}

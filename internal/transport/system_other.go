@@ -1,0 +1,14 @@
+//go:build !linux && !darwin
+
+package transport
+
+import (
+	"syscall"
+	"time"
+)
+
+// readSuspendClock returns Go's monotonic time, which counts suspend on Windows.
+func readSuspendClock() time.Duration { return time.Since(clockOrigin) }
+
+// setUserTimeout keeps the system's retransmission limit.
+func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
