@@ -1,0 +1,50 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = unix.O_DIRECT
+
+// WriteDurableAt uses one system call, which is a single FUA write on drives that have it.
+func (f *osFile) WriteDurableAt(buffer []byte, offset int64) error {
+	for len(buffer) > 0 {
+		count, err := unix.Pwritev2(f.descriptor, [][]byte{buffer}, offset, unix.RWF_DSYNC)
+		switch {
+		case err == nil:
+			buffer, offset = buffer[count:], offset+int64(count)
+		case errors.Is(err, errors.ErrUnsupported):
+			return f.writeAndSync(buffer, offset)
+		case !errors.Is(err, unix.EINTR):
+			return &fs.PathError{Op: "pwritev2", Path: f.file.Name(), Err: err}
+		}
+	}
+	return nil
+}
+
+func (f *osFile) Sync() error {
+	return f.retryInterrupted("fdatasync", func() error { return unix.Fdatasync(f.descriptor) })
+}
+
+func (f *osFile) Allocate(size int64) error {
+	err := f.retryInterrupted("fallocate", func() error { return unix.Fallocate(f.descriptor, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.extendWithZeros(size)
+	}
+	return err
+}
+
+func (f *osFile) retryInterrupted(name string, call func() error) error {
+	for {
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: name, Path: f.file.Name(), Err: err}
+		}
+	}
+}
