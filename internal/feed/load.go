@@ -1,0 +1,148 @@
+package feed
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// load is the unfinished work of one request. Keys holds the keys not yet compared.
+type load struct {
+	*wire.StreamRequest
+	isAwaitingBarrier bool
+	// nextKey is where the listing of a prefix continues, if hasMoreToList.
+	nextKey       string
+	hasMoreToList bool
+}
+
+func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.hasMoreToList }
+
+func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
+	added := &load{
+		StreamRequest:     request,
+		isAwaitingBarrier: request.Barrier != wire.BarrierNone,
+		hasMoreToList:     request.Operation == wire.WatchPrefix || request.Operation == wire.ReconcilePrefix,
+	}
+	s.loads = append(s.loads, added)
+	if !added.isAwaitingBarrier {
+		f.scheduleLoad(s)
+		return
+	}
+	f.runBarrier(s.span, request.Barrier, func(mayServe bool) {
+		switch {
+		case s.isClosed:
+		case mayServe:
+			added.isAwaitingBarrier = false
+			f.scheduleLoad(s)
+		default:
+			f.failStream(s, wire.StatusUnavailable)
+		}
+	})
+}
+
+// getLoadCredit leaves half of a client's credit to changes.
+func (f *Feed) getLoadCredit(c *client) int { return c.getCredit((f.config.CreditBytes + 1) / 2) }
+
+// canLoad reports whether the first load of s waits for nothing.
+func (f *Feed) canLoad(s *stream) bool {
+	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier {
+		return false
+	}
+	if s.loads[0].hasWork() {
+		return f.getLoadCredit(s.client) > 0
+	}
+	return !s.isReadingFor(s.loads[0])
+}
+
+func (s *stream) isReadingFor(target *load) bool {
+	return slices.ContainsFunc(s.diskReads, func(read *diskRead) bool { return read.load == target })
+}
+
+func (f *Feed) scheduleLoad(s *stream) {
+	if !s.isLoading && f.canLoad(s) {
+		s.isLoading = true
+		f.loadingStreams = append(f.loadingStreams, s)
+		f.loadTask.Defer()
+	}
+}
+
+// runLoadSlice advances the waiting streams in turn, and then yields the loop.
+func (f *Feed) runLoadSlice() {
+	remainingKeys, sentBytes := f.config.SliceKeys, f.stats.SentBytes
+	for remainingKeys > 0 && f.stats.SentBytes-sentBytes < uint64(f.config.CreditBytes) && len(f.loadingStreams) > 0 {
+		s := f.loadingStreams[0]
+		f.loadingStreams = f.loadingStreams[1:]
+		if f.canLoad(s) && f.refreshBarrier(s) {
+			remainingKeys -= f.advanceLoad(s)
+		}
+		if s.isLoading = f.canLoad(s); s.isLoading {
+			f.loadingStreams = append(f.loadingStreams, s)
+		}
+	}
+	if len(f.closedStreams) > 0 && f.subscriptions.removeSome(f.closedStreams[0], f.config.SliceKeys) {
+		f.closedStreams = slices.Delete(f.closedStreams, 0, 1)
+	}
+	if len(f.loadingStreams) > 0 || len(f.closedStreams) > 0 {
+		f.loadTask.Yield()
+	}
+}
+
+// advanceLoad sends the next page of the first load of s, and returns its cost in keys.
+func (f *Feed) advanceLoad(s *stream) (cost int) {
+	current := s.loads[0]
+	s.startedRequest = current.RequestID
+	// A page is a fraction of the credit, so that the client applies one while the next is read.
+	selected := f.startSelection(min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1))
+	if current.hasMoreToList {
+		f.selectPrefixPage(s, current, &selected)
+		cost = f.config.SliceKeys
+	}
+	for ; len(current.Keys) > 0 && cost < f.config.SliceKeys && selected.remainingBytes > 0; cost++ {
+		held := current.Keys[0]
+		current.Keys = current.Keys[1:]
+		if saved := f.getSaved(held.Key); held.Version.IsZero() || held.Version != saved.Version {
+			f.selectRecord(&selected, saved)
+		}
+	}
+	f.startDiskRead(s, selected.missing, diskRead{load: current})
+	if isComplete := s.completeLoad(); isComplete || len(f.records) > 0 {
+		f.addUpdate(s, f.records)
+		f.sendBatch(s.client)
+	}
+	return max(cost, 1)
+}
+
+func (f *Feed) selectPrefixPage(s *stream, current *load, selected *selection) {
+	var page []record.Record
+	remainingBytes := selected.remainingBytes
+	needsValues := current.Operation == wire.WatchPrefix
+	current.nextKey, current.hasMoreToList = f.scanPage(s.span, current.Prefix, current.nextKey, func(saved record.Record) bool {
+		if needsValues {
+			page = append(page, saved)
+			remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
+		} else {
+			f.records = append(f.records, saved)
+			remainingBytes -= computeRecordBytes(saved.Key, 0)
+		}
+		return remainingBytes > 0
+	})
+	// Values are looked up after the scan, during which the store must not change.
+	for _, saved := range page {
+		f.selectRecord(selected, saved)
+	}
+}
+
+// completeLoad removes the first load of s if it has started and sent everything.
+func (s *stream) completeLoad() bool {
+	if len(s.loads) == 0 {
+		return false
+	}
+	first := s.loads[0]
+	if first.RequestID != s.startedRequest || first.hasWork() || s.isReadingFor(first) {
+		return false
+	}
+	s.completedRequest = first.RequestID
+	s.loads = slices.Delete(s.loads, 0, 1)
+	return true
+}
