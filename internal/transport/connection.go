@@ -85,6 +85,7 @@ func (c *Connection) Send(message wire.Message) {
 	binary.BigEndian.PutUint32(c.lastChunk[start:], uint32(length))
 	c.queuedBytes += frameHeaderBytes + length
 	c.network.stats.SentMessages++
+	c.network.stats.SentBytesByKind[c.lastChunk[start+frameHeaderBytes]] += uint64(frameHeaderBytes + length)
 	switch limit := c.network.config.MaxQueuedBytes; {
 	case length > wire.MaxMessageBytes:
 		c.fail(fmt.Errorf("send %T: %w: %d bytes, limit %d", message, ErrFrameTooLarge, length, wire.MaxMessageBytes))

@@ -77,7 +77,7 @@ func expectCause(t *testing.T, handler *recordingHandler, expected error) error 
 	return cause
 }
 
-func startListener(t *testing.T, network *Network, handler eventloop.Handler) string {
+func startListener(t testing.TB, network *Network, handler eventloop.Handler) string {
 	t.Helper()
 	listener, err := network.Listen("127.0.0.1:0", handler)
 	if err != nil {

@@ -50,7 +50,9 @@ type Stats struct {
 	ConnectionCount                int
 	SentMessages, ReceivedMessages uint64
 	SentBytes, ReceivedBytes       uint64
-	WriteCalls                     uint64
+	// SentBytesByKind counts queued frames, without TLS overhead, by wire.Kind.
+	SentBytesByKind [256]uint64
+	WriteCalls      uint64
 	// RefusedConnections counts failed handshakes of accepted connections,
 	// connections past the limit, and invalid frames.
 	RefusedConnections uint64

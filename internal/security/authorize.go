@@ -1,0 +1,172 @@
+package security
+
+import (
+	"cmp"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// ErrDenied reports a message that the sender's credential does not allow.
+var ErrDenied = errors.New("permission denied")
+
+// The blocks of message kinds that are authorized as a whole.
+const (
+	firstReadKind, lastReadKind         wire.Kind = 13, 29
+	firstOperatorKind, lastOperatorKind wire.Kind = 80, 119
+)
+
+const maxCachedIdentities = 4096
+
+// authenticatedConnection is a connection of the TCP transport.
+type authenticatedConnection interface {
+	GetPeerCertificate() *x509.Certificate
+	GetRemoteAddress() string
+}
+
+type identityKey struct{ role, permissions string }
+
+type authorizer struct {
+	handler eventloop.Handler
+	logger  *slog.Logger
+	// identities caches parsed permissions. It holds nothing for each connection,
+	// because handler may close one without telling the authorizer.
+	identities  map[identityKey]*Identity
+	nextLogTime time.Time
+}
+
+// Authorize returns a handler for accepted connections that passes to handler only
+// what the sender's credential allows. A denied request that has a status in its
+// reply gets [wire.StatusDenied]; any other gets a [wire.Refusal], which ends the
+// connection. Without credentials it returns handler. logger may be nil.
+func (c *Credentials) Authorize(handler eventloop.Handler, logger *slog.Logger) eventloop.Handler {
+	if c == nil {
+		return handler
+	}
+	return &authorizer{handler: handler, logger: cmp.Or(logger, c.logger), identities: map[identityKey]*Identity{}}
+}
+
+func (a *authorizer) HandleClose(connection eventloop.Connection, cause error) {
+	a.handler.HandleClose(connection, cause)
+}
+
+func (a *authorizer) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	peer, isAuthenticated := connection.(authenticatedConnection)
+	if !isAuthenticated || peer.GetPeerCertificate() == nil {
+		a.refuse(connection, fmt.Errorf("%w: the connection has no certificate", ErrDenied))
+		return
+	}
+	certificate := peer.GetPeerCertificate()
+	identity := a.getIdentity(certificate)
+	if identity.canSend(message) {
+		a.handler.HandleMessage(connection, message)
+		return
+	}
+	cause := fmt.Errorf("%w: credential %q with role %q may not send this %T", ErrDenied, certificate.Subject.CommonName, identity.Role, message)
+	if now := time.Now(); now.After(a.nextLogTime) {
+		a.nextLogTime = now.Add(time.Second)
+		a.logger.Warn("request denied", "peer", peer.GetRemoteAddress(), "error", cause)
+	}
+	if reply := newDeniedReply(message); reply != nil {
+		connection.Send(reply)
+	} else {
+		a.refuse(connection, cause)
+	}
+}
+
+func (a *authorizer) refuse(connection eventloop.Connection, cause error) {
+	connection.Send(&wire.Refusal{Reason: cause.Error()})
+	connection.Close()
+	a.handler.HandleClose(connection, cause)
+}
+
+// getIdentity returns the zero Identity for a certificate without a valid one.
+func (a *authorizer) getIdentity(certificate *x509.Certificate) *Identity {
+	uri := findIdentityURI(certificate)
+	if uri == nil {
+		return &Identity{}
+	}
+	key := identityKey{uri.Opaque, uri.RawQuery}
+	if identity := a.identities[key]; identity != nil {
+		return identity
+	}
+	if len(a.identities) >= maxCachedIdentities {
+		clear(a.identities)
+	}
+	identity, _ := parseIdentity(certificate)
+	a.identities[key] = &identity
+	return &identity
+}
+
+// canSend is an allowlist: a new kind outside the read and operator blocks is for
+// nodes only until it is listed here.
+func (i *Identity) canSend(message wire.Message) bool {
+	if i.Role == RoleNode || i.Role == "" {
+		return i.Role == RoleNode
+	}
+	switch message := message.(type) {
+	case *wire.Hello, *wire.Refusal:
+		return true
+	case *wire.Write:
+		owner := message.Record.Owner.Name
+		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Record.Key) && (owner == "" || i.CanUseWriter(owner))
+	case *wire.Prepare:
+		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
+	case *wire.Fence:
+		return i.CanUseWriter(message.Writer.Name)
+	case *wire.ListOwned:
+		return i.CanUseWriter(message.Writer.Name)
+	case *wire.CloseWriter:
+		return i.CanUseWriter(message.Writer.Name)
+	case *wire.InspectWriters:
+		return i.CanOperate() || message.Name != "" && i.CanUseWriter(message.Name)
+	}
+	kind := message.Kind()
+	return firstReadKind <= kind && kind <= lastReadKind || i.CanOperate() && firstOperatorKind <= kind && kind <= lastOperatorKind
+}
+
+func newDeniedReply(request wire.Message) wire.Message {
+	switch request := request.(type) {
+	case *wire.Write:
+		return &wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.Prepare:
+		return &wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.Fence:
+		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.ListOwned:
+		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	}
+	return nil
+}
+
+// AuthorizeHTTP returns a handler that requires a credential of any role, except
+// for publicPaths. Without credentials it returns handler.
+func (c *Credentials) AuthorizeHTTP(handler http.Handler, publicPaths ...string) http.Handler {
+	if c == nil {
+		return handler
+	}
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if !slices.Contains(publicPaths, request.URL.Path) {
+			if err := checkHTTPPeer(request); err != nil {
+				http.Error(response, fmt.Sprintf("%s: %s", ErrDenied, err), http.StatusForbidden)
+				return
+			}
+		}
+		handler.ServeHTTP(response, request)
+	})
+}
+
+func checkHTTPPeer(request *http.Request) error {
+	if request.TLS == nil {
+		return errors.New("the request did not use TLS")
+	}
+	_, err := GetPeerIdentity(*request.TLS)
+	return err
+}

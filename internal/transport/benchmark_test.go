@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func BenchmarkNow(b *testing.B) {
+	for b.Loop() {
+		readClock()
+	}
+}
+
+func BenchmarkNowParallel(b *testing.B) {
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			readClock()
+		}
+	})
+}
+
+func BenchmarkStartAndStopTimer(b *testing.B) {
+	loop := NewLoop()
+	defer loop.Close()
+	b.ReportAllocs()
+	loop.Call(func() {
+		for index := range 10000 {
+			loop.After(time.Hour+time.Duration(index), func() {})
+		}
+		for b.Loop() {
+			loop.After(2*time.Hour, func() {}).Stop()
+		}
+	})
+}
+
+func BenchmarkRunBlocking(b *testing.B) {
+	loop, done := NewLoop(), make(chan struct{})
+	defer loop.Close()
+	remaining := b.N
+	var startNext func()
+	startNext = func() {
+		if remaining--; remaining < 0 {
+			close(done)
+			return
+		}
+		loop.RunBlocking(func() {}, startNext)
+	}
+	loop.Post(startNext)
+	<-done
+}
+
+// BenchmarkEcho measures round trips of 1 KB writes, one at a time and pipelined.
+func BenchmarkEcho(b *testing.B) {
+	for name, newPoller := range testPollers {
+		b.Run(name+"/sequential", func(b *testing.B) { runEchoBenchmark(b, newPoller, 1) })
+		b.Run(name+"/pipelined", func(b *testing.B) { runEchoBenchmark(b, newPoller, 256) })
+	}
+}
+
+func runEchoBenchmark(b *testing.B, newPoller func(*Loop) poller, window int) {
+	serverLoop, clientLoop := newLoop(newPoller), newLoop(newPoller)
+	defer serverLoop.Close()
+	defer clientLoop.Close()
+	address := startListener(b, NewNetwork(serverLoop, Config{}), newEchoHandler())
+	messages := make([]wire.Message, window)
+	for index := range messages {
+		messages[index] = &wire.Write{Record: record.Record{Key: "key", Value: make([]byte, 1000)}}
+	}
+	client, remaining, done := newRecordingHandler(), b.N, make(chan struct{})
+	client.onMessage = func(connection eventloop.Connection, message wire.Message) {
+		if remaining--; remaining > 0 {
+			connection.Send(message)
+		} else if remaining == 0 {
+			close(done)
+		}
+	}
+	b.ResetTimer()
+	dialAndSend(NewNetwork(clientLoop, Config{}), address, client, messages...)
+	<-done
+}
