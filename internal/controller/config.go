@@ -1,0 +1,103 @@
+// Package controller decides the ring, the voter sets and the writer epochs.
+//
+// A Controller runs in every node, where it joins the cluster, sends heartbeats
+// and forwards commands. On five nodes, or three, it also runs a Raft replica,
+// and on the Raft leader it detects failures and changes the ring. It is a
+// deterministic state machine: all methods run on the loop.
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// The causes that [Host.Fail] receives, wrapped.
+var (
+	// ErrRemoved means that the node has left the cluster.
+	ErrRemoved = errors.New("node was removed from the cluster")
+	// ErrRefused means that the cluster does not accept the node, for example
+	// because its data directory belongs to another cluster.
+	ErrRefused = errors.New("cluster refused the node")
+	// ErrWrongAddress means that the data directory belongs to a node at another address.
+	ErrWrongAddress = errors.New("data directory belongs to another address")
+)
+
+// Report is the state of a node's disk and ranges.
+type Report = wire.NodeReport
+
+// RangeReport is a node's progress in one range epoch.
+type RangeReport = wire.RangeReport
+
+// Store is the part of the node's storage that the controller uses. Its metadata
+// names start with "controller/". A crash keeps a prefix of the mutations.
+type Store interface {
+	PutMetadata(name string, value []byte)
+	DeleteMetadata(name string)
+	GetMetadata(name string) []byte
+	ScanMetadata(prefix string, visit func(name string, value []byte) bool)
+	Sync(done func())
+	CheckPosition(position record.Position) error
+}
+
+// Host is the node that a Controller runs in. New calls none of its methods.
+type Host interface {
+	// GetRing returns the newest adopted ring, or nil before the node has joined.
+	GetRing() *ring.Ring
+	// AdoptRing persists a ring and passes it on. It ignores old versions.
+	AdoptRing(next *ring.Ring)
+	// GetReport returns the current report.
+	GetReport() Report
+	// ConfirmDisk says that the leader's ring has the current disk ID, and that
+	// the leader knows no position that the disk lacks. It follows AdoptRing of
+	// that ring, once for each process and disk ID.
+	ConfirmDisk()
+	// InvalidateDisk reports evidence of a rollback. The node durably takes a new
+	// disk ID, and then calls [Controller.ReportNow].
+	InvalidateDisk(cause error)
+	// Fail stops the process. The controller has closed itself.
+	Fail(cause error)
+}
+
+// Config holds the dependencies and settings of a Controller.
+type Config struct {
+	Loop    eventloop.Loop
+	Network eventloop.Network
+	Store   Store
+	Host    Host
+	Logger  *slog.Logger
+	// Address is the advertised address, which identifies the node.
+	Address string
+	// Rack is the failure domain. A node without one is a domain of its own.
+	Rack          string
+	JoinAddresses []string
+
+	// DemoteAfter is how long a voter may be silent. The heartbeat interval and
+	// the election timeout are a third of it. The default is 3 s.
+	DemoteAfter time.Duration
+	// ReplaceAfter is how long a silent node keeps its arc. The leader's value
+	// applies. The default is 5 min.
+	ReplaceAfter time.Duration
+	// MaxCopiesPerNode limits the ranges that a node starts to receive at once.
+	// The default is 3.
+	MaxCopiesPerNode int
+	// SnapshotEntryCount is the number of Raft entries between compactions. The
+	// default is 256.
+	SnapshotEntryCount int
+}
+
+func (c *Config) setDefaults() {
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.DemoteAfter = cmp.Or(c.DemoteAfter, 3*time.Second)
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 5*time.Minute)
+	c.MaxCopiesPerNode = cmp.Or(c.MaxCopiesPerNode, 3)
+	c.SnapshotEntryCount = cmp.Or(c.SnapshotEntryCount, 256)
+}
+
+func (c *Config) getHeartbeatInterval() time.Duration { return c.DemoteAfter / 3 }

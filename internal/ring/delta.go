@@ -1,0 +1,96 @@
+package ring
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Delta is the difference between two versions of a ring. Its size does not
+// depend on the size of the cluster.
+type Delta struct {
+	BaseVersion, Version, Incarnation uint64
+	// Nodes holds the added and changed nodes.
+	Nodes        []Node   `json:",omitempty"`
+	RemovedNodes []NodeID `json:",omitempty"`
+	// Ranges is sorted, and replaces the ranges that it overlaps.
+	Ranges      []Range `json:",omitempty"`
+	Controllers []NodeID
+}
+
+// Equal reports whether r and other have the same fields.
+func (r *Range) Equal(other *Range) bool {
+	return r.Span == other.Span && r.Epoch == other.Epoch && r.Joining == other.Joining &&
+		slices.Equal(r.Voters, other.Voters) && slices.Equal(r.Previous, other.Previous) &&
+		slices.Equal(r.Learners, other.Learners) && slices.Equal(r.Target, other.Target)
+}
+
+// ComputeDelta returns the delta that turns base into next.
+func ComputeDelta(base, next *Ring) Delta {
+	delta := Delta{
+		BaseVersion: base.Version, Version: next.Version,
+		Incarnation: next.Incarnation, Controllers: next.Controllers,
+	}
+	for _, node := range next.Nodes {
+		if old := base.FindNode(node.ID); old == nil || *old != node {
+			delta.Nodes = append(delta.Nodes, node)
+		}
+	}
+	for _, node := range base.Nodes {
+		if next.FindNode(node.ID) == nil {
+			delta.RemovedNodes = append(delta.RemovedNodes, node.ID)
+		}
+	}
+	for index := range next.Ranges {
+		if current := &next.Ranges[index]; !current.Equal(base.FindRange(current.First)) {
+			delta.Ranges = append(delta.Ranges, *current)
+		}
+	}
+	return delta
+}
+
+// ApplyDeltas returns the valid ring that results from applying deltas to r in
+// order. It skips those that r already includes, and does not modify r.
+func (r *Ring) ApplyDeltas(deltas ...Delta) (*Ring, error) {
+	next := *r
+	next.Nodes, next.Ranges = slices.Clone(r.Nodes), slices.Clone(r.Ranges)
+	for _, delta := range deltas {
+		if delta.Version <= next.Version {
+			continue
+		}
+		if delta.BaseVersion != next.Version {
+			return nil, fmt.Errorf("delta applies to ring version %d, not %d", delta.BaseVersion, next.Version)
+		}
+		next.Version, next.Incarnation, next.Controllers = delta.Version, delta.Incarnation, delta.Controllers
+		next.applyNodes(&delta)
+		next.applyRanges(delta.Ranges)
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (r *Ring) applyNodes(delta *Delta) {
+	r.Nodes = slices.DeleteFunc(r.Nodes, func(node Node) bool { return slices.Contains(delta.RemovedNodes, node.ID) })
+	for _, node := range delta.Nodes {
+		index, exists := slices.BinarySearchFunc(r.Nodes, node.ID, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+		if exists {
+			r.Nodes[index] = node
+		} else {
+			r.Nodes = slices.Insert(r.Nodes, index, node)
+		}
+	}
+}
+
+func (r *Ring) applyRanges(changed []Range) {
+	remaining := changed
+	r.Ranges = slices.DeleteFunc(r.Ranges, func(old Range) bool {
+		for len(remaining) > 0 && remaining[0].Last < old.First {
+			remaining = remaining[1:]
+		}
+		return len(remaining) > 0 && remaining[0].Overlaps(old.Span)
+	})
+	r.Ranges = append(r.Ranges, changed...)
+	slices.SortFunc(r.Ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+}

@@ -1,0 +1,197 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+func init() {
+	register[OpenWriter]()
+	register[OpenWriterReply]()
+	register[Command]()
+	register[CommandReply]()
+}
+
+// OpenWriter asks any node for a new epoch of a writer name. It needs no Hello.
+// A retry is harmless: an epoch fences nothing until a writer uses it.
+type OpenWriter struct {
+	RequestID uint64
+	Name      string
+}
+
+// Kind implements Message.
+func (*OpenWriter) Kind() Kind { return 30 }
+
+// Transcode implements Message.
+func (m *OpenWriter) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	c.String(&m.Name)
+}
+
+// OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
+// for a retry, StatusFenced means that the name is retired, and StatusInvalid
+// that it is empty, too long or not UTF-8.
+type OpenWriterReply struct {
+	RequestID uint64
+	Status    Status
+	// Epoch is higher than every epoch issued before the request, for any name.
+	Epoch uint64
+}
+
+// Kind implements Message.
+func (*OpenWriterReply) Kind() Kind { return 31 }
+
+// Transcode implements Message.
+func (m *OpenWriterReply) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	Integer(c, &m.Status)
+	Integer(c, &m.Epoch)
+}
+
+// Action selects what a Command does.
+type Action string
+
+// The actions of a Command.
+const (
+	// ActionInit forms a cluster from Addresses. It is done when all have joined.
+	ActionInit Action = "init"
+	// ActionStatus sets CommandReply.Cluster.
+	ActionStatus Action = "status"
+	// ActionLeave moves the arc of the node at Address away. It is done when the node is removed.
+	ActionLeave Action = "leave"
+	// ActionStartMaintenance is done when the node at Address is safe to stop.
+	ActionStartMaintenance Action = "start-maintenance"
+	// ActionStopMaintenance lets the node at Address vote, and be replaced, again.
+	ActionStopMaintenance Action = "stop-maintenance"
+	// ActionRecover restarts the ranges, and the controller, that lost a quorum.
+	// It sets CommandReply.Recovered.
+	ActionRecover Action = "recover"
+	// ActionRaiseIncarnation makes every client reload its views and acquire its keys again.
+	ActionRaiseIncarnation Action = "raise-incarnation"
+	// ActionOpenWriter does what OpenWriter does, and sets CommandReply.Epoch.
+	ActionOpenWriter Action = "open-writer"
+	// ActionListWriters sets CommandReply.Writers.
+	ActionListWriters Action = "list-writers"
+	// ActionRetireWriter refuses every later OpenWriter of Name. CommandReply.Epoch
+	// is a new epoch, with which the caller fences the name and releases its keys.
+	ActionRetireWriter Action = "retire-writer"
+)
+
+// Command is an operator's request to the controller. Any node accepts it, with
+// no Hello, and answers within about 3 s. Every command may be repeated: the
+// caller does so on StatusUnavailable, and on StatusOK until IsDone.
+type Command struct {
+	RequestID uint64
+	Action    Action
+	// Address is the advertised address of the node to act on.
+	Address string `json:",omitempty"`
+	// Addresses lists the nodes of a new cluster.
+	Addresses []string `json:",omitempty"`
+	// ClusterID is the random, non-zero ID of a new cluster. It tells a repeated
+	// ActionInit, which succeeds, from a second one, which gets StatusInvalid.
+	ClusterID uint64 `json:",omitempty"`
+	// Name is the writer name to act on.
+	Name string `json:",omitempty"`
+	// IsDryRun makes ActionRecover list the ranges and change nothing.
+	IsDryRun bool `json:",omitempty"`
+}
+
+// Kind implements Message.
+func (*Command) Kind() Kind { return 80 }
+
+// Transcode implements Message.
+func (m *Command) Transcode(c *Codec) { c.JSON(m) }
+
+// CommandReply answers Command. StatusInvalid is final.
+type CommandReply struct {
+	RequestID uint64
+	Status    Status
+	// Message is the reason for a failure, or what an unfinished command waits for.
+	Message string `json:",omitempty"`
+	IsDone  bool
+	// RemainingSlots counts the slots that a leaving node still has a role in.
+	RemainingSlots int              `json:",omitempty"`
+	Epoch          uint64           `json:",omitempty"`
+	Cluster        *ClusterStatus   `json:",omitempty"`
+	Writers        []WriterStatus   `json:",omitempty"`
+	Recovered      []RecoveredRange `json:",omitempty"`
+}
+
+// Kind implements Message.
+func (*CommandReply) Kind() Kind { return 81 }
+
+// Transcode implements Message.
+func (m *CommandReply) Transcode(c *Codec) { c.JSON(m) }
+
+// ClusterStatus is the output of `ringkv status --json`. Nodes appear by address.
+type ClusterStatus struct {
+	// IsHealthy means that every range has 3 voters, no change is under way, and
+	// every voter and controller replica answered after the request began, intact
+	// and caught up. It is true exactly if Problems is empty.
+	IsHealthy bool `json:"healthy"`
+	// Problems says what is wrong, and what an operator can do.
+	Problems    []string `json:"problems"`
+	ClusterID   uint64   `json:"cluster_id,string"`
+	RingVersion uint64   `json:"ring_version"`
+	Incarnation uint64   `json:"incarnation"`
+	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
+	Leader string        `json:"leader"`
+	Nodes  []NodeStatus  `json:"nodes"`
+	Ranges []RangeStatus `json:"ranges"`
+}
+
+// NodeStatus describes one node in a ClusterStatus.
+type NodeStatus struct {
+	ID           ring.NodeID    `json:"id"`
+	Address      string         `json:"address"`
+	Rack         string         `json:"rack"`
+	State        ring.NodeState `json:"state"`
+	IsController bool           `json:"controller"`
+	// HasAnswered means that the node reported after the request began.
+	HasAnswered bool `json:"answered"`
+	IsDiskFull  bool `json:"disk_full"`
+	// SlotCount counts the slots in which the node votes.
+	SlotCount   int   `json:"slot_count"`
+	StoredBytes int64 `json:"stored_bytes"`
+	FreeBytes   int64 `json:"free_bytes"`
+	// Lag is the highest lag of the ranges in which the node votes.
+	Lag time.Duration `json:"lag_ns"`
+}
+
+// RangeStatus describes one range in a ClusterStatus.
+type RangeStatus struct {
+	FirstSlot ring.Slot `json:"first_slot"`
+	LastSlot  ring.Slot `json:"last_slot"`
+	Epoch     uint64    `json:"epoch"`
+	Voters    []string  `json:"voters"`
+	Learners  []string  `json:"learners"`
+	Target    []string  `json:"target"`
+	// IsChanging means that a voter is being added or removed.
+	IsChanging  bool         `json:"changing"`
+	StoredBytes int64        `json:"stored_bytes"`
+	Copies      []CopyStatus `json:"copies,omitempty"`
+}
+
+// CopyStatus is the progress of one learner.
+type CopyStatus struct {
+	Address        string `json:"address"`
+	CopiedBytes    int64  `json:"copied_bytes"`
+	RemainingBytes int64  `json:"remaining_bytes"`
+}
+
+// WriterStatus is the last epoch issued for a writer name.
+type WriterStatus struct {
+	Name      string `json:"name"`
+	Epoch     uint64 `json:"epoch"`
+	IsRetired bool   `json:"retired"`
+}
+
+// RecoveredRange is a range that ActionRecover restarted from one node.
+type RecoveredRange struct {
+	FirstSlot ring.Slot `json:"first_slot"`
+	LastSlot  ring.Slot `json:"last_slot"`
+	Source    string    `json:"source"`
+	// Loss says what may be lost.
+	Loss string `json:"loss"`
+}

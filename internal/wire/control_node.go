@@ -1,0 +1,240 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+func init() {
+	register[Heartbeat]()
+	register[HeartbeatReply]()
+	register[Redirect]()
+	register[Inspect]()
+	register[InspectReply]()
+	register[ForwardedCommand]()
+	register[ForwardedReply]()
+	register[RaftEnvelope]()
+}
+
+// NodeReport is the state of a node's disk and ranges.
+type NodeReport struct {
+	// DiskID is durable and not zero.
+	DiskID uint64
+	// Position is the end of the durable log.
+	Position   record.Position
+	IsDiskFull bool
+	// FreeBytes is zero or negative if unknown.
+	StoredBytes, FreeBytes int64
+	// Ranges has one element for each range in which the node is a voter or a learner.
+	Ranges []RangeReport
+}
+
+// RangeReport is a node's progress in one range epoch.
+type RangeReport struct {
+	Epoch                    uint64
+	IsCaughtUp               bool
+	Lag                      time.Duration
+	StoredBytes, CopiedBytes int64
+}
+
+func transcodeRangeReport(c *Codec, report *RangeReport) {
+	Integer(c, &report.Epoch)
+	c.Flags(&report.IsCaughtUp)
+	Integer(c, &report.Lag)
+	Integer(c, &report.StoredBytes)
+	Integer(c, &report.CopiedBytes)
+}
+
+// Heartbeat goes from a node to the controller leader. The first one on a
+// connection only opens a session; its report does not count.
+type Heartbeat struct {
+	// ClusterID and Node are zero before the sender has joined.
+	ClusterID     uint64
+	Node          ring.NodeID
+	Address, Rack string
+	RingVersion   uint64
+	// ReplicaID is the Raft ID that the sender has, or would take.
+	ReplicaID uint64
+	// Session, CheckedPosition and Probe repeat the last HeartbeatReply.
+	Session         uint64
+	CheckedPosition record.Position
+	Probe           uint64
+	// IsConfirmed means that a leader has confirmed Report.DiskID to this process.
+	IsConfirmed bool
+	Report      NodeReport
+}
+
+// Kind implements Message.
+func (*Heartbeat) Kind() Kind { return 60 }
+
+// Transcode implements Message.
+func (m *Heartbeat) Transcode(c *Codec) {
+	Integer(c, &m.ClusterID)
+	Integer(c, &m.Node)
+	c.String(&m.Address)
+	c.String(&m.Rack)
+	Integer(c, &m.RingVersion)
+	Integer(c, &m.ReplicaID)
+	Integer(c, &m.Session)
+	c.Position(&m.CheckedPosition)
+	Integer(c, &m.Probe)
+	c.Flags(&m.IsConfirmed, &m.Report.IsDiskFull)
+	Integer(c, &m.Report.DiskID)
+	c.Position(&m.Report.Position)
+	Integer(c, &m.Report.StoredBytes)
+	Integer(c, &m.Report.FreeBytes)
+	List(c, &m.Report.Ranges, transcodeRangeReport)
+}
+
+// HeartbeatReply answers a Heartbeat. The leader also sends it unasked.
+type HeartbeatReply struct {
+	Session uint64
+	// DiskID is the receiver's disk ID in the leader's ring, and Position is the
+	// last position reported for that disk.
+	DiskID   uint64
+	Position record.Position
+	Probe    uint64
+	// NeedsReport asks for a Heartbeat at once.
+	NeedsReport bool
+	// IsConfirmed means that a controller majority has recorded the receiver's position.
+	IsConfirmed bool
+	// IsReplica says whether the receiver's ReplicaID is a Raft member at AppliedIndex.
+	IsReplica    bool
+	AppliedIndex uint64
+	RingVersion  uint64
+	// Ring, or else Deltas, bring the receiver to RingVersion.
+	Ring   *ring.Ring
+	Deltas []ring.Delta
+}
+
+// Kind implements Message.
+func (*HeartbeatReply) Kind() Kind { return 61 }
+
+// Transcode implements Message.
+func (m *HeartbeatReply) Transcode(c *Codec) {
+	Integer(c, &m.Session)
+	Integer(c, &m.DiskID)
+	c.Position(&m.Position)
+	Integer(c, &m.Probe)
+	hasRing := m.Ring != nil
+	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica, &hasRing)
+	Integer(c, &m.AppliedIndex)
+	Integer(c, &m.RingVersion)
+	if hasRing {
+		c.JSON(&m.Ring)
+	}
+	List(c, &m.Deltas, func(c *Codec, delta *ring.Delta) { c.JSON(delta) })
+}
+
+// Redirect answers a Heartbeat that the sender does not accept.
+type Redirect struct {
+	// LeaderAddress is empty if the sender knows no leader.
+	LeaderAddress string
+	// Refusal is the leader's reason why the receiver cannot be in its cluster.
+	Refusal string
+	// IsRemoved means that the receiver left the cluster in or before RingVersion.
+	IsRemoved   bool
+	RingVersion uint64
+}
+
+// Kind implements Message.
+func (*Redirect) Kind() Kind { return 62 }
+
+// Transcode implements Message.
+func (m *Redirect) Transcode(c *Codec) { c.JSON(m) }
+
+// Inspect asks a node for its identity. A leader sends it to announce itself.
+type Inspect struct {
+	// LeaderAddress is set only by a leader.
+	LeaderAddress          string
+	ClusterID, RingVersion uint64
+	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion.
+	NeedsRing bool
+}
+
+// Kind implements Message.
+func (*Inspect) Kind() Kind { return 63 }
+
+// Transcode implements Message.
+func (m *Inspect) Transcode(c *Codec) { c.JSON(m) }
+
+// InspectReply answers Inspect.
+type InspectReply struct {
+	Address, Rack     string
+	ClusterID, DiskID uint64
+	HasLeader         bool
+	// AppliedIndex is zero unless the sender runs a voting controller replica.
+	AppliedIndex uint64
+	Ring         *ring.Ring
+}
+
+// Kind implements Message.
+func (*InspectReply) Kind() Kind { return 64 }
+
+// Transcode implements Message.
+func (m *InspectReply) Transcode(c *Codec) { c.JSON(m) }
+
+// ForwardedCommand carries a Command between nodes.
+type ForwardedCommand struct {
+	Command Command
+	// IsFormation addresses the node chosen to form a Raft group, not the leader.
+	IsFormation bool
+}
+
+// Kind implements Message.
+func (*ForwardedCommand) Kind() Kind { return 65 }
+
+// Transcode implements Message.
+func (m *ForwardedCommand) Transcode(c *Codec) { c.JSON(m) }
+
+// ForwardedReply answers ForwardedCommand.
+type ForwardedReply struct {
+	Reply CommandReply
+}
+
+// Kind implements Message.
+func (*ForwardedReply) Kind() Kind { return 66 }
+
+// Transcode implements Message.
+func (m *ForwardedReply) Transcode(c *Codec) { c.JSON(m) }
+
+// WriteStamp says how many Raft writes a controller replica has made durable.
+type WriteStamp struct {
+	ReplicaID uint64
+	// ProcessID is random for each start of the replica.
+	ProcessID  uint64
+	WriteCount uint64
+}
+
+// RaftEnvelope goes from one controller replica to another.
+type RaftEnvelope struct {
+	ClusterID   uint64
+	FromAddress string
+	From, To    uint64
+	// Stamps holds the highest stamp that the sender knows of each replica.
+	Stamps []WriteStamp
+	// NeedsStamps asks for an envelope in return.
+	NeedsStamps bool
+	// Payload is a raftpb.Message, or empty.
+	Payload []byte
+}
+
+// Kind implements Message.
+func (*RaftEnvelope) Kind() Kind { return 67 }
+
+// Transcode implements Message.
+func (m *RaftEnvelope) Transcode(c *Codec) {
+	Integer(c, &m.ClusterID)
+	c.String(&m.FromAddress)
+	Integer(c, &m.From)
+	Integer(c, &m.To)
+	List(c, &m.Stamps, func(c *Codec, stamp *WriteStamp) {
+		Integer(c, &stamp.ReplicaID)
+		Integer(c, &stamp.ProcessID)
+		Integer(c, &stamp.WriteCount)
+	})
+	c.Flags(&m.NeedsStamps)
+	c.Bytes(&m.Payload)
+}
