@@ -1,0 +1,146 @@
+package ringkv
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// Future is the outcome of an asynchronous write. It need not be waited for.
+type Future struct {
+	operation writer.Operation
+	writer    *Writer
+	// result is immutable once isDone is set.
+	result writer.Result
+	isDone atomic.Bool
+	// isReported is set once Wait has returned the result.
+	isReported atomic.Bool
+
+	mutex sync.Mutex
+	// done is created on demand, since most futures are never waited for.
+	done     chan struct{}
+	callback func(Version, error)
+}
+
+var (
+	closedChannel = func() chan struct{} {
+		channel := make(chan struct{})
+		close(channel)
+		return channel
+	}()
+	errWithdrawn = fmt.Errorf("%w: no quorum took the write before it was cancelled", ErrUnavailable)
+)
+
+// Done returns a channel that is closed once the write is saved or has failed.
+func (f *Future) Done() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isDone.Load() {
+		return closedChannel
+	}
+	if f.done == nil {
+		f.done = make(chan struct{})
+	}
+	return f.done
+}
+
+// Wait returns the version of the saved write, or its error. If ctx ends first, Wait
+// returns ErrOutcomeUnknown and the write goes on.
+func (f *Future) Wait(ctx context.Context) (Version, error) {
+	if !f.isDone.Load() {
+		select {
+		case <-f.Done():
+		case <-ctx.Done():
+			return Version{}, f.describeError(newContextError(ctx))
+		}
+	}
+	f.isReported.Store(true)
+	return f.result.Version, f.result.Err
+}
+
+// OnDone has callback called once with the outcome, at once if the write is complete.
+// It replaces any earlier callback. It may run on the client's event loop, so it must
+// return quickly and call nothing of the client that blocks.
+func (f *Future) OnDone(callback func(Version, error)) {
+	f.mutex.Lock()
+	isDone := f.isDone.Load()
+	f.callback = callback
+	f.mutex.Unlock()
+	if isDone {
+		callback(f.result.Version, f.result.Err)
+	}
+}
+
+// WasFound reports whether the write is saved and its key had a value just before it.
+func (f *Future) WasFound() bool { return f.isDone.Load() && f.result.WasLive }
+
+// Cancel stops the retries of an incomplete write, which then fails promptly: with
+// ErrUnavailable if it could be withdrawn, and otherwise with ErrOutcomeUnknown.
+func (f *Future) Cancel() { f.cancel(errWithdrawn) }
+
+func (f *Future) cancel(cause error) {
+	if !f.isDone.Load() {
+		f.writer.client.loop.Post(func() { f.writer.core.Cancel(&f.operation, cause) })
+	}
+}
+
+// waitOrCancel returns the result of a blocking call, which ctx or Config.Timeout ends.
+func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
+	client, core := f.writer.client, f.writer.core
+	timer := time.NewTimer(client.config.Timeout)
+	defer timer.Stop()
+	for done := f.Done(); ; {
+		select {
+		case <-done:
+			return f.result
+		case <-ctx.Done():
+			f.cancel(newContextError(ctx))
+			<-done
+			return f.result
+		case <-timer.C:
+			_, hasDeadline := ctx.Deadline()
+			client.loop.Post(func() {
+				if !hasDeadline || core.CanWithdraw(&f.operation) {
+					core.Cancel(&f.operation, fmt.Errorf("%w: no quorum within %v", ErrUnavailable, client.config.Timeout))
+				}
+			})
+		}
+	}
+}
+
+func newContextError(ctx context.Context) error {
+	return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+}
+
+func (f *Future) describeError(cause error) error {
+	return fmt.Errorf("%v %.64q: %w", f.operation.Kind, f.operation.Key, cause)
+}
+
+func (f *Future) complete(result writer.Result) {
+	if result.Err != nil {
+		result.Err = f.describeError(result.Err)
+	}
+	f.result = result
+	if result.Err != nil && f.operation.IsAsync {
+		f.writer.failures.add(f)
+	}
+	f.mutex.Lock()
+	f.isDone.Store(true)
+	done, callback := f.done, f.callback
+	f.mutex.Unlock()
+	if done != nil {
+		close(done)
+	}
+	if callback != nil {
+		callback(result.Version, result.Err)
+	}
+}
+
+// futureHandler keeps writer.Handler out of the method set of Future.
+type futureHandler Future
+
+func (h *futureHandler) HandleResult(result writer.Result) { (*Future)(h).complete(result) }

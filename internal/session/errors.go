@@ -1,0 +1,14 @@
+package session
+
+import "errors"
+
+// Errors that the read and write sides share. The root package documents and exports them.
+var (
+	ErrUnavailable = errors.New("cluster unavailable")
+	ErrOverloaded  = errors.New("overloaded")
+	ErrTooLarge    = errors.New("too large")
+	ErrDenied      = errors.New("permission denied")
+	ErrClosed      = errors.New("closed")
+	// ErrRefused means that a node closed the connection with a wire.Refusal.
+	ErrRefused = errors.New("connection refused by the node")
+)

@@ -1,0 +1,87 @@
+package session
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func (s *Session) newHello() *wire.Hello {
+	if s.ring == nil {
+		return &wire.Hello{}
+	}
+	return &wire.Hello{ClusterID: s.ring.ClusterID, RingVersion: s.ring.Version}
+}
+
+// listPeers returns the peers in the order of their IDs.
+func (s *Session) listPeers() []*peer {
+	peers := make([]*peer, 0, len(s.peers))
+	for _, id := range slices.Sorted(maps.Keys(s.peers)) {
+		peers = append(peers, s.peers[id])
+	}
+	return peers
+}
+
+// refreshRing asks one of the nodes that announced a newer ring for it, and
+// another after each SuspectAfter until it arrives.
+func (s *Session) refreshRing() {
+	if s.refreshTimer != nil || s.isClosed {
+		return
+	}
+	sources := slices.DeleteFunc(s.listPeers(), func(source *peer) bool {
+		return source.announcedVersion <= s.ring.Version
+	})
+	if len(sources) == 0 {
+		return
+	}
+	sources[s.loop.Random().IntN(len(sources))].probe()
+	s.refreshTimer = s.loop.After(s.config.SuspectAfter, func() {
+		s.refreshTimer = nil
+		s.refreshRing()
+	})
+}
+
+// checkRing returns an error if candidate is malformed or of another cluster. Nil is valid.
+func (s *Session) checkRing(candidate *ring.Ring) error {
+	if candidate == nil {
+		return nil
+	}
+	if s.ring != nil && candidate.ClusterID != s.ring.ClusterID {
+		return fmt.Errorf("ring is of cluster %x, expected %x", candidate.ClusterID, s.ring.ClusterID)
+	}
+	return candidate.Validate()
+}
+
+// adoptRing installs current, if it is newer than the Session's ring.
+func (s *Session) adoptRing(current *ring.Ring) {
+	previous := s.ring
+	if current == nil || previous != nil && current.Version <= previous.Version {
+		return
+	}
+	s.ring = current
+	stopTimer(&s.refreshTimer)
+	for _, listener := range s.listeners {
+		listener.HandleRing(previous, current)
+	}
+	for _, target := range s.listPeers() {
+		if target.findNode() == nil {
+			s.removePeer(target)
+		} else if target.isSilent {
+			target.redial()
+		}
+	}
+	s.refreshRing()
+}
+
+func (s *Session) removePeer(target *peer) {
+	hasMessages := target.connection != nil || target.hasDroppedMessage
+	target.close()
+	delete(s.peers, target.id)
+	s.discovery.start()
+	if hasMessages {
+		target.announceDisconnect()
+	}
+}

@@ -1,0 +1,282 @@
+// Package writer is the client's write side: ownership, versions, coalescing,
+// retries and hedging.
+//
+// It is a deterministic state machine. Call every method on the loop, except
+// [Writer.Reserve].
+package writer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Config configures a Dispatcher. A zero limit or duration selects its default.
+type Config struct {
+	Loop    eventloop.Loop
+	Session *session.Session
+	// OnSaved, if set, receives each saved record and the time at which its version
+	// was first sent. The record's operations complete when it calls done.
+	OnSaved func(saved record.Record, startTime time.Duration, done func())
+
+	// MinHedgeDelay (2 ms) and MaxHedgeDelay (1 s) bound the wait for an origin.
+	MinHedgeDelay, MaxHedgeDelay time.Duration
+	// MaxRetryDelay (200 ms) bounds the backoff after refusals.
+	MaxRetryDelay time.Duration
+	// RequestTimeout (10 s) is when a request that a live node ignores counts as lost.
+	RequestTimeout time.Duration
+	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes.
+	FenceTimeout time.Duration
+	// MaxNodeRequests (1,024) and MaxNodeBytes (8 MiB) bound what is outstanding at one node.
+	MaxNodeRequests, MaxNodeBytes int
+}
+
+// Stats is a snapshot of a Dispatcher's counters.
+type Stats struct {
+	// SavedWrites and FailedWrites count operations. CoalescedWrites is the part of
+	// SavedWrites for which a later operation's record was sent.
+	SavedWrites, FailedWrites, CoalescedWrites uint64
+	// Prepares counts phase 1 requests.
+	Prepares uint64
+	// Hedges counts requests sent while an earlier attempt was outstanding.
+	Hedges uint64
+	// Retries counts attempts that were refused or lost.
+	Retries             uint64
+	OutstandingRequests int
+	PendingBytes        int64
+	HedgeDelay          time.Duration
+}
+
+// Dispatcher sends the requests of all Writers of one Session. They share its
+// knowledge of the nodes and its limits.
+type Dispatcher struct {
+	config   Config
+	loop     eventloop.Loop
+	session  *session.Session
+	writers  []*Writer
+	origins  map[ring.NodeID]*origin
+	requests map[uint64]*request
+	schedule schedule
+	hedging  hedgePolicy
+	// originOffset makes different clients prefer different origins for a slot.
+	originOffset int
+	// checkTimer is set while any request is outstanding.
+	checkTimer eventloop.Timer
+	stats      Stats
+	isClosed   bool
+
+	// These save allocations on the write path.
+	freeRequests        []*request
+	freeQueues          []*keyQueue
+	freeAcknowledgement *acknowledgement
+	write               wire.Write
+}
+
+const (
+	// checkInterval is the period of checkOrigins.
+	checkInterval = 50 * time.Millisecond
+	// maxFreeObjects bounds each free list.
+	maxFreeObjects = 4096
+)
+
+// request is a message that awaits its reply.
+type request struct {
+	link   link[request]
+	id     uint64
+	origin *origin
+	sentAt time.Duration
+	bytes  int
+	// done receives the reply to a request that is not for a key, or nil if it was lost.
+	done func(reply wire.Message)
+
+	key *keyState
+	// round is the keyQueue.round that the request belongs to.
+	round uint64
+	// batchID is the keyQueue.batchID of a Write, and zero for a Prepare.
+	batchID uint64
+}
+
+// NewDispatcher returns a Dispatcher that listens to config.Session.
+func NewDispatcher(config Config) *Dispatcher {
+	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 2*time.Millisecond)
+	config.MaxHedgeDelay = cmp.Or(config.MaxHedgeDelay, time.Second)
+	config.MaxRetryDelay = cmp.Or(config.MaxRetryDelay, 200*time.Millisecond)
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
+	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
+	config.MaxNodeRequests = cmp.Or(config.MaxNodeRequests, 1024)
+	config.MaxNodeBytes = cmp.Or(config.MaxNodeBytes, 8<<20)
+	d := &Dispatcher{
+		config:       config,
+		loop:         config.Loop,
+		session:      config.Session,
+		origins:      map[ring.NodeID]*origin{},
+		requests:     map[uint64]*request{},
+		schedule:     schedule{loop: config.Loop},
+		hedging:      newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
+		originOffset: config.Loop.Random().IntN(ring.SlotCount),
+	}
+	d.schedule.onTimer = d.schedule.runDueQueues
+	d.session.AddListener(d)
+	return d
+}
+
+// GetStats returns the current counters.
+func (d *Dispatcher) GetStats() Stats {
+	stats := d.stats
+	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.hedging.getDelay()
+	for _, writer := range d.writers {
+		stats.PendingBytes += writer.pendingBytes.Load()
+	}
+	return stats
+}
+
+// Close closes every Writer.
+func (d *Dispatcher) Close() {
+	d.isClosed = true
+	for len(d.writers) > 0 {
+		d.writers[0].Close()
+	}
+}
+
+// addRequest registers a request of byteCount bytes to target. The caller sends it.
+func (d *Dispatcher) addRequest(target *origin, byteCount int) *request {
+	added := takeFreeObject(&d.freeRequests)
+	added.id, added.origin, added.sentAt, added.bytes = d.session.NewRequestID(), target, d.loop.Now(), byteCount
+	d.requests[added.id] = added
+	target.requests.pushBack(&added.link, added)
+	target.outstandingBytes += byteCount
+	if d.checkTimer == nil {
+		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
+	}
+	return added
+}
+
+// sendRequest sends the message that build returns. done gets the reply, or nil if it is lost.
+func (d *Dispatcher) sendRequest(id ring.NodeID, build func(requestID uint64) wire.Message, done func(reply wire.Message)) {
+	added := d.addRequest(d.getOrigin(id), 0)
+	added.done = done
+	d.session.Send(id, build(added.id))
+}
+
+// finishRequest passes reply, or nil for a lost request, to its sender.
+func (d *Dispatcher) finishRequest(finished *request, reply wire.Message) {
+	delete(d.requests, finished.id)
+	finished.link.unlink()
+	finished.origin.outstandingBytes -= finished.bytes
+	// Waiting keys go first, so that a hot key cannot keep the capacity that it frees.
+	if reply != nil {
+		d.resumeWaitingQueues(finished.origin)
+	}
+	if finished.done != nil {
+		finished.done(reply)
+	} else if queue := finished.key.queue; queue != nil {
+		queue.handleReply(finished, reply)
+	}
+	putFreeObject(&d.freeRequests, finished)
+}
+
+// HandleMessage implements session.Listener.
+func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
+	var requestID uint64
+	switch message := message.(type) {
+	case *wire.WriteReply:
+		requestID = message.RequestID
+	case *wire.PrepareReply:
+		requestID = message.RequestID
+	case *wire.FenceReply:
+		requestID = message.RequestID
+	case *wire.ListOwnedReply:
+		requestID = message.RequestID
+	case *wire.OpenWriterReply:
+		requestID = message.RequestID
+	default:
+		return false
+	}
+	if answered := d.requests[requestID]; answered != nil && answered.origin.id == id {
+		answered.origin.lastReplyAt = d.loop.Now()
+		d.finishRequest(answered, message)
+	}
+	return true
+}
+
+// HandleDisconnect implements session.Listener.
+func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
+	if target := d.origins[id]; target != nil {
+		for _, lost := range target.requests.listElements() {
+			d.finishRequest(lost, nil)
+		}
+		d.redirectWaitingQueues(target)
+	}
+}
+
+// HandleSuspicion implements session.Listener. It hedges everything outstanding at id.
+func (d *Dispatcher) HandleSuspicion(id ring.NodeID) {
+	target := d.origins[id]
+	if target == nil {
+		return
+	}
+	for _, outstanding := range target.requests.listElements() {
+		if key := outstanding.key; key != nil && key.queue != nil && key.queue.round == outstanding.round {
+			key.queue.advance()
+		}
+	}
+	d.redirectWaitingQueues(target)
+}
+
+// HandleRing implements session.Listener.
+func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
+	for _, writer := range d.writers {
+		if previous != nil && previous.Incarnation != current.Incarnation {
+			writer.forgetGenerations()
+		}
+		for _, queue := range writer.activeQueues.listElements() {
+			if queue.attemptCount == 0 {
+				queue.advance()
+			}
+		}
+	}
+}
+
+// checkOrigins probes nodes that have stopped answering, and gives up on old requests.
+func (d *Dispatcher) checkOrigins() {
+	now := d.loop.Now()
+	for _, id := range slices.Sorted(maps.Keys(d.origins)) {
+		target := d.origins[id]
+		for oldest := target.requests.getFirst(); oldest != nil && now-oldest.sentAt > d.config.RequestTimeout; oldest = target.requests.getFirst() {
+			d.finishRequest(oldest, nil)
+		}
+		if target.getSilence(now) >= checkInterval {
+			d.session.Probe(id)
+			d.redirectWaitingQueues(target)
+		}
+		d.resumeWaitingQueues(target)
+	}
+	d.checkTimer = nil
+	if len(d.requests) > 0 && !d.isClosed {
+		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
+	}
+}
+
+func takeFreeObject[T any](free *[]*T) *T {
+	if len(*free) == 0 {
+		return new(T)
+	}
+	object := (*free)[len(*free)-1]
+	*free = (*free)[:len(*free)-1]
+	return object
+}
+
+func putFreeObject[T any](free *[]*T, object *T) {
+	var zero T
+	*object = zero
+	if len(*free) < maxFreeObjects {
+		*free = append(*free, object)
+	}
+}

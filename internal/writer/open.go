@@ -1,0 +1,199 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// openHedgeDelay is the wait for an epoch before another node is asked too.
+	openHedgeDelay = 250 * time.Millisecond
+	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
+	controlRetryDelay = 50 * time.Millisecond
+)
+
+// opening gets an epoch for a name, and then fences the lower epochs.
+type opening struct {
+	dispatcher *Dispatcher
+	name       string
+	options    Options
+	// done is nil once it has been called, or the opening is cancelled.
+	done  func(*Writer, error)
+	timer eventloop.Timer
+
+	writer        *Writer
+	fenceDeadline time.Duration
+	fenceStates   map[ring.NodeID]fenceState
+	// outstandingCount is the number of nodes in fenceOutstanding.
+	outstandingCount int
+}
+
+type fenceState uint8
+
+const (
+	fenceUnsent fenceState = iota
+	fenceOutstanding
+	fenceFailed
+	fenceDone
+)
+
+// OpenWriter gets a new epoch for name and fences its predecessors. It retries until
+// done is called, which is never from within a call, or until cancel is. The Session
+// must have a ring.
+func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func()) {
+	o := &opening{dispatcher: d, name: name, options: options, done: done}
+	o.requestEpoch()
+	return o.cancel
+}
+
+func (o *opening) cancel() {
+	if o.done != nil && o.writer != nil {
+		o.writer.Close()
+	}
+	o.done = nil
+}
+
+func (o *opening) finish(writer *Writer, err error) {
+	if done := o.done; done != nil {
+		o.done = nil
+		done(writer, err)
+	}
+}
+
+func (o *opening) setTimer(delay time.Duration, callback func()) {
+	if o.timer != nil {
+		o.timer.Stop()
+	}
+	o.timer = o.dispatcher.loop.After(delay, callback)
+}
+
+func (o *opening) needsEpoch() bool {
+	return o.done != nil && o.writer == nil && !o.dispatcher.isClosed
+}
+
+// requestEpoch asks a random node. A duplicate request only wastes an epoch.
+func (o *opening) requestEpoch() {
+	if !o.needsEpoch() {
+		return
+	}
+	d := o.dispatcher
+	nodes := d.session.GetRing().Nodes
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node ring.Node) bool {
+		return !session.IsRunning(&node) || d.session.IsSuspected(node.ID)
+	})
+	if len(candidates) == 0 {
+		candidates = nodes
+	}
+	id := candidates[d.loop.Random().IntN(len(candidates))].ID
+	d.sendRequest(id, func(requestID uint64) wire.Message {
+		return &wire.OpenWriter{RequestID: requestID, Name: o.name}
+	}, o.handleEpoch)
+	o.setTimer(openHedgeDelay, o.requestEpoch)
+}
+
+func (o *opening) handleEpoch(message wire.Message) {
+	if !o.needsEpoch() {
+		return
+	}
+	reply, isReply := message.(*wire.OpenWriterReply)
+	if !isReply {
+		reply = &wire.OpenWriterReply{Status: wire.StatusUnknown}
+	}
+	switch d := o.dispatcher; reply.Status {
+	case wire.StatusOK:
+		o.writer = newWriter(d, record.Writer{Name: o.name, Epoch: reply.Epoch}, o.options)
+		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
+		o.fenceStates = map[ring.NodeID]fenceState{}
+		o.sendFences()
+	case wire.StatusFenced:
+		o.finish(nil, fmt.Errorf("%w: the name is retired", ErrFenced))
+	case wire.StatusDenied:
+		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
+	case wire.StatusInvalid:
+		o.finish(nil, fmt.Errorf("the controller rejected the name %q as invalid", o.name))
+	default:
+		o.setTimer(controlRetryDelay, o.requestEpoch)
+	}
+}
+
+// sendFences runs periodically, past the end of OpenWriter if necessary, until every
+// range has a quorum that refuses the predecessors.
+func (o *opening) sendFences() {
+	d := o.dispatcher
+	if o.writer.stopCause == nil {
+		nodes := d.session.GetRing().Nodes
+		for index := range nodes {
+			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && session.IsRunning(&nodes[index]) {
+				o.sendFence(nodes[index].ID)
+			}
+		}
+	}
+	o.checkFences()
+	switch {
+	case o.done != nil:
+		o.setTimer(controlRetryDelay, o.sendFences)
+	case o.writer.stopCause == nil && !o.hasQuorums():
+		o.setTimer(d.config.FenceTimeout, o.sendFences)
+	}
+}
+
+func (o *opening) sendFence(id ring.NodeID) {
+	o.fenceStates[id] = fenceOutstanding
+	o.outstandingCount++
+	o.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
+		return &wire.Fence{RequestID: requestID, Writer: o.writer.identity}
+	}, func(message wire.Message) {
+		o.fenceStates[id] = fenceFailed
+		if reply, isReply := message.(*wire.FenceReply); isReply && reply.Status == wire.StatusOK {
+			o.fenceStates[id] = fenceDone
+		} else if isReply && reply.Status == wire.StatusFenced {
+			o.writer.markFenced()
+		}
+		o.outstandingCount--
+		o.checkFences()
+	})
+}
+
+// checkFences ends OpenWriter once no more can be gained by waiting.
+func (o *opening) checkFences() {
+	if o.done == nil {
+		return
+	}
+	if cause := o.writer.stopCause; cause != nil {
+		o.writer.Close()
+		o.finish(nil, cause)
+	} else if o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode() && o.hasQuorums() {
+		o.finish(o.writer, nil)
+	}
+}
+
+func (o *opening) awaitsReachableNode() bool {
+	if o.outstandingCount == 0 {
+		return false
+	}
+	return slices.ContainsFunc(o.dispatcher.session.GetRing().Nodes, func(node ring.Node) bool {
+		return o.fenceStates[node.ID] == fenceOutstanding && !o.dispatcher.session.IsSuspected(node.ID)
+	})
+}
+
+func (o *opening) hasQuorums() bool {
+	for _, placement := range o.dispatcher.session.GetRing().Ranges {
+		fencedCount := 0
+		for _, id := range placement.Voters {
+			if o.fenceStates[id] == fenceDone {
+				fencedCount++
+			}
+		}
+		if fencedCount < ring.QuorumSize {
+			return false
+		}
+	}
+	return true
+}

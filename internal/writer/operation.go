@@ -1,0 +1,98 @@
+package writer
+
+import (
+	"errors"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// Errors of the write side. The root package documents and exports them.
+var (
+	ErrNotOwner       = errors.New("writer does not own the key")
+	ErrFenced         = errors.New("writer is fenced")
+	ErrOutcomeUnknown = errors.New("write outcome unknown")
+)
+
+// Kind selects what an Operation does.
+type Kind uint8
+
+const (
+	// KindPut writes Value, owned by the writer.
+	KindPut Kind = iota
+	// KindDelete writes a tombstone with no owner.
+	KindDelete
+	// KindRelease writes Value with no owner.
+	KindRelease
+	// KindAcquire rewrites the newest record with the writer as its owner, under Mode.
+	KindAcquire
+	// KindResume is KindAcquire for a key that the writer's name owns already.
+	KindResume
+)
+
+// String returns the name of the operation in error messages.
+func (k Kind) String() string {
+	return [...]string{"put", "delete", "release", "acquire", "resume"}[k]
+}
+
+func (k Kind) isCoalescible() bool { return k == KindPut || k == KindDelete }
+func (k Kind) isAcquisition() bool { return k == KindAcquire || k == KindResume }
+func (k Kind) clearsOwner() bool   { return k == KindDelete || k == KindRelease }
+
+// Result is the outcome of an Operation.
+type Result struct {
+	// Err wraps ErrOutcomeUnknown unless the operation was not applied and never will be.
+	Err error
+	// Version is unique to the operation, even if a later one was saved in its stead.
+	Version record.Version
+	// WasLive reports whether the key had a value before the operation.
+	WasLive bool
+	// Acquired is the record that an acquisition saved.
+	Acquired *record.Record
+}
+
+// Handler receives the Result of an Operation, once, on the loop. It may be called
+// from within Submit, Cancel or Close, and must not call the Writer before it returns.
+type Handler interface {
+	HandleResult(result Result)
+}
+
+// HandlerFunc adapts a function to Handler.
+type HandlerFunc func(result Result)
+
+// HandleResult implements Handler.
+func (f HandlerFunc) HandleResult(result Result) { f(result) }
+
+// Operation is one call on one key. The Writer owns its fields from Submit on.
+type Operation struct {
+	Key string
+	// Value holds the stored bytes of a put or release. It is immutable.
+	Value   []byte
+	Handler Handler
+	Kind    Kind
+	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
+	Mode         record.AcquireMode
+	IsCompressed bool
+	// IsAsync lets a put or delete free the value of the unsent one before it, and
+	// take on the duty to write in its stead.
+	IsAsync bool
+
+	// isSuperseded marks an operation whose Value was freed for a later one.
+	isSuperseded bool
+	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.
+	isSaved bool
+	isDone  bool
+	// reservedBytes is this operation's share of Writer.pendingBytes.
+	reservedBytes  int32
+	sequence       uint64
+	previous, next *Operation
+}
+
+// operationOverheadBytes approximates the memory of a queued Operation and its Handler.
+const operationOverheadBytes = 256
+
+func (o *Operation) getMode() record.AcquireMode {
+	if o.Kind == KindAcquire {
+		return max(o.Mode, record.AcquireExplicit)
+	}
+	return record.AcquireImplicit
+}

@@ -1,0 +1,117 @@
+package writer
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
+	prepare := &wire.Prepare{
+		RequestID:   requestID,
+		Incarnation: incarnation,
+		Key:         q.key.name,
+		Writer:      q.writer.identity,
+		Mode:        q.head.getMode(),
+		NeedsValue:  q.head.Kind.isAcquisition(),
+	}
+	if q.head.Kind == KindRelease && q.uncertainCount > 0 {
+		// The newest record may be this release, which an implicit acquisition cannot take.
+		prepare.Mode, prepare.NeedsValue = record.AcquireExplicit, true
+	}
+	return prepare
+}
+
+// handlePrepared starts phase 2 under the generation of reply, or fails the batch.
+func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) {
+	newest := reply.Newest
+	if q.writer.identity.IsFencedBy(newest.Owner) {
+		q.writer.markFenced()
+		return
+	}
+	if reply.Status != wire.StatusOK || !q.canWriteOver(newest, reply.Value) {
+		// An uncertain write may have made the writer an owner that has now lost the key.
+		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
+		q.failBatch(newNotOwnerError(newest))
+		return
+	}
+	if q.uncertainCount == 0 {
+		q.key.isLive = newest.IsLive()
+	}
+	q.key.version = record.Version{Generation: reply.Generation}
+	if q.head.Kind.isAcquisition() {
+		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
+			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
+			return
+		}
+		q.setRecord(reply.Value, !newest.IsLive(), newest.Compressed)
+	}
+	if q.batchTail != nil {
+		q.assignVersion()
+	}
+	q.startRound()
+}
+
+// canWriteOver reports whether the leading operations may replace newest, which has value.
+func (q *keyQueue) canWriteOver(newest record.Header, value []byte) bool {
+	identity, kind := q.writer.identity, q.head.Kind
+	isOwnName := newest.Owner.Name == identity.Name
+	switch {
+	case kind == KindAcquire:
+		// Repeating an acquisition changes no value.
+		return identity.CanAcquire(newest, q.head.getMode())
+	case kind == KindResume:
+		return isOwnName
+	case q.uncertainCount > 0 && !q.predatesBatch(newest):
+		// The batch may have been saved and replaced by another owner since. Repeating
+		// it then would apply it twice, and could revive a deleted key.
+		return newest.Owner == identity || q.isRecordRewritten(newest, value)
+	default:
+		return isOwnName || !q.key.wasOwned && identity.CanAcquire(newest, record.AcquireImplicit)
+	}
+}
+
+// predatesBatch reports whether newest proves that the batch was never saved. An absent
+// key proves nothing, since a later tombstone may have been purged.
+func (q *keyQueue) predatesBatch(newest record.Header) bool {
+	return !newest.Version.IsZero() && newest.Version.Compare(q.firstVersion) < 0
+}
+
+// isRecordRewritten reports whether newest equals the batch's delete or release, under
+// any version. Recovery rewrites those with no owner; writing one again changes nothing.
+func (q *keyQueue) isRecordRewritten(newest record.Header, value []byte) bool {
+	if !q.batchTail.Kind.clearsOwner() || newest.Owner != (record.Writer{}) {
+		return false
+	}
+	if q.record.Deleted {
+		return !newest.IsLive()
+	}
+	return newest.IsLive() && newest.Compressed == q.record.Compressed && bytes.Equal(value, q.record.Value)
+}
+
+func newNotOwnerError(newest record.Header) error {
+	switch {
+	case newest.Owner.Name != "":
+		return fmt.Errorf("%w: its owner is %q", ErrNotOwner, newest.Owner.Name)
+	case newest.IsLive():
+		return fmt.Errorf("%w: it was released, and must be acquired first", ErrNotOwner)
+	default:
+		return fmt.Errorf("%w: another owner may have deleted it, so it must be acquired first", ErrNotOwner)
+	}
+}
+
+// newStatusError describes a refusal by node id that no retry can fix.
+func newStatusError(id ring.NodeID, status wire.Status) error {
+	switch status {
+	case wire.StatusNotOwner:
+		return ErrNotOwner
+	case wire.StatusDenied:
+		return fmt.Errorf("%w: %w: the credential does not cover this writer name or key", ErrNotOwner, session.ErrDenied)
+	default:
+		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
+	}
+}

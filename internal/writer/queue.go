@@ -1,0 +1,218 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// keyQueue holds the incomplete operations of one key, and the progress of the first.
+//
+// A batch is the leading operations that one record stands for: a run of puts and
+// deletes, or one operation of another kind. It is formed when its record is first
+// sent, and one is outstanding at a time.
+type keyQueue struct {
+	writer     *Writer
+	key        *keyState
+	head, tail *Operation
+
+	// batchTail is the last operation of the batch, or nil if there is none.
+	batchTail *Operation
+	batchID   uint64
+	batchSize uint64
+	// record is the batch's record, or before that the newest one for an acquisition.
+	record record.Record
+	// firstVersion is the version under which the batch was first sent.
+	firstVersion      record.Version
+	versionAssignedAt time.Duration
+	// uncertainCount is the number of Writes of the batch that no node has refused.
+	// While it is positive the batch may have been appended.
+	uncertainCount int
+
+	// round identifies the current run of phase 1 or 2, whose attempts are identical.
+	round uint64
+	// attempts[:attemptCount] are the nodes that have a request of this round.
+	attempts     [ring.ReplicaCount]ring.NodeID
+	attemptCount int
+	// refusers holds the nodes that most recently refused or lost an attempt.
+	refusers [ring.ReplicaCount - 1]ring.NodeID
+	// failureCount and hedgeCount set the next backoff and hedge delay.
+	failureCount, hedgeCount int
+
+	// deadline is zero unless the queue is in the schedule, at heapIndex.
+	deadline                time.Duration
+	heapIndex               int
+	activeLink, waitingLink link[keyQueue]
+}
+
+func (q *keyQueue) isInBatch(operation *Operation) bool {
+	return q.batchTail != nil && operation.sequence <= q.batchTail.sequence
+}
+
+func (q *keyQueue) pushOperation(operation *Operation) {
+	last := q.tail
+	operation.previous, q.tail = last, operation
+	if last == nil {
+		q.head = operation
+		return
+	}
+	last.next = operation
+	if operation.IsAsync && operation.Kind.isCoalescible() && last.Kind.isCoalescible() && !q.isInBatch(last) {
+		q.writer.releaseBytes(last, int32(len(last.Value)))
+		last.Value, last.isSuperseded = nil, true
+	}
+}
+
+func (q *keyQueue) removeOperation(operation *Operation) {
+	if operation.previous == nil {
+		q.head = operation.next
+	} else {
+		operation.previous.next = operation.next
+	}
+	if operation.next == nil {
+		q.tail = operation.previous
+	} else {
+		operation.next.previous = operation.previous
+	}
+	q.writer.releaseBytes(operation, operation.reservedBytes)
+	operation.previous, operation.next, operation.Value = nil, nil, nil
+}
+
+// findBatchTail returns the last operation of the batch, or of the one that would be formed now.
+func (q *keyQueue) findBatchTail() *Operation {
+	if q.batchTail != nil {
+		return q.batchTail
+	}
+	last := q.head
+	for last.Kind.isCoalescible() && last.next != nil && last.next.Kind.isCoalescible() {
+		last = last.next
+	}
+	return last
+}
+
+// formBatch builds the record for the leading operations. Phase 1 must have succeeded.
+func (q *keyQueue) formBatch() {
+	last := q.findBatchTail()
+	q.batchTail, q.batchID, q.batchSize = last, q.writer.newSequence(), 1
+	for operation := q.head; operation != last; operation = operation.next {
+		q.batchSize++
+	}
+	if !last.Kind.isAcquisition() {
+		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
+	}
+	q.assignVersion()
+	q.firstVersion = q.record.Version
+}
+
+func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
+	q.record = record.Record{Key: q.key.name, Value: value, Header: record.Header{
+		Deleted:     isDeleted,
+		Compressed:  isCompressed,
+		ValueLength: uint32(len(value)),
+		Checksum:    record.ComputeChecksum(value),
+	}}
+}
+
+// assignVersion gives each operation of the batch a counter, and the record the last.
+func (q *keyQueue) assignVersion() {
+	q.key.version.Counter += q.batchSize
+	q.record.Version, q.versionAssignedAt = q.key.version, q.writer.dispatcher.loop.Now()
+	if !q.batchTail.Kind.clearsOwner() {
+		q.record.Owner = q.writer.identity
+	}
+}
+
+func (q *keyQueue) clearBatch() {
+	q.batchTail, q.batchID, q.uncertainCount, q.record = nil, 0, 0, record.Record{}
+}
+
+// startNextBatch starts on the operations that remain. A generation is kept only after a
+// saved write that the writer owns, and an acquisition always reads the newest record.
+func (q *keyQueue) startNextBatch(keepsGeneration bool) {
+	if !keepsGeneration || q.head != nil && q.head.Kind.isAcquisition() {
+		q.key.version = record.Version{}
+	}
+	q.clearBatch()
+	q.failureCount, q.refusers = 0, [len(q.refusers)]ring.NodeID{}
+	q.startRound()
+}
+
+// completeBatch takes the batch, whose record is saved, out of the queue and has it acknowledged.
+func (q *keyQueue) completeBatch() {
+	key, last, d := q.key, q.batchTail, q.writer.dispatcher
+	saved := d.newAcknowledgement()
+	saved.writer, saved.result = q.writer, Result{Version: q.record.Version, WasLive: key.isLive}
+	saved.result.Version.Counter -= q.batchSize - 1
+	if last.Kind.isAcquisition() {
+		acquired := q.record
+		saved.result.Acquired = &acquired
+	}
+	for range q.batchSize {
+		operation := q.head
+		q.removeOperation(operation)
+		operation.isSaved = true
+		saved.operations = append(saved.operations, operation)
+	}
+	d.stats.CoalescedWrites += q.batchSize - 1
+	key.isLive, key.wasOwned = !q.record.Deleted, !last.Kind.clearsOwner()
+	if d.config.OnSaved == nil {
+		saved.completeOperations()
+	} else {
+		d.config.OnSaved(q.record, q.versionAssignedAt, saved.onVisible)
+	}
+	q.startNextBatch(key.wasOwned)
+}
+
+// failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if
+// their record may have been appended.
+func (q *keyQueue) failBatch(cause error) {
+	last := q.findBatchTail()
+	if q.uncertainCount > 0 {
+		cause = newUnknownError(cause)
+		// The writer's own delete may be what makes the key absent.
+		q.key.wasOwned = q.key.wasOwned && !last.Kind.clearsOwner()
+	}
+	for q.head != nil && q.head.sequence <= last.sequence {
+		operation := q.head
+		q.removeOperation(operation)
+		q.writer.completeOperation(operation, Result{Err: cause})
+	}
+	q.startNextBatch(false)
+}
+
+func (q *keyQueue) canWithdraw(operation *Operation) bool {
+	if q.isInBatch(operation) && q.uncertainCount > 0 {
+		return false
+	}
+	carriesEarlierWrite := !operation.isSuperseded && operation.previous != nil && operation.previous.isSuperseded
+	return !carriesEarlierWrite
+}
+
+func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
+	if !q.canWithdraw(operation) {
+		q.writer.completeOperation(operation, Result{Err: newUnknownError(cause)})
+		if q.isInBatch(operation) && !q.hasIncompleteBatchOperation() {
+			q.failBatch(cause)
+			q.advance()
+		}
+		return
+	}
+	isLeading := operation == q.head || q.isInBatch(operation)
+	q.removeOperation(operation)
+	q.writer.completeOperation(operation, Result{Err: cause})
+	if isLeading {
+		q.startNextBatch(false)
+		q.advance()
+	}
+}
+
+// hasIncompleteBatchOperation searches from the tail, since cancellations come oldest first.
+func (q *keyQueue) hasIncompleteBatchOperation() bool {
+	for operation := q.batchTail; operation != nil; operation = operation.previous {
+		if !operation.isDone {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,245 @@
+package writer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Options configures one Writer. A zero limit selects its default.
+type Options struct {
+	// MaxPendingBytes (256 MiB) bounds the operations that Reserve admits.
+	MaxPendingBytes int64
+	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
+	// A write to any other key runs phase 1 first.
+	MaxCachedKeys int
+}
+
+// Writer writes under one name and epoch.
+type Writer struct {
+	dispatcher *Dispatcher
+	identity   record.Writer
+	options    Options
+	keys       map[string]*keyState
+	// idleKeys holds the keys with no operation, least recently used first.
+	idleKeys     list[keyState]
+	activeQueues list[keyQueue]
+	pendingBytes atomic.Int64
+	// lastSequence numbers operations, rounds and batches.
+	lastSequence uint64
+	pendingCount int
+	flushes      []flush
+	// stopCause fails all operations once the writer is fenced or closed.
+	stopCause error
+}
+
+// keyState is what a Writer remembers of one key.
+type keyState struct {
+	link link[keyState]
+	name string
+	// version has the generation that phase 1 granted and the last counter used.
+	// It is zero if phase 1 must run.
+	version record.Version
+	// queue is set while the key has operations.
+	queue *keyQueue
+	slot  ring.Slot
+	// isLive reports whether the newest known record has a value.
+	isLive bool
+	// wasOwned is set once the writer has owned the key, until it gives the key up.
+	// Such a key is never acquired implicitly: if it is absent, another owner deleted it.
+	wasOwned bool
+}
+
+// flush waits for the operations up to sequence.
+type flush struct {
+	sequence     uint64
+	pendingCount int
+	done         func()
+}
+
+func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
+	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
+	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
+	dispatcher.writers = append(dispatcher.writers, writer)
+	return writer
+}
+
+// GetIdentity returns the writer's name and epoch.
+func (w *Writer) GetIdentity() record.Writer { return w.identity }
+
+// Reserve counts operation against MaxPendingBytes until it completes, or returns
+// ErrOverloaded. It may be called from any goroutine, and Submit must follow.
+func (w *Writer) Reserve(operation *Operation) error {
+	byteCount := int64(operationOverheadBytes + len(operation.Key) + len(operation.Value))
+	if total := w.pendingBytes.Add(byteCount); total > w.options.MaxPendingBytes && total > byteCount {
+		w.pendingBytes.Add(-byteCount)
+		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
+	}
+	operation.reservedBytes = int32(byteCount)
+	return nil
+}
+
+// Submit queues operation behind the earlier ones for its key. It is retried until
+// it is saved, is cancelled, or can no longer be saved.
+func (w *Writer) Submit(operation *Operation) {
+	operation.sequence = w.newSequence()
+	w.pendingCount++
+	key := w.keys[operation.Key]
+	if key == nil {
+		// The copy keeps the cache from holding a larger string that contains the key.
+		key = &keyState{name: strings.Clone(operation.Key), slot: ring.HashKey(operation.Key)}
+		w.keys[key.name] = key
+	}
+	if key.queue != nil {
+		key.queue.pushOperation(operation)
+		return
+	}
+	key.link.unlink()
+	queue := takeFreeObject(&w.dispatcher.freeQueues)
+	queue.writer, queue.key, key.queue = w, key, queue
+	w.activeQueues.pushBack(&queue.activeLink, queue)
+	queue.pushOperation(operation)
+	queue.startNextBatch(true)
+	queue.advance()
+}
+
+// CanWithdraw reports whether operation is incomplete, and Cancel would fail it definitely.
+func (w *Writer) CanWithdraw(operation *Operation) bool {
+	return operation.sequence != 0 && !operation.isDone && !operation.isSaved && w.keys[operation.Key].queue.canWithdraw(operation)
+}
+
+// Cancel completes a submitted operation now, unless it is complete. If the operation
+// can be withdrawn, it is never applied and its error is cause; otherwise its error
+// is ErrOutcomeUnknown.
+func (w *Writer) Cancel(operation *Operation, cause error) {
+	if operation.isSaved {
+		w.completeOperation(operation, Result{Err: newUnknownError(cause)})
+	} else if operation.sequence != 0 && !operation.isDone {
+		w.keys[operation.Key].queue.cancelOperation(operation, cause)
+	}
+}
+
+// Flush calls done, under the rules for a Handler, once every operation submitted
+// so far is complete.
+func (w *Writer) Flush(done func()) {
+	if w.pendingCount == 0 {
+		done()
+		return
+	}
+	w.flushes = append(w.flushes, flush{sequence: w.lastSequence, pendingCount: w.pendingCount, done: done})
+}
+
+// Close fails the incomplete operations and all later ones. The name keeps its keys.
+func (w *Writer) Close() {
+	d := w.dispatcher
+	index := slices.Index(d.writers, w)
+	if index < 0 {
+		return
+	}
+	d.writers = slices.Delete(d.writers, index, index+1)
+	w.stopCause = fmt.Errorf("%w: writer %q is %w", session.ErrUnavailable, w.identity.Name, session.ErrClosed)
+	for w.activeQueues.length > 0 {
+		w.activeQueues.getFirst().advance()
+	}
+	w.keys, w.idleKeys = map[string]*keyState{}, list[keyState]{}
+	for _, node := range d.session.GetRing().Nodes {
+		if d.session.IsConnected(node.ID) {
+			d.session.Send(node.ID, &wire.CloseWriter{Writer: w.identity})
+		}
+	}
+}
+
+func (w *Writer) newSequence() uint64 {
+	w.lastSequence++
+	return w.lastSequence
+}
+
+// markFenced stops the writer. Each key fails at its next reply or deadline, so
+// that an attempt that is about to be refused still fails definitely.
+func (w *Writer) markFenced() {
+	if w.stopCause == nil {
+		w.stopCause = fmt.Errorf("%w: name %q was opened again or retired after epoch %d", ErrFenced, w.identity.Name, w.identity.Epoch)
+	}
+}
+
+// forgetGenerations makes every key run phase 1 again, after versions may have gone back.
+func (w *Writer) forgetGenerations() {
+	for w.idleKeys.length > 0 {
+		w.removeKey(w.idleKeys.getFirst())
+	}
+	for _, queue := range w.activeQueues.listElements() {
+		queue.key.version, queue.key.wasOwned = record.Version{}, false
+		queue.startRound()
+	}
+}
+
+func (w *Writer) removeKey(key *keyState) {
+	key.link.unlink()
+	delete(w.keys, key.name)
+}
+
+// releaseQueue makes the key of an empty queue idle.
+func (w *Writer) releaseQueue(queue *keyQueue) {
+	key := queue.key
+	key.queue = nil
+	queue.activeLink.unlink()
+	putFreeObject(&w.dispatcher.freeQueues, queue)
+	if key.version.IsZero() && !key.wasOwned {
+		w.removeKey(key)
+		return
+	}
+	w.idleKeys.pushBack(&key.link, key)
+	if w.idleKeys.length > w.options.MaxCachedKeys {
+		w.removeKey(w.idleKeys.getFirst())
+	}
+}
+
+// releaseBytes returns up to byteCount of the bytes that operation reserved.
+func (w *Writer) releaseBytes(operation *Operation, byteCount int32) {
+	byteCount = min(byteCount, operation.reservedBytes)
+	operation.reservedBytes -= byteCount
+	w.pendingBytes.Add(-int64(byteCount))
+}
+
+// completeOperation reports result, unless operation was cancelled earlier.
+func (w *Writer) completeOperation(operation *Operation, result Result) {
+	if operation.isDone {
+		return
+	}
+	operation.isDone = true
+	w.pendingCount--
+	if result.Err == nil {
+		w.dispatcher.stats.SavedWrites++
+	} else {
+		w.dispatcher.stats.FailedWrites++
+	}
+	operation.Handler.HandleResult(result)
+	for index := range w.flushes {
+		if operation.sequence <= w.flushes[index].sequence {
+			w.flushes[index].pendingCount--
+		}
+	}
+	for len(w.flushes) > 0 && w.flushes[0].pendingCount == 0 {
+		done := w.flushes[0].done
+		w.flushes = slices.Delete(w.flushes, 0, 1)
+		done()
+	}
+}
+
+// newUnknownError reports that cause ended a write that may have been appended. The
+// result does not match cause, which would promise that the write was not applied.
+func newUnknownError(cause error) error {
+	if errors.Is(cause, ErrOutcomeUnknown) {
+		return cause
+	}
+	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
+}

@@ -1,0 +1,54 @@
+package ringkv
+
+import "time"
+
+// Stats is a snapshot of a Client's state, and of its totals since Connect.
+type Stats struct {
+	RingVersion                    uint64
+	ConnectedNodes, SuspectedNodes int
+	Disconnects                    uint64
+	// SentBytes and ReceivedBytes include frame and TLS overhead.
+	SentBytes, ReceivedBytes uint64
+
+	// SavedWrites and FailedWrites count the calls that passed validation, Acquire included.
+	SavedWrites, FailedWrites uint64
+	// CoalescedWrites is the part of SavedWrites that a later write replaced before it was sent.
+	CoalescedWrites uint64
+	// Prepares counts the requests for a key's ownership, which precede its first write.
+	Prepares uint64
+	// Hedges counts the requests sent to a second replica because the first was slow.
+	Hedges uint64
+	// Retries counts the requests that a node refused or that were lost.
+	Retries             uint64
+	OutstandingRequests int
+	// PendingBytes is the memory of incomplete writes, over all writers.
+	PendingBytes int64
+	// HedgeDelay is the current wait before a hedge: twice the 90th percentile of write latency.
+	HedgeDelay time.Duration
+}
+
+// Stats returns a snapshot. After Close it returns the zero Stats.
+func (c *Client) Stats() Stats {
+	var stats Stats
+	c.loop.Call(func() {
+		nodes, traffic, writes := c.session.GetStats(), c.network.GetStats(), c.dispatcher.GetStats()
+		stats = Stats{
+			RingVersion:         nodes.RingVersion,
+			ConnectedNodes:      nodes.ConnectedNodes,
+			SuspectedNodes:      nodes.SuspectedNodes,
+			Disconnects:         nodes.Disconnects,
+			SentBytes:           traffic.SentBytes,
+			ReceivedBytes:       traffic.ReceivedBytes,
+			SavedWrites:         writes.SavedWrites,
+			FailedWrites:        writes.FailedWrites,
+			CoalescedWrites:     writes.CoalescedWrites,
+			Prepares:            writes.Prepares,
+			Hedges:              writes.Hedges,
+			Retries:             writes.Retries,
+			OutstandingRequests: writes.OutstandingRequests,
+			PendingBytes:        writes.PendingBytes,
+			HedgeDelay:          writes.HedgeDelay,
+		}
+	})
+	return stats
+}
