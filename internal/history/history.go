@@ -1,0 +1,180 @@
+// Package history records what clients sent and received, and checks the record
+// against the promises P1 to P8.
+//
+// The checkers need every put and release to have a value of its own, and all
+// times to come from one clock. They allow for two effects of the protocol:
+// recovery and acquisition rewrite a value under a higher version, and a purged
+// key reads as absent, with no version.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// Never is the End of an operation that has not returned.
+const Never = time.Duration(math.MaxInt64)
+
+// Kind says what a Write does.
+type Kind string
+
+// The kinds of Write. A resume is the acquisition that a writer's scan makes.
+const (
+	Put     Kind = "put"
+	Delete  Kind = "delete"
+	Release Kind = "release"
+	Acquire Kind = "acquire"
+	Force   Kind = "force"
+	Resume  Kind = "resume"
+)
+
+func (k Kind) isAcquisition() bool { return k == Acquire || k == Force || k == Resume }
+func (k Kind) clearsOwner() bool   { return k == Delete || k == Release }
+
+// Outcome is what the client was told about a Write.
+type Outcome string
+
+// The outcomes of a Write.
+const (
+	// Unknown is the zero Outcome: the write may take effect.
+	Unknown Outcome = ""
+	// Saved means that the write was acknowledged.
+	Saved Outcome = "saved"
+	// Refused means that the write was not applied and never will be.
+	Refused Outcome = "refused"
+)
+
+// Content is a key's value, or its absence.
+type Content struct {
+	Found bool
+	Value string
+}
+
+// String returns the first bytes of the value.
+func (c Content) String() string {
+	if !c.Found {
+		return "not found"
+	}
+	return fmt.Sprintf("%.12q", c.Value)
+}
+
+// Write is one call that changes a key or its owner.
+type Write struct {
+	Client string
+	Writer record.Writer
+	Kind   Kind
+	Key    string
+	// Content is what was written or, for a saved acquisition, what was returned.
+	Content    Content
+	Start, End time.Duration
+	Outcome    Outcome
+	// Version is set if Outcome is Saved.
+	Version record.Version
+	// IsCoalesced marks a saved write for which a later one's record was stored.
+	IsCoalesced bool
+}
+
+// String describes w in a violation.
+func (w *Write) String() string {
+	return fmt.Sprintf("%s of %v by %s/%d (%v to %v, outcome %q, version %v)",
+		w.Kind, w.Content, w.Writer.Name, w.Writer.Epoch, w.Start, w.End, w.Outcome, w.Version)
+}
+
+// Read is one answer of a view, a plain read or a replica.
+type Read struct {
+	// Observer names the sequence within which versions must not go back.
+	Observer string
+	// Client, if set, names the client whose acknowledged writes the read must reflect.
+	Client     string
+	Key        string
+	Content    Content
+	Version    record.Version
+	Owner      string
+	Start, End time.Duration
+	// Lag is the reported lag, which holds at End.
+	Lag time.Duration
+	// IsHealthy marks a read of a cluster that has no fault.
+	IsHealthy bool
+}
+
+// String describes r in a violation.
+func (r *Read) String() string {
+	return fmt.Sprintf("read of %v at version %v by %s (%v to %v, lag %v)", r.Content, r.Version, r.Observer, r.Start, r.End, r.Lag)
+}
+
+// Listing is a writer's completed scan for the keys of its name.
+type Listing struct {
+	Writer     record.Writer
+	Prefix     string
+	Keys       []string
+	Start, End time.Duration
+}
+
+// Acknowledgement counts the disks that held a record, or a newer one, durably
+// when a node acknowledged it.
+type Acknowledgement struct {
+	Key           string
+	Version       record.Version
+	Time          time.Duration
+	DurableCopies int
+}
+
+// DiskLoss is the start of a node with an empty, old or corrupt disk.
+type DiskLoss struct {
+	// Observer is the Read.Observer of the node's replica.
+	Observer string
+	Time     time.Duration
+}
+
+// Copy is what one replica holds for a key after the cluster has converged.
+type Copy struct {
+	Node, Key string
+	Content   Content
+	Version   record.Version
+}
+
+// History is the record of one run. Reads are in the order of their End.
+type History struct {
+	Writes           []*Write
+	Reads            []Read
+	Listings         []Listing
+	Acknowledgements []Acknowledgement
+	DiskLosses       []DiskLoss
+	// FinalCopies has an element for each key and each of its replicas.
+	FinalCopies []Copy
+	// ConvergenceTime runs from the end of faults and writes to FinalCopies.
+	ConvergenceTime time.Duration
+}
+
+// The errors that Check wraps, one for each promise.
+var (
+	ErrNotSaved     = errors.New("P1: write outcome is wrong")
+	ErrLostWrite    = errors.New("P2: saved write is lost")
+	ErrRegression   = errors.New("P3: version order is broken")
+	ErrRevivedKey   = errors.New("P4: deleted key reappeared")
+	ErrLag          = errors.New("P5: lag is wrong")
+	ErrNotConverged = errors.New("P6: replicas did not converge")
+	ErrStaleDisk    = errors.New("P7: node answered before it caught up")
+	ErrOwnership    = errors.New("P8: ownership is broken")
+)
+
+// Check returns the first violation of each promise for the first key that has
+// any, joined, or nil.
+func (h *History) Check() error {
+	if h.ConvergenceTime > MaxConvergenceTime {
+		return fmt.Errorf("%w: convergence took %v, limit %v", ErrNotConverged, h.ConvergenceTime, MaxConvergenceTime)
+	}
+	for _, key := range h.splitByKey() {
+		if err := errors.Join(
+			key.checkOutcomes(), key.checkSurvival(), key.checkVersionOrder(), key.checkDeletions(),
+			key.checkLag(), key.checkConvergence(), key.checkCatchUp(h.DiskLosses), key.checkOwnership(h.Listings),
+		); err != nil {
+			return fmt.Errorf("key %q: %w", key.name, err)
+		}
+	}
+	return nil
+}

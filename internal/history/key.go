@@ -1,0 +1,184 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// keyHistory is the part of a History that concerns one key.
+type keyHistory struct {
+	name             string
+	writes           []*Write
+	reads            []*Read
+	acknowledgements []Acknowledgement
+	finalCopies      []Copy
+	writesByValue    map[string]*Write
+	// facts is sorted by version, and has one element for each.
+	facts []fact
+	// conflict describes two observations that disagree about one version.
+	conflict error
+}
+
+// fact is a version that is known to have been saved.
+type fact struct {
+	version record.Version
+	content Content
+	// knownAt is the earliest time at which anyone was told of the version.
+	knownAt time.Duration
+	// write is the acknowledged write of the version, or nil.
+	write *Write
+}
+
+func (f *fact) String() string {
+	if f.write != nil {
+		return f.write.String()
+	}
+	return fmt.Sprintf("%v at version %v (first seen at %v)", f.content, f.version, f.knownAt)
+}
+
+func (h *History) splitByKey() []*keyHistory {
+	var keys []*keyHistory
+	keysByName := map[string]*keyHistory{}
+	getKey := func(name string) *keyHistory {
+		key := keysByName[name]
+		if key == nil {
+			key = &keyHistory{name: name, writesByValue: map[string]*Write{}}
+			keysByName[name], keys = key, append(keys, key)
+		}
+		return key
+	}
+	for _, write := range h.Writes {
+		key := getKey(write.Key)
+		key.writes = append(key.writes, write)
+		if write.Kind == Put || write.Kind == Release {
+			key.writesByValue[write.Content.Value] = write
+		}
+		if write.Outcome == Saved && !write.IsCoalesced {
+			key.addFact(fact{write.Version, write.Content, write.End, write})
+		}
+	}
+	for index := range h.Reads {
+		read := &h.Reads[index]
+		key := getKey(read.Key)
+		key.reads = append(key.reads, read)
+		key.addFact(fact{version: read.Version, content: read.Content, knownAt: read.End})
+	}
+	for _, acknowledgement := range h.Acknowledgements {
+		key := getKey(acknowledgement.Key)
+		key.acknowledgements = append(key.acknowledgements, acknowledgement)
+	}
+	for _, final := range h.FinalCopies {
+		key := getKey(final.Key)
+		key.finalCopies = append(key.finalCopies, final)
+		key.addFact(fact{version: final.Version, content: final.Content, knownAt: Never})
+	}
+	return keys
+}
+
+func (k *keyHistory) searchFacts(version record.Version) (index int, isKnown bool) {
+	return slices.BinarySearchFunc(k.facts, version, func(known fact, version record.Version) int {
+		return known.version.Compare(version)
+	})
+}
+
+// findFact returns the fact of version, or nil.
+func (k *keyHistory) findFact(version record.Version) *fact {
+	if index, isKnown := k.searchFacts(version); isKnown {
+		return &k.facts[index]
+	}
+	return nil
+}
+
+func (k *keyHistory) addFact(added fact) {
+	if added.version.IsZero() {
+		return
+	}
+	index, isKnown := k.searchFacts(added.version)
+	if !isKnown {
+		k.facts = slices.Insert(k.facts, index, added)
+		return
+	}
+	known := &k.facts[index]
+	if k.conflict == nil && (known.content != added.content || added.write != nil) {
+		k.conflict = fmt.Errorf("one version names both %v and %v", known, new(added))
+	}
+	known.knownAt = min(known.knownAt, added.knownAt)
+}
+
+// findNewestFact returns the newest fact that was known before deadline, or nil.
+func (k *keyHistory) findNewestFact(deadline time.Duration) *fact {
+	for index := len(k.facts) - 1; index >= 0; index-- {
+		if k.facts[index].knownAt < deadline {
+			return &k.facts[index]
+		}
+	}
+	return nil
+}
+
+// getEarliestTime returns a time before which known was not proposed.
+func (k *keyHistory) getEarliestTime(known *fact) time.Duration {
+	if known.write != nil {
+		return known.write.Start
+	}
+	if source := k.writesByValue[known.content.Value]; known.content.Found && source != nil {
+		return source.Start
+	}
+	return 0
+}
+
+// mayFollow reports whether write may have taken effect after earlier and by deadline.
+// A write that ended before another began cannot follow it, whatever its outcome:
+// its generation was granted first.
+func (k *keyHistory) mayFollow(write *Write, earlier *fact, deadline time.Duration) bool {
+	switch {
+	case write.Outcome == Refused || write.Start > deadline:
+		return false
+	case write.Outcome == Saved:
+		return write.Version.Compare(earlier.version) > 0
+	default:
+		return write.End >= k.getEarliestTime(earlier)
+	}
+}
+
+// mayBeDeleted reports whether a delete may have replaced earlier by deadline.
+func (k *keyHistory) mayBeDeleted(earlier *fact, deadline time.Duration) bool {
+	return slices.ContainsFunc(k.writes, func(write *Write) bool {
+		return write.Kind == Delete && k.mayFollow(write, earlier, deadline)
+	})
+}
+
+// reflects reports whether an answer given at answerTime is bound or a later state.
+// A nil bound is the initial state.
+func (k *keyHistory) reflects(content Content, version record.Version, answerTime time.Duration, bound *fact) bool {
+	if bound == nil || version.Compare(bound.version) >= 0 {
+		return true
+	}
+	return !content.Found && (!bound.content.Found || k.mayBeDeleted(bound, answerTime))
+}
+
+// findReversal returns the first facts, in version order, of which the later undoes
+// the earlier and for which isReported returns true. Either the later restores a
+// value that the earlier had replaced, or it lacks a value that nobody deleted.
+func (k *keyHistory) findReversal(isReported func(earlier, later *fact) bool) (earlier, later *fact) {
+	seenValues := map[string]bool{}
+	for index := 1; index < len(k.facts); index++ {
+		earlier, later = &k.facts[index-1], &k.facts[index]
+		seenValues[earlier.content.Value] = true
+		if earlier.content == later.content {
+			continue
+		}
+		var isReversed bool
+		if source := k.writesByValue[later.content.Value]; !later.content.Found {
+			isReversed = !k.mayBeDeleted(earlier, later.knownAt)
+		} else if source != nil {
+			isReversed = seenValues[later.content.Value] || source.End < k.getEarliestTime(earlier)
+		}
+		if isReversed && isReported(earlier, later) {
+			return earlier, later
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,161 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// The limits in P5 and P6.
+const (
+	MaxHealthyLag      = time.Second
+	MaxConvergenceTime = 30 * time.Second
+)
+
+// checkOutcomes checks P1: an acknowledged write is on a quorum of disks, and a
+// refused or never requested one is not visible.
+func (k *keyHistory) checkOutcomes() error {
+	for _, acknowledgement := range k.acknowledgements {
+		if acknowledgement.DurableCopies < ring.QuorumSize {
+			return fmt.Errorf("%w: version %v was acknowledged at %v with %d durable copies",
+				ErrNotSaved, acknowledgement.Version, acknowledgement.Time, acknowledgement.DurableCopies)
+		}
+	}
+	for index := range k.facts {
+		known := &k.facts[index]
+		if !known.content.Found {
+			continue
+		}
+		if source := k.writesByValue[known.content.Value]; source == nil || source.Start > known.knownAt {
+			return fmt.Errorf("%w: no client had written %v", ErrNotSaved, known)
+		} else if source.Outcome == Refused {
+			return fmt.Errorf("%w: %v comes from the %v", ErrNotSaved, known, source)
+		}
+	}
+	return nil
+}
+
+// checkSurvival checks P2: only a later write replaces a saved one.
+func (k *keyHistory) checkSurvival() error {
+	if earlier, later := k.findReversal(func(earlier, _ *fact) bool { return earlier.content.Found }); later != nil {
+		return fmt.Errorf("%w: %v undoes %v", ErrLostWrite, later, earlier)
+	}
+	newest := k.findNewestFact(Never)
+	for _, final := range k.finalCopies {
+		if !k.reflects(final.Content, final.Version, Never, newest) {
+			return fmt.Errorf("%w: %s ends with %v at version %v, after %v", ErrLostWrite, final.Node, final.Content, final.Version, newest)
+		}
+	}
+	return nil
+}
+
+// checkVersionOrder checks P3: a version names one content, versions follow the
+// order of calls, and no observer goes back, also not behind its client's writes.
+func (k *keyHistory) checkVersionOrder() error {
+	if k.conflict != nil {
+		return fmt.Errorf("%w: %w", ErrRegression, k.conflict)
+	}
+	for _, write := range k.writes {
+		if bound := k.findNewestFact(write.Start); write.Outcome == Saved && bound != nil && write.Version.Compare(bound.version) <= 0 {
+			return fmt.Errorf("%w: %v began after %v", ErrRegression, write, bound)
+		}
+	}
+	newestFacts := map[string]*fact{}
+	for _, read := range k.reads {
+		bound := newestFacts[read.Observer]
+		isOlder := bound != nil && !read.Version.IsZero() && read.Version.Compare(bound.version) < 0
+		if isOlder || !k.reflects(read.Content, read.Version, read.End, bound) {
+			return fmt.Errorf("%w: %v follows its read of %v", ErrRegression, read, bound)
+		}
+		if !read.Version.IsZero() {
+			newestFacts[read.Observer] = k.findFact(read.Version)
+		}
+		if own := k.findOwnWrite(read); !k.reflects(read.Content, read.Version, read.End, own) {
+			return fmt.Errorf("%w: %v misses its client's %v", ErrRegression, read, own)
+		}
+	}
+	return nil
+}
+
+// findOwnWrite returns the newest write of read's client that was acknowledged before it.
+func (k *keyHistory) findOwnWrite(read *Read) *fact {
+	for index := len(k.facts) - 1; index >= 0 && read.Client != ""; index-- {
+		if write := k.facts[index].write; write != nil && write.Client == read.Client && write.End < read.Start {
+			return &k.facts[index]
+		}
+	}
+	return nil
+}
+
+// checkDeletions checks P4: a value never returns after a tombstone or an absence.
+func (k *keyHistory) checkDeletions() error {
+	if earlier, later := k.findReversal(func(earlier, _ *fact) bool { return !earlier.content.Found }); later != nil {
+		return fmt.Errorf("%w: %v follows %v", ErrRevivedKey, later, earlier)
+	}
+	if newest := k.findNewestFact(Never); newest != nil && !newest.content.Found {
+		for _, final := range k.finalCopies {
+			if !k.reflects(final.Content, final.Version, Never, newest) {
+				return fmt.Errorf("%w: %s ends with %v at version %v, after %v", ErrRevivedKey, final.Node, final.Content, final.Version, newest)
+			}
+		}
+	}
+	type observation struct{ lastFound, absence *Read }
+	observations := map[string]observation{}
+	for _, read := range k.reads {
+		previous := observations[read.Observer]
+		switch {
+		case !read.Content.Found:
+			observations[read.Observer] = observation{previous.lastFound, read}
+		case previous.absence != nil && previous.lastFound != nil && previous.lastFound.Content == read.Content:
+			return fmt.Errorf("%w: %v repeats the value from before the %v", ErrRevivedKey, read, previous.absence)
+		default:
+			observations[read.Observer] = observation{lastFound: read}
+		}
+	}
+	return nil
+}
+
+// checkLag checks P5: a read reflects everything saved before its reported lag,
+// which is small in a healthy cluster.
+func (k *keyHistory) checkLag() error {
+	for _, read := range k.reads {
+		if read.Lag < 0 || read.IsHealthy && read.Lag >= MaxHealthyLag {
+			return fmt.Errorf("%w: %v is outside 0 to %v", ErrLag, read, MaxHealthyLag)
+		}
+		if bound := k.findNewestFact(read.End - read.Lag); !k.reflects(read.Content, read.Version, read.End, bound) {
+			return fmt.Errorf("%w: %v misses %v", ErrLag, read, bound)
+		}
+	}
+	return nil
+}
+
+// checkConvergence checks P6. Voters purge at different times, so a tombstone
+// equals an absent key.
+func (k *keyHistory) checkConvergence() error {
+	if count := len(k.finalCopies); count != 0 && count != ring.ReplicaCount {
+		return fmt.Errorf("%w: %d replicas, expected %d", ErrNotConverged, count, ring.ReplicaCount)
+	}
+	for _, final := range k.finalCopies {
+		if first := k.finalCopies[0]; final.Content != first.Content || final.Content.Found && final.Version != first.Version {
+			return fmt.Errorf("%w: %s holds %v at version %v, and %s holds %v at version %v",
+				ErrNotConverged, first.Node, first.Content, first.Version, final.Node, final.Content, final.Version)
+		}
+	}
+	return nil
+}
+
+// checkCatchUp checks P7: after a disk loss, a replica's answers reflect everything
+// saved before it, whatever lag they report.
+func (k *keyHistory) checkCatchUp(losses []DiskLoss) error {
+	for _, loss := range losses {
+		bound := k.findNewestFact(loss.Time)
+		if index := slices.IndexFunc(k.reads, func(read *Read) bool {
+			return read.Observer == loss.Observer && read.Start >= loss.Time && !k.reflects(read.Content, read.Version, read.End, bound)
+		}); index >= 0 {
+			return fmt.Errorf("%w: %v, after a disk loss at %v, misses %v", ErrStaleDisk, k.reads[index], loss.Time, bound)
+		}
+	}
+	return nil
+}
