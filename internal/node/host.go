@@ -1,0 +1,54 @@
+package node
+
+import (
+	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// host routes the callbacks of a node's parts. It implements controller.Host and replica.Host.
+type host struct{ *Node }
+
+func (h host) AdoptRing(next *ring.Ring) {
+	if h.isStopped || h.ring != nil && (next.ClusterID != h.ring.ClusterID || next.Version <= h.ring.Version) {
+		return
+	}
+	if err := next.Validate(); err != nil {
+		h.config.Logger.Error("ignoring an invalid ring", "version", next.Version, "error", err)
+		return
+	}
+	isFirst := h.ring == nil
+	h.ring = next
+	h.putMetadata(ringMetadataName, next)
+	h.applyRing()
+	h.announceRing(isFirst)
+	h.controller.HandleRing(next)
+}
+
+func (h host) InvalidateDisk(cause error) {
+	if h.identity.DiskID != h.durableDiskID {
+		return // The new disk ID is on its way to the disk.
+	}
+	h.config.Logger.Error("data directory was rolled back; the node will copy its ranges from its neighbors", "cause", cause)
+	h.replaceDiskID()
+	h.applyRing()
+}
+
+func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }
+
+func (h host) Fail(cause error) {
+	if !h.isStopped {
+		h.stop()
+		h.config.OnFailure(cause)
+	}
+}
+
+func (h host) HandleSaved(slot ring.Slot, key string) { h.feed.HandleSaved(slot, key) }
+
+func (h host) HandleSuspicion(suspect ring.NodeID) {
+	h.clients.broadcast(&wire.Suspicion{Node: suspect})
+}
+
+func (h host) HandleProgress() { h.controller.ReportNow() }
+
+var _ controller.Host = host{}

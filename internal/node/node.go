@@ -1,0 +1,273 @@
+// Package node joins storage, replication, the read path and the controller into
+// one deterministic state machine, which the server and the simulator both drive.
+package node
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/replica"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	identityMetadataName = "node/identity"
+	ringMetadataName     = "node/ring"
+	// maxReadyLag is the lag past which a voter is not ready.
+	maxReadyLag = time.Second
+)
+
+// Config describes a node.
+type Config struct {
+	Loop      eventloop.Loop
+	Network   eventloop.Network
+	FS        vfs.FS
+	Directory string
+	// Address is the advertised address, which identifies the node.
+	Address       string
+	Rack          string
+	JoinAddresses []string
+	Logger        *slog.Logger
+	// OnFailure is called once if the node cannot go on. The caller must then close it.
+	OnFailure func(error)
+
+	// Only the tuning fields of these are read.
+	Storage    storage.Config
+	Replica    replica.Config
+	Controller controller.Config
+	Feed       feed.Config
+}
+
+// identity is stored with the data that it names.
+type identity struct {
+	// DiskID is random, and changes whenever the data directory has lost data.
+	DiskID uint64
+}
+
+// Node is a storage node. It handles the connections that its server accepts.
+type Node struct {
+	config     Config
+	store      *storage.Store
+	replica    *replica.Replica
+	feed       *feed.Feed
+	controller *controller.Controller
+
+	identity identity
+	// durableDiskID is the disk ID that reports may carry.
+	durableDiskID uint64
+	ring          *ring.Ring
+	clients       clientSet
+	isStopped     bool
+}
+
+// New opens the data directory and starts the node. It must run on the loop.
+func New(config Config) (*Node, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{config: config}
+	callbacks := host{n}
+
+	storageConfig := config.Storage
+	storageConfig.Loop, storageConfig.FS, storageConfig.Directory = config.Loop, config.FS, config.Directory
+	storageConfig.Logger, storageConfig.OnFailure = config.Logger, callbacks.Fail
+	storageConfig.OnCorruptValue = func(key string) { n.replica.HandleCorruptValue(key) }
+	var err error
+	if n.store, err = storage.Open(storageConfig); err != nil {
+		return nil, err
+	}
+	if err := n.loadMetadata(); err != nil {
+		_ = n.store.Close() // Nothing was written, and err has the cause.
+		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
+	}
+
+	replicaConfig := config.Replica
+	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, config.Network, config.Logger
+	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
+	n.replica = replica.New(replicaConfig)
+
+	feedConfig := config.Feed
+	feedConfig.Loop, feedConfig.Store, feedConfig.Replica = config.Loop, n.store, n.replica
+	n.feed = feed.New(feedConfig)
+
+	if n.store.IsDamaged() {
+		config.Logger.Error("data directory is corrupt; the node will copy its ranges from its neighbors", "directory", config.Directory)
+	}
+	if n.identity.DiskID == 0 || n.store.IsDamaged() {
+		n.replaceDiskID()
+		n.store.ClearDamage()
+	}
+
+	controllerConfig := config.Controller
+	controllerConfig.Loop, controllerConfig.Network, controllerConfig.Logger = config.Loop, config.Network, config.Logger
+	controllerConfig.Store, controllerConfig.Host = n.store, callbacks
+	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
+	n.controller = controller.New(controllerConfig)
+	n.applyRing()
+	return n, nil
+}
+
+func (n *Node) loadMetadata() error {
+	if stored := n.store.GetMetadata(identityMetadataName); stored != nil {
+		if err := json.Unmarshal(stored, &n.identity); err != nil {
+			return fmt.Errorf("decode metadata %q: %w", identityMetadataName, err)
+		}
+		n.durableDiskID = n.identity.DiskID
+	}
+	stored := n.store.GetMetadata(ringMetadataName)
+	if stored == nil {
+		return nil
+	}
+	if err := json.Unmarshal(stored, &n.ring); err != nil {
+		return fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
+	}
+	for _, member := range n.ring.Nodes {
+		if member.DiskID == n.identity.DiskID && member.Address != n.config.Address {
+			return fmt.Errorf("%w: it is node %s of cluster %x, not %s",
+				controller.ErrWrongAddress, member.Address, n.ring.ClusterID, n.config.Address)
+		}
+	}
+	return nil
+}
+
+func (n *Node) putMetadata(name string, value any) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode metadata %q: %v", name, err))
+	}
+	n.store.PutMetadata(name, encoded)
+}
+
+// replaceDiskID takes the node out of every range, until the controller admits the new ID.
+func (n *Node) replaceDiskID() {
+	diskID := n.config.Loop.Random().Uint64() | 1
+	n.identity.DiskID = diskID
+	n.putMetadata(identityMetadataName, n.identity)
+	n.store.Sync(func() {
+		if !n.isStopped {
+			n.durableDiskID = diskID
+			n.controller.ReportNow()
+		}
+	})
+}
+
+// applyRing gives the ring and the disk ID to the parts of the node.
+func (n *Node) applyRing() {
+	if n.ring == nil {
+		return
+	}
+	var self ring.NodeID
+	if member := n.ring.FindNodeByAddress(n.config.Address); member != nil {
+		self = member.ID
+	}
+	n.replica.SetRing(n.ring, self, n.identity.DiskID)
+	n.feed.HandleRing()
+}
+
+// HandleMessage implements eventloop.Handler.
+func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if n.isStopped {
+		return
+	}
+	if hello, isHello := message.(*wire.Hello); isHello {
+		n.handleHello(connection, hello)
+		return
+	}
+	if _, isAdvisory := message.(*wire.CloseWriter); isAdvisory ||
+		n.replica.HandleMessage(connection, message) || n.feed.HandleMessage(connection, message) ||
+		n.controller.HandleMessage(connection, message) {
+		return
+	}
+	n.refuse(connection, fmt.Sprintf("a node does not accept a message of kind %d on this connection", message.Kind()))
+}
+
+// HandleClose implements eventloop.Handler.
+func (n *Node) HandleClose(connection eventloop.Connection, _ error) {
+	if n.isStopped {
+		return
+	}
+	n.clients.remove(connection)
+	n.replica.HandleClose(connection)
+	n.feed.HandleClose(connection)
+	n.controller.HandleClose(connection)
+}
+
+func (n *Node) refuse(connection eventloop.Connection, reason string) {
+	connection.Send(&wire.Refusal{Reason: reason})
+	connection.Close()
+	n.HandleClose(connection, nil)
+}
+
+func (n *Node) stop() {
+	if !n.isStopped {
+		n.isStopped = true
+		n.controller.Close()
+		n.replica.Close()
+	}
+}
+
+// Close stops the node and closes its store.
+func (n *Node) Close() error {
+	n.stop()
+	return n.store.Close()
+}
+
+// GetRing returns the adopted ring, or nil before the node has joined.
+func (n *Node) GetRing() *ring.Ring { return n.ring }
+
+// GetStore returns the node's store.
+func (n *Node) GetStore() *storage.Store { return n.store }
+
+// GetReplica returns the node's replication state.
+func (n *Node) GetReplica() *replica.Replica { return n.replica }
+
+// GetFeed returns the node's read path.
+func (n *Node) GetFeed() *feed.Feed { return n.feed }
+
+// GetController returns the node's part of the control plane.
+func (n *Node) GetController() *controller.Controller { return n.controller }
+
+// GetReport returns the state of the disk and of each range.
+func (n *Node) GetReport() controller.Report {
+	stats := n.store.GetStats()
+	report := controller.Report{
+		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsFull(),
+		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes,
+	}
+	for _, status := range n.replica.GetRangeStatuses() {
+		rangeReport := controller.RangeReport{
+			Epoch: status.Range.Epoch, IsCaughtUp: status.IsCaughtUp, Lag: status.Lag, CopiedBytes: status.CopiedBytes,
+		}
+		n.store.ScanSlotSummaries(status.Range.Span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+			rangeReport.StoredBytes += summary.LiveBytes
+			return true
+		})
+		report.Ranges = append(report.Ranges, rangeReport)
+	}
+	return report
+}
+
+// IsReady reports whether the node is admitted, has no copy to finish, and serves
+// all its ranges with a small lag.
+func (n *Node) IsReady() bool {
+	if n.ring == nil || n.isStopped {
+		return false
+	}
+	member := n.ring.FindNodeByAddress(n.config.Address)
+	if member == nil || member.DiskID != n.identity.DiskID {
+		return false
+	}
+	for _, status := range n.replica.GetRangeStatuses() {
+		if !status.IsServing || status.Lag > maxReadyLag {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// purgeSweep is a pass over the slots of a range, once in each PurgeDelay.
+type purgeSweep struct {
+	isRunning bool
+	nextSlot  int
+	nextKey   string
+	nextStart time.Duration
+	// agedEntry was the log head at least PurgeDelay ago, and nextAgedEntry at the start of this pass.
+	agedEntry, nextAgedEntry uint64
+}
+
+// purgeTombstones removes unowned tombstones and abandoned promises.
+//
+// A key qualifies when every other voter durably holds its last change and has
+// been drained since, so that no older record of it is stored or in flight. The
+// slot's floor then refuses a delayed write. A voter change suspends purges,
+// because its learner must see every tombstone before it may merge.
+func (r *Replica) purgeTombstones(state *rangeState, now time.Duration) {
+	sweep := &state.purge
+	if !r.canVote(state) || state.IsChanging() || len(state.streams) == 0 {
+		return
+	}
+	if !sweep.isRunning {
+		if now < sweep.nextStart {
+			return
+		}
+		*sweep = purgeSweep{
+			isRunning: true, nextSlot: int(state.First), nextStart: now + r.config.PurgeDelay,
+			agedEntry: sweep.nextAgedEntry, nextAgedEntry: r.store.GetHead().Entry,
+		}
+	}
+	lastEntry := sweep.agedEntry
+	for _, s := range state.streams {
+		if !s.isComplete {
+			return
+		}
+		lastEntry = min(lastEntry, s.confirmedEntry)
+	}
+	var keys []string
+	for budget := r.config.BatchKeyCount; budget > 0 && sweep.nextSlot <= int(state.Last) && lastEntry > 0; {
+		slot, startKey := ring.Slot(sweep.nextSlot), sweep.nextKey
+		sweep.nextSlot, sweep.nextKey = sweep.nextSlot+1, ""
+		if r.store.GetSlotSummary(slot).PurgeableCount == 0 {
+			continue
+		}
+		r.store.ScanSlot(slot, startKey, func(key string, held record.State) bool {
+			if budget--; budget < 0 {
+				sweep.nextSlot, sweep.nextKey = int(slot), key
+				return false
+			}
+			if len(held.Pending) == 0 && !held.Saved.IsLive() && held.Saved.Owner.Name == "" {
+				keys = append(keys, key)
+			}
+			return true
+		})
+	}
+	sweep.isRunning = sweep.nextSlot <= int(state.Last) && lastEntry > 0
+	for _, key := range keys {
+		if r.store.GetLastEntry(key) <= lastEntry {
+			r.store.Purge(key)
+			r.stats.Purges++
+			r.markActive()
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/resync"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxFetchReplyBytes is the size past which a reply takes no further key.
+const maxFetchReplyBytes = 2 << 20
+
+// handlePeerRequest serves a neighbor that follows this node. A reply always has
+// the current state of a key, never the content of an old log entry.
+func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMessage) {
+	connection := neighbor.link.connection
+	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID}
+	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
+	if !r.canVote(state) || !state.isFenced {
+		reply.IsRefused = true
+		connection.Send(reply)
+		return
+	}
+	switch m := request.(type) {
+	case *wire.Pull:
+		r.answerPull(neighbor, state, m, reply)
+	case *wire.CompareSlots:
+		resync.AnswerSlots(r.store, m, reply)
+	case *wire.ComparePages:
+		resync.AnswerPages(r.store, m, reply, r.config.BatchKeyCount)
+	case *wire.Fetch:
+		r.answerFetch(m, reply, func() { connection.Send(reply) })
+		return
+	}
+	connection.Send(reply)
+}
+
+func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull, reply *wire.PeerReply) {
+	reverse := state.findStream(neighbor)
+	if reverse != nil && r.isUsable(neighbor) {
+		if !reverse.isPulledByPeer {
+			reverse.isPulledByPeer = true
+			r.scheduleFlush()
+		}
+		if pull.Held != (record.Position{}) && r.store.CheckPosition(pull.Held) == nil {
+			reverse.peerHeldEntry = pull.Held.Entry
+		}
+	}
+	// A cursor never passes an entry that a crash could still remove.
+	reply.Cursor = r.store.GetDurable()
+	if pull.After == (record.Position{}) || r.store.CheckPosition(pull.After) != nil {
+		reply.IsCursorLost = true
+		return
+	}
+	reply.IsDrained = true
+	var listedKeys map[string]bool
+	r.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
+		if listedKeys[key] {
+			return true
+		}
+		if len(reply.States) == r.config.BatchKeyCount {
+			reply.IsDrained, reply.Cursor.Entry = false, entry-1
+			return false
+		}
+		if listedKeys == nil {
+			listedKeys = make(map[string]bool, min(uint64(r.config.BatchKeyCount), (reply.Cursor.Entry-entry)/4))
+		}
+		listedKeys[key] = true
+		held, exists := r.store.Get(key)
+		reply.States = append(reply.States, wire.NewKeyState(key, held, exists))
+		return true
+	})
+	if reverse == nil && reply.IsDrained {
+		for _, s := range state.streams {
+			if s.heldCursor != (record.Position{}) {
+				reply.SourceCursors = append(reply.SourceCursors, wire.Cursor{Node: s.peer.id, Position: s.heldCursor})
+			}
+		}
+	}
+}
+
+// answerFetch omits a value that it cannot read; the store has then reported it for repair.
+func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done func()) {
+	var records []record.Record
+	var destinations []*[]byte
+	replyBytes := 0
+	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
+	for _, requested := range fetch.Keys {
+		if replyBytes >= maxFetchReplyBytes {
+			break
+		}
+		held, exists := r.store.Get(requested.Key)
+		reply.States = append(reply.States, wire.NewKeyState(requested.Key, held, exists))
+		state := &reply.States[len(reply.States)-1]
+		addValue := func(header record.Header, destination *[]byte) {
+			if header.ValueLength > 0 && header.Version != requested.Saved && header.Version != requested.Pending {
+				records = append(records, record.Record{Key: requested.Key, Header: header})
+				destinations = append(destinations, destination)
+				replyBytes += int(header.ValueLength)
+			}
+		}
+		addValue(state.Saved, &state.SavedValue)
+		addValue(state.Pending, &state.PendingValue)
+		replyBytes += len(requested.Key)
+	}
+	r.store.ReadValues(records, func(errs []error) {
+		for index, destination := range destinations {
+			if errs == nil || errs[index] == nil {
+				*destination = records[index].Value
+			}
+		}
+		done()
+	})
+}

@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/resync"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// stream follows one neighbor's log for one range epoch.
+//
+// It works on one batch at a time: a pull or a resync step, then the fetches of
+// the values that the batch lacks. So a state read before a drain is never
+// applied after it, which is what makes a purge safe.
+type stream struct {
+	state *rangeState
+	peer  *peer
+
+	cursor record.Position
+	// isComplete says that this node holds every change up to cursor.
+	isComplete bool
+	// heldCursor is a past complete cursor whose changes are durable here.
+	heldCursor record.Position
+	// resync is the comparison under way. Unless isComplete, drains wait for it.
+	resync *resync.Follower
+
+	isPullDue bool
+	// isRefused pauses the stream until the next pull is due.
+	isRefused bool
+	// batch is the work in progress, or nil.
+	batch *batch
+	// drained is the start of the last pull that reached the end of the log.
+	drained timestamp
+	// lastChange is the time of the last pull that returned a state.
+	lastChange time.Duration
+	// lastAnswer is the time of the last reply that was not a refusal.
+	lastAnswer time.Duration
+
+	// The other direction. isPulledByPeer says that the neighbor's pull stands.
+	isPulledByPeer  bool
+	unsentProposals deque.Deque[*proposal]
+	// peerHeldEntry is how far the neighbor holds this node's log, and
+	// confirmedEntry is its value at the start of the last drain.
+	peerHeldEntry, confirmedEntry uint64
+}
+
+func (r *Replica) createStream(state *rangeState, source ring.NodeID, cursor record.Position) *stream {
+	return &stream{
+		state: state, peer: r.findOrCreatePeer(source), isPullDue: true,
+		cursor: cursor, isComplete: cursor != record.Position{}, lastAnswer: r.loop.Now(),
+	}
+}
+
+func (s *stream) isCurrent() bool { return !s.state.isClosed && slices.Contains(s.state.streams, s) }
+
+func (s *stream) resetConnectionState() {
+	s.batch, s.isPullDue, s.isPulledByPeer = nil, true, false
+	s.unsentProposals.Clear()
+}
+
+func (state *rangeState) hasSuspectedVoter() bool {
+	return slices.ContainsFunc(state.streams, func(s *stream) bool { return s.peer.liveness.isSuspected })
+}
+
+// restartPulls retries at once the streams that a neighbor or this node was not ready for.
+func (r *Replica) restartPulls() {
+	for _, state := range r.ranges {
+		for _, s := range state.streams {
+			s.isPullDue = s.isPullDue || s.isRefused
+			r.advanceStream(s)
+		}
+	}
+}
+
+// advanceStream starts whatever s can do now.
+func (r *Replica) advanceStream(s *stream) {
+	state := s.state
+	if !s.isCurrent() || !r.isUsable(s.peer) || state.isVoter && !r.canVote(state) {
+		return
+	}
+	isAwaited := len(state.waiters) > 0 && state.waiters[len(state.waiters)-1].sequence > s.drained.sequence
+	switch {
+	case s.batch != nil:
+		r.advanceBatch(s)
+	case s.isRefused && !s.isPullDue:
+	case s.isPullDue || isAwaited && s.isComplete:
+		r.sendPull(s)
+	case s.resync != nil:
+		r.sendComparison(s)
+	}
+}
+
+// startBatch sends request, and merges the states that handle extracts from the reply.
+func (r *Replica) startBatch(s *stream, request wire.PeerRequestMessage, handle func(*wire.PeerReply, *batch)) {
+	started := &batch{requestCount: 1}
+	s.batch = started
+	r.sendRequest(s, request, func(reply *wire.PeerReply) {
+		started.requestCount--
+		if s.isRefused = reply.IsRefused; s.isRefused {
+			s.batch = nil
+		} else {
+			s.lastAnswer = r.loop.Now()
+			handle(reply, started)
+		}
+		r.advanceStream(s)
+	})
+}
+
+func (r *Replica) sendPull(s *stream) {
+	start, peerHeldEntry := r.takeTimestamp(), s.peerHeldEntry
+	s.isPullDue = false
+	r.startBatch(s, &wire.Pull{After: s.cursor, Held: s.heldCursor}, func(reply *wire.PeerReply, current *batch) {
+		if s.peer.witness.DiskID != s.peer.link.diskID || reply.IsDrained || reply.IsCursorLost {
+			s.peer.witness = wire.Witness{DiskID: s.peer.link.diskID, Position: reply.Cursor}
+		}
+		if reply.IsCursorLost {
+			current.onComplete = func() { r.startResync(s, reply.Cursor) }
+			return
+		}
+		if current.states = reply.States; len(reply.States) > 0 {
+			s.lastChange = r.loop.Now()
+			if s.state.isVoter && reply.IsDrained {
+				// A missing value is probably on its way from its origin.
+				current.fetchTime = s.lastChange + r.config.ActivePullInterval/2
+			}
+		}
+		current.onComplete = func() {
+			s.cursor = reply.Cursor
+			s.isPullDue = !reply.IsDrained || s.isPullDue && s.resync == nil
+			if reply.IsDrained && s.isComplete {
+				s.drained, s.confirmedEntry = start, peerHeldEntry
+				s.state.translatedCursors = reply.SourceCursors
+				r.handleDrain(s)
+			}
+		}
+	})
+}
+
+// startResync compares all keys with the source, while following its log from cursor.
+func (r *Replica) startResync(s *stream, cursor record.Position) {
+	if s.cursor != (record.Position{}) {
+		r.config.Logger.Warn("cursor is outside the neighbor's retained log; starting a resync",
+			"node", s.peer.id, "first_slot", s.state.First, "last_slot", s.state.Last, "entry", s.cursor.Entry)
+	}
+	r.stats.Resyncs++
+	s.cursor, s.heldCursor, s.isComplete, s.isPullDue = cursor, record.Position{}, false, false
+	s.resync = resync.NewFollower(r.store, s.state.Span, !s.state.isVoter, r.config.BatchKeyCount)
+	if !s.state.isVoter {
+		s.state.isCaughtUp, s.state.translatedCursors, s.drained = false, nil, timestamp{}
+	}
+}
+
+func (r *Replica) sendComparison(s *stream) {
+	request := s.resync.BuildRequest()
+	r.startBatch(s, request, func(reply *wire.PeerReply, current *batch) {
+		// The follower advances only when the batch is stored, since a lost connection discards it.
+		next := *s.resync
+		current.states, current.isResync = next.HandleReply(request, reply), true
+		current.onComplete = func() {
+			if s.resync = &next; next.IsDone() {
+				s.resync, s.isComplete, s.isPullDue = nil, true, true
+			}
+		}
+	})
+}
+
+// handleDrain starts a barrier, and reports the range as caught up once every stream is drained.
+func (r *Replica) handleDrain(drainedStream *stream) {
+	state := drainedStream.state
+	if state.isVoter {
+		r.openBarrier(state, drainedStream.drained)
+	}
+	isDrained := func() bool {
+		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.drained.time == 0 })
+	}
+	if !state.isCaughtUp && isDrained() {
+		resyncCount := r.stats.Resyncs // A resync begun meanwhile may not be durable yet.
+		r.store.Sync(func() {
+			if !state.isCaughtUp && isDrained() && drainedStream.isCurrent() && r.stats.Resyncs == resyncCount {
+				state.isCaughtUp = true
+				r.host.HandleProgress()
+			}
+		})
+	}
+}
+
+// replaceSilentSource moves a learner to the next voter if its source does not answer.
+func (r *Replica) replaceSilentSource(state *rangeState, now time.Duration) {
+	if state.isVoter || len(state.Voters) < 2 {
+		return
+	}
+	current := state.streams[0]
+	if now-current.lastAnswer < r.config.RequestTimeout || r.store.IsFull() {
+		return
+	}
+	next := state.Voters[(slices.Index(state.Voters, current.peer.id)+1)%len(state.Voters)]
+	state.streams = []*stream{r.createStream(state, next, record.Position{})}
+	state.isCaughtUp, state.translatedCursors = false, nil
+	r.linkPeers()
+}
+
+// StartRepair compares the ranges that overlap span with their other voters, and merges what differs.
+func (r *Replica) StartRepair(span ring.Span) {
+	for _, state := range r.ranges {
+		for _, s := range state.streams {
+			if state.isVoter && state.Overlaps(span) && s.isComplete && s.resync == nil {
+				s.resync = resync.NewFollower(r.store, state.Span, false, r.config.BatchKeyCount)
+				r.advanceStream(s)
+			}
+		}
+	}
+}
+
+func (r *Replica) startDueComparisons(now time.Duration) {
+	for _, state := range r.ranges {
+		if now >= state.nextComparison {
+			state.nextComparison = now + r.config.ComparisonInterval
+			r.StartRepair(state.Span)
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Limits past which an origin answers StatusOverloaded.
+const (
+	maxOpenProposals     = 1 << 16
+	maxOpenProposalBytes = 64 << 20
+	maxUnsyncedBytes     = 64 << 20
+	maxBarrierWaiters    = 1 << 16
+)
+
+// checkOrigin returns StatusOK if this node may originate a proposal in state, which may be nil.
+func (r *Replica) checkOrigin(state *rangeState, valueBytes int) wire.Status {
+	switch {
+	case state == nil || !state.isVoter:
+		return wire.StatusWrongNode
+	case !r.canVote(state) || valueBytes > 0 && r.store.IsFull() ||
+		!slices.ContainsFunc(state.streams, func(s *stream) bool { return r.isReachable(s.peer) }):
+		return wire.StatusUnavailable
+	case r.stats.OpenProposals >= maxOpenProposals || r.openProposalBytes >= maxOpenProposalBytes ||
+		r.store.GetUnsyncedBytes() >= maxUnsyncedBytes:
+		return wire.StatusOverloaded
+	}
+	return wire.StatusOK
+}
+
+// findWriterRange returns the range of slot for a writer that knows incarnation, or nil.
+func (r *Replica) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState {
+	if r.ring == nil || r.ring.Incarnation != incarnation {
+		return nil
+	}
+	return r.findRange(slot)
+}
+
+func isValidWrite(request *wire.Write) bool {
+	written := &request.Record
+	return written.Version.Generation > 0 && written.Version.Counter > 0 &&
+		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
+		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
+		hasValue(written.Header, written.Value) && written.Checksum == record.ComputeChecksum(written.Value)
+}
+
+func (r *Replica) handleWrite(connection eventloop.Connection, request *wire.Write) {
+	slot := ring.HashKey(request.Record.Key)
+	state := r.findWriterRange(slot, request.Incarnation)
+	held, _ := r.store.Get(request.Record.Key)
+	status := wire.StatusOK
+	switch {
+	case !isValidWrite(request):
+		status = wire.StatusInvalid
+	case r.canVote(state) && held.Saved.Version == request.Record.Version:
+		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusOK})
+		return
+	default:
+		if status = r.admitWriter(request.Writer); status == wire.StatusOK {
+			status = r.checkOrigin(state, len(request.Record.Value))
+		}
+	}
+	if status == wire.StatusOK && isSuperseded(held, request.Record.Version) {
+		status = wire.StatusPreempted
+	}
+	if status != wire.StatusOK {
+		r.stats.WritesRefused++
+		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status})
+		return
+	}
+	r.proposeRecord(state, &proposal{
+		Proposal: wire.Proposal{Proposer: request.Writer, Record: request.Record},
+		slot:     slot, client: connection, requestID: request.RequestID,
+	})
+}
+
+// isSuperseded reports whether an origin that holds held must not append version.
+func isSuperseded(held record.State, version record.Version) bool {
+	return version.Generation < held.Promise || version.Compare(held.Saved.Version) <= 0
+}
+
+func (r *Replica) handlePrepare(connection eventloop.Connection, request *wire.Prepare) {
+	slot := ring.HashKey(request.Key)
+	reply := &wire.PrepareReply{RequestID: request.RequestID}
+	// prepare runs phase 1, or reports that it would disturb another owner.
+	prepare := func() (isRefused bool) {
+		state := r.findWriterRange(slot, request.Incarnation)
+		if reply.Status = r.admitWriter(request.Writer); reply.Status == wire.StatusOK {
+			reply.Status = r.checkOrigin(state, 0)
+		}
+		if reply.Status != wire.StatusOK {
+			connection.Send(reply)
+			return false
+		}
+		if held, _ := r.store.Get(request.Key); !request.Writer.CanAcquire(held.Saved, request.Mode) &&
+			!request.Writer.CanAcquire(held.GetNewest(), request.Mode) {
+			reply.Newest = held.Saved
+			return true
+		}
+		r.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
+			reply.Status, reply.Generation = result.status, result.generation
+			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
+			connection.Send(reply)
+		})
+		return false
+	}
+	if !prepare() {
+		return
+	}
+	// This replica may only be behind, so it refuses after a barrier.
+	r.RunBarrier(slot, func(ok bool) {
+		switch {
+		case !ok:
+			reply.Status = wire.StatusUnavailable
+		case !prepare():
+			return
+		case request.Writer.IsFencedBy(reply.Newest.Owner):
+			reply.Status = wire.StatusFenced
+		default:
+			reply.Status = wire.StatusNotOwner
+		}
+		connection.Send(reply)
+	})
+}

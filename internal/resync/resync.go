@@ -1,0 +1,176 @@
+// Package resync finds the keys in which two replicas of a range differ.
+//
+// The follower compares slot digests with the source, then bucket digests of
+// pages of the differing slots, and receives the states of the keys in differing
+// buckets. Each step is one bounded request, and the source keeps no state.
+package resync
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	slotsPerRequest = 4096
+	keysPerBucket   = 2
+)
+
+// Follower walks the slots of one range. Send the result of BuildRequest, and
+// apply the result of HandleReply before building the next request.
+type Follower struct {
+	store *storage.Store
+	span  ring.Span
+	// isOneWay makes the follower a copy of the source, instead of merging.
+	isOneWay bool
+	// pageKeyCount limits the keys that one request makes either side scan.
+	pageKeyCount int
+	// nextSlot is the first slot whose digest has not been compared.
+	nextSlot int
+	// differingSlots remain to be compared by page, the first from startKey on.
+	differingSlots []ring.Slot
+	startKey       string
+}
+
+// NewFollower starts a comparison of span.
+func NewFollower(store *storage.Store, span ring.Span, isOneWay bool, pageKeyCount int) *Follower {
+	return &Follower{store: store, span: span, isOneWay: isOneWay, pageKeyCount: pageKeyCount, nextSlot: int(span.First)}
+}
+
+// IsDone reports whether every slot has been compared.
+func (f *Follower) IsDone() bool { return len(f.differingSlots) == 0 && f.nextSlot > int(f.span.Last) }
+
+// BuildRequest returns the next request. It may be built again if its reply is lost.
+func (f *Follower) BuildRequest() wire.PeerRequestMessage {
+	if len(f.differingSlots) == 0 {
+		digests := make([]uint64, min(slotsPerRequest, int(f.span.Last)+1-f.nextSlot))
+		for index := range digests {
+			digests[index] = f.store.GetSlotSummary(ring.Slot(f.nextSlot + index)).StateDigest
+		}
+		return &wire.CompareSlots{First: ring.Slot(f.nextSlot), Digests: digests}
+	}
+	request := &wire.ComparePages{}
+	startKey, budget := f.startKey, f.pageKeyCount
+	for _, slot := range f.differingSlots {
+		page := wire.Page{Slot: slot, StartKey: startKey}
+		keys := scanPage(f.store, &page, budget)
+		page.Buckets = computeBucketDigests(keys, len(keys)/keysPerBucket+1)
+		request.Pages = append(request.Pages, page)
+		startKey, budget = "", budget-len(keys)-1
+		if budget <= 0 {
+			break
+		}
+	}
+	return request
+}
+
+// HandleReply advances past request, and returns the states to apply. In a
+// one-way resync these include an absent state for each key that the source lacks.
+func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply) []wire.KeyState {
+	if slots, isSlots := request.(*wire.CompareSlots); isSlots {
+		if f.isOneWay {
+			for index, floor := range reply.Floors {
+				f.store.RaiseFloor(slots.First+ring.Slot(index), floor)
+			}
+		}
+		f.differingSlots, f.nextSlot = reply.DifferingSlots, f.nextSlot+len(slots.Digests)
+		return nil
+	}
+	states := reply.States
+	listedKeys := make(map[string]bool, len(states))
+	for index := range states {
+		listedKeys[states[index].Key] = true
+	}
+	requestedPages := request.(*wire.ComparePages).Pages
+	for index, page := range reply.Pages[:min(len(reply.Pages), len(requestedPages))] {
+		if f.startKey = page.EndKey; page.EndKey == "" {
+			f.differingSlots = f.differingSlots[1:]
+		}
+		if !f.isOneWay {
+			continue
+		}
+		// Only this resync changes the range, so the page still fits the budget.
+		for _, local := range scanPage(f.store, &page, f.pageKeyCount) {
+			bucket := hashToBucket(local.key, len(requestedPages[index].Buckets))
+			if _, differs := slices.BinarySearch(page.Buckets, bucket); differs && !listedKeys[local.key] {
+				states = append(states, wire.KeyState{Key: local.key, IsAbsent: true})
+			}
+		}
+	}
+	return states
+}
+
+// AnswerSlots fills reply with the source's side of request.
+func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.PeerReply) {
+	for index, digest := range request.Digests {
+		slot := request.First + ring.Slot(index)
+		reply.Floors = append(reply.Floors, store.GetFloor(slot))
+		if store.GetSlotSummary(slot).StateDigest != digest {
+			reply.DifferingSlots = append(reply.DifferingSlots, slot)
+		}
+	}
+}
+
+// AnswerPages fills reply with the source's side of request. It scans up to twice
+// pageKeyCount keys, so that it rarely shortens a page that the follower holds too.
+func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.PeerReply, pageKeyCount int) {
+	budget := 2 * pageKeyCount
+	for _, requested := range request.Pages {
+		page := wire.Page{Slot: requested.Slot, StartKey: requested.StartKey, EndKey: requested.EndKey}
+		keys := scanPage(store, &page, budget)
+		digests := computeBucketDigests(keys, max(1, len(requested.Buckets)))
+		for bucket, digest := range digests {
+			if bucket >= len(requested.Buckets) || digest != requested.Buckets[bucket] {
+				page.Buckets = append(page.Buckets, uint64(bucket))
+			}
+		}
+		for _, source := range keys {
+			if _, differs := slices.BinarySearch(page.Buckets, hashToBucket(source.key, len(digests))); differs {
+				reply.States = append(reply.States, wire.NewKeyState(source.key, source.state, true))
+			}
+		}
+		reply.Pages = append(reply.Pages, page)
+		if budget -= len(keys); budget <= 0 || page.EndKey != "" {
+			return
+		}
+	}
+}
+
+type scannedKey struct {
+	key   string
+	state record.State
+}
+
+// scanPage returns the keys of page, and shortens page if it has more than limit.
+func scanPage(store *storage.Store, page *wire.Page, limit int) []scannedKey {
+	var keys []scannedKey
+	store.ScanSlot(page.Slot, page.StartKey, func(key string, state record.State) bool {
+		if page.EndKey != "" && key >= page.EndKey {
+			return false
+		}
+		if len(keys) == limit {
+			page.EndKey = key
+			return false
+		}
+		keys = append(keys, scannedKey{key, state})
+		return true
+	})
+	return keys
+}
+
+func computeBucketDigests(keys []scannedKey, bucketCount int) []uint64 {
+	digests := make([]uint64, bucketCount)
+	for _, scanned := range keys {
+		digests[hashToBucket(scanned.key, bucketCount)] += storage.HashState(scanned.key, scanned.state)
+	}
+	return digests
+}
+
+func hashToBucket(key string, bucketCount int) uint64 {
+	return xxh3.HashString(key) % uint64(bucketCount)
+}
