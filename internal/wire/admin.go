@@ -176,13 +176,13 @@ func (*InspectWriters) Kind() Kind { return 108 }
 // Transcode implements Message.
 func (m *InspectWriters) Transcode(c *Codec) { c.String(&m.Name) }
 
-// InspectWritersReply answers InspectWriters with the highest epoch of each name.
+// InspectWritersReply answers InspectWriters.
 type InspectWritersReply struct {
-	Writers []record.Writer
+	Names []string
 }
 
 // Kind implements Message.
 func (*InspectWritersReply) Kind() Kind { return 109 }
 
 // Transcode implements Message.
-func (m *InspectWritersReply) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer) }
+func (m *InspectWritersReply) Transcode(c *Codec) { List(c, &m.Names, (*Codec).String) }
