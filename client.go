@@ -105,7 +105,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
 		c.session = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: config.Addresses, OnDiscoveryError: watcher.handleError})
-		c.reader = view.NewReader(view.Config{Loop: c.loop, Session: c.session})
+		c.reader = view.NewReader(view.Config{Loop: c.loop, Session: c.session, ReadTimeout: config.Timeout})
 		c.dispatcher = writer.NewDispatcher(writer.Config{Loop: c.loop, Session: c.session, OnSaved: c.reader.HandleOwnWrite})
 		c.session.AddListener(watcher)
 	})

@@ -1,0 +1,264 @@
+// Package view is a client's side of the read path: plain reads, and in-memory
+// views that nodes keep up to date.
+//
+// A client reads each range from one voter, its source. Whenever a node may be
+// behind something that the client has seen, the request asks for a barrier first.
+// Reads therefore never go back, although the client keeps no state for keys that
+// it does not watch.
+//
+// It is a deterministic state machine: call every method on the loop, except
+// where [View] says otherwise.
+package view
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Config configures a Reader. A zero duration selects its default.
+type Config struct {
+	Loop    eventloop.Loop
+	Session *session.Session
+
+	// ReadTimeout (5 s) ends a plain read that no voter answers.
+	ReadTimeout time.Duration
+	// MinHedgeDelay (5 ms) is the least time before a read is also sent to another voter.
+	MinHedgeDelay time.Duration
+	// SilenceMargin (15 ms) is how late a source's heartbeat may be before views
+	// leave it. The margin widens for a while after each false alarm.
+	SilenceMargin time.Duration
+	// AvoidDuration (1 s) is how long a voter that failed ranks below the others.
+	AvoidDuration time.Duration
+	// RebalanceInterval (1 s) is the mean time between two moves of a range back to
+	// its preferred source.
+	RebalanceInterval time.Duration
+	// TombstoneRetention (10 s) is how long a view keeps the version of a deleted
+	// key that only a prefix covers.
+	TombstoneRetention time.Duration
+}
+
+// Stats is a snapshot of a Reader's counters.
+type Stats struct {
+	// SourceChanges counts the times that a range with views changed source.
+	SourceChanges uint64
+	// Reconciles counts the streams that were opened for keys already loaded.
+	Reconciles uint64
+	// SilentSources counts missed heartbeats, and FalseAlarms those that came late.
+	SilentSources, FalseAlarms uint64
+	HedgedReads                uint64
+	// Refreshes counts the own writes that waited for a barrier.
+	Refreshes uint64
+}
+
+// ownWriteBucketCount trades memory against barriers for keys that only share a
+// bucket with a written key.
+const ownWriteBucketCount = 1 << 13
+
+// Reader is the whole read side of one client.
+type Reader struct {
+	config  Config
+	loop    eventloop.Loop
+	session *session.Session
+	stats   Stats
+
+	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
+	routes      []*route
+	incarnation uint64
+	// incarnationTime is when the incarnation last changed, or zero.
+	incarnationTime time.Duration
+	// placementSeed spreads clients over the nodes.
+	placementSeed uint64
+
+	// clock orders what the client has sent and seen. It is a counter, not a time.
+	clock uint64
+	// ownWriteClocks holds the clock of the last own write to each bucket of slots.
+	ownWriteClocks []uint64
+
+	views              []*View
+	partitionsByStream map[uint64]*partition
+	sources            []*source
+	monitorTask        *eventloop.Task
+	silenceMargin      time.Duration
+	// marginTime is when silenceMargin last changed.
+	marginTime    time.Duration
+	rebalanceTime time.Duration
+
+	calls       map[uint64]*call
+	attempts    map[uint64]*attempt
+	readLatency latencyEstimate
+	isClosed    bool
+}
+
+// NewReader returns a Reader that listens to config.Session.
+func NewReader(config Config) *Reader {
+	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
+	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 5*time.Millisecond)
+	config.SilenceMargin = cmp.Or(config.SilenceMargin, 15*time.Millisecond)
+	config.AvoidDuration = cmp.Or(config.AvoidDuration, time.Second)
+	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, time.Second)
+	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
+	r := &Reader{
+		config: config, loop: config.Loop, session: config.Session,
+		routes:             []*route{{span: ring.Span{Last: ring.SlotCount - 1}}},
+		placementSeed:      config.Loop.Random().Uint64(),
+		partitionsByStream: map[uint64]*partition{},
+		silenceMargin:      config.SilenceMargin,
+		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
+	}
+	r.monitorTask = eventloop.NewTask(r.loop, r.monitorSources)
+	r.session.AddListener(r)
+	if current := r.session.GetRing(); current != nil {
+		r.HandleRing(nil, current)
+	}
+	return r
+}
+
+// GetStats returns the current counters.
+func (r *Reader) GetStats() Stats { return r.stats }
+
+var errReaderClosed = fmt.Errorf("client is %w", session.ErrClosed)
+
+// Close fails every read and watch in progress. Views keep their contents, with growing lag.
+func (r *Reader) Close() {
+	r.isClosed = true
+	for _, v := range slices.Clone(r.views) {
+		v.stop()
+	}
+	for _, open := range listInOrder(r.calls) {
+		open.fail(errReaderClosed)
+	}
+	r.monitorTask.Stop()
+}
+
+// HandleOwnWrite makes the client's reads and views reflect saved, a write of its
+// own that was first sent at the loop time startTime, and then calls done.
+//
+// That is before HandleOwnWrite returns, unless a view learned that the key was
+// absent while the write was in flight. The key may then have been deleted and
+// purged after the write, and done waits for a barrier.
+func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, done func()) {
+	if r.ownWriteClocks == nil {
+		r.ownWriteClocks = make([]uint64, ownWriteBucketCount)
+	}
+	slot, clock := ring.HashKey(saved.Key), r.advanceClock()
+	r.ownWriteClocks[getOwnWriteBucket(slot)], r.findRoute(slot).ownWriteClock = clock, clock
+
+	var undecided []*View
+	for _, v := range r.views {
+		if !v.applyOverlay(&saved, startTime) {
+			undecided = append(undecided, v)
+		}
+	}
+	if len(undecided) == 0 {
+		done()
+		return
+	}
+	remainingCount := len(undecided)
+	for _, v := range undecided {
+		v.refreshKey(saved.Key, func() {
+			if remainingCount--; remainingCount == 0 {
+				done()
+			}
+		})
+	}
+}
+
+func getOwnWriteBucket(slot ring.Slot) int { return int(slot) / (ring.SlotCount / ownWriteBucketCount) }
+
+// getOwnWriteClock returns a clock that is no earlier than the last own write to key.
+func (r *Reader) getOwnWriteClock(key string) uint64 {
+	if r.ownWriteClocks == nil {
+		return 0
+	}
+	return r.ownWriteClocks[getOwnWriteBucket(ring.HashKey(key))]
+}
+
+func (r *Reader) advanceClock() uint64 {
+	r.clock++
+	return r.clock
+}
+
+// HandleMessage implements session.Listener.
+func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.FeedBatch:
+		r.handleBatch(id, message)
+	case *wire.ReadReply:
+		r.handleReadReply(id, message)
+	default:
+		return false
+	}
+	return true
+}
+
+// HandleDisconnect implements session.Listener.
+func (r *Reader) HandleDisconnect(id ring.NodeID) {
+	for _, current := range r.routes {
+		current.forgetConnection(id)
+		r.markFailed(current, id)
+	}
+	if lost := r.findSource(id); lost != nil {
+		lost.isDisconnected = true
+		r.leaveSource(lost)
+		lost.isDisconnected, lost.silenceTime = false, 0
+	}
+	for _, open := range listInOrder(r.attempts) {
+		if open.node == id && r.attempts[open.requestID] != nil {
+			open.call.handleFailure(open, fmt.Errorf("node %d disconnected", id))
+		}
+	}
+}
+
+// HandleSuspicion implements session.Listener.
+func (r *Reader) HandleSuspicion(id ring.NodeID) {
+	r.monitorTask.Defer()
+	for _, open := range listInOrder(r.attempts) {
+		if open.node == id {
+			open.call.task.Defer()
+		}
+	}
+}
+
+// HandleRing implements session.Listener.
+func (r *Reader) HandleRing(previous, current *ring.Ring) {
+	isNewIncarnation := previous != nil && current.Incarnation != r.incarnation
+	r.incarnation = current.Incarnation
+	if r.updateRoutes(current) {
+		for _, v := range r.views {
+			v.repartition()
+		}
+	}
+	if isNewIncarnation {
+		r.incarnationTime = r.loop.Now()
+		for _, changed := range r.routes {
+			changed.otherSourceClock = r.advanceClock()
+		}
+		for _, v := range r.views {
+			v.discardVersions()
+		}
+	}
+	for _, open := range listInOrder(r.calls) {
+		if open.route.isReplaced || isNewIncarnation {
+			open.restart()
+		}
+	}
+	r.monitorTask.Defer()
+}
+
+// listInOrder returns the values of a map in key order.
+func listInOrder[T any](values map[uint64]T) []T {
+	ordered := make([]T, 0, len(values))
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		ordered = append(ordered, values[key])
+	}
+	return ordered
+}

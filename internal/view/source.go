@@ -1,0 +1,241 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// monitorInterval is the longest time between two checks while there are views.
+	monitorInterval = 200 * time.Millisecond
+	// openAllowance is the time for a node's first answer, besides the silence margin.
+	openAllowance = 30 * time.Millisecond
+	// silenceConfirmationDelay lets the loop read its connections once more, in case
+	// the client was the one that stalled.
+	silenceConfirmationDelay = 2 * time.Millisecond
+	maxSilenceMargin         = 5 * time.Second
+	silenceMarginHalfLife    = 5 * time.Second
+)
+
+// source is a node that feeds streams, or has done so.
+type source struct {
+	id         ring.NodeID
+	partitions []*partition
+	// deadline is when its next batch is due.
+	deadline  time.Duration
+	isOverdue bool
+	// silenceTime is when it was left for silence, until its next batch.
+	silenceTime    time.Duration
+	isDisconnected bool
+}
+
+func (r *Reader) findSource(id ring.NodeID) *source {
+	for _, candidate := range r.sources {
+		if candidate.id == id {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// selectSource returns the node for a new stream of target, or zero if the monitor
+// will try again later.
+func (r *Reader) selectSource(target *route) ring.NodeID {
+	id, readyTime := r.selectVoter(target, nil)
+	if readyTime > r.loop.Now() {
+		r.monitorTask.RunAt(readyTime)
+		return 0
+	}
+	if id != target.source {
+		r.moveRoute(target, id)
+	}
+	// The next choice is connected in advance, so that a failover needs no handshake.
+	if standby, _ := r.selectVoter(target, func(other ring.NodeID) bool { return other == id }); standby != 0 {
+		r.session.Connect(standby)
+	}
+	return id
+}
+
+// moveRoute makes id the source of target. Each view opens its stream anew.
+func (r *Reader) moveRoute(target *route, id ring.NodeID) {
+	if target.source != 0 {
+		r.stats.SourceChanges++
+	}
+	target.source = id
+	index := r.findRouteIndex(target.span.First)
+	for _, v := range r.views {
+		v.partitions[index].closeStream()
+		v.sendTask.Defer()
+	}
+}
+
+func (r *Reader) attachPartition(id ring.NodeID, p *partition) (attached *source, streamID uint64) {
+	if attached = r.findSource(id); attached == nil {
+		attached = &source{id: id}
+		r.sources = append(r.sources, attached)
+	}
+	if len(attached.partitions) == 0 {
+		attached.deadline, attached.isOverdue = r.loop.Now()+openAllowance, false
+		r.monitorTask.RunAt(attached.deadline + r.silenceMargin)
+	}
+	attached.partitions = append(attached.partitions, p)
+	streamID = r.session.NewRequestID()
+	r.partitionsByStream[streamID] = p
+	return attached, streamID
+}
+
+func (r *Reader) detachPartition(p *partition) {
+	if !p.source.isDisconnected {
+		r.session.Send(p.source.id, &wire.CloseStream{StreamID: p.streamID})
+	}
+	p.source.partitions = slices.DeleteFunc(p.source.partitions, func(other *partition) bool { return other == p })
+	delete(r.partitionsByStream, p.streamID)
+}
+
+// leaveSource closes the streams of failed. Their views open others.
+func (r *Reader) leaveSource(failed *source) {
+	for _, p := range slices.Clone(failed.partitions) {
+		r.failStream(p)
+	}
+}
+
+func (r *Reader) failStream(p *partition) {
+	r.markFailed(p.route, p.source.id)
+	p.closeStream()
+	p.view.sendTask.Defer()
+}
+
+func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
+	sender := r.findSource(id)
+	if sender == nil {
+		return
+	}
+	for index := range batch.Updates {
+		update := &batch.Updates[index]
+		if p := r.partitionsByStream[update.StreamID]; p != nil && p.source == sender {
+			r.handleStreamUpdate(p, update)
+		}
+	}
+	now := r.loop.Now()
+	if batch.NeedsPull {
+		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now})
+	}
+	if sender.silenceTime != 0 {
+		r.stats.FalseAlarms++
+		r.silenceMargin, r.marginTime, sender.silenceTime = min(2*r.silenceMargin, maxSilenceMargin), now, 0
+	}
+	sender.deadline, sender.isOverdue = now+batch.NextBatchDelay, false
+	r.monitorTask.RunAt(sender.deadline + r.silenceMargin)
+}
+
+func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
+	switch {
+	case update.Status == wire.StatusOverloaded && p.isVerified() && p.startedRequest != 0:
+		// The view was too slow, which is no fault of the source.
+		p.closeStream()
+		p.view.sendTask.Defer()
+	case update.Status != wire.StatusOK || p.handleUpdate(update) != nil:
+		r.failStream(p)
+	case p.startedRequest != 0 || update.IsStale:
+		r.markAnswered(p.route, p.source.id, update.IsStale)
+		if update.IsStale {
+			r.monitorTask.Defer()
+		}
+	}
+}
+
+// monitorSources leaves the sources that are silent, or worse than another voter.
+func (r *Reader) monitorSources() {
+	now := r.loop.Now()
+	if now-r.marginTime > silenceMarginHalfLife {
+		r.silenceMargin, r.marginTime = max(r.silenceMargin/2, r.config.SilenceMargin), now
+	}
+	for _, candidate := range r.sources {
+		r.checkSilence(candidate, now)
+	}
+	hasStreams := false
+	for index, current := range r.routes {
+		if r.checkRoute(current, index, now) {
+			hasStreams = true
+		}
+	}
+	for _, v := range r.views {
+		v.expireTombstones(now)
+	}
+	if hasStreams {
+		r.rebalance(now)
+		r.monitorTask.RunAt(now + monitorInterval)
+	}
+}
+
+func (r *Reader) checkSilence(candidate *source, now time.Duration) {
+	switch limit := candidate.deadline + r.silenceMargin; {
+	case len(candidate.partitions) == 0:
+	case now < limit:
+		r.monitorTask.RunAt(limit)
+	case !candidate.isOverdue:
+		candidate.deadline, candidate.isOverdue = now+silenceConfirmationDelay-r.silenceMargin, true
+		r.monitorTask.RunAt(now + silenceConfirmationDelay)
+	default:
+		r.stats.SilentSources++
+		candidate.silenceTime = now
+		r.session.Probe(candidate.id)
+		r.leaveSource(candidate)
+	}
+}
+
+// checkRoute reports whether any view watches current.
+func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWatched bool) {
+	for _, v := range r.views {
+		if p := v.partitions[index]; !p.isEmpty() {
+			isWatched = true
+			if p.source == nil {
+				v.sendTask.Defer()
+			}
+		}
+	}
+	if !isWatched {
+		current.source = 0
+		return false
+	}
+	if serving := current.findVoter(current.source); serving == nil || r.computePenalty(serving, now) > 0 {
+		id, readyTime := r.selectVoter(current, nil)
+		if id != current.source && readyTime <= now &&
+			(serving == nil || r.computePenalty(current.findVoter(id), now) < penaltyFailed) {
+			r.moveRoute(current, id)
+		}
+	}
+	return true
+}
+
+// rebalance moves at most one range back to its preferred source, and only after
+// that node has answered a read with a barrier.
+func (r *Reader) rebalance(now time.Duration) {
+	if now < r.rebalanceTime {
+		return
+	}
+	interval := r.config.RebalanceInterval
+	r.rebalanceTime = now + interval/2 + time.Duration(r.loop.Random().Int64N(int64(interval)))
+	firstIndex := r.loop.Random().IntN(len(r.routes))
+	for offset := range r.routes {
+		current := r.routes[(firstIndex+offset)%len(r.routes)]
+		if current.source == 0 || len(current.voters) == 0 {
+			continue
+		}
+		preferred := current.voters[0]
+		if preferred.id == current.source || r.computePenalty(preferred, now) > 0 {
+			continue
+		}
+		r.startCall(&call{route: current, onlyNode: preferred.id, onError: func(error) {}, onRestart: func() {},
+			onReply: func(reply *wire.ReadReply, _ time.Duration) {
+				if !reply.IsStale && current.source != preferred.id && current.findVoter(preferred.id) != nil {
+					r.moveRoute(current, preferred.id)
+				}
+			},
+		})
+		return
+	}
+}

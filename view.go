@@ -1,0 +1,138 @@
+package ringkv
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/view"
+)
+
+// DefaultViewMaxBytes is the default of ViewConfig.MaxBytes.
+const DefaultViewMaxBytes = 1 << 30
+
+// ErrViewFull means that a watch would take a view past ViewConfig.MaxBytes.
+var ErrViewFull = view.ErrFull
+
+// ViewConfig configures a View.
+type ViewConfig struct {
+	// MaxBytes is the memory past which Watch and WatchPrefix fail. A view never
+	// evicts, so later writes to watched keys can take it further. The default is
+	// DefaultViewMaxBytes.
+	MaxBytes int64
+	// OnChange, if set, is called right after each change becomes readable, the first
+	// load of an existing key included. Calls come one at a time, and hold up all of
+	// the client's traffic. OnChange may read views; a call that waits for the client,
+	// such as Watch, Unwatch or Put, deadlocks.
+	OnChange func(Item)
+}
+
+// View is a copy of the watched keys in this process's memory. Storage nodes push
+// saved writes to it. When a node fails, reads go on and their Lag grows until
+// another node has taken over.
+//
+// A view never returns an older version of a key after a newer one, and reflects
+// its client's acknowledged writes. It may skip versions.
+type View struct {
+	client *Client
+	core   *view.View
+}
+
+// NewView returns a view that watches nothing.
+func (c *Client) NewView(config ViewConfig) (*View, error) {
+	if config.MaxBytes < 0 {
+		return nil, fmt.Errorf("new view: ViewConfig.MaxBytes is %d, expected a positive size", config.MaxBytes)
+	}
+	options := view.Options{MaxBytes: cmp.Or(config.MaxBytes, DefaultViewMaxBytes)}
+	if config.OnChange != nil {
+		options.OnChange = func(item view.Item) { config.OnChange(Item(item)) }
+	}
+	created := &View{client: c}
+	if !c.loop.Call(func() { created.core = c.reader.NewView(options) }) {
+		return nil, fmt.Errorf("new view: client is %w", ErrClosed)
+	}
+	return created, nil
+}
+
+// Watch adds one reference to each key, which need not exist, and returns once all
+// are loaded. If it fails, it adds none: with ErrViewFull, or with ErrUnavailable when
+// ctx ends. Config.Timeout applies if ctx has no deadline.
+func (v *View) Watch(ctx context.Context, keys ...string) error {
+	ctx, cancel := v.client.applyTimeout(ctx)
+	defer cancel()
+	keys = slices.Clone(keys)
+	if err := v.client.runRead(ctx, func(done func(error)) func(error) { return v.core.Watch(keys, done) }); err != nil {
+		return fmt.Errorf("watch %d keys: %w", len(keys), err)
+	}
+	return nil
+}
+
+// WatchPrefix is Watch for every present and future key under prefix.
+func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
+	ctx, cancel := v.client.applyTimeout(ctx)
+	defer cancel()
+	if err := v.client.runRead(ctx, func(done func(error)) func(error) { return v.core.WatchPrefix(prefix, done) }); err != nil {
+		return fmt.Errorf("watch prefix %.64q: %w", prefix, err)
+	}
+	return nil
+}
+
+// Unwatch removes one reference to each key that has any. A key leaves the view with
+// its last reference, unless a watched prefix covers it. Unwatch never waits for the network.
+func (v *View) Unwatch(keys ...string) { v.client.loop.Call(func() { v.core.Unwatch(keys) }) }
+
+// UnwatchPrefix removes one reference to prefix, if it has any.
+func (v *View) UnwatchPrefix(prefix string) {
+	v.client.loop.Call(func() { v.core.UnwatchPrefix(prefix) })
+}
+
+// Get returns the state of key from memory. ok is false if key is not watched, or
+// not yet loaded. For a watched key that is absent or deleted, ok is true and Found
+// is false. Get takes no lock and allocates nothing. The value is read-only, and
+// stays valid after the key changes.
+func (v *View) Get(key string) (item Item, ok bool) {
+	ok = v.core.ReadItem(key, v.client.loop.Now(), (*view.Item)(&item))
+	return item, ok
+}
+
+// AppendItems appends the item of each key to items. Found is false for a key that
+// is not watched. It reads the clock once, not once for each key as Get does, so
+// every Lag is as of the start of the call.
+func (v *View) AppendItems(items []Item, keys ...string) []Item {
+	now, firstIndex := v.client.loop.Now(), len(items)
+	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]
+	for index, key := range keys {
+		v.core.ReadItem(key, now, (*view.Item)(&items[firstIndex+index]))
+	}
+	return items
+}
+
+// Scan yields the watched keys under prefix that have a value, in key order. It
+// examines every key of the view, and is not a snapshot.
+func (v *View) Scan(prefix string) iter.Seq[Item] { return convertItems(v.core.Scan(prefix)) }
+
+// Changes yields the current state of each watched key that has changed since the
+// last call, once for each key. A deleted key has Found false. The first call yields
+// every loaded key that has a version. Keys that an iteration does not reach are kept
+// for the next call.
+//
+// From the first call on, the view remembers each changed key until it is yielded.
+func (v *View) Changes() iter.Seq[Item] { return convertItems(v.core.Changes()) }
+
+func convertItems(items iter.Seq[view.Item]) iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		items(func(item view.Item) bool { return yield(Item(item)) })
+	}
+}
+
+// Lag returns the highest lag of any watched key, or zero if there is none.
+func (v *View) Lag() time.Duration { return v.core.GetLag() }
+
+// GetBytes returns the memory that counts against ViewConfig.MaxBytes.
+func (v *View) GetBytes() int64 { return v.core.GetBytes() }
+
+// Close unwatches everything. Watches in progress, and later ones, fail with ErrClosed.
+func (v *View) Close() { v.client.loop.Call(v.core.Close) }
