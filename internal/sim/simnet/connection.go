@@ -123,7 +123,7 @@ func (e *endpoint) abort(sendsReset bool) {
 
 // failAfter aborts e after delay, unless it is closed by then, and tells its handler.
 func (e *endpoint) failAfter(delay time.Duration, cause error) {
-	e.world.schedule(delay, &event{e.process, func() { e.fail(cause) }})
+	e.world.schedule(delay, &event{process: e.process, callback: func() { e.fail(cause) }})
 }
 
 func (e *endpoint) fail(cause error) {

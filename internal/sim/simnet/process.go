@@ -39,7 +39,7 @@ func (w *World) StartProcess(address string) *Process {
 		random:      rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64())),
 		clockOffset: 1 + time.Duration(w.random.Int64N(1<<(20+w.random.IntN(28)))) - w.now,
 	}
-	process.batchEnd = event{process, process.runDeferred}
+	process.batchEnd = event{process: process, callback: process.runDeferred}
 	w.processes[address] = process
 	w.retryStalled()
 	return process
@@ -61,7 +61,7 @@ func (p *Process) Random() *rand.Rand { return p.random }
 
 // After implements eventloop.Loop.
 func (p *Process) After(delay time.Duration, callback func()) eventloop.Timer {
-	timer := &event{p, callback}
+	timer := &event{process: p, callback: callback}
 	p.world.schedule(delay, timer)
 	return timer
 }
@@ -86,13 +86,29 @@ func (p *Process) runDeferred() {
 // between work and done.
 func (p *Process) RunBlocking(work, done func()) {
 	world := p.world
-	step := &event{process: p}
+	step := &event{process: p, work: work}
 	step.callback = func() {
 		work()
-		step.callback = done
+		step.work, step.callback = nil, done
 		world.schedule(world.Config.BlockingDelay.Draw(world.random), step)
 	}
 	world.schedule(world.Config.BlockingDelay.Draw(world.random)+p.ExtraBlockingDelay, step)
+}
+
+// RunOutstandingWork runs the work of every RunBlocking call that has not run it.
+// Call it just before a crash, to model I/O that the crash interrupts.
+func (p *Process) RunOutstandingWork() {
+	outstanding := slices.Clone(p.backlog)
+	for _, entry := range p.world.queue.entries {
+		if entry.event.process == p {
+			outstanding = append(outstanding, entry.event)
+		}
+	}
+	for _, step := range outstanding {
+		if step.work != nil {
+			step.work()
+		}
+	}
 }
 
 // Pause stops the callbacks of the process, as SIGSTOP does. Its clock runs on,

@@ -6,6 +6,8 @@ import "time"
 type event struct {
 	process  *Process
 	callback func()
+	// work is set until the work of a RunBlocking call has run.
+	work func()
 }
 
 // Stop implements eventloop.Timer.
