@@ -119,6 +119,8 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Record.Key) && (owner == "" || i.CanUseWriter(owner))
 	case *wire.Prepare:
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
+	case *wire.OpenWriter:
+		return i.CanUseWriter(message.Name)
 	case *wire.Fence:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
@@ -138,6 +140,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return &wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Prepare:
 		return &wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.OpenWriter:
+		return &wire.OpenWriterReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.ListOwned:
