@@ -90,6 +90,11 @@ func (p *peer) announceSuspicion() {
 // several neighbors at once is probably the one cut off, so its hints are ignored.
 func (p *peer) handleHint(target *peer) {
 	now, duration := p.session.loop.Now(), p.session.config.SuspicionDuration
+	if target == p {
+		p.announceSuspicion()
+		p.reportedUntil = now + duration
+		return
+	}
 	if previous := p.lastHintTarget; previous != nil && previous != target && now < p.lastHintAt+duration {
 		p.hintsIgnoredUntil = now + duration
 		if previous.hintSource == p {

@@ -26,6 +26,11 @@ func (q *keyQueue) findAttempt(id ring.NodeID) int {
 	return slices.Index(q.attempts[:q.attemptCount], id)
 }
 
+func (q *keyQueue) addRefuser(id ring.NodeID) {
+	copy(q.refusers[1:], q.refusers[:])
+	q.refusers[0] = id
+}
+
 // countRefusals weighs the recent refusals by id, so that retries visit the voters in turn.
 func (q *keyQueue) countRefusals(id ring.NodeID) int {
 	if index := slices.Index(q.refusers[:], id); index >= 0 {
@@ -104,9 +109,11 @@ func (q *keyQueue) retry(target *origin, status wire.Status) {
 	if status == wire.StatusUnavailable || status == wire.StatusOverloaded {
 		target.refusedUntil = now + refusalPenalty
 	}
-	if status != wire.StatusPreempted {
-		copy(q.refusers[1:], q.refusers[:])
-		q.refusers[0] = target.id
+	if status == wire.StatusPreempted {
+		// The preferred origin is the likeliest to hold the batch's record.
+		clear(q.refusers[:])
+	} else {
+		q.addRefuser(target.id)
 	}
 	if q.failureCount <= immediateRetryCount && status != wire.StatusOverloaded || q.writer.stopCause != nil {
 		q.advance()
@@ -164,7 +171,7 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 		d.hedging.addSample(d.loop.Now() - answered.sentAt)
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
-		q.handlePrepared(prepareReply)
+		q.handlePrepared(answered.origin.id, prepareReply)
 	default:
 		q.handleRefusal(answered, status)
 		return

@@ -49,7 +49,11 @@ const (
 // must have a ring.
 func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func()) {
 	o := &opening{dispatcher: d, name: name, options: options, done: done}
-	o.requestEpoch()
+	if options.Epoch == 0 {
+		o.requestEpoch()
+	} else {
+		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: options.Epoch}) })
+	}
 	return o.cancel
 }
 

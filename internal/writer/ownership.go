@@ -27,13 +27,20 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 }
 
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
-func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) {
+func (q *keyQueue) handlePrepared(source ring.NodeID, reply *wire.PrepareReply) {
 	newest := reply.Newest
 	if q.writer.identity.IsFencedBy(newest.Owner) {
 		q.writer.markFenced()
 		return
 	}
-	if reply.Status != wire.StatusOK || !q.canWriteOver(newest, reply.Value) {
+	if reply.Status != wire.StatusOK || !q.canWriteOver(reply) {
+		if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < ring.ReplicaCount {
+			// The record may be pending at a voter that was not in this quorum.
+			q.absenceCount++
+			q.addRefuser(source)
+			q.startRound()
+			return
+		}
 		// An uncertain write may have made the writer an owner that has now lost the key.
 		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
 		q.failBatch(newNotOwnerError(newest))
@@ -56,9 +63,9 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) {
 	q.startRound()
 }
 
-// canWriteOver reports whether the leading operations may replace newest, which has value.
-func (q *keyQueue) canWriteOver(newest record.Header, value []byte) bool {
-	identity, kind := q.writer.identity, q.head.Kind
+// canWriteOver reports whether the leading operations may replace the newest record of reply.
+func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
+	identity, kind, newest := q.writer.identity, q.head.Kind, reply.Newest
 	isOwnName := newest.Owner.Name == identity.Name
 	switch {
 	case kind == KindAcquire:
@@ -66,19 +73,24 @@ func (q *keyQueue) canWriteOver(newest record.Header, value []byte) bool {
 		return identity.CanAcquire(newest, q.head.getMode())
 	case kind == KindResume:
 		return isOwnName
-	case q.uncertainCount > 0 && !q.predatesBatch(newest):
+	case q.uncertainCount > 0 && !q.isBatchUnsaved(reply):
 		// The batch may have been saved and replaced by another owner since. Repeating
 		// it then would apply it twice, and could revive a deleted key.
-		return newest.Owner == identity || q.isRecordRewritten(newest, value)
+		return newest.Owner == identity || q.isRecordRewritten(newest, reply.Value)
 	default:
 		return isOwnName || !q.key.wasOwned && identity.CanAcquire(newest, record.AcquireImplicit)
 	}
 }
 
-// predatesBatch reports whether newest proves that the batch was never saved. An absent
-// key proves nothing, since a later tombstone may have been purged.
-func (q *keyQueue) predatesBatch(newest record.Header) bool {
-	return !newest.Version.IsZero() && newest.Version.Compare(q.firstVersion) < 0
+// isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.
+func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
+	if !reply.Newest.Version.IsZero() {
+		return reply.Newest.Version.Compare(q.firstVersion) < 0
+	}
+	// An absent key may have been written, deleted and purged. That takes a generation
+	// for the other owner, one for the purge's floor, and then a third for this reply.
+	const purgeGenerationCount = 3
+	return reply.Generation < q.firstVersion.Generation+purgeGenerationCount
 }
 
 // isRecordRewritten reports whether newest equals the batch's delete or release, under

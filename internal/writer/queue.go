@@ -29,6 +29,8 @@ type keyQueue struct {
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
 	uncertainCount int
+	// absenceCount is the number of times that phase 1 has then found the key absent.
+	absenceCount int
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
@@ -124,7 +126,7 @@ func (q *keyQueue) assignVersion() {
 }
 
 func (q *keyQueue) clearBatch() {
-	q.batchTail, q.batchID, q.uncertainCount, q.record = nil, 0, 0, record.Record{}
+	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a

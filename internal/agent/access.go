@@ -1,0 +1,94 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+var (
+	errNoAuth        = codedError("NOAUTH authentication required")
+	errWrongPassword = codedError("WRONGPASS invalid username or password")
+	errNoWriter      = errors.New("this connection has no writer: send RKV.OPEN NAME, or start the agent with --writer")
+)
+
+// loadPasswordHash returns the hash of the password in the file at path, or nil if path is empty.
+func loadPasswordHash(path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("read password file: %w", err)
+	}
+	if mode := info.Mode().Perm(); mode&0o007 != 0 {
+		return nil, fmt.Errorf("password file %s has mode %04o, expected no access for other users", path, mode)
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read password file: %w", err)
+	}
+	password := bytes.TrimRight(contents, "\r\n")
+	if len(password) == 0 {
+		return nil, fmt.Errorf("password file %s is empty", path)
+	}
+	hash := sha256.Sum256(password)
+	return hash[:], nil
+}
+
+// secureSocket runs the TLS handshake, if the listener has TLS. Otherwise identity is nil.
+func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *security.Identity, error) {
+	if s.tlsConfig == nil {
+		return socket, nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	secured := tls.Server(socket, s.tlsConfig)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		return nil, nil, err
+	}
+	identity, err := security.GetPeerIdentity(secured.ConnectionState())
+	return secured, &identity, err
+}
+
+// authenticate accepts any password if the agent has none, as Redis's default user does.
+func (c *connection) authenticate(username, password string) error {
+	hash := sha256.Sum256([]byte(password))
+	if expected := c.server.passwordHash; username != "default" || expected != nil && subtle.ConstantTimeCompare(hash[:], expected) != 1 {
+		return errWrongPassword
+	}
+	c.isAuthenticated.Store(true)
+	return nil
+}
+
+func (c *connection) checkWriterName(name string) error {
+	if c.identity != nil && !c.identity.CanUseWriter(name) {
+		return fmt.Errorf("%w: credential %q does not cover the writer name %.64q", ringkv.ErrDenied, c.identity.Name, name)
+	}
+	return nil
+}
+
+// getWriter returns the connection's writer, if the connection may write keys with it.
+func (c *connection) getWriter(keys ...string) (*ringkv.Writer, error) {
+	if c.writer == nil {
+		return nil, errNoWriter
+	}
+	for _, key := range keys {
+		if c.identity != nil && !c.identity.CanWriteKey(key) {
+			return nil, fmt.Errorf("%w: credential %q does not cover the key %.64q", ringkv.ErrDenied, c.identity.Name, key)
+		}
+	}
+	return c.writer, c.checkWriterName(c.writer.Name())
+}

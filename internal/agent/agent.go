@@ -1,0 +1,184 @@
+// Package agent serves a view and writers to local processes over RESP2 and RESP3,
+// so that any language's Redis client can use ringkv. It uses only the public client.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+// Defaults of Config.
+const (
+	DefaultWriteTimeout   = 5 * time.Second
+	DefaultMaxBytes       = 1 << 30
+	DefaultMaxConnections = 4096
+)
+
+const (
+	// acceptRetryDelay is the pause after a failed accept, such as at the descriptor limit.
+	acceptRetryDelay = 50 * time.Millisecond
+	// maintenanceInterval is the period of runMaintenance.
+	maintenanceInterval = time.Second
+	// refusalTimeout bounds the attempt to tell a client why it is refused.
+	refusalTimeout = 100 * time.Millisecond
+)
+
+// Config configures an agent. A zero limit or duration selects its default.
+type Config struct {
+	// Client configures the connection to the cluster. With a CredentialsFile, a TCP
+	// listener requires TLS and a credential of the same cluster.
+	Client ringkv.Config
+	// ListenAddress is HOST:PORT or unix:PATH.
+	ListenAddress string
+	// WriterName, if set, is opened as the writer of connections that send no RKV.OPEN.
+	WriterName string
+	// WriteTimeout bounds each command's wait for the cluster.
+	WriteTimeout time.Duration
+	// MaxBytes limits the agent's view.
+	MaxBytes       int64
+	MaxConnections int
+	// PasswordFile, if set, holds the password that clients must send with AUTH.
+	PasswordFile string
+	// IsInsecure allows an address beyond loopback without credentials.
+	IsInsecure bool
+	Logger     *slog.Logger
+	// OnReady, if set, is called with the bound address once commands are served.
+	OnReady func(address string)
+}
+
+// server is the state that all connections share.
+type server struct {
+	config Config
+	client *ringkv.Client
+	// writer is nil without Config.WriterName.
+	writer  *ringkv.Writer
+	cache   *cache
+	changes *changeFeed
+	cursors cursorTable
+	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
+	tlsConfig    *tls.Config
+	passwordHash []byte
+
+	startedAt        time.Time
+	connectionCount  atomic.Int64
+	lastConnectionID atomic.Int64
+}
+
+// Run serves until ctx ends, and then flushes the writers. It returns an error if the
+// agent cannot start, or if that flush fails.
+func Run(ctx context.Context, config Config) (err error) {
+	config.WriteTimeout = cmp.Or(config.WriteTimeout, DefaultWriteTimeout)
+	config.MaxBytes = cmp.Or(config.MaxBytes, DefaultMaxBytes)
+	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.WriteTimeout < 0 || config.MaxBytes < 0 {
+		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
+	}
+	s := &server{config: config, startedAt: time.Now()}
+	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
+		return err
+	}
+	credentials, err := security.Load(config.Client.CredentialsFile, config.Logger)
+	if err != nil {
+		return err
+	}
+	if err := credentials.CheckListenAddress(config.ListenAddress, config.IsInsecure); err != nil {
+		return err
+	}
+	// Listening comes first, so that an agent that cannot start fences no running one.
+	listener, address, err := openListener(config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
+	defer closeListener()
+	if listener.Addr().Network() == "tcp" {
+		s.tlsConfig = credentials.GetServerTLS()
+	}
+
+	if s.client, err = ringkv.Connect(ctx, config.Client); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.client.Close()) }()
+	if err := s.openViewAndWriter(ctx); err != nil {
+		return err
+	}
+	config.Logger.Info("agent is ready", "address", address, "writer", config.WriterName, "tls", s.tlsConfig != nil)
+	if config.OnReady != nil {
+		config.OnReady(address)
+	}
+	context.AfterFunc(ctx, closeListener)
+	s.acceptConnections(ctx, listener)
+	return nil
+}
+
+func (s *server) openViewAndWriter(ctx context.Context) error {
+	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes})
+	if err != nil {
+		return err
+	}
+	s.cache = newCache(s.client, view, s.config.MaxBytes)
+	s.changes = newChangeFeed(view)
+	if s.config.WriterName != "" {
+		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName)
+	}
+	return err
+}
+
+// runMaintenance bounds the memory that grows without any command: values that other
+// processes write, and changes that no client collects.
+func (s *server) runMaintenance(ctx context.Context) {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.cache.evictEntries(s.cache.targetBytes)
+			s.changes.drainView()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// acceptConnections returns when ctx has ended and so has every connection.
+func (s *server) acceptConnections(ctx context.Context, listener net.Listener) {
+	var group sync.WaitGroup
+	group.Go(func() { s.runMaintenance(ctx) })
+	for ctx.Err() == nil {
+		socket, err := listener.Accept()
+		if err != nil {
+			if ctx.Err() == nil {
+				s.config.Logger.Warn("accept failed", "error", err)
+				time.Sleep(acceptRetryDelay)
+			}
+			continue
+		}
+		if s.connectionCount.Load() >= int64(s.config.MaxConnections) {
+			_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
+			_, _ = socket.Write(redcon.AppendError(nil, fmt.Sprintf("OVERLOADED the agent has its limit of %d connections", s.config.MaxConnections)))
+			_ = socket.Close()
+			continue
+		}
+		s.connectionCount.Add(1)
+		group.Go(func() {
+			defer s.connectionCount.Add(-1)
+			s.serveConnection(ctx, socket)
+		})
+	}
+	group.Wait()
+	s.cursors.closeAll()
+}

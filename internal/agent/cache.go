@@ -1,0 +1,198 @@
+package agent
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	// entryOverheadBytes approximates the memory of a cacheEntry, which counts toward the limit.
+	entryOverheadBytes = 160
+	// estimatedItemBytes is what a key that is being loaded counts toward maxPendingBytes.
+	estimatedItemBytes = 64 << 10
+	// evictionBatchDivisor makes one step of eviction take 1/64 of the entries.
+	evictionBatchDivisor = 64
+)
+
+// cache decides what the agent's view watches. A read watches its keys, and the CLOCK
+// algorithm evicts the least used. A prefix is evicted only when no connection holds it.
+type cache struct {
+	client *ringkv.Client
+	view   *ringkv.View
+	// targetBytes is 7/8 of the view's limit, which leaves room for loads and growth.
+	targetBytes              int64
+	missCount, evictionCount atomic.Int64
+
+	// evictionMutex keeps concurrent evictions from each freeing the same excess.
+	evictionMutex sync.Mutex
+
+	mutex          sync.RWMutex
+	keys, prefixes map[string]*cacheEntry
+	// clock holds the entries that may be evicted, next candidate first.
+	clock list.List
+}
+
+// cacheEntry owns one reference of the view to a key or a prefix.
+type cacheEntry struct {
+	name     string
+	isPrefix bool
+	// isUsed is set by a read, and spares the entry from one pass of the clock.
+	isUsed atomic.Bool
+	// holderCount is the number of connections that hold a prefix.
+	holderCount int
+	// element is nil while the entry is held.
+	element *list.Element
+}
+
+func newCache(client *ringkv.Client, view *ringkv.View, maxBytes int64) *cache {
+	return &cache{client: client, view: view, targetBytes: maxBytes - maxBytes/8, keys: map[string]*cacheEntry{}, prefixes: map[string]*cacheEntry{}}
+}
+
+// getCachedItems appends the item of each key to items, and reports false at the first miss.
+func (c *cache) getCachedItems(items []ringkv.Item, keys []string) ([]ringkv.Item, bool) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, key := range keys {
+		item, isWatched := c.view.Get(key)
+		if !isWatched {
+			return items, false
+		}
+		if entry := c.keys[key]; entry != nil && !entry.isUsed.Load() {
+			entry.isUsed.Store(true)
+		}
+		items = append(items, item)
+	}
+	return items, true
+}
+
+// loadItems watches keys and returns their items. Keys that do not fit in the view are
+// read from the cluster instead.
+func (c *cache) loadItems(ctx context.Context, keys []string) ([]ringkv.Item, error) {
+	missing := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		_, isWatched := c.view.Get(key)
+		return isWatched
+	})
+	slices.Sort(missing)
+	missing = slices.Compact(missing)
+	c.missCount.Add(int64(len(missing)))
+	defer c.evictEntries(c.targetBytes)
+	if err := c.view.Watch(ctx, missing...); err == nil {
+		// The keys are added after the read below, which therefore does not count as a use.
+		defer c.addKeys(missing)
+	} else if !errors.Is(err, ringkv.ErrViewFull) {
+		return nil, err
+	}
+	if items, isComplete := c.getCachedItems(nil, keys); isComplete {
+		return items, nil
+	}
+	return c.client.GetMany(ctx, keys...)
+}
+
+// addKeys takes over one reference of the view to each of keys.
+func (c *cache) addKeys(keys []string) {
+	var duplicates []string
+	c.mutex.Lock()
+	for _, key := range keys {
+		if c.keys[key] != nil {
+			duplicates = append(duplicates, key)
+			continue
+		}
+		entry := &cacheEntry{name: key}
+		entry.element, c.keys[key] = c.clock.PushBack(entry), entry
+	}
+	c.mutex.Unlock()
+	c.view.Unwatch(duplicates...)
+}
+
+// holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
+func (c *cache) holdPrefix(ctx context.Context, prefix string) error {
+	err := c.view.WatchPrefix(ctx, prefix)
+	for errors.Is(err, ringkv.ErrViewFull) && c.evictEntries(c.view.GetBytes()/2) {
+		err = c.view.WatchPrefix(ctx, prefix)
+	}
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	entry, isDuplicate := c.prefixes[prefix]
+	if !isDuplicate {
+		entry = &cacheEntry{name: prefix, isPrefix: true}
+		c.prefixes[prefix] = entry
+	} else if entry.element != nil {
+		c.clock.Remove(entry.element)
+		entry.element = nil
+	}
+	entry.holderCount++
+	c.mutex.Unlock()
+	if isDuplicate {
+		c.view.UnwatchPrefix(prefix)
+	}
+	return nil
+}
+
+// releasePrefix ends one hold. After the last, prefix stays watched until it is evicted
+// if keepsWatching is set, so that a client that reconnects finds it loaded.
+func (c *cache) releasePrefix(prefix string, keepsWatching bool) {
+	c.mutex.Lock()
+	entry := c.prefixes[prefix]
+	entry.holderCount--
+	isRemoved := entry.holderCount == 0 && !keepsWatching
+	if isRemoved {
+		delete(c.prefixes, prefix)
+	} else if entry.holderCount == 0 {
+		entry.element = c.clock.PushBack(entry)
+	}
+	c.mutex.Unlock()
+	if isRemoved {
+		c.view.UnwatchPrefix(prefix)
+	}
+}
+
+// evictEntries evicts until at most targetBytes are used, and reports whether it evicted any.
+func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
+	c.evictionMutex.Lock()
+	defer c.evictionMutex.Unlock()
+	for {
+		keys, prefixes := c.removeBatch(targetBytes)
+		if len(keys)+len(prefixes) == 0 {
+			return hasEvicted
+		}
+		hasEvicted = true
+		c.evictionCount.Add(int64(len(keys)))
+		c.view.Unwatch(keys...)
+		for _, prefix := range prefixes {
+			c.view.UnwatchPrefix(prefix)
+		}
+	}
+}
+
+// removeBatch removes some of the least used entries, if over targetBytes are used.
+func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.view.GetBytes()+int64(c.clock.Len())*entryOverheadBytes <= targetBytes {
+		return nil, nil
+	}
+	for batchSize := 1 + c.clock.Len()/evictionBatchDivisor; c.clock.Len() > 0 && len(keys)+len(prefixes) < batchSize; {
+		entry := c.clock.Front().Value.(*cacheEntry)
+		if entry.isUsed.Swap(false) {
+			c.clock.MoveToBack(entry.element)
+			continue
+		}
+		c.clock.Remove(entry.element)
+		if entry.isPrefix {
+			delete(c.prefixes, entry.name)
+			prefixes = append(prefixes, entry.name)
+		} else {
+			delete(c.keys, entry.name)
+			keys = append(keys, entry.name)
+		}
+	}
+	return keys, prefixes
+}

@@ -1,0 +1,144 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+const (
+	// sendTimeout closes a connection whose client does not read its replies.
+	sendTimeout = time.Minute
+	// flushBytes is the size at which buffered replies are sent without waiting for more.
+	flushBytes = 64 << 10
+)
+
+// connection executes one client's commands. One goroutine uses it, beside its inbox.
+type connection struct {
+	server *server
+	// ctx ends with the connection.
+	ctx    context.Context
+	cancel context.CancelFunc
+	socket net.Conn
+	inbox  *inbox
+	// identity is nil without TLS.
+	identity        *security.Identity
+	isAuthenticated atomic.Bool
+
+	id   int64
+	name string
+	// isInTransaction is set from a refused MULTI until its EXEC or DISCARD.
+	isInTransaction bool
+	// writer is the server's, until RKV.OPEN.
+	writer *ringkv.Writer
+	// subscription is nil until RKV.WATCH.
+	subscription *subscription
+
+	// reply holds the reply to the current command, and output the unsent replies.
+	reply, output replyBuffer
+	pipeline      pipeline
+	// calls has the goroutines of pending replies.
+	calls sync.WaitGroup
+	// keys and items are scratch space for the current command.
+	keys  []string
+	items []ringkv.Item
+}
+
+func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	secured, identity, err := s.secureSocket(ctx, socket)
+	if err != nil {
+		s.config.Logger.Debug("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
+		return
+	}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
+	c.isAuthenticated.Store(s.passwordHash == nil)
+	c.inbox = newInbox(ctx.Done(), secured, &c.isAuthenticated)
+	c.calls.Go(c.inbox.readRequests)
+	c.executeRequests()
+	c.flushOutput()
+	cancel()
+	c.cancelPendingReplies()
+	c.calls.Wait()
+	c.closeSubscription()
+	c.closeWriter()
+}
+
+func (c *connection) executeRequests() {
+	var requests []request
+	for c.ctx.Err() == nil {
+		hasEnded := c.hasInputEnded()
+		requests = c.inbox.takeRequests(requests)
+		for _, next := range requests {
+			if c.executeRequest(next); c.ctx.Err() != nil {
+				return
+			}
+		}
+		switch {
+		case len(requests) > 0:
+		case hasEnded:
+			c.finishPendingReplies()
+			return
+		default:
+			c.waitForProgress(c.inbox.ready)
+		}
+	}
+}
+
+// executeRequest runs or starts one command, and puts its reply in order.
+func (c *connection) executeRequest(next request) {
+	err := c.dispatchCommand(next)
+	if err != nil {
+		c.reply.reset()
+		c.reply.writeError(err)
+	}
+	c.queueReply()
+	if errors.Is(err, errProtocol) {
+		c.closeAfterReplies()
+	}
+}
+
+func (c *connection) hasInputEnded() bool { return isClosed(c.inbox.ended) }
+
+func (c *connection) closeAfterReplies() {
+	c.finishPendingReplies()
+	c.flushOutput()
+	c.cancel()
+}
+
+func (c *connection) flushOutput() {
+	if len(c.output.bytes) == 0 {
+		return
+	}
+	err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout))
+	if err == nil {
+		_, err = c.socket.Write(c.output.bytes)
+	}
+	if err != nil {
+		c.cancel()
+	}
+	c.output.reset()
+}
+
+// newCallContext bounds one call to the cluster.
+func (c *connection) newCallContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(c.ctx, c.server.config.WriteTimeout)
+}
+
+// closeWriter closes the writer that RKV.OPEN opened, if any.
+func (c *connection) closeWriter() {
+	if c.writer != c.server.writer {
+		if err := c.writer.Close(); err != nil {
+			c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
+		}
+		c.writer = c.server.writer
+	}
+}

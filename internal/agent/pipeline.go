@@ -1,0 +1,243 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// A connection starts no further command while its pending replies exceed these limits.
+const (
+	maxPendingReplies = 1024
+	maxPendingBytes   = 32 << 20
+)
+
+// pipeline holds the replies that wait for the cluster, or for an earlier reply, in
+// command order. Their commands run concurrently, except on the same key.
+type pipeline struct {
+	replies   []*pendingReply
+	byteCount int
+	keyUses   map[string]keyUse
+}
+
+// keyUse counts the pending replies for one key. The Writer keeps asynchronous writes
+// in order itself; calls, which have a goroutine each, need the key to themselves.
+type keyUse struct {
+	writeCount, callCount int
+}
+
+// pendingReply is a finished reply, a call, or a list of writes.
+type pendingReply struct {
+	// reply is complete when done is closed, or done is nil.
+	reply replyBuffer
+	done  chan struct{}
+	// isWrite marks a call or writes that the end of the connection's input cancels.
+	isWrite   bool
+	keys      []string
+	byteCount int
+
+	// futures[completeCount:] are the incomplete writes, which are cancelled at deadline.
+	futures       []*ringkv.Future
+	completeCount int
+	deadline      time.Time
+	// writeReply builds the reply once every future has succeeded.
+	writeReply func(reply *replyBuffer, futures []*ringkv.Future)
+}
+
+// getWaitChannel returns a channel to wait on, or nil if the reply is complete.
+func (p *pendingReply) getWaitChannel() <-chan struct{} {
+	for ; p.completeCount < len(p.futures); p.completeCount++ {
+		if done := p.futures[p.completeCount].Done(); !isClosed(done) {
+			return done
+		}
+	}
+	if p.done != nil && !isClosed(p.done) {
+		return p.done
+	}
+	return nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// countKeyUses adds delta to the use count of each key of pending.
+func (p *pipeline) countKeyUses(pending *pendingReply, delta int) {
+	if p.keyUses == nil {
+		p.keyUses = map[string]keyUse{}
+	}
+	for _, key := range pending.keys {
+		use := p.keyUses[key]
+		if pending.done == nil {
+			use.writeCount += delta
+		} else {
+			use.callCount += delta
+		}
+		if use == (keyUse{}) {
+			delete(p.keyUses, key)
+		} else {
+			p.keyUses[key] = use
+		}
+	}
+	p.byteCount += delta * pending.byteCount
+}
+
+func (c *connection) pushPendingReply(pending *pendingReply) {
+	c.pipeline.replies = append(c.pipeline.replies, pending)
+	c.pipeline.countKeyUses(pending, 1)
+	c.waitWhile(func() bool {
+		return len(c.pipeline.replies) >= maxPendingReplies || c.pipeline.byteCount >= maxPendingBytes
+	})
+}
+
+// queueReply moves the reply to the current command, if it has one yet, behind the earlier ones.
+func (c *connection) queueReply() {
+	defer c.reply.reset()
+	switch {
+	case len(c.reply.bytes) == 0:
+	case len(c.pipeline.replies) == 0:
+		c.writeOutput(c.reply.bytes)
+	default:
+		c.pushPendingReply(&pendingReply{reply: replyBuffer{bytes: slices.Clone(c.reply.bytes)}, byteCount: len(c.reply.bytes)})
+	}
+}
+
+func (c *connection) writeOutput(reply []byte) {
+	if c.output.bytes = append(c.output.bytes, reply...); len(c.output.bytes) >= flushBytes {
+		c.flushOutput()
+	}
+}
+
+// startWrites makes the current command's reply wait for futures, which write keys.
+func (c *connection) startWrites(keys []string, byteCount int, futures []*ringkv.Future, writeReply func(*replyBuffer, []*ringkv.Future)) {
+	c.pushPendingReply(&pendingReply{
+		isWrite:    true,
+		keys:       slices.Clone(keys),
+		byteCount:  byteCount,
+		futures:    futures,
+		deadline:   time.Now().Add(c.server.config.WriteTimeout),
+		writeReply: writeReply,
+	})
+}
+
+// startCall has call produce the current command's reply on a goroutine of its own.
+func (c *connection) startCall(pending *pendingReply, call func(ctx context.Context, reply *replyBuffer) error) {
+	pending.keys, pending.done, pending.reply.isRESP3 = slices.Clone(pending.keys), make(chan struct{}), c.reply.isRESP3
+	c.calls.Go(func() {
+		defer close(pending.done)
+		ctx, cancel := c.newCallContext()
+		defer cancel()
+		if err := call(ctx, &pending.reply); err != nil {
+			pending.reply.writeError(err)
+		}
+	})
+	c.pushPendingReply(pending)
+}
+
+// waitForKeys waits until a command may use keys. An asynchronous write need not
+// wait for the earlier ones.
+func (c *connection) waitForKeys(keys []string, isAsyncWrite bool) {
+	if len(c.pipeline.replies) == 0 {
+		return
+	}
+	for _, key := range keys {
+		c.waitWhile(func() bool {
+			use := c.pipeline.keyUses[key]
+			return use.callCount > 0 || use.writeCount > 0 && !isAsyncWrite
+		})
+	}
+}
+
+func (c *connection) finishPendingReplies() {
+	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 })
+}
+
+// waitWhile outputs pending replies until isBlocked is false or the connection ends.
+func (c *connection) waitWhile(isBlocked func() bool) {
+	for isBlocked() && c.ctx.Err() == nil {
+		c.waitForProgress(nil)
+	}
+}
+
+// waitForProgress outputs the leading replies that are complete. If there are none, it
+// flushes the output and waits for the first, or for wake.
+func (c *connection) waitForProgress(wake <-chan struct{}) {
+	if c.outputCompleteReplies() {
+		return
+	}
+	c.flushOutput()
+	var (
+		first   *pendingReply
+		done    <-chan struct{}
+		expired <-chan time.Time
+	)
+	if len(c.pipeline.replies) > 0 {
+		first = c.pipeline.replies[0]
+		if done = first.getWaitChannel(); done == nil {
+			return
+		}
+		if !first.deadline.IsZero() {
+			timer := time.NewTimer(time.Until(first.deadline))
+			defer timer.Stop()
+			expired = timer.C
+		}
+	}
+	// A client that has only stopped sending still gets the replies to its reads.
+	ended := c.inbox.ended
+	if first != nil && !first.isWrite && c.hasInputEnded() {
+		ended = nil
+	}
+	select {
+	case <-wake:
+	case <-done:
+	case <-c.ctx.Done():
+	case <-expired:
+		first.cancelWrites()
+	case <-ended:
+		if slices.ContainsFunc(c.pipeline.replies, func(pending *pendingReply) bool { return pending.isWrite }) {
+			c.cancel()
+		}
+	}
+}
+
+func (p *pendingReply) cancelWrites() {
+	p.deadline = time.Time{}
+	for _, future := range p.futures {
+		future.Cancel()
+	}
+}
+
+// outputCompleteReplies reports whether it output any.
+func (c *connection) outputCompleteReplies() bool {
+	initialCount := len(c.pipeline.replies)
+	for len(c.pipeline.replies) > 0 && c.pipeline.replies[0].getWaitChannel() == nil {
+		first := c.pipeline.replies[0]
+		c.pipeline.replies[0], c.pipeline.replies = nil, c.pipeline.replies[1:]
+		c.pipeline.countKeyUses(first, -1)
+		if err := joinWriteErrors(first.futures); err != nil {
+			first.reply.writeError(err)
+		} else if first.writeReply != nil {
+			first.writeReply(&first.reply, first.futures)
+		}
+		c.writeOutput(first.reply.bytes)
+	}
+	return len(c.pipeline.replies) < initialCount
+}
+
+// cancelPendingReplies withdraws the writes that no node has, and collects their errors
+// so that no later RKV.FLUSH reports them.
+func (c *connection) cancelPendingReplies() {
+	for _, pending := range c.pipeline.replies {
+		pending.cancelWrites()
+	}
+	for _, pending := range c.pipeline.replies {
+		_ = joinWriteErrors(pending.futures)
+	}
+}

@@ -1,0 +1,193 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	defaultScanCount = 10
+	maxScanCount     = 10_000
+	// maxCursors bounds the unfinished scans. The least recently used one is dropped.
+	maxCursors = 64
+)
+
+var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern")
+
+// cursor is an unfinished Client.Scan. Its ID is good for one SCAN, on any connection.
+type cursor struct {
+	id     uint64
+	prefix string
+	next   func() (ringkv.Item, error, bool)
+	cancel context.CancelFunc
+	stop   func()
+}
+
+func newCursor(client *ringkv.Client, prefix string) *cursor {
+	ctx, cancel := context.WithCancel(context.Background())
+	next, stop := iter.Pull2(client.Scan(ctx, prefix))
+	return &cursor{prefix: prefix, next: next, cancel: cancel, stop: stop}
+}
+
+func (c *cursor) close() {
+	c.cancel()
+	c.stop()
+}
+
+// cursorTable holds the cursors between commands, oldest first.
+type cursorTable struct {
+	mutex   sync.Mutex
+	cursors []*cursor
+}
+
+// putCursor stores idle under a new ID, which it returns. IDs are random so that one from
+// before a restart is invalid, and below 2^53 for clients that hold them as floats.
+func (t *cursorTable) putCursor(idle *cursor) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.cursors) == maxCursors {
+		t.cursors[0].close()
+		t.cursors = slices.Delete(t.cursors, 0, 1)
+	}
+	idle.id = 1 + rand.Uint64N(1<<53-1)
+	t.cursors = append(t.cursors, idle)
+	return idle.id
+}
+
+func (t *cursorTable) takeCursor(id uint64, prefix string) (*cursor, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := slices.IndexFunc(t.cursors, func(idle *cursor) bool { return idle.id == id && idle.prefix == prefix })
+	if index < 0 {
+		return nil, errInvalidCursor
+	}
+	taken := t.cursors[index]
+	t.cursors = slices.Delete(t.cursors, index, index+1)
+	return taken, nil
+}
+
+func (t *cursorTable) closeAll() {
+	for _, idle := range t.cursors {
+		idle.close()
+	}
+}
+
+// scanOptions holds the arguments of SCAN cursor [MATCH pattern] [COUNT count] [TYPE type].
+type scanOptions struct {
+	cursorID uint64
+	pattern  string
+	count    int
+	// isOtherType is set if TYPE names a type that no key has.
+	isOtherType bool
+}
+
+func parseScanOptions(arguments [][]byte) (scanOptions, error) {
+	options := scanOptions{pattern: "*", count: defaultScanCount}
+	var err error
+	if options.cursorID, err = strconv.ParseUint(string(arguments[0]), 10, 64); err != nil {
+		return options, errInvalidCursor
+	}
+	for arguments = arguments[1:]; len(arguments) >= 2; arguments = arguments[2:] {
+		switch option, value := parseKeyword(arguments[0]), string(arguments[1]); option {
+		case "MATCH":
+			options.pattern = value
+		case "COUNT":
+			if options.count, err = strconv.Atoi(value); err != nil || options.count < 1 {
+				return options, fmt.Errorf("%w: COUNT is %.32q, expected a positive integer", errSyntax, value)
+			}
+		case "TYPE":
+			options.isOtherType = !strings.EqualFold(value, "string")
+		default:
+			return options, fmt.Errorf("%w: unknown SCAN option %.32q", errSyntax, option)
+		}
+	}
+	if len(arguments) > 0 {
+		return options, fmt.Errorf("%w: SCAN option %.32q has no value", errSyntax, arguments[0])
+	}
+	return options, nil
+}
+
+// findLiteralPrefix returns the bytes that every match of pattern starts with.
+func findLiteralPrefix(pattern string) (string, error) {
+	var prefix []byte
+	isLiteral := true
+	for index := 0; index < len(pattern); index++ {
+		switch pattern[index] {
+		case '[':
+			return "", errors.New("character classes in MATCH are not supported: use *, ? and \\")
+		case '*', '?':
+			isLiteral = false
+		case '\\':
+			index = min(index+1, len(pattern)-1)
+		}
+		if isLiteral {
+			prefix = append(prefix, pattern[index])
+		}
+	}
+	return string(prefix), nil
+}
+
+// runScan reads the cluster, not the view, and watches nothing.
+func (c *connection) runScan(arguments [][]byte) error {
+	options, err := parseScanOptions(arguments)
+	if err != nil {
+		return err
+	}
+	prefix, err := findLiteralPrefix(options.pattern)
+	if err != nil {
+		return err
+	}
+	var scan *cursor
+	if options.cursorID == 0 {
+		scan = newCursor(c.server.client, prefix)
+	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, prefix); err != nil {
+		return err
+	}
+	c.flushOutput()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	defer context.AfterFunc(ctx, scan.cancel)()
+	keys, hasMore, err := scan.readKeys(options)
+	var nextID uint64
+	if hasMore {
+		nextID = c.server.cursors.putCursor(scan)
+	} else {
+		scan.close()
+	}
+	if err != nil {
+		return err
+	}
+	c.reply.writeArray(2)
+	c.reply.writeString(strconv.FormatUint(nextID, 10))
+	c.reply.writeArray(len(keys))
+	for _, key := range keys {
+		c.reply.writeString(key)
+	}
+	return nil
+}
+
+// readKeys examines options.count keys, and returns those that match.
+func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err error) {
+	if options.isOtherType {
+		return nil, false, nil
+	}
+	for range min(options.count, maxScanCount) {
+		item, err, isValid := c.next()
+		if !isValid || err != nil {
+			return keys, false, err
+		}
+		if matchPattern(item.Key, options.pattern) {
+			keys = append(keys, item.Key)
+		}
+	}
+	return keys, true, nil
+}
