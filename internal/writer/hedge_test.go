@@ -1,0 +1,125 @@
+package writer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// runLoad puts keys 0 to keyCount-1, one every interval, and returns the longest simulated latency.
+func (c *scriptedCluster) runLoad(target *writer.Writer, keyCount int, interval time.Duration) time.Duration {
+	c.t.Helper()
+	var calls []*call
+	for index := range keyCount {
+		calls = append(calls, c.submit(target, fmt.Sprintf("put key%d value", index)))
+		c.world.RunFor(interval)
+	}
+	c.waitFor(calls...)
+	var longest time.Duration
+	for _, completed := range calls {
+		require.NoError(c.t, completed.Err)
+		longest = max(longest, completed.latency)
+	}
+	return longest
+}
+
+func (c *scriptedCluster) countWritesByNode() map[ring.NodeID]int {
+	counts := map[ring.NodeID]int{}
+	for _, write := range c.writes {
+		counts[write.node]++
+	}
+	return counts
+}
+
+func TestOriginsShareTheLoad(t *testing.T) {
+	c, w := startWriter(t)
+	c.runLoad(w, 3000, 100*time.Microsecond)
+	for _, node := range c.nodes {
+		require.InDelta(t, 1000, c.countWritesByNode()[node.id], 150)
+	}
+	c.nodes[0].Kill()
+	c.writes = nil
+	c.runLoad(w, 3000, 100*time.Microsecond)
+	for _, node := range c.nodes[1:] {
+		require.InDelta(t, 1500, c.countWritesByNode()[node.id], 150)
+	}
+}
+
+func TestFailedNodeFailsNoWriteAndRetriesKeepTheVersion(t *testing.T) {
+	for name, fail := range map[string]func(*scriptedNode){
+		"kill":      func(node *scriptedNode) { node.Kill() },
+		"pause":     func(node *scriptedNode) { node.Pause() },
+		"power off": func(node *scriptedNode) { node.PowerOff() },
+		"slow disk": func(node *scriptedNode) { node.replyDelay = 100 * time.Millisecond },
+	} {
+		// An interval of zero is a tick's burst, which exceeds the hedge budget.
+		for _, interval := range []time.Duration{0, time.Millisecond} {
+			t.Run(fmt.Sprint(name, " ", interval), func(t *testing.T) {
+				c, w := startWriter(t)
+				c.runLoad(w, 1000, 100*time.Microsecond)
+				c.writes = nil
+				fail(c.nodes[0])
+				require.Less(t, c.runLoad(w, 1000, interval), 20*time.Millisecond, "simulated time")
+				for _, write := range c.writes {
+					require.Equal(t, record.Version{Generation: 1, Counter: 2}, write.Version)
+				}
+				if interval > 0 {
+					require.Less(t, c.dispatcher.GetStats().Hedges, uint64(50), "new writes must avoid the node")
+				}
+			})
+		}
+	}
+}
+
+func TestHintHedgesAtOnce(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{MinHedgeDelay: time.Second, MaxHedgeDelay: time.Second})
+	w := c.openWriter("zone", writer.Options{})
+	require.NoError(t, c.run(w, "put k a").Err)
+	origin := c.nodes[c.writes[0].node-1]
+	origin.Pause()
+	put := c.submit(w, "put k b")
+	neighbor := c.nodes[int(origin.id)%len(c.nodes)]
+	neighbor.clients[len(neighbor.clients)-1].Send(&wire.Suspicion{Node: origin.id})
+	c.waitFor(put)
+	require.NoError(t, put.Err)
+	require.Less(t, put.latency, 5*time.Millisecond, "simulated time")
+}
+
+func TestSlowClusterIsNotFloodedWithHedges(t *testing.T) {
+	c, w := startWriter(t)
+	c.runLoad(w, 4000, 100*time.Microsecond)
+	for _, node := range c.nodes {
+		node.replyDelay = 40 * time.Millisecond
+	}
+	c.writes = nil
+	c.runLoad(w, 4000, 100*time.Microsecond)
+	require.Less(t, len(c.writes), 4400)
+	require.Greater(t, c.dispatcher.GetStats().HedgeDelay, 40*time.Millisecond)
+}
+
+func TestOutstandingRequestsAreBounded(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{MaxNodeRequests: 4})
+	w := c.openWriter("zone", writer.Options{})
+	c.world.OnDeliver = func(string, string, wire.Message) {
+		require.LessOrEqual(t, c.dispatcher.GetStats().OutstandingRequests, 12)
+	}
+	c.world.After(5*time.Millisecond, c.nodes[1].Pause)
+	c.runLoad(w, 500, 0)
+}
+
+func TestIgnoredRequestsAreRepeated(t *testing.T) {
+	c, w := startWriter(t)
+	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		_, isWrite := message.(*wire.Write)
+		return isWrite && len(c.writes) <= ring.ReplicaCount
+	}
+	require.NoError(t, c.run(w, "put k a").Err)
+}

@@ -1,0 +1,135 @@
+package writer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+func TestWritesCoalesceButNotAcrossAcquireOrRelease(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k 0").Err)
+	var calls []*call
+	for _, operation := range []string{"put k 1", "put k 2", "delete k", "put k 3", "acquire k", "put k 4", "put k 5", "release k 6", "put k 7"} {
+		calls = append(calls, c.submit(w, operation))
+	}
+	c.waitFor(calls...)
+	require.Equal(t, []string{"0", "1", "3", "3", "5", "6"}, c.listWrittenValues())
+	var previous record.Version
+	for index, completed := range calls[:8] {
+		require.NoError(t, completed.Err)
+		require.Positive(t, completed.Version.Compare(previous))
+		require.Equal(t, index != 3, completed.WasLive, "operation %d", index)
+		previous = completed.Version
+	}
+	requireOnly(t, calls[8].Err, writer.ErrNotOwner)
+	require.Zero(t, c.dispatcher.GetStats().PendingBytes)
+}
+
+func TestCancelIsDefiniteOnlyIfNothingWasAppended(t *testing.T) {
+	for status, expected := range map[wire.Status]error{wire.StatusUnavailable: session.ErrUnavailable, wire.StatusUnknown: writer.ErrOutcomeUnknown} {
+		c, w := startWriter(t)
+		c.refuseWrites(status)
+		put := c.submit(w, "put k a")
+		c.runUntil(func() bool { return len(c.writes) > 5 && c.dispatcher.GetStats().OutstandingRequests == 0 })
+		w.Cancel(&put.operation, session.ErrUnavailable)
+		requireOnly(t, put.Err, expected)
+		c.intercept = nil
+		c.world.RunFor(time.Second)
+		require.Empty(t, c.getValue("k"))
+		require.Zero(t, c.dispatcher.GetStats().PendingBytes)
+	}
+}
+
+func TestWriteThatReachesNoNodeIsWithdrawn(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+	c.world.RunFor(time.Second)
+	put := c.submit(w, "put k b")
+	c.world.RunFor(time.Second)
+	w.Cancel(&put.operation, session.ErrUnavailable)
+	requireOnly(t, put.Err, session.ErrUnavailable)
+}
+
+func TestCancelKeepsTheValueThatEarlierWritesNeed(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k 0").Err)
+	sent, withdrawn, superseded, carrier := c.submit(w, "put k 1"), c.submit(w, "put k 2"), c.submit(w, "put k 3"), c.submit(w, "put k 4")
+	w.Cancel(&withdrawn.operation, session.ErrUnavailable)
+	w.Cancel(&carrier.operation, session.ErrUnavailable)
+	c.waitFor(sent, superseded)
+	requireOnly(t, withdrawn.Err, session.ErrUnavailable)
+	requireOnly(t, carrier.Err, writer.ErrOutcomeUnknown)
+	require.NoError(t, superseded.Err)
+	require.Equal(t, "4", c.getValue("k"))
+}
+
+func TestCancelledBlockingWriteLeavesTheEarlierValue(t *testing.T) {
+	c, w := startWriter(t)
+	earlier := c.submit(w, "put k earlier")
+	blocking := &writer.Operation{Key: "k", Value: []byte("withdrawn"), Handler: writer.HandlerFunc(func(result writer.Result) {
+		requireOnly(t, result.Err, session.ErrUnavailable)
+	})}
+	w.Submit(blocking)
+	w.Cancel(blocking, session.ErrUnavailable)
+	c.waitFor(earlier)
+	require.Equal(t, []string{"earlier"}, c.listWrittenValues())
+}
+
+func TestReserveBoundsPendingBytesAndCoalescingFreesThem(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{MaxPendingBytes: 30_000})
+	put := func(key string) error {
+		operation := &writer.Operation{Key: key, Value: make([]byte, 10_000), IsAsync: true, Handler: writer.HandlerFunc(func(writer.Result) {})}
+		err := w.Reserve(operation)
+		if err == nil {
+			w.Submit(operation)
+		}
+		return err
+	}
+	for range 10 {
+		require.NoError(t, put("hot"))
+	}
+	require.NoError(t, put("second"))
+	require.ErrorIs(t, put("third"), session.ErrOverloaded)
+	c.world.RunFor(time.Second)
+	require.NoError(t, put("third"))
+}
+
+func TestFlushWaitsForEarlierWritesAndTheirVisibility(t *testing.T) {
+	var makeVisible []func()
+	c := newScriptedCluster(t, writer.Config{OnSaved: func(_ record.Record, _ time.Duration, done func()) { makeVisible = append(makeVisible, done) }})
+	w := c.openWriter("zone", writer.Options{})
+	earlier, isFlushed := c.submit(w, "put k a"), false
+	w.Flush(func() { isFlushed = true })
+	c.runUntil(func() bool { return len(makeVisible) == 1 })
+	later := c.submit(w, "put k b")
+	c.runUntil(func() bool { return len(makeVisible) == 2 })
+	makeVisible[1]()
+	require.True(t, later.isDone)
+	require.False(t, earlier.isDone || isFlushed)
+	makeVisible[0]()
+	require.True(t, earlier.isDone && isFlushed)
+	require.Equal(t, record.Version{Generation: 1, Counter: 1}, earlier.Version)
+}
+
+func TestCloseFailsSentWritesAsUnknownAndQueuedOnesDefinitely(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k 0").Err)
+	sent, queued := c.submit(w, "put k 1"), c.submit(w, "put k 2")
+	w.Close()
+	requireOnly(t, sent.Err, writer.ErrOutcomeUnknown)
+	require.ErrorIs(t, queued.Err, session.ErrClosed)
+	c.world.RunFor(time.Second)
+	require.Equal(t, "1", c.getValue("k"))
+	require.ErrorIs(t, c.run(w, "put k 3").Err, session.ErrClosed)
+}
