@@ -15,7 +15,7 @@ type proposal struct {
 	wire.Proposal
 	state    *rangeState
 	slot     ring.Slot
-	deadline time.Duration
+	start    time.Duration
 	// voterCount is the number of voters that may still accept.
 	voterCount          int
 	isAccepted, isEnded bool
@@ -94,7 +94,7 @@ func (r *Replica) readRecord(held record.Record, done func(record.Record, error)
 }
 
 func (r *Replica) startProposal(state *rangeState, p *proposal) {
-	p.deadline = r.loop.Now() + r.config.RequestTimeout
+	p.start = r.loop.Now()
 	r.stats.OpenProposals++
 	r.openProposalBytes += getProposalBytes(&p.Proposal)
 	r.enqueueProposal(state, p)
@@ -181,7 +181,7 @@ func (r *Replica) handleVotes(neighbor *peer, exchange *wire.Exchange) {
 
 func (r *Replica) expireProposals(now time.Duration) {
 	r.trimProposals()
-	for r.proposals.Len() > 0 && now >= r.proposals.Front().deadline {
+	for r.proposals.Len() > 0 && now-r.proposals.Front().start >= r.config.RequestTimeout {
 		r.endProposal(r.proposals.Front(), wire.StatusUnknown)
 	}
 	for _, neighbor := range r.peers {
@@ -211,6 +211,7 @@ func (r *Replica) endProposal(p *proposal, status wire.Status) {
 		r.stats.Prepares++
 	} else if status == wire.StatusOK {
 		r.stats.WritesSaved++
+		r.stats.SaveDuration += r.loop.Now() - p.start
 		r.markSaved(p.state, p.slot, p.Record.Key, p.Record.Version)
 	}
 	if p.onEnd != nil {

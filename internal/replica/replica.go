@@ -88,6 +88,8 @@ func (c *Config) applyDefaults() {
 type Stats struct {
 	// WritesSaved and Prepares count the proposals that this node originated and completed.
 	WritesSaved, Prepares uint64
+	// SaveDuration sums the time from append to saved over WritesSaved.
+	SaveDuration time.Duration
 	// WritesRefused counts the writes that this node did not append.
 	WritesRefused uint64
 	// Recoveries counts the pending records that this node began to settle.
