@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+var (
+	// ErrLocked reports a data directory that another process has open.
+	ErrLocked = vfs.ErrLocked
+	// ErrFormat reports a data directory that this version cannot read.
+	ErrFormat = errors.New("unsupported data directory format")
+	// ErrTruncated reports that the entries after a position are not all retained.
+	ErrTruncated = errors.New("log is truncated")
+	// ErrUnknownPosition reports a position that this log never reached.
+	ErrUnknownPosition = errors.New("unknown log position")
+	// ErrNotHeld reports a read of a version that the store does not hold.
+	ErrNotHeld = errors.New("version is not held")
+	// ErrCorrupt reports stored bytes that fail their checksum or cannot be decoded.
+	ErrCorrupt = errors.New("corrupt data")
+)
+
+// MaxMetadataBytes limits one metadata value.
+const MaxMetadataBytes = 8 << 20
+
+const (
+	minSegmentBytes = 512
+	maxSegmentBytes = 1 << 30
+)
+
+// Config configures a [Store]. Loop, FS and Directory are required.
+type Config struct {
+	Loop      eventloop.Loop
+	FS        vfs.FS
+	Directory string
+	// LogRetentionBytes bounds the keys and values of the retained entries. Default 256 MiB.
+	LogRetentionBytes int64
+	// MaxRetainedEntries bounds the number of retained entries. Default 1,048,576.
+	MaxRetainedEntries int
+	// CacheBytes bounds the durable values held in memory. Default 128 MiB.
+	CacheBytes int64
+	// SegmentBytes is the size of a segment file. Default 16 MiB.
+	SegmentBytes int64
+	// MaxConcurrentCommits bounds the group commits in flight. Default 1.
+	MaxConcurrentCommits int
+	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
+	FlushDelay time.Duration
+	// RetryDelay separates attempts to get space on a full disk. Default 1 s.
+	RetryDelay time.Duration
+	// ScrubInterval separates background passes over all values. Default 1 hour.
+	ScrubInterval time.Duration
+	Logger        *slog.Logger
+	// OnFailure runs once, after a failed write or fsync. Nothing becomes durable afterwards.
+	OnFailure func(error)
+	// OnCorruptValue runs for a held value that cannot be read back. [Store.Repair] replaces it.
+	OnCorruptValue func(key string)
+}
+
+func (c *Config) applyDefaults() error {
+	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
+	c.MaxRetainedEntries = cmp.Or(c.MaxRetainedEntries, 1<<20)
+	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
+	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
+	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
+	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.OnFailure == nil {
+		c.OnFailure = func(error) {}
+	}
+	if c.OnCorruptValue == nil {
+		c.OnCorruptValue = func(string) {}
+	}
+	switch {
+	case c.Loop == nil || c.FS == nil || c.Directory == "":
+		return errors.New("storage configuration needs Loop, FS and Directory")
+	case c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes:
+		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
+	case c.MaxConcurrentCommits < 1 || c.MaxConcurrentCommits > maxFramesInFlight:
+		return fmt.Errorf("MaxConcurrentCommits is %d, expected 1 to %d", c.MaxConcurrentCommits, maxFramesInFlight)
+	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0:
+		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d) and CacheBytes (%d) must not be negative",
+			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes)
+	}
+	c.SegmentBytes = alignUp(c.SegmentBytes, int64(c.FS.GetBlockBytes()))
+	return nil
+}
+
+func alignUp(size, alignment int64) int64 { return (size + alignment - 1) / alignment * alignment }

@@ -1,0 +1,236 @@
+package storage
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// index maps keys to their state. Its per-key memory is free of pointers, and
+// no part of it is ever rebuilt or copied whole.
+type index struct {
+	cells arena
+	// byHash finds a cell from 32 bits of its key's hash. A key whose bits were
+	// taken when it was created is in collisions.
+	byHash     map[uint32]cellID
+	collisions map[string]cellID
+	ordered    orderedCells
+	slots      slotTable
+	owners     ownerTable
+
+	unsettled        []unsettledKey
+	unsettledIndexes map[cellID]int
+	// droppedSlots has one element for each element of a slotState.dropped.
+	droppedSlots []ring.Slot
+
+	keyCount int
+	// encodedBytes estimates the size of all keys in a checkpoint.
+	encodedBytes int64
+}
+
+// unsettledKey holds the pending records of one key.
+type unsettledKey struct {
+	id        cellID
+	key       string
+	headers   []record.Header
+	locations []location
+}
+
+// keyHandle is the result of a lookup. It is valid until the next mutation.
+type keyHandle struct {
+	key  string
+	hash uint64
+	slot ring.Slot
+	// id is zero for an absent key, whose state is its slot's floor.
+	id cellID
+	// droppedID is the hidden cell of an absent key, if it still has one.
+	droppedID cellID
+	state     keyState
+}
+
+func (x *index) reserveKeys(keyCount int) {
+	x.byHash = make(map[uint32]cellID, keyCount)
+	x.collisions = map[string]cellID{}
+	x.unsettledIndexes = map[cellID]int{}
+}
+
+func (x *index) findKey(key string, handle *keyHandle) {
+	*handle = keyHandle{key: key, hash: xxh3.HashString(key)}
+	id := x.byHash[uint32(handle.hash)]
+	if id == 0 || string(x.cells.getCell(id).getKey()) != key {
+		id = x.collisions[key]
+	}
+	if id != 0 && !x.isDropped(id) {
+		handle.id, handle.slot = id, x.cells.getCell(id).getSlot()
+		x.loadState(id, &handle.state)
+		return
+	}
+	handle.droppedID, handle.slot = id, ring.HashKey(key)
+	handle.state.Promise = x.slots.getFloor(handle.slot)
+}
+
+func (x *index) isDropped(id cellID) bool {
+	if len(x.droppedSlots) == 0 {
+		return false
+	}
+	slot := x.slots.findSlot(x.cells.getCell(id).getSlot())
+	if len(slot.dropped) == 0 {
+		return false
+	}
+	_, _, isVisible := slot.keys.findCell(&x.cells, id)
+	return !isVisible
+}
+
+func (x *index) getKey(id cellID) string { return string(x.cells.getCell(id).getKey()) }
+
+func (x *index) loadState(id cellID, state *keyState) {
+	source := x.cells.getCell(id)
+	state.Promise = source.get64(cellPromise)
+	state.Saved = record.Header{
+		Version:     record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)},
+		Owner:       x.owners.getOwner(source.get32(cellOwner)),
+		Deleted:     source.hasFlag(cellDeleted),
+		Compressed:  source.hasFlag(cellCompressed),
+		ValueLength: source.get32(cellLength) & cellLengthMask,
+		Checksum:    source.get32(cellChecksum),
+	}
+	state.savedLocation = location(source.get64(cellLocation))
+	state.Pending, state.pendingLocations = nil, nil
+	if source.hasFlag(cellUnsettled) {
+		pending := &x.unsettled[x.unsettledIndexes[id]]
+		state.Pending, state.pendingLocations = pending.headers, pending.locations
+	}
+}
+
+// getLastEntry returns the highest number up to head with the 32 low bits stored in the cell.
+func (x *index) getLastEntry(id cellID, head uint64) uint64 {
+	return head - min(head, uint64(uint32(head)-x.cells.getCell(id).get32(cellLastEntry)))
+}
+
+// storeState sets the state of the key of handle, which must have no hidden cell.
+func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) {
+	slot, id := x.slots.ensureSlot(handle.slot), handle.id
+	if id == 0 {
+		id = x.insertKey(handle, slot)
+	} else {
+		slot.summary.addState(handle.hash, &handle.state.State, -1)
+	}
+	slot.summary.addState(handle.hash, &next.State, 1)
+
+	target, saved := x.cells.getCell(id), &next.Saved
+	if saved.Owner != handle.state.Saved.Owner {
+		x.owners.releaseOwner(target.get32(cellOwner))
+		target.set32(cellOwner, x.owners.retainOwner(saved.Owner))
+		x.encodedBytes += int64(len(saved.Owner.Name) - len(handle.state.Saved.Owner.Name))
+	}
+	length := saved.ValueLength
+	if saved.Deleted {
+		length |= cellDeleted
+	}
+	if saved.Compressed {
+		length |= cellCompressed
+	}
+	switch wasUnsettled := target.hasFlag(cellUnsettled); {
+	case len(next.Pending) > 0:
+		length |= cellUnsettled
+		if !wasUnsettled {
+			x.unsettledIndexes[id] = len(x.unsettled)
+			x.unsettled = append(x.unsettled, unsettledKey{})
+		}
+		x.unsettled[x.unsettledIndexes[id]] = unsettledKey{id, handle.key, next.Pending, next.pendingLocations}
+	case wasUnsettled:
+		x.removeUnsettled(id)
+	}
+	target.set64(cellPromise, next.Promise)
+	target.set64(cellGeneration, saved.Version.Generation)
+	target.set64(cellCounter, saved.Version.Counter)
+	target.set64(cellLocation, uint64(next.savedLocation))
+	target.set32(cellChecksum, saved.Checksum)
+	target.set32(cellLength, length)
+	target.set32(cellLastEntry, uint32(lastEntry))
+}
+
+func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
+	id := x.cells.allocateCell(handle.key, handle.slot)
+	if x.byHash[uint32(handle.hash)] == 0 {
+		x.byHash[uint32(handle.hash)] = id
+	} else {
+		x.collisions[strings.Clone(handle.key)] = id
+	}
+	// A checkpoint is sorted, so loading it always takes the first branch.
+	if last := x.ordered.getLast(); last == 0 || string(x.cells.getCell(last).getKey()) < handle.key {
+		x.ordered.appendCell(id)
+		slot.keys.appendCell(id)
+	} else {
+		x.ordered.insertCell(&x.cells, handle.key, id)
+		slot.keys.insertCell(&x.cells, handle.key, id)
+	}
+	x.keyCount++
+	x.encodedBytes += int64(typicalStateBytes + len(handle.key))
+	return id
+}
+
+func (x *index) removeUnsettled(id cellID) {
+	position, last := x.unsettledIndexes[id], len(x.unsettled)-1
+	if position != last {
+		x.unsettled[position] = x.unsettled[last]
+		x.unsettledIndexes[x.unsettled[position].id] = position
+	}
+	x.unsettled[last] = unsettledKey{}
+	x.unsettled = x.unsettled[:last]
+	delete(x.unsettledIndexes, id)
+}
+
+// removeCell frees a visible or hidden cell whose state is state.
+func (x *index) removeCell(id cellID, state *keyState) {
+	target := x.cells.getCell(id)
+	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
+	if slot.keys.removeCell(&x.cells, id) {
+		slot.summary.addState(hash, &state.State, -1)
+		x.keyCount--
+	}
+	for index := range slot.dropped {
+		slot.dropped[index].removeCell(&x.cells, id)
+	}
+	x.ordered.removeCell(&x.cells, id)
+	if x.byHash[uint32(hash)] == id {
+		delete(x.byHash, uint32(hash))
+	} else {
+		delete(x.collisions, string(target.getKey()))
+	}
+	if target.hasFlag(cellUnsettled) {
+		x.removeUnsettled(id)
+	}
+	x.encodedBytes -= int64(typicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
+	x.owners.releaseOwner(target.get32(cellOwner))
+	x.cells.freeCell(id)
+}
+
+// hideSpan makes the keys of span absent, in time proportional to its slots.
+func (x *index) hideSpan(span ring.Span) {
+	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
+		if slot.summary.KeyCount > 0 {
+			x.keyCount -= slot.summary.KeyCount
+			slot.dropped = append(slot.dropped, slot.keys)
+			slot.keys, slot.summary = orderedCells{}, SlotSummary{}
+			x.droppedSlots = append(x.droppedSlots, number)
+		}
+		return true
+	})
+}
+
+// findDroppedCell returns a hidden cell, or zero if none is left.
+func (x *index) findDroppedCell() cellID {
+	for last := len(x.droppedSlots) - 1; last >= 0; last-- {
+		slot := x.slots.findSlot(x.droppedSlots[last])
+		if id := slot.dropped[0].getLast(); id != 0 {
+			return id
+		}
+		slot.dropped, x.droppedSlots = slices.Delete(slot.dropped, 0, 1), x.droppedSlots[:last]
+	}
+	return 0
+}

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// ownerTable interns the owners of saved records, so that a cell holds 4 bytes
+// and no pointer. ID 0 is the zero Writer, and ID n is owners[n-1].
+type ownerTable struct {
+	ids     map[record.Writer]uint32
+	owners  []countedOwner
+	freeIDs []uint32
+}
+
+type countedOwner struct {
+	writer         record.Writer
+	referenceCount int
+}
+
+func (t *ownerTable) getOwner(id uint32) record.Writer {
+	if id == 0 {
+		return record.Writer{}
+	}
+	return t.owners[id-1].writer
+}
+
+func (t *ownerTable) retainOwner(writer record.Writer) uint32 {
+	if writer == (record.Writer{}) {
+		return 0
+	}
+	id := t.ids[writer]
+	if id == 0 {
+		if last := len(t.freeIDs) - 1; last >= 0 {
+			id, t.freeIDs = t.freeIDs[last], t.freeIDs[:last]
+		} else {
+			t.owners = append(t.owners, countedOwner{})
+			id = uint32(len(t.owners))
+		}
+		if t.ids == nil {
+			t.ids = map[record.Writer]uint32{}
+		}
+		writer.Name = strings.Clone(writer.Name)
+		t.ids[writer], t.owners[id-1].writer = id, writer
+	}
+	t.owners[id-1].referenceCount++
+	return id
+}
+
+func (t *ownerTable) releaseOwner(id uint32) {
+	if id == 0 {
+		return
+	}
+	owner := &t.owners[id-1]
+	if owner.referenceCount--; owner.referenceCount == 0 {
+		delete(t.ids, owner.writer)
+		*owner = countedOwner{}
+		t.freeIDs = append(t.freeIDs, id)
+	}
+}

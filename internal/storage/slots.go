@@ -1,0 +1,109 @@
+package storage
+
+import (
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+const slotsPerPage = 128
+
+var allSlots = ring.Span{First: 0, Last: ring.SlotCount - 1}
+
+// SlotSummary describes the keys of one slot.
+type SlotSummary struct {
+	// LiveDigest is the sum of [HashLive] over the live saved records.
+	LiveDigest uint64
+	// StateDigest is the sum of [HashState] over all keys.
+	StateDigest uint64
+	// KeyCount counts the keys with any state.
+	KeyCount int
+	// PurgeableCount counts the keys for which [IsPurgeable] is true.
+	PurgeableCount int
+	// LiveBytes is the size of the saved values.
+	LiveBytes int64
+}
+
+// IsPurgeable reports whether state is only a promise or an unowned tombstone.
+func IsPurgeable(state record.State) bool { return isPurgeable(&state) }
+
+func isPurgeable(state *record.State) bool {
+	return len(state.Pending) == 0 && !state.Saved.IsLive() && state.Saved.Owner.Name == ""
+}
+
+// addState adds state to the summary if sign is 1, and subtracts it if sign is -1.
+func (s *SlotSummary) addState(keyHash uint64, state *record.State, sign int) {
+	savedHash := hashHeader(keyHash, &state.Saved)
+	s.StateDigest += uint64(sign) * hashState(savedHash, state)
+	s.KeyCount += sign
+	if state.Saved.IsLive() {
+		s.LiveDigest += uint64(sign) * savedHash
+		s.LiveBytes += int64(sign) * int64(state.Saved.ValueLength)
+	} else if isPurgeable(state) {
+		s.PurgeableCount += sign
+	}
+}
+
+type slotState struct {
+	summary SlotSummary
+	floor   uint64
+	keys    orderedCells
+	// dropped holds the cells that DropSpan hid and the sweep has not yet freed.
+	dropped []orderedCells
+}
+
+// slotTable allocates the state of a slot at its first use.
+type slotTable struct {
+	pages      [ring.SlotCount / slotsPerPage]*[slotsPerPage]*slotState
+	floorCount int
+}
+
+// findSlot returns the state of slot, or nil.
+func (t *slotTable) findSlot(slot ring.Slot) *slotState {
+	if page := t.pages[slot/slotsPerPage]; page != nil {
+		return page[slot%slotsPerPage]
+	}
+	return nil
+}
+
+func (t *slotTable) ensureSlot(slot ring.Slot) *slotState {
+	page := &t.pages[slot/slotsPerPage]
+	if *page == nil {
+		*page = new([slotsPerPage]*slotState)
+	}
+	state := &(*page)[slot%slotsPerPage]
+	if *state == nil {
+		*state = &slotState{}
+	}
+	return *state
+}
+
+func (t *slotTable) getFloor(slot ring.Slot) uint64 {
+	if state := t.findSlot(slot); state != nil {
+		return state.floor
+	}
+	return 0
+}
+
+func (t *slotTable) raiseFloor(slot ring.Slot, floor uint64) {
+	if floor <= t.getFloor(slot) {
+		return
+	}
+	state := t.ensureSlot(slot)
+	if state.floor == 0 {
+		t.floorCount++
+	}
+	state.floor = floor
+}
+
+// scanSlots visits the allocated slots of span in order, and reports whether it reached the end.
+func (t *slotTable) scanSlots(span ring.Span, visit func(ring.Slot, *slotState) bool) bool {
+	for slot := int(span.First); slot <= int(span.Last); slot++ {
+		page := t.pages[slot/slotsPerPage]
+		if page == nil {
+			slot |= slotsPerPage - 1
+		} else if state := page[slot%slotsPerPage]; state != nil && !visit(ring.Slot(slot), state) {
+			return false
+		}
+	}
+	return true
+}
