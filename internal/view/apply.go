@@ -106,6 +106,12 @@ func (p *partition) applyAbsence(key string, found *entry, index int) {
 		return
 	}
 	if !p.hasStarted(state.minRequestID) {
+		// That request will repeat the news. A readable entry is stale until then.
+		for _, queued := range p.requests {
+			if queued.RequestID == state.minRequestID && found.isVisible() {
+				p.markVerification(queued)
+			}
+		}
 		return
 	}
 	state.absenceTime, state.listedRequestID, state.isObsolete = now, p.startedRequest, false

@@ -1,0 +1,192 @@
+package feed_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/feed/feedtest"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+var wholeRing = ring.Span{Last: ring.SlotCount - 1}
+
+// rawClient speaks the wire protocol to the first node of a ring with one range.
+type rawClient struct {
+	*feedtest.Cluster
+	connection eventloop.Connection
+	// returnsCredit makes the client answer NeedsPull.
+	returnsCredit bool
+	batchCount    int
+	lastBatch     *wire.FeedBatch
+	records       []record.Record
+	// status is the last status of a stream or a read.
+	status wire.Status
+}
+
+func startCluster(config feed.Config) *feedtest.Cluster {
+	cluster := feedtest.NewCluster(1, 4, config)
+	cluster.Repartition(1, 0)
+	cluster.World.RunFor(10 * time.Millisecond)
+	return cluster
+}
+
+func connect(cluster *feedtest.Cluster, address string) *rawClient {
+	c := &rawClient{Cluster: cluster, returnsCredit: true}
+	c.connection = cluster.World.StartProcess(address).Dial(cluster.Nodes[0].Address, c)
+	return c
+}
+
+func (c *rawClient) HandleMessage(_ eventloop.Connection, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.ReadReply:
+		c.status, c.records = message.Status, message.Records
+	case *wire.FeedBatch:
+		c.batchCount++
+		c.lastBatch = message
+		for _, update := range message.Updates {
+			c.status, c.records = update.Status, append(c.records, update.Records...)
+		}
+		if message.NeedsPull && c.returnsCredit {
+			c.connection.Send(&wire.FeedPull{ReceivedBytes: message.SentBytes})
+		}
+	}
+}
+
+func (*rawClient) HandleClose(eventloop.Connection, error) {}
+
+func (c *rawClient) send(messages ...wire.Message) {
+	for _, message := range messages {
+		c.connection.Send(message)
+	}
+	c.World.RunFor(10 * time.Millisecond)
+}
+
+func (c *rawClient) watchEverything() {
+	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing}, &wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefix})
+}
+
+func TestInvalidRequestsGetAStatus(t *testing.T) {
+	otherSlot := ring.HashKey("key") + 1
+	otherSpan := ring.Span{First: otherSlot, Last: otherSlot}
+	open := &wire.OpenStream{StreamID: 1, Span: otherSpan}
+	unanswered := []wire.Message{open}
+	for range wire.MaxOpenStreamRequests + 1 {
+		unanswered = append(unanswered, &wire.StreamRequest{StreamID: 1, RequestID: uint64(len(unanswered)), Barrier: wire.BarrierRequired})
+	}
+	for name, test := range map[string]struct {
+		messages []wire.Message
+		expected wire.Status
+	}{
+		"read outside its span":       {[]wire.Message{&wire.Read{Span: otherSpan, Keys: []string{"key"}}}, wire.StatusInvalid},
+		"read of too many keys":       {[]wire.Message{&wire.Read{Span: wholeRing, Keys: make([]string, wire.MaxKeysPerRequest+1)}}, wire.StatusInvalid},
+		"read of another incarnation": {[]wire.Message{&wire.Read{Span: wholeRing, Incarnation: 9}}, wire.StatusWrongNode},
+		"duplicate stream":            {[]wire.Message{open, open}, wire.StatusInvalid},
+		"unknown operation":           {[]wire.Message{open, &wire.StreamRequest{StreamID: 1, Operation: 99}}, wire.StatusInvalid},
+		"watch outside its span":      {[]wire.Message{open, &wire.StreamRequest{StreamID: 1, Keys: []wire.KeyVersion{{Key: "key"}}}}, wire.StatusInvalid},
+		"too many open requests":      {unanswered, wire.StatusInvalid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connect(startCluster(feed.Config{}), "client")
+			c.Nodes[0].ExtraBarrierDelay = time.Second
+			c.send(test.messages...)
+			require.Equal(t, test.expected, c.status)
+			require.Zero(t, c.GetStats().Streams)
+		})
+	}
+}
+
+func TestReadWithoutQuorumFollowsItsBarrierMode(t *testing.T) {
+	for mode, expected := range map[wire.BarrierMode]wire.Status{wire.BarrierOptional: wire.StatusOK, wire.BarrierRequired: wire.StatusUnavailable} {
+		c := connect(startCluster(feed.Config{}), "client")
+		c.Nodes[0].IsIsolated, c.status = true, wire.StatusUnknown
+		c.send(&wire.Read{Span: wholeRing, Barrier: mode})
+		c.World.RunFor(time.Second)
+		require.Equal(t, expected, c.status)
+	}
+}
+
+func TestRingChangeEndsStreams(t *testing.T) {
+	for name, rangeCountAndRotation := range map[string][2]int{"split": {2, 0}, "demotion": {1, 1}} {
+		c := connect(startCluster(feed.Config{}), "client")
+		c.watchEverything()
+		c.Repartition(rangeCountAndRotation[0], rangeCountAndRotation[1])
+		c.send()
+		require.Equal(t, wire.StatusWrongNode, c.status, name)
+		require.Zero(t, c.GetStats().Subscriptions, name)
+	}
+}
+
+func TestSlowClientGetsNewestVersionAndSlowsNoOther(t *testing.T) {
+	const creditBytes, writeCount = 2000, 200
+	cluster := startCluster(feed.Config{CreditBytes: creditBytes})
+	slow, fast := connect(cluster, "slow"), connect(cluster, "fast")
+	slow.returnsCredit = false
+	slow.watchEverything()
+	fast.watchEverything()
+	var newest record.Record
+	for range writeCount {
+		newest = cluster.Put("key", make([]byte, 165))
+		cluster.World.RunFor(3 * time.Millisecond)
+	}
+	require.Len(t, fast.records, writeCount)
+	require.Len(t, slow.records, creditBytes/200)
+
+	slow.send(&wire.FeedPull{ReceivedBytes: slow.lastBatch.SentBytes})
+	require.Len(t, slow.records, creditBytes/200+1)
+	require.Equal(t, newest.Version, slow.records[len(slow.records)-1].Version)
+}
+
+func TestSlowDiskReadDoesNotFollowThePurgeOfItsKey(t *testing.T) {
+	c := connect(startCluster(feed.Config{}), "client")
+	c.watchEverything()
+	c.DiskReadShare, c.DiskDelay = 1, simnet.Delay{Minimum: time.Second, Maximum: time.Second}
+	c.Put("key", []byte("value"))
+	c.send()
+	c.Delete("key", "")
+	c.send()
+	require.True(t, c.Purge("key"))
+	c.World.RunFor(2 * time.Second)
+	require.NotEmpty(t, c.records)
+	for _, received := range c.records {
+		require.False(t, received.IsLive())
+	}
+}
+
+func TestBatchesGrowWithLoad(t *testing.T) {
+	const clientCount, writeCount = 20, 2000
+	cluster := startCluster(feed.Config{})
+	cluster.ReplicationDelay = simnet.Delay{}
+	var c *rawClient
+	for index := range clientCount {
+		c = connect(cluster, fmt.Sprint("client", index))
+		c.watchEverything()
+	}
+	for index := range writeCount {
+		cluster.Put(fmt.Sprint(index), nil)
+		cluster.World.RunFor(100 * time.Microsecond)
+	}
+	c.send()
+	require.Len(t, c.records, writeCount)
+	require.Less(t, c.batchCount, writeCount/5)
+}
+
+func TestIdleHeartbeatsBackOff(t *testing.T) {
+	c := connect(startCluster(feed.Config{}), "client")
+	c.watchEverything()
+	c.World.RunFor(time.Second)
+	c.batchCount = 0
+	c.World.RunFor(10 * time.Second)
+	require.InDelta(t, 50, c.batchCount, 1)
+
+	c.connection.Close()
+	c.send()
+	require.Equal(t, 0, c.GetStats().Streams+c.GetStats().Subscriptions)
+}

@@ -1,0 +1,176 @@
+package feedtest
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const barrierTimeout = 300 * time.Millisecond
+
+// Node is a feed with a model store and replica. It holds every key, and serves
+// those of the ranges in which it votes.
+type Node struct {
+	ID      ring.NodeID
+	Address string
+	Process *simnet.Process
+	Feed    *feed.Feed
+	// IsIsolated cuts the node off from the other nodes, but not from clients.
+	IsIsolated bool
+	// IsDiskFailing makes every disk read fail.
+	IsDiskFailing bool
+	// ExtraBarrierDelay slows every barrier.
+	ExtraBarrierDelay time.Duration
+
+	cluster     *Cluster
+	ring        *ring.Ring
+	connections []eventloop.Connection
+	positions   map[string]position
+	// drainedCount is the length of Cluster.writeOrder that barriers have exposed.
+	drainedCount int
+	barrierStart time.Duration
+}
+
+// position is how much of a key's history a node has exposed.
+type position struct {
+	writeCount int
+	isPurged   bool
+}
+
+// Start starts a new process, which serves nothing before its first barrier.
+func (n *Node) Start() {
+	n.Process = n.cluster.World.StartProcess(n.Address)
+	config := n.cluster.feedConfig
+	config.Loop, config.Store, config.Replica = n.Process, n, n
+	n.Feed, n.ring, n.connections, n.barrierStart = feed.New(config), n.cluster.Ring, nil, 0
+	n.Process.Listen(n)
+	var repeatBarrier func()
+	repeatBarrier = func() {
+		n.RunBarrier(0, func(bool) {})
+		n.Process.After(n.cluster.BarrierInterval, repeatBarrier)
+	}
+	repeatBarrier()
+}
+
+// SendHint tells the node's clients that suspect is silent.
+func (n *Node) SendHint(suspect ring.NodeID) {
+	for _, connection := range n.connections {
+		connection.Send(&wire.Suspicion{Node: suspect})
+	}
+}
+
+func (n *Node) runAfter(delay simnet.Delay, callback func()) {
+	if n.Process != nil && !n.Process.IsCrashed() {
+		n.Process.After(delay.Draw(n.cluster.World.Random()), callback)
+	}
+}
+
+func (n *Node) adoptRing() {
+	n.ring = n.cluster.Ring
+	n.Feed.HandleRing()
+	for _, connection := range n.connections {
+		connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+	}
+}
+
+func (n *Node) expose(key string, writeCount int) {
+	if writeCount <= n.positions[key].writeCount || writeCount > len(n.cluster.History[key]) {
+		return
+	}
+	n.positions[key] = position{writeCount: writeCount}
+	if slot := ring.HashKey(key); n.ring != nil && n.ring.FindRange(slot).HasVoter(n.ID) {
+		n.Feed.HandleSaved(slot, key)
+	}
+}
+
+// HandleMessage implements eventloop.Handler.
+func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if n.Feed.HandleMessage(connection, message) {
+		return
+	}
+	if !slices.Contains(n.connections, connection) {
+		n.connections = append(n.connections, connection)
+	}
+	if n.ring != nil {
+		connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+	}
+}
+
+// HandleClose implements eventloop.Handler.
+func (n *Node) HandleClose(connection eventloop.Connection, _ error) { n.Feed.HandleClose(connection) }
+
+// GetRing implements feed.Replica.
+func (n *Node) GetRing() *ring.Ring { return n.ring }
+
+// GetBarrierStart implements feed.Replica.
+func (n *Node) GetBarrierStart(slot ring.Slot) (time.Duration, bool) {
+	return n.barrierStart, n.barrierStart != 0 && n.ring.FindRange(slot).HasVoter(n.ID)
+}
+
+// RunBarrier implements feed.Replica.
+func (n *Node) RunBarrier(_ ring.Slot, done func(ok bool)) {
+	if n.IsIsolated {
+		n.Process.After(barrierTimeout, func() { done(false) })
+		return
+	}
+	start, writeCount := n.Process.Now(), len(n.cluster.writeOrder)
+	n.runAfter(simnet.Delay{Minimum: n.ExtraBarrierDelay, Maximum: n.ExtraBarrierDelay + time.Millisecond}, func() {
+		for ; n.drainedCount < writeCount; n.drainedCount++ {
+			key := n.cluster.writeOrder[n.drainedCount]
+			n.expose(key, len(n.cluster.History[key]))
+		}
+		n.barrierStart = max(n.barrierStart, start)
+		done(true)
+	})
+}
+
+// Get implements feed.Store.
+func (n *Node) Get(key string) (record.State, bool) {
+	held := n.positions[key]
+	if held.writeCount == 0 || held.isPurged {
+		return record.State{}, false
+	}
+	return record.State{Saved: n.cluster.History[key][held.writeCount-1].Header}, true
+}
+
+func (n *Node) getValue(key string) []byte {
+	return n.cluster.History[key][n.positions[key].writeCount-1].Value
+}
+
+// PeekValue implements feed.Store.
+func (n *Node) PeekValue(key string, _ record.Version) ([]byte, bool) {
+	if n.cluster.World.Random().Float64() < n.cluster.DiskReadShare {
+		return nil, false
+	}
+	return n.getValue(key), true
+}
+
+// ReadValues implements feed.Store.
+func (n *Node) ReadValues(records []record.Record, done func(errors []error)) {
+	var failures []error
+	for index := range records {
+		if n.IsDiskFailing {
+			failures = append(failures, errors.New("checksum mismatch"))
+		} else {
+			records[index].Value = n.getValue(records[index].Key)
+		}
+	}
+	n.runAfter(n.cluster.DiskDelay, func() { done(failures) })
+}
+
+// ScanKeys implements feed.Store.
+func (n *Node) ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
+	firstIndex, _ := slices.BinarySearch(n.cluster.keys, startKey)
+	for _, key := range n.cluster.keys[firstIndex:] {
+		if state, isHeld := n.Get(key); isHeld && !visit(key, ring.HashKey(key), state) {
+			return
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package view
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/feed/feedtest"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
+)
+
+func TestViewLeavesAFailedSource(t *testing.T) {
+	faults := map[string]func(*testClient, *feedtest.Node){
+		"killed":            func(_ *testClient, source *feedtest.Node) { source.Process.Kill() },
+		"paused":            func(_ *testClient, source *feedtest.Node) { source.Process.Pause() },
+		"cut off by client": func(c *testClient, source *feedtest.Node) { c.World.Block(source.Address, clientAddress) },
+		"cut off by peers":  func(_ *testClient, source *feedtest.Node) { source.IsIsolated = true },
+		"failing disk": func(c *testClient, source *feedtest.Node) {
+			source.IsDiskFailing, c.DiskReadShare = true, 1
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := startDefaultClient(t, feed.Config{})
+			v := c.startView("key")
+			injectFault(c, c.findSourceNode("key"))
+			c.Put("key", []byte("after"))
+			c.waitForValue(v, "key", "after")
+			c.waitUntil("the lag recovers", func() bool { return v.GetLag() < 100*time.Millisecond })
+		})
+	}
+}
+
+func TestHintMovesAViewBeforeItsSourceIsStale(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{StaleAfter: time.Hour})
+	v := c.startView("key")
+	c.World.RunFor(10 * time.Millisecond)
+	source := c.findSourceNode("key")
+	source.IsIsolated = true
+	c.Put("key", []byte("after"))
+	for _, neighbor := range c.Nodes {
+		if neighbor != source {
+			neighbor.SendHint(source.ID)
+		}
+	}
+	c.waitForValue(v, "key", "after")
+}
+
+// A barrier can wait for a dead node's pending records. Changes to loaded keys must not.
+func TestNewSourceDeliversChangesBeforeItsBarrierEnds(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{StaleAfter: time.Hour})
+	c.Put("key", []byte("before"))
+	v := c.startView("key")
+	for _, slowed := range c.Nodes {
+		slowed.ExtraBarrierDelay = time.Hour
+	}
+	c.findSourceNode("key").Process.Pause()
+	c.Put("key", []byte("replayed"))
+	c.waitForValue(v, "key", "replayed")
+	c.Put("key", []byte("streamed"))
+	c.waitForValue(v, "key", "streamed")
+}
+
+// The new source has not yet exposed what the old one showed.
+func TestNewSourceNeverGoesBack(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.Put("deleted", []byte("old"))
+	c.Put("updated", []byte("old"))
+	c.World.RunFor(50 * time.Millisecond)
+	v := c.startView("deleted", "updated")
+	c.BarrierInterval, c.ReplicationDelay = time.Hour, simnet.Delay{Minimum: time.Hour, Maximum: time.Hour}
+	c.World.RunFor(50 * time.Millisecond)
+	c.Delete("deleted", "")
+	c.Put("updated", []byte("new"))
+	sources := []*feedtest.Node{c.findSourceNode("deleted"), c.findSourceNode("updated")}
+	require.Same(t, sources[0], sources[1], "one node covers a ring of 3")
+	sources[0].RunBarrier(0, func(bool) {})
+	c.waitForValue(v, "deleted", "<absent>")
+	c.waitForValue(v, "updated", "new")
+
+	v.Unwatch([]string{"deleted", "updated"})
+	sources[0].Process.Kill()
+	require.False(t, c.getItem("deleted").Found)
+	require.NoError(t, c.watchKeys(v, "updated"))
+	require.Equal(t, "new", readValue(v, "updated"))
+}
+
+func TestViewWithoutQuorumServesWithGrowingLag(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.Put("key", []byte("value"))
+	v := c.startView("key")
+	c.World.RunFor(5 * time.Second)
+	require.Less(t, v.GetLag(), time.Second)
+
+	source := c.findSourceNode("key")
+	source.IsIsolated = true
+	for _, other := range c.Nodes {
+		if other != source {
+			other.Process.Pause()
+		}
+	}
+	c.World.RunFor(10 * time.Second)
+	viewed, _ := v.Get("key")
+	fresh := startClient(t, c.Cluster, "fresh client", Config{})
+	for _, item := range []Item{viewed, c.getItem("key"), fresh.getItem("key")} {
+		require.Equal(t, "value", string(item.Value))
+		require.GreaterOrEqual(t, item.Lag, 9*time.Second+900*time.Millisecond)
+	}
+}
+
+func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
+	const nodeCount, clientCount = 6, 120
+	cluster := feedtest.NewCluster(1, nodeCount, feed.Config{})
+	cluster.World.RunFor(10 * time.Millisecond)
+	for index := range clientCount {
+		c := startClient(t, cluster, fmt.Sprint("client", index), Config{})
+		require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
+		sources := map[ring.NodeID]bool{}
+		for _, current := range c.reader.routes {
+			sources[current.source] = true
+		}
+		require.Len(t, sources, nodeCount/ring.ReplicaCount)
+	}
+	countStreams := func() (counts []int) {
+		for _, counted := range cluster.Nodes {
+			counts = append(counts, counted.Feed.GetStats().Streams)
+		}
+		return counts
+	}
+	expected := countStreams()
+	// Each client picks one of 3 covers at random, so a node's clients are binomial.
+	standardDeviation := math.Sqrt(clientCount * 2.0 / 9)
+	for _, count := range expected {
+		require.InDelta(t, clientCount/3, count/ring.ReplicaCount, 4*standardDeviation)
+	}
+
+	cluster.Nodes[0].Process.Kill()
+	cluster.World.RunFor(time.Second)
+	cluster.Nodes[0].Start()
+	cluster.World.RunFor(10 * time.Second)
+	require.Equal(t, expected, countStreams())
+}
+
+func TestSlowNetworkWidensTheSilenceMargin(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.World.Config.NetworkDelay = simnet.Delay{Minimum: 60 * time.Millisecond, Maximum: 90 * time.Millisecond}
+	c.Put("key", []byte("value"))
+	require.Equal(t, "value", readValue(c.startView("key"), "key"))
+	require.NotZero(t, c.reader.GetStats().FalseAlarms)
+}
