@@ -1,31 +1,307 @@
 package controller
 
 import (
+	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+const identityName = "controller/identity"
+
+// identity is the last admission of this data directory to a cluster.
+type identity struct {
+	ClusterID uint64
+	Node      ring.NodeID
+	Address   string
+	DiskID    uint64
+}
+
 // Controller is one node's part of the control plane.
-type Controller struct{ config Config }
+type Controller struct {
+	config   Config
+	identity identity
+	// diskID is the host's, as of the last report. invalidDiskID is one that the host is replacing.
+	diskID, invalidDiskID uint64
+	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
+	// An ID is never used again without its state, so an empty replica cannot vote.
+	replicaID uint64
+	replica   *raftReplica
+	client    leaderClient
+	commands  commandQueue
+
+	isStarted, isClosed bool
+}
+
+// Stats describes the node's role in the control plane.
+type Stats struct {
+	// IsReplica means that the node runs a voting Raft replica.
+	IsReplica, IsLeader bool
+	// LeaderAddress is empty unless the node has a session with a leader.
+	LeaderAddress string
+}
 
 // New returns a Controller that starts in a later callback of the loop.
 func New(config Config) *Controller {
 	config.setDefaults()
-	return &Controller{config: config}
+	c := &Controller{config: config}
+	c.client = leaderClient{controller: c, config: &c.config}
+	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
+	config.Loop.Defer(func() { c.ensureStarted() })
+	return c
 }
 
-// HandleMessage handles a message on an accepted connection, or returns false.
-func (c *Controller) HandleMessage(eventloop.Connection, wire.Message) bool { return false }
+// ensureStarted loads the stored state once, and reports whether the controller is running.
+func (c *Controller) ensureStarted() bool {
+	if !c.isStarted && !c.isClosed {
+		c.isStarted = true
+		if err := c.loadState(); err != nil {
+			c.fail(err)
+		} else {
+			c.client.start()
+		}
+	}
+	return !c.isClosed
+}
 
-// HandleClose forgets an accepted connection.
-func (c *Controller) HandleClose(eventloop.Connection) {}
-
-// HandleRing must be called after each adoption of a ring.
-func (c *Controller) HandleRing(*ring.Ring) {}
-
-// ReportNow sends a heartbeat soon, because the report has changed.
-func (c *Controller) ReportNow() {}
+func (c *Controller) loadState() error {
+	if data := c.config.Store.GetMetadata(identityName); data != nil {
+		if err := json.Unmarshal(data, &c.identity); err != nil {
+			return fmt.Errorf("decode %s: %w", identityName, err)
+		}
+		if c.identity.Address != c.config.Address {
+			return fmt.Errorf("%w: it is that of node %s in cluster %d, and this node advertises %s; "+
+				"use that address, or an empty directory to join as a new node",
+				ErrWrongAddress, c.identity.Address, c.identity.ClusterID, c.config.Address)
+		}
+	}
+	c.diskID = c.config.Host.GetReport().DiskID
+	stored, snapshot, err := loadRaftStorage(c.config.Store)
+	if stored != nil && stored.header.DiskID == c.diskID {
+		err = c.startReplica(stored, snapshot, true)
+	}
+	if err != nil {
+		c.config.Logger.Warn("discarding the controller replica", "error", err)
+	}
+	if c.replica == nil {
+		c.discardReplica()
+	}
+	if current := c.config.Host.GetRing(); current != nil {
+		c.followRing(current)
+	}
+	return nil
+}
 
 // Close stops all activity.
-func (c *Controller) Close() {}
+func (c *Controller) Close() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	c.client.stop()
+	if c.replica != nil {
+		c.replica.stop()
+	}
+}
+
+func (c *Controller) fail(cause error) {
+	c.Close()
+	c.config.Host.Fail(cause)
+}
+
+// GetStats returns the node's current role.
+func (c *Controller) GetStats() Stats {
+	return Stats{
+		IsReplica: c.replica != nil && c.replica.isVoter(), IsLeader: c.getLeader() != nil,
+		LeaderAddress: c.client.getLeaderAddress(),
+	}
+}
+
+func (c *Controller) getLeader() *leader {
+	if c.replica == nil {
+		return nil
+	}
+	return c.replica.leader
+}
+
+// getClusterID returns zero if the node belongs to no cluster yet.
+func (c *Controller) getClusterID() uint64 {
+	if current := c.config.Host.GetRing(); current != nil {
+		return current.ClusterID
+	}
+	if c.replica != nil {
+		return c.replica.storage.header.ClusterID
+	}
+	return c.identity.ClusterID
+}
+
+func (c *Controller) getRingVersion() uint64 {
+	if current := c.config.Host.GetRing(); current != nil {
+		return current.Version
+	}
+	return 0
+}
+
+// HandleMessage handles a message on an accepted connection. It returns false if
+// the message is not for the controller.
+func (c *Controller) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
+	switch message.(type) {
+	case *wire.Heartbeat, *wire.RaftEnvelope, *wire.Inspect, *wire.ForwardedCommand, *wire.Command, *wire.OpenWriter:
+		if c.ensureStarted() {
+			c.dispatchMessage(connection, message)
+		}
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Controller) dispatchMessage(connection eventloop.Connection, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Heartbeat:
+		if current := c.getLeader(); current != nil {
+			current.handleHeartbeat(connection, message)
+		} else {
+			c.sendRedirect(connection)
+		}
+	case *wire.RaftEnvelope:
+		c.handleEnvelope(message)
+	case *wire.Inspect:
+		c.handleInspect(connection, message)
+	case *wire.ForwardedCommand:
+		c.handleForwardedCommand(connection, message)
+	case *wire.Command:
+		c.runCommand(*message, func(reply wire.CommandReply) {
+			reply.RequestID = message.RequestID
+			connection.Send(&reply)
+		})
+	case *wire.OpenWriter:
+		c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: message.Name}, func(reply wire.CommandReply) {
+			connection.Send(&wire.OpenWriterReply{RequestID: message.RequestID, Status: reply.Status, Epoch: reply.Epoch})
+		})
+	}
+}
+
+// HandleClose forgets an accepted connection.
+func (c *Controller) HandleClose(connection eventloop.Connection) {
+	if current := c.getLeader(); current != nil {
+		current.endSession(current.sessions[connection])
+	}
+}
+
+// HandleRing must be called after each adoption of a ring.
+func (c *Controller) HandleRing(current *ring.Ring) {
+	if c.isStarted && !c.isClosed {
+		c.followRing(current)
+		c.ReportNow()
+	}
+}
+
+func (c *Controller) followRing(current *ring.Ring) {
+	if c.identity.DiskID != c.diskID {
+		if self := current.FindNodeByAddress(c.config.Address); self != nil && self.DiskID == c.diskID {
+			c.identity = identity{ClusterID: current.ClusterID, Node: self.ID, Address: self.Address, DiskID: self.DiskID}
+			c.config.Store.PutMetadata(identityName, encodeJSON(c.identity))
+		}
+	}
+	if c.replica != nil && c.replica.storage.header.Group < getGroup(current.Version) {
+		c.discardReplica()
+	}
+}
+
+// ReportNow sends a heartbeat soon, if the disk ID, IsDiskFull, or a range's epoch or
+// IsCaughtUp has changed since the last one.
+func (c *Controller) ReportNow() {
+	if c.isStarted && !c.isClosed {
+		c.client.scheduleReport()
+	}
+}
+
+// getReport returns the host's report, and starts afresh if it has a new disk ID.
+func (c *Controller) getReport() Report {
+	report := c.config.Host.GetReport()
+	if report.DiskID != c.diskID {
+		c.diskID = report.DiskID
+		c.discardReplica()
+	}
+	return report
+}
+
+func (c *Controller) hasValidDisk() bool { return c.diskID != 0 && c.diskID != c.invalidDiskID }
+
+func (c *Controller) invalidateDisk(cause error) {
+	c.discardReplica()
+	if c.invalidDiskID != c.diskID {
+		c.invalidDiskID = c.diskID
+		c.config.Host.InvalidateDisk(cause)
+		c.ReportNow()
+	}
+}
+
+func (c *Controller) sendRedirect(connection eventloop.Connection) {
+	redirect := &wire.Redirect{}
+	if c.replica != nil {
+		redirect.LeaderAddress = c.replica.getLeaderAddress()
+	}
+	if redirect.LeaderAddress == "" {
+		redirect.LeaderAddress = c.client.getLeaderAddress()
+	}
+	connection.Send(redirect)
+}
+
+func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
+	reply := &wire.InspectReply{
+		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID,
+		HasLeader: c.client.getLeaderAddress() != "",
+	}
+	if c.replica != nil && c.replica.isVoter() {
+		reply.AppliedIndex = c.replica.appliedIndex
+	}
+	if request.NeedsRing && c.getRingVersion() > request.RingVersion {
+		reply.Ring = c.config.Host.GetRing()
+	}
+	connection.Send(reply)
+	if request.LeaderAddress != "" {
+		c.client.handleAnnouncement(request)
+	}
+}
+
+func (c *Controller) handleEnvelope(envelope *wire.RaftEnvelope) {
+	if envelope.To != c.replicaID || envelope.ClusterID != c.getClusterID() {
+		return
+	}
+	if c.replica == nil {
+		header := c.newRaftHeader(envelope.ClusterID, getGroup(c.getRingVersion()))
+		checkInvariant(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
+	}
+	if err := c.replica.peers.handleEnvelope(envelope); err != nil {
+		c.invalidateDisk(err)
+	}
+}
+
+func (c *Controller) newRaftHeader(clusterID, group uint64) raftHeader {
+	return raftHeader{ReplicaID: c.replicaID, ClusterID: clusterID, DiskID: c.diskID, Group: group}
+}
+
+func (c *Controller) startReplica(stored *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) error {
+	replica, err := newRaftReplica(c, stored, snapshot, isRestarted)
+	if err == nil {
+		c.replica, c.replicaID = replica, replica.id
+	}
+	return err
+}
+
+// discardReplica deletes the Raft state, and with it the replica ID.
+func (c *Controller) discardReplica() {
+	if c.replica != nil {
+		c.replica.stop()
+		c.replica = nil
+	}
+	deleteRaftState(c.config.Store)
+	// Raft reserves zero and the highest IDs.
+	c.replicaID = c.config.Loop.Random().Uint64()>>1 | 1
+}

@@ -67,8 +67,6 @@ const (
 	// ActionRecover restarts the ranges, and the controller, that lost a quorum.
 	// It sets CommandReply.Recovered.
 	ActionRecover Action = "recover"
-	// ActionRaiseIncarnation makes every client reload its views and acquire its keys again.
-	ActionRaiseIncarnation Action = "raise-incarnation"
 	// ActionOpenWriter does what OpenWriter does, and sets CommandReply.Epoch.
 	ActionOpenWriter Action = "open-writer"
 	// ActionListWriters sets CommandReply.Writers.
@@ -136,7 +134,7 @@ type ClusterStatus struct {
 	RingVersion uint64   `json:"ring_version"`
 	Incarnation uint64   `json:"incarnation"`
 	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
-	Leader string        `json:"leader"`
+	Leader string        `json:"controller_leader"`
 	Nodes  []NodeStatus  `json:"nodes"`
 	Ranges []RangeStatus `json:"ranges"`
 }

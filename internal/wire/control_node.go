@@ -20,7 +20,7 @@ func init() {
 
 // NodeReport is the state of a node's disk and ranges.
 type NodeReport struct {
-	// DiskID is durable and not zero.
+	// DiskID is durable. It is zero while the node has no valid one.
 	DiskID uint64
 	// Position is the end of the durable log.
 	Position   record.Position

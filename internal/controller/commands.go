@@ -1,0 +1,112 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxPendingCommands limits the commands that wait on one node, and the leader's proposals.
+const maxPendingCommands = 8192
+
+// replyFunc receives the one reply to a command.
+type replyFunc func(wire.CommandReply)
+
+// commandQueue holds the commands that wait for the leader. All are idempotent, so
+// it sends them again to each new leader.
+type commandQueue struct {
+	controller *Controller
+	pending    map[uint64]*pendingCommand
+	lastID     uint64
+}
+
+type pendingCommand struct {
+	message *wire.ForwardedCommand
+	timer   eventloop.Timer
+	done    replyFunc
+}
+
+// runCommand answers a command from a client or an operator.
+func (c *Controller) runCommand(command wire.Command, done replyFunc) {
+	switch {
+	case command.Action == wire.ActionInit:
+		c.runInit(command, false, done)
+	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":
+		c.recoverGroup(command, false, done)
+	case command.Action == wire.ActionStatus && c.getClusterID() == 0:
+		done(newFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
+	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter) &&
+		(command.Name == "" || len(command.Name) > record.MaxWriterNameBytes || !utf8.ValidString(command.Name)):
+		done(newFailure(wire.StatusInvalid, "writer name must be 1 to %d bytes of UTF-8", record.MaxWriterNameBytes))
+	default:
+		c.commands.forwardCommand(command, done)
+	}
+}
+
+func (c *Controller) handleForwardedCommand(connection eventloop.Connection, message *wire.ForwardedCommand) {
+	done := func(reply wire.CommandReply) {
+		reply.RequestID = message.Command.RequestID
+		connection.Send(&wire.ForwardedReply{Reply: reply})
+	}
+	switch current := c.getLeader(); {
+	case message.IsFormation && message.Command.Action == wire.ActionInit:
+		c.runInit(message.Command, true, done)
+	case message.IsFormation && message.Command.Action == wire.ActionRecover:
+		c.recoverGroup(message.Command, true, done)
+	case current != nil:
+		current.runCommand(message.Command, done)
+	default:
+		c.sendRedirect(connection)
+	}
+}
+
+func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
+	if len(q.pending) >= maxPendingCommands {
+		done(newFailure(wire.StatusOverloaded, "%d commands are waiting for the controller leader", len(q.pending)))
+		return
+	}
+	q.lastID++
+	command.RequestID = q.lastID
+	config := &q.controller.config
+	timeout := config.DemoteAfter
+	if command.Action == wire.ActionStatus {
+		timeout = 2 * config.getHeartbeatInterval()
+	}
+	q.pending[command.RequestID] = &pendingCommand{
+		message: &wire.ForwardedCommand{Command: command}, done: done,
+		timer: config.Loop.After(timeout, func() {
+			reply := newFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
+			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
+				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
+				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " +
+					"if most controller replicas are lost for good, run ringkv recover --accept-data-loss"}
+			}
+			q.finishCommand(command.RequestID, reply)
+		}),
+	}
+	q.sendCommand(command.RequestID)
+}
+
+func (q *commandQueue) sendCommand(id uint64) {
+	if client := &q.controller.client; client.getLeaderAddress() != "" {
+		client.link.connection.Send(q.pending[id].message)
+	}
+}
+
+func (q *commandQueue) resendCommands() {
+	for _, id := range slices.Sorted(maps.Keys(q.pending)) {
+		q.sendCommand(id)
+	}
+}
+
+func (q *commandQueue) finishCommand(id uint64, reply wire.CommandReply) {
+	if command := q.pending[id]; command != nil {
+		delete(q.pending, id)
+		command.timer.Stop()
+		command.done(reply)
+	}
+}

@@ -1,0 +1,112 @@
+package controller
+
+import "time"
+
+// These are multiples of Config.DemoteAfter.
+const (
+	// graceMultiple is how long demotions wait after most nodes restarted or fell silent.
+	graceMultiple = 5
+	// replicaExpiryMultiple is how long a silent node keeps its controller replica.
+	// Moving one is cheap, so it does not wait for ReplaceAfter.
+	replicaExpiryMultiple = 10
+)
+
+// liveness is the verdict on a node at the last tick.
+type liveness struct {
+	isReporting, isSilent, isReplicaExpired, isExpired bool
+}
+
+// failureDetector turns the times of heartbeats into verdicts. A new leader counts
+// every node as heard at its start, so a change of leader demotes nobody.
+type failureDetector struct {
+	config *Config
+	// graceEndsAt postpones all verdicts of silence.
+	graceEndsAt       time.Duration
+	updatedAt         time.Duration
+	suspectsPartition bool
+}
+
+func newFailureDetector(config *Config, isAfterFullRestart bool) failureDetector {
+	detector := failureDetector{config: config, updatedAt: config.Loop.Now()}
+	if isAfterFullRestart {
+		detector.extendGrace(graceMultiple * config.DemoteAfter)
+	}
+	return detector
+}
+
+func (d *failureDetector) extendGrace(duration time.Duration) {
+	d.graceEndsAt = max(d.graceEndsAt, d.config.Loop.Now()+duration)
+}
+
+// handleFirstContact keeps a grace period going while nodes are still starting.
+func (d *failureDetector) handleFirstContact() {
+	if d.config.Loop.Now() < d.graceEndsAt {
+		d.extendGrace(2 * d.config.DemoteAfter)
+	}
+}
+
+func (d *failureDetector) getSilence(node *nodeRecord) time.Duration {
+	return d.config.Loop.Now() - node.heardAt
+}
+
+func (d *failureDetector) isRecentlyHeard(node *nodeRecord) bool {
+	return d.getSilence(node) <= 2*d.config.getHeartbeatInterval()
+}
+
+func (d *failureDetector) isReporting(node *nodeRecord) bool {
+	return node.session != nil && d.isRecentlyHeard(node)
+}
+
+// hasTimedOut allows for a node failing, on average, half an interval after its last heartbeat.
+func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
+	return d.getSilence(node) > d.config.DemoteAfter+d.config.getHeartbeatInterval()/3
+}
+
+// updateLiveness sets the verdict on each member of current, and reports whether one
+// changed. It forgets the nodes that asked to join and went away.
+func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*nodeRecord) (hasChanged bool) {
+	now := d.config.Loop.Now()
+	if now-d.updatedAt > d.config.getHeartbeatInterval() {
+		// This process was paused, and heartbeats may be waiting in its sockets.
+		d.extendGrace(d.config.DemoteAfter)
+	}
+	d.updatedAt = now
+	var nodeCount, suspectCount int
+	for address, node := range nodes {
+		switch facts := current.Members[node.id]; {
+		case node.id == 0 && node.session == nil && d.hasTimedOut(node):
+			delete(nodes, address)
+		case node.id == 0 || facts.IsReplaced:
+		case facts.IsDown || !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil:
+			nodeCount, suspectCount = nodeCount+1, suspectCount+1
+		default:
+			nodeCount++
+		}
+	}
+	suspectsPartition := exceedsSilentLimit(suspectCount, nodeCount)
+	if suspectsPartition && !d.suspectsPartition {
+		d.extendGrace(graceMultiple * d.config.DemoteAfter)
+	}
+	d.suspectsPartition = suspectsPartition
+	for _, node := range nodes {
+		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || now >= d.graceEndsAt)
+		verdict := liveness{
+			isReporting: d.isReporting(node), isSilent: isSilent,
+			isReplicaExpired: isSilent && d.getSilence(node) > replicaExpiryMultiple*d.config.DemoteAfter,
+			isExpired:        isSilent && d.getSilence(node) > d.config.ReplaceAfter,
+		}
+		hasChanged = hasChanged || verdict != node.liveness
+		node.liveness = verdict
+	}
+	return hasChanged
+}
+
+// observeNode returns the input for a placement decision. An operator's recovery
+// skips the grace period.
+func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) observation {
+	if d.isReporting(node) {
+		return observation{isReporting: true, rack: node.session.heartbeat.Rack, report: node.session.heartbeat.Report}
+	}
+	hasTimedOut := d.hasTimedOut(node)
+	return observation{isSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), isExpired: hasTimedOut && node.liveness.isExpired}
+}

@@ -1,0 +1,202 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// A Raft group is formed only on an operator's command, and always with one member,
+// which then adds the others as it would replace them. All nodes choose the same
+// first member, so concurrent commands form one group.
+
+// inspection is the answer of one node, or why there was none.
+type inspection struct {
+	address string
+	reply   *wire.InspectReply
+	err     error
+}
+
+// inspectNodes asks all of addresses, which must not be empty, at once.
+func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, done func([]inspection)) {
+	results, remainingCount := make([]inspection, len(addresses)), len(addresses)
+	for index, address := range addresses {
+		callNode(c, address, request, 2*c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+			results[index] = inspection{address: address, reply: reply, err: err}
+			if remainingCount--; remainingCount == 0 {
+				done(results)
+			}
+		})
+	}
+}
+
+// delegateFormation passes command to the node that is to be the first member.
+func (c *Controller) delegateFormation(address string, command wire.Command, done replyFunc) {
+	request := &wire.ForwardedCommand{Command: command, IsFormation: true}
+	callNode(c, address, request, c.config.DemoteAfter, func(reply *wire.ForwardedReply, err error) {
+		if err != nil {
+			done(newFailure(wire.StatusUnavailable, "waiting for node %s: %v", address, err))
+			return
+		}
+		done(reply.Reply)
+	})
+}
+
+func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply {
+	return newFailure(wire.StatusInvalid, "node %s already belongs to cluster %d: init runs once, and later nodes join by starting", address, clusterID)
+}
+
+// runInit forms a cluster from command.Addresses once all of them answer.
+func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyFunc) {
+	switch clusterID := c.getClusterID(); {
+	case command.ClusterID == 0:
+		done(newFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
+	case clusterID == command.ClusterID:
+		c.commands.forwardCommand(command, done)
+	case clusterID != 0:
+		done(newAlreadyFormedFailure(c.config.Address, clusterID))
+	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
+		done(newFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
+	default:
+		c.inspectNodes(command.Addresses, &wire.Inspect{}, func(results []inspection) {
+			if c.getClusterID() != 0 {
+				c.runInit(command, isDelegated, done)
+			} else {
+				c.finishInit(command, isDelegated, results, done)
+			}
+		})
+	}
+}
+
+func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []inspection, done replyFunc) {
+	var nodes []ring.Node
+	for _, result := range results {
+		if result.err == nil && result.reply.ClusterID != 0 && result.reply.ClusterID != command.ClusterID {
+			done(newAlreadyFormedFailure(result.address, result.reply.ClusterID))
+			return
+		}
+	}
+	for _, result := range results {
+		if result.err != nil {
+			done(newFailure(wire.StatusUnavailable, "waiting for node %s: %v", result.address, result.err))
+			return
+		}
+		if result.reply.DiskID == 0 {
+			done(newFailure(wire.StatusUnavailable, "waiting for node %s to open its disk", result.address))
+			return
+		}
+		if result.reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.reply.Address }) {
+			done(newFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
+			return
+		}
+		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
+	}
+	slices.SortFunc(nodes, func(a, b ring.Node) int { return cmp.Compare(a.Address, b.Address) })
+	switch {
+	case nodes[0].Address != c.config.Address && !isDelegated:
+		c.delegateFormation(nodes[0].Address, command, done)
+	case nodes[0].Address != c.config.Address,
+		slices.ContainsFunc(results, func(result inspection) bool { return result.reply.ClusterID != 0 }):
+		done(newFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
+	default:
+		c.formGroup(newState(newInitialPlacement(command.ClusterID, nodes)))
+		c.commands.forwardCommand(command, done)
+	}
+}
+
+// formGroup makes this node the only member of a new Raft group. Nothing of initial
+// leaves the node before it is durable, since the election that follows syncs.
+func (c *Controller) formGroup(initial *state) {
+	c.discardReplica()
+	first := initial.Placement.Ring
+	self := first.FindNodeByAddress(c.config.Address).ID
+	initial.Replicas, first.Controllers = []replicaMember{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
+	snapshot := buildSnapshot(initial, 1, 1)
+	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, getGroup(first.Version)))
+	stored.saveReady(&raft.Ready{Snapshot: snapshot})
+	checkInvariant(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
+	checkInvariant(c.startReplica(stored, snapshot, false))
+	c.config.Logger.Info("formed the controller", "cluster_id", first.ClusterID, "ring_version", first.Version, "node_count", len(first.Nodes))
+}
+
+// recoverGroup forms the Raft group again, if no reachable node has had a leader for a while.
+func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done replyFunc) {
+	current := c.config.Host.GetRing()
+	if current == nil || !c.hasLostLeader() {
+		done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
+		return
+	}
+	var addresses []string
+	for _, node := range current.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	c.inspectNodes(addresses, &wire.Inspect{RingVersion: current.Version, NeedsRing: true}, func(results []inspection) {
+		results = slices.DeleteFunc(results, func(result inspection) bool { return result.err != nil || result.reply.ClusterID != current.ClusterID })
+		newest := c.config.Host.GetRing()
+		for _, result := range results {
+			if other := result.reply.Ring; other.Validate() == nil && other.Version > newest.Version {
+				newest = other
+			}
+		}
+		if len(results) == 0 || !c.hasLostLeader() || slices.ContainsFunc(results, func(result inspection) bool { return result.reply.HasLeader }) {
+			done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
+			return
+		}
+		best := slices.MaxFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex) })
+		switch {
+		case command.IsDryRun:
+			done(wire.CommandReply{IsDone: true, Message: "the controller has no majority, and would restart from node " + best.address +
+				"; the ranges to recover are known only then"})
+		case best.address != c.config.Address && !isDelegated:
+			c.delegateFormation(best.address, command, done)
+		default:
+			done(c.restartGroup(newest))
+		}
+	})
+}
+
+func (c *Controller) hasLostLeader() bool {
+	isNewlyFormed := c.replica != nil && c.replica.storage.header.Group > getGroup(c.getRingVersion())
+	return !isNewlyFormed && c.config.Loop.Now()-c.client.leaderHeardAt > 2*c.config.DemoteAfter
+}
+
+// restartGroup forms a group from this node's replica, if it has one, and the newest
+// ring. Every counter moves past all that the lost group could have issued.
+func (c *Controller) restartGroup(newest *ring.Ring) wire.CommandReply {
+	recovered := newState(&placement{Ring: newest})
+	if c.replica != nil && c.replica.state != nil {
+		recovered = c.replica.state
+	}
+	next := *recovered.Placement
+	if newest.Version >= next.Ring.Version {
+		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
+	}
+	if next.Ring.FindNodeByAddress(c.config.Address) == nil {
+		return newFailure(wire.StatusUnavailable, "node %s is not in ring version %d: stop it, and run the command again", c.config.Address, next.Ring.Version)
+	}
+	restarted := *next.Ring
+	counterBase := (getGroup(restarted.Version) + 1) << groupShift
+	restarted.Version, restarted.Incarnation = counterBase, counterBase
+	next.Ring, next.LastRangeEpoch, next.LastNodeID = &restarted, counterBase, max(next.LastNodeID, restarted.Nodes[len(restarted.Nodes)-1].ID)
+	recovered.Placement, recovered.LastWriterEpoch = &next, counterBase
+	c.formGroup(recovered)
+	return newFailure(wire.StatusUnavailable, "the controller has restarted from node %s", c.config.Address)
+}
+
+// deriveMembers returns the facts that the node states of current imply.
+func deriveMembers(current *ring.Ring, older map[ring.NodeID]member) map[ring.NodeID]member {
+	members := map[ring.NodeID]member{}
+	for _, node := range current.Nodes {
+		members[node.ID] = member{
+			IsDown:    node.State == ring.NodeDown || node.State == ring.NodeReplaced,
+			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
+			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
+		}
+	}
+	return members
+}

@@ -1,0 +1,295 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxRetainedDeltas is how many ring versions a node may be behind and still get deltas.
+const maxRetainedDeltas = 256
+
+// leader is what a replica does, and knows beyond the replicated state, in one term
+// as the Raft leader.
+type leader struct {
+	replica *raftReplica
+	config  *Config
+	// nodes is keyed by address. It holds the members, and the nodes that ask to join.
+	nodes       map[string]*nodeRecord
+	sessions    map[eventloop.Connection]*session
+	lastSession uint64
+	detector    failureDetector
+	deltas      []ring.Delta
+
+	proposals      map[uint64]replyFunc
+	lastProposalID uint64
+
+	// A decision is scheduled, then computed off the loop, then proposed. One runs at a time.
+	needsDecision, isDeciding bool
+	decidedAt                 time.Duration
+	// commands wait for the next decision.
+	commands []queuedCommand
+	// removalStartedAt is keyed by range epoch.
+	removalStartedAt     map[uint64]time.Duration
+	isChangingMembership bool
+
+	isSavingPositions bool
+	positionsSavedAt  time.Duration
+	status            statusRounds
+	isStopped         bool
+}
+
+type queuedCommand struct {
+	command wire.Command
+	done    replyFunc
+}
+
+func newLeader(replica *raftReplica) *leader {
+	l := &leader{
+		replica: replica, config: replica.config,
+		nodes: map[string]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
+	}
+	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
+	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
+	for _, node := range l.getRing().Nodes {
+		record := l.ensureRecord(node.Address)
+		record.id, record.position = node.ID, replica.state.Positions[node.ID]
+		l.announceTo(record)
+	}
+	return l
+}
+
+// stop ends the sessions. The nodes then send their commands to the next leader.
+func (l *leader) stop() {
+	l.isStopped = true
+	for _, open := range slices.SortedFunc(maps.Values(l.sessions), compareSessions) {
+		open.connection.Send(&wire.Redirect{})
+	}
+}
+
+func (l *leader) getPlacement() *placement { return l.replica.state.Placement }
+
+func (l *leader) getRing() *ring.Ring { return l.getPlacement().Ring }
+
+func (l *leader) getRecord(id ring.NodeID) *nodeRecord {
+	return l.nodes[l.getRing().FindNode(id).Address]
+}
+
+// propose passes done the result of change once it is applied, or the failure to
+// propose it. It does not call done if the leader stops first.
+func (l *leader) propose(change entry, done replyFunc) {
+	l.lastProposalID++
+	change.ID = l.lastProposalID
+	if len(l.proposals) >= maxPendingCommands {
+		done(newFailure(wire.StatusOverloaded, "the controller leader has %d open proposals", len(l.proposals)))
+	} else if err := l.replica.proposeEntry(&change); err != nil {
+		done(newFailure(wire.StatusUnavailable, "the controller leader is stepping down: %v", err))
+	} else {
+		l.proposals[change.ID] = done
+	}
+}
+
+func (l *leader) handleApplied(change *entry, previous *placement, reply wire.CommandReply) {
+	if change.Placement != nil {
+		l.handleRingChange(previous.Ring, &change.Placement.Delta)
+	}
+	if done := l.proposals[change.ID]; done != nil {
+		delete(l.proposals, change.ID)
+		done(reply)
+	}
+}
+
+// handleRingChange sends a new ring at once to the nodes that it concerns. The others
+// get it with their next heartbeat, so a change costs a node the same in any cluster.
+func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
+	l.deltas = append(l.deltas[max(0, len(l.deltas)-maxRetainedDeltas+1):], *delta)
+	var concerned []ring.NodeID
+	for _, node := range delta.Nodes {
+		l.ensureRecord(node.Address).id = node.ID
+		concerned = append(concerned, node.ID)
+		if old := previous.FindNode(node.ID); old == nil || old.State != node.State || old.DiskID != node.DiskID {
+			l.config.Logger.Info("node changed", "address", node.Address, "state", node.State, "has_new_disk", old == nil || old.DiskID != node.DiskID)
+		}
+	}
+	for _, id := range delta.RemovedNodes {
+		address := previous.FindNode(id).Address
+		l.config.Logger.Info("node left", "address", address)
+		if open := l.nodes[address].session; open != nil {
+			l.rejectSession(open, &wire.Redirect{IsRemoved: true, RingVersion: delta.Version})
+		}
+		delete(l.nodes, address)
+	}
+	for index := range delta.Ranges {
+		changed := &delta.Ranges[index]
+		concerned = append(append(concerned, listInvolvedNodes(changed)...), listInvolvedNodes(previous.FindRange(changed.First))...)
+	}
+	slices.Sort(concerned)
+	for _, node := range l.getRing().Nodes {
+		_, isConcerned := slices.BinarySearch(concerned, node.ID)
+		if open := l.nodes[node.Address].session; open != nil && (isConcerned || delta.Incarnation != previous.Incarnation) {
+			l.recordPosition(open)
+			l.sendReply(open, false)
+		}
+	}
+	l.scheduleDecision()
+}
+
+func (l *leader) handleMembershipApplied() {
+	l.isChangingMembership = false
+	l.scheduleDecision()
+}
+
+func (l *leader) handleReplicaProgress() {
+	if slices.ContainsFunc(l.replica.state.Replicas, func(replica replicaMember) bool { return replica.IsLearner }) {
+		l.scheduleDecision()
+	}
+	l.checkStatusRound()
+}
+
+func (l *leader) handleTick() {
+	now := l.config.Loop.Now()
+	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
+	for _, node := range l.getRing().Nodes {
+		if record := l.nodes[node.Address]; !l.detector.isReporting(record) && now >= record.nextAnnouncementAt {
+			l.announceTo(record)
+		}
+	}
+	if now-l.positionsSavedAt >= l.config.getHeartbeatInterval() {
+		l.savePositions()
+	}
+	// The periodic decision covers what no event announces, such as freed disk space.
+	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
+		l.scheduleDecision()
+	}
+}
+
+// scheduleDecision starts a decision after a delay that lets related reports arrive.
+func (l *leader) scheduleDecision() {
+	l.needsDecision = true
+	if !l.isDeciding {
+		l.isDeciding = true
+		l.config.Loop.After(l.config.getHeartbeatInterval()/500, l.startDecision)
+	}
+}
+
+func (l *leader) startDecision() {
+	if l.isStopped {
+		return
+	}
+	l.needsDecision, l.decidedAt = false, l.config.Loop.Now()
+	l.changeMembership()
+	current, commands := l.getPlacement(), l.commands
+	inputs := l.collectInputs()
+	l.commands = nil
+	var change *placementChange
+	var replies []wire.CommandReply
+	var err error
+	// A plan for 1,000 nodes takes tens of milliseconds, and this loop also serves data.
+	l.config.Loop.RunBlocking(func() {
+		if change, replies = decidePlacement(current, inputs); change != nil {
+			_, err = current.applyChange(change)
+		}
+	}, func() {
+		switch {
+		case l.isStopped:
+		case err != nil:
+			// Committed, the change would stop every replica.
+			l.config.Logger.Error("dropped an invalid ring change", "error", err)
+			l.finishDecision(commands, replies, newFailure(wire.StatusUnavailable, "invalid ring change: %v", err))
+		case change == nil && len(commands) == 0:
+			l.finishDecision(nil, nil, wire.CommandReply{})
+		default:
+			l.propose(entry{Placement: change}, func(result wire.CommandReply) { l.finishDecision(commands, replies, result) })
+		}
+	})
+}
+
+func (l *leader) finishDecision(commands []queuedCommand, replies []wire.CommandReply, result wire.CommandReply) {
+	for index, queued := range commands {
+		if result.Status != wire.StatusOK {
+			replies[index] = result
+		} else if replies[index].Status == wire.StatusOK {
+			l.addProgress(&queued.command, &replies[index])
+		}
+		queued.done(replies[index])
+	}
+	if l.isDeciding = false; l.needsDecision {
+		l.scheduleDecision()
+	}
+}
+
+func (l *leader) collectInputs() *placementInputs {
+	inputs := &placementInputs{
+		nodes: make(map[string]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
+		stalledEpochs: map[uint64]bool{}, maxCopiesPerNode: l.config.MaxCopiesPerNode,
+	}
+	isRecovering := false
+	for _, queued := range l.commands {
+		inputs.commands = append(inputs.commands, queued.command)
+		isRecovering = isRecovering || queued.command.Action == wire.ActionRecover
+	}
+	for address, record := range l.nodes {
+		inputs.nodes[address] = l.detector.observeNode(record, isRecovering)
+	}
+	now, startedAt := l.config.Loop.Now(), map[uint64]time.Duration{}
+	for index := range l.getRing().Ranges {
+		if current := &l.getRing().Ranges[index]; len(current.Previous) > 0 {
+			startedAt[current.Epoch] = now
+			if earlier, exists := l.removalStartedAt[current.Epoch]; exists {
+				startedAt[current.Epoch], inputs.stalledEpochs[current.Epoch] = earlier, now-earlier > l.config.DemoteAfter
+			}
+		}
+	}
+	l.removalStartedAt = startedAt
+	return inputs
+}
+
+func (l *leader) changeMembership() {
+	if l.isChangingMembership {
+		return
+	}
+	switch step := decideMembership(l.getPlacement(), l.observeReplicas(), l.listSpares()); {
+	case step.nextLeader != 0:
+		l.replica.transferLeadership(step.nextLeader)
+	case step.replica.ID != 0:
+		if l.isChangingMembership = l.replica.proposeMembershipChange(step.replica, step.isRemoval) == nil; l.isChangingMembership {
+			l.config.Logger.Info("changing the controller replicas", "address", l.getRecord(step.replica.Node).address,
+				"is_removal", step.isRemoval, "is_learner", step.replica.IsLearner)
+		}
+	}
+}
+
+// maxReplicaBacklog is how many entries a replica may lack and still be promoted or lead.
+const maxReplicaBacklog = 64
+
+func (l *leader) observeReplicas() (replicas []replicaObservation) {
+	for _, replica := range l.replica.state.Replicas {
+		record, matchIndex := l.getRecord(replica.Node), l.replica.getMatchIndex(replica.ID)
+		isLeader, isReporting := replica.ID == l.replica.id, l.detector.isReporting(record)
+		isLost := !isLeader && isReporting && record.session.heartbeat.ReplicaID != replica.ID
+		replicas = append(replicas, replicaObservation{
+			replicaMember: replica, isLeader: isLeader, isLive: isLeader || isReporting && !isLost, isLost: isLost,
+			isCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
+			isExpired:  record.liveness.isReplicaExpired,
+		})
+	}
+	return replicas
+}
+
+func (l *leader) listSpares() (spares []replicaMember) {
+	for _, node := range l.getRing().Nodes {
+		record := l.nodes[node.Address]
+		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsDiskFull {
+			continue
+		}
+		spare := replicaMember{ID: record.session.heartbeat.ReplicaID, Node: node.ID}
+		if spare.ID != 0 && !slices.ContainsFunc(l.replica.state.Replicas, func(replica replicaMember) bool { return replica.Node == spare.Node || replica.ID == spare.ID }) {
+			spares = append(spares, spare)
+		}
+	}
+	return spares
+}

@@ -1,0 +1,290 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxBackoffShift is the number of failed attempts after which the search for a
+// leader has slowed to one attempt for each heartbeat interval.
+const maxBackoffShift = 7
+
+// leaderClient finds the leader, sends it heartbeats and adopts its rings.
+type leaderClient struct {
+	controller *Controller
+	config     *Config
+	// link is nil between attempts.
+	link  *leaderLink
+	timer eventloop.Timer
+
+	attemptCount, failureCount int
+	// leaderHeardAt is the time of the last reply from a leader, or of the start.
+	leaderHeardAt     time.Duration
+	confirmedDiskID   uint64
+	isReportScheduled bool
+}
+
+// leaderLink is a connection to a node that may be the leader.
+type leaderLink struct {
+	leaderCandidate
+	connection eventloop.Connection
+	heardAt    time.Duration
+	// session is zero until a leader has answered.
+	session, probe  uint64
+	checkedPosition record.Position
+	lastSent        *wire.Heartbeat
+}
+
+type leaderCandidate struct {
+	address string
+	// isAuthoritative means that a join address or an announcement led here. Other
+	// addresses come from the stored ring, and another cluster may have taken them.
+	isAuthoritative bool
+}
+
+func (l *leaderClient) start() {
+	l.leaderHeardAt = l.config.Loop.Now()
+	l.connect(l.chooseCandidate())
+}
+
+func (l *leaderClient) stop() {
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+	if l.link != nil {
+		l.link.connection.Close()
+		l.link = nil
+	}
+}
+
+func (l *leaderClient) getLeaderAddress() string {
+	if l.link == nil || l.link.session == 0 {
+		return ""
+	}
+	return l.link.address
+}
+
+// chooseCandidate goes through the join addresses, the controller replicas and one random node, in turn.
+func (l *leaderClient) chooseCandidate() leaderCandidate {
+	var candidates []leaderCandidate
+	for _, address := range l.config.JoinAddresses {
+		candidates = append(candidates, leaderCandidate{address: address, isAuthoritative: true})
+	}
+	if current := l.config.Host.GetRing(); current != nil {
+		for _, id := range current.Controllers {
+			candidates = append(candidates, leaderCandidate{address: current.FindNode(id).Address})
+		}
+		candidates = append(candidates, leaderCandidate{address: current.Nodes[l.config.Loop.Random().IntN(len(current.Nodes))].Address})
+	}
+	if len(candidates) == 0 {
+		return leaderCandidate{address: l.config.Address}
+	}
+	l.attemptCount++
+	return candidates[(l.attemptCount-1)%len(candidates)]
+}
+
+func (l *leaderClient) connect(candidate leaderCandidate) {
+	l.stop()
+	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now()}
+	link.connection = l.controller.dialNode(candidate.address, &handlerFuncs{
+		onMessage: l.handleMessage,
+		onClose:   func(cause error) { l.retryLater(leaderCandidate{}, cause) },
+	})
+	l.link = link
+	l.timer = l.config.Loop.After(l.config.getHeartbeatInterval(), l.handleTimer)
+	l.sendHeartbeat(false)
+}
+
+// retryLater drops the link, and after a backoff tries next, or else another candidate.
+func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
+	if l.link != nil && cause != nil && (l.link.session != 0 || l.failureCount == maxBackoffShift) {
+		l.config.Logger.Info("looking for the controller leader", "last_address", l.link.address, "cause", cause)
+	}
+	l.stop()
+	delay := l.config.getHeartbeatInterval() >> max(0, maxBackoffShift-l.failureCount)
+	l.failureCount++
+	l.timer = l.config.Loop.After(delay, func() {
+		if next.address == "" {
+			next = l.chooseCandidate()
+		}
+		l.connect(next)
+	})
+}
+
+func (l *leaderClient) handleTimer() {
+	interval := l.config.getHeartbeatInterval()
+	if silence := l.config.Loop.Now() - l.link.heardAt; silence > interval*3/2+interval/4 {
+		l.retryLater(leaderCandidate{}, fmt.Errorf("no reply for %v", silence))
+		return
+	}
+	l.timer = l.config.Loop.After(interval, l.handleTimer)
+	if l.link.session != 0 {
+		l.sendHeartbeat(false)
+	}
+}
+
+func (l *leaderClient) scheduleReport() {
+	if l.isReportScheduled {
+		return
+	}
+	l.isReportScheduled = true
+	l.config.Loop.Defer(func() {
+		l.isReportScheduled = false
+		if l.link != nil && l.link.session != 0 {
+			l.sendHeartbeat(true)
+		}
+	})
+}
+
+// isSameProgress reports whether two heartbeats lead to the same decisions.
+func isSameProgress(a, b *wire.Heartbeat) bool {
+	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsDiskFull == b.Report.IsDiskFull &&
+		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y RangeReport) bool {
+			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > maxHealthyLag) == (y.Lag > maxHealthyLag)
+		})
+}
+
+func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
+	c, link := l.controller, l.link
+	report := c.getReport()
+	if !c.hasValidDisk() || link.lastSent != nil && link.lastSent.Report.DiskID != report.DiskID {
+		l.retryLater(link.leaderCandidate, nil)
+		return
+	}
+	report.Ranges = slices.Clone(report.Ranges)
+	heartbeat := &wire.Heartbeat{
+		ClusterID: c.getClusterID(), Node: c.identity.Node, Address: l.config.Address, Rack: l.config.Rack,
+		RingVersion: c.getRingVersion(), ReplicaID: c.replicaID,
+		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
+		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
+	}
+	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
+		link.lastSent = heartbeat
+		link.connection.Send(heartbeat)
+	}
+}
+
+func (l *leaderClient) handleMessage(message wire.Message) {
+	switch message := message.(type) {
+	case *wire.HeartbeatReply:
+		l.handleReply(message)
+	case *wire.Redirect:
+		l.handleRedirect(message)
+	case *wire.ForwardedReply:
+		l.controller.commands.finishCommand(message.Reply.RequestID, message.Reply)
+	}
+}
+
+// handleAnnouncement connects to a leader that does not hear from this node.
+func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
+	if clusterID := l.controller.getClusterID(); clusterID != announcement.ClusterID && l.confirmedDiskID != 0 ||
+		clusterID == announcement.ClusterID && announcement.RingVersion < l.controller.getRingVersion() ||
+		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
+		return
+	}
+	l.failureCount = 0
+	l.connect(leaderCandidate{address: announcement.LeaderAddress, isAuthoritative: true})
+}
+
+func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
+	switch {
+	case redirect.IsRemoved && redirect.RingVersion >= l.controller.getRingVersion():
+		l.controller.fail(fmt.Errorf("%w: %s left in ring version %d or before; it can join again with an empty data directory",
+			ErrRemoved, l.config.Address, redirect.RingVersion))
+	case redirect.Refusal != "" && l.link.isAuthoritative && l.confirmedDiskID == 0:
+		l.controller.fail(fmt.Errorf("%w: %s", ErrRefused, redirect.Refusal))
+	case redirect.LeaderAddress == l.link.address:
+		l.retryLater(leaderCandidate{}, nil)
+	default:
+		l.retryLater(leaderCandidate{address: redirect.LeaderAddress, isAuthoritative: l.link.isAuthoritative}, nil)
+	}
+}
+
+func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
+	c, link := l.controller, l.link
+	isNewSession := link.session == 0
+	if c.getReport().DiskID != link.lastSent.Report.DiskID || !c.hasValidDisk() {
+		l.retryLater(link.leaderCandidate, nil)
+		return
+	}
+	if err := l.findRollback(reply); err != nil {
+		l.retryLater(link.leaderCandidate, nil)
+		c.invalidateDisk(err)
+		return
+	}
+	link.session, link.probe, link.checkedPosition = reply.Session, reply.Probe, reply.Position
+	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
+	if !isNewSession {
+		l.failureCount = 0
+	}
+	if err := l.adoptRing(reply); err != nil {
+		l.retryLater(leaderCandidate{}, err)
+		return
+	}
+	if reply.IsConfirmed && l.confirmedDiskID != c.diskID && l.link == link {
+		l.confirmedDiskID = c.diskID
+		l.config.Host.ConfirmDisk()
+		l.scheduleReport()
+	}
+	// The host may have closed the controller in one of the calls above.
+	if l.link != link {
+		return
+	}
+	if own := c.replica; own != nil && !reply.IsReplica && own.state != nil && reply.AppliedIndex >= own.appliedIndex &&
+		getGroup(reply.RingVersion) == own.storage.header.Group {
+		c.discardReplica()
+		l.scheduleReport()
+	}
+	if reply.NeedsReport {
+		l.sendHeartbeat(false)
+	}
+	if isNewSession {
+		c.commands.resendCommands()
+	}
+}
+
+// findRollback returns the evidence in reply, if any, that the disk has lost writes.
+func (l *leaderClient) findRollback(reply *wire.HeartbeatReply) error {
+	c := l.controller
+	if reply.DiskID != c.diskID {
+		if reply.DiskID != 0 && c.identity.DiskID == c.diskID && reply.RingVersion >= c.getRingVersion() {
+			return fmt.Errorf("disk %x was succeeded by disk %x in ring version %d or before", c.diskID, reply.DiskID, reply.RingVersion)
+		}
+		return nil
+	}
+	if reply.Position == (record.Position{}) || reply.Position == l.link.checkedPosition {
+		return nil
+	}
+	if err := l.config.Store.CheckPosition(reply.Position); errors.Is(err, storage.ErrUnknownPosition) {
+		return fmt.Errorf("controller saw entry %d of log epoch %x on this disk: %w", reply.Position.Entry, reply.Position.LogEpoch, err)
+	}
+	return nil
+}
+
+func (l *leaderClient) adoptRing(reply *wire.HeartbeatReply) error {
+	current, next := l.config.Host.GetRing(), reply.Ring
+	var err error
+	switch {
+	case current != nil && current.Version >= reply.RingVersion:
+		return nil
+	case next != nil:
+		err = next.Validate()
+	case len(reply.Deltas) > 0 && current != nil:
+		next, err = current.ApplyDeltas(reply.Deltas...)
+	case reply.IsConfirmed || len(reply.Deltas) > 0:
+		return fmt.Errorf("leader did not send ring version %d", reply.RingVersion)
+	default:
+		return nil
+	}
+	if err == nil {
+		l.config.Host.AdoptRing(next)
+	}
+	return err
+}

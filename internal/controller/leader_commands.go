@@ -1,0 +1,104 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxQueuedCommands limits the commands that wait for a decision or a status round.
+const maxQueuedCommands = 1024
+
+// runCommand answers only after a commit, so a deposed leader answers nothing.
+func (l *leader) runCommand(command wire.Command, done replyFunc) {
+	if len(l.commands)+len(l.status.waiting) >= maxQueuedCommands {
+		done(newFailure(wire.StatusOverloaded, "the controller leader has %d queued commands", maxQueuedCommands))
+		return
+	}
+	switch command.Action {
+	case wire.ActionOpenWriter, wire.ActionRetireWriter:
+		l.propose(entry{Writer: &writerChange{Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter}}, done)
+	case wire.ActionInit, wire.ActionListWriters:
+		l.propose(entry{}, func(reply wire.CommandReply) {
+			if reply.Status == wire.StatusOK {
+				l.addProgress(&command, &reply)
+			}
+			done(reply)
+		})
+	case wire.ActionStatus:
+		l.status.waiting = append(l.status.waiting, done)
+		l.startStatusRound()
+	case wire.ActionLeave, wire.ActionStartMaintenance, wire.ActionStopMaintenance, wire.ActionRecover:
+		l.commands = append(l.commands, queuedCommand{command: command, done: done})
+		l.scheduleDecision()
+	default:
+		done(newFailure(wire.StatusInvalid, "unknown action %q", command.Action))
+	}
+}
+
+// addProgress completes the reply to an accepted command from the applied state.
+func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
+	switch node := l.getRing().FindNodeByAddress(command.Address); {
+	case command.Action == wire.ActionListWriters:
+		reply.Writers = l.replica.state.listWriters()
+	case command.Action == wire.ActionInit:
+		reply.Message = l.findInitObstacle()
+	case command.Action == wire.ActionStartMaintenance && node != nil:
+		reply.Message = l.findStopObstacle(node.ID)
+	case command.Action == wire.ActionLeave && node != nil:
+		reply.Message = "moving the controller replica"
+		if reply.RemainingSlots = countInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
+			reply.Message = fmt.Sprintf("%d slots remain to be handed off", reply.RemainingSlots)
+		}
+	}
+	reply.IsDone = reply.Message == ""
+}
+
+// findInitObstacle returns what a new cluster still lacks, or "".
+func (l *leader) findInitObstacle() string {
+	for _, node := range l.getRing().Nodes {
+		if !l.isIntact(l.nodes[node.Address]) {
+			return "waiting for node " + node.Address + " to join"
+		}
+	}
+	return l.findGroupProblem()
+}
+
+// findGroupProblem returns how the Raft group differs from the expected one, or "".
+func (l *leader) findGroupProblem() string {
+	replicas, expectedSize := l.replica.state.Replicas, getExpectedGroupSize(l.getPlacement())
+	voters := listVotingNodes(replicas)
+	if len(voters) == expectedSize && len(replicas) == expectedSize && slices.Equal(voters, l.getRing().Controllers) {
+		return ""
+	}
+	return fmt.Sprintf("the controller replicas are changing: %d vote, expected %d", len(voters), expectedSize)
+}
+
+// findStopObstacle returns why stopping a node would cost a quorum or a pause, or "".
+func (l *leader) findStopObstacle(id ring.NodeID) string {
+	isStaying := func(other ring.NodeID) bool {
+		return other != id && !l.getPlacement().Members[other].IsInMaintenance && l.isIntact(l.getRecord(other))
+	}
+	for index := range l.getRing().Ranges {
+		current := &l.getRing().Ranges[index]
+		if !slices.Contains(listHolders(current), id) {
+			continue
+		}
+		if len(filterIDs(current.Voters, isStaying)) < ring.QuorumSize {
+			return fmt.Sprintf("slots %d-%d would have fewer than %d running voters", current.First, current.Last, ring.QuorumSize)
+		}
+		if current.HasVoter(id) || current.Joining == id || slices.Contains(current.Previous, id) {
+			return fmt.Sprintf("waiting for the other voters to take over slots %d-%d", current.First, current.Last)
+		}
+	}
+	voters := listVotingNodes(l.replica.state.Replicas)
+	if slices.Contains(voters, id) && len(filterIDs(voters, isStaying)) <= len(voters)/2 {
+		return "the controller would have no majority"
+	}
+	if l.getRecord(id).address == l.config.Address {
+		return "waiting for another controller replica to lead"
+	}
+	return ""
+}

@@ -1,0 +1,259 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxNameBytes limits the address and the rack of a node.
+const maxNameBytes = 255
+
+// nodeRecord is what a leader knows of one address.
+type nodeRecord struct {
+	address string
+	// id is zero until the node is in the ring.
+	id ring.NodeID
+	// session is the established one, if its connection is open.
+	session *session
+	// lastSession is the number of the newest session that was established, or zero.
+	lastSession        uint64
+	heardAt            time.Duration
+	liveness           liveness
+	position           diskPosition
+	nextAnnouncementAt time.Duration
+}
+
+// session is one connection from a node.
+//
+// The first heartbeat may be arbitrarily old, so it only gets the session a number.
+// The session is established by a heartbeat that repeats the number and has checked
+// the last known position. A process that has ended cannot answer, and all its
+// numbers are lower than those of its successor, so its reports never count again.
+type session struct {
+	connection eventloop.Connection
+	number     uint64
+	// heartbeat is the last one received. It is immutable.
+	heartbeat *wire.Heartbeat
+	// record is nil until the session is established.
+	record *nodeRecord
+	// ringVersion is what the node has once all sent replies arrive.
+	ringVersion uint64
+	isConfirmed bool
+}
+
+func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }
+
+func (l *leader) ensureRecord(address string) *nodeRecord {
+	if l.nodes[address] == nil {
+		l.nodes[address] = &nodeRecord{address: address, heardAt: l.config.Loop.Now()}
+	}
+	return l.nodes[address]
+}
+
+// announceTo tells a node who leads. It is how a node without a useful join address,
+// or one that waits for a paused leader, finds this one.
+func (l *leader) announceTo(node *nodeRecord) {
+	delay := l.config.getHeartbeatInterval()
+	if node.liveness.isExpired {
+		delay = l.config.DemoteAfter
+	}
+	node.nextAnnouncementAt = l.config.Loop.Now() + delay
+	announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
+	callNode(l.replica.controller, node.address, announcement, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+}
+
+// checkSender returns the answer to a heartbeat that this leader does not accept, or nil.
+func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
+	current := l.getRing()
+	switch known := current.FindNode(heartbeat.Node); {
+	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
+		return &wire.Redirect{Refusal: fmt.Sprintf("the data directory belongs to cluster %d, but the controller at %s leads cluster %d; "+
+			"check --join, or use an empty directory", heartbeat.ClusterID, l.config.Address, current.ClusterID)}
+	case heartbeat.RingVersion > current.Version:
+		return &wire.Redirect{}
+	case heartbeat.Node != 0 && (known == nil || known.Address != heartbeat.Address):
+		return &wire.Redirect{IsRemoved: true, RingVersion: current.Version}
+	case heartbeat.Address == "" || max(len(heartbeat.Address), len(heartbeat.Rack)) > maxNameBytes || heartbeat.Report.DiskID == 0:
+		return &wire.Redirect{Refusal: fmt.Sprintf("a node needs a disk ID and an address, and its address and rack may have %d bytes each", maxNameBytes)}
+	case l.nodes[heartbeat.Address] == nil && len(l.nodes) >= ring.MaxNodeCount:
+		return &wire.Redirect{Refusal: fmt.Sprintf("the cluster has the maximum of %d nodes", ring.MaxNodeCount)}
+	default:
+		return nil
+	}
+}
+
+func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wire.Heartbeat) {
+	open := l.sessions[connection]
+	if open == nil {
+		if heartbeat.Session != 0 {
+			connection.Send(&wire.Redirect{})
+			return
+		}
+		l.lastSession++
+		open = &session{connection: connection, number: l.lastSession, heartbeat: heartbeat}
+		l.sessions[connection] = open
+	}
+	previous := open.heartbeat
+	open.heartbeat, open.ringVersion = heartbeat, max(open.ringVersion, heartbeat.RingVersion)
+	if rejection := l.checkSender(heartbeat); rejection != nil {
+		l.rejectSession(open, rejection)
+		return
+	}
+	if heartbeat.Address != previous.Address || heartbeat.Report.DiskID != previous.Report.DiskID || l.isSuperseded(open) {
+		l.rejectSession(open, &wire.Redirect{})
+		return
+	}
+	if open.record == nil {
+		if _, position := l.getKnownDisk(heartbeat.Address); heartbeat.Session != open.number || heartbeat.CheckedPosition != position {
+			l.sendReply(open, true)
+			return
+		}
+		l.establishSession(open)
+	} else if !l.detector.isReporting(open.record) || !isSameProgress(previous, heartbeat) {
+		l.scheduleDecision()
+	}
+	open.record.heardAt = l.config.Loop.Now()
+	l.recordPosition(open)
+	l.sendReply(open, false)
+	l.handleProbeAnswer(open)
+}
+
+// isSuperseded reports whether another session has the better claim to the address:
+// a newer one, or a live one with another disk. The second keeps a misconfigured
+// process that advertises a member's address from evicting it.
+func (l *leader) isSuperseded(open *session) bool {
+	node := l.nodes[open.heartbeat.Address]
+	return node != nil && (open.number < node.lastSession ||
+		l.detector.isReporting(node) && node.session.heartbeat.Report.DiskID != open.heartbeat.Report.DiskID)
+}
+
+func (l *leader) establishSession(open *session) {
+	node := l.ensureRecord(open.heartbeat.Address)
+	if node.lastSession == 0 {
+		l.detector.handleFirstContact()
+	}
+	if node.session != nil {
+		delete(l.sessions, node.session.connection)
+	}
+	open.record, node.session, node.lastSession = node, open, open.number
+	l.scheduleDecision()
+}
+
+func (l *leader) rejectSession(open *session, rejection *wire.Redirect) {
+	open.connection.Send(rejection)
+	l.endSession(open)
+}
+
+// endSession forgets open, which may be nil.
+func (l *leader) endSession(open *session) {
+	if open == nil {
+		return
+	}
+	delete(l.sessions, open.connection)
+	if node := open.record; node != nil && node.session == open {
+		node.session = nil
+		delete(l.status.awaitedNodes, node.address)
+		l.checkStatusRound()
+	}
+}
+
+// getKnownDisk returns the ring's disk ID for address, and the last position of that disk.
+func (l *leader) getKnownDisk(address string) (diskID uint64, position record.Position) {
+	if node := l.nodes[address]; node != nil && node.id != 0 {
+		if diskID = l.getRing().FindNode(node.id).DiskID; node.position.DiskID == diskID {
+			position = node.position.Position
+		}
+	}
+	return diskID, position
+}
+
+// isAdmitted reports whether open is established, with the disk that the ring names.
+func (l *leader) isAdmitted(open *session) bool {
+	diskID, _ := l.getKnownDisk(open.heartbeat.Address)
+	return open.record != nil && open.record.session == open && diskID == open.heartbeat.Report.DiskID
+}
+
+// isIntact reports whether node reports, with a disk that is admitted and confirmed.
+func (l *leader) isIntact(node *nodeRecord) bool {
+	return l.detector.isReporting(node) && l.isAdmitted(node.session) && node.session.heartbeat.IsConfirmed
+}
+
+func (l *leader) needsConfirmation(open *session) bool {
+	return open != nil && !open.isConfirmed && !open.heartbeat.IsConfirmed && l.isAdmitted(open)
+}
+
+func (l *leader) recordPosition(open *session) {
+	if l.isAdmitted(open) {
+		open.record.position = diskPosition{DiskID: open.heartbeat.Report.DiskID, Position: open.heartbeat.Report.Position}
+	}
+	if l.needsConfirmation(open) {
+		l.savePositions()
+	}
+}
+
+// savePositions replicates the positions that changed. The commit also proves that
+// this leader's knowledge was current, so it confirms the disks that wait.
+func (l *leader) savePositions() {
+	if l.isSavingPositions {
+		return
+	}
+	l.positionsSavedAt = l.config.Loop.Now()
+	changed := map[ring.NodeID]diskPosition{}
+	var unconfirmed []*session
+	for _, member := range l.getRing().Nodes {
+		node := l.ensureRecord(member.Address)
+		if node.position != l.replica.state.Positions[member.ID] {
+			changed[member.ID] = node.position
+		}
+		if l.needsConfirmation(node.session) {
+			unconfirmed = append(unconfirmed, node.session)
+		}
+	}
+	if len(changed) == 0 && len(unconfirmed) == 0 {
+		return
+	}
+	l.isSavingPositions = true
+	l.propose(entry{Positions: changed}, func(result wire.CommandReply) {
+		if l.isSavingPositions = false; result.Status != wire.StatusOK {
+			return
+		}
+		for _, open := range unconfirmed {
+			if l.isAdmitted(open) {
+				open.isConfirmed = true
+				l.sendReply(open, false)
+			}
+		}
+		if slices.ContainsFunc(l.getRing().Nodes, func(node ring.Node) bool { return l.needsConfirmation(l.nodes[node.Address].session) }) {
+			l.savePositions()
+		}
+	})
+}
+
+func (l *leader) sendReply(open *session, needsReport bool) {
+	current := l.getRing()
+	reply := &wire.HeartbeatReply{
+		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
+		IsReplica: l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil, AppliedIndex: l.replica.appliedIndex,
+		RingVersion: current.Version,
+	}
+	reply.DiskID, reply.Position = l.getKnownDisk(open.heartbeat.Address)
+	if l.isAdmitted(open) {
+		reply.IsConfirmed = open.isConfirmed
+		if open.ringVersion < current.Version {
+			if index := slices.IndexFunc(l.deltas, func(delta ring.Delta) bool { return delta.BaseVersion == open.ringVersion }); index >= 0 {
+				reply.Deltas = l.deltas[index:]
+			} else {
+				reply.Ring = current
+			}
+			open.ringVersion = current.Version
+		}
+	}
+	open.connection.Send(reply)
+}

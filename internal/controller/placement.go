@@ -1,0 +1,344 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// maxSilentPercent is the share of silent nodes above which the network is
+	// a likelier cause than the nodes.
+	maxSilentPercent = 40
+	// maxHealthyLag is the highest lag of a voter that counts as caught up.
+	maxHealthyLag = time.Second
+)
+
+// observation is what the leader knows of a node beyond the replicated state.
+type observation struct {
+	// isReporting means that the node has a session and a recent heartbeat. Only
+	// then are the fields from rack on valid.
+	isReporting bool
+	// isSilent means that the node is to be demoted, and isExpired that it is to
+	// be replaced. A node that is neither reporting nor silent keeps its roles.
+	isSilent, isExpired bool
+	rack                string
+	report              Report
+}
+
+// placementInputs is everything, beside the current placement, that decides the next.
+type placementInputs struct {
+	// nodes is keyed by address, and includes the nodes that ask to join.
+	nodes    map[string]observation
+	replicas []replicaMember
+	// stalledEpochs marks the removals whose drain takes too long.
+	stalledEpochs    map[uint64]bool
+	commands         []wire.Command
+	maxCopiesPerNode int
+}
+
+// health orders nodes from the best voter to the worst.
+type health int
+
+const (
+	healthGood health = iota
+	healthMaintenance
+	healthFull
+	healthUnknown
+	healthDown
+)
+
+func (h health) isLive() bool { return h < healthUnknown }
+
+// draft is the next placement while it is being decided.
+type draft struct {
+	placement
+	base   *placement
+	inputs *placementInputs
+	// needsPlan forces new targets even if the set of planned nodes is the same.
+	needsPlan bool
+}
+
+// decidePlacement returns the next step from current, or nil if there is none, and
+// the reply to each of inputs.commands. It is a pure function.
+func decidePlacement(current *placement, inputs *placementInputs) (*placementChange, []wire.CommandReply) {
+	d := newDraft(current, inputs)
+	d.addJoiningNodes()
+	for index := range d.Ring.Nodes {
+		d.updateNode(&d.Ring.Nodes[index])
+	}
+	replies := make([]wire.CommandReply, len(inputs.commands))
+	for index := range inputs.commands {
+		replies[index] = d.applyCommand(&inputs.commands[index])
+	}
+	d.updateTargets()
+	d.replaceExpiredNodes()
+	for index := range d.Ring.Ranges {
+		d.advanceRange(&d.Ring.Ranges[index])
+	}
+	d.startCopies()
+	d.mergeRanges()
+	d.removeLeftNodes()
+	return d.computeChange(), replies
+}
+
+func newDraft(current *placement, inputs *placementInputs) *draft {
+	d := &draft{placement: *current, base: current, inputs: inputs}
+	next := *current.Ring
+	next.Version++
+	next.Nodes, next.Ranges = slices.Clone(next.Nodes), slices.Clone(next.Ranges)
+	next.Controllers = listVotingNodes(inputs.replicas)
+	d.Ring, d.Members = &next, map[ring.NodeID]member{}
+	maps.Copy(d.Members, current.Members)
+	return d
+}
+
+// newInitialPlacement returns the first placement of nodes, whose IDs it assigns.
+func newInitialPlacement(clusterID uint64, nodes []ring.Node) *placement {
+	initial := &placement{Ring: &ring.Ring{ClusterID: clusterID, Version: 1, Incarnation: 1}}
+	var candidates []ring.Candidate
+	for _, node := range nodes {
+		initial.LastNodeID++
+		node.ID, node.State = initial.LastNodeID, ring.NodeUp
+		initial.Ring.Nodes = append(initial.Ring.Nodes, node)
+		candidates = append(candidates, ring.Candidate{ID: node.ID, Rack: node.Rack})
+	}
+	for _, assignment := range ring.PlanAssignments(candidates) {
+		initial.LastRangeEpoch++
+		initial.Ring.Ranges = append(initial.Ring.Ranges, ring.Range{
+			Span: assignment.Span, Epoch: initial.LastRangeEpoch, Voters: assignment.Nodes, Target: assignment.Nodes,
+		})
+	}
+	return initial
+}
+
+func (d *draft) computeChange() *placementChange {
+	change := &placementChange{Members: map[ring.NodeID]member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch}
+	for index := range d.Ring.Nodes {
+		node := &d.Ring.Nodes[index]
+		node.State = d.Members[node.ID].getNodeState()
+		if d.Members[node.ID] != d.base.Members[node.ID] {
+			change.Members[node.ID] = d.Members[node.ID]
+		}
+	}
+	change.Delta = ring.ComputeDelta(d.base.Ring, d.Ring)
+	if len(change.Members)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 &&
+		d.Ring.Incarnation == d.base.Ring.Incarnation && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
+		return nil
+	}
+	return change
+}
+
+func (d *draft) getObservation(id ring.NodeID) observation {
+	return d.inputs.nodes[d.Ring.FindNode(id).Address]
+}
+
+func (d *draft) getHealth(id ring.NodeID) health {
+	switch observed := d.getObservation(id); {
+	case d.Members[id].IsDown:
+		return healthDown
+	case !observed.isReporting:
+		return healthUnknown
+	case observed.report.IsDiskFull:
+		return healthFull
+	case d.Members[id].IsInMaintenance:
+		return healthMaintenance
+	default:
+		return healthGood
+	}
+}
+
+// findRangeReport returns the node's report for epoch. It counts only if the node
+// made it with the disk that the committed ring names.
+func (d *draft) findRangeReport(id ring.NodeID, epoch uint64) (RangeReport, bool) {
+	observed, committed := d.getObservation(id), d.base.Ring.FindNode(id)
+	if !observed.isReporting || committed == nil || committed.DiskID != observed.report.DiskID {
+		return RangeReport{}, false
+	}
+	return findRangeReport(&observed.report, epoch)
+}
+
+func findRangeReport(report *Report, epoch uint64) (RangeReport, bool) {
+	for _, candidate := range report.Ranges {
+		if candidate.Epoch == epoch {
+			return candidate, true
+		}
+	}
+	return RangeReport{}, false
+}
+
+func (d *draft) updateMember(id ring.NodeID, update func(*member)) {
+	facts := d.Members[id]
+	update(&facts)
+	d.Members[id] = facts
+}
+
+func (d *draft) renewEpoch(current *ring.Range) {
+	d.LastRangeEpoch++
+	current.Epoch = d.LastRangeEpoch
+}
+
+func (d *draft) addJoiningNodes() {
+	newNodes := maps.Clone(d.inputs.nodes)
+	for _, node := range d.Ring.Nodes {
+		delete(newNodes, node.Address)
+	}
+	for _, address := range slices.Sorted(maps.Keys(newNodes)) {
+		if observed := newNodes[address]; observed.isReporting && len(d.Ring.Nodes) < ring.MaxNodeCount {
+			d.LastNodeID++
+			d.Ring.Nodes = append(d.Ring.Nodes, ring.Node{
+				ID: d.LastNodeID, Address: address, Rack: observed.rack, DiskID: observed.report.DiskID,
+			})
+		}
+	}
+}
+
+func (d *draft) updateNode(node *ring.Node) {
+	observed := d.inputs.nodes[node.Address]
+	if !observed.isReporting {
+		if observed.isSilent {
+			d.updateMember(node.ID, func(facts *member) { facts.IsDown = true })
+		}
+		return
+	}
+	d.updateMember(node.ID, func(facts *member) { facts.IsDown, facts.IsReplaced = false, false })
+	if node.Rack != observed.rack {
+		node.Rack, d.needsPlan = observed.rack, true
+	}
+	if node.DiskID != observed.report.DiskID {
+		node.DiskID = observed.report.DiskID
+		for index := range d.Ring.Ranges {
+			d.removeLostDisk(&d.Ring.Ranges[index], node.ID)
+		}
+	}
+}
+
+// applyCommand records an operator's intent. The leader adds the progress to the reply.
+func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
+	if command.Action == wire.ActionRecover {
+		return d.recoverRanges(command.IsDryRun)
+	}
+	node := d.Ring.FindNodeByAddress(command.Address)
+	switch {
+	case node == nil && command.Action == wire.ActionLeave && slices.Contains(d.RemovedAddresses, command.Address):
+	case node == nil:
+		return newFailure(wire.StatusInvalid, "no node of the cluster advertises the address %q", command.Address)
+	case command.Action != wire.ActionLeave:
+		d.updateMember(node.ID, func(facts *member) { facts.IsInMaintenance = command.Action == wire.ActionStartMaintenance })
+	case d.Members[node.ID].isPlanned() && d.countPlannedNodes() <= ring.ReplicaCount:
+		return newFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first",
+			command.Address, ring.ReplicaCount)
+	default:
+		d.updateMember(node.ID, func(facts *member) { facts.IsLeaving, facts.IsInMaintenance = true, false })
+	}
+	return wire.CommandReply{IsDone: true}
+}
+
+// updateTargets plans again if the planned nodes are not those in the targets, and
+// splits ranges where the plan has a boundary.
+func (d *draft) updateTargets() {
+	arcs := d.Ring.GetTargetArcs()
+	var candidates []ring.Candidate
+	for _, node := range d.Ring.Nodes {
+		facts := d.Members[node.ID]
+		arc, hasArc := arcs[node.ID]
+		d.needsPlan = d.needsPlan || hasArc != facts.isPlanned()
+		if facts.isPlanned() {
+			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc}
+			if !hasArc && facts.PreviousArc.Length > 0 {
+				candidate.Arc, candidate.IsReturning = facts.PreviousArc, true
+			}
+			candidates, facts.PreviousArc = append(candidates, candidate), ring.Arc{}
+		} else if hasArc {
+			facts.PreviousArc = arc
+		}
+		d.Members[node.ID] = facts
+	}
+	if d.needsPlan {
+		d.needsPlan = false
+		d.applyAssignments(ring.PlanAssignments(candidates))
+	}
+}
+
+func (d *draft) applyAssignments(assignments []ring.Assignment) {
+	var ranges []ring.Range
+	for _, whole := range d.Ring.Ranges {
+		for first := int(whole.First); first <= int(whole.Last); {
+			for int(assignments[0].Last) < first {
+				assignments = assignments[1:]
+			}
+			part := whole
+			part.Span = ring.Span{First: ring.Slot(first), Last: min(whole.Last, assignments[0].Last)}
+			part.Target = assignments[0].Nodes
+			if part.Span != whole.Span {
+				d.renewEpoch(&part)
+			}
+			ranges, first = append(ranges, part), int(part.Last)+1
+		}
+	}
+	d.Ring.Ranges = ranges
+}
+
+// replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too
+// many are silent or a disk would fill.
+func (d *draft) replaceExpiredNodes() {
+	var expired []ring.NodeID
+	var nodeCount, silentCount int
+	for _, node := range d.Ring.Nodes {
+		facts, observed := d.Members[node.ID], d.inputs.nodes[node.Address]
+		if facts.IsReplaced {
+			continue
+		}
+		nodeCount++
+		if !observed.isReporting {
+			silentCount++
+		}
+		if facts.isPlanned() && facts.IsDown && observed.isExpired && !facts.IsInMaintenance {
+			expired = append(expired, node.ID)
+		}
+	}
+	if len(expired) == 0 || exceedsSilentLimit(silentCount, nodeCount) {
+		return
+	}
+	members, ranges, lastRangeEpoch := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch
+	bytesBefore := d.sumBytesByNode(getTarget)
+	d.replaceNodes(expired)
+	for id, bytes := range d.sumBytesByNode(getTarget) {
+		if bytes > bytesBefore[id] && !d.hasCapacity(id, bytes) {
+			d.Members, d.Ring.Ranges, d.LastRangeEpoch = members, ranges, lastRangeEpoch
+			return
+		}
+	}
+}
+
+func exceedsSilentLimit(silentCount, nodeCount int) bool {
+	return silentCount*100 > nodeCount*maxSilentPercent
+}
+
+// replaceNodes replaces as many of ids as leaves enough planned nodes.
+func (d *draft) replaceNodes(ids []ring.NodeID) {
+	for _, id := range ids[:min(len(ids), d.countPlannedNodes()-ring.ReplicaCount)] {
+		d.updateMember(id, func(facts *member) { facts.IsReplaced = true })
+	}
+	d.updateTargets()
+}
+
+// removeLeftNodes removes the leaving nodes that no range and no replica needs.
+func (d *draft) removeLeftNodes() {
+	d.Ring.Nodes = slices.DeleteFunc(d.Ring.Nodes, func(node ring.Node) bool {
+		return d.Members[node.ID].IsLeaving && countInvolvedSlots(d.Ring, node.ID) == 0 &&
+			!slices.ContainsFunc(d.inputs.replicas, func(replica replicaMember) bool { return replica.Node == node.ID })
+	})
+}
+
+func countInvolvedSlots(current *ring.Ring, id ring.NodeID) (slotCount int) {
+	for index := range current.Ranges {
+		if slices.Contains(listInvolvedNodes(&current.Ranges[index]), id) {
+			slotCount += current.Ranges[index].CountSlots()
+		}
+	}
+	return slotCount
+}

@@ -1,0 +1,176 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// maxRaftQueuedBytes is the send queue above which messages to a peer are dropped.
+	maxRaftQueuedBytes = 8 << 20
+	// maxStampCount limits the stamps kept, of members and of recent others.
+	maxStampCount = 16
+)
+
+// raftPeers carries a replica's messages, and detects a rollback of its state.
+//
+// Each replica counts its durable writes. Every envelope carries the highest count
+// that the sender knows of each replica, and each replica stores those counts. A
+// count from an earlier process of this replica, above the one that it found on its
+// disk, proves that the disk lost writes.
+type raftPeers struct {
+	replica     *raftReplica
+	connections map[string]eventloop.Connection
+	// senderAddresses finds peers that the applied state does not list yet.
+	senderAddresses map[uint64]string
+
+	processID, startWriteCount uint64
+	startedAt                  time.Duration
+	isVerified, hasHeardLeader bool
+}
+
+func newRaftPeers(replica *raftReplica) raftPeers {
+	return raftPeers{
+		replica: replica, connections: map[string]eventloop.Connection{}, senderAddresses: map[uint64]string{},
+		processID: replica.config.Loop.Random().Uint64(), startWriteCount: replica.storage.header.WriteCount,
+		startedAt: replica.config.Loop.Now(), isVerified: !replica.isRestarted,
+	}
+}
+
+func (p *raftPeers) findAddress(id uint64) string {
+	if applied := p.replica.state; applied != nil {
+		if peer := applied.findReplica(id); peer != nil {
+			if node := applied.Placement.Ring.FindNode(peer.Node); node != nil {
+				return node.Address
+			}
+		}
+	}
+	return p.senderAddresses[id]
+}
+
+func (p *raftPeers) sendMessage(message *raftpb.Message) {
+	p.sendEnvelope(&wire.RaftEnvelope{To: message.GetTo(), Payload: encodeProto(message)})
+}
+
+func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
+	address, header := p.findAddress(envelope.To), &p.replica.storage.header
+	if address == "" || address == p.replica.config.Address {
+		return
+	}
+	connection := p.connections[address]
+	if connection == nil {
+		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(error) { delete(p.connections, address) }})
+		p.connections[address] = connection
+	}
+	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
+		envelope.ClusterID, envelope.From, envelope.Stamps = header.ClusterID, header.ReplicaID, header.Stamps
+		envelope.FromAddress = p.replica.config.Address
+		connection.Send(envelope)
+	}
+}
+
+func (p *raftPeers) closeConnections(shouldClose func(address string) bool) {
+	for _, address := range slices.Sorted(maps.Keys(p.connections)) {
+		if shouldClose(address) {
+			p.connections[address].Close()
+			delete(p.connections, address)
+		}
+	}
+}
+
+func (p *raftPeers) forgetRemovedPeers() {
+	applied := p.replica.state
+	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.findReplica(id) == nil })
+	p.closeConnections(func(address string) bool {
+		return !slices.ContainsFunc(applied.Replicas, func(peer replicaMember) bool { return p.findAddress(peer.ID) == address })
+	})
+}
+
+// handleEnvelope returns an error if envelope proves that this replica is rolled back.
+func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
+	for _, stamp := range envelope.Stamps {
+		if stamp.ReplicaID != p.replica.id {
+			p.mergeStamp(stamp)
+		} else if stamp.ProcessID != p.processID && stamp.WriteCount > p.startWriteCount {
+			return fmt.Errorf("controller replica at %s saw %d Raft writes of this node, but the disk has %d",
+				envelope.FromAddress, stamp.WriteCount, p.startWriteCount)
+		}
+	}
+	p.senderAddresses[envelope.From] = envelope.FromAddress
+	if envelope.NeedsStamps {
+		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From})
+	}
+	message := &raftpb.Message{}
+	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
+	p.hasHeardLeader = p.hasHeardLeader || hasMessage && isFromLeader(message)
+	if !p.verifyOwnState() || !hasMessage {
+		return nil
+	}
+	if lastIndex := p.replica.storage.header.LastIndex; message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
+		return fmt.Errorf("controller leader at %s knows that this node stored Raft entry %d, but its log ends at %d",
+			envelope.FromAddress, message.GetCommit(), lastIndex)
+	}
+	p.replica.stepMessage(message)
+	return nil
+}
+
+// mergeStamp keeps the higher stamp of a replica. When the list is full, it drops
+// the stamps of replicas that are not members.
+func (p *raftPeers) mergeStamp(stamp wire.WriteStamp) {
+	header, applied := &p.replica.storage.header, p.replica.state
+	if index := slices.IndexFunc(header.Stamps, func(known wire.WriteStamp) bool { return known.ReplicaID == stamp.ReplicaID }); index >= 0 {
+		if stamp.WriteCount > header.Stamps[index].WriteCount {
+			header.Stamps[index] = stamp
+		}
+		return
+	}
+	header.Stamps = append(header.Stamps, stamp)
+	if len(header.Stamps) > maxStampCount && applied != nil {
+		header.Stamps = slices.DeleteFunc(header.Stamps, func(known wire.WriteStamp) bool { return applied.findReplica(known.ReplicaID) == nil })
+	}
+}
+
+// recordOwnWrite publishes the write count, which must be durable.
+func (p *raftPeers) recordOwnWrite() {
+	p.mergeStamp(wire.WriteStamp{ReplicaID: p.replica.id, ProcessID: p.processID, WriteCount: p.replica.storage.header.WriteCount})
+}
+
+func (p *raftPeers) listOtherVoters() (ids []uint64) {
+	if p.replica.state != nil {
+		for _, peer := range p.replica.state.Replicas {
+			if peer.ID != p.replica.id && !peer.IsLearner {
+				ids = append(ids, peer.ID)
+			}
+		}
+	}
+	return ids
+}
+
+func (p *raftPeers) requestStamps() {
+	for _, id := range p.listOtherVoters() {
+		p.sendEnvelope(&wire.RaftEnvelope{To: id, NeedsStamps: true})
+	}
+}
+
+// verifyOwnState reports whether enough peers have shown their stamps for this
+// replica to take part: all other voters or, after an election timeout, a leader or
+// a majority. To wait for more would let one dead node stop the controller.
+func (p *raftPeers) verifyOwnState() bool {
+	if p.isVerified {
+		return true
+	}
+	others := p.listOtherVoters()
+	hasAllWitnesses := p.replica.state != nil && !slices.ContainsFunc(others, func(id uint64) bool { return p.senderAddresses[id] == "" })
+	hasWaited := p.replica.config.Loop.Now()-p.startedAt >= p.replica.getElectionTimeout()
+	hasMajority := len(others) > 0 && len(p.senderAddresses) >= (len(others)+1)/2
+	p.isVerified = hasAllWitnesses || hasWaited && (p.hasHeardLeader || hasMajority)
+	return p.isVerified
+}

@@ -1,0 +1,372 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+)
+
+const (
+	// ticksPerElectionTimeout is also the number of Raft heartbeats in one.
+	ticksPerElectionTimeout = 3
+	// maxLogBytes triggers a compaction, whatever the number of entries.
+	maxLogBytes = 4 << 20
+)
+
+// raftReplica drives one member of the Raft group.
+//
+// Only a leader ticks its RawNode. Followers campaign from a timer of their own,
+// because the library draws its election timeouts from a global random source.
+type raftReplica struct {
+	controller *Controller
+	config     *Config
+	id         uint64
+	node       *raft.RawNode
+	storage    *raftStorage
+	peers      raftPeers
+
+	// state is nil until the first snapshot.
+	state                     *state
+	appliedIndex, appliedTerm uint64
+	logBytes                  int
+	// leader is set while this replica leads and has applied an entry of its term.
+	leader *leader
+
+	timer eventloop.Timer
+	// isTicking says whether timer is the leader's tick or the election timer.
+	isTicking               bool
+	leaderHeardAt           time.Duration
+	campaignAt              time.Duration
+	isRestarted             bool
+	firstLeaderAt           time.Duration
+	isReadyScheduled        bool
+	isPersisting, isStopped bool
+}
+
+// newRaftReplica starts a replica. One that isRestarted takes no part until its
+// peers have confirmed that its state is not rolled back.
+func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raftpb.Snapshot, isRestarted bool) (*raftReplica, error) {
+	r := &raftReplica{
+		controller: controller, config: &controller.config, id: storage.header.ReplicaID,
+		storage: storage, isRestarted: isRestarted,
+	}
+	storage.buildSnapshot = func() *raftpb.Snapshot { return buildSnapshot(r.state, r.appliedIndex, r.appliedTerm) }
+	if snapshot != nil {
+		if err := r.restoreState(snapshot); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.id, Storage: storage, Applied: r.appliedIndex, Logger: raftLogger{r.config.Logger},
+		// A leader steps down after two election timeouts without a majority.
+		ElectionTick: 2 * ticksPerElectionTimeout, HeartbeatTick: 1,
+		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 64, MaxUncommittedEntriesSize: 16 << 20,
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft replica %x: %w", r.id, err)
+	}
+	r.peers = newRaftPeers(r)
+	r.scheduleCampaign(0, r.getElectionTimeout()/16)
+	r.scheduleReady()
+	return r, nil
+}
+
+func buildSnapshot(applied *state, index, term uint64) *raftpb.Snapshot {
+	members := &raftpb.ConfState{}
+	for _, replica := range applied.Replicas {
+		if replica.IsLearner {
+			members.Learners = append(members.Learners, replica.ID)
+		} else {
+			members.Voters = append(members.Voters, replica.ID)
+		}
+	}
+	return &raftpb.Snapshot{Data: encodeJSON(applied), Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: &index, Term: &term}}
+}
+
+func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot) error {
+	restored := newState(&placement{})
+	if err := json.Unmarshal(snapshot.GetData(), restored); err != nil {
+		return fmt.Errorf("decode controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
+	}
+	if err := restored.Placement.Ring.Validate(); err != nil {
+		return fmt.Errorf("controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
+	}
+	r.state, r.appliedIndex, r.appliedTerm = restored, snapshot.GetMetadata().GetIndex(), snapshot.GetMetadata().GetTerm()
+	return nil
+}
+
+func (r *raftReplica) stop() {
+	r.isStopped = true
+	r.timer.Stop()
+	r.stopLeader()
+	r.peers.closeConnections(func(string) bool { return true })
+}
+
+func (r *raftReplica) stopLeader() {
+	if r.leader != nil {
+		r.leader.stop()
+		r.leader = nil
+	}
+}
+
+func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.getHeartbeatInterval() }
+
+// isAfterFullRestart reports whether this replica may have restarted together with
+// all other nodes: it has not yet seen a leader for long.
+func (r *raftReplica) isAfterFullRestart() bool {
+	return r.isRestarted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
+}
+
+// getLeaderAddress returns the address of a leader heard recently, or "".
+func (r *raftReplica) getLeaderAddress() string {
+	if r.config.Loop.Now()-r.leaderHeardAt > r.getElectionTimeout() {
+		return ""
+	}
+	return r.peers.findAddress(r.node.BasicStatus().Lead)
+}
+
+func (r *raftReplica) setTimer(delay time.Duration) {
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	r.timer = r.config.Loop.After(delay, r.handleTimer)
+}
+
+// postponeCampaign sets the next campaign at a random time. The timer follows when it fires.
+func (r *raftReplica) postponeCampaign(minDelay, spread time.Duration) time.Duration {
+	delay := minDelay + time.Duration(r.config.Loop.Random().Int64N(int64(spread)+1))
+	r.campaignAt = r.config.Loop.Now() + delay
+	return delay
+}
+
+func (r *raftReplica) scheduleCampaign(minDelay, spread time.Duration) {
+	r.setTimer(r.postponeCampaign(minDelay, spread))
+}
+
+func (r *raftReplica) handleTimer() {
+	timeout := r.getElectionTimeout()
+	switch remaining := r.campaignAt - r.config.Loop.Now(); {
+	case r.isTicking:
+		r.setTimer(timeout / ticksPerElectionTimeout)
+		r.node.Tick()
+		r.handleRaftChange()
+		if r.leader != nil {
+			r.leader.handleTick()
+		}
+	case remaining > 0:
+		r.setTimer(remaining)
+	case !r.peers.verifyOwnState():
+		r.peers.requestStamps()
+		r.setTimer(timeout / ticksPerElectionTimeout)
+	default:
+		r.scheduleCampaign(timeout/2, timeout)
+		if !r.isPersisting && r.isVoter() {
+			_ = r.node.Campaign() // Its only errors are for proposals.
+			r.handleRaftChange()
+		}
+	}
+}
+
+func (r *raftReplica) isVoter() bool {
+	if r.state == nil {
+		return false
+	}
+	self := r.state.findReplica(r.id)
+	return self != nil && !self.IsLearner
+}
+
+// stepMessage passes a message from a peer to Raft.
+func (r *raftReplica) stepMessage(message *raftpb.Message) {
+	now, timeout := r.config.Loop.Now(), r.getElectionTimeout()
+	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
+	if isVoteRequest && now-r.leaderHeardAt >= timeout {
+		// Without ticks, the leader's lease would never end.
+		_ = r.node.ForgetLeader()
+	}
+	if err := r.node.Step(message); err != nil {
+		r.config.Logger.Debug("dropped a Raft message", "type", message.GetType(), "error", err)
+	}
+	status := r.node.BasicStatus()
+	if status.Lead == message.GetFrom() && isFromLeader(message) {
+		r.leaderHeardAt = now
+		r.postponeCampaign(timeout, timeout/2)
+	} else if message.GetType() == raftpb.MsgVote && status.GetVote() == message.GetFrom() {
+		r.postponeCampaign(timeout, timeout/2)
+	}
+	r.handleRaftChange()
+	if r.leader != nil && message.GetType() == raftpb.MsgAppResp {
+		r.leader.handleReplicaProgress()
+	}
+}
+
+func isFromLeader(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgSnap
+}
+
+// handleRaftChange must follow every call that may change the RawNode.
+func (r *raftReplica) handleRaftChange() {
+	status := r.node.BasicStatus()
+	isLeader := status.RaftState == raft.StateLeader
+	if r.firstLeaderAt == 0 && status.Lead != raft.None {
+		r.firstLeaderAt = r.config.Loop.Now()
+	}
+	if isLeader != r.isTicking {
+		r.isTicking = isLeader
+		if timeout := r.getElectionTimeout(); isLeader {
+			r.setTimer(timeout / ticksPerElectionTimeout)
+		} else {
+			r.stopLeader()
+			r.scheduleCampaign(timeout, timeout/2)
+		}
+	}
+	if isLeader && r.leader == nil && r.appliedTerm == status.GetTerm() {
+		r.leader = newLeader(r)
+	}
+	r.scheduleReady()
+}
+
+func (r *raftReplica) scheduleReady() {
+	if !r.isReadyScheduled && !r.isPersisting && r.node.HasReady() {
+		r.isReadyScheduled = true
+		r.config.Loop.Defer(r.persistReady)
+	}
+}
+
+func (r *raftReplica) persistReady() {
+	r.isReadyScheduled = false
+	if r.isStopped || r.isPersisting || !r.node.HasReady() {
+		return
+	}
+	ready := r.node.Ready()
+	r.isPersisting = true
+	if r.storage.saveReady(&ready) {
+		r.config.Store.Sync(func() { r.finishReady(&ready) })
+	} else {
+		r.finishReady(&ready)
+	}
+}
+
+func (r *raftReplica) finishReady(ready *raft.Ready) {
+	if r.isStopped {
+		return
+	}
+	r.peers.recordOwnWrite()
+	for _, message := range ready.Messages {
+		r.peers.sendMessage(message)
+	}
+	if err := r.applyReady(ready); err != nil {
+		r.controller.fail(err)
+		return
+	}
+	r.node.Advance(*ready)
+	r.isPersisting = false
+	for _, message := range ready.Messages {
+		if message.GetType() == raftpb.MsgSnap {
+			// If it was lost, the follower rejects the next append.
+			r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
+		}
+	}
+	if r.appliedIndex >= r.storage.snapshotIndex+uint64(r.config.SnapshotEntryCount) || r.logBytes > maxLogBytes {
+		r.storage.compactLog()
+		r.logBytes = 0
+	}
+	r.handleRaftChange()
+}
+
+func (r *raftReplica) applyReady(ready *raft.Ready) error {
+	if !raft.IsEmptySnap(ready.Snapshot) {
+		if err := r.restoreState(ready.Snapshot); err != nil {
+			return err
+		}
+		r.logBytes = 0
+	}
+	for _, committed := range ready.CommittedEntries {
+		r.appliedIndex, r.appliedTerm = committed.GetIndex(), committed.GetTerm()
+		r.logBytes += len(committed.GetData())
+		var err error
+		if committed.GetType() == raftpb.EntryConfChange {
+			err = r.applyMembershipChange(committed.GetData())
+		} else if len(committed.GetData()) > 0 {
+			err = r.applyEntry(committed.GetData())
+		}
+		if err != nil {
+			return fmt.Errorf("apply controller entry %d: %w", r.appliedIndex, err)
+		}
+	}
+	return nil
+}
+
+func (r *raftReplica) applyEntry(data []byte) error {
+	var change entry
+	if err := json.Unmarshal(data, &change); err != nil {
+		return err
+	}
+	previous := r.state.Placement
+	reply, err := r.state.applyEntry(&change)
+	if err == nil && r.leader != nil {
+		r.leader.handleApplied(&change, previous, reply)
+	}
+	return err
+}
+
+func (r *raftReplica) applyMembershipChange(data []byte) error {
+	var change raftpb.ConfChange
+	var replica replicaMember
+	if err := proto.Unmarshal(data, &change); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(change.GetContext(), &replica); err != nil {
+		return err
+	}
+	r.state.Replicas = slices.DeleteFunc(slices.Clone(r.state.Replicas), func(other replicaMember) bool { return other.ID == replica.ID })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		r.state.Replicas = append(r.state.Replicas, replica)
+	}
+	r.node.ApplyConfChange(&change)
+	r.peers.forgetRemovedPeers()
+	if r.leader != nil {
+		r.leader.handleMembershipApplied()
+	}
+	return nil
+}
+
+func (r *raftReplica) proposeEntry(change *entry) error {
+	defer r.scheduleReady()
+	return r.node.Propose(encodeJSON(change))
+}
+
+func (r *raftReplica) proposeMembershipChange(replica replicaMember, isRemoval bool) error {
+	changeType := raftpb.ConfChangeAddNode
+	if isRemoval {
+		changeType = raftpb.ConfChangeRemoveNode
+	} else if replica.IsLearner {
+		changeType = raftpb.ConfChangeAddLearnerNode
+	}
+	defer r.scheduleReady()
+	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &replica.ID, Context: encodeJSON(replica)})
+}
+
+func (r *raftReplica) transferLeadership(id uint64) {
+	r.node.TransferLeader(id)
+	r.scheduleReady()
+}
+
+// getMatchIndex returns, on a leader, the last entry that a replica holds durably.
+func (r *raftReplica) getMatchIndex(id uint64) (matchIndex uint64) {
+	r.node.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other == id {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}

@@ -1,0 +1,177 @@
+package controller
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	raftPrefix       = "controller/raft/"
+	raftHeaderName   = raftPrefix + "header"
+	raftSnapshotName = raftPrefix + "snapshot"
+	raftEntryPrefix  = raftPrefix + "entry/"
+)
+
+// raftHeader is written last, and makes the writes before it count: entries after
+// LastIndex are ignored, and without a header there is no replica.
+type raftHeader struct {
+	ReplicaID, ClusterID, DiskID, Group uint64
+	Term, Vote, Commit, LastIndex       uint64
+	// WriteCount counts the writes that other replicas may rely on.
+	WriteCount uint64
+	Stamps     []wire.WriteStamp
+}
+
+// raftStorage keeps the Raft log in memory and in the store's metadata.
+type raftStorage struct {
+	*raft.MemoryStorage
+	store         Store
+	header        raftHeader
+	snapshotIndex uint64
+	// buildSnapshot returns the applied state.
+	buildSnapshot func() *raftpb.Snapshot
+}
+
+func newRaftStorage(store Store, header raftHeader) *raftStorage {
+	return &raftStorage{MemoryStorage: raft.NewMemoryStorage(), store: store, header: header}
+}
+
+// Snapshot implements raft.Storage. A stored snapshot would not do for a new
+// member, which accepts only one that lists it.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) { return s.buildSnapshot(), nil }
+
+func getEntryName(index uint64) string { return fmt.Sprintf("%s%016x", raftEntryPrefix, index) }
+
+// encodeProto encodes a Raft message, which cannot fail.
+func encodeProto(message proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
+	checkInvariant(err)
+	return data
+}
+
+func checkInvariant(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("controller: %v", err))
+	}
+}
+
+// loadRaftStorage returns the stored log and its snapshot. Either may be nil.
+func loadRaftStorage(store Store) (*raftStorage, *raftpb.Snapshot, error) {
+	data := store.GetMetadata(raftHeaderName)
+	if data == nil {
+		return nil, nil, nil
+	}
+	s := newRaftStorage(store, raftHeader{})
+	if err := json.Unmarshal(data, &s.header); err != nil {
+		return nil, nil, fmt.Errorf("decode %s: %w", raftHeaderName, err)
+	}
+	var snapshot *raftpb.Snapshot
+	if data = store.GetMetadata(raftSnapshotName); data != nil {
+		snapshot = &raftpb.Snapshot{}
+		if err := proto.Unmarshal(data, snapshot); err != nil {
+			return nil, nil, fmt.Errorf("decode %s: %w", raftSnapshotName, err)
+		}
+		s.restoreSnapshot(snapshot)
+	}
+	for index := s.snapshotIndex + 1; index <= s.header.LastIndex; index++ {
+		stored := &raftpb.Entry{}
+		if err := proto.Unmarshal(store.GetMetadata(getEntryName(index)), stored); err != nil || stored.GetIndex() != index {
+			return nil, nil, fmt.Errorf("%s is missing or damaged", getEntryName(index))
+		}
+		checkInvariant(s.Append([]*raftpb.Entry{stored}))
+	}
+	checkInvariant(s.SetHardState(&raftpb.HardState{Term: new(s.header.Term), Vote: new(s.header.Vote), Commit: new(s.header.Commit)}))
+	return s, snapshot, nil
+}
+
+// restoreSnapshot replaces the log in memory, and brings the header up to snapshot.
+func (s *raftStorage) restoreSnapshot(snapshot *raftpb.Snapshot) {
+	metadata := snapshot.GetMetadata()
+	checkInvariant(s.ApplySnapshot(&raftpb.Snapshot{Metadata: metadata}))
+	s.snapshotIndex = metadata.GetIndex()
+	s.header.LastIndex, s.header.Commit = max(s.header.LastIndex, s.snapshotIndex), max(s.header.Commit, s.snapshotIndex)
+	if s.header.Term < metadata.GetTerm() {
+		s.header.Term, s.header.Vote = metadata.GetTerm(), 0
+	}
+}
+
+func (s *raftStorage) writeHeader() { s.store.PutMetadata(raftHeaderName, encodeJSON(&s.header)) }
+
+// truncateFrom drops the entries from index on, which conflict with a leader's log.
+func (s *raftStorage) truncateFrom(index uint64) {
+	if s.header.LastIndex >= index {
+		s.header.LastIndex = index - 1
+		s.writeHeader()
+	}
+}
+
+// saveReady writes what ready asks for, and reports whether it must be durable
+// before the messages are sent.
+func (s *raftStorage) saveReady(ready *raft.Ready) (needsSync bool) {
+	hasSnapshot := !raft.IsEmptySnap(ready.Snapshot)
+	if hasSnapshot {
+		s.truncateFrom(ready.Snapshot.GetMetadata().GetIndex())
+		s.store.PutMetadata(raftSnapshotName, encodeProto(ready.Snapshot))
+		s.restoreSnapshot(ready.Snapshot)
+		s.deleteEntriesThrough(s.snapshotIndex)
+	}
+	for _, appended := range ready.Entries {
+		s.truncateFrom(appended.GetIndex())
+		s.store.PutMetadata(getEntryName(appended.GetIndex()), encodeProto(appended))
+		s.header.LastIndex = appended.GetIndex()
+	}
+	checkInvariant(s.Append(ready.Entries))
+	hasHardState := !raft.IsEmptyHardState(ready.HardState)
+	if hasHardState {
+		s.header.Term, s.header.Vote, s.header.Commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+	}
+	if needsSync = ready.MustSync || hasSnapshot; needsSync {
+		s.header.WriteCount++
+	}
+	if needsSync || hasHardState {
+		s.writeHeader()
+	}
+	return needsSync
+}
+
+// compactLog stores the applied state and drops the entries in it. Memory keeps
+// those since the snapshot before, for followers that are slightly behind.
+func (s *raftStorage) compactLog() {
+	snapshot := s.buildSnapshot()
+	if firstIndex, _ := s.FirstIndex(); s.snapshotIndex >= firstIndex {
+		checkInvariant(s.Compact(s.snapshotIndex))
+	}
+	s.snapshotIndex = snapshot.GetMetadata().GetIndex()
+	s.store.PutMetadata(raftSnapshotName, encodeProto(snapshot))
+	s.deleteEntriesThrough(s.snapshotIndex)
+}
+
+func (s *raftStorage) deleteEntriesThrough(index uint64) {
+	lastName := getEntryName(index)
+	deleteMetadata(s.store, raftEntryPrefix, func(name string) bool { return name <= lastName })
+}
+
+// deleteRaftState removes a replica from store, or what a crash left of one.
+func deleteRaftState(store Store) {
+	deleteMetadata(store, raftHeaderName, func(string) bool { return true })
+	deleteMetadata(store, raftPrefix, func(string) bool { return true })
+}
+
+func deleteMetadata(store Store, prefix string, shouldDelete func(name string) bool) {
+	var names []string
+	store.ScanMetadata(prefix, func(name string, _ []byte) bool {
+		if shouldDelete(name) {
+			names = append(names, name)
+		}
+		return true
+	})
+	for _, name := range names {
+		store.DeleteMetadata(name)
+	}
+}

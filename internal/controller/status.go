@@ -1,0 +1,244 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// statusRounds answers status requests. A round starts after its requests arrived: it
+// commits an entry and asks every node for a report. One round runs at a time.
+type statusRounds struct {
+	// lastProbe numbers the rounds. A heartbeat that repeats it was sent after the round began.
+	lastProbe       uint64
+	waiting, active []replyFunc
+	awaitedNodes    map[string]bool
+	// commitIndex is the index of the round's entry, once it is applied.
+	commitIndex uint64
+	timer       eventloop.Timer
+}
+
+func (l *leader) startStatusRound() {
+	rounds := &l.status
+	if len(rounds.active) > 0 || len(rounds.waiting) == 0 {
+		return
+	}
+	rounds.lastProbe++
+	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[string]bool{}, 0
+	rounds.timer = l.config.Loop.After(l.config.getHeartbeatInterval()*3/4, l.finishStatusRound)
+	for _, member := range l.getRing().Nodes {
+		if node := l.nodes[member.Address]; l.detector.isReporting(node) {
+			rounds.awaitedNodes[node.address] = true
+			l.sendReply(node.session, true)
+		}
+	}
+	probe := rounds.lastProbe
+	l.propose(entry{}, func(result wire.CommandReply) {
+		if result.Status == wire.StatusOK && probe == rounds.lastProbe {
+			rounds.commitIndex = l.replica.appliedIndex
+			l.checkStatusRound()
+		}
+	})
+}
+
+func (l *leader) handleProbeAnswer(open *session) {
+	if open.heartbeat.Probe == l.status.lastProbe {
+		delete(l.status.awaitedNodes, open.record.address)
+		l.checkStatusRound()
+	}
+}
+
+// checkStatusRound ends the round early, once no further answer can be expected.
+func (l *leader) checkStatusRound() {
+	if len(l.status.active) == 0 || len(l.status.awaitedNodes) > 0 || l.status.commitIndex == 0 {
+		return
+	}
+	for _, replica := range l.replica.state.Replicas {
+		if answer := l.findAnswer(replica.Node); answer != nil && answer.ReplicaID == replica.ID && !l.hasRoundEntry(replica.ID) {
+			return
+		}
+	}
+	// The caller may be in the middle of a change.
+	l.status.timer.Stop()
+	l.status.timer = l.config.Loop.After(0, l.finishStatusRound)
+}
+
+func (l *leader) hasRoundEntry(replicaID uint64) bool {
+	return l.status.commitIndex != 0 && l.replica.getMatchIndex(replicaID) >= l.status.commitIndex
+}
+
+// findAnswer returns the heartbeat that an intact node sent in this round, or nil.
+func (l *leader) findAnswer(id ring.NodeID) *wire.Heartbeat {
+	if node := l.getRecord(id); l.isIntact(node) && node.session.heartbeat.Probe == l.status.lastProbe {
+		return node.session.heartbeat
+	}
+	return nil
+}
+
+func (l *leader) finishStatusRound() {
+	if l.isStopped {
+		return
+	}
+	cluster := describeRing(l.getRing())
+	cluster.Leader = l.config.Address
+	cluster.Problems = slices.Concat(l.describeNodes(cluster), l.describeRanges(cluster), l.listReplicaProblems())
+	if cluster.IsHealthy = len(cluster.Problems) == 0; cluster.IsHealthy {
+		cluster.Problems = []string{}
+	}
+	for _, done := range l.status.active {
+		done(wire.CommandReply{IsDone: true, Cluster: cluster})
+	}
+	l.status.active = nil
+	l.startStatusRound()
+}
+
+// describeRing returns the part of a status that a ring alone gives.
+func describeRing(current *ring.Ring) *wire.ClusterStatus {
+	listAddresses := func(ids []ring.NodeID) []string {
+		addresses := make([]string, len(ids))
+		for index, id := range ids {
+			addresses[index] = current.FindNode(id).Address
+		}
+		return addresses
+	}
+	cluster := &wire.ClusterStatus{ClusterID: current.ClusterID, RingVersion: current.Version, Incarnation: current.Incarnation}
+	slotCounts := map[ring.NodeID]int{}
+	for index := range current.Ranges {
+		described := &current.Ranges[index]
+		cluster.Ranges = append(cluster.Ranges, wire.RangeStatus{
+			FirstSlot: described.First, LastSlot: described.Last, Epoch: described.Epoch, IsChanging: described.IsChanging(),
+			Voters: listAddresses(described.Voters), Learners: listAddresses(described.Learners), Target: listAddresses(described.Target),
+		})
+		for _, id := range described.Voters {
+			slotCounts[id] += described.CountSlots()
+		}
+	}
+	for _, node := range current.Nodes {
+		cluster.Nodes = append(cluster.Nodes, wire.NodeStatus{
+			ID: node.ID, Address: node.Address, Rack: node.Rack, State: node.State,
+			IsController: slices.Contains(current.Controllers, node.ID), SlotCount: slotCounts[node.ID],
+		})
+	}
+	return cluster
+}
+
+// describeNodes adds the reports to the nodes of cluster, and returns their problems.
+func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) {
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		if answer := l.findAnswer(node.ID); answer != nil {
+			node.HasAnswered, node.IsDiskFull = true, answer.Report.IsDiskFull
+			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
+			for _, report := range answer.Report.Ranges {
+				if slices.ContainsFunc(l.getRing().Ranges, func(current ring.Range) bool { return current.Epoch == report.Epoch && current.HasVoter(node.ID) }) {
+					node.Lag = max(node.Lag, report.Lag)
+				}
+			}
+		}
+		if problem := l.findNodeProblem(node); problem != "" {
+			problems = append(problems, "node "+node.Address+" "+problem)
+		}
+	}
+	joiningCount := 0
+	for _, node := range l.nodes {
+		if node.id == 0 && l.detector.isReporting(node) {
+			joiningCount++
+		}
+	}
+	if joiningCount > 0 {
+		problems = append(problems, fmt.Sprintf("%d nodes are joining", joiningCount))
+	}
+	return problems
+}
+
+func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
+	switch record := l.nodes[node.Address]; {
+	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
+		return "is taking back its arc"
+	case node.State == ring.NodeReplaced:
+		return ""
+	case node.State == ring.NodeLeaving:
+		return "is leaving"
+	case node.State == ring.NodeMaintenance:
+		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
+	case node.State == ring.NodeDown && record.liveness.isExpired:
+		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
+			"or a disk would fill: start it, or add a node", maxSilentPercent, ring.ReplicaCount)
+	case node.State == ring.NodeDown:
+		return fmt.Sprintf("is down: start it; it is replaced after %v of silence, or by ringkv leave %s", l.config.ReplaceAfter, node.Address)
+	case !node.HasAnswered:
+		return "did not answer with a confirmed disk"
+	case node.IsDiskFull:
+		return "has a full disk: free space, or add a node"
+	default:
+		return ""
+	}
+}
+
+// describeRanges adds the reports to the ranges of cluster, and returns their problems.
+func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string) {
+	var stuckCount, degradedCount, movingCount, laggingCount int
+	ranges := l.getRing().Ranges
+	for index := range ranges {
+		current := &ranges[index]
+		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
+		case isStuck(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
+			stuckCount++
+		case len(current.Voters) < ring.ReplicaCount:
+			degradedCount++
+		case !isSettled(current) || index > 0 && canMerge(&ranges[index-1], current):
+			movingCount++
+		case !areVotersCurrent:
+			laggingCount++
+		}
+	}
+	addProblem := func(count int, description string) {
+		if count > 0 {
+			problems = append(problems, fmt.Sprintf("%d of %d ranges %s", count, len(ranges), description))
+		}
+	}
+	addProblem(stuckCount, "have lost their quorum and refuse writes: start their nodes; if those are lost for good, run ringkv recover --accept-data-loss")
+	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
+	addProblem(movingCount, "are being moved")
+	addProblem(laggingCount, "have a voter that did not answer or has not caught up")
+	return problems
+}
+
+func (l *leader) describeRange(current *ring.Range, described *wire.RangeStatus) (areVotersCurrent bool) {
+	findReport := func(id ring.NodeID) (report RangeReport) {
+		if answer := l.findAnswer(id); answer != nil {
+			report, _ = findRangeReport(&answer.Report, current.Epoch)
+		}
+		return report
+	}
+	areVotersCurrent = true
+	for _, id := range current.Voters {
+		report := findReport(id)
+		described.StoredBytes = max(described.StoredBytes, report.StoredBytes)
+		areVotersCurrent = areVotersCurrent && report.IsCaughtUp && report.Lag <= maxHealthyLag
+	}
+	for index, id := range current.Learners {
+		if report := findReport(id); report.Epoch != 0 && !report.IsCaughtUp {
+			described.Copies = append(described.Copies, wire.CopyStatus{
+				Address: described.Learners[index], CopiedBytes: report.CopiedBytes,
+				RemainingBytes: max(0, described.StoredBytes-report.StoredBytes),
+			})
+		}
+	}
+	return areVotersCurrent
+}
+
+func (l *leader) listReplicaProblems() (problems []string) {
+	if problem := l.findGroupProblem(); problem != "" {
+		problems = append(problems, problem)
+	}
+	for _, replica := range l.replica.state.Replicas {
+		if answer := l.findAnswer(replica.Node); answer == nil || answer.ReplicaID != replica.ID || !l.hasRoundEntry(replica.ID) {
+			problems = append(problems, "the controller replica on "+l.getRecord(replica.Node).address+" did not answer or has not caught up")
+		}
+	}
+	return problems
+}

@@ -1,0 +1,195 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// A voter set changes by one node at a time, so that old and new quorums meet.
+//
+// Removal: Voters becomes two of the three in Previous, under a new epoch. Once
+// both have drained each other in that epoch, Previous is cleared.
+//
+// Addition: a learner that has caught up becomes Joining, under a new epoch. Once
+// it has caught up in that epoch too, it becomes a voter, under another.
+
+// advanceRange takes the next step toward three live voters, then toward Target.
+func (d *draft) advanceRange(current *ring.Range) {
+	switch {
+	case len(current.Previous) > 0:
+		d.advanceRemoval(current)
+	case current.Joining != 0:
+		d.advanceAddition(current)
+	case len(current.Voters) == ring.ReplicaCount:
+		d.startRemoval(current)
+	case len(current.Voters) > 0:
+		d.startAddition(current)
+	}
+	current.Learners = filterIDs(current.Learners, func(id ring.NodeID) bool {
+		return id == current.Joining || slices.Contains(current.Target, id) ||
+			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown
+	})
+}
+
+func (d *draft) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
+	report, _ := d.findRangeReport(id, current.Epoch)
+	return report.IsCaughtUp
+}
+
+// areCurrent reports whether all of ids are healthy, caught up and not lagging.
+func (d *draft) areCurrent(ids []ring.NodeID, current *ring.Range) bool {
+	return !slices.ContainsFunc(ids, func(id ring.NodeID) bool {
+		report, _ := d.findRangeReport(id, current.Epoch)
+		return d.getHealth(id) != healthGood || !report.IsCaughtUp || report.Lag > maxHealthyLag
+	})
+}
+
+func (d *draft) listLiveNodes(ids []ring.NodeID) []ring.NodeID {
+	return filterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id).isLive() })
+}
+
+// findFailedVoter returns the one of three voters that the other two are better
+// off without, or zero.
+func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
+	sorted := slices.Clone(voters)
+	slices.SortStableFunc(sorted, func(a, b ring.NodeID) int { return cmp.Compare(d.getHealth(a), d.getHealth(b)) })
+	secondWorst, worst := d.getHealth(sorted[1]), d.getHealth(sorted[2])
+	if worst == healthGood || worst == healthUnknown || !secondWorst.isLive() ||
+		worst == healthFull && secondWorst == healthFull {
+		return 0
+	}
+	return sorted[2]
+}
+
+func (d *draft) startRemoval(current *ring.Range) {
+	removed := d.findFailedVoter(current.Voters)
+	hasSuccessor := slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool {
+		return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood && d.isCaughtUp(id, current)
+	})
+	for _, id := range current.Voters {
+		if removed == 0 && hasSuccessor && !slices.Contains(current.Target, id) && d.areCurrent(removeID(current.Voters, id), current) {
+			removed = id
+		}
+	}
+	if removed != 0 {
+		current.Previous, current.Voters = current.Voters, removeID(current.Voters, removed)
+		d.renewEpoch(current)
+	}
+}
+
+func (d *draft) advanceRemoval(current *ring.Range) {
+	if len(current.Voters) < ring.QuorumSize {
+		return
+	}
+	if d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current) {
+		for _, id := range current.Previous {
+			if !current.HasVoter(id) {
+				current.Learners = addID(current.Learners, id)
+			}
+		}
+		current.Previous = nil
+		return
+	}
+	if len(current.Previous) < ring.ReplicaCount {
+		return
+	}
+	switch failed := d.findFailedVoter(current.Previous); {
+	case failed != 0 && current.HasVoter(failed):
+		current.Voters = removeID(current.Previous, failed)
+		d.renewEpoch(current)
+	case failed == 0 && d.inputs.stalledEpochs[current.Epoch] && len(d.listLiveNodes(current.Previous)) == ring.ReplicaCount:
+		// The two voters may be cut off from each other, while the third reaches one of them.
+		current.Voters, current.Previous = current.Previous, nil
+		d.renewEpoch(current)
+	}
+}
+
+// canJoin reports whether a learner may become a voter. One in maintenance may
+// only if the range has no quorum without it.
+func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
+	switch d.getHealth(id) {
+	case healthGood:
+		return true
+	case healthMaintenance:
+		return len(filterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) < ring.QuorumSize
+	default:
+		return false
+	}
+}
+
+func (d *draft) startAddition(current *ring.Range) {
+	candidates := filterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
+	// A removed voter returns only if its successor cannot join.
+	targeted := filterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
+	if len(targeted) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
+		candidates = targeted
+	}
+	for _, id := range slices.Concat(targeted, candidates) {
+		if d.isCaughtUp(id, current) {
+			current.Joining = id
+			d.renewEpoch(current)
+			return
+		}
+	}
+}
+
+func (d *draft) advanceAddition(current *ring.Range) {
+	switch joining := current.Joining; {
+	case d.getHealth(joining) == healthUnknown:
+		return
+	case !d.canJoin(joining, current):
+	case d.isCaughtUp(joining, current):
+		current.Voters, current.Learners = addID(current.Voters, joining), removeID(current.Learners, joining)
+	default:
+		return
+	}
+	current.Joining = 0
+	d.renewEpoch(current)
+}
+
+// removeLostDisk takes away every role in which a node is trusted to hold data.
+// If fewer than two intact members of an unfinished removal remain, the range
+// cannot go on: none of them alone is known to hold every saved write.
+func (d *draft) removeLostDisk(current *ring.Range, id ring.NodeID) {
+	switch {
+	case slices.Contains(current.Previous, id):
+		current.Previous = removeID(current.Previous, id)
+		current.Voters = current.Previous
+	case current.HasVoter(id) && len(current.Voters) == ring.ReplicaCount:
+		current.Voters = removeID(current.Voters, id)
+		current.Previous = current.Voters
+	case current.HasVoter(id):
+		current.Voters = removeID(current.Voters, id)
+	case current.Joining != id:
+		return
+	}
+	current.Joining = 0
+	d.renewEpoch(current)
+}
+
+// isSettled reports whether the voters of current are its target, with no change under way.
+func isSettled(current *ring.Range) bool {
+	return !current.IsChanging() && len(current.Learners) == 0 && slices.Equal(current.Voters, current.Target)
+}
+
+func canMerge(left, right *ring.Range) bool {
+	return isSettled(left) && isSettled(right) && slices.Equal(left.Voters, right.Voters)
+}
+
+// mergeRanges joins adjacent settled ranges with equal voters, all of them current.
+func (d *draft) mergeRanges() {
+	var merged []ring.Range
+	isLastCurrent := false
+	for _, current := range d.Ring.Ranges {
+		isCurrent := d.areCurrent(current.Voters, &current)
+		if last := len(merged) - 1; isLastCurrent && isCurrent && canMerge(&merged[last], &current) {
+			merged[last].Last = current.Last
+			d.renewEpoch(&merged[last])
+			continue
+		}
+		merged, isLastCurrent = append(merged, current), isCurrent
+	}
+	d.Ring.Ranges = merged
+}
