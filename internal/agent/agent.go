@@ -55,6 +55,8 @@ type Config struct {
 	// IsInsecure allows an address beyond loopback without credentials.
 	IsInsecure bool
 	Logger     *slog.Logger
+	// OnConnect, if set, is given the agent's client and view, for metrics.
+	OnConnect func(*ringkv.Client, *ringkv.View)
 	// OnReady, if set, is called with the bound address once commands are served.
 	OnReady func(address string)
 }
@@ -132,6 +134,9 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 	}
 	s.cache = newCache(s.client, view, s.config.MaxBytes)
 	s.changes = newChangeFeed(view)
+	if s.config.OnConnect != nil {
+		s.config.OnConnect(s.client, view)
+	}
 	if s.config.WriterName != "" {
 		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName)
 	}
