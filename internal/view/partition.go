@@ -46,13 +46,12 @@ type listing struct {
 	phase     listingPhase
 }
 
-// listingPhase only advances, whatever happens to the stream.
+// listingPhase starts at zero and only advances, whatever happens to the stream.
 type listingPhase uint8
 
 const (
-	listingPending listingPhase = iota
 	// listingSent means that a stream has named every key, though some values may be missing.
-	listingSent
+	listingSent listingPhase = iota + 1
 	// listingComplete means that a key with no entry is absent.
 	listingComplete
 )
