@@ -93,7 +93,6 @@ type Read struct {
 	Key        string
 	Content    Content
 	Version    record.Version
-	Owner      string
 	Start, End time.Duration
 	// Lag is the reported lag, which holds at End.
 	Lag time.Duration

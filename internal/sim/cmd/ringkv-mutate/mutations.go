@@ -1,0 +1,62 @@
+package main
+
+// replacement changes the one occurrence of original in a file under internal/.
+type replacement struct {
+	file, original, mutated string
+}
+
+// mutation is one deliberate bug.
+type mutation struct {
+	name         string
+	replacements []replacement
+}
+
+func newMutation(name, file, original, mutated string) mutation {
+	return mutation{name, []replacement{{file, original, mutated}}}
+}
+
+// disableCondition makes a boolean expression false, and keeps its variables in use.
+func disableCondition(name, file, condition string) mutation {
+	return newMutation(name, file, condition, "false && ("+condition+")")
+}
+
+// skipStatement keeps a statement from running.
+func skipStatement(name, file, statement string) mutation {
+	return newMutation(name, file, statement, "if false {\n"+statement+"\n}")
+}
+
+var mutations = []mutation{
+	// The write path.
+	newMutation("origin-acknowledges-before-sync", "replica/proposal.go", "if p.ID <= r.durableID {", "if true {"),
+	newMutation("voter-accepts-before-sync", "replica/vote.go", "r.store.Sync(func() {", "r.loop.Defer(func() {"),
+	newMutation("rejection-counts-as-acceptance", "replica/proposal.go", "case vote.IsAccepted:", "case true:"),
+	disableCondition("voter-ignores-promise", "replica/vote.go", "received.Record.Version.Generation < held.Promise"),
+	newMutation("generation-is-granted-twice", "replica/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
+	disableCondition("phase-one-ignores-voter-record", "replica/proposal.go", "p.voterRecord != nil"),
+	newMutation("phase-one-ignores-pending-record", "replica/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
+	disableCondition("origin-appends-superseded-write", "replica/writer_requests.go", "version.Generation < held.Promise"),
+	disableCondition("voter-ignores-writer-epoch", "replica/vote.go", "received.Proposer.Epoch < r.writerEpochs[received.Proposer.Name]"),
+	disableCondition("scan-omits-pending-records", "replica/fence.go", "slices.ContainsFunc(held.Pending, isOwned)"),
+	newMutation("voter-exposes-before-origin-sync", "replica/vote.go", "link.accepted.Front().proposalID <= link.originDurableID", "true"),
+
+	// Barriers and pulls.
+	disableCondition("barrier-ignores-pending-records", "replica/barrier.go", "state.unsettled.Front().sequence < barrier.drainSequence"),
+	newMutation("barrier-starts-at-reply", "replica/stream.go", "r.openBarrier(state, drainedStream.drained)", "r.openBarrier(state, r.takeTimestamp())"),
+	newMutation("truncated-cursor-skips-entries", "replica/source.go", " || r.store.CheckPosition(pull.After) != nil", ""),
+	skipStatement("pending-record-is-never-recovered", "replica/replica.go", "r.recoverRecords(state, now)"),
+
+	// Purges, copies and disks.
+	skipStatement("purge-ignores-other-voters", "replica/purge.go", "lastEntry = min(lastEntry, s.confirmedEntry)"),
+	newMutation("purge-leaves-no-floor", "replica/purge.go", "r.store.Purge(key)", "r.store.Drop(key)"),
+	disableCondition("purge-runs-during-voter-change", "replica/purge.go", "state.IsChanging()"),
+	skipStatement("learner-keeps-purged-key", "replica/merge.go", "r.store.Drop(key)"),
+	skipStatement("copy-omits-promises", "replica/merge.go", "r.store.AppendPromise(key, source.Promise)"),
+	disableCondition("rollback-is-not-detected", "replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)"),
+
+	// Clients.
+	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.predatesBatch(newest)"),
+	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),
+	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
+	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
+	skipStatement("view-keeps-purged-key", "view/partition.go", "p.removeUnlisted(completed)"),
+}

@@ -1,0 +1,308 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Each test here replays an interleaving that breaks a simpler version of the protocol.
+
+func TestCursorIsNotAnAcceptance(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.blockOutput(s.a, s.b, s.c)
+		delayed := s.startWrite(s.a, firstWriter, history.Put, next)
+		takeover := s.saveWrite(s.b, secondWriter, history.Put, s.acquireVersion(s.b, secondWriter))
+		s.Heal()
+		require.NotEqual(s.t, history.Saved, s.awaitOutcome(delayed.Write))
+		s.requireFinalContent(takeover.Content)
+	})
+}
+
+func TestPhaseOneReturnsRecordThatItsOriginRejected(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.blockOutput(s.a, s.b, s.c)
+		reply := s.startPrepare(s.a, secondWriter)
+		s.requireThat("the promise", func() bool { return s.getState(s.a).Promise > next.Generation })
+		s.blockOutput(s.c, s.a)
+		s.saveWrite(s.b, firstWriter, history.Put, next)
+		s.Heal()
+		s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
+		require.Equal(s.t, wire.StatusOK, reply.Status)
+		require.Equal(s.t, next, reply.Newest.Version)
+	})
+}
+
+func TestRemovalDrainsWriteThatOnlyRemovedVoterAccepted(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		_, next := s.createKey()
+		s.Partition([]string{s.b.address}, []string{s.a.address, s.c.address})
+		saved := s.saveWrite(s.a, firstWriter, history.Put, next)
+		s.destroyMachine(s.c)
+		s.requireThat("the demotion", func() bool { return !s.getRange().HasVoter(s.getID(s.c)) })
+		s.Heal()
+		s.awaitRemoval(s.c)
+		s.replaceDisk(s.a, vfs.NewMemory())
+		s.startNode(s.a)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+func TestPromiseSurvivesReplacementOfEveryVoter(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		_, next := s.createKey()
+		s.acquireVersion(s.a, secondWriter)
+		for _, leaving := range []*machine{s.a, s.b, s.c} {
+			hasLeft := false
+			s.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address}, func(*wire.CommandReply) { hasLeft = true })
+			s.requireThat("leave", func() bool { return hasLeft })
+			s.destroyMachine(leaving)
+		}
+		s.waitUntilHealthy()
+		for _, origin := range s.listVoters(s.key) {
+			require.NotEqual(s.t, history.Saved, s.awaitOutcome(s.startWrite(origin, firstWriter, history.Put, next).Write))
+		}
+	})
+}
+
+func TestPromotionRevivesNoKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.c.process.Pause()
+		s.awaitRemoval(s.c)
+		s.advanceTime(100 * millisecond)
+		s.saveWrite(s.a, firstWriter, history.Delete, next)
+		s.awaitPurge(s.a, s.b)
+		s.c.process.Resume()
+		s.requireFinalContent(history.Content{})
+	})
+}
+
+func TestReplayAfterPurgeRevivesNoKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		created, next := s.createKey()
+		s.saveWrite(s.a, firstWriter, history.Delete, next)
+		s.awaitPurge(s.a, s.b, s.c)
+		for _, origin := range s.listVoters(s.key) {
+			var reply wire.Message
+			s.operator.sendRequest(origin.address, created.request, func(message wire.Message) { reply = message })
+			s.requireThat("the reply", func() bool { return reply != nil })
+			require.Equal(s.t, &wire.WriteReply{RequestID: 1, Status: wire.StatusPreempted}, reply)
+		}
+		s.requireFinalContent(history.Content{})
+		require.Greater(s.t, s.acquireVersion(s.b, secondWriter).Generation, next.Generation)
+	})
+}
+
+func TestRetriedCreateRevivesNoKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		creator, deleter := s.startWriter("creator"), s.startWriter("deleter")
+		s.holdReplies(creator)
+		create := creator.submitWrite(history.Put, s.key, 0)
+		s.requireThat("the create", func() bool { return s.getState(s.a).Saved.IsLive() })
+		creator.process.Pause()
+		s.saveThroughClient(deleter, history.Force, s.key)
+		s.saveThroughClient(deleter, history.Delete, s.key)
+		s.awaitPurge(s.a, s.b, s.c)
+		creator.process.Resume()
+		s.loseReplies(creator)
+		require.Equal(s.t, history.Unknown, s.awaitOutcome(create))
+		s.requireFinalContent(history.Content{})
+	})
+}
+
+func TestSavedReleaseIsNeverReportedAsRefused(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		owner, successor := s.startWriter("owner"), s.startWriter("successor")
+		s.saveThroughClient(owner, history.Put, s.key)
+		s.holdReplies(owner)
+		release := owner.submitWrite(history.Release, s.key, 0)
+		s.requireThat("the release", func() bool { return s.getContent(s.getState(s.a).Saved) == release.Content })
+		require.Equal(s.t, release.Content, s.saveThroughClient(successor, history.Acquire, s.key).Content)
+		s.loseReplies(owner)
+		require.Equal(s.t, history.Unknown, s.awaitOutcome(release))
+	})
+}
+
+func TestFailoverToStaleReplicaDoesNotGoBack(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		reader := s.startWriter("reader")
+		reader.toggleKeyWatch(s.key)
+		s.isolateMachine(s.b)
+		s.saveWrite(s.a, firstWriter, history.Put, next)
+		s.Partition([]string{reader.address}, []string{s.b.address})
+		s.advanceTime(200 * millisecond)
+		reader.getKey(s.key)
+		s.requireThat("a read", func() bool { return reader.readCount == 0 })
+		s.Heal()
+		s.isolateMachine(s.b)
+		s.Partition([]string{reader.address}, []string{s.a.address, s.c.address})
+		reader.getKey(s.key)
+		s.advanceTime(400 * millisecond)
+		isNewest := func(read history.Read) bool { return read.Observer == reader.address+"/get" && read.Version == next }
+		require.True(s.t, slices.ContainsFunc(s.history.Reads, isNewest), "the client never read version %v", next)
+	})
+}
+
+func TestLagCoversOldWriteThatArrivesAsPending(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.isolateMachine(s.c)
+		// B accepts, and never learns that the record is durable at A.
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			exchange, isExchange := message.(*wire.Exchange)
+			return from == s.a.address && (!isExchange || len(exchange.Proposals) == 0) && len(s.getState(s.b).Pending) > 0
+		})
+		s.saveWrite(s.a, firstWriter, history.Put, next)
+		savedAt := s.Now()
+		s.stopNode(s.a, losePower)
+		s.advanceTime(50 * millisecond)
+		s.Unblock(s.b.address, s.c.address)
+		s.Unblock(s.c.address, s.b.address)
+		s.requireThat("a barrier", func() bool {
+			start, _ := s.c.node.GetReplica().GetBarrierStart(ring.HashKey(s.key))
+			return s.c.process.Now()-start < s.Now()-savedAt
+		})
+		require.GreaterOrEqual(s.t, s.getState(s.c).Saved.Version.Compare(next), 0)
+	})
+}
+
+func TestScanMissesNoAcknowledgedKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		predecessor := s.startWriter("zone").writer.GetIdentity()
+		version := s.acquireVersion(s.c, predecessor)
+		s.isolateMachine(s.c)
+		create := s.startWrite(s.c, predecessor, history.Put, version)
+		s.requireThat("the append", func() bool { return len(s.getState(s.c).Pending) > 0 })
+		// The epoch comes from the test, since the controller's leader may be C.
+		fence := &wire.ListOwned{Writer: record.Writer{Name: "zone", Epoch: predecessor.Epoch + 1}, RangeEpoch: s.getRange().Epoch}
+		for _, voter := range []*machine{s.a, s.b} {
+			var reply wire.Message
+			s.operator.sendRequest(voter.address, fence, func(message wire.Message) { reply = message })
+			s.requireThat("the listing", func() bool { return reply != nil })
+			require.Equal(s.t, &wire.ListOwnedReply{}, reply)
+		}
+		s.Heal()
+		require.NotEqual(s.t, history.Saved, s.awaitOutcome(create.Write))
+	})
+}
+
+func TestRollbackIsDetectedByItsWitness(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		backup, diskID := s.a.disk.Clone(), s.ring.FindNodeByAddress(s.a.address).DiskID
+		s.isolateMachine(s.c)
+		saved := s.saveWrite(s.b, firstWriter, history.Put, next)
+		s.replaceDisk(s.a, backup)
+		// A meets C, which knows nothing of the write, before it meets B.
+		s.Heal()
+		s.Partition([]string{s.b.address}, []string{s.a.address, s.c.address})
+		s.startNode(s.a)
+		s.advanceTime(100 * millisecond)
+		s.requireFinalContent(saved.Content)
+		require.NotEqual(s.t, diskID, s.ring.FindNodeByAddress(s.a.address).DiskID)
+	})
+}
+
+func TestAbortedAdditionLosesNoWrite(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		_, next := s.createKey()
+		s.stopNode(s.c, killProcess)
+		s.awaitRemoval(s.c)
+		s.startNode(s.c)
+		s.requireThat("the addition", func() bool { return s.getRange().Joining != 0 })
+		s.Partition([]string{s.b.address}, []string{s.a.address, s.c.address})
+		s.HoldMessages(func(from, _ string, message wire.Message) bool { return from == s.c.address && message.Kind() >= 60 })
+		write := s.startWrite(s.a, firstWriter, history.Put, next)
+		// Only A and the joining node can hold the write, which is no quorum.
+		require.NotEqual(s.t, history.Saved, s.awaitOutcome(write.Write))
+		s.stopNode(s.c, losePower)
+		s.Heal()
+		s.requireThat("the abort", func() bool { return !s.getRange().IsChanging() && len(s.getRange().Voters) == 2 })
+		s.replaceDisk(s.a, vfs.NewMemory())
+	})
+}
+
+func TestTwoVoterRangeRecoversFromLossOfOne(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		_, next := s.createKey()
+		s.destroyMachine(s.c)
+		s.awaitRemoval(s.c)
+		s.advanceTime(100 * millisecond)
+		saved := s.saveWrite(s.a, firstWriter, history.Put, next)
+		s.destroyMachine(s.a)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+func TestPendingRecordOfFencedWriterIsSettled(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.isolateMachine(s.a)
+		orphan := s.startWrite(s.a, firstWriter, history.Put, next)
+		s.requireThat("the append", func() bool { return len(s.getState(s.a).Pending) > 0 })
+		for _, voter := range s.listVoters(s.key) {
+			s.operator.sendRequest(voter.address, &wire.Fence{Writer: record.Writer{Name: firstWriter.Name, Epoch: 2}}, func(wire.Message) {})
+		}
+		s.advanceTime(10 * millisecond)
+		s.requireFinalContent(orphan.Content)
+	})
+}
+
+func TestViewWithoutCreditReportsItsLag(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		owner, reader := s.startWriter("owner"), s.startWriter("reader")
+		reader.views[0].prefixes[""] = true
+		reader.views[0].WatchPrefix("", reader.newWatchCallback(""))
+		s.requireThat("the watch", func() bool { return reader.openCount == 0 })
+		s.HoldMessages(func(_, _ string, message wire.Message) bool {
+			_, returnsCredit := message.(*wire.FeedPull)
+			return returnsCredit
+		})
+		var last *history.Write
+		for range 5 {
+			for _, key := range slices.Backward(s.settings.keys) {
+				last = s.saveThroughClient(owner, history.Put, key)
+			}
+		}
+		s.advanceTime(100 * millisecond)
+		item, _ := reader.views[0].Get(s.key)
+		require.NotEqual(s.t, last.Version, item.Version, "the view was not short of credit")
+		require.GreaterOrEqual(s.t, item.Lag, s.Now()-last.End)
+	})
+}
+
+func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		// A compares itself with B while it lacks a value, and B's answer is delayed.
+		isHeld := false
+		s.Partition([]string{s.a.address}, []string{s.b.address, s.c.address})
+		s.saveWrite(s.b, firstWriter, history.Put, next)
+		s.a.process.ResetConnections("")
+		s.a.node.GetReplica().StartRepair(s.getRange().Span)
+		s.Heal()
+		s.HoldMessages(func(from, to string, message wire.Message) bool {
+			reply, isReply := message.(*wire.PeerReply)
+			hasValue := from == s.b.address && to == s.a.address && isReply && len(reply.States) > 0
+			isHeld = isHeld || hasValue
+			return hasValue
+		})
+		s.requireThat("the batch", func() bool { return isHeld })
+		next.Counter++
+		s.saveWrite(s.c, firstWriter, history.Delete, next)
+		s.advanceTime(time.Second / 2)
+		s.requireFinalContent(history.Content{})
+	})
+}

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// Every written value starts with valueMarker and a decimal ID, so that a disk can
+// tell which values it holds without knowing the storage format.
+const valueMarker = "<value "
+
+func formatValue(id, paddingBytes int) string {
+	return fmt.Sprintf("%s%d>%s", valueMarker, id, strings.Repeat(".", paddingBytes))
+}
+
+// appendValueIDs appends the ID of every value in data to ids.
+func appendValueIDs(ids []int, data []byte) []int {
+	for {
+		_, rest, isFound := bytes.Cut(data, []byte(valueMarker))
+		if !isFound {
+			return ids
+		}
+		id := 0
+		for data = rest; len(data) > 0 && '0' <= data[0] && data[0] <= '9'; data = data[1:] {
+			id = 10*id + int(data[0]-'0')
+		}
+		ids = append(ids, id)
+	}
+}
+
+// disk is an in-memory file system that records which values it has ever made durable.
+type disk struct {
+	*vfs.Memory
+	durableValues  map[int]bool
+	unsyncedValues []int
+}
+
+// Open implements vfs.FS.
+func (d *disk) Open(path string) (vfs.File, error) {
+	file, err := d.Memory.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &diskFile{file, d}, nil
+}
+
+func (d *disk) markDurable() {
+	for _, id := range d.unsyncedValues {
+		d.durableValues[id] = true
+	}
+	d.unsyncedValues = d.unsyncedValues[:0]
+}
+
+type diskFile struct {
+	vfs.File
+	disk *disk
+}
+
+func (f *diskFile) WriteAt(buffer []byte, offset int64) error {
+	f.disk.unsyncedValues = appendValueIDs(f.disk.unsyncedValues, buffer)
+	return f.File.WriteAt(buffer, offset)
+}
+
+func (f *diskFile) WriteDurableAt(buffer []byte, offset int64) error {
+	f.disk.unsyncedValues = appendValueIDs(f.disk.unsyncedValues, buffer)
+	return f.finishSync(f.File.WriteDurableAt(buffer, offset))
+}
+
+func (f *diskFile) Sync() error { return f.finishSync(f.File.Sync()) }
+
+func (f *diskFile) finishSync(err error) error {
+	if err == nil {
+		f.disk.markDurable()
+	}
+	return err
+}

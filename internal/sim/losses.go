@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// This file has the faults that destroy data or change the membership. They stay
+// within what P2 and P7 promise.
+
+const maxMachineCount = 8
+
+// lossBudget tracks the disks lost since the cluster was last healthy.
+type lossBudget struct {
+	// count is the number of those losses, and total that of all losses.
+	count, total int
+	// first is the node, with its old disk ID, that was wiped or destroyed first.
+	// Its ID is zero after any other first loss.
+	first ring.Node
+	// controllerCount is the number of controller replicas before the first loss.
+	controllerCount int
+	// hasCorruption forbids further losses: a corrupt value may stay unnoticed.
+	hasCorruption bool
+	snapshots     map[*machine]*vfs.Memory
+}
+
+// canLoseData allows one loss in a healthy cluster, and a second one during the
+// handoff if the controller keeps its majority and no range is still draining the first.
+func (f *injector) canLoseData(target *machine) bool {
+	member := f.ring.FindNodeByAddress(target.address)
+	if member == nil || f.losses.hasCorruption {
+		return false
+	}
+	if f.losses.count == 0 {
+		return true
+	}
+	first := f.ring.FindNode(f.losses.first.ID)
+	if f.losses.count > 1 || first == nil || min(f.losses.controllerCount, len(f.ring.Controllers)) < 5 || f.commandCount > 0 {
+		return false
+	}
+	isReadmitted := first.DiskID != f.losses.first.DiskID
+	if !isReadmitted && first.State == ring.NodeUp {
+		return false
+	}
+	return !slices.ContainsFunc(f.ring.Ranges, func(placement ring.Range) bool {
+		isFragile := len(placement.Voters) < ring.QuorumSize || len(placement.Previous) > 0 && len(placement.Previous) < ring.ReplicaCount
+		return !isReadmitted && hasRole(&placement, first.ID) || isFragile && hasRole(&placement, member.ID)
+	})
+}
+
+// recordLoss charges a loss to the budget, until the cluster is healthy again.
+func (f *injector) recordLoss(target *machine, allowsSecondLoss bool) {
+	losses := &f.losses
+	if losses.count == 0 {
+		losses.first, losses.controllerCount = ring.Node{}, len(f.ring.Controllers)
+		if allowsSecondLoss && f.commandCount == 0 {
+			losses.first = *f.ring.FindNodeByAddress(target.address)
+		}
+	} else {
+		f.counts[SecondLosses]++
+	}
+	losses.count++
+	losses.total++
+	f.counts[DiskLosses]++
+	total := losses.total
+	f.operator.awaitHealth(func() {
+		if losses.total == total {
+			losses.count = 0
+		}
+	})
+}
+
+func (f *injector) wipeDisk(target *machine) {
+	if !f.canLoseData(target) {
+		return
+	}
+	f.addFault("wipe of "+target.address, f.drawFaultDuration(), func() { f.startNode(target) })
+	f.replaceDisk(target, vfs.NewMemory())
+	f.recordLoss(target, true)
+}
+
+// countMembers returns the number of machines that will remain once commands end.
+func (f *injector) countMembers() int { return len(f.listAddresses()) - f.commandCount }
+
+// destroyNode keeps the dead nodes under the share at which the controller suspects the network.
+func (f *injector) destroyNode(target *machine) {
+	deadCount := 1
+	for _, member := range f.ring.Nodes {
+		if f.findMachine(member.Address).isRetired {
+			deadCount++
+		}
+	}
+	if f.countMembers() <= ring.ReplicaCount || 5*deadCount > 2*(len(f.ring.Nodes)-f.commandCount) || !f.canLoseData(target) {
+		return
+	}
+	f.addFault("destruction of "+target.address, f.settings.node.Controller.DemoteAfter, func() {})
+	f.stopNode(target, pickElement(f.random, killProcess, losePower))
+	target.isRetired = true
+	f.recordLoss(target, true)
+}
+
+// takeSnapshots keeps a backup of each disk, of a random age.
+func (f *injector) takeSnapshots() {
+	if f.losses.snapshots == nil {
+		f.losses.snapshots = map[*machine]*vfs.Memory{}
+	}
+	if target := pickElement(f.random, f.machines...); !f.isStopped {
+		f.losses.snapshots[target] = target.disk.Clone()
+		f.After(drawDuration(f.random, 0, f.settings.duration/4), f.takeSnapshots)
+	}
+}
+
+// runRollback restarts target with contents, at a time when its witnesses are reachable.
+// P7 excludes a rollback that coincides with a failure of its only witness.
+func (f *injector) runRollback(name string, target *machine, buildContents func() *vfs.Memory) {
+	margin := f.settings.node.Replica.RequestTimeout
+	f.isSuspended = true
+	if f.activeCount > 0 || f.Now() < f.quietSince+margin {
+		f.After(margin/4, func() {
+			if !f.isStopped {
+				f.runRollback(name, target, buildContents)
+			}
+		})
+		return
+	}
+	if f.losses.count > 0 || !target.isRunning() || !f.canLoseData(target) {
+		f.isSuspended = false
+		return
+	}
+	downtime := f.drawFaultDuration()
+	f.addFault(name+" of "+target.address, downtime, func() { f.startNode(target) })
+	f.stopNode(target, killProcess)
+	f.replaceDisk(target, buildContents())
+	f.recordLoss(target, false)
+	f.After(downtime+margin, func() { f.isSuspended = false })
+}
+
+func (f *injector) restoreDisk(target *machine) {
+	if snapshot := f.losses.snapshots[target]; snapshot != nil {
+		f.runRollback("restore", target, func() *vfs.Memory {
+			contents := snapshot.Clone()
+			contents.SetCapacity(0)
+			contents.Crash(0)
+			return contents
+		})
+	}
+}
+
+// corruptDisk counts as a rollback, since damage to the last commit looks like a torn write.
+func (f *injector) corruptDisk(target *machine) {
+	f.runRollback("corruption", target, func() *vfs.Memory {
+		f.losses.hasCorruption = true
+		for range 1 + f.random.IntN(3) {
+			path, offset := target.disk.CorruptByte(f.random.Uint64())
+			f.logf("corrupted %s at offset %d", path, offset)
+		}
+		return target.disk.Memory
+	})
+}
+
+func (f *injector) joinNode(*machine) {
+	if len(f.machines) < min(f.settings.nodeCount+2, maxMachineCount) {
+		f.counts[Joins]++
+		f.startNode(f.addMachine())
+	}
+}
+
+func (f *injector) leaveNode(target *machine) {
+	if f.countMembers() <= ring.ReplicaCount || f.commandCount > 0 || f.losses.count > 0 || f.ring.FindNodeByAddress(target.address) == nil {
+		return
+	}
+	f.commandCount++
+	f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: target.address}, func(reply *wire.CommandReply) {
+		f.commandCount--
+		if reply.Status == wire.StatusOK {
+			f.counts[Leaves]++
+			f.stopNode(target, killProcess)
+			target.isRetired = true
+		}
+	})
+}
+
+// runMaintenance takes target out of its ranges, restarts it and brings it back.
+func (f *injector) runMaintenance(target *machine) {
+	if f.commandCount > 0 || f.losses.count > 0 {
+		return
+	}
+	f.commandCount++
+	command := wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}
+	f.operator.runCommand(command, func(*wire.CommandReply) {
+		var downtime time.Duration
+		if !f.isStopped && !f.isSuspended {
+			downtime = f.drawFaultDuration()
+			f.addFault("maintenance of "+target.address, downtime, func() { f.startNode(target) })
+			f.stopNode(target, killProcess)
+		}
+		command.Action = wire.ActionStopMaintenance
+		f.After(downtime, func() { f.operator.runCommand(command, func(*wire.CommandReply) { f.commandCount-- }) })
+	})
+}

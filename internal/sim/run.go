@@ -1,0 +1,61 @@
+// Package sim runs the production node, controller, writer and view code under a
+// seeded network, disk and clock, and checks every promise. See docs/testing.md.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+)
+
+// Options selects what a run logs. Logging does not change the run.
+type Options struct {
+	// Log receives faults, rings, calls and the nodes' logs.
+	Log io.Writer
+	// LogsMessages adds every delivered message.
+	LogsMessages bool
+}
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Err is a broken promise, a lack of progress or a panic.
+	Err    error
+	Counts Counts
+	// TraceHash covers the time of every event and the bytes of every message.
+	TraceHash uint64
+}
+
+// Run forms a cluster, applies the load and faults of seed, heals the cluster and
+// checks the result. It is safe to call concurrently.
+func Run(seed uint64, options Options) Result {
+	return runScenario(drawSettings(seed), options, func(c *cluster) {
+		load, faults := startWorkload(c), startFaults(c)
+		c.advanceTime(c.settings.duration)
+		load.isStopped = true
+		faults.stop()
+		c.checkRecovery(func() bool { return faults.commandCount == 0 })
+	})
+}
+
+// runScenario passes a healthy cluster to scenario.
+func runScenario(drawn settings, options Options, scenario func(*cluster)) (result Result) {
+	c := newCluster(drawn, options)
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+		for _, m := range c.machines {
+			if m.isRunning() {
+				c.counts.addNode(m.node)
+			}
+		}
+		c.counts.addHistory(&c.history)
+		c.counts[Events], c.counts[SimulatedMilliseconds] = c.GetEventCount(), uint64(c.Now().Milliseconds())
+		result = Result{Err: c.err, Counts: c.counts, TraceHash: c.GetTraceHash()}
+	}()
+	c.logf("settings: %+v", drawn)
+	if c.form(); c.err == nil {
+		scenario(c)
+	}
+	return result
+}
