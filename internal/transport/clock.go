@@ -10,32 +10,42 @@ import (
 // takes longer than this, so the first call after a resume reads it.
 const suspendCheckInterval = time.Millisecond
 
-var (
-	clockOrigin = time.Now().Add(-time.Second)
-	// suspendClockOffset is an upper bound on the difference of the two clocks at start.
-	suspendClockOffset = func() time.Duration {
-		running := time.Since(clockOrigin)
-		return readSuspendClock() - running
-	}()
-	suspendedTime, nextSuspendCheck atomic.Int64
-)
+// clock is Go's monotonic time plus the time spent in suspend.
+type clock struct {
+	origin           time.Time
+	readSuspendClock func() time.Duration
+	// offset is an upper bound on the difference of the two clocks at start.
+	offset                       time.Duration
+	suspendedTime, nextCheckTime atomic.Int64
+}
 
-// readClock returns Go's monotonic time plus the time spent in suspend.
-func readClock() time.Duration {
-	running := time.Since(clockOrigin)
-	if int64(running) >= nextSuspendCheck.Load() {
-		measureSuspendedTime()
-		nextSuspendCheck.Store(int64(running + suspendCheckInterval))
+var processClock clock
+
+func init() { processClock.start(readSuspendClock) }
+
+func readClock() time.Duration { return processClock.read() }
+
+func (c *clock) start(readSuspendClock func() time.Duration) {
+	c.origin, c.readSuspendClock = time.Now().Add(-time.Second), readSuspendClock
+	running := time.Since(c.origin)
+	c.offset = readSuspendClock() - running
+}
+
+func (c *clock) read() time.Duration {
+	running := time.Since(c.origin)
+	if int64(running) >= c.nextCheckTime.Load() {
+		c.measureSuspendedTime()
+		c.nextCheckTime.Store(int64(running + suspendCheckInterval))
 	}
-	return running + time.Duration(suspendedTime.Load())
+	return running + time.Duration(c.suspendedTime.Load())
 }
 
 // measureSuspendedTime raises suspendedTime to a new lower bound. It never lowers
-// it, so readClock is monotonic.
-func measureSuspendedTime() {
-	total := readSuspendClock()
-	measured := int64(total - suspendClockOffset - time.Since(clockOrigin))
-	for known := suspendedTime.Load(); measured > known; known = suspendedTime.Load() {
-		suspendedTime.CompareAndSwap(known, measured)
+// it, so read is monotonic.
+func (c *clock) measureSuspendedTime() {
+	total := c.readSuspendClock()
+	measured := int64(total - c.offset - time.Since(c.origin))
+	for known := c.suspendedTime.Load(); measured > known; known = c.suspendedTime.Load() {
+		c.suspendedTime.CompareAndSwap(known, measured)
 	}
 }

@@ -28,7 +28,7 @@ type Connection struct {
 	remoteAddress string
 	// handler is nil once it may get no further call.
 	handler eventloop.Handler
-	// listener is nil for a dialed connection.
+	// listener counts an accepted connection until its release.
 	listener   *Listener
 	cancelDial context.CancelFunc
 	// socket is nil before the handshake ends and after release.
@@ -138,9 +138,10 @@ func (c *Connection) release() {
 		c.socket.close()
 		c.socket = nil
 		c.network.stats.ConnectionCount--
-		if c.listener != nil {
-			c.listener.connectionCount.Add(-1)
-		}
+	}
+	if c.listener != nil {
+		c.listener.connectionCount.Add(-1)
+		c.listener = nil
 	}
 	c.writeBuffer, c.fullChunks, c.lastChunk, c.partialFrame = nil, nil, nil, nil
 	c.writeOffset, c.queuedBytes = 0, 0
@@ -194,9 +195,6 @@ func (c *Connection) establish(result handshakeResult) {
 	}
 	c.socket, c.cipher = attached, result.cipher
 	c.network.stats.ConnectionCount++
-	if c.listener != nil {
-		c.listener.connectionCount.Add(1)
-	}
 	c.scheduleFlush()
 	if certificate := c.GetPeerCertificate(); certificate != nil && !c.isClosed {
 		c.setTimer(time.Until(certificate.NotAfter), func() {

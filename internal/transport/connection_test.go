@@ -3,9 +3,12 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
@@ -38,7 +41,7 @@ type recordingHandler struct {
 }
 
 func newRecordingHandler() *recordingHandler {
-	return &recordingHandler{messages: make(chan wire.Message, 4096), causes: make(chan error, 64)}
+	return &recordingHandler{messages: make(chan wire.Message, 4096), causes: make(chan error, 4096)}
 }
 
 func newEchoHandler() *recordingHandler {
@@ -57,7 +60,7 @@ func (h *recordingHandler) HandleMessage(connection eventloop.Connection, messag
 
 func (h *recordingHandler) HandleClose(_ eventloop.Connection, cause error) { h.causes <- cause }
 
-func receiveValue[T any](t *testing.T, values <-chan T) T {
+func receiveValue[T any](t testing.TB, values <-chan T) T {
 	t.Helper()
 	select {
 	case value := <-values:
@@ -128,5 +131,59 @@ func TestMessagesArriveInOrder(t *testing.T) {
 		client, messages := newRecordingHandler(), generateWrites(400)
 		dialAndSend(NewNetwork(startLoop(), Config{}), address, client, messages...)
 		expectMessages(t, client, messages)
+	})
+}
+
+func TestOneBatchIsOneWriteCall(t *testing.T) {
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		server, network := newRecordingHandler(), NewNetwork(startLoop(), Config{})
+		connection := dialAndSend(network, startListener(t, NewNetwork(startLoop(), Config{}), server), newRecordingHandler(), &wire.Hello{})
+		receiveValue(t, server.messages)
+		before := getStats(network)
+		network.loop.Call(func() {
+			network.loop.Defer(func() { connection.Send(&wire.Hello{}) })
+			for range 99 {
+				connection.Send(&wire.Hello{})
+			}
+		})
+		after := getStats(network)
+		require.Equal(t, before.WriteCalls+1, after.WriteCalls)
+		require.Equal(t, before.SentMessages+100, after.SentMessages)
+		require.Equal(t, after.SentBytes, after.SentBytesByKind[new(wire.Hello).Kind()])
+	})
+}
+
+func TestCloseSendsTheQueueEvenBeforeTheHandshake(t *testing.T) {
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		server, client, messages := newRecordingHandler(), newRecordingHandler(), generateWrites(300)
+		address, network := startListener(t, NewNetwork(startLoop(), Config{}), server), NewNetwork(startLoop(), Config{})
+		network.loop.Call(func() {
+			connection := network.Dial(address, client)
+			for _, message := range messages {
+				connection.Send(message)
+			}
+			connection.Close()
+			connection.Send(&wire.Hello{})
+		})
+		expectMessages(t, server, messages)
+		expectCause(t, server, io.EOF)
+		waitUntilNoConnections(t, network)
+		require.Empty(t, server.messages)
+		require.Empty(t, client.causes)
+	})
+}
+
+func TestClosingTheLoopEndsItsConnectionsAndListeners(t *testing.T) {
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		serverLoop, server, client, network := startLoop(), newEchoHandler(), newRecordingHandler(), NewNetwork(startLoop(), Config{})
+		address := startListener(t, NewNetwork(serverLoop, Config{}), server)
+		dialAndSend(network, address, client, &wire.Hello{})
+		receiveValue(t, client.messages)
+		serverLoop.Close()
+		expectCause(t, client, io.EOF)
+		require.Empty(t, server.causes)
+		listener, err := network.Listen(address, server)
+		require.NoError(t, err)
+		require.Equal(t, address, listener.GetAddress())
 	})
 }

@@ -84,12 +84,12 @@ func (l *Listener) acceptConnections(ctx context.Context) {
 }
 
 func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn) {
-	defer l.connectionCount.Add(-1)
 	network, remoteAddress := l.network, stream.RemoteAddr().String()
 	ctx, cancel := context.WithTimeout(ctx, network.config.HandshakeTimeout)
 	defer cancel()
 	result, err := network.runHandshake(ctx, stream, network.config.ServerTLS, tls.Server)
 	if err != nil {
+		l.connectionCount.Add(-1)
 		// A peer that only connects and leaves is a port probe or a cancelled dial.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, context.Canceled) {
 			l.reportRefusal(remoteAddress, err)

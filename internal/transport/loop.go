@@ -24,7 +24,8 @@ type Loop struct {
 	poller poller
 	done   chan struct{}
 	// goroutines counts the goroutines that Close waits for.
-	goroutines sync.WaitGroup
+	goroutines   sync.WaitGroup
+	busyPollTime atomic.Int64
 
 	postMutex sync.Mutex
 	posted    []func()

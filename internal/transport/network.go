@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -30,6 +32,8 @@ var (
 type Config struct {
 	// ClientTLS secures dialed connections, and ServerTLS accepted ones.
 	ClientTLS, ServerTLS *tls.Config
+	// LocalAddress is the source IP address of dialed connections. Default: chosen by the system.
+	LocalAddress string
 	// MaxQueuedBytes limits the send queue of one connection. Default 64 MiB.
 	MaxQueuedBytes int
 	// MaxConnections limits the connections of one listener. Default 16,384.
@@ -101,6 +105,13 @@ func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Conn
 
 func (n *Network) connect(ctx context.Context, address string) (handshakeResult, error) {
 	dialer := net.Dialer{KeepAlive: -1}
+	if n.config.LocalAddress != "" {
+		source, err := netip.ParseAddr(n.config.LocalAddress)
+		if err != nil {
+			return handshakeResult{}, fmt.Errorf("local address: %w", err)
+		}
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+	}
 	stream, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return handshakeResult{}, err

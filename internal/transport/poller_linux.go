@@ -28,6 +28,7 @@ type epollPoller struct {
 	events     [256]unix.EpollEvent
 	eventCount int
 	readBuffer []byte
+	yield      bool
 }
 
 // Event IDs that are not sockets.
@@ -73,24 +74,43 @@ func (p *epollPoller) control(operation, descriptor int, events uint32, id int32
 
 func (p *epollPoller) run() {
 	raw, _ := p.file.SyscallConn() // fails only for a nil file
-	pollEvents := func(uintptr) bool {
-		count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
-			uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
-		if errno == 0 {
-			p.eventCount = int(count)
-		}
-		return count != 0
-	}
+	pollEvents := func(uintptr) bool { return p.pollEvents() }
 	handleEvents := p.handleEvents
+	var nextYieldTime time.Duration
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
 		p.eventCount = 0
-		if !p.isNested || raw.Read(pollEvents) != nil {
-			count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
-			p.eventCount = max(count, 0)
+		now := readClock()
+		if p.yield && now > nextYieldTime {
+			nextYieldTime = now + 4*time.Millisecond
+			runtime.Gosched()
 		}
+		if p.busyPoll(now) || p.isNested && raw.Read(pollEvents) == nil {
+			continue
+		}
+		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
+		p.eventCount = max(count, 0)
 	}
 	closeDescriptors(p.wakeDescriptor, p.timerDescriptor)
 	_ = p.file.Close()
+}
+
+// pollEvents collects the ready events without blocking. It reports false if there are none.
+func (p *epollPoller) pollEvents() bool {
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
+		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
+	if errno == 0 {
+		p.eventCount = int(count)
+	}
+	return count != 0
+}
+
+func (p *epollPoller) busyPoll(now time.Duration) bool {
+	for deadline := now + time.Duration(p.loop.busyPollTime.Load()); now < deadline; now = readClock() {
+		if p.pollEvents() {
+			return true
+		}
+	}
+	return false
 }
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.

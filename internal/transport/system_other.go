@@ -8,7 +8,7 @@ import (
 )
 
 // readSuspendClock returns Go's monotonic time, which counts suspend on Windows.
-func readSuspendClock() time.Duration { return time.Since(clockOrigin) }
+func readSuspendClock() time.Duration { return time.Since(processClock.origin) }
 
 // setUserTimeout keeps the system's retransmission limit.
 func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }

@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+// generateNodeCredentials returns the path of a new cluster's node credential.
+func generateNodeCredentials(t testing.TB) string {
+	t.Helper()
+	directory := t.TempDir()
+	_, err := security.GenerateCluster(directory, security.ClusterOptions{})
+	require.NoError(t, err)
+	return filepath.Join(directory, "node.pem")
+}
+
+func newTLSConfig(credentials *security.Credentials) Config {
+	return Config{ClientTLS: credentials.GetClientTLS(), ServerTLS: credentials.GetServerTLS()}
+}
+
+func TestMessagesArriveInOrderUnderTLS(t *testing.T) {
+	credentials, err := security.Load(generateNodeCredentials(t), nil)
+	require.NoError(t, err)
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		address := startListener(t, NewNetwork(startLoop(), newTLSConfig(credentials)), newEchoHandler())
+		network, client, messages := NewNetwork(startLoop(), newTLSConfig(credentials)), newRecordingHandler(), generateWrites(400)
+		connection := dialAndSend(network, address, client, messages...)
+		expectMessages(t, client, messages)
+		network.loop.Call(func() { require.Zero(t, connection.GetQueuedBytes()) })
+	})
+}
