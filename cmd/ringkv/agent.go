@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/monitor"
+	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/ringkvmetrics"
+)
+
+func newAgentCommand() *cobra.Command {
+	config := agent.Config{MaxBytes: agent.DefaultMaxBytes}
+	var logging logFlags
+	command := &cobra.Command{
+		Use:   "agent --listen HOST:PORT|unix:PATH",
+		Short: "Serve a view and writers to local processes over the Redis protocol",
+		Args:  requireArguments(0, 0),
+	}
+	cluster, flags := newClusterFlags(command, defaultRequestTimeout, "waiting for an unavailable cluster, at the start and in reads"), command.Flags()
+	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
+	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` for connections that send no RKV.OPEN; it fences an earlier process")
+	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
+	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for the watched keys and values")
+	flags.IntVar(&config.MaxConnections, "max-connections", agent.DefaultMaxConnections, "limit on client connections")
+	flags.StringVar(&config.PasswordFile, "password-file", "", "`FILE` with the password that clients must send with AUTH")
+	httpAddress := flags.String("http", "", "`HOST:PORT` for /metrics, /health, /ready and /debug/pprof/")
+	addInsecureFlag(flags, &config.IsInsecure)
+	logging.register(flags)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.Logger, err = logging.newLogger(); err != nil {
+			return err
+		}
+		if config.Client, err = cluster.getClientConfig(); err != nil {
+			return err
+		}
+		if *httpAddress == "" {
+			return agent.Run(command.Context(), config)
+		}
+		return runMonitoredAgent(command.Context(), config, *httpAddress)
+	}
+	return command
+}
+
+func runMonitoredAgent(ctx context.Context, config agent.Config, httpAddress string) error {
+	credentials, err := security.Load(config.Client.CredentialsFile, config.Logger)
+	if err != nil {
+		return err
+	}
+	var isReady atomic.Bool
+	running, err := monitor.Start(monitor.Config{
+		Address:     httpAddress,
+		Credentials: credentials,
+		IsInsecure:  config.IsInsecure,
+		Logger:      config.Logger,
+		CheckHealth: func(context.Context) error { return nil },
+		CheckReady: func(context.Context) error {
+			if !isReady.Load() || ctx.Err() != nil {
+				return errors.New("the agent is starting or stopping")
+			}
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	config.OnConnect = func(client *ringkv.Client, view *ringkv.View) {
+		running.Registry.MustRegister(ringkvmetrics.NewCollector(client, view))
+	}
+	config.OnReady = func(string) { isReady.Store(true) }
+	err = agent.Run(ctx, config)
+	return errors.Join(err, running.Close())
+}

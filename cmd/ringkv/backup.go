@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/backup"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+const defaultPageTimeout = time.Minute
+
+// runBackup calls run with an operator client and the current ring.
+func runBackup(ctx context.Context, cluster *clusterFlags, run func(*admin.Client, *ring.Ring) error) error {
+	return cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
+		current, err := client.GetRing(ctx)
+		if err != nil {
+			return err
+		}
+		return run(client, current)
+	})
+}
+
+func getBackupHeader(current *ring.Ring) backup.Header {
+	return backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation}
+}
+
+func printSummary(verb, path string, summary backup.Summary) {
+	fmt.Printf("%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
+	if summary.ResumedKeyCount > 0 {
+		fmt.Printf("resumed after %d keys of an interrupted run\n", summary.ResumedKeyCount)
+	}
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Back up every key, with its owner, while the cluster runs",
+		Long: `Back up every key, with its owner, while the cluster runs. The file has every write
+that was saved before the export began, or a newer value. It is not a snapshot of
+one instant. An interrupted export leaves FILE` + backup.PartialSuffix + `, and the same command
+resumes it.`,
+		Args: requireArguments(1, 1),
+	}
+	cluster := newClusterFlags(command, defaultPageTimeout, "reading one page of keys")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return runBackup(command.Context(), cluster, func(client *admin.Client, current *ring.Ring) error {
+			bar := newProgressBar("export")
+			summary, err := backup.Export(command.Context(), backup.ExportConfig{
+				Path:        arguments[0],
+				Header:      getBackupHeader(current),
+				Source:      client.NewRecordScanner(current),
+				PageTimeout: cluster.timeout,
+				OnProgress:  func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },
+			})
+			bar.clear()
+			if err == nil {
+				printSummary("exported", arguments[0], summary)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Write the keys of a backup, with their owners, to a cluster of any size",
+		Long: `Check the whole file, then write its keys under their owners' names. Existing keys
+that the file has are overwritten, and others are kept. The same command resumes
+an interrupted import.`,
+		Args: requireArguments(1, 1),
+	}
+	cluster := newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
+	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, and take keys from other owners")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return runBackup(command.Context(), cluster, func(adminClient *admin.Client, current *ring.Ring) error {
+			config := backup.ImportConfig{
+				Path:        arguments[0],
+				Cluster:     getBackupHeader(current),
+				PageTimeout: cluster.timeout,
+				Logger:      slog.New(slog.NewTextHandler(os.Stderr, nil)),
+				CheckOwners: func(ctx context.Context, names map[string]bool) error {
+					if *isForced {
+						return nil
+					}
+					return checkWritersIdle(ctx, adminClient, names)
+				},
+			}
+			return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
+				config.Destination = backup.NewClusterDestination(client, *isForced)
+				return importFile(command.Context(), config)
+			})
+		})
+	}
+	return command
+}
+
+func importFile(ctx context.Context, config backup.ImportConfig) error {
+	bar := newProgressBar("import")
+	config.OnProgress = bar.update
+	summary, err := backup.Import(ctx, config)
+	bar.clear()
+	if err == nil {
+		printSummary("imported", config.Path, summary)
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/server"
+)
+
+const (
+	devStartTimeout = 2 * time.Minute
+	devWriterName   = "dev-agent"
+	maxPort         = 65535
+)
+
+// devCluster uses the ports from basePort up: the nodes, the agent, and the nodes' HTTP ports.
+type devCluster struct {
+	nodeCount, basePort int
+	directory           string
+}
+
+func newDevCommand() *cobra.Command {
+	var cluster devCluster
+	command := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster and an agent on this machine",
+		Long: `Start one process for each node and an agent, on loopback and without credentials,
+form the cluster, and print a line that starts with "ready". SIGINT or SIGTERM
+stops them all. A process that exits later is reported and not restarted.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error { return cluster.run(command.Context()) },
+	}
+	flags := command.Flags()
+	flags.IntVar(&cluster.nodeCount, "nodes", 6, "number of storage nodes")
+	flags.IntVar(&cluster.basePort, "base-port", 7000, "first port: the nodes, then the agent, then the nodes' HTTP ports")
+	flags.StringVar(&cluster.directory, "data-dir", "", "`DIR` for data and logs, kept for the next run (default: a temporary directory, deleted at exit)")
+	return command
+}
+
+func (d *devCluster) getAddresses(firstOffset, count int) []string {
+	addresses := make([]string, count)
+	for index := range addresses {
+		addresses[index] = "127.0.0.1:" + strconv.Itoa(d.basePort+firstOffset+index)
+	}
+	return addresses
+}
+
+func (d *devCluster) run(ctx context.Context) (err error) {
+	if d.nodeCount < ring.ReplicaCount || d.nodeCount > maxPort {
+		return fmt.Errorf("--nodes is %d, expected at least %d, and two ports for each", d.nodeCount, ring.ReplicaCount)
+	}
+	if lastPort := d.basePort + 2*d.nodeCount; d.basePort < 1 || lastPort > maxPort {
+		return fmt.Errorf("--base-port %d needs the ports %d to %d, outside 1 to %d", d.basePort, d.basePort, lastPort, maxPort)
+	}
+	if err := server.CheckAddressesFree(d.getAddresses(0, 2*d.nodeCount+1)...); err != nil {
+		return fmt.Errorf("%w; choose another --base-port", err)
+	}
+	if d.directory == "" {
+		if d.directory, err = os.MkdirTemp("", "ringkv-dev-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(d.directory)) }()
+	} else if err := os.MkdirAll(d.directory, 0o700); err != nil {
+		return err
+	}
+	// On Linux, the children are killed when the thread that started them ends.
+	runtime.LockOSThread()
+	children := newProcessGroup(d.directory, d.nodeCount+1)
+	defer children.stop()
+	if err := d.start(ctx, children); err != nil && ctx.Err() == nil {
+		return err
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case exit := <-children.exits:
+			fmt.Fprintln(os.Stderr, exit)
+		}
+	}
+}
+
+func (d *devCluster) start(ctx context.Context, children *processGroup) error {
+	nodes, pages := d.getAddresses(0, d.nodeCount), d.getAddresses(d.nodeCount+1, d.nodeCount)
+	cluster, agent := strings.Join(nodes, ","), d.getAddresses(d.nodeCount, 1)[0]
+	for index, address := range nodes {
+		name := "node-" + strconv.Itoa(index)
+		err := children.start(name, address, "node", "--data-dir", filepath.Join(d.directory, name), "--http", pages[index], "--join", cluster)
+		if err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, devStartTimeout)
+	defer cancel()
+	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return formCluster(ctx, nodes) }); err != nil {
+		return err
+	}
+	if err := children.start("agent", agent, "agent", "--cluster", cluster, "--writer", devWriterName); err != nil {
+		return err
+	}
+	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, agent) }); err != nil {
+		return err
+	}
+	fmt.Printf("ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], d.directory)
+	return nil
+}
+
+func formCluster(ctx context.Context, addresses []string) error {
+	client := admin.NewClient(addresses, nil)
+	defer client.Close()
+	// The nodes refuse if the data directory is from an earlier run.
+	if err := client.InitCluster(ctx); err != nil && !errors.Is(err, admin.ErrRefused) {
+		return err
+	}
+	_, err := client.GetHealthyStatus(ctx)
+	return err
+}
+
+func waitUntilListening(ctx context.Context, address string) error {
+	for {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return connection.Close()
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("wait for %s to listen: %w", address, err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+const (
+	defaultClusterAddress = "127.0.0.1:7000"
+	clusterVariable       = "RINGKV_CLUSTER"
+	credentialsVariable   = "RINGKV_CREDENTIALS"
+
+	defaultRequestTimeout = 10 * time.Second
+	// noTimeout is the default of commands whose duration depends on the data size.
+	noTimeout = 0
+	// unlimitedTimeout stands for noTimeout where zero selects a default.
+	unlimitedTimeout = 365 * 24 * time.Hour
+)
+
+// clusterFlags holds the flags of a command that talks to a cluster.
+type clusterFlags struct {
+	addressList     string
+	credentialsPath string
+	timeout         time.Duration
+}
+
+// newClusterFlags adds the flags to command. timeoutUsage says what --timeout limits.
+func newClusterFlags(command *cobra.Command, defaultTimeout time.Duration, timeoutUsage string) *clusterFlags {
+	cluster, flags := new(clusterFlags), command.Flags()
+	flags.StringVar(&cluster.addressList, "cluster", cmp.Or(os.Getenv(clusterVariable), defaultClusterAddress),
+		"`HOST:PORT[,...]` of nodes of the cluster, or $"+clusterVariable)
+	addCredentialsFlag(flags, &cluster.credentialsPath)
+	flags.DurationVar(&cluster.timeout, "timeout", defaultTimeout, "time limit for "+timeoutUsage+"; 0 for none")
+	return cluster
+}
+
+// getAddresses checks the flags and returns the addresses of --cluster.
+func (f *clusterFlags) getAddresses() ([]string, error) {
+	if f.timeout < 0 {
+		return nil, fmt.Errorf("--timeout is %v, expected 0 or more", f.timeout)
+	}
+	addresses := strings.Split(strings.ReplaceAll(f.addressList, " ", ""), ",")
+	if err := admin.CheckAddresses(addresses); err != nil {
+		return nil, fmt.Errorf("--cluster: %w", err)
+	}
+	return addresses, nil
+}
+
+// withTimeout applies --timeout to ctx.
+func (f *clusterFlags) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if f.timeout == noTimeout {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, f.timeout)
+}
+
+// newAdminClient returns an operator client, which the caller must close.
+func (f *clusterFlags) newAdminClient() (*admin.Client, error) {
+	addresses, err := f.getAddresses()
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := security.Load(f.credentialsPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	return admin.NewClient(addresses, credentials), nil
+}
+
+// runAdmin calls run with an operator client, and a context that ends at --timeout.
+func (f *clusterFlags) runAdmin(ctx context.Context, run func(context.Context, *admin.Client) error) error {
+	client, err := f.newAdminClient()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := f.withTimeout(ctx)
+	defer cancel()
+	return run(ctx, client)
+}
+
+func (f *clusterFlags) getClientConfig() (ringkv.Config, error) {
+	addresses, err := f.getAddresses()
+	return ringkv.Config{Addresses: addresses, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout)}, err
+}
+
+// runClient connects within --timeout, and calls run with the client.
+func (f *clusterFlags) runClient(ctx context.Context, run func(*ringkv.Client) error) error {
+	config, err := f.getClientConfig()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := f.withTimeout(ctx)
+	defer cancel()
+	client, err := ringkv.Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	if err := run(client); err != nil {
+		_ = client.Close() // It would repeat the failure of run.
+		return err
+	}
+	return client.Close()
+}
+
+func addCredentialsFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "credentials", os.Getenv(credentialsVariable), "`FILE` made by \"ringkv credentials\", or $"+credentialsVariable)
+}
+
+func addInsecureFlag(flags *pflag.FlagSet, isInsecure *bool) {
+	flags.BoolVar(isInsecure, "insecure", false, "listen beyond loopback without credentials")
+}
+
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
+// logFlags configures the structured log on standard error.
+type logFlags struct {
+	level  slog.Level
+	format string
+}
+
+func (f *logFlags) register(flags *pflag.FlagSet) {
+	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	flags.StringVar(&f.format, "log-format", "text", "`FORMAT` of the log: text or json")
+}
+
+func (f *logFlags) newLogger() (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: f.level}
+	switch f.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format is %q, expected text or json", f.format)
+	}
+}
+
+// byteCountValue is a flag that accepts a number of bytes, with an optional unit such as MiB.
+type byteCountValue int64
+
+func newByteCountValue(target *int64) *byteCountValue { return (*byteCountValue)(target) }
+
+func (v *byteCountValue) Set(text string) error {
+	count, err := humanize.ParseBytes(text)
+	if err != nil || count == 0 || count > math.MaxInt64 {
+		return fmt.Errorf("expected a positive byte count such as 1048576 or 1MiB, got %q", text)
+	}
+	*v = byteCountValue(count)
+	return nil
+}
+
+func (v *byteCountValue) String() string {
+	if *v == 0 {
+		return "0"
+	}
+	return formatBytes(int64(*v))
+}
+
+func (*byteCountValue) Type() string { return "BYTES" }

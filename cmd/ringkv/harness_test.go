@@ -1,0 +1,295 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// runMainVariable makes the test binary act as the ringkv command.
+	runMainVariable = "RINGKV_TEST_RUN_MAIN"
+	waitTimeout     = time.Minute
+	pollInterval    = 50 * time.Millisecond
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runMainVariable) != "" {
+		main()
+		return
+	}
+	// The ports are below the ephemeral range and those of package ringkvtest.
+	nextPort.Store(int64(7500 + rand.IntN(4000)))
+	os.Exit(m.Run())
+}
+
+var nextPort atomic.Int64
+
+// allocateAddresses returns count free loopback addresses with consecutive ports.
+func allocateAddresses(count int) []string {
+	for {
+		block := devCluster{basePort: int(nextPort.Add(int64(count))) - count}
+		if addresses := block.getAddresses(0, count); server.CheckAddressesFree(addresses...) == nil {
+			return addresses
+		}
+	}
+}
+
+type lockedBuffer struct {
+	mutex  sync.Mutex
+	buffer bytes.Buffer
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.buffer.String()
+}
+
+// process is one run of the ringkv command. It is killed at the end of the test.
+type process struct {
+	t              *testing.T
+	command        *exec.Cmd
+	stdout, stderr lockedBuffer
+	exited         chan struct{}
+}
+
+func startProcess(t *testing.T, environment []string, arguments ...string) *process {
+	t.Helper()
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	p := &process{t: t, command: exec.Command(executable, arguments...), exited: make(chan struct{})}
+	p.command.Env = append(append(os.Environ(), runMainVariable+"=1", credentialsVariable+"="), environment...)
+	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = &p.stdout, &p.stderr, newChildAttributes()
+	require.NoError(t, p.command.Start())
+	go func() {
+		_ = p.command.Wait() // ProcessState has the result.
+		close(p.exited)
+	}()
+	t.Cleanup(func() {
+		p.kill()
+		if t.Failed() && p.stderr.String() != "" {
+			t.Logf("standard error of %.200q:\n%s", arguments, p.stderr.String())
+		}
+	})
+	return p
+}
+
+func (p *process) sendSignal(signal syscall.Signal) {
+	p.t.Helper()
+	require.NoError(p.t, p.command.Process.Signal(signal))
+}
+
+func (p *process) kill() {
+	_ = p.command.Process.Kill() // It fails only for a process that has ended.
+	<-p.exited
+}
+
+func (p *process) waitForExit() int {
+	p.t.Helper()
+	select {
+	case <-p.exited:
+	case <-time.After(waitTimeout):
+		p.t.Fatalf("%.200q did not exit within %v", p.command.Args[1:], waitTimeout)
+	}
+	return p.command.ProcessState.ExitCode()
+}
+
+// requireSuccess waits for exit code 0 and returns the standard output.
+func (p *process) requireSuccess() string {
+	p.t.Helper()
+	require.Zero(p.t, p.waitForExit(), "%.200q printed %s%s", p.command.Args[1:], p.stdout.String(), p.stderr.String())
+	return p.stdout.String()
+}
+
+// requireFailure waits for exitFailure, with expectedText in the error message.
+func (p *process) requireFailure(expectedText string) {
+	p.t.Helper()
+	require.Equal(p.t, exitFailure, p.waitForExit(), "%.200q printed %s%s", p.command.Args[1:], p.stdout.String(), p.stderr.String())
+	require.Contains(p.t, p.stderr.String(), expectedText)
+}
+
+func (p *process) waitForOutput(expectedText string) {
+	p.t.Helper()
+	waitUntil(p.t, fmt.Sprintf("the output has %q", expectedText), func() bool { return strings.Contains(p.stdout.String(), expectedText) })
+}
+
+func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isSatisfied(); time.Sleep(pollInterval) {
+		require.True(t, time.Now().Before(deadline), "timed out waiting until %s", description)
+	}
+}
+
+type testNode struct {
+	*process
+	address, httpAddress, directory string
+}
+
+type testCluster struct {
+	t     *testing.T
+	nodes []*testNode
+	// addresses are those of the first nodes.
+	addresses []string
+	// credentialsDirectory is empty for plaintext.
+	credentialsDirectory string
+}
+
+// startCluster forms a cluster. It runs init first, which must wait for the nodes.
+func startCluster(t *testing.T, nodeCount int, credentialsDirectory string) *testCluster {
+	t.Helper()
+	c := &testCluster{t: t, addresses: allocateAddresses(nodeCount), credentialsDirectory: credentialsDirectory}
+	initialization := c.run("init")
+	for _, address := range c.addresses {
+		c.addNode(address)
+	}
+	initialization.requireSuccess()
+	return c
+}
+
+func (c *testCluster) getCredentials(role string) string {
+	if c.credentialsDirectory == "" {
+		return ""
+	}
+	return filepath.Join(c.credentialsDirectory, role+".pem")
+}
+
+func (c *testCluster) addNode(address string) *testNode {
+	added := &testNode{address: address, httpAddress: allocateAddresses(1)[0], directory: c.t.TempDir()}
+	c.nodes = append(c.nodes, added)
+	c.startNode(added)
+	return added
+}
+
+func (c *testCluster) startNode(node *testNode) {
+	node.process = c.run("node", "--data-dir", node.directory, "--listen", node.address, "--http", node.httpAddress,
+		"--join", strings.Join(c.addresses, ","), "--credentials", c.getCredentials("node"))
+}
+
+// run starts a command against the cluster, as the operator.
+func (c *testCluster) run(arguments ...string) *process {
+	c.t.Helper()
+	return startProcess(c.t, []string{clusterVariable + "=" + strings.Join(c.addresses, ","), credentialsVariable + "=" + c.getCredentials("operator")}, arguments...)
+}
+
+func decodeJSON[T any](t *testing.T, text string) (decoded T) {
+	t.Helper()
+	require.NoError(t, json.Unmarshal([]byte(text), &decoded), "text %q", text)
+	return decoded
+}
+
+func (c *testCluster) getStatus(flags ...string) wire.ClusterStatus {
+	c.t.Helper()
+	return decodeJSON[wire.ClusterStatus](c.t, c.run(append([]string{"status", "--json"}, flags...)...).requireSuccess())
+}
+
+// requireConvergence waits for a healthy cluster, and verifies it once.
+func (c *testCluster) requireConvergence() {
+	c.t.Helper()
+	require.True(c.t, c.getStatus("--wait").IsHealthy)
+	c.run("verify").requireSuccess()
+}
+
+func (c *testCluster) connect() *ringkv.Client {
+	c.t.Helper()
+	client, err := ringkv.Connect(c.t.Context(), ringkv.Config{Addresses: c.addresses, CredentialsFile: c.getCredentials("operator")})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = client.Close() }) // Tests check the writes that they depend on.
+	return client
+}
+
+func (c *testCluster) openWriter(name string) *ringkv.Writer {
+	c.t.Helper()
+	writer, err := c.connect().OpenWriter(c.t.Context(), name)
+	require.NoError(c.t, err)
+	return writer
+}
+
+// writeKeys saves keyCount keys under "data/", owned by name, and closes the writer.
+func (c *testCluster) writeKeys(name string, keyCount int) {
+	c.t.Helper()
+	writer := c.openWriter(name)
+	for index := range keyCount {
+		writer.PutAsync("data/"+strconv.Itoa(index), bytes.Repeat([]byte(strconv.Itoa(index)), index%500))
+	}
+	require.NoError(c.t, writer.Close())
+}
+
+// readAll returns the owner and the value of every key.
+func (c *testCluster) readAll() map[string][2]string {
+	c.t.Helper()
+	contents := map[string][2]string{}
+	for item, err := range c.connect().Scan(c.t.Context(), "") {
+		require.NoError(c.t, err)
+		contents[item.Key] = [2]string{item.Owner, string(item.Value)}
+	}
+	return contents
+}
+
+// startLoad writes counters to a few keys until the returned function is called.
+// That function requires that no write failed and that the last values are readable.
+func (c *testCluster) startLoad() (finish func()) {
+	writer := c.openWriter("load")
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	counters, errs := make([]int, 16), make([]error, 16)
+	for index := range counters {
+		group.Go(func() {
+			for ; errs[index] == nil && (ctx.Err() == nil || counters[index] == 0); time.Sleep(time.Millisecond) {
+				counters[index]++
+				_, errs[index] = writer.Put(c.t.Context(), "load/"+strconv.Itoa(index), []byte(strconv.Itoa(counters[index])))
+			}
+		})
+	}
+	return func() {
+		c.t.Helper()
+		cancel()
+		group.Wait()
+		contents := c.readAll()
+		for index, counter := range counters {
+			require.NoError(c.t, errs[index])
+			require.Equal(c.t, strconv.Itoa(counter), contents["load/"+strconv.Itoa(index)][1])
+		}
+	}
+}
+
+// fetchURL returns the status code and the body, or 0 and the error.
+func fetchURL(t *testing.T, client *http.Client, url string) (int, string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode, string(body)
+}

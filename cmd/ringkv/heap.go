@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	heapCheckInterval = 5 * time.Second
+	// heapHeadroomBytes is the garbage that a heap of intermediate size may accumulate.
+	heapHeadroomBytes          = 256 << 20
+	minGCPercent, maxGCPercent = 25, 100
+)
+
+// limitHeapGrowth lowers the garbage collector's target as the live heap grows,
+// until ctx ends. A large heap is mostly the index, which has no pointers, so a
+// collection costs little and the default of 100% would only double its memory.
+// Setting GOGC turns this off.
+func limitHeapGrowth(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for currentPercent := maxGCPercent; ctx.Err() == nil; time.Sleep(heapCheckInterval) {
+		metrics.Read(samples)
+		percent := int(min(max(100*heapHeadroomBytes/(samples[0].Value.Uint64()+1), minGCPercent), maxGCPercent))
+		if percent != currentPercent {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
+		}
+	}
+}

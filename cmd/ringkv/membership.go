@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// progressLineInterval is the least time between two lines about an unfinished command.
+const progressLineInterval = time.Second
+
+// runControllerCommand runs request until it is done. It shows a bar on a terminal
+// if the controller counts the remaining slots, and otherwise what it waits for.
+func runControllerCommand(ctx context.Context, client *admin.Client, request wire.Command) error {
+	bar := newProgressBar(string(request.Action))
+	defer bar.clear()
+	var slotCount int
+	var lastMessage string
+	var lastLineTime time.Time
+	_, err := client.RunCommand(ctx, request, func(remainingSlots int, message string) {
+		if slotCount = max(slotCount, remainingSlots); remainingSlots > 0 && isTerminal(os.Stderr) {
+			bar.update(int64(slotCount-remainingSlots), int64(slotCount))
+		} else if message != lastMessage && time.Since(lastLineTime) >= progressLineInterval {
+			lastMessage, lastLineTime = message, time.Now()
+			fmt.Fprintln(os.Stderr, "waiting:", message)
+		}
+	})
+	return err
+}
+
+func newInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Form a cluster, once, from the nodes in --cluster",
+		Long: `Form a cluster from the nodes in --cluster, which are their advertised addresses.
+It waits for them to listen, and returns when the cluster is healthy. Later nodes
+join by starting.`,
+		Args: requireArguments(0, 0),
+	}
+	cluster := newClusterFlags(command, 2*time.Minute, "the command")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			if err := client.InitCluster(ctx); err != nil {
+				return err
+			}
+			status, err := client.GetHealthyStatus(ctx)
+			if err != nil {
+				return fmt.Errorf("the cluster is formed: %w", err)
+			}
+			_, err = fmt.Printf("formed cluster %x with %d nodes\n", status.ClusterID, len(status.Nodes))
+			return err
+		})
+	}
+	return command
+}
+
+// newNodeActionCommand returns a command that applies action to the node at its argument.
+func newNodeActionCommand(name, summary string, action wire.Action, outcome string) *cobra.Command {
+	command := &cobra.Command{Use: name + " ADDRESS", Short: summary, Args: requireArguments(1, 1)}
+	cluster := newClusterFlags(command, noTimeout, "waiting; the cluster carries on with the change")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := admin.CheckAddresses(arguments); err != nil {
+			return err
+		}
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			// The node that is acted on may stop, and may be the only one in --cluster.
+			if err := client.DiscoverNodes(ctx); err != nil {
+				return err
+			}
+			err := runControllerCommand(ctx, client, wire.Command{Action: action, Address: arguments[0]})
+			if err == nil {
+				fmt.Println(arguments[0], outcome)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func newLeaveCommand() *cobra.Command {
+	return newNodeActionCommand("leave", "Hand a node's arc to its neighbors and remove it, running or not",
+		wire.ActionLeave, "has left the cluster")
+}
+
+func newMaintenanceCommand() *cobra.Command {
+	return newParentCommand("maintenance", "Take a node out of service for a while",
+		newNodeActionCommand("start", "Return once the node is safe to stop, and postpone its replacement",
+			wire.ActionStartMaintenance, "is safe to stop"),
+		newNodeActionCommand("stop", "Let the node vote, and be replaced, again",
+			wire.ActionStopMaintenance, "is out of maintenance"))
+}
+
+func newRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover --accept-data-loss",
+		Short: "Restart the ranges that lost a quorum for good",
+		Long: `Restart each range that lost a quorum from the best replica that is left. Saved
+writes may be lost, and deleted keys may return. Use it only if the missing nodes
+cannot come back. Without --accept-data-loss it lists the ranges and changes nothing.`,
+		Args: requireArguments(0, 0),
+	}
+	cluster := newClusterFlags(command, 2*time.Minute, "the command")
+	isAccepted := command.Flags().Bool("accept-data-loss", false, "accept that saved writes may be lost")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			reply, err := client.RunCommand(ctx, wire.Command{Action: wire.ActionRecover, IsDryRun: !*isAccepted}, nil)
+			if err == nil {
+				printRecovery(reply, *isAccepted)
+			}
+			if !*isAccepted {
+				return errors.Join(err, errors.New("nothing was changed: recovery requires --accept-data-loss"))
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func printRecovery(reply *wire.CommandReply, isApplied bool) {
+	verb := "would restart"
+	if isApplied {
+		verb = "restarted"
+	}
+	for _, recovered := range reply.Recovered {
+		fmt.Printf("slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, verb, recovered.Source, recovered.Loss)
+	}
+	if reply.Message != "" {
+		fmt.Println(reply.Message)
+	} else if len(reply.Recovered) == 0 {
+		fmt.Println("no range needs recovery")
+	}
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/server"
+)
+
+func newNodeCommand() *cobra.Command {
+	var config server.Config
+	var logging logFlags
+	var credentialsPath string
+	command := &cobra.Command{
+		Use:   "node --data-dir DIR --listen HOST:PORT --join HOST:PORT,...",
+		Short: "Run a storage node",
+		Long: `Run a storage node. A new node joins the cluster of the --join addresses, or
+waits for "ringkv init" if they have not formed one. SIGTERM and SIGINT drain the
+node and stop it.`,
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Logger, err = logging.newLogger(); err != nil {
+				return err
+			}
+			if config.Credentials, err = security.Load(credentialsPath, config.Logger); err != nil {
+				return err
+			}
+			return runNode(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the node's data; created if absent")
+	flags.StringVar(&config.ListenAddress, "listen", defaultClusterAddress, "`HOST:PORT` for clients and other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that identifies this node and that others connect to (default --listen)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT,...` of nodes of the cluster")
+	flags.StringVar(&config.Rack, "rack", "", "`NAME` of the failure domain; a range's replicas go to different racks")
+	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for the status page, /metrics, /health, /ready and /debug/pprof/")
+	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")
+	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
+	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
+	addCredentialsFlag(flags, &credentialsPath)
+	addInsecureFlag(flags, &config.IsInsecure)
+	logging.register(flags)
+	markRequired(command, "data-dir")
+	return command
+}
+
+func runNode(ctx context.Context, config server.Config) error {
+	running, err := server.Start(config)
+	if err != nil {
+		return err
+	}
+	go limitHeapGrowth(ctx)
+	config.Logger.Info("node started", "listen", config.ListenAddress, "data_dir", config.DataDirectory, "version", formatVersion())
+	select {
+	case <-ctx.Done():
+		config.Logger.Info("draining")
+		running.Drain()
+	case err = <-running.Failures():
+		if errors.Is(err, controller.ErrRemoved) {
+			config.Logger.Info("the node has left the cluster; its data directory can be deleted")
+			err = nil
+		}
+	}
+	return errors.Join(err, running.Close())
+}

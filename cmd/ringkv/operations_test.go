@@ -1,0 +1,154 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+)
+
+func TestPausedQuorumRefusesWritesAndViewsReportLag(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	writer := cluster.openWriter("zone")
+	_, err := writer.Put(t.Context(), "key", []byte("saved"))
+	require.NoError(t, err)
+	view, err := cluster.connect().NewView(ringkv.ViewConfig{})
+	require.NoError(t, err)
+	require.NoError(t, view.Watch(t.Context(), "key"))
+	time.Sleep(1500 * time.Millisecond)
+	require.Less(t, view.Lag(), time.Second, "the lag of an idle key")
+
+	cluster.nodes[0].sendSignal(syscall.SIGSTOP)
+	cluster.nodes[1].sendSignal(syscall.SIGSTOP)
+	verification, status := cluster.run("verify", "--json"), cluster.run("status")
+	time.Sleep(100 * time.Millisecond) // SIGSTOP is asynchronous.
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = writer.Put(ctx, "key", []byte("unacknowledged"))
+	require.Error(t, err)
+	<-ctx.Done()
+	item, isWatched := view.Get("key")
+	require.True(t, isWatched)
+	require.Equal(t, "saved", string(item.Value))
+	require.Greater(t, item.Lag, 1900*time.Millisecond)
+	require.Contains(t, status.requireSuccess(), "NOT HEALTHY")
+	require.Equal(t, exitNegative, verification.waitForExit())
+	require.False(t, decodeJSON[admin.Verification](t, verification.stdout.String()).IsIdentical)
+
+	cluster.nodes[0].sendSignal(syscall.SIGCONT)
+	cluster.nodes[1].sendSignal(syscall.SIGCONT)
+	_, err = writer.Put(t.Context(), "key", []byte("healed"))
+	require.NoError(t, err)
+	cluster.requireConvergence()
+	require.Equal(t, "healed\n", cluster.run("get", "key").requireSuccess())
+}
+
+func TestRollingRestartAndVerifyUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4, "")
+	finishLoad := cluster.startLoad()
+	for index, node := range cluster.nodes {
+		if index == 0 {
+			require.Contains(t, cluster.run("maintenance", "start", node.address).requireSuccess(), "safe to stop")
+		}
+		node.sendSignal(syscall.SIGTERM)
+		node.requireSuccess()
+		cluster.startNode(node)
+		if index == 0 {
+			cluster.run("maintenance", "stop", node.address).requireSuccess()
+		}
+		cluster.requireConvergence()
+	}
+	finishLoad()
+}
+
+func TestJoinAndLeaveUnderLoad(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4, "")
+	cluster.writeKeys("zone", 1000)
+	finishLoad := cluster.startLoad()
+	cluster.addNode(allocateAddresses(1)[0])
+	waitUntil(t, "the new node has joined", func() bool { return len(cluster.getStatus().Nodes) == 5 })
+
+	running, stopped := cluster.nodes[0], cluster.nodes[1]
+	cluster.run("leave", running.address, "--cluster", running.address).requireSuccess()
+	running.requireSuccess()
+	cluster.requireConvergence()
+	stopped.kill()
+	cluster.run("leave", stopped.address).requireSuccess()
+	cluster.requireConvergence()
+	require.Len(t, cluster.getStatus().Nodes, 3)
+
+	cluster.run("leave", cluster.nodes[2].address).requireFailure("refused")
+	cluster.run("leave", allocateAddresses(1)[0]).requireFailure("is not a node of the cluster")
+	finishLoad()
+	require.Len(t, cluster.readAll(), 1016)
+}
+
+func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	cluster.writeKeys("zone", 100)
+	cluster.requireConvergence()
+	expected := cluster.readAll()
+	for _, lost := range cluster.nodes[1:] {
+		lost.kill()
+	}
+	for _, lost := range cluster.nodes[1:] {
+		require.NoError(t, os.RemoveAll(lost.directory))
+		cluster.startNode(lost)
+	}
+	cluster.run("recover").requireFailure("--accept-data-loss")
+	require.Contains(t, cluster.run("recover", "--accept-data-loss").requireSuccess(), "restarted from "+cluster.nodes[0].address)
+	cluster.requireConvergence()
+	require.Equal(t, expected, cluster.readAll())
+	cluster.run("put", "--writer", "zone", "data/1", "after recovery").requireSuccess()
+}
+
+func TestHTTPEndpoints(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	cluster.writeKeys("zone", 100)
+	fetch := func(address, path string) string {
+		var body string
+		waitUntil(t, path+" succeeds", func() bool {
+			var statusCode int
+			statusCode, body = fetchURL(t, http.DefaultClient, "http://"+address+path)
+			return statusCode == http.StatusOK
+		})
+		return body
+	}
+	for path, expectedText := range map[string]string{"/health": "ok", "/ready": "ok", "/": cluster.addresses[2], "/debug/pprof/": "heap"} {
+		require.Contains(t, fetch(cluster.nodes[0].httpAddress, path), expectedText)
+	}
+	agentAddresses := allocateAddresses(2)
+	cluster.run("agent", "--listen", agentAddresses[0], "--http", agentAddresses[1])
+	fetch(agentAddresses[1], "/ready")
+	exported := fetch(cluster.nodes[0].httpAddress, "/metrics") + fetch(agentAddresses[1], "/metrics")
+	require.Regexp(t, `\nringkv_peer_sent_bytes_total [1-9]`, exported)
+	for _, path := range []string{"../../deploy/alerts.yaml", "../../deploy/dashboard.json"} {
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, name := range regexp.MustCompile(`ringkv_\w+`).FindAllString(string(text), -1) {
+			if name != "ringkv_credential_expiry_timestamp_seconds" {
+				require.Contains(t, exported, "\n"+name+" ", "%s uses a metric that is not exported", path)
+			}
+		}
+	}
+
+	unjoined := allocateAddresses(2)
+	cluster.run("node", "--data-dir", t.TempDir(), "--listen", unjoined[0], "--http", unjoined[1])
+	fetch(unjoined[1], "/health")
+	statusCode, body := fetchURL(t, http.DefaultClient, "http://"+unjoined[1]+"/ready")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, "not joined")
+}

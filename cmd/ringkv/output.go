@@ -1,0 +1,58 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+)
+
+// printJSON prints value as one line.
+func printJSON(value any) error { return json.NewEncoder(os.Stdout).Encode(value) }
+
+func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
+
+// quoteUnprintable returns text, or its Go string literal if text has control
+// characters or invalid UTF-8, or could be mistaken for such a literal.
+func quoteUnprintable(text string) string {
+	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
+
+// progressBar shows a percentage and the remaining time on standard error, if that is a terminal.
+type progressBar struct {
+	bar *progressbar.ProgressBar
+}
+
+const progressStepCount = 1000
+
+func newProgressBar(description string) progressBar {
+	return progressBar{progressbar.NewOptions(progressStepCount,
+		progressbar.OptionSetWriter(os.Stderr),
+		progressbar.OptionSetVisibility(isTerminal(os.Stderr)),
+		progressbar.OptionSetDescription(description),
+		progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionClearOnFinish(),
+	)}
+}
+
+// update shows that done of total is finished. A failure to draw is ignored.
+func (p progressBar) update(done, total int64) {
+	if total > 0 {
+		_ = p.bar.Set(min(progressStepCount-1, int(progressStepCount*float64(done)/float64(total))))
+	}
+}
+
+// clear removes the bar from the terminal.
+func (p progressBar) clear() { _ = p.bar.Finish() }

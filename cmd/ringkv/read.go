@@ -1,0 +1,195 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	watchPollInterval = 10 * time.Millisecond
+	defaultViewBytes  = 1 << 30
+)
+
+// itemJSON is the --json form of an item. A key or value that is not valid UTF-8
+// appears in its base64 field instead.
+type itemJSON struct {
+	Key             *string `json:"key,omitempty"`
+	KeyBase64       []byte  `json:"key_base64,omitempty"`
+	Value           *string `json:"value,omitempty"`
+	ValueBase64     []byte  `json:"value_base64,omitempty"`
+	Found           bool    `json:"found"`
+	Version         string  `json:"version"`
+	Owner           string  `json:"owner"`
+	LagMilliseconds float64 `json:"lag_ms"`
+}
+
+func splitByEncoding(data string) (text *string, binary []byte) {
+	if utf8.ValidString(data) {
+		return &data, nil
+	}
+	return nil, []byte(data)
+}
+
+// writeItem writes one line: JSON, or the key, a tab and the value. A deleted key has no tab.
+func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
+	switch {
+	case isJSON:
+		encoded := itemJSON{Found: item.Found, Version: item.Version.String(), Owner: item.Owner, LagMilliseconds: float64(item.Lag.Microseconds()) / 1000}
+		encoded.Key, encoded.KeyBase64 = splitByEncoding(item.Key)
+		if item.Found {
+			encoded.Value, encoded.ValueBase64 = splitByEncoding(string(item.Value))
+		}
+		err = json.NewEncoder(output).Encode(encoded)
+	case item.Found:
+		_, err = fmt.Fprintf(output, "%s\t%s\n", quoteUnprintable(item.Key), quoteUnprintable(string(item.Value)))
+	default:
+		_, err = fmt.Fprintf(output, "%s (deleted)\n", quoteUnprintable(item.Key))
+	}
+	return err
+}
+
+func printLagOnTerminal(lag time.Duration) {
+	if isTerminal(os.Stdout) {
+		fmt.Fprintln(os.Stderr, "lag", lag.Round(10*time.Microsecond))
+	}
+}
+
+func newGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY",
+		Short: "Print the value of a key; exit with 1 if it is absent",
+		Args:  requireArguments(1, 1),
+	}
+	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "the read"), addJSONFlag(command)
+	isRaw := command.Flags().Bool("raw", false, "print exactly the value's bytes, with no newline")
+	command.MarkFlagsMutuallyExclusive("json", "raw")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx, cancel := cluster.withTimeout(command.Context())
+		defer cancel()
+		return cluster.runClient(ctx, func(client *ringkv.Client) error {
+			item, err := client.Get(ctx, arguments[0])
+			if err == nil {
+				err = printValue(item, *isJSON, *isRaw)
+			}
+			if err == nil && !item.Found {
+				return errNegativeAnswer
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func printValue(item ringkv.Item, isJSON, isRaw bool) (err error) {
+	switch {
+	case isJSON:
+		return writeItem(os.Stdout, item, true)
+	case !item.Found:
+		_, err = fmt.Fprintf(os.Stderr, "key %q is absent\n", item.Key)
+	case isRaw:
+		_, err = os.Stdout.Write(item.Value)
+		return err
+	case isTerminal(os.Stdout):
+		_, err = fmt.Println(quoteUnprintable(string(item.Value)))
+	default:
+		_, err = fmt.Printf("%s\n", item.Value)
+	}
+	printLagOnTerminal(item.Lag)
+	return err
+}
+
+func newScanCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scan PREFIX",
+		Short: "Print the keys under a prefix, with their values",
+		Args:  requireArguments(1, 1),
+	}
+	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "connecting"), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
+			return printPrefix(command.Context(), client, arguments[0], *isJSON)
+		})
+	}
+	return command
+}
+
+func printPrefix(ctx context.Context, client *ringkv.Client, prefix string, isJSON bool) error {
+	output := bufio.NewWriter(os.Stdout)
+	var highestLag time.Duration
+	for item, err := range client.Scan(ctx, prefix) {
+		if err == nil {
+			err = writeItem(output, item, isJSON)
+		}
+		if err != nil {
+			return errors.Join(err, output.Flush())
+		}
+		highestLag = max(highestLag, item.Lag)
+	}
+	defer printLagOnTerminal(highestLag)
+	return output.Flush()
+}
+
+func newWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch PREFIX",
+		Short: "Print the keys under a prefix, then their changes",
+		Long: `Print the keys under a prefix, then their changes until SIGINT or SIGTERM. A key
+that changes faster than it is printed appears with its newest value only.`,
+		Args: requireArguments(1, 1),
+	}
+	cluster, isJSON := newClusterFlags(command, time.Minute, "connecting, and for loading the prefix"), addJSONFlag(command)
+	maxBytes := int64(defaultViewBytes)
+	command.Flags().Var(newByteCountValue(&maxBytes), "max-bytes", "memory limit for the watched keys and values")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
+			view, err := client.NewView(ringkv.ViewConfig{MaxBytes: maxBytes})
+			if err != nil {
+				return err
+			}
+			loadContext, cancel := cluster.withTimeout(command.Context())
+			defer cancel()
+			if err := view.WatchPrefix(loadContext, arguments[0]); err != nil {
+				return err
+			}
+			return printChanges(command.Context(), view, *isJSON)
+		})
+	}
+	return command
+}
+
+// printChanges prints until ctx ends, and reports when the lag crosses 1 s in either direction.
+func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
+	output := bufio.NewWriter(os.Stdout)
+	ticker := time.NewTicker(watchPollInterval)
+	defer ticker.Stop()
+	for isStale := false; ; {
+		for item := range view.Changes() {
+			if err := writeItem(output, item, isJSON); err != nil {
+				return err
+			}
+		}
+		if err := output.Flush(); err != nil {
+			return err
+		}
+		if lag := view.Lag(); (lag > time.Second) != isStale {
+			isStale = !isStale
+			fmt.Fprintln(os.Stderr, "lag", lag.Round(time.Millisecond))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+		}
+	}
+}

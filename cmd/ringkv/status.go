@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const maxPrintedProblems = 20
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes and ranges, and what is wrong",
+		Long: `Show the nodes, the ranges that are not in their final state, and what is wrong.
+Healthy means that every range has 3 voters, no change is under way, and every
+voter and controller replica answered after this request began, intact and caught up.`,
+		Args: requireArguments(0, 0),
+	}
+	cluster, isJSON := newClusterFlags(command, 30*time.Second, "the command"), addJSONFlag(command)
+	showsAllRanges := command.Flags().Bool("ranges", false, "list every range")
+	waitsUntilHealthy := command.Flags().Bool("wait", false, "wait until the cluster is healthy, and fail at --timeout")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			getStatus := client.GetStatus
+			if *waitsUntilHealthy {
+				getStatus = client.GetHealthyStatus
+			}
+			status, err := getStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				return printJSON(status)
+			}
+			return printStatus(status, *showsAllRanges)
+		})
+	}
+	return command
+}
+
+// printTable prints rows with their tab-separated cells aligned. An empty row starts a new table.
+func printTable(rows []string) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	if _, err := fmt.Fprintln(table, strings.Join(rows, "\n")); err != nil {
+		return err
+	}
+	return table.Flush()
+}
+
+func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
+	health := "NOT HEALTHY"
+	if status.IsHealthy {
+		health = "healthy"
+	}
+	fmt.Printf("%s: %d nodes, %d ranges, ring version %d\n", health, len(status.Nodes), len(status.Ranges), status.RingVersion)
+	for index, problem := range status.Problems {
+		if index == maxPrintedProblems {
+			fmt.Printf("  and %d more; see --json\n", len(status.Problems)-index)
+			break
+		}
+		fmt.Println("  -", quoteUnprintable(problem))
+	}
+	rows := []string{"", "NODE\tSTATE\tRACK\tSHARE\tSTORED\tFREE\tLAG\tCONTROLLER"}
+	for _, member := range status.Nodes {
+		rows = append(rows, formatNodeRow(member, status.Leader))
+	}
+	rangeRows := []string{"", "SLOTS\tVOTERS\tLEARNERS"}
+	for _, current := range status.Ranges {
+		if showsAllRanges || admin.GetRangeCondition(current) != admin.RangeSettled {
+			rangeRows = append(rangeRows, formatRangeRow(current))
+		}
+	}
+	if len(rangeRows) > 2 {
+		rows = append(rows, rangeRows...)
+	}
+	return printTable(rows)
+}
+
+func formatNodeRow(member wire.NodeStatus, leader string) string {
+	report := "-\t-\t-"
+	if member.HasAnswered {
+		report = fmt.Sprintf("%s\t%s\t%v", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes), member.Lag.Round(time.Millisecond))
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", quoteUnprintable(member.Address), admin.DescribeNodeState(member), quoteUnprintable(member.Rack),
+		100*float64(member.SlotCount)/ring.SlotCount, report, admin.DescribeControllerRole(member, leader))
+}
+
+func formatRangeRow(current wire.RangeStatus) string {
+	learners := make([]string, len(current.Learners))
+	for index, address := range current.Learners {
+		learners[index] = address
+		for _, progress := range current.Copies {
+			if progress.Address == address {
+				learners[index] += fmt.Sprintf(" (%s left)", formatBytes(progress.RemainingBytes))
+			}
+		}
+	}
+	return fmt.Sprintf("%d-%d\t%s\t%s", current.FirstSlot, current.LastSlot,
+		quoteUnprintable(strings.Join(current.Voters, " ")), quoteUnprintable(strings.Join(learners, " ")))
+}

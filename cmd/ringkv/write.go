@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// writeFlags holds the flags of put and delete.
+type writeFlags struct {
+	cluster                  *clusterFlags
+	writerName               string
+	isForced, takesOwnership bool
+}
+
+func newWriteFlags(command *cobra.Command) *writeFlags {
+	write := &writeFlags{cluster: newClusterFlags(command, defaultRequestTimeout, "the write")}
+	flags := command.Flags()
+	flags.StringVar(&write.writerName, "writer", "", "`NAME` of the writer that owns the key")
+	flags.BoolVar(&write.isForced, "force", false, "use the name even if a live process holds it, which fences that process")
+	flags.BoolVar(&write.takesOwnership, "take-ownership", false, "take the key even if it was released or another writer owns it")
+	markRequired(command, "writer")
+	return write
+}
+
+// writeKey runs write as the named writer, and prints the saved version.
+func (f *writeFlags) writeKey(ctx context.Context, key string, write func(context.Context, *ringkv.Writer) (ringkv.Version, error)) error {
+	// Opening a writer fences its predecessor, so invalid input must fail before that.
+	if len(key) > record.MaxKeyBytes {
+		return fmt.Errorf("the key is too large: %d bytes, limit %d", len(key), record.MaxKeyBytes)
+	}
+	ctx, cancel := f.cluster.withTimeout(ctx)
+	defer cancel()
+	return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
+		if err := f.checkNameFree(ctx); err != nil {
+			return err
+		}
+		writer, err := client.OpenWriter(ctx, f.writerName)
+		if err != nil {
+			return err
+		}
+		if f.takesOwnership {
+			if _, err := writer.Acquire(ctx, key, ringkv.Force()); err != nil {
+				return err
+			}
+		}
+		saved, err := write(ctx, writer)
+		if errors.Is(err, ringkv.ErrNotOwner) {
+			return fmt.Errorf("%w; --take-ownership takes the key", err)
+		}
+		if err == nil {
+			_, err = fmt.Println(saved)
+		}
+		return err
+	})
+}
+
+func (f *writeFlags) checkNameFree(ctx context.Context) error {
+	if f.isForced {
+		return nil
+	}
+	return f.cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
+		return checkWritersIdle(ctx, client, map[string]bool{f.writerName: true})
+	})
+}
+
+// checkWritersIdle returns an error if a live process holds one of names.
+func checkWritersIdle(ctx context.Context, client *admin.Client, names map[string]bool) error {
+	connected, err := client.FilterConnectedWriters(ctx, names)
+	if err != nil {
+		return err
+	}
+	if len(connected) > 0 {
+		return fmt.Errorf("a live process holds the writer name %q; --force fences it", connected[0])
+	}
+	return nil
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put --writer NAME KEY VALUE",
+		Short: "Save a value and print its version",
+		Args:  requireArguments(1, 2),
+	}
+	write := newWriteFlags(command)
+	valuePath := command.Flags().String("value-file", "", "read the value from `FILE` instead of VALUE; - is standard input")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		value, err := readValue(arguments[1:], *valuePath)
+		if err != nil {
+			return err
+		}
+		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
+			return writer.Put(ctx, arguments[0], value)
+		})
+	}
+	return command
+}
+
+func readValue(arguments []string, path string) ([]byte, error) {
+	if (path == "") == (len(arguments) == 0) {
+		return nil, errors.New("expected either a VALUE argument or --value-file")
+	}
+	if path == "" {
+		return []byte(arguments[0]), nil
+	}
+	input := os.Stdin
+	if path != "-" {
+		var err error
+		if input, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer func() { _ = input.Close() }() // The file is only read.
+	}
+	value, err := io.ReadAll(io.LimitReader(input, record.MaxValueBytes+1))
+	if len(value) > record.MaxValueBytes {
+		return nil, fmt.Errorf("the value in %s is too large: the limit is %d bytes", input.Name(), record.MaxValueBytes)
+	}
+	return value, err
+}
+
+func newDeleteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete --writer NAME KEY",
+		Short: "Delete a key and print the version of the deletion",
+		Args:  requireArguments(1, 1),
+	}
+	write := newWriteFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
+			return writer.Delete(ctx, arguments[0])
+		})
+	}
+	return command
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+)
+
+func newWriterCommand() *cobra.Command {
+	return newParentCommand("writer", "List or retire writer names", newWriterListCommand(), newWriterRetireCommand())
+}
+
+func newWriterListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list",
+		Short: "Show each writer name, its epoch, and whether a process holds it",
+		Args:  requireArguments(0, 0),
+	}
+	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "the command"), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			writers, err := client.ListWriters(ctx)
+			if err != nil {
+				return err
+			}
+			if *isJSON {
+				return printJSON(map[string]any{"writers": writers})
+			}
+			rows := []string{"NAME\tEPOCH\tSTATE"}
+			for _, listed := range writers {
+				rows = append(rows, fmt.Sprintf("%s\t%d\t%s", quoteUnprintable(listed.Name), listed.Epoch, describeWriter(listed)))
+			}
+			return printTable(rows)
+		})
+	}
+	return command
+}
+
+func describeWriter(listed admin.WriterState) string {
+	switch {
+	case listed.IsRetired:
+		return "retired"
+	case listed.IsConnected:
+		return "connected"
+	default:
+		return "idle"
+	}
+}
+
+func newWriterRetireCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retire NAME",
+		Short: "Fence a writer name for good and release its keys",
+		Long: `Fence a writer name for good, and release its keys with their values, so that any
+writer can acquire them. Repeat the command if it was interrupted.`,
+		Args: requireArguments(1, 1),
+	}
+	cluster := newClusterFlags(command, 10*time.Minute, "the command")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			if err := client.DiscoverNodes(ctx); err != nil {
+				return err
+			}
+			releasedCount, err := client.RetireWriter(ctx, arguments[0])
+			if err == nil {
+				fmt.Printf("retired writer %q and released %d keys\n", arguments[0], releasedCount)
+			}
+			return err
+		})
+	}
+	return command
+}

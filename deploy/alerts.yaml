@@ -1,0 +1,72 @@
+# Prometheus alert rules. They expect the nodes to be scraped as the job "ringkv".
+groups:
+  - name: ringkv
+    rules:
+      - alert: RingkvRangeUnavailable
+        expr: max(ringkv_cluster_unavailable_ranges) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Ranges have fewer than 2 voters and refuse writes."
+          description: "Run ringkv status, and restart the missing nodes."
+      - alert: RingkvRangeDegraded
+        expr: max(ringkv_cluster_degraded_ranges) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Ranges have had only 2 voters for 15 minutes."
+          description: "Run ringkv status. A replacement may lack disk space, or a node may still be in maintenance."
+      - alert: RingkvNodeDown
+        expr: up{job="ringkv"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          description: "Restart it before --replace-after to avoid a copy of its arc."
+      - alert: RingkvReplicaLag
+        expr: ringkv_lag_seconds > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lags by more than 1 s."
+          description: "Check its network and the disks of its neighbors."
+      - alert: RingkvViewLag
+        expr: ringkv_client_view_lag_seconds > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reads on {{ $labels.instance }} lag by more than 1 s."
+          description: "Check that it can reach the storage nodes."
+      - alert: RingkvWritesFail
+        expr: rate(ringkv_client_failed_writes_total[5m]) > 0.01 * rate(ringkv_client_saved_writes_total[5m])
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the writes of {{ $labels.instance }} fail."
+          description: "The application's errors name the cause."
+      - alert: RingkvDiskFull
+        expr: ringkv_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because its disk is full."
+          description: "Free space or add nodes."
+      - alert: RingkvDiskLow
+        expr: ringkv_disk_free_bytes < 0.5 * ringkv_live_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too little space to take over part of a neighbor's arc."
+          description: "Add nodes."
+      - alert: RingkvCorruptValues
+        expr: increase(ringkv_repaired_values_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} repaired corrupt values."
+          description: "Run ringkv verify, and check or replace its disk."
+      - alert: RingkvCredentialExpires
+        expr: ringkv_credential_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires within 30 days."
+          description: "Renew it with ringkv credentials issue."

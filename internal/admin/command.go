@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// commandHedgeDelay is the wait for a node before a repeatable command goes to the next one too.
+const commandHedgeDelay = 700 * time.Millisecond
+
+const maxDiscoveredAddresses = 8
+
+// RunCommand repeats command until the controller reports that it is done, and
+// returns the last reply. onProgress, if not nil, learns why each earlier attempt was not the last.
+func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgress func(remainingSlots int, message string)) (*wire.CommandReply, error) {
+	var reply *wire.CommandReply
+	err := retryUntilDone(ctx, func() (err error) {
+		remainingSlots := 0
+		if reply, err = c.sendCommand(ctx, command); err == nil && !reply.IsDone {
+			remainingSlots, err = reply.RemainingSlots, errors.New(reply.Message)
+		}
+		if err != nil && onProgress != nil && !isPermanent(err) {
+			onProgress(remainingSlots, err.Error())
+		}
+		return err
+	})
+	return reply, err
+}
+
+// sendCommand returns the first successful or final reply. It starts at the node
+// that answered last, and tries each other node once if that one fails or is slow.
+func (c *Client) sendCommand(ctx context.Context, command wire.Command) (*wire.CommandReply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type attempt struct {
+		index int
+		reply *wire.CommandReply
+		err   error
+	}
+	attempts := make(chan attempt, len(c.addresses))
+	firstIndex := int(c.preferredIndex.Load())
+	var errs []error
+	for startedCount := 0; len(errs) < len(c.addresses); {
+		var hedge <-chan time.Time
+		if startedCount < len(c.addresses) {
+			index := (firstIndex + startedCount) % len(c.addresses)
+			go func() {
+				reply, err := c.sendCommandTo(ctx, c.addresses[index], command)
+				attempts <- attempt{index, reply, err}
+			}()
+			startedCount++
+			// A second recovery beside a slow one could discard more data.
+			if command.Action != wire.ActionRecover {
+				hedge = time.After(commandHedgeDelay)
+			}
+		}
+		select {
+		case <-hedge:
+		case finished := <-attempts:
+			if finished.err == nil || errors.Is(finished.err, ErrRefused) {
+				c.preferredIndex.Store(int64(finished.index))
+				return finished.reply, finished.err
+			}
+			errs = append(errs, finished.err)
+		}
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (c *Client) sendCommandTo(ctx context.Context, address string, command wire.Command) (*wire.CommandReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reply, err := callNode[*wire.CommandReply](ctx, c, address, &command)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Status == wire.StatusOK:
+		return reply, nil
+	case reply.Status == wire.StatusInvalid:
+		return nil, fmt.Errorf("%s %w: %s", command.Action, ErrRefused, reply.Message)
+	case reply.Message != "":
+		return nil, fmt.Errorf("node %s: %s", address, reply.Message)
+	default:
+		return nil, checkStatus(address, reply.Status)
+	}
+}
+
+// InitCluster forms a cluster from the client's addresses, and waits for them to
+// listen. It fails with ErrRefused if one of them is in a cluster already.
+func (c *Client) InitCluster(ctx context.Context) error {
+	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1}
+	_, err := c.RunCommand(ctx, command, nil)
+	return err
+}
+
+// GetStatus returns the state of the cluster. It asks each node at most once.
+func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
+	reply, err := c.sendCommand(ctx, wire.Command{Action: wire.ActionStatus})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Cluster == nil {
+		return nil, fmt.Errorf("the reply has no status: %s", reply.Message)
+	}
+	return reply.Cluster, nil
+}
+
+// GetHealthyStatus waits for a healthy status. When ctx ends, its error lists the problems.
+func (c *Client) GetHealthyStatus(ctx context.Context) (status *wire.ClusterStatus, err error) {
+	err = retryUntilDone(ctx, func() (err error) {
+		if status, err = c.GetStatus(ctx); err == nil && !status.IsHealthy {
+			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Problems, "; "))
+		}
+		return err
+	})
+	return status, err
+}
+
+// DiscoverNodes adds the nodes that are up to the client's addresses. No other
+// call may be under way.
+func (c *Client) DiscoverNodes(ctx context.Context) error {
+	currentRing, err := c.GetRing(ctx)
+	if err != nil {
+		return err
+	}
+	for _, member := range currentRing.Nodes {
+		if member.State == ring.NodeUp && len(c.addresses) < maxDiscoveredAddresses && !slices.Contains(c.addresses, member.Address) {
+			c.addresses = append(slices.Clip(c.addresses), member.Address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+const (
+	maxConcurrentReleases = 64
+	// listTimeout bounds the wait for one page of a writer's keys.
+	listTimeout = 10 * time.Second
+)
+
+// RetireWriter fences name for good, releases its keys with their newest values,
+// and returns their number. Repeating it finishes an interrupted call.
+func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
+	listed, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
+	if err != nil {
+		return 0, err
+	}
+	if !slices.ContainsFunc(listed.Writers, func(status wire.WriterStatus) bool { return status.Name == name }) {
+		return 0, fmt.Errorf("no writer was ever opened with the name %q", name)
+	}
+	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionRetireWriter, Name: name}, nil)
+	if err != nil {
+		return 0, err
+	}
+	var connections *session.Session
+	c.loop.Call(func() {
+		connections = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: c.addresses})
+	})
+	defer c.loop.Call(connections.Close)
+	retired, err := c.openRetiredWriter(ctx, connections, name, reply.Epoch)
+	if err != nil {
+		return 0, fmt.Errorf("fence writer %q: %w", name, err)
+	}
+	defer c.loop.Call(retired.Close)
+	keys, err := awaitOnLoop(ctx, c, func(done func([]string, error)) { retired.ListKeys("", listTimeout, done) })
+	if err != nil {
+		return 0, fmt.Errorf("list the keys of writer %q: %w", name, err)
+	}
+	var releasedCount atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentReleases)
+	for _, key := range keys {
+		group.Go(func() error {
+			switch err := c.releaseKey(ctx, retired, key); {
+			case err == nil:
+				releasedCount.Add(1)
+			case !errors.Is(err, writer.ErrNotOwner):
+				return fmt.Errorf("release key %q: %w", key, err)
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return releasedCount.Load(), err
+}
+
+func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Session, name string, epoch uint64) (*writer.Writer, error) {
+	err := retryUntilDone(ctx, func() (err error) {
+		c.loop.Call(func() {
+			if connections.GetRing() == nil {
+				err = errors.New("no node has sent the ring")
+			}
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return awaitOnLoop(ctx, c, func(done func(*writer.Writer, error)) {
+		writer.NewDispatcher(writer.Config{Loop: c.loop, Session: connections}).OpenWriter(name, writer.Options{Epoch: epoch}, done)
+	})
+}
+
+// releaseKey fails with writer.ErrNotOwner if key has passed to another owner.
+func (c *Client) releaseKey(ctx context.Context, retired *writer.Writer, key string) error {
+	resumed, err := c.submitOperation(ctx, retired, &writer.Operation{Kind: writer.KindResume, Key: key})
+	if err != nil {
+		return err
+	}
+	release := &writer.Operation{Kind: writer.KindDelete, Key: key}
+	if newest := resumed.Acquired; newest.IsLive() {
+		release.Kind, release.Value, release.IsCompressed = writer.KindRelease, newest.Value, newest.Compressed
+	}
+	_, err = c.submitOperation(ctx, retired, release)
+	return err
+}
+
+func (c *Client) submitOperation(ctx context.Context, target *writer.Writer, operation *writer.Operation) (writer.Result, error) {
+	return awaitOnLoop(ctx, c, func(done func(writer.Result, error)) {
+		operation.Handler = writer.HandlerFunc(func(result writer.Result) { done(result, result.Err) })
+		target.Submit(operation)
+	})
+}
+
+// awaitOnLoop runs start on the loop, and returns what it passes to done, at most once.
+func awaitOnLoop[T any](ctx context.Context, client *Client, start func(done func(T, error))) (T, error) {
+	var none T
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	var result T
+	errs := make(chan error, 1)
+	client.loop.Post(func() {
+		start(func(value T, err error) {
+			result = value
+			errs <- err
+		})
+	})
+	select {
+	case err := <-errs:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}

@@ -1,0 +1,170 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	maxConcurrentRanges = 32
+	// maxVerifyAttempts bounds the restarts of a verification whose ring changed under it.
+	maxVerifyAttempts = 3
+	// scrubProbeInterval is how often a node must prove that it is alive during a scrub.
+	scrubProbeInterval = 10 * time.Second
+)
+
+// VerifyOptions configures Verify.
+type VerifyOptions struct {
+	// IsQuick compares digests and reads no values.
+	IsQuick bool
+	// OnProgress, if set, is called as ranges finish.
+	OnProgress func(finishedRangeCount, rangeCount int64)
+}
+
+// Verification is the result of Verify.
+type Verification struct {
+	// IsIdentical means that every range has 3 reachable, intact and equal replicas.
+	IsIdentical bool                `json:"identical"`
+	KeyCount    int64               `json:"key_count"`
+	LiveBytes   int64               `json:"live_bytes"`
+	Ranges      []RangeVerification `json:"ranges"`
+}
+
+// RangeVerification is the result for one range.
+type RangeVerification struct {
+	FirstSlot   ring.Slot `json:"first_slot"`
+	LastSlot    ring.Slot `json:"last_slot"`
+	Voters      []string  `json:"voters"`
+	IsIdentical bool      `json:"identical"`
+	KeyCount    int64     `json:"key_count"`
+	LiveBytes   int64     `json:"live_bytes"`
+	// DifferingKeys and CorruptKeys are samples.
+	DifferingKeys   []string `json:"differing_keys,omitempty"`
+	CorruptKeys     []string `json:"corrupt_keys,omitempty"`
+	IsRepairStarted bool     `json:"repair_started"`
+	// Problems says why the range is not identical.
+	Problems []string `json:"problems,omitempty"`
+}
+
+func (r RangeVerification) hasDamage() bool { return len(r.DifferingKeys)+len(r.CorruptKeys) > 0 }
+
+// Verify compares all replicas of every range, and starts a repair where they differ.
+func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
+	currentRing, err := c.GetRing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for attempt := 1; ; attempt++ {
+		result := c.verifyRing(ctx, currentRing, options)
+		if result.IsIdentical || attempt == maxVerifyAttempts || slices.ContainsFunc(result.Ranges, RangeVerification.hasDamage) {
+			return result, nil
+		}
+		latest, _ := c.GetRing(ctx)
+		if latest == nil || latest.Version == currentRing.Version {
+			return result, ctx.Err()
+		}
+		currentRing = latest
+	}
+}
+
+func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options VerifyOptions) *Verification {
+	result := &Verification{IsIdentical: true, Ranges: make([]RangeVerification, len(currentRing.Ranges))}
+	finished := make(chan int, len(result.Ranges))
+	go func() {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentRanges)
+		for index := range currentRing.Ranges {
+			group.Go(func() error {
+				result.Ranges[index] = c.verifyRange(ctx, currentRing, &currentRing.Ranges[index], options.IsQuick)
+				finished <- index
+				return nil
+			})
+		}
+	}()
+	for finishedCount := range result.Ranges {
+		verified := &result.Ranges[<-finished]
+		result.IsIdentical = result.IsIdentical && verified.IsIdentical
+		result.KeyCount += verified.KeyCount
+		result.LiveBytes += verified.LiveBytes
+		if options.OnProgress != nil {
+			options.OnProgress(int64(finishedCount+1), int64(len(result.Ranges)))
+		}
+	}
+	return result
+}
+
+func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target *ring.Range, isQuick bool) RangeVerification {
+	result := RangeVerification{FirstSlot: target.First, LastSlot: target.Last, Voters: getAddresses(currentRing, target.Voters)}
+	if len(result.Voters) != ring.ReplicaCount {
+		result.Problems = []string{fmt.Sprintf("the range has %d voters, expected %d", len(result.Voters), ring.ReplicaCount)}
+		return result
+	}
+	comparison := rangeComparison{client: c, target: target, voters: result.Voters}
+	err := comparison.compare(ctx, &result)
+	if err == nil && !isQuick {
+		err = c.scrubRange(ctx, target.Span, &result)
+	}
+	if len(result.DifferingKeys) > 0 {
+		result.Problems = append(result.Problems, fmt.Sprintf("the replicas differ, for example in the keys %q", result.DifferingKeys))
+		repairErr := c.startRepair(ctx, result.Voters, target.Span)
+		result.IsRepairStarted = repairErr == nil
+		err = errors.Join(err, repairErr)
+	}
+	if err != nil {
+		result.Problems = append(result.Problems, err.Error())
+	}
+	result.IsIdentical = len(result.Problems) == 0
+	return result
+}
+
+func (c *Client) scrubRange(ctx context.Context, span ring.Span, result *RangeVerification) error {
+	replies, err := callEach(ctx, result.Voters, func(ctx context.Context, address string) (*wire.ScrubReply, error) {
+		return c.scrubNode(ctx, address, span)
+	})
+	if err != nil {
+		return err
+	}
+	for index, reply := range replies {
+		if reply.CorruptCount > 0 {
+			result.CorruptKeys, result.IsRepairStarted = append(result.CorruptKeys, reply.CorruptKeys...), true
+			result.Problems = append(result.Problems, fmt.Sprintf("node %s has %d corrupt values, for example of the keys %q",
+				result.Voters[index], reply.CorruptCount, reply.CorruptKeys))
+		}
+	}
+	return nil
+}
+
+// scrubNode waits for a scrub of any duration, for as long as the node answers probes.
+func (c *Client) scrubNode(ctx context.Context, address string, span ring.Span) (*wire.ScrubReply, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleep(ctx, scrubProbeInterval) == nil {
+			if _, err := c.getRingFrom(ctx, address); err != nil {
+				cancel(err)
+			}
+		}
+	}()
+	reply, err := callNode[*wire.ScrubReply](ctx, c, address, &wire.Scrub{Span: span})
+	if err != nil {
+		return nil, err
+	}
+	return reply, checkStatus(address, reply.Status)
+}
+
+func (c *Client) startRepair(ctx context.Context, voters []string, span ring.Span) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	_, err := callEach(ctx, voters, func(ctx context.Context, address string) (*wire.StartRepairReply, error) {
+		return callNode[*wire.StartRepairReply](ctx, c, address, &wire.StartRepair{Span: span})
+	})
+	return err
+}

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// inspectWritersTimeout is short because the answer is advisory, and a writer uses many nodes.
+const inspectWritersTimeout = time.Second
+
+// WriterState is one row of the list of writers.
+type WriterState struct {
+	wire.WriterStatus
+	// IsConnected means that a process uses the name on an open connection. It is advisory.
+	IsConnected bool `json:"connected"`
+}
+
+// ListWriters returns every writer name that was ever opened.
+func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
+	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
+	if err != nil {
+		return nil, err
+	}
+	connected, err := c.findConnectedWriters(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	states := []WriterState{}
+	for _, status := range reply.Writers {
+		states = append(states, WriterState{WriterStatus: status, IsConnected: connected[status.Name] && !status.IsRetired})
+	}
+	return states, nil
+}
+
+// FilterConnectedWriters returns those of names that a process uses on an open connection, sorted.
+func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bool) ([]string, error) {
+	sorted := slices.Sorted(maps.Keys(names))
+	// A writer credential may ask only about a single name.
+	onlyName := ""
+	if len(sorted) == 1 {
+		onlyName = sorted[0]
+	}
+	connected, err := c.findConnectedWriters(ctx, onlyName)
+	return slices.DeleteFunc(sorted, func(name string) bool { return !connected[name] }), err
+}
+
+// findConnectedWriters asks every node that is not known to be down. It fails only if none answers.
+func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map[string]bool, error) {
+	currentRing, err := c.GetRing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var addresses []string
+	for _, member := range currentRing.Nodes {
+		if member.State != ring.NodeDown && member.State != ring.NodeReplaced {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, inspectWritersTimeout)
+	defer cancel()
+	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.InspectWritersReply, error) {
+		return callNode[*wire.InspectWritersReply](ctx, c, address, &wire.InspectWriters{Name: onlyName})
+	})
+	connected := map[string]bool{}
+	for _, reply := range replies {
+		if reply != nil {
+			err = nil
+			for _, name := range reply.Names {
+				connected[name] = true
+			}
+		}
+	}
+	return connected, err
+}

@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+var errInterrupted = errors.New("interrupted")
+
+// memorySource serves entries in pages, and fails after remainingPageCount of them.
+type memorySource struct {
+	entries            []Entry
+	pageLength         int
+	remainingPageCount int
+}
+
+func getPosition(entry Entry) wire.ScanPosition {
+	return wire.ScanPosition{Slot: uint32(ring.HashKey(entry.Key)), Key: entry.Key}
+}
+
+func comparePosition(entry Entry, position wire.ScanPosition) int {
+	return cmp.Or(cmp.Compare(getPosition(entry).Slot, position.Slot), cmp.Compare(entry.Key, position.Key))
+}
+
+func (s *memorySource) ReadPage(_ context.Context, start wire.ScanPosition) ([]record.Record, wire.ScanPosition, error) {
+	if s.remainingPageCount--; s.remainingPageCount == -1 {
+		return nil, start, errInterrupted
+	}
+	first, _ := slices.BinarySearchFunc(s.entries, start, comparePosition)
+	end := min(first+s.pageLength, len(s.entries))
+	var records []record.Record
+	for _, entry := range s.entries[first:end] {
+		stored, isCompressed := record.CompressValue(entry.Value)
+		records = append(records, record.Record{Key: entry.Key, Value: stored, Header: record.Header{
+			Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: entry.Owner}, Deleted: entry.IsAbsent,
+			Compressed: isCompressed, ValueLength: uint32(len(stored)), Checksum: record.ComputeChecksum(stored),
+		}})
+	}
+	if end == len(s.entries) {
+		return records, endPosition, nil
+	}
+	return records, getPosition(s.entries[end]), nil
+}
+
+// memoryDestination collects entries, and fails after remainingPageCount pages.
+type memoryDestination struct {
+	entries            []Entry
+	remainingPageCount int
+}
+
+func (d *memoryDestination) WriteEntries(_ context.Context, entries []Entry) error {
+	if d.remainingPageCount--; d.remainingPageCount == -1 {
+		return errInterrupted
+	}
+	d.entries = append(d.entries, entries...)
+	return nil
+}
+
+const unlimited = -1
+
+func generateEntries(count, maxValueBytes int) []Entry {
+	random := rand.New(rand.NewPCG(1, 2))
+	entries := make([]Entry, count)
+	for index := range entries {
+		entries[index] = Entry{Key: fmt.Sprintf("key/\xff%d", index), Owner: []string{"", "zone-1", "zone-2"}[index%3], Value: []byte{}}
+		if entries[index].IsAbsent = index%9 == 1; !entries[index].IsAbsent {
+			entries[index].Value = bytes.Repeat([]byte{byte(index)}, random.IntN(maxValueBytes+1))
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return comparePosition(a, getPosition(b)) })
+	return entries
+}
+
+func exportEntries(t testing.TB, path string, clusterID uint64, source Source) (Summary, error) {
+	return Export(t.Context(), ExportConfig{Path: path, Header: Header{ClusterID: clusterID}, Source: source, OnProgress: func(int64) {}})
+}
+
+func importEntries(t testing.TB, path string, clusterID uint64, destination Destination) (Summary, error) {
+	return Import(t.Context(), ImportConfig{
+		Path: path, Cluster: Header{ClusterID: clusterID}, Destination: destination, Logger: slog.New(slog.DiscardHandler),
+		CheckOwners: func(context.Context, map[string]bool) error { return nil },
+		OnProgress:  func(int64, int64) {},
+	})
+}
+
+func createBackup(t testing.TB, entries []Entry, pageLength int) (path string, data []byte) {
+	path = filepath.Join(t.TempDir(), "backup")
+	_, err := exportEntries(t, path, 1, &memorySource{entries, pageLength, unlimited})
+	require.NoError(t, err)
+	data, err = os.ReadFile(path)
+	require.NoError(t, err)
+	return path, data
+}
+
+func requireContents(t *testing.T, path string, expected []Entry) {
+	t.Helper()
+	destination := &memoryDestination{remainingPageCount: unlimited}
+	summary, err := importEntries(t, path, 2, destination)
+	require.NoError(t, err)
+	require.EqualValues(t, len(expected), summary.KeyCount)
+	require.True(t, slices.EqualFunc(expected, destination.entries, func(a, b Entry) bool {
+		return a.Key == b.Key && a.Owner == b.Owner && a.IsAbsent == b.IsAbsent && bytes.Equal(a.Value, b.Value)
+	}), "the imported entries differ from the exported ones")
+}
+
+func TestRoundTrip(t *testing.T) {
+	for name, entries := range map[string][]Entry{
+		"empty":                              nil,
+		"more entries than fit one page":     generateEntries(maxPageEntries+100, 10),
+		"values that expand past a block":    generateEntries(30, record.MaxValueBytes),
+		"empty, absent and released entries": generateEntries(50, 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			path, _ := createBackup(t, entries, len(entries))
+			requireContents(t, path, entries)
+		})
+	}
+}
+
+func TestImportRefusesEveryTruncationAndBitFlip(t *testing.T) {
+	path, data := createBackup(t, generateEntries(12, 20), 4)
+	damagedFiles := [][]byte{append(bytes.Clone(data), 0)}
+	for offset := range data {
+		flipped := bytes.Clone(data)
+		flipped[offset] ^= 1 << (offset % 8)
+		damagedFiles = append(damagedFiles, flipped, data[:offset])
+	}
+	for index, damaged := range damagedFiles {
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		destination := &memoryDestination{remainingPageCount: unlimited}
+		_, err := importEntries(t, path, 2, destination)
+		require.True(t, errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat), "file %d: error %v", index, err)
+		require.Empty(t, destination.entries, "file %d", index)
+	}
+}
+
+func TestExportResumesFromEveryPrefix(t *testing.T) {
+	entries := generateEntries(9, 20)
+	path, complete := createBackup(t, entries, 3)
+	resumedCounts := map[uint64]bool{}
+	for length := range len(complete) + 1 {
+		require.NoError(t, os.WriteFile(path+PartialSuffix, complete[:length], 0o600))
+		summary, err := exportEntries(t, path, 1, &memorySource{entries, 3, unlimited})
+		require.NoError(t, err)
+		resumedCounts[summary.ResumedKeyCount] = true
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, complete, actual, "prefix of %d bytes", length)
+	}
+	require.Equal(t, map[uint64]bool{0: true, 3: true, 6: true, 9: true}, resumedCounts)
+}
+
+func TestExportRestartsForAnotherCluster(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(40, 20), 5, 3})
+	require.ErrorIs(t, err, errInterrupted)
+	require.NoFileExists(t, path)
+
+	entries := generateEntries(7, 5)
+	summary, err := exportEntries(t, path, 2, &memorySource{entries, 5, unlimited})
+	require.NoError(t, err)
+	require.Zero(t, summary.ResumedKeyCount)
+	requireContents(t, path, entries)
+}
+
+func TestImportResumesOnlyIntoTheSameCluster(t *testing.T) {
+	for clusterID, expectedCount := range map[uint64]int{2: 15, 3: 0} {
+		path, _ := createBackup(t, generateEntries(40, 20), 5)
+		_, err := importEntries(t, path, 2, &memoryDestination{remainingPageCount: 3})
+		require.ErrorIs(t, err, errInterrupted)
+
+		destination := &memoryDestination{remainingPageCount: unlimited}
+		summary, err := importEntries(t, path, clusterID, destination)
+		require.NoError(t, err)
+		require.EqualValues(t, expectedCount, summary.ResumedKeyCount)
+		require.Len(t, destination.entries, 40-expectedCount)
+		require.NoFileExists(t, path+ProgressSuffix)
+	}
+}
+
+// FuzzDecoder mutates whole files, and payloads inside valid checksums.
+func FuzzDecoder(f *testing.F) {
+	_, data := createBackup(f, generateEntries(6, 20), 2)
+	f.Add(data)
+	f.Add(encodePage(page{entries: generateEntries(3, 5)}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, isValid := decodePage(data); isValid {
+			again, isValid := decodePage(encodePage(decoded))
+			require.True(t, isValid)
+			require.Equal(t, decoded, again)
+		}
+		var wrapped bytes.Buffer
+		output := encoder{output: &wrapped}
+		require.NoError(t, errors.Join(output.writeHeader(Header{}), output.writeBlock(nil, kindPage, data), output.writeTrailer()))
+		for _, file := range [][]byte{data, wrapped.Bytes()} {
+			input, err := newDecoder(bytes.NewReader(file))
+			for err == nil {
+				_, err = input.readPage()
+			}
+			require.True(t, errors.Is(err, io.EOF) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrFormat), "error %v", err)
+		}
+	})
+}

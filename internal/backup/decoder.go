@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// decoder reads a backup file page by page.
+type decoder struct {
+	// fileState describes the file through the last valid header or page.
+	fileState
+	header       Header
+	input        *bufio.Reader
+	decompressor *zstd.Decoder
+}
+
+// newDecoder reads the header of a backup file.
+func newDecoder(input io.Reader) (*decoder, error) {
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, fmt.Errorf("create decompressor: %w", err)
+	}
+	d := &decoder{input: bufio.NewReader(input), decompressor: decompressor}
+	prefix := make([]byte, len(magic)+2)
+	length, err := io.ReadFull(d.input, prefix)
+	if !strings.HasPrefix(magic, string(prefix[:min(length, len(magic))])) {
+		return nil, fmt.Errorf("%w: the file does not start with %q", ErrFormat, magic)
+	}
+	if err != nil {
+		return nil, d.wrapReadError(err)
+	}
+	if version := binary.LittleEndian.Uint16(prefix[len(magic):]); version != formatVersion {
+		return nil, fmt.Errorf("%w: the file has version %d, this binary reads version %d", ErrFormat, version, formatVersion)
+	}
+	d.offset, d.checksum = int64(len(prefix)), crc32.Checksum(prefix, castagnoliTable)
+	payload, state, err := d.readBlock()
+	if err != nil {
+		return nil, err
+	}
+	if payload[0] != kindHeader || len(payload) != 17 {
+		return nil, d.newDamageError("expected the header block")
+	}
+	d.fileState = state
+	d.header = Header{ClusterID: binary.LittleEndian.Uint64(payload[1:]), Incarnation: binary.LittleEndian.Uint64(payload[9:])}
+	return d, nil
+}
+
+func (d *decoder) newDamageError(reason string) error {
+	return fmt.Errorf("%w: block at offset %d: %s", ErrDamaged, d.offset, reason)
+}
+
+func (d *decoder) wrapReadError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return d.newDamageError("unexpected end of file")
+	}
+	return err
+}
+
+// readBlock returns the next payload, which is not empty, and the state after its block.
+func (d *decoder) readBlock() ([]byte, fileState, error) {
+	var lengthField [4]byte
+	if _, err := io.ReadFull(d.input, lengthField[:]); err != nil {
+		return nil, fileState{}, d.wrapReadError(err)
+	}
+	length := binary.LittleEndian.Uint32(lengthField[:])
+	if length == 0 || length > maxBlockBytes {
+		return nil, fileState{}, d.newDamageError(fmt.Sprintf("length %d is outside 1 to %d", length, maxBlockBytes))
+	}
+	block := make([]byte, length+4)
+	if _, err := io.ReadFull(d.input, block); err != nil {
+		return nil, fileState{}, d.wrapReadError(err)
+	}
+	state := d.fileState
+	state.offset += int64(len(lengthField) + len(block))
+	state.checksum = crc32.Update(crc32.Update(d.checksum, castagnoliTable, lengthField[:]), castagnoliTable, block[:length])
+	if state.checksum != binary.LittleEndian.Uint32(block[length:]) {
+		return nil, fileState{}, d.newDamageError("checksum mismatch")
+	}
+	return block[:length], state, nil
+}
+
+// readPage returns the next page, or io.EOF after a valid trailer that ends the file.
+func (d *decoder) readPage() (page, error) {
+	payload, state, err := d.readBlock()
+	if err != nil {
+		return page{}, err
+	}
+	switch kind, body := payload[0], payload[1:]; kind {
+	case kindPage:
+		data, err := d.decompressor.DecodeAll(body, nil)
+		if err != nil {
+			return page{}, d.newDamageError(err.Error())
+		}
+		result, isValid := decodePage(data)
+		if !isValid {
+			return page{}, d.newDamageError("malformed entries")
+		}
+		state.entryCount += uint64(len(result.entries))
+		d.fileState = state
+		return result, nil
+	case kindTrailer:
+		if len(body) != 8 || binary.LittleEndian.Uint64(body) != d.entryCount {
+			return page{}, d.newDamageError(fmt.Sprintf("the trailer does not record the %d entries before it", d.entryCount))
+		}
+		if _, err := d.input.ReadByte(); err != nil {
+			return page{}, err
+		}
+		return page{}, d.newDamageError("bytes follow the trailer")
+	default:
+		return page{}, d.newDamageError(fmt.Sprintf("unexpected kind %d", kind))
+	}
+}

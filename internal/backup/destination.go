@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	// releasingWriterName writes the keys that have no owner.
+	releasingWriterName = "ringkv-import"
+	maxConcurrentWrites = 512
+	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
+	maxOpenWriters = 4096
+	maxCachedKeys  = 2 * maxConcurrentWrites
+)
+
+func (e Entry) getWriterName() string { return cmp.Or(e.Owner, releasingWriterName) }
+
+// clusterDestination writes entries with ordinary writers, so that versions never go back.
+type clusterDestination struct {
+	client   *ringkv.Client
+	isForced bool
+	writers  map[string]func() (*ringkv.Writer, error)
+}
+
+// NewClusterDestination returns a Destination that writes through client. If
+// isForced, it also takes keys from owners that the backup does not name.
+func NewClusterDestination(client *ringkv.Client, isForced bool) Destination {
+	return &clusterDestination{client: client, isForced: isForced, writers: map[string]func() (*ringkv.Writer, error){}}
+}
+
+// WriteEntries implements Destination.
+func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) error {
+	if len(d.writers) >= maxOpenWriters {
+		if err := d.closeWriters(); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentWrites)
+	for _, entry := range entries {
+		name := entry.getWriterName()
+		if d.writers[name] == nil {
+			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) {
+				return d.client.OpenWriter(ctx, name, ringkv.WithMaxCachedKeys(maxCachedKeys))
+			})
+		}
+		getWriter := d.writers[name]
+		group.Go(func() error {
+			writer, err := getWriter()
+			if err == nil {
+				err = d.writeEntry(ctx, writer, entry)
+			}
+			if err != nil {
+				return fmt.Errorf("import key %q: %w", entry.Key, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *clusterDestination) closeWriters() error {
+	var errs []error
+	for _, getWriter := range d.writers {
+		writer, err := getWriter()
+		if err == nil {
+			err = writer.Close()
+		}
+		errs = append(errs, err)
+	}
+	clear(d.writers)
+	return errors.Join(errs...)
+}
+
+// writeEntry acquires explicitly only an existing key, which saves a write for each new one.
+func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+	err := writeOwnedEntry(ctx, writer, entry)
+	if !errors.Is(err, ringkv.ErrNotOwner) {
+		return err
+	}
+	var options []ringkv.AcquireOption
+	if d.isForced {
+		options = append(options, ringkv.Force())
+	}
+	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
+		return err
+	}
+	return writeOwnedEntry(ctx, writer, entry)
+}
+
+func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (err error) {
+	switch {
+	case entry.IsAbsent:
+		if _, err = writer.Delete(ctx, entry.Key); err == nil {
+			_, err = writer.Acquire(ctx, entry.Key)
+		}
+	case entry.Owner == "":
+		_, err = writer.Release(ctx, entry.Key, entry.Value)
+	default:
+		_, err = writer.Put(ctx, entry.Key, entry.Value)
+	}
+	return err
+}

@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// PartialSuffix ends the name of an export that is not complete.
+const PartialSuffix = ".partial"
+
+var endPosition = wire.ScanPosition{Slot: ring.SlotCount}
+
+// Source reads a cluster's records by slot and then by key.
+type Source interface {
+	// ReadPage returns records from start on, and the start of the next page.
+	ReadPage(ctx context.Context, start wire.ScanPosition) ([]record.Record, wire.ScanPosition, error)
+}
+
+// Summary describes a finished export or import.
+type Summary struct {
+	KeyCount uint64
+	// ResumedKeyCount is the part of KeyCount that an interrupted run had done.
+	ResumedKeyCount uint64
+	FileBytes       int64
+}
+
+// ExportConfig configures Export.
+type ExportConfig struct {
+	Path   string
+	Header Header
+	Source Source
+	// PageTimeout bounds the time to read one page, unless it is zero.
+	PageTimeout time.Duration
+	// OnProgress is called with the number of exported slots.
+	OnProgress func(slotCount int64)
+}
+
+// Export writes every key to config.Path. It writes to the path with
+// PartialSuffix, continues such a file of the same cluster and incarnation, and
+// renames it when it is complete and durable.
+func Export(ctx context.Context, config ExportConfig) (Summary, error) {
+	file, err := os.OpenFile(config.Path+PartialSuffix, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer func() { _ = file.Close() }() // Sync has reported any write error.
+	if err := lockFile(file); err != nil {
+		return Summary{}, fmt.Errorf("lock %s, which another export may be writing: %w", file.Name(), err)
+	}
+	output, position, err := resumeExport(file, config.Header)
+	if err != nil {
+		return Summary{}, err
+	}
+	resumedKeyCount := output.entryCount
+	for position != endPosition {
+		if position, err = exportPage(ctx, config, output, position); err != nil {
+			return Summary{}, err
+		}
+		config.OnProgress(int64(position.Slot))
+	}
+	if err := output.writeTrailer(); err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{KeyCount: output.entryCount, ResumedKeyCount: resumedKeyCount, FileBytes: output.offset}
+	return summary, publishFile(file, config.Path)
+}
+
+// resumeExport truncates file after its last valid page, and returns the position after that page.
+func resumeExport(file *os.File, header Header) (*encoder, wire.ScanPosition, error) {
+	var state fileState
+	var position wire.ScanPosition
+	input, err := newDecoder(file)
+	for err == nil && input.header == header {
+		var valid page
+		if valid, err = input.readPage(); err == nil {
+			state, position = input.fileState, valid.next
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrFormat) {
+		return nil, position, err
+	}
+	if err := file.Truncate(state.offset); err != nil {
+		return nil, position, err
+	}
+	output, err := newEncoder(io.NewOffsetWriter(file, state.offset), state)
+	if err == nil && state.offset == 0 {
+		err = output.writeHeader(header)
+	}
+	return output, position, err
+}
+
+// exportPage reads one page of the source, and writes it as pages of bounded decompressed size.
+func exportPage(ctx context.Context, config ExportConfig, output *encoder, start wire.ScanPosition) (wire.ScanPosition, error) {
+	ctx, cancel := withPageTimeout(ctx, config.PageTimeout)
+	defer cancel()
+	records, next, err := config.Source.ReadPage(ctx, start)
+	if err != nil {
+		return start, err
+	}
+	var entries []Entry
+	pageBytes := 0
+	for _, saved := range records {
+		if pageBytes >= targetPageBytes || len(entries) == maxPageEntries {
+			if err := output.writePage(page{entries, wire.ScanPosition{Slot: uint32(ring.HashKey(saved.Key)), Key: saved.Key}}); err != nil {
+				return start, err
+			}
+			entries, pageBytes = nil, 0
+		}
+		entry, err := convertRecord(saved)
+		if err != nil {
+			return start, fmt.Errorf("key %q: %w", saved.Key, err)
+		}
+		entries = append(entries, entry)
+		pageBytes += len(entry.Key) + len(entry.Owner) + len(entry.Value)
+	}
+	return next, output.writePage(page{entries, next})
+}
+
+func convertRecord(saved record.Record) (Entry, error) {
+	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, IsAbsent: saved.Deleted}
+	if saved.Deleted {
+		return entry, nil
+	}
+	if checksum := record.ComputeChecksum(saved.Value); checksum != saved.Checksum {
+		return entry, fmt.Errorf("the value has checksum %08x, expected %08x", checksum, saved.Checksum)
+	}
+	var err error
+	entry.Value, err = record.DecompressValue(saved.Header, saved.Value)
+	return entry, err
+}
+
+// publishFile makes file durable under path.
+func publishFile(file *os.File, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func lockFile(file *os.File) error {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+func withPageTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}

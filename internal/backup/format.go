@@ -1,0 +1,131 @@
+// Package backup exports a cluster's keys to a file and imports them again.
+//
+// A backup file is the magic string, a format version and a sequence of blocks:
+//
+//	file    = "ringkv-backup\n" version:uint16 block...
+//	block   = length:uint32 payload checksum:uint32
+//	payload = kind:byte body
+//
+// Fixed-size integers are little-endian. A checksum is the CRC-32C of all
+// earlier bytes of the file except the checksums, so it also detects a missing,
+// repeated or reordered block. The first block is the header, the last is the
+// trailer, and each block between them is one zstd-compressed page of entries.
+package backup
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	magic         = "ringkv-backup\n"
+	formatVersion = 1
+	// maxBlockBytes bounds a block, both compressed and decompressed.
+	maxBlockBytes = 32 << 20
+	// targetPageBytes is the decompressed size at which a page ends.
+	targetPageBytes = 4 << 20
+	// maxPageEntries is the entry count at which a page ends.
+	maxPageEntries = 1 << 14
+)
+
+// The kinds of blocks.
+const (
+	kindHeader byte = iota + 1
+	kindPage
+	kindTrailer
+)
+
+var (
+	// ErrDamaged reports a backup file that is truncated or corrupt.
+	ErrDamaged = errors.New("backup file is truncated or damaged")
+	// ErrFormat reports a file that is not a backup of a supported version.
+	ErrFormat = errors.New("unsupported backup format")
+
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Header identifies the cluster that a backup was taken from.
+type Header struct {
+	ClusterID, Incarnation uint64
+}
+
+// Entry is one key of a backup.
+type Entry struct {
+	Key string
+	// Owner is the name of the owning writer, or empty for a released key.
+	Owner string
+	// IsAbsent marks a key that has an owner and no value.
+	IsAbsent bool
+	Value    []byte
+}
+
+// page is a batch of entries and the position at which an export resumes after it.
+type page struct {
+	entries []Entry
+	next    wire.ScanPosition
+}
+
+func appendField[T string | []byte](buffer []byte, field T) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+func encodePage(source page) []byte {
+	buffer := binary.AppendUvarint(nil, uint64(source.next.Slot))
+	buffer = appendField(buffer, source.next.Key)
+	for _, entry := range source.entries {
+		var flags byte
+		if entry.IsAbsent {
+			flags = 1
+		}
+		buffer = append(buffer, flags)
+		buffer = appendField(appendField(appendField(buffer, entry.Key), entry.Owner), entry.Value)
+	}
+	return buffer
+}
+
+// fieldDecoder reads fields until the first invalid one, and zero values after it.
+type fieldDecoder struct {
+	data      []byte
+	isInvalid bool
+}
+
+func (d *fieldDecoder) readInteger(limit uint64) uint64 {
+	value, length := binary.Uvarint(d.data)
+	if length <= 0 || value > limit {
+		d.data, d.isInvalid = nil, true
+		return 0
+	}
+	d.data = d.data[length:]
+	return value
+}
+
+func (d *fieldDecoder) readField(maxBytes uint64) []byte {
+	length := d.readInteger(maxBytes)
+	if length > uint64(len(d.data)) {
+		d.data, d.isInvalid = nil, true
+		return nil
+	}
+	field := d.data[:length:length]
+	d.data = d.data[length:]
+	return field
+}
+
+// decodePage parses data. The values of the result share its memory.
+func decodePage(data []byte) (result page, isValid bool) {
+	decoder := fieldDecoder{data: data}
+	result.next.Slot = uint32(decoder.readInteger(uint64(endPosition.Slot)))
+	result.next.Key = string(decoder.readField(record.MaxKeyBytes))
+	for len(decoder.data) > 0 && len(result.entries) < maxPageEntries {
+		result.entries = append(result.entries, Entry{
+			IsAbsent: decoder.readInteger(1) == 1,
+			Key:      string(decoder.readField(record.MaxKeyBytes)),
+			Owner:    string(decoder.readField(record.MaxWriterNameBytes)),
+			Value:    decoder.readField(record.MaxValueBytes),
+		})
+	}
+	return result, !decoder.isInvalid && len(decoder.data) == 0
+}

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	maxOpenInspections = 64
+	// A page of records ends at the first of these limits.
+	maxPageKeys  = 4096
+	maxPageSlots = 4096
+	maxPageBytes = 2 << 20
+
+	maxReportedCorruptKeys = 10
+)
+
+// inspector answers the requests of verify and export. It belongs to the loop.
+type inspector struct {
+	node      *node.Node
+	address   string
+	openCount int
+}
+
+// handleMessage reports whether message is one of the inspector's requests.
+func (i *inspector) handleMessage(connection eventloop.Connection, message wire.Message) bool {
+	switch request := message.(type) {
+	case *wire.InspectDigests:
+		i.admit(connection, &wire.InspectDigestsReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.readDigests(request, reply) })
+	case *wire.InspectRecords:
+		i.admit(connection, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.readRecords(request, reply) })
+	case *wire.Scrub:
+		i.admit(connection, &wire.ScrubReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.scrub(request, reply) })
+	case *wire.StartRepair:
+		i.node.GetReplica().StartRepair(request.Span)
+		connection.Send(&wire.StartRepairReply{})
+	default:
+		return false
+	}
+	return true
+}
+
+// replyFunc ends a request. It must be called once.
+type replyFunc func(wire.Message)
+
+func (i *inspector) admit(connection eventloop.Connection, overloadedReply wire.Message, serve func(replyFunc)) {
+	if i.openCount >= maxOpenInspections {
+		connection.Send(overloadedReply)
+		return
+	}
+	i.openCount++
+	serve(func(reply wire.Message) {
+		i.openCount--
+		connection.Send(reply)
+	})
+}
+
+// findVotedRange returns the range with epoch if this node votes in it, or nil.
+func (i *inspector) findVotedRange(epoch uint64) *ring.Range {
+	current := i.node.GetRing()
+	if current == nil {
+		return nil
+	}
+	self := current.FindNodeByAddress(i.address)
+	for index := range current.Ranges {
+		if candidate := &current.Ranges[index]; candidate.Epoch == epoch && self != nil && candidate.HasVoter(self.ID) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// runBarrier calls done with the span of the range with epoch, once the store
+// exposes every write that was saved in that range before the call.
+func (i *inspector) runBarrier(epoch uint64, done func(ring.Span, wire.Status)) {
+	target := i.findVotedRange(epoch)
+	if target == nil {
+		done(ring.Span{}, wire.StatusWrongNode)
+		return
+	}
+	i.node.GetReplica().RunBarrier(target.First, func(isCompleted bool) {
+		switch {
+		case i.findVotedRange(epoch) == nil:
+			done(ring.Span{}, wire.StatusWrongNode)
+		case !isCompleted:
+			done(ring.Span{}, wire.StatusUnavailable)
+		default:
+			done(target.Span, wire.StatusOK)
+		}
+	})
+}
+
+func (i *inspector) readDigests(request *wire.InspectDigests, reply replyFunc) {
+	i.runBarrier(request.RangeEpoch, func(span ring.Span, status wire.Status) {
+		result := &wire.InspectDigestsReply{Status: status}
+		for slot := int(span.First); status == wire.StatusOK && slot <= int(span.Last); slot++ {
+			summary := i.node.GetStore().GetSlotSummary(ring.Slot(slot))
+			result.Digests = append(result.Digests, summary.LiveDigest)
+			result.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
+			result.LiveBytes += summary.LiveBytes
+		}
+		reply(result)
+	})
+}
+
+func (i *inspector) readRecords(request *wire.InspectRecords, reply replyFunc) {
+	i.runBarrier(request.RangeEpoch, func(span ring.Span, status wire.Status) {
+		if status == wire.StatusOK && (request.Start.Slot < uint32(span.First) || request.LastSlot > span.Last) {
+			status = wire.StatusInvalid
+		}
+		if status != wire.StatusOK {
+			reply(&wire.InspectRecordsReply{Status: status})
+			return
+		}
+		page := i.listPage(request)
+		if !request.NeedsValues {
+			reply(page)
+			return
+		}
+		i.node.GetStore().ReadValues(page.Records, func(errs []error) {
+			if errs != nil {
+				page = &wire.InspectRecordsReply{Status: wire.StatusUnavailable}
+			}
+			reply(page)
+		})
+	})
+}
+
+// listPage returns one page of headers.
+func (i *inspector) listPage(request *wire.InspectRecords) *wire.InspectRecordsReply {
+	page := &wire.InspectRecordsReply{Next: request.Start}
+	lastSlot := min(uint32(request.LastSlot), request.Start.Slot+maxPageSlots-1)
+	keyCount, pageBytes, isFull := 0, 0, false
+	for page.Next.Slot <= lastSlot {
+		i.node.GetStore().ScanSlot(ring.Slot(page.Next.Slot), page.Next.Key, func(key string, state record.State) bool {
+			if isFull = keyCount == maxPageKeys || pageBytes >= maxPageBytes; isFull {
+				page.Next.Key = key
+				return false
+			}
+			keyCount++
+			if state.Saved.IsLive() || state.Saved.Owner.Name != "" {
+				page.Records = append(page.Records, record.Record{Key: key, Header: state.Saved})
+				pageBytes += len(key) + len(state.Saved.Owner.Name)
+				if request.NeedsValues {
+					pageBytes += int(state.Saved.ValueLength)
+				}
+			}
+			return true
+		})
+		if isFull {
+			break
+		}
+		page.Next = wire.ScanPosition{Slot: page.Next.Slot + 1}
+	}
+	return page
+}
+
+func (i *inspector) scrub(request *wire.Scrub, reply replyFunc) {
+	i.node.GetStore().Scrub(request.Span, func(corruptKeys []string) {
+		reply(&wire.ScrubReply{
+			CorruptCount: len(corruptKeys),
+			CorruptKeys:  corruptKeys[:min(len(corruptKeys), maxReportedCorruptKeys)],
+		})
+	})
+}

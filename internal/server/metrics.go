@@ -1,0 +1,156 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/metrics"
+	"github.com/helmsgate/ringkv/internal/replica"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/transport"
+)
+
+// snapshot is the state of a node at one scrape.
+type snapshot struct {
+	replica replica.Stats
+	storage storage.Stats
+	feed    feed.Stats
+	network transport.Stats
+
+	isReady, isDiskFull bool
+	loopDelay, lag      time.Duration
+	ringVersion         uint64
+	copiedBytes         int64
+	// The first two counts are of this node's ranges, and the others of the whole ring.
+	voterRangeCount, learnerRangeCount                       int
+	degradedRangeCount, unavailableRangeCount, downNodeCount int
+}
+
+type collector = metrics.Collector[snapshot]
+
+func (s *Server) newCollector() prometheus.Collector {
+	c := metrics.NewCollector("ringkv_", func() (snapshot, error) {
+		requestTime := s.loop.Now()
+		return readNode(context.Background(), s, func() snapshot { return s.takeSnapshot(requestTime) })
+	})
+	addStateMetrics(c)
+	addReplicaMetrics(c)
+	addStorageMetrics(c)
+	addTrafficMetrics(c)
+	return c
+}
+
+func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
+	current := snapshot{
+		loopDelay:  s.loop.Now() - requestTime,
+		replica:    s.node.GetReplica().GetStats(),
+		storage:    s.node.GetStore().GetStats(),
+		feed:       s.node.GetFeed().GetStats(),
+		network:    s.network.GetStats(),
+		isReady:    s.node.IsReady() && !s.handler.isDraining,
+		isDiskFull: s.node.GetStore().IsFull(),
+	}
+	for _, status := range s.node.GetReplica().GetRangeStatuses() {
+		if status.IsVoter {
+			current.voterRangeCount++
+			current.lag = max(current.lag, status.Lag)
+		} else {
+			current.learnerRangeCount++
+			current.copiedBytes += status.CopiedBytes
+		}
+	}
+	if currentRing := s.node.GetRing(); currentRing != nil {
+		current.addRing(currentRing)
+	}
+	return current
+}
+
+func (s *snapshot) addRing(currentRing *ring.Ring) {
+	s.ringVersion = currentRing.Version
+	for index := range currentRing.Ranges {
+		switch voterCount := len(currentRing.Ranges[index].Voters); {
+		case voterCount < ring.QuorumSize:
+			s.unavailableRangeCount++
+		case voterCount < ring.ReplicaCount:
+			s.degradedRangeCount++
+		}
+	}
+	for _, member := range currentRing.Nodes {
+		if member.State == ring.NodeDown {
+			s.downNodeCount++
+		}
+	}
+}
+
+func (s *snapshot) getPeerSentBytes() float64 {
+	var total uint64
+	for _, sentBytes := range s.network.SentBytesByKind[firstPeerKind : lastPeerKind+1] {
+		total += sentBytes
+	}
+	return float64(total)
+}
+
+func addStateMetrics(c *collector) {
+	c.AddFlag("ready", "Whether /ready succeeds.", func(s *snapshot) bool { return s.isReady })
+	c.AddGauge("lag_seconds", "Highest lag of the ranges in which the node votes.", func(s *snapshot) float64 { return s.lag.Seconds() })
+	c.AddGauge("loop_delay_seconds", "Time for which this scrape waited for the event loop.", func(s *snapshot) float64 { return s.loopDelay.Seconds() })
+	c.AddGauge("ring_version", "Version of the node's ring.", func(s *snapshot) float64 { return float64(s.ringVersion) })
+	c.AddGauge("voter_ranges", "Ranges in which the node votes.", func(s *snapshot) float64 { return float64(s.voterRangeCount) })
+	c.AddGauge("learner_ranges", "Ranges that the node is copying.", func(s *snapshot) float64 { return float64(s.learnerRangeCount) })
+	c.AddGauge("learner_copied_bytes", "Bytes copied so far of those ranges.", func(s *snapshot) float64 { return float64(s.copiedBytes) })
+	c.AddGauge("cluster_degraded_ranges", "Ranges of the ring with 2 voters.", func(s *snapshot) float64 { return float64(s.degradedRangeCount) })
+	c.AddGauge("cluster_unavailable_ranges", "Ranges of the ring with fewer than 2 voters.", func(s *snapshot) float64 { return float64(s.unavailableRangeCount) })
+	c.AddGauge("cluster_down_nodes", "Nodes that are down and not yet replaced.", func(s *snapshot) float64 { return float64(s.downNodeCount) })
+}
+
+func addReplicaMetrics(c *collector) {
+	c.AddCounter("saved_writes", "Writes that this node originated and saved.", func(s *snapshot) float64 { return float64(s.replica.WritesSaved) })
+	c.AddCounter("save_seconds", "Time from append to saved of those writes.", func(s *snapshot) float64 { return s.replica.SaveDuration.Seconds() })
+	c.AddCounter("refused_writes", "Writes that this node did not append.", func(s *snapshot) float64 { return float64(s.replica.WritesRefused) })
+	c.AddCounter("prepares", "Ownership requests that this node completed.", func(s *snapshot) float64 { return float64(s.replica.Prepares) })
+	c.AddCounter("recoveries", "Pending records that this node began to settle.", func(s *snapshot) float64 { return float64(s.replica.Recoveries) })
+	c.AddCounter("resyncs", "Resyncs begun because a cursor was missing or lost.", func(s *snapshot) float64 { return float64(s.replica.Resyncs) })
+	c.AddCounter("resynced_bytes", "Value bytes fetched by resyncs and copies.", func(s *snapshot) float64 { return float64(s.replica.ResyncedBytes) })
+	c.AddCounter("fetched_bytes", "Value bytes fetched after pulls.", func(s *snapshot) float64 { return float64(s.replica.FetchedBytes) })
+	c.AddCounter("dropped_keys", "Keys removed by one-way resyncs.", func(s *snapshot) float64 { return float64(s.replica.DroppedKeys) })
+	c.AddCounter("purged_keys", "Tombstones and promises purged.", func(s *snapshot) float64 { return float64(s.replica.Purges) })
+	c.AddCounter("repaired_values", "Corrupt values replaced from a neighbor.", func(s *snapshot) float64 { return float64(s.replica.RepairedValues) })
+	c.AddCounter("translated_cursors", "Cursors adopted from a copy's source.", func(s *snapshot) float64 { return float64(s.replica.TranslatedCursors) })
+	c.AddCounter("suspicions", "Times that a neighbor stopped answering.", func(s *snapshot) float64 { return float64(s.replica.Suspicions) })
+	c.AddGauge("open_proposals", "Proposals that wait for a quorum.", func(s *snapshot) float64 { return float64(s.replica.OpenProposals) })
+	c.AddGauge("cursor_distance_entries", "Most entries by which a cursor trails a neighbor's log.", func(s *snapshot) float64 { return float64(s.replica.MaxCursorDistance) })
+}
+
+func addStorageMetrics(c *collector) {
+	c.AddFlag("disk_full", "Whether the node refuses writes for lack of space.", func(s *snapshot) bool { return s.isDiskFull })
+	c.AddGauge("disk_free_bytes", "Free space of the data directory's file system.", func(s *snapshot) float64 { return float64(s.storage.FreeBytes) })
+	c.AddGauge("disk_used_bytes", "Size of the store's files.", func(s *snapshot) float64 { return float64(s.storage.DiskBytes) })
+	c.AddGauge("keys", "Keys with any state, tombstones included.", func(s *snapshot) float64 { return float64(s.storage.KeyCount) })
+	c.AddGauge("unsettled_keys", "Keys with a pending record.", func(s *snapshot) float64 { return float64(s.storage.UnsettledKeyCount) })
+	c.AddGauge("log_retained_bytes", "Bytes of the log that neighbors can still pull.", func(s *snapshot) float64 { return float64(s.storage.RetainedBytes) })
+	c.AddCounter("disk_written_bytes", "Bytes written to the store's files.", func(s *snapshot) float64 { return float64(s.storage.WrittenBytes) })
+	c.AddCounter("commits", "Group commits of the log.", func(s *snapshot) float64 { return float64(s.storage.CommitCount) })
+	c.AddCounter("commit_seconds", "Time spent in those commits.", func(s *snapshot) float64 { return s.storage.CommitTime.Seconds() })
+	c.AddCounter("cache_misses", "Values read from the disk for a request.", func(s *snapshot) float64 { return float64(s.storage.CacheMissCount) })
+	c.AddGauge("live_bytes", "Bytes of the live records.", func(s *snapshot) float64 { return float64(s.storage.LiveBytes) })
+}
+
+func addTrafficMetrics(c *collector) {
+	c.AddGauge("connections", "Established connections.", func(s *snapshot) float64 { return float64(s.network.ConnectionCount) })
+	c.AddCounter("refused_connections", "Failed handshakes, invalid frames and connections past the limit.",
+		func(s *snapshot) float64 { return float64(s.network.RefusedConnections) })
+	c.AddCounter("sent_bytes", "Bytes sent to nodes and clients.", func(s *snapshot) float64 { return float64(s.network.SentBytes) })
+	c.AddCounter("received_bytes", "Bytes received from nodes and clients.", func(s *snapshot) float64 { return float64(s.network.ReceivedBytes) })
+	c.AddCounter("peer_sent_bytes", "Bytes of the frames sent to other nodes.", (*snapshot).getPeerSentBytes)
+	c.AddCounter("sent_messages", "Messages sent.", func(s *snapshot) float64 { return float64(s.network.SentMessages) })
+	c.AddCounter("socket_writes", "Write system calls on connections.", func(s *snapshot) float64 { return float64(s.network.WriteCalls) })
+	c.AddGauge("view_streams", "Streams to clients' views.", func(s *snapshot) float64 { return float64(s.feed.Streams) })
+	c.AddGauge("view_subscriptions", "Watched keys and prefixes.", func(s *snapshot) float64 { return float64(s.feed.Subscriptions) })
+	c.AddCounter("view_deliveries", "Records sent to views.", func(s *snapshot) float64 { return float64(s.feed.SentRecords) })
+	c.AddCounter("view_overflows", "Times that a view fell too far behind and had to reload.", func(s *snapshot) float64 { return float64(s.feed.Overflows) })
+	c.AddCounter("reads", "Get and Scan requests.", func(s *snapshot) float64 { return float64(s.feed.Reads) })
+}

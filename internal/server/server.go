@@ -1,0 +1,218 @@
+// Package server runs a storage node with real sockets and disks, and serves its
+// metrics and status page.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/monitor"
+	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/transport"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+const (
+	// drainPeriod lets appended writes finish, and exceeds the 200 ms between an idle view's pulls.
+	drainPeriod = 300 * time.Millisecond
+	// loopTimeout is how long an HTTP request waits for the event loop.
+	loopTimeout = 5 * time.Second
+)
+
+// Config configures a Server. Zero tuning fields select the defaults of the node.
+type Config struct {
+	DataDirectory string
+	ListenAddress string
+	// AdvertiseAddress identifies the node in its cluster. Default: ListenAddress.
+	AdvertiseAddress string
+	// HTTPAddress serves metrics, health checks and the status page, unless it is empty.
+	HTTPAddress   string
+	JoinAddresses []string
+	Rack          string
+
+	ReplaceAfter      time.Duration
+	LogRetentionBytes int64
+	CacheBytes        int64
+
+	// Credentials is nil for plaintext.
+	Credentials *security.Credentials
+	// IsInsecure allows plaintext on addresses other than loopback.
+	IsInsecure bool
+	Logger     *slog.Logger
+}
+
+// Server is a running storage node.
+type Server struct {
+	config  Config
+	loop    *transport.Loop
+	network *transport.Network
+	// node and handler belong to the loop.
+	node    *node.Node
+	handler *handler
+
+	// monitor and adminClient are nil without an HTTP address.
+	monitor     *monitor.Server
+	adminClient *admin.Client
+	failures    chan error
+}
+
+// Start opens the data directory and listens. The caller must Close the result.
+func Start(config Config) (*Server, error) {
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.ListenAddress
+	}
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	// A process whose address is in use must not report its disk under that
+	// address. The port stays closed during recovery, so that clients fail over.
+	if err := CheckAddressesFree(config.ListenAddress, config.HTTPAddress); err != nil {
+		return nil, err
+	}
+	s := &Server{config: config, loop: transport.NewLoop(), failures: make(chan error, 1)}
+	s.network = transport.NewNetwork(s.loop, transport.Config{
+		ClientTLS: config.Credentials.GetClientTLS(),
+		ServerTLS: config.Credentials.GetServerTLS(),
+		Logger:    config.Logger,
+	})
+	var err error
+	s.loop.Call(func() { err = s.openNode() })
+	if err == nil && config.HTTPAddress != "" {
+		err = s.startHTTP()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Server) openNode() error {
+	opened, err := node.New(node.Config{
+		Loop:          s.loop,
+		Network:       s.network,
+		FS:            vfs.OS{},
+		Directory:     s.config.DataDirectory,
+		Address:       s.config.AdvertiseAddress,
+		Rack:          s.config.Rack,
+		JoinAddresses: s.config.JoinAddresses,
+		Logger:        s.config.Logger,
+		OnFailure:     s.reportFailure,
+		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes},
+		Controller:    controller.Config{ReplaceAfter: s.config.ReplaceAfter},
+	})
+	if err != nil {
+		return err
+	}
+	s.handler = newHandler(opened, s.config.AdvertiseAddress)
+	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(s.handler, s.config.Logger)); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	s.node = opened
+	return nil
+}
+
+func (s *Server) reportFailure(cause error) {
+	select {
+	case s.failures <- cause:
+	default:
+	}
+}
+
+// Failures delivers the first error after which the node cannot continue.
+func (s *Server) Failures() <-chan error { return s.failures }
+
+// Drain directs clients to other nodes and lets the appended writes finish. The
+// node keeps replicating until Close.
+func (s *Server) Drain() {
+	s.loop.Call(func() { s.handler.isDraining = true })
+	time.Sleep(drainPeriod)
+}
+
+// Close stops the node and frees its ports and its data directory.
+func (s *Server) Close() error {
+	var httpErr, nodeErr error
+	if s.monitor != nil {
+		httpErr = s.monitor.Close()
+	}
+	if s.adminClient != nil {
+		s.adminClient.Close()
+	}
+	s.loop.Call(func() {
+		if s.node != nil {
+			s.handler.isClosed = true
+			nodeErr = s.node.Close()
+			s.node = nil
+		}
+	})
+	s.loop.Close()
+	return errors.Join(httpErr, nodeErr)
+}
+
+// readNode returns the result of read, which runs on the loop.
+func readNode[T any](ctx context.Context, s *Server, read func() T) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, loopTimeout)
+	defer cancel()
+	results := make(chan T, 1)
+	s.loop.Post(func() {
+		if s.node != nil && ctx.Err() == nil {
+			results <- read()
+		}
+	})
+	select {
+	case result := <-results:
+		return result, nil
+	case <-ctx.Done():
+		var none T
+		return none, fmt.Errorf("the event loop did not respond within %v", loopTimeout)
+	}
+}
+
+// CheckAddressesFree returns an error if a non-empty address cannot be bound now.
+func CheckAddressesFree(addresses ...string) error {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return err
+		}
+		if err := listener.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Config) validate() error {
+	if c.DataDirectory == "" {
+		return errors.New("the data directory is empty")
+	}
+	if err := admin.CheckAddresses(append([]string{c.AdvertiseAddress}, c.JoinAddresses...)); err != nil {
+		return err
+	}
+	if host, _, _ := net.SplitHostPort(c.AdvertiseAddress); host == "" || net.ParseIP(host).IsUnspecified() {
+		if err := c.Credentials.CheckListenAddress(c.ListenAddress, c.IsInsecure); err != nil {
+			return err
+		}
+		return fmt.Errorf("other nodes cannot connect to %q: set --advertise to this node's HOST:PORT", c.AdvertiseAddress)
+	}
+	if c.ReplaceAfter < 0 || c.LogRetentionBytes < 0 || c.CacheBytes < 0 {
+		return fmt.Errorf("--replace-after (%v), --log-retention-bytes (%d) and --cache-bytes (%d) must not be negative",
+			c.ReplaceAfter, c.LogRetentionBytes, c.CacheBytes)
+	}
+	if c.HTTPAddress != "" {
+		if err := c.Credentials.CheckListenAddress(c.HTTPAddress, c.IsInsecure); err != nil {
+			return err
+		}
+	}
+	return errors.Join(c.Credentials.CheckListenAddress(c.ListenAddress, c.IsInsecure), c.Credentials.RequireRole(security.RoleNode))
+}

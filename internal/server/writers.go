@@ -1,0 +1,77 @@
+package server
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxWritersPerConnection bounds the list, which is advisory and may be incomplete.
+const maxWritersPerConnection = 4096
+
+// connectedWriters tracks the writers that use each open connection, so that the
+// command line can avoid fencing a live process. It belongs to the loop.
+type connectedWriters struct {
+	epochs map[eventloop.Connection]map[string]uint64
+	// lastConnection and lastWriter spare a run of writes the map lookups.
+	lastConnection eventloop.Connection
+	lastWriter     record.Writer
+}
+
+// handleMessage observes message, and reports whether it consumed it.
+func (w *connectedWriters) handleMessage(connection eventloop.Connection, message wire.Message) bool {
+	switch request := message.(type) {
+	case *wire.Write:
+		w.add(connection, request.Writer)
+	case *wire.Prepare:
+		w.add(connection, request.Writer)
+	case *wire.Fence:
+		w.add(connection, request.Writer)
+	case *wire.CloseWriter:
+		if w.epochs[connection][request.Writer.Name] == request.Writer.Epoch {
+			delete(w.epochs[connection], request.Writer.Name)
+		}
+		w.lastConnection = nil
+		return true
+	case *wire.InspectWriters:
+		connection.Send(&wire.InspectWritersReply{Names: w.listNames(request.Name)})
+		return true
+	}
+	return false
+}
+
+func (w *connectedWriters) add(connection eventloop.Connection, writer record.Writer) {
+	if connection == w.lastConnection && writer == w.lastWriter {
+		return
+	}
+	w.lastConnection, w.lastWriter = connection, writer
+	epochs := w.epochs[connection]
+	if epochs == nil {
+		epochs = map[string]uint64{}
+		w.epochs[connection] = epochs
+	}
+	if epoch, isListed := epochs[writer.Name]; epoch < writer.Epoch && (isListed || len(epochs) < maxWritersPerConnection) {
+		epochs[writer.Name] = writer.Epoch
+	}
+}
+
+func (w *connectedWriters) removeConnection(connection eventloop.Connection) {
+	delete(w.epochs, connection)
+	w.lastConnection = nil
+}
+
+// listNames returns the sorted connected names: all of them if onlyName is empty.
+func (w *connectedWriters) listNames(onlyName string) []string {
+	names := map[string]bool{}
+	for _, epochs := range w.epochs {
+		for name := range epochs {
+			if (onlyName == "" || name == onlyName) && len(names) < wire.MaxListLength {
+				names[name] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
+}

@@ -1,0 +1,48 @@
+// Package ringkvmetrics exports the statistics of a ringkv client to Prometheus.
+// It is separate so that package ringkv does not depend on Prometheus.
+package ringkvmetrics
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/metrics"
+)
+
+type snapshot struct {
+	ringkv.Stats
+	viewLag   time.Duration
+	viewBytes int64
+}
+
+// NewCollector returns the ringkv_client_* metrics of client and of its views. To
+// register several, give each a label with [prometheus.WrapRegistererWith].
+func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Collector {
+	c := metrics.NewCollector("ringkv_client_", func() (snapshot, error) {
+		current := snapshot{Stats: client.Stats()}
+		for _, view := range views {
+			current.viewLag = max(current.viewLag, view.Lag())
+			current.viewBytes += view.GetBytes()
+		}
+		return current, nil
+	})
+	c.AddGauge("view_lag_seconds", "Highest lag of any watched key.", func(s *snapshot) float64 { return s.viewLag.Seconds() })
+	c.AddGauge("view_bytes", "Memory of the watched keys and values.", func(s *snapshot) float64 { return float64(s.viewBytes) })
+	c.AddGauge("ring_version", "Version of the client's ring.", func(s *snapshot) float64 { return float64(s.RingVersion) })
+	c.AddGauge("connected_nodes", "Nodes with an open connection.", func(s *snapshot) float64 { return float64(s.ConnectedNodes) })
+	c.AddGauge("suspected_nodes", "Nodes that the client avoids.", func(s *snapshot) float64 { return float64(s.SuspectedNodes) })
+	c.AddGauge("pending_bytes", "Memory of incomplete writes.", func(s *snapshot) float64 { return float64(s.PendingBytes) })
+	c.AddGauge("hedge_delay_seconds", "Wait before a write goes to a second replica: twice the 90th percentile of write latency, within limits.",
+		func(s *snapshot) float64 { return s.HedgeDelay.Seconds() })
+	c.AddCounter("saved_writes", "Writes and acquisitions that were saved.", func(s *snapshot) float64 { return float64(s.SavedWrites) })
+	c.AddCounter("failed_writes", "Writes and acquisitions that failed.", func(s *snapshot) float64 { return float64(s.FailedWrites) })
+	c.AddCounter("coalesced_writes", "Writes replaced by a later one before they were sent.", func(s *snapshot) float64 { return float64(s.CoalescedWrites) })
+	c.AddCounter("hedges", "Requests sent to a second replica because the first was slow.", func(s *snapshot) float64 { return float64(s.Hedges) })
+	c.AddCounter("retries", "Requests that were refused or lost.", func(s *snapshot) float64 { return float64(s.Retries) })
+	c.AddCounter("disconnects", "Connections to nodes that failed.", func(s *snapshot) float64 { return float64(s.Disconnects) })
+	c.AddCounter("sent_bytes", "Bytes sent to nodes.", func(s *snapshot) float64 { return float64(s.SentBytes) })
+	c.AddCounter("received_bytes", "Bytes received from nodes.", func(s *snapshot) float64 { return float64(s.ReceivedBytes) })
+	return c
+}
