@@ -59,6 +59,8 @@ type Config struct {
 	// CredentialsFile is the path of a credential from "ringkv credentials". If it is
 	// empty, the client uses neither TLS nor authentication.
 	CredentialsFile string
+	// LocalAddress, if set, is the source IP address of the client's connections.
+	LocalAddress string
 	// Timeout bounds the wait for an unavailable cluster in Connect, OpenWriter and
 	// a Writer's blocking calls, when their context has no deadline. A write that is
 	// still unsent or refused after Timeout fails with ErrUnavailable whatever its
@@ -101,7 +103,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Addresses = slices.Compact(slices.Sorted(slices.Values(config.Addresses)))
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, loop: transport.NewLoop(), closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
-	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS()})
+	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
 		c.session = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: config.Addresses, OnDiscoveryError: watcher.handleError})
@@ -130,6 +132,9 @@ func (c Config) validate() error {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("Config.Addresses has %q, expected HOST:PORT: %w", address, err)
 		}
+	}
+	if c.LocalAddress != "" && net.ParseIP(c.LocalAddress) == nil {
+		return fmt.Errorf("Config.LocalAddress is %q, expected an IP address", c.LocalAddress)
 	}
 	if c.Timeout < 0 {
 		return fmt.Errorf("Config.Timeout is %v, expected a positive duration", c.Timeout)
