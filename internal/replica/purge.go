@@ -5,6 +5,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 )
 
 // purgeSweep is a pass over the slots of a range, once in each PurgeDelay.
@@ -15,6 +16,18 @@ type purgeSweep struct {
 	nextStart time.Duration
 	// agedEntry was the log head at least PurgeDelay ago, and nextAgedEntry at the start of this pass.
 	agedEntry, nextAgedEntry uint64
+}
+
+// findPurgeableSlot returns the first slot of span that has a purgeable key, or else its last slot.
+func (r *Replica) findPurgeableSlot(span ring.Span) ring.Slot {
+	found := span.Last
+	r.store.ScanSlotSummaries(span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		if summary.PurgeableCount > 0 {
+			found = slot
+		}
+		return summary.PurgeableCount == 0
+	})
+	return found
 }
 
 // purgeTombstones removes unowned tombstones and abandoned promises.
@@ -46,11 +59,11 @@ func (r *Replica) purgeTombstones(state *rangeState, now time.Duration) {
 	}
 	var keys []string
 	for budget := r.config.BatchKeyCount; budget > 0 && sweep.nextSlot <= int(state.Last) && lastEntry > 0; {
-		slot, startKey := ring.Slot(sweep.nextSlot), sweep.nextKey
-		sweep.nextSlot, sweep.nextKey = sweep.nextSlot+1, ""
-		if r.store.GetSlotSummary(slot).PurgeableCount == 0 {
-			continue
+		slot, startKey := r.findPurgeableSlot(ring.Span{First: ring.Slot(sweep.nextSlot), Last: state.Last}), sweep.nextKey
+		if int(slot) != sweep.nextSlot {
+			startKey = ""
 		}
+		sweep.nextSlot, sweep.nextKey = int(slot)+1, ""
 		r.store.ScanSlot(slot, startKey, func(key string, held record.State) bool {
 			if budget--; budget < 0 {
 				sweep.nextSlot, sweep.nextKey = int(slot), key

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	slotsPerRequest = 4096
+	// slotsPerPageKey times the page size limits the digests of one request.
+	slotsPerPageKey = 4
 	keysPerBucket   = 2
 )
 
@@ -48,11 +49,7 @@ func (f *Follower) IsDone() bool { return len(f.differingSlots) == 0 && f.nextSl
 // BuildRequest returns the next request. It may be built again if its reply is lost.
 func (f *Follower) BuildRequest() wire.PeerRequestMessage {
 	if len(f.differingSlots) == 0 {
-		digests := make([]uint64, min(slotsPerRequest, int(f.span.Last)+1-f.nextSlot))
-		for index := range digests {
-			digests[index] = f.store.GetSlotSummary(ring.Slot(f.nextSlot + index)).StateDigest
-		}
-		return &wire.CompareSlots{First: ring.Slot(f.nextSlot), Digests: digests}
+		return f.buildSlotRequest()
 	}
 	request := &wire.ComparePages{}
 	startKey, budget := f.startKey, f.pageKeyCount
@@ -69,16 +66,31 @@ func (f *Follower) BuildRequest() wire.PeerRequestMessage {
 	return request
 }
 
+func (f *Follower) buildSlotRequest() *wire.CompareSlots {
+	request := &wire.CompareSlots{Span: ring.Span{First: ring.Slot(f.nextSlot), Last: f.span.Last}}
+	f.store.ScanSlotSummaries(request.Span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		if len(request.Digests) == slotsPerPageKey*f.pageKeyCount {
+			request.Span.Last = slot - 1
+			return false
+		}
+		if summary.KeyCount > 0 {
+			request.Digests = append(request.Digests, wire.SlotValue{Slot: slot, Value: summary.StateDigest})
+		}
+		return true
+	})
+	return request
+}
+
 // HandleReply advances past request, and returns the states to apply. In a
 // one-way resync these include an absent state for each key that the source lacks.
 func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply) []wire.KeyState {
 	if slots, isSlots := request.(*wire.CompareSlots); isSlots {
 		if f.isOneWay {
-			for index, floor := range reply.Floors {
-				f.store.RaiseFloor(slots.First+ring.Slot(index), floor)
+			for _, floor := range reply.Floors {
+				f.store.RaiseFloor(floor.Slot, floor.Value)
 			}
 		}
-		f.differingSlots, f.nextSlot = reply.DifferingSlots, f.nextSlot+len(slots.Digests)
+		f.differingSlots, f.nextSlot = reply.DifferingSlots, int(slots.Span.Last)+1
 		return nil
 	}
 	states := reply.States
@@ -107,12 +119,26 @@ func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.Peer
 
 // AnswerSlots fills reply with the source's side of request.
 func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.PeerReply) {
-	for index, digest := range request.Digests {
-		slot := request.First + ring.Slot(index)
-		reply.Floors = append(reply.Floors, store.GetFloor(slot))
-		if store.GetSlotSummary(slot).StateDigest != digest {
+	remaining := request.Digests
+	store.ScanSlotSummaries(request.Span, func(slot ring.Slot, summary storage.SlotSummary, floor uint64) bool {
+		var digest uint64
+		for ; len(remaining) > 0 && remaining[0].Slot <= slot; remaining = remaining[1:] {
+			if remaining[0].Slot == slot {
+				digest = remaining[0].Value
+			} else {
+				reply.DifferingSlots = append(reply.DifferingSlots, remaining[0].Slot)
+			}
+		}
+		if summary.StateDigest != digest {
 			reply.DifferingSlots = append(reply.DifferingSlots, slot)
 		}
+		if floor > 0 {
+			reply.Floors = append(reply.Floors, wire.SlotValue{Slot: slot, Value: floor})
+		}
+		return true
+	})
+	for _, missing := range remaining {
+		reply.DifferingSlots = append(reply.DifferingSlots, missing.Slot)
 	}
 }
 

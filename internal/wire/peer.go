@@ -195,11 +195,23 @@ func (m *Fetch) Transcode(c *Codec) {
 	})
 }
 
-// CompareSlots asks which of the slots from First on differ from Digests.
+// SlotValue is the digest or the floor of one slot.
+type SlotValue struct {
+	Slot  ring.Slot
+	Value uint64
+}
+
+func transcodeSlotValue(c *Codec, entry *SlotValue) {
+	Integer(c, &entry.Slot)
+	Integer(c, &entry.Value)
+}
+
+// CompareSlots asks which slots of Span differ from Digests.
 type CompareSlots struct {
 	PeerRequest
-	First   ring.Slot
-	Digests []uint64
+	Span ring.Span
+	// Digests is in slot order, and omits empty slots.
+	Digests []SlotValue
 }
 
 // Kind implements Message.
@@ -208,8 +220,8 @@ func (*CompareSlots) Kind() Kind { return 46 }
 // Transcode implements Message.
 func (m *CompareSlots) Transcode(c *Codec) {
 	m.transcode(c)
-	Integer(c, &m.First)
-	List(c, &m.Digests, Integer)
+	c.Span(&m.Span)
+	List(c, &m.Digests, transcodeSlotValue)
 }
 
 // Page is the keys of one slot from StartKey up to, but without, EndKey. An
@@ -287,9 +299,9 @@ type PeerReply struct {
 	// SourceCursors holds the source's cursors in the other voters' logs, for a learner.
 	SourceCursors []Cursor
 
-	// DifferingSlots and Floors answer CompareSlots, with one floor for each digest.
+	// DifferingSlots and Floors answer CompareSlots. Floors omits zero floors.
 	DifferingSlots []ring.Slot
-	Floors         []uint64
+	Floors         []SlotValue
 	// Pages answers ComparePages.
 	Pages []Page
 }
@@ -316,6 +328,6 @@ func (m *PeerReply) Transcode(c *Codec) {
 		c.Position(&cursor.Position)
 	})
 	List(c, &m.DifferingSlots, Integer)
-	List(c, &m.Floors, Integer)
+	List(c, &m.Floors, transcodeSlotValue)
 	List(c, &m.Pages, transcodePage)
 }
