@@ -1,0 +1,291 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+// handoffTimeout is how long after the end of the run a join or leave may take.
+const handoffTimeout = 2 * time.Minute
+
+// fault is the progress of one fault of the workload.
+type fault struct {
+	workload.Fault
+	index int
+	// applied closes when the fault has taken effect.
+	applied chan struct{}
+
+	// faultRunner.mutex guards the target and isActive while the run lasts.
+	nodeIndexes []int
+	application *application
+	isActive    bool
+	// placement is the one from just before the fault, or from the end of a join.
+	placement *target.Placement
+	// The fault may have had an effect during outer, and certainly had during inner.
+	outer, inner interval
+	// snapshot is the pause for the copy that restore_disk takes.
+	snapshot interval
+}
+
+// faultRunner applies the faults of a workload, each on its own goroutine.
+type faultRunner struct {
+	*runner
+	list []*fault
+
+	mutex sync.Mutex
+	// placements holds every placement fetched so far, oldest first.
+	placements     []*target.Placement
+	lastFetchedAt  time.Duration
+	removedIndexes []int
+}
+
+func newFaultRunner(r *runner) (*faultRunner, error) {
+	if _, canResize := r.cluster.(target.Resizer); !canResize && r.Workload.HasAction(workload.ActionJoin, workload.ActionLeave) {
+		return nil, fmt.Errorf("%w: join and leave are not implemented for %s", ErrUnsupported, r.TargetName)
+	}
+	f := &faultRunner{runner: r}
+	for index, description := range r.Workload.Faults {
+		f.list = append(f.list, &fault{Fault: description, index: index, applied: make(chan struct{})})
+	}
+	return f, nil
+}
+
+func (f *faultRunner) start(ctx context.Context, group *errgroup.Group) {
+	for _, fault := range f.list {
+		group.Go(func() error {
+			if err := f.runFault(ctx, fault); err != nil {
+				return fmt.Errorf("faults[%d], %s of target %q: %w", fault.index, fault.Action, fault.Target, err)
+			}
+			return nil
+		})
+	}
+}
+
+// waitForStart waits for time at, and for the previous fault to take effect if isOrdered.
+func (f *faultRunner) waitForStart(ctx context.Context, fault *fault, at time.Duration, isOrdered bool) error {
+	if f.clock.sleepUntil(ctx, at) && isOrdered && fault.index > 0 {
+		select {
+		case <-f.list[fault.index-1].applied:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
+	if fault.Action == workload.ActionRestoreDisk {
+		if err := f.takeSnapshot(ctx, fault); err != nil {
+			return err
+		}
+	}
+	if err := f.waitForStart(ctx, fault, workload.ToDuration(fault.AtSeconds), true); err != nil {
+		return err
+	}
+	if fault.Action != workload.ActionRestoreDisk {
+		if err := f.selectTarget(ctx, fault); err != nil {
+			return err
+		}
+	}
+	f.counters.sample(ctx, f.getNodes(fault))
+
+	fault.outer = interval{f.clock.getTime(), check.Never}
+	end, err := f.applyFault(ctx, fault)
+	if err != nil {
+		return err
+	}
+	fault.inner = interval{f.clock.getTime(), check.Never}
+	f.Logger.Printf("%6.2f s: start of %s", fault.outer.start.Seconds(), fault)
+	close(fault.applied)
+
+	isHandoff := fault.Action == workload.ActionJoin || fault.Action == workload.ActionLeave
+	if !isHandoff {
+		if fault.DurationSeconds == 0 {
+			return nil
+		}
+		if !f.clock.sleepUntil(ctx, min(fault.outer.start+workload.ToDuration(fault.DurationSeconds), f.Workload.GetDuration())) {
+			return ctx.Err()
+		}
+	}
+	fault.inner.end = f.clock.getTime()
+	if err := end(); err != nil {
+		return err
+	}
+	fault.outer.end = f.clock.getTime()
+	f.Logger.Printf("%6.2f s: end of %s", fault.outer.end.Seconds(), fault)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	fault.isActive = false
+	return nil
+}
+
+func (f *faultRunner) takeSnapshot(ctx context.Context, fault *fault) error {
+	isRelative := fault.Target == workload.TargetPrevious || fault.Target == workload.TargetNeighbor
+	if err := f.waitForStart(ctx, fault, workload.ToDuration(fault.AtSeconds-fault.AgeSeconds), isRelative); err != nil {
+		return err
+	}
+	if err := f.selectTarget(ctx, fault); err != nil {
+		return err
+	}
+	fault.snapshot.start = f.clock.getTime()
+	var group errgroup.Group
+	for _, node := range f.getNodes(fault) {
+		group.Go(node.SnapshotDisk)
+	}
+	err := group.Wait()
+	fault.snapshot.end = f.clock.getTime()
+	return err
+}
+
+func (f *faultRunner) getNodes(fault *fault) (nodes []*server.Process) {
+	all := f.servers.GetNodes()
+	for _, index := range fault.nodeIndexes {
+		nodes = append(nodes, all[index])
+	}
+	return nodes
+}
+
+// applyFault starts the fault and returns the function that ends it.
+func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() error, err error) {
+	ruleName := "fault" + strconv.Itoa(fault.index)
+	if fault.application != nil {
+		return f.applyApplicationFault(ctx, fault, ruleName)
+	}
+	nodes := f.getNodes(fault)
+	visitNodes := func(visit func(*server.Process) error) (err error) {
+		for _, node := range nodes {
+			err = errors.Join(err, visit(node))
+		}
+		return err
+	}
+	restart := func() error { return visitNodes((*server.Process).Start) }
+
+	switch fault.Action {
+	case workload.ActionKill:
+		server.KillAll(nodes)
+		return restart, nil
+	case workload.ActionWipeDisk:
+		server.KillAll(nodes)
+		return restart, visitNodes((*server.Process).WipeDisk)
+	case workload.ActionRestoreDisk:
+		server.KillAll(nodes)
+		return restart, visitNodes((*server.Process).RestoreDisk)
+	case workload.ActionPowerLoss:
+		heal, err := f.firewall.IsolateNodes(ruleName, nodes, true, true)
+		if err != nil {
+			return nil, err
+		}
+		return func() error { return errors.Join(heal(), restart()) }, server.PowerOff(nodes)
+	case workload.ActionPause:
+		return func() error {
+			for _, node := range nodes {
+				node.Resume()
+			}
+			return nil
+		}, visitNodes((*server.Process).Pause)
+	case workload.ActionPartition:
+		fromServers, fromClients := fault.IsolateFrom != workload.IsolateApplication, fault.IsolateFrom != workload.IsolateStorage
+		return f.firewall.IsolateNodes(ruleName, nodes, fromServers, fromClients)
+	default:
+		return f.startHandoff(ctx, fault)
+	}
+}
+
+// startHandoff starts a join or leave. The returned function waits until it is complete.
+func (f *faultRunner) startHandoff(ctx context.Context, fault *fault) (wait func() error, err error) {
+	resizer, _ := f.cluster.(target.Resizer)
+	if fault.Action == workload.ActionJoin {
+		nodeIndex, err := resizer.AddNode()
+		if err != nil {
+			return nil, err
+		}
+		f.mutex.Lock()
+		fault.nodeIndexes = []int{nodeIndex}
+		f.mutex.Unlock()
+	}
+	return func() error {
+		ctx, cancel := context.WithTimeout(ctx, f.Workload.GetDuration()-f.clock.getTime()+handoffTimeout)
+		defer cancel()
+		if fault.Action == workload.ActionJoin {
+			return target.RetryUntilSuccess(ctx, 250*time.Millisecond, func() error { return f.checkJoin(ctx, fault) })
+		}
+		for _, node := range f.getNodes(fault) {
+			node.ExpectExit()
+			if err := resizer.RemoveNode(ctx, node.Index); err != nil {
+				return err
+			}
+			server.KillAll([]*server.Process{node})
+		}
+		return nil
+	}, nil
+}
+
+// checkJoin returns nil once the new node votes and no copy to a running node is under way.
+func (f *faultRunner) checkJoin(ctx context.Context, fault *fault) error {
+	placement, err := f.cluster.GetPlacement(ctx)
+	if err != nil {
+		return err
+	}
+	isVoter := false
+	for _, shard := range placement.Shards {
+		if slices.Contains(shard.Learners, fault.nodeIndexes[0]) {
+			return fmt.Errorf("node %d is still copying", fault.nodeIndexes[0])
+		}
+		isVoter = isVoter || slices.Contains(shard.Voters, fault.nodeIndexes[0])
+	}
+	if !isVoter {
+		return fmt.Errorf("node %d votes in no range", fault.nodeIndexes[0])
+	}
+	fault.placement = placement
+	return nil
+}
+
+func (f *faultRunner) applyApplicationFault(ctx context.Context, fault *fault, ruleName string) (end func() error, err error) {
+	node := fault.application
+	switch {
+	case fault.Action == workload.ActionKill:
+		// Closing a client flushes its writes, so its address is cut off for good first.
+		closeClient := node.endSession()
+		_, err := f.firewall.IsolateClient(ruleName, node.localAddress)
+		go closeClient()
+		return func() error {
+			ctx, cancel := context.WithTimeout(ctx, startTimeout)
+			defer cancel()
+			if err := node.connect(ctx); err != nil {
+				return err
+			}
+			return node.watchWorkingSets(ctx)
+		}, err
+	case fault.Action == workload.ActionPause:
+		node.isPaused.Store(true)
+		heal, err := f.firewall.IsolateClient(ruleName, node.localAddress)
+		return func() error {
+			defer node.resume()
+			return heal()
+		}, err
+	case fault.IsolateFrom == workload.IsolateApplication:
+		// Application nodes exchange no packets with each other.
+		return func() error { return nil }, nil
+	default:
+		return f.firewall.IsolateClient(ruleName, node.localAddress)
+	}
+}
+
+// String describes the action and the selected target.
+func (f *fault) String() string {
+	if f.application != nil {
+		return fmt.Sprintf("%s of application node %d", f.Action, f.application.index)
+	}
+	return fmt.Sprintf("%s of storage nodes %v", f.Action, f.nodeIndexes)
+}

@@ -1,0 +1,113 @@
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+const (
+	// inFlightMargin extends a fault backwards, over the writes in flight when it starts.
+	inFlightMargin = 50 * time.Millisecond
+	// defaultReplaceAfter is the shortest outage after which a store replaces a node by itself.
+	defaultReplaceAfter = 5 * time.Minute
+)
+
+// interval is the times from start to just before end.
+type interval struct{ start, end time.Duration }
+
+func (i interval) contains(at time.Duration) bool { return i.start <= at && at < i.end }
+
+// affects reports whether a write scheduled at time at may be in flight during i.
+func (i interval) affects(at time.Duration) bool {
+	return i.start < i.end && i.start-inFlightMargin <= at && at < i.end
+}
+
+func (f *faultRunner) isHealthy(at time.Duration) bool {
+	return !slices.ContainsFunc(f.list, func(fault *fault) bool { return fault.outer.affects(at) || fault.snapshot.affects(at) })
+}
+
+// stopsReplication reports whether the target of the fault can be part of no quorum.
+func (f *fault) stopsReplication() bool {
+	return f.Action != workload.ActionJoin && f.Action != workload.ActionLeave && f.IsolateFrom != workload.IsolateApplication
+}
+
+// hasQuorum reports whether 2 of voters have no fault that stops replication and satisfies isInEffect.
+func (f *faultRunner) hasQuorum(voters []int, isInEffect func(*fault) bool) bool {
+	availableCount := 0
+	for _, voter := range voters {
+		if !slices.ContainsFunc(f.list, func(fault *fault) bool {
+			return fault.stopsReplication() && slices.Contains(fault.nodeIndexes, voter) && isInEffect(fault)
+		}) {
+			availableCount++
+		}
+	}
+	return availableCount >= 2
+}
+
+// faultWindow is one second of one fault.
+type faultWindow struct{ faultIndex, second int }
+
+// listWindows returns the windows that a write to key at time at belongs to: those
+// of the faults on a replica of key, if key has a quorum.
+func (f *faultRunner) listWindows(key string, at time.Duration) (windows []faultWindow) {
+	for _, current := range f.list {
+		if !current.outer.affects(at) {
+			continue
+		}
+		voters := current.findVoters(key)
+		if containsAny(voters, current.nodeIndexes) && f.hasQuorum(voters, func(other *fault) bool { return other.outer.affects(at) }) {
+			// A last, partial second belongs to the window before it.
+			start := current.outer.start - inFlightMargin
+			lastSecond := max(0, (min(current.outer.end, f.Workload.GetDuration())-start)/time.Second-1)
+			windows = append(windows, faultWindow{current.index, int(min((at-start)/time.Second, lastSecond))})
+		}
+	}
+	return windows
+}
+
+// checkQuorumRule reports the writes that were issued and acknowledged while 2 of
+// their 3 replicas were stopped. It needs replica sets that cannot have changed.
+func (f *faultRunner) checkQuorumRule() {
+	w := f.Workload
+	if len(f.list) == 0 || w.HasAction(workload.ActionJoin, workload.ActionLeave) ||
+		w.ReplaceAfterSeconds != 0 || w.GetDuration() >= defaultReplaceAfter {
+		return
+	}
+	for _, class := range f.classes {
+		for number := 1; number < len(class.Writes); number++ {
+			if class.GetState(number) != check.Saved {
+				continue
+			}
+			issuedAt, savedAt := class.GetTimes(number)
+			key := class.keys[class.Writes[number].KeyIndex]
+			shard := f.placements[0].Shards[f.placements[0].FindShard(key)]
+			if !f.hasQuorum(slices.Concat(shard.Voters, shard.Learners), func(fault *fault) bool {
+				return fault.inner.contains(issuedAt) && fault.inner.contains(savedAt)
+			}) {
+				f.violations.Report(check.SavedWithoutQuorum, "key %s: write %d was issued at %v and acknowledged at %v", key, number, issuedAt, savedAt)
+			}
+		}
+	}
+}
+
+// sumChangedBytes returns the size of the values that the target of fault missed:
+// the last saved value of each of its keys that changed during the fault.
+func (f *faultRunner) sumChangedBytes(fault *fault) (changedBytes int64) {
+	for _, class := range f.classes {
+		sizes := map[int32]int{}
+		for number := 1; number < len(class.Writes); number++ {
+			write := class.Writes[number]
+			if fault.outer.contains(write.At) && class.GetState(number) == check.Saved &&
+				containsAny(fault.findVoters(class.keys[write.KeyIndex]), fault.nodeIndexes) {
+				sizes[write.KeyIndex] = class.GetValueSize(number)
+			}
+		}
+		for _, size := range sizes {
+			changedBytes += int64(size)
+		}
+	}
+	return changedBytes
+}

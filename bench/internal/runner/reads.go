@@ -1,0 +1,116 @@
+package runner
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+type tickRead struct {
+	check.LocalRead
+	key        string
+	classIndex int
+}
+
+// startReads starts the node's ticks, churn and cold reads.
+func (a *application) startReads(ctx context.Context, group *errgroup.Group) {
+	start := func(run func()) {
+		group.Go(func() error {
+			run()
+			return nil
+		})
+	}
+	start(func() { a.runTicks(ctx) })
+	for _, class := range a.runner.classes {
+		if readers := a.findReaderGroup(class); readers != nil {
+			random := a.runner.Workload.NewRandom(workload.StreamColdReads, a.index, class.index)
+			churnPhase := random.Float64()
+			start(func() { a.runChurn(ctx, class, readers, churnPhase) })
+			start(func() { a.runColdReads(ctx, class, readers, random) })
+		}
+	}
+}
+
+func (a *application) runTicks(ctx context.Context) {
+	r := a.runner
+	random := r.Workload.NewRandom(workload.StreamTicks, a.index)
+	readCounts := make([]workload.Rate, len(r.classes))
+	for index, class := range r.classes {
+		if group := a.findReaderGroup(class); group != nil {
+			readCounts[index] = r.Workload.GetReadRate(class.Class, float64(group.ReadsPerTick))
+		}
+	}
+	period := workload.ToDuration(1 / r.Workload.TickHertz)
+	var reads []tickRead
+	for at := time.Duration(random.Float64() * float64(period)); at < r.Workload.GetDuration() && r.clock.sleepUntil(ctx, at); at += period {
+		s := a.getActiveSession()
+		if s == nil || r.clock.getTime() > r.Workload.GetDuration()+time.Second {
+			continue
+		}
+		s.tickMutex.Lock()
+		if s.isLoaded.Load() {
+			reads = reads[:0]
+			for index, set := range s.workingSets {
+				if set != nil {
+					reads = set.appendReads(reads, int(readCounts[index].GetValue(at)), at, random)
+				}
+			}
+			a.runTick(s, reads, at)
+		}
+		s.tickMutex.Unlock()
+	}
+}
+
+// runTick times the reads alone, and checks the answers afterwards.
+func (a *application) runTick(s *session, reads []tickRead, at time.Duration) {
+	startedAt := a.runner.clock.getTime()
+	for index := range reads {
+		read := &reads[index]
+		read.Item, read.IsServed = s.client.GetLocal(read.key)
+	}
+	a.tickLatency.Record(a.runner.clock.getTime() - startedAt)
+	a.localReadCount += int64(len(reads))
+
+	maxLag := &a.maxLags[at/time.Second]
+	for index := range reads {
+		read := &reads[index]
+		s.subscribers[read.classIndex].CheckLocalRead(&read.LocalRead, startedAt)
+		*maxLag = max(*maxLag, read.Item.Lag)
+	}
+}
+
+func (a *application) runColdReads(ctx context.Context, class *class, group *workload.ReaderGroup, random *rand.Rand) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for at := range a.runner.Workload.GetReadRate(class.Class, group.ColdReadsPerSecond).GenerateTimes(random.Float64()) {
+		if !a.runner.clock.sleepUntil(ctx, at) {
+			return
+		}
+		keyIndex := random.IntN(class.CountUsedKeys(at))
+		if s := a.getActiveSession(); s != nil {
+			reads.Go(func() { a.readColdKey(ctx, s, class, keyIndex) })
+		}
+	}
+}
+
+func (a *application) readColdKey(ctx context.Context, s *session, class *class, keyIndex int) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	subscriber := s.subscribers[class.index]
+	previous, startedAt := subscriber.GetLastRemoteRead(keyIndex), a.runner.clock.getTime()
+	items, err := s.client.GetRemote(ctx, class.keys[keyIndex])
+	if err != nil {
+		a.runner.errors.add("cold read", err)
+		return
+	}
+	a.coldReadMutex.Lock()
+	a.coldReadLatency.Record(a.runner.clock.getTime() - startedAt)
+	a.coldReadMutex.Unlock()
+	subscriber.CheckRemoteRead(keyIndex, &items[0], previous, startedAt)
+}

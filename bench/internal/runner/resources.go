@@ -1,0 +1,165 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+const counterTimeout = time.Second
+
+// resources is the cumulative consumption of the servers and of this process.
+type resources struct {
+	servers         server.Usage
+	counters        map[string]float64
+	clientCPUTime   time.Duration
+	collectionCount uint32
+}
+
+func (r *runner) sampleResources(ctx context.Context) (sample resources) {
+	for _, node := range r.servers.GetNodes() {
+		sample.servers = sample.servers.Add(node.GetUsage())
+	}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		sample.clientCPUTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	sample.collectionCount = memory.NumGC
+	r.counters.sample(ctx, r.servers.GetNodes())
+	sample.counters = r.counters.sumCounters()
+	return sample
+}
+
+// measureIdleCPU returns the CPU use of the busiest storage node over IdleDuration, in percent of a core.
+func (r *runner) measureIdleCPU(ctx context.Context) (percent float64) {
+	const settleTime = 2 * time.Second
+	if r.IdleDuration == 0 || !r.clock.sleepUntil(ctx, r.clock.getTime()+settleTime) {
+		return 0
+	}
+	nodes := r.servers.GetNodes()
+	before := make([]time.Duration, len(nodes))
+	for index, node := range nodes {
+		before[index] = node.GetUsage().CPUTime
+	}
+	r.clock.sleepUntil(ctx, r.clock.getTime()+r.IdleDuration)
+	for index, node := range nodes {
+		percent = max(percent, 100*(node.GetUsage().CPUTime-before[index]).Seconds()/r.IdleDuration.Seconds())
+	}
+	return roundNumber(percent)
+}
+
+// counterTotals sums the servers' counters, which restart at zero with their process.
+type counterTotals struct {
+	cluster target.Cluster
+	mutex   sync.Mutex
+	latest  map[processRun]map[string]float64
+}
+
+type processRun struct{ nodeIndex, startCount int }
+
+// sample reads the counters of the running nodes. A node that does not answer keeps its last sample.
+func (c *counterTotals) sample(ctx context.Context, nodes []*server.Process) {
+	ctx, cancel := context.WithTimeout(ctx, counterTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		if startCount, isRunning := node.GetState(); isRunning {
+			group.Go(func() {
+				if counters, err := c.cluster.GetCounters(ctx, node.Index); err == nil {
+					c.mutex.Lock()
+					defer c.mutex.Unlock()
+					c.latest[processRun{node.Index, startCount}] = counters
+				}
+			})
+		}
+	}
+	group.Wait()
+}
+
+func (c *counterTotals) sumCounters() map[string]float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	totals := map[string]float64{}
+	for _, counters := range c.latest {
+		for name, value := range counters {
+			totals[name] += value
+		}
+	}
+	return totals
+}
+
+// startProfiles writes client.pprof and a CPU profile of each storage node that survives the run.
+func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
+	if r.ProfileDirectory == "" {
+		return
+	}
+	group.Go(func() error { return r.profileClient(ctx) })
+	profiler, canProfile := r.cluster.(target.Profiler)
+	if !canProfile {
+		return
+	}
+	for _, node := range r.servers.GetNodes() {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, r.Workload.GetDuration()+requestTimeout)
+			defer cancel()
+			profile, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds)-1))
+			if err != nil {
+				r.Logger.Printf("no CPU profile of node %d: %v", node.Index, err)
+				return nil
+			}
+			return os.WriteFile(filepath.Join(r.ProfileDirectory, fmt.Sprintf("node%d.pprof", node.Index)), profile, 0o600)
+		})
+	}
+}
+
+func (r *runner) profileClient(ctx context.Context) error {
+	if err := os.MkdirAll(r.ProfileDirectory, 0o750); err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(r.ProfileDirectory, "client.pprof"))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	r.clock.sleepUntil(ctx, r.Workload.GetDuration())
+	pprof.StopCPUProfile()
+	return nil
+}
+
+// errorCounts counts failed operations by name and keeps the first error of each.
+type errorCounts struct {
+	mutex       sync.Mutex
+	counts      map[string]int
+	firstErrors map[string]string
+}
+
+// add ignores a nil err.
+func (e *errorCounts) add(operation string, err error) {
+	if err == nil {
+		return
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.counts == nil {
+		e.counts, e.firstErrors = map[string]int{}, map[string]string{}
+	}
+	if e.counts[operation]++; e.counts[operation] == 1 {
+		e.firstErrors[operation] = err.Error()
+	}
+}

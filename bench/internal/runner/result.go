@@ -1,0 +1,134 @@
+package runner
+
+import (
+	"maps"
+	"math"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/histogram"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+// Result is the report of one run. The benchmark's README defines every field.
+type Result struct {
+	Workload   string  `json:"workload"`
+	Target     string  `json:"target"`
+	LoadFactor float64 `json:"load_factor"`
+
+	Visibility
+	FaultVisibleP99      float64 `json:"fault_visible_p99_ms"`
+	SaveP50              float64 `json:"save_p50_ms"`
+	SaveP99              float64 `json:"save_p99_ms"`
+	TickP99              float64 `json:"tick_p99_ms"`
+	ColdReadP99          float64 `json:"cold_read_p99_ms"`
+	GeneratorLatenessP99 float64 `json:"generator_lateness_p99_ms"`
+
+	OfferedWritesPerSecond float64 `json:"offered_writes_per_s"`
+	SavedWritesPerSecond   float64 `json:"saved_writes_per_s"`
+	FailedWrites           int64   `json:"failed_writes"`
+	ReadsPerSecond         float64 `json:"reads_per_s"`
+	DeliveriesPerSecond    float64 `json:"deliveries_per_s"`
+
+	ServerCPUPerWrite       float64 `json:"server_cpu_us_per_write"`
+	ClientCPUPerWrite       float64 `json:"client_cpu_us_per_write"`
+	ClientCollectionCount   uint32  `json:"client_gc_count"`
+	IdleCPUPercent          float64 `json:"idle_cpu_percent,omitempty"`
+	ServerMaxResidentBytes  int64   `json:"server_max_rss_bytes"`
+	StoredBytes             []int64 `json:"stored_bytes"`
+	DiskBytesPerByte        float64 `json:"disk_bytes_per_byte"`
+	PeerNetworkBytesPerByte float64 `json:"peer_network_bytes_per_byte"`
+
+	InitialWriteSeconds float64 `json:"initial_write_s"`
+	InitialWatchSeconds float64 `json:"initial_watch_s"`
+	ConvergenceSeconds  float64 `json:"convergence_s"`
+	Violations          int     `json:"violations"`
+
+	Classes           []ClassResult      `json:"classes"`
+	Faults            []FaultResult      `json:"faults,omitempty"`
+	ServerCounters    map[string]float64 `json:"server_counters,omitempty"`
+	ErrorCounts       map[string]int     `json:"error_counts,omitempty"`
+	FirstErrors       map[string]string  `json:"first_errors,omitempty"`
+	ViolationCounts   map[check.Kind]int `json:"violation_counts,omitempty"`
+	ViolationExamples []string           `json:"violation_examples,omitempty"`
+}
+
+// Visibility is the write-to-visible latency without a fault, in milliseconds.
+type Visibility struct {
+	VisibleP50  float64 `json:"visible_p50_ms"`
+	VisibleP99  float64 `json:"visible_p99_ms"`
+	VisibleP999 float64 `json:"visible_p999_ms"`
+}
+
+// ClassResult is the latency of one class without a fault.
+type ClassResult struct {
+	Prefix string `json:"prefix"`
+	Visibility
+	SaveP99 float64 `json:"save_p99_ms"`
+}
+
+// FaultResult describes one fault as it was applied.
+type FaultResult struct {
+	Description  string  `json:"description"`
+	StartSeconds float64 `json:"start_s"`
+	// EndSeconds is 0 for a permanent fault.
+	EndSeconds   float64 `json:"end_s,omitempty"`
+	VisibleP99   float64 `json:"visible_p99_ms"`
+	ChangedBytes int64   `json:"changed_bytes"`
+}
+
+func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }
+
+// divideRounded returns 0 for a zero denominator, which JSON could not represent.
+func divideRounded(numerator, denominator float64) float64 {
+	if denominator == 0 {
+		return 0
+	}
+	return roundNumber(numerator / denominator)
+}
+
+// fillResult completes result from the resources before and after the load, and after convergence.
+func (r *runner) fillResult(result *Result, before, after, final resources) {
+	statistics := r.computeStatistics()
+	statistics.printTimeline(r)
+	statistics.fillLatencies(r, result)
+
+	var tickLatency, coldReadLatency histogram.Histogram
+	var localReadCount int64
+	for _, node := range r.applications {
+		tickLatency.Merge(&node.tickLatency)
+		coldReadLatency.Merge(&node.coldReadLatency)
+		localReadCount += node.localReadCount
+	}
+	result.TickP99, result.ColdReadP99 = tickLatency.GetQuantileMilliseconds(0.99), coldReadLatency.GetQuantileMilliseconds(0.99)
+
+	seconds, savedCount, savedBytes := r.Workload.DurationSeconds, float64(statistics.savedCount), float64(statistics.savedBytes)
+	result.OfferedWritesPerSecond = divideRounded(float64(statistics.issuedCount), seconds)
+	result.SavedWritesPerSecond = divideRounded(savedCount, max(seconds, statistics.lastSavedAt.Seconds()))
+	result.FailedWrites = statistics.issuedCount - statistics.savedCount
+	result.ReadsPerSecond = divideRounded(float64(localReadCount+coldReadLatency.GetCount()), seconds)
+	result.DeliveriesPerSecond = divideRounded(float64(statistics.deliveryCount), seconds)
+
+	result.ServerCPUPerWrite = divideRounded(float64((after.servers.CPUTime - before.servers.CPUTime).Microseconds()), savedCount)
+	result.ClientCPUPerWrite = divideRounded(float64((after.clientCPUTime - before.clientCPUTime).Microseconds()), savedCount)
+	result.ClientCollectionCount = after.collectionCount - before.collectionCount
+	result.ServerMaxResidentBytes = final.servers.MaxResidentBytes
+	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)
+	result.PeerNetworkBytesPerByte = divideRounded(after.counters[target.PeerSentBytes]-before.counters[target.PeerSentBytes], savedBytes)
+	result.ServerCounters = map[string]float64{}
+	for name, value := range final.counters {
+		if increase := value - before.counters[name]; increase != 0 {
+			result.ServerCounters[name] = roundNumber(increase)
+		}
+	}
+	for _, node := range r.servers.GetNodes() {
+		result.StoredBytes = append(result.StoredBytes, node.GetStoredBytes())
+	}
+
+	r.errors.mutex.Lock()
+	result.ErrorCounts, result.FirstErrors = maps.Clone(r.errors.counts), maps.Clone(r.errors.firstErrors)
+	r.errors.mutex.Unlock()
+	result.ViolationCounts, result.ViolationExamples = r.violations.GetSummary()
+	for _, count := range result.ViolationCounts {
+		result.Violations += count
+	}
+}

@@ -1,0 +1,256 @@
+// Package runner runs one workload against one store and reports the result.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+const (
+	startTimeout   = 2 * time.Minute
+	requestTimeout = 10 * time.Second
+	// drainTimeout is how long the last writes may take before they count as failed.
+	drainTimeout = 30 * time.Second
+	// convergenceLimit is the time in which replicas must become identical.
+	convergenceLimit = 30 * time.Second
+)
+
+// ErrUnsupported marks a workload with a fault that cannot be applied to this store or on this machine.
+var ErrUnsupported = errors.New("unsupported")
+
+// Config describes one run.
+type Config struct {
+	Workload   *workload.Workload
+	LoadFactor float64
+	TargetName string
+	Start      target.StartFunc
+	// Target is passed to Start, after Run has set its Workload and Servers.
+	Target            target.Config
+	ServerEnvironment []string
+	// Directory is the parent of the run's temporary directory.
+	Directory string
+	// ProfileDirectory receives CPU profiles, unless it is empty.
+	ProfileDirectory string
+	// IdleDuration is how long server CPU is measured after the clients have closed.
+	IdleDuration time.Duration
+	// Logger receives progress and the timeline.
+	Logger *log.Logger
+}
+
+// NeedsNamespace reports whether the faults of w need server.RunInNamespace.
+func NeedsNamespace(w *workload.Workload) bool {
+	for index := range w.Faults {
+		if w.TargetsApplication(index) {
+			return true
+		}
+	}
+	return w.HasAction(workload.ActionPartition, workload.ActionPowerLoss)
+}
+
+// class is the state of one workload class that all application nodes share.
+type class struct {
+	*check.History
+	index int
+	// keys holds every key ever used, by index.
+	keys []string
+}
+
+type runner struct {
+	Config
+	clock        *clock
+	servers      *server.Group
+	firewall     *server.Firewall
+	cluster      target.Cluster
+	counters     *counterTotals
+	schedules    []*workload.Schedule
+	classes      []*class
+	applications []*application
+	faults       *faultRunner
+	violations   check.Violations
+	errors       errorCounts
+	pendingCount atomic.Int64
+}
+
+// Run starts a cluster, runs the workload, checks the final state and stops the
+// cluster. Violations are in the result, not the error. The servers' logs are
+// kept after either.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	r := &runner{Config: config, clock: newClock()}
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(config.Directory, "ringkv-bench-")
+	if err != nil {
+		return nil, err
+	}
+	r.servers = server.NewGroup(server.GroupConfig{
+		Directory:    directory,
+		Environment:  config.ServerEnvironment,
+		IsIdentified: r.firewall != nil,
+		HasVolumes:   config.Workload.HasAction(workload.ActionPowerLoss),
+	})
+	result, err := r.runCluster(ctx)
+	if err != nil {
+		for _, process := range r.servers.GetProcesses() {
+			err = errors.Join(err, errors.Join(process.GetCrashes()...))
+		}
+	}
+	if err = errors.Join(err, r.servers.Close()); err == nil && result.Violations == 0 {
+		return result, os.RemoveAll(directory)
+	}
+	r.Logger.Printf("server logs are in %s", directory)
+	return result, err
+}
+
+func (r *runner) prepare() (err error) {
+	if r.Workload.HasAction(workload.ActionClockJump) {
+		return fmt.Errorf("%w: clock_jump: all processes of a Linux machine share one wall clock", ErrUnsupported)
+	}
+	if NeedsNamespace(r.Workload) {
+		if r.firewall, err = server.NewFirewall(); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnsupported, err)
+		}
+	}
+	if r.schedules, err = r.Workload.BuildSchedules(r.LoadFactor); err != nil {
+		return err
+	}
+	for index, schedule := range r.schedules {
+		keys := make([]string, len(schedule.FirstWrites))
+		for keyIndex := range keys {
+			keys[keyIndex] = schedule.Class.FormatKey(keyIndex)
+		}
+		r.classes = append(r.classes, &class{check.NewHistory(schedule, &r.violations), index, keys})
+	}
+	for index := range r.Workload.ApplicationNodeCount {
+		r.applications = append(r.applications, newApplication(r, index))
+	}
+	return nil
+}
+
+func (r *runner) runCluster(ctx context.Context) (*Result, error) {
+	r.Target.Workload, r.Target.Servers = r.Workload, r.servers
+	startContext, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	var err error
+	if r.cluster, err = r.Start(startContext, r.Target); err != nil {
+		return nil, fmt.Errorf("start %s: %w", r.TargetName, err)
+	}
+	defer r.cluster.Close()
+	defer r.closeApplications()
+	r.counters = &counterTotals{cluster: r.cluster, latest: map[processRun]map[string]float64{}}
+	if r.faults, err = newFaultRunner(r); err != nil {
+		return nil, err
+	}
+
+	result := &Result{Workload: r.Workload.Name, Target: r.TargetName, LoadFactor: r.LoadFactor}
+	if err := r.loadInitialState(ctx, result); err != nil {
+		return nil, err
+	}
+	runtime.GC()
+	before := r.sampleResources(ctx)
+	if err := r.generateLoad(ctx); err != nil {
+		return nil, err
+	}
+	after := r.sampleResources(ctx)
+	if err := r.checkFinalState(ctx, result); err != nil {
+		return nil, err
+	}
+	final := r.sampleResources(ctx)
+	r.closeApplications()
+	result.IdleCPUPercent = r.measureIdleCPU(ctx)
+	r.fillResult(result, before, after, final)
+	r.Logger.Printf("load factor %g: %.0f writes/s saved, %d failed, visible p99 %.2f ms, %d violations",
+		r.LoadFactor, result.SavedWritesPerSecond, result.FailedWrites, result.VisibleP99, result.Violations)
+	return result, ctx.Err()
+}
+
+func (r *runner) loadInitialState(ctx context.Context, result *Result) error {
+	r.Logger.Printf("%s is ready; loading the initial keys", r.TargetName)
+	if err := r.visitApplications(ctx, (*application).connect); err != nil {
+		return err
+	}
+	start := time.Now()
+	if err := r.writeInitialKeys(ctx); err != nil {
+		return fmt.Errorf("write initial keys: %w", err)
+	}
+	result.InitialWriteSeconds, start = roundNumber(time.Since(start).Seconds()), time.Now()
+	if err := r.visitApplications(ctx, (*application).watchWorkingSets); err != nil {
+		return err
+	}
+	result.InitialWatchSeconds = roundNumber(time.Since(start).Seconds())
+	r.Logger.Printf("saved the initial keys in %.1f s and loaded the working sets in %.1f s", result.InitialWriteSeconds, result.InitialWatchSeconds)
+
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := r.waitForConvergence(ctx); err != nil {
+		return fmt.Errorf("replicas differ %v after the initial load: %w", startTimeout, err)
+	}
+	return nil
+}
+
+func (r *runner) visitApplications(ctx context.Context, visit func(*application, context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(16)
+	for _, node := range r.applications {
+		group.Go(func() error {
+			if err := visit(node, ctx); err != nil {
+				return fmt.Errorf("application node %d: %w", node.index, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (r *runner) closeApplications() {
+	var group sync.WaitGroup
+	for _, node := range r.applications {
+		group.Go(node.endSession())
+	}
+	group.Wait()
+}
+
+// generateLoad runs the schedule and its faults, and waits for the last writes.
+func (r *runner) generateLoad(ctx context.Context) error {
+	r.Logger.Printf("running for %v at load factor %g", r.Workload.GetDuration(), r.LoadFactor)
+	r.clock.scheduleStart(200 * time.Millisecond)
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, class := range r.classes {
+		laneCount := class.countLanes(r.Workload.GetDuration())
+		for lane := range laneCount {
+			group.Go(func() error { return r.issueWrites(groupContext, class, lane, laneCount) })
+		}
+	}
+	for _, node := range r.applications {
+		node.startReads(groupContext, group)
+	}
+	r.faults.start(groupContext, group)
+	r.startProfiles(groupContext, group)
+	group.Go(func() error {
+		r.clock.sleepUntil(groupContext, r.Workload.GetDuration())
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(drainTimeout); r.pendingCount.Load() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,154 @@
+package runner
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/histogram"
+)
+
+// latencies is the distributions of one class, or of one second of the run.
+type latencies struct {
+	save, visible, lateness histogram.Histogram
+	failedCount             int
+}
+
+// statistics is computed after the run, when each write's outcome and each fault's times are known.
+type statistics struct {
+	// healthy is indexed by class, and timeline by second.
+	healthy, timeline []latencies
+	faultWindows      map[faultWindow]*histogram.Histogram
+
+	issuedCount, savedCount, savedBytes, deliveryCount int64
+	lastSavedAt                                        time.Duration
+}
+
+func (r *runner) computeStatistics() *statistics {
+	s := &statistics{
+		healthy:      make([]latencies, len(r.classes)),
+		timeline:     make([]latencies, int(r.Workload.DurationSeconds)+1),
+		faultWindows: map[faultWindow]*histogram.Histogram{},
+	}
+	for _, class := range r.classes {
+		windows := map[int32][]faultWindow{}
+		for number := 1; number < len(class.Writes); number++ {
+			s.addWrite(r, class, number)
+			if write := class.Writes[number]; class.Class.HasSubscribers() && !r.faults.isHealthy(write.At) {
+				windows[int32(number)] = r.faults.listWindows(class.keys[write.KeyIndex], write.At)
+			}
+		}
+		for _, node := range r.applications {
+			for _, session := range node.sessions {
+				s.deliveryCount += session.subscribers[class.index].VisitSamples(func(sample check.Sample) {
+					s.addSample(r, class, sample, windows)
+				})
+			}
+		}
+	}
+	return s
+}
+
+func (s *statistics) addWrite(r *runner, class *class, number int) {
+	state, at := class.GetState(number), class.Writes[number].At
+	if state == check.Unissued {
+		return
+	}
+	s.issuedCount++
+	issuedAt, completedAt := class.GetTimes(number)
+	second, latency := &s.timeline[at/time.Second], completedAt-at
+	if state == check.Saved {
+		s.savedCount++
+		s.savedBytes += int64(class.GetValueSize(number))
+		s.lastSavedAt = max(s.lastSavedAt, completedAt)
+	} else {
+		second.failedCount++
+		latency = r.Workload.GetDuration()
+	}
+	second.save.Record(latency)
+	second.lateness.Record(issuedAt - at)
+	if r.faults.isHealthy(at) {
+		s.healthy[class.index].save.Record(latency)
+		s.healthy[class.index].lateness.Record(issuedAt - at)
+	}
+}
+
+// addSample counts a write that failed or never arrived as the length of the run.
+// windows has an entry for each write during a fault.
+func (s *statistics) addSample(r *runner, class *class, sample check.Sample, windows map[int32][]faultWindow) {
+	state := class.GetState(int(sample.Number))
+	if state == check.Unissued {
+		return
+	}
+	latency := sample.Latency
+	if state != check.Saved || latency == check.Never {
+		latency = r.Workload.GetDuration()
+	}
+	s.timeline[class.Writes[sample.Number].At/time.Second].visible.Record(latency)
+	sampleWindows, isDuringFault := windows[sample.Number]
+	if !isDuringFault {
+		s.healthy[class.index].visible.Record(latency)
+	}
+	for _, window := range sampleWindows {
+		if s.faultWindows[window] == nil {
+			s.faultWindows[window] = &histogram.Histogram{}
+		}
+		s.faultWindows[window].Record(latency)
+	}
+}
+
+func (s *statistics) fillLatencies(r *runner, result *Result) {
+	var save, lateness histogram.Histogram
+	for index, class := range r.classes {
+		healthy := &s.healthy[index]
+		visibility := Visibility{
+			VisibleP50:  healthy.visible.GetQuantileMilliseconds(0.5),
+			VisibleP99:  healthy.visible.GetQuantileMilliseconds(0.99),
+			VisibleP999: healthy.visible.GetQuantileMilliseconds(0.999),
+		}
+		result.Classes = append(result.Classes, ClassResult{class.Class.Prefix, visibility, healthy.save.GetQuantileMilliseconds(0.99)})
+		result.VisibleP50 = max(result.VisibleP50, visibility.VisibleP50)
+		result.VisibleP99 = max(result.VisibleP99, visibility.VisibleP99)
+		result.VisibleP999 = max(result.VisibleP999, visibility.VisibleP999)
+		save.Merge(&healthy.save)
+		lateness.Merge(&healthy.lateness)
+	}
+	result.SaveP50, result.SaveP99 = save.GetQuantileMilliseconds(0.5), save.GetQuantileMilliseconds(0.99)
+	result.GeneratorLatenessP99 = lateness.GetQuantileMilliseconds(0.99)
+
+	for _, fault := range r.faults.list {
+		entry := FaultResult{Description: fault.String(), StartSeconds: roundNumber(fault.outer.start.Seconds())}
+		entry.ChangedBytes = r.faults.sumChangedBytes(fault)
+		if fault.outer.end != check.Never {
+			entry.EndSeconds = roundNumber(fault.outer.end.Seconds())
+		}
+		result.Faults = append(result.Faults, entry)
+	}
+	for window, visible := range s.faultWindows {
+		entry := &result.Faults[window.faultIndex]
+		entry.VisibleP99 = max(entry.VisibleP99, visible.GetQuantileMilliseconds(0.99))
+		result.FaultVisibleP99 = max(result.FaultVisibleP99, entry.VisibleP99)
+	}
+}
+
+// printTimeline logs one row for the writes scheduled in each second. Times are in milliseconds.
+func (s *statistics) printTimeline(r *runner) {
+	r.Logger.Print("second  writes failed  late_p99  save_p50  save_p99  visible_p50 visible_p99 visible_max   lag_max")
+	for second := range s.timeline {
+		row := &s.timeline[second]
+		if row.save.GetCount() == 0 {
+			continue
+		}
+		var maxLag time.Duration
+		for _, node := range r.applications {
+			maxLag = max(maxLag, node.maxLags[second])
+		}
+		marker := ""
+		if start := time.Duration(second) * time.Second; !r.faults.isHealthy(start) || !r.faults.isHealthy(start+time.Second-inFlightMargin) {
+			marker = "  fault"
+		}
+		r.Logger.Printf("%6d %7d %6d %9.2f %9.2f %9.2f %12.2f %11.2f %11.2f %9.1f%s", second, row.save.GetCount(), row.failedCount,
+			row.lateness.GetQuantileMilliseconds(0.99), row.save.GetQuantileMilliseconds(0.5), row.save.GetQuantileMilliseconds(0.99),
+			row.visible.GetQuantileMilliseconds(0.5), row.visible.GetQuantileMilliseconds(0.99), row.visible.GetQuantileMilliseconds(1),
+			maxLag.Seconds()*1000, marker)
+	}
+}

@@ -1,0 +1,158 @@
+package runner
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+const (
+	// laneCostPerSecond is the work of one pacing goroutine, in writes, where
+	// laneBytesPerWrite of value count as one more. It keeps the goroutine mostly
+	// idle, so that one write seldom delays the next.
+	laneCostPerSecond = 20000
+	laneBytesPerWrite = 1024
+
+	// The initial load has at most these bytes in flight. A write counts as at least minLoadWeight.
+	clusterLoadBytes = 32 << 20
+	writerLoadBytes  = 4 << 20
+	minLoadWeight    = 2 << 10
+	loadAttemptCount = 5
+	// loadStallTimeout bounds the wait for any initial write to complete.
+	loadStallTimeout = time.Minute
+)
+
+// findOwner returns the writer of keyIndex and the application node that it runs on.
+func (r *runner) findOwner(class *class, keyIndex int) (writerIndex int, node *application) {
+	writerIndex = keyIndex % class.Class.WriterCount
+	return writerIndex, r.applications[(writerIndex+class.index)%len(r.applications)]
+}
+
+// countLanes returns the number of goroutines that issue the writes of c.
+func (c *class) countLanes(duration time.Duration) int {
+	writeCost := 1.0
+	for _, bucket := range c.Class.ValueBytes {
+		writeCost += bucket[0] * (bucket[1] + bucket[2]) / 2 / laneBytesPerWrite
+	}
+	return 1 + int(float64(len(c.Writes))*writeCost/duration.Seconds()/laneCostPerSecond)
+}
+
+// issueWrites issues, at their scheduled times, the writes whose key index is congruent to lane.
+func (r *runner) issueWrites(ctx context.Context, class *class, lane, laneCount int) error {
+	timer, err := newPreciseTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.file.Close()
+	defer context.AfterFunc(ctx, func() { _ = timer.file.SetReadDeadline(time.Now()) })()
+	var buffer []byte
+	for number := 1; number < len(class.Writes) && ctx.Err() == nil; number++ {
+		write := &class.Writes[number]
+		if int(write.KeyIndex)%laneCount != lane {
+			continue
+		}
+		var value []byte
+		if write.Kind != workload.Delete {
+			buffer = class.Values.FillValue(buffer, int(write.KeyIndex), number)
+			value = buffer
+		}
+		if err := timer.sleepFor(write.At - r.clock.getTime()); err != nil && ctx.Err() == nil {
+			return err
+		}
+		writerIndex, node := r.findOwner(class, int(write.KeyIndex))
+		node.submitWrite(scheduledWrite{class, number, writerIndex, value})
+	}
+	return ctx.Err()
+}
+
+type scheduledWrite struct {
+	class       *class
+	number      int
+	writerIndex int
+	value       []byte
+}
+
+func (r *runner) issueWrite(session *session, write scheduledWrite) {
+	class, number := write.class, write.number
+	r.pendingCount.Add(1)
+	class.RecordIssue(number, r.clock.getTime())
+	session.writers[class.index][write.writerIndex].Write(class.keys[class.Writes[number].KeyIndex], write.value, func(err error) {
+		class.RecordCompletion(number, r.clock.getTime(), err)
+		r.errors.add("write", err)
+		r.pendingCount.Add(-1)
+	})
+}
+
+// writeInitialKeys saves write number 0 of every initial key through the key's own writer.
+func (r *runner) writeInitialKeys(ctx context.Context) error {
+	clusterWindow := semaphore.NewWeighted(clusterLoadBytes)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, class := range r.classes {
+		for writerIndex := range class.Class.WriterCount {
+			_, node := r.findOwner(class, writerIndex)
+			writer := node.session.Load().writers[class.index][writerIndex]
+			group.Go(func() error {
+				var keyIndexes []int
+				for keyIndex := writerIndex; keyIndex < class.Class.KeyCount; keyIndex += class.Class.WriterCount {
+					keyIndexes = append(keyIndexes, keyIndex)
+				}
+				for attempt := 1; ; attempt++ {
+					var err error
+					if keyIndexes, err = writeKeys(ctx, class, writer, keyIndexes, clusterWindow); len(keyIndexes) == 0 || attempt == loadAttemptCount {
+						return err
+					}
+					r.errors.add("initial write", err)
+				}
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// writeKeys returns the keys whose write failed, and the last error. No keys and an error mean that it gave up.
+func writeKeys(ctx context.Context, class *class, writer target.Writer, keyIndexes []int, clusterWindow *semaphore.Weighted) ([]int, error) {
+	var failures struct {
+		sync.Mutex
+		keyIndexes []int
+		lastError  error
+	}
+	writerWindow := semaphore.NewWeighted(writerLoadBytes)
+	var value []byte
+	for _, keyIndex := range keyIndexes {
+		value = class.Values.FillValue(value, keyIndex, 0)
+		weight := int64(min(max(len(value), minLoadWeight), writerLoadBytes))
+		for _, window := range [...]*semaphore.Weighted{writerWindow, clusterWindow} {
+			if err := acquireWindow(ctx, window, weight); err != nil {
+				return nil, err
+			}
+		}
+		writer.Write(class.keys[keyIndex], value, func(err error) {
+			if err != nil {
+				failures.Lock()
+				failures.keyIndexes, failures.lastError = append(failures.keyIndexes, keyIndex), err
+				failures.Unlock()
+			}
+			clusterWindow.Release(weight)
+			writerWindow.Release(weight)
+		})
+	}
+	if err := acquireWindow(ctx, writerWindow, writerLoadBytes); err != nil {
+		return nil, err
+	}
+	return failures.keyIndexes, failures.lastError
+}
+
+func acquireWindow(ctx context.Context, window *semaphore.Weighted, weight int64) error {
+	if window.TryAcquire(weight) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, loadStallTimeout)
+	defer cancel()
+	return window.Acquire(ctx, weight)
+}

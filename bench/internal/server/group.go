@@ -1,0 +1,138 @@
+// Package server runs the processes of a store on one Linux machine, measures
+// them, and applies faults to them.
+package server
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+)
+
+// Ports come from below the ephemeral range, so that no outgoing connection
+// takes the port of a stopped server.
+const (
+	firstPort = 10000
+	portCount = 20000
+)
+
+// GroupConfig describes how processes are started.
+type GroupConfig struct {
+	// Directory receives one subdirectory and one log for each process.
+	Directory string
+	// Environment is added to the environment of every process.
+	Environment []string
+	// IsIdentified runs each process under its own group ID, which a Firewall matches.
+	IsIdentified bool
+	// HasVolumes gives each storage node its own file system, which PowerOff needs.
+	HasVolumes bool
+}
+
+// Group owns the processes of one cluster.
+type Group struct {
+	config GroupConfig
+
+	mutex     sync.Mutex
+	nextPort  int
+	nodes     []*Process
+	auxiliary []*Process
+}
+
+// NewGroup returns an empty group.
+func NewGroup(config GroupConfig) *Group {
+	return &Group{config: config, nextPort: rand.IntN(portCount)}
+}
+
+// GetDirectory returns the directory for the files of the run.
+func (g *Group) GetDirectory() string { return g.config.Directory }
+
+// AddNode creates a storage node with addressCount free addresses. The caller
+// sets its Command and starts it.
+func (g *Group) AddNode(addressCount int) (*Process, error) {
+	return g.addProcess(&g.nodes, "node", addressCount, g.config.HasVolumes)
+}
+
+// AddAuxiliary creates a process that stores no data and is not a fault target.
+func (g *Group) AddAuxiliary(name string) (*Process, error) {
+	return g.addProcess(&g.auxiliary, name, 1, false)
+}
+
+func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasVolume bool) (*Process, error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	process := &Process{Index: len(*list), environment: g.config.Environment}
+	process.Directory = filepath.Join(g.config.Directory, name+strconv.Itoa(process.Index))
+	process.DataDirectory = filepath.Join(process.Directory, "data")
+	if g.config.IsIdentified {
+		process.groupID = firstGroupID + uint32(len(g.nodes)+len(g.auxiliary))
+	}
+	for range addressCount {
+		address, err := g.findFreeAddress()
+		if err != nil {
+			return nil, err
+		}
+		process.Addresses = append(process.Addresses, address)
+	}
+	if err := os.MkdirAll(process.Directory, 0o750); err != nil {
+		return nil, err
+	}
+	if hasVolume {
+		var err error
+		if process.volume, err = createVolume(process.Directory); err != nil {
+			return nil, err
+		}
+	}
+	*list = append(*list, process)
+	return process, nil
+}
+
+func (g *Group) findFreeAddress() (string, error) {
+	var err error
+	for range 1000 {
+		g.nextPort = (g.nextPort + 1) % portCount
+		address := "127.0.0.1:" + strconv.Itoa(firstPort+g.nextPort)
+		var listener net.Listener
+		if listener, err = net.Listen("tcp", address); err == nil {
+			return address, listener.Close()
+		}
+	}
+	return "", fmt.Errorf("find a free port: %w", err)
+}
+
+// GetNodes returns the storage nodes by index.
+func (g *Group) GetNodes() []*Process {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Clone(g.nodes)
+}
+
+// GetProcesses returns the storage nodes and the auxiliary processes.
+func (g *Group) GetProcesses() []*Process {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.Concat(g.nodes, g.auxiliary)
+}
+
+// FindNodeIndex returns the index of the storage node that listens on address, or -1.
+func (g *Group) FindNodeIndex(address string) int {
+	return slices.IndexFunc(g.GetNodes(), func(node *Process) bool { return slices.Contains(node.Addresses, address) })
+}
+
+// Close kills every process and deletes its data. The logs remain.
+func (g *Group) Close() error {
+	processes := g.GetProcesses()
+	KillAll(processes)
+	var err error
+	for _, process := range processes {
+		if process.volume != nil {
+			err = errors.Join(err, process.volume.destroy())
+		}
+		err = errors.Join(err, os.RemoveAll(process.Directory), os.RemoveAll(process.getSnapshotDirectory()))
+	}
+	return err
+}

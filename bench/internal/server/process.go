@@ -1,0 +1,207 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Process is a server that can be stopped and started again with the same configuration.
+type Process struct {
+	Index int
+	// Addresses are the loopback addresses reserved for the process.
+	Addresses []string
+	// Directory is the working directory. It contains DataDirectory.
+	Directory, DataDirectory string
+	// Command is the executable and its arguments.
+	Command []string
+
+	environment []string
+	groupID     uint32
+	volume      *volume
+
+	mutex    sync.Mutex
+	running  *os.Process
+	exited   chan struct{}
+	isPaused bool
+	// isExitExpected is true from Kill or ExpectExit until the next Start.
+	isExitExpected bool
+	startCount     int
+	crashes        []error
+	// finishedUsage sums the earlier runs of the process; currentUsage is the last sample of this one.
+	finishedUsage, currentUsage Usage
+}
+
+func (p *Process) getLogPath() string           { return p.Directory + ".log" }
+func (p *Process) getSnapshotDirectory() string { return p.Directory + ".snapshot" }
+
+// Start runs Command, unless the process is running.
+func (p *Process) Start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running != nil {
+		return nil
+	}
+	if err := os.MkdirAll(p.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(p.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(p.Command[0], p.Command[1:]...)
+	command.Dir, command.Env = p.Directory, append(os.Environ(), p.environment...)
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	if p.groupID != 0 {
+		command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: p.groupID, NoSetGroups: true}
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start %s: %w", filepath.Base(p.Directory), err)
+	}
+	p.running, p.exited, p.isExitExpected = command.Process, make(chan struct{}), false
+	p.startCount++
+	go p.waitForExit(command)
+	return nil
+}
+
+func (p *Process) waitForExit(command *exec.Cmd) {
+	_ = command.Wait() // ProcessState has the exit status.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isExitExpected {
+		p.crashes = append(p.crashes, fmt.Errorf("%s ended with %v: %s", filepath.Base(p.Directory), command.ProcessState, p.readLogEnd()))
+	}
+	p.finishedUsage, p.currentUsage = p.finishedUsage.Add(p.currentUsage), Usage{}
+	p.running, p.isPaused = nil, false
+	close(p.exited)
+}
+
+// readLogEnd returns the start of a Go panic, or else the last lines of the log.
+func (p *Process) readLogEnd() []byte {
+	const maxBytes = 1500
+	log, _ := os.ReadFile(p.getLogPath())
+	start := bytes.LastIndex(log, []byte("panic: "))
+	if start < 0 {
+		start = max(0, len(log)-maxBytes)
+	}
+	return log[start:min(len(log), start+maxBytes)]
+}
+
+// GetCrashes returns one error for each time that the process ended by itself.
+func (p *Process) GetCrashes() []error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.crashes
+}
+
+// GetState returns how often the process was started, and whether it is neither stopped nor paused.
+func (p *Process) GetState() (startCount int, isRunning bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.startCount, p.running != nil && !p.isPaused
+}
+
+// ExpectExit keeps the next exit from counting as a crash.
+func (p *Process) ExpectExit() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isExitExpected = true
+}
+
+// sendSignal signals the process and its children, and returns a channel that closes when it has ended.
+func (p *Process) sendSignal(signal syscall.Signal) <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running == nil {
+		return nil
+	}
+	p.sampleUsage()
+	p.isPaused = signal != syscall.SIGCONT
+	p.isExitExpected = p.isExitExpected || signal == syscall.SIGKILL
+	_ = syscall.Kill(-p.running.Pid, signal) // It fails only if the process has just ended.
+	return p.exited
+}
+
+// KillAll sends SIGKILL to all processes, then waits until they have ended.
+func KillAll(processes []*Process) {
+	var exits []<-chan struct{}
+	for _, process := range processes {
+		if exited := process.sendSignal(syscall.SIGKILL); exited != nil {
+			exits = append(exits, exited)
+		}
+	}
+	for _, exited := range exits {
+		<-exited
+	}
+}
+
+// Pause sends SIGSTOP and waits until every thread has stopped.
+func (p *Process) Pause() error {
+	const timeout = 30 * time.Second
+	p.sendSignal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(timeout); p.hasRunningThread(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s has a running thread %v after SIGSTOP", filepath.Base(p.Directory), timeout)
+		}
+	}
+	return nil
+}
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() { p.sendSignal(syscall.SIGCONT) }
+
+// WipeDisk deletes the data of a stopped process.
+func (p *Process) WipeDisk() error { return os.RemoveAll(p.DataDirectory) }
+
+// SnapshotDisk takes a crash-consistent copy of the data. The process is paused meanwhile.
+func (p *Process) SnapshotDisk() error {
+	if _, isRunning := p.GetState(); isRunning {
+		defer p.Resume()
+		if err := p.Pause(); err != nil {
+			return err
+		}
+	}
+	if err := os.RemoveAll(p.getSnapshotDirectory()); err != nil {
+		return err
+	}
+	return runCommand("cp", "--archive", "--reflink=auto", p.DataDirectory, p.getSnapshotDirectory())
+}
+
+// RestoreDisk replaces the data of a stopped process by the copy of SnapshotDisk.
+func (p *Process) RestoreDisk() error {
+	if err := p.WipeDisk(); err != nil {
+		return err
+	}
+	return runCommand("mv", p.getSnapshotDirectory(), p.DataDirectory)
+}
+
+// PowerOff kills processes and discards the writes that they had not synced.
+func PowerOff(processes []*Process) error {
+	var err error
+	for _, process := range processes {
+		process.sendSignal(syscall.SIGKILL)
+	}
+	for _, process := range processes {
+		err = errors.Join(err, process.volume.discardUnsyncedWrites())
+	}
+	KillAll(processes)
+	for _, process := range processes {
+		err = errors.Join(err, process.volume.remount())
+	}
+	return err
+}
+
+func runCommand(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, arguments, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// volumeBytes is the size of the sparse image file.
+	volumeBytes     = 64 << 30
+	loopDeviceMajor = 7
+	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH in linux/ext4.h.
+	shutdownRequest      = 0x8004587d
+	shutdownWithoutFlush = 2
+)
+
+// volume is an ext4 file system on a loop device, mounted in the private mount
+// namespace of the run. Its page cache can be discarded without affecting other files.
+type volume struct{ imagePath, mountPath string }
+
+func createVolume(mountPath string) (*volume, error) {
+	v := &volume{imagePath: mountPath + ".image", mountPath: mountPath}
+	if err := errors.Join(os.WriteFile(v.imagePath, nil, 0o600), os.Truncate(v.imagePath, volumeBytes)); err != nil {
+		return nil, err
+	}
+	if err := runCommand("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", v.imagePath); err != nil {
+		return nil, err
+	}
+	return v, v.mount()
+}
+
+func (v *volume) mount() error {
+	return runCommand("mount", "-o", "loop,noinit_itable", v.imagePath, v.mountPath)
+}
+
+// discardUnsyncedWrites stops all I/O of the file system without writing back its data or journal.
+func (v *volume) discardUnsyncedWrites() error {
+	directory, err := os.Open(v.mountPath)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	// The request acts on whichever file system holds the directory, so require
+	// that it is this volume and not the one that holds the image.
+	var mounted, image unix.Stat_t
+	if err := errors.Join(unix.Fstat(int(directory.Fd()), &mounted), unix.Stat(v.imagePath, &image)); err != nil {
+		return err
+	}
+	if mounted.Dev == image.Dev || unix.Major(mounted.Dev) != loopDeviceMajor {
+		return fmt.Errorf("%s is not a mount of %s", v.mountPath, v.imagePath)
+	}
+	return unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, shutdownWithoutFlush)
+}
+
+func (v *volume) remount() error {
+	if err := runCommand("umount", v.mountPath); err != nil {
+		return err
+	}
+	return v.mount()
+}
+
+func (v *volume) destroy() error {
+	return errors.Join(runCommand("umount", v.mountPath), os.Remove(v.imagePath))
+}

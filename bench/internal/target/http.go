@@ -1,0 +1,71 @@
+package target
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// FetchURL returns the body of a successful GET request.
+func FetchURL(ctx context.Context, client *http.Client, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, http.NoBody)
+	if err != nil {
+		return nil, err
+	}
+	request.Close = true
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: status %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// FetchCounters returns the Prometheus counters at url whose names start with
+// prefix, summed over their labels, without prefix and the _total suffix.
+func FetchCounters(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
+	body, err := FetchURL(ctx, client, url)
+	if err != nil {
+		return nil, err
+	}
+	counters := map[string]float64{}
+	for line := range strings.Lines(string(body)) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 || !strings.HasPrefix(line, prefix) {
+			continue
+		}
+		name, _, _ := strings.Cut(fields[0][len(prefix):], "{")
+		name, isCounter := strings.CutSuffix(name, "_total")
+		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); isCounter && err == nil {
+			counters[name] += value
+		}
+	}
+	return counters, nil
+}
+
+// RetryUntilSuccess calls attempt until it returns nil. If ctx ends first, it
+// returns the last error of attempt that the end of ctx did not cause.
+func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func() error) error {
+	var lastError error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		select {
+		case <-ctx.Done():
+			return lastError
+		case <-time.After(interval):
+		}
+	}
+}

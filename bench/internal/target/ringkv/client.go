@@ -1,0 +1,90 @@
+package ringkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+// viewMaxBytes is far above any working set, so that no Watch fails for it.
+const viewMaxBytes = 64 << 30
+
+type client struct {
+	*ringkv.View
+	connection *ringkv.Client
+}
+
+func convertItem(item *ringkv.Item) target.Item {
+	return target.Item{Key: item.Key, Value: item.Value, Found: item.Found, Version: target.Version(item.Version), Lag: item.Lag}
+}
+
+func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
+	connection, err := ringkv.Connect(ctx, ringkv.Config{
+		Addresses:          c.listAddresses(),
+		CredentialsFile:    c.getCredentialsPath("writer"),
+		DisableCompression: !c.isCompressed,
+		LocalAddress:       config.LocalAddress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	view, err := connection.NewView(ringkv.ViewConfig{
+		MaxBytes: viewMaxBytes,
+		OnChange: func(item ringkv.Item) { config.OnChange(convertItem(&item)) },
+	})
+	if err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return &client{view, connection}, nil
+}
+
+func (c *client) Unwatch(key string) { c.View.Unwatch(key) }
+
+func (c *client) GetLocal(key string) (target.Item, bool) {
+	item, isWatched := c.Get(key)
+	return convertItem(&item), isWatched
+}
+
+func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, error) {
+	items, err := c.connection.GetMany(ctx, keys...)
+	converted := make([]target.Item, len(items))
+	for index := range items {
+		converted[index] = convertItem(&items[index])
+	}
+	return converted, err
+}
+
+// Close ignores the error, which repeats those of the writes.
+func (c *client) Close() { _ = c.connection.Close() }
+
+type writer struct{ *ringkv.Writer }
+
+func (c *client) OpenWriter(ctx context.Context, config target.WriterConfig) (target.Writer, error) {
+	opened, err := c.connection.OpenWriter(ctx, config.Name)
+	return writer{opened}, err
+}
+
+func (w writer) Write(key string, value []byte, done func(error)) {
+	var future *ringkv.Future
+	if value == nil {
+		future = w.DeleteAsync(key)
+	} else {
+		future = w.PutAsync(key, value)
+	}
+	future.OnDone(func(_ ringkv.Version, err error) { done(classifyError(err)) })
+}
+
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	for _, definite := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge} {
+		if errors.Is(err, definite) {
+			return fmt.Errorf("%w: %w", target.ErrNotApplied, err)
+		}
+	}
+	return err
+}

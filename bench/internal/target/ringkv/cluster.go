@@ -1,0 +1,249 @@
+// Package ringkv runs ringkv as a benchmark target, through its command line and its Go client.
+package ringkv
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+const (
+	modulePath = "github.com/helmsgate/ringkv"
+	// maxJoinAddressCount bounds the --join list of each node.
+	maxJoinAddressCount = 5
+)
+
+// BuildBinary compiles the ringkv command of the enclosing repository into directory, and returns its path.
+func BuildBinary(ctx context.Context, directory string) (string, error) {
+	moduleDirectory, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", modulePath).Output()
+	if err != nil {
+		return "", fmt.Errorf("find module %s (run from the bench directory, or pass --binary): %w", modulePath, err)
+	}
+	path := filepath.Join(directory, "ringkv")
+	command := exec.CommandContext(ctx, "go", "build", "-o", path, "./cmd/ringkv")
+	command.Dir, command.Env = strings.TrimSpace(string(moduleDirectory)), append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build ringkv: %w\n%s", err, output)
+	}
+	return path, nil
+}
+
+type cluster struct {
+	target.Config
+	isCompressed bool
+	// credentialsDirectory is empty without TLS.
+	credentialsDirectory string
+	httpClient           *http.Client
+	httpScheme           string
+}
+
+// Start implements target.StartFunc.
+func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
+	c := &cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
+	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
+	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
+	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
+	if err := config.Options.Apply(options); err != nil {
+		return nil, err
+	}
+	if *usesTLS {
+		if err := c.generateCredentials(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for range config.Workload.StorageNodeCount {
+		if _, err := c.Servers.AddNode(2); err != nil {
+			return nil, err
+		}
+	}
+	addresses := c.listAddresses()
+	for _, node := range c.Servers.GetNodes() {
+		if err := c.startNode(node, addresses); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := c.runClusterCommand(ctx, "init"); err != nil {
+		return nil, err
+	}
+	return c, target.RetryUntilSuccess(ctx, 100*time.Millisecond, func() error { return c.checkHealth(ctx) })
+}
+
+func (c *cluster) generateCredentials(ctx context.Context) error {
+	c.credentialsDirectory = filepath.Join(c.Servers.GetDirectory(), "credentials")
+	if _, err := c.runCommand(ctx, "credentials", "generate", c.credentialsDirectory); err != nil {
+		return err
+	}
+	credentials, err := security.Load(c.getCredentialsPath("operator"), slog.Default())
+	if err != nil {
+		return err
+	}
+	c.httpClient, c.httpScheme = &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetClientTLS()}}, "https"
+	return nil
+}
+
+// getCredentialsPath returns an empty path without TLS.
+func (c *cluster) getCredentialsPath(role string) string {
+	if c.credentialsDirectory == "" {
+		return ""
+	}
+	return filepath.Join(c.credentialsDirectory, role+".pem")
+}
+
+func (c *cluster) startNode(node *server.Process, joinAddresses []string) error {
+	node.Command = []string{
+		c.Binary, "node", "--data-dir", node.DataDirectory, "--listen", node.Addresses[0], "--http", node.Addresses[1],
+		"--join", strings.Join(joinAddresses[:min(len(joinAddresses), maxJoinAddressCount)], ","),
+		"--credentials", c.getCredentialsPath("node"),
+	}
+	if seconds := c.Workload.ReplaceAfterSeconds; seconds != 0 {
+		node.Command = append(node.Command, "--replace-after", workload.ToDuration(seconds).String())
+	}
+	if byteCount := c.Workload.LogRetentionBytes; byteCount != 0 {
+		node.Command = append(node.Command, "--log-retention-bytes", strconv.FormatInt(byteCount, 10))
+	}
+	node.Command = append(node.Command, c.ServerFlags...)
+	return node.Start()
+}
+
+// listAddresses omits the nodes that are stopped or paused.
+func (c *cluster) listAddresses() (addresses []string) {
+	for _, node := range c.Servers.GetNodes() {
+		if startCount, isRunning := node.GetState(); isRunning || startCount == 0 {
+			addresses = append(addresses, node.Addresses[0])
+		}
+	}
+	return addresses
+}
+
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	var standardError bytes.Buffer
+	command := exec.CommandContext(ctx, c.Binary, arguments...)
+	command.Stderr = &standardError
+	output, err := command.Output()
+	if err != nil {
+		return output, fmt.Errorf("ringkv %s: %w: %.1000s %.2000s", arguments[0], err, bytes.TrimSpace(standardError.Bytes()), output)
+	}
+	return output, nil
+}
+
+func (c *cluster) runClusterCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+	return c.runCommand(ctx, append(arguments,
+		"--cluster", strings.Join(c.listAddresses(), ","), "--credentials", c.getCredentialsPath("operator"))...)
+}
+
+type status struct {
+	IsHealthy        bool     `json:"healthy"`
+	Problems         []string `json:"problems"`
+	ControllerLeader string   `json:"controller_leader"`
+	Ranges           []struct {
+		FirstSlot int      `json:"first_slot"`
+		LastSlot  int      `json:"last_slot"`
+		Voters    []string `json:"voters"`
+		Learners  []string `json:"learners"`
+	} `json:"ranges"`
+}
+
+func (c *cluster) getStatus(ctx context.Context) (*status, error) {
+	output, commandError := c.runClusterCommand(ctx, "status", "--json")
+	var current status
+	if err := json.Unmarshal(output, &current); err != nil || len(current.Ranges) == 0 {
+		if commandError != nil {
+			return nil, commandError
+		}
+		return nil, fmt.Errorf("ringkv status printed no ranges: %.1000s", output)
+	}
+	return &current, nil
+}
+
+func (c *cluster) checkHealth(ctx context.Context) error {
+	current, err := c.getStatus(ctx)
+	if err == nil && !current.IsHealthy {
+		err = fmt.Errorf("cluster is not healthy: %s", strings.Join(current.Problems, "; "))
+	}
+	return err
+}
+
+func (c *cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
+	current, err := c.getStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	findIndexes := func(addresses []string) (indexes []int) {
+		for _, address := range addresses {
+			indexes = append(indexes, c.Servers.FindNodeIndex(address))
+		}
+		return indexes
+	}
+	placement := &target.Placement{ControllerLeader: c.Servers.FindNodeIndex(current.ControllerLeader)}
+	for _, span := range current.Ranges {
+		placement.Shards = append(placement.Shards, target.Shard{
+			Share:  float64(span.LastSlot-span.FirstSlot+1) / ring.SlotCount,
+			Voters: findIndexes(span.Voters), Learners: findIndexes(span.Learners),
+		})
+	}
+	placement.FindShard = func(key string) int {
+		slot := int(ring.HashKey(key))
+		return sort.Search(len(current.Ranges), func(index int) bool { return current.Ranges[index].LastSlot >= slot })
+	}
+	return placement, nil
+}
+
+func (c *cluster) CheckConvergence(ctx context.Context) error {
+	if err := c.checkHealth(ctx); err != nil {
+		return err
+	}
+	_, err := c.runClusterCommand(ctx, "verify", "--quick")
+	return err
+}
+
+func (c *cluster) VerifyValues(ctx context.Context) error {
+	_, err := c.runClusterCommand(ctx, "verify")
+	return err
+}
+
+func (c *cluster) formatURL(nodeIndex int, path string) string {
+	return c.httpScheme + "://" + c.Servers.GetNodes()[nodeIndex].Addresses[1] + path
+}
+
+func (c *cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {
+	return target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
+}
+
+func (c *cluster) FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error) {
+	return target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds)))
+}
+
+func (c *cluster) AddNode() (int, error) {
+	joinAddresses := c.listAddresses()
+	node, err := c.Servers.AddNode(2)
+	if err != nil {
+		return 0, err
+	}
+	return node.Index, c.startNode(node, joinAddresses)
+}
+
+func (c *cluster) RemoveNode(ctx context.Context, nodeIndex int) error {
+	_, err := c.runClusterCommand(ctx, "leave", c.Servers.GetNodes()[nodeIndex].Addresses[0])
+	return err
+}
+
+func (c *cluster) ReportsLag() bool { return true }
+
+func (c *cluster) Close() { c.httpClient.CloseIdleConnections() }

@@ -1,0 +1,206 @@
+package sharded
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+const readBatchSize = 256
+
+var errDisconnected = errors.New("not connected to the shard's leader")
+
+type client struct {
+	cluster *cluster
+	dialer  *net.Dialer
+	cache   cache
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// readers holds the current connection to each shard, or nil.
+	readers []atomic.Pointer[readerConnection]
+}
+
+// readerConnection is a Reader and a context that ends when it is abandoned.
+type readerConnection struct {
+	Reader
+	context context.Context
+}
+
+func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
+	connected := &client{
+		cluster: c,
+		dialer:  &net.Dialer{Timeout: dialTimeout, LocalAddr: &net.TCPAddr{IP: net.ParseIP(config.LocalAddress)}},
+		cache:   cache{onChange: config.OnChange, items: map[string]target.Item{}, keys: map[string]struct{}{}},
+		readers: make([]atomic.Pointer[readerConnection], len(c.routes)),
+	}
+	connected.lifetime, connected.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for shard := range c.routes {
+		go func() {
+			for connected.runReader(shard); waitForRetry(connected.lifetime, retryInterval); {
+				connected.runReader(shard)
+			}
+		}()
+	}
+	return connected, nil
+}
+
+func (c *client) Close() { c.cancel() }
+
+// findEndpoint returns the leader of shard, and a context that ends when it changes or the client closes.
+func (c *client) findEndpoint(shard int) (Endpoint, context.Context, context.CancelFunc) {
+	route := c.cluster.getRoute(shard)
+	ctx, cancel := mergeContexts(c.lifetime, route.context)
+	return Endpoint{shard, route.leader, c.dialer}, ctx, cancel
+}
+
+// mergeContexts returns a context that ends with either argument.
+func mergeContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(other, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// runReader keeps one connection to shard until it fails or the leader changes.
+func (c *client) runReader(shard int) {
+	endpoint, ctx, cancel := c.findEndpoint(shard)
+	defer cancel()
+	reader, err := c.cluster.driver.DialReader(ctx, endpoint, c.cache.applyEntry)
+	if err != nil {
+		return
+	}
+	defer reader.Close()
+	// Publishing first means that a concurrent Watch is in the list below, or uses this connection.
+	c.readers[shard].Store(&readerConnection{reader, ctx})
+	defer c.readers[shard].Store(nil)
+	keys, prefixes, foundKeys := c.cache.listWatches(func(key string) bool { return c.cluster.findShard(key) == shard })
+	if c.loadWatches(ctx, reader, keys, prefixes, foundKeys) == nil {
+		select {
+		case <-ctx.Done():
+		case <-reader.Done():
+		}
+	}
+}
+
+// loadWatches subscribes, then reads the current values. Those of foundKeys that are gone were deleted.
+func (c *client) loadWatches(ctx context.Context, reader Reader, keys, prefixes, foundKeys []string) error {
+	if err := reader.Subscribe(ctx, keys, prefixes); err != nil {
+		return err
+	}
+	loadedKeys := map[string]bool{}
+	applyEntries := func(entries []Entry, err error) error {
+		for _, entry := range entries {
+			if entry.Value != nil {
+				loadedKeys[entry.Key] = true
+				c.cache.applyEntry(entry)
+			}
+		}
+		return err
+	}
+	for batch := range slices.Chunk(keys, readBatchSize) {
+		if err := applyEntries(reader.Read(ctx, batch)); err != nil {
+			return err
+		}
+	}
+	for _, prefix := range prefixes {
+		if err := applyEntries(reader.ReadPrefix(ctx, prefix)); err != nil {
+			return err
+		}
+	}
+	for _, key := range foundKeys {
+		if !loadedKeys[key] {
+			c.cache.applyEntry(Entry{Key: key})
+		}
+	}
+	return nil
+}
+
+// useReader repeats use on the current connection to shard until it succeeds or ctx ends.
+func (c *client) useReader(ctx context.Context, shard int, use func(context.Context, Reader) error) error {
+	return target.RetryUntilSuccess(ctx, retryInterval, func() error {
+		connection := c.readers[shard].Load()
+		if connection == nil {
+			return errDisconnected
+		}
+		ctx, cancel := mergeContexts(ctx, connection.context)
+		defer cancel()
+		return use(ctx, connection.Reader)
+	})
+}
+
+// visitShards calls visit, in parallel, with each shard that has any of keys and their indexes in keys.
+func (c *client) visitShards(keys []string, visit func(shard int, shardKeys []string, indexes []int) error) error {
+	if len(keys) == 1 {
+		return visit(c.cluster.findShard(keys[0]), keys, []int{0})
+	}
+	shardKeys, indexes := map[int][]string{}, map[int][]int{}
+	for index, key := range keys {
+		shard := c.cluster.findShard(key)
+		shardKeys[shard], indexes[shard] = append(shardKeys[shard], key), append(indexes[shard], index)
+	}
+	var group errgroup.Group
+	for shard := range shardKeys {
+		group.Go(func() error { return visit(shard, shardKeys[shard], indexes[shard]) })
+	}
+	return group.Wait()
+}
+
+func (c *client) Watch(ctx context.Context, keys ...string) error {
+	c.cache.addWatches(keys, nil)
+	err := c.visitShards(keys, func(shard int, shardKeys []string, _ []int) error {
+		return c.useReader(ctx, shard, func(ctx context.Context, reader Reader) error {
+			return c.loadWatches(ctx, reader, shardKeys, nil, nil)
+		})
+	})
+	if err != nil {
+		for _, key := range keys {
+			c.Unwatch(key)
+		}
+	}
+	return err
+}
+
+func (c *client) WatchPrefix(ctx context.Context, prefix string) error {
+	prefixes := []string{prefix}
+	c.cache.addWatches(nil, prefixes)
+	var group errgroup.Group
+	for shard := range c.readers {
+		group.Go(func() error {
+			return c.useReader(ctx, shard, func(ctx context.Context, reader Reader) error {
+				return c.loadWatches(ctx, reader, nil, prefixes, nil)
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (c *client) Unwatch(key string) {
+	c.cache.removeWatch(key)
+	if connection := c.readers[c.cluster.findShard(key)].Load(); connection != nil {
+		connection.Unsubscribe(key)
+	}
+}
+
+func (c *client) GetLocal(key string) (target.Item, bool) { return c.cache.getItem(key) }
+
+func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, error) {
+	items := make([]target.Item, len(keys))
+	return items, c.visitShards(keys, func(shard int, shardKeys []string, indexes []int) error {
+		return c.useReader(ctx, shard, func(ctx context.Context, reader Reader) error {
+			entries, err := reader.Read(ctx, shardKeys)
+			for position, entry := range entries {
+				items[indexes[position]] = convertEntry(entry)
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,135 @@
+// Package target defines what the benchmark needs from a store.
+package target
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+// ErrNotApplied marks a write failure after which the write never takes effect.
+var ErrNotApplied = errors.New("write was not applied")
+
+// Version orders the values of one key.
+type Version struct{ Generation, Counter uint64 }
+
+// Compare returns -1, 0 or 1 if v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Generation, other.Generation), cmp.Compare(v.Counter, other.Counter))
+}
+
+// Item is the answer to a read.
+type Item struct {
+	Key     string
+	Value   []byte
+	Found   bool
+	Version Version
+	Lag     time.Duration
+}
+
+// Config describes the cluster to start.
+type Config struct {
+	Workload *workload.Workload
+	// Servers creates the processes and owns their directories and ports.
+	Servers *server.Group
+	// Binary is the server executable, or empty for the store's default.
+	Binary string
+	// ServerFlags is appended to the command line of every storage process.
+	ServerFlags []string
+	// Options holds the store's own settings.
+	Options Options
+}
+
+// StartFunc starts a cluster and returns once it accepts writes.
+type StartFunc func(context.Context, Config) (Cluster, error)
+
+// Cluster is a running store. Storage node indexes are those of Config.Servers.
+type Cluster interface {
+	Connect(context.Context, ClientConfig) (Client, error)
+	GetPlacement(context.Context) (*Placement, error)
+	// CheckConvergence returns nil if every key is on 3 replicas that are identical.
+	CheckConvergence(context.Context) error
+	// VerifyValues compares the stored bytes of all replicas, if CheckConvergence does not.
+	VerifyValues(context.Context) error
+	// GetCounters returns the counters of one storage node since its process started.
+	GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error)
+	// ReportsLag reports whether reads bound their staleness and reflect the client's own writes.
+	ReportsLag() bool
+	Close()
+}
+
+// PeerSentBytes is the counter of bytes sent to other storage nodes.
+const PeerSentBytes = "peer_sent_bytes"
+
+// Resizer is a Cluster whose membership can change.
+type Resizer interface {
+	// AddNode starts an empty storage node and returns its index.
+	AddNode() (int, error)
+	// RemoveNode returns once the node's data is handed off.
+	RemoveNode(ctx context.Context, nodeIndex int) error
+}
+
+// Profiler is a Cluster whose nodes can record a CPU profile.
+type Profiler interface {
+	FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error)
+}
+
+// Placement is a snapshot of the assignment of keys to storage nodes.
+type Placement struct {
+	// FindShard returns the index in Shards of the shard that holds key.
+	FindShard func(key string) int
+	Shards    []Shard
+	// ControllerLeader is a node index, or -1.
+	ControllerLeader int
+}
+
+// Shard is a set of keys with the same replicas.
+type Shard struct {
+	// Share is the fraction of all keys.
+	Share float64
+	// Voters is in the store's order, which starts with the leader if there is one.
+	Voters []int
+	// Learners are copying the shard.
+	Learners []int
+}
+
+// ClientConfig describes the client of one application node.
+type ClientConfig struct {
+	NodeIndex int
+	// LocalAddress is the source IP address of the client's connections, or empty for any.
+	LocalAddress string
+	// OnChange is called right after a change to a watched key becomes readable.
+	OnChange func(Item)
+}
+
+// WriterConfig describes one owner of keys.
+type WriterConfig struct {
+	Name            string
+	WritesPerSecond float64
+	HasSubscribers  bool
+}
+
+// Client is one application node's connections and local copies.
+type Client interface {
+	OpenWriter(context.Context, WriterConfig) (Writer, error)
+	// Watch and WatchPrefix return once the current values are loaded.
+	Watch(ctx context.Context, keys ...string) error
+	WatchPrefix(ctx context.Context, prefix string) error
+	Unwatch(key string)
+	// GetLocal reads from memory. It reports false if key is not watched.
+	GetLocal(key string) (Item, bool)
+	// GetRemote reads from storage nodes and returns one item for each key.
+	GetRemote(ctx context.Context, keys ...string) ([]Item, error)
+	Close()
+}
+
+// Writer saves writes to one key in call order.
+type Writer interface {
+	// Write copies value and returns without waiting. A nil value deletes key.
+	// done is called once, with nil if the write is saved on 2 of 3 replicas.
+	Write(key string, value []byte, done func(error))
+}

@@ -1,0 +1,118 @@
+package workload
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	// ValueHeaderBytes is the size of the key index and write number that start a value.
+	ValueHeaderBytes = 16
+
+	blockBytes     = 64
+	keyIndexDigits = 10
+	goldenRatio    = 0x9e3779b97f4a7c15
+)
+
+func mixBits(state uint64) uint64 {
+	high, low := bits.Mul64(state, state^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+// FormatSubPrefix returns the sub-prefix of the keys whose index is congruent to index.
+func (c *Class) FormatSubPrefix(index int) string {
+	return c.Prefix + strconv.Itoa(index%c.PrefixCount) + "/"
+}
+
+// FormatKey returns the key with keyIndex.
+func (c *Class) FormatKey(keyIndex int) string {
+	var buffer [96]byte
+	key := append(buffer[:0], c.Prefix...)
+	key = strconv.AppendInt(key, int64(keyIndex%c.PrefixCount), 10)
+	key = append(key, "/0000000000"...)
+	for position := len(key) - 1; keyIndex > 0; position, keyIndex = position-1, keyIndex/10 {
+		key[position] += byte(keyIndex % 10)
+	}
+	return string(key)
+}
+
+// ParseKey is the inverse of FormatKey. It reports false for a key of no class.
+func (w *Workload) ParseKey(key string) (classIndex, keyIndex int, isValid bool) {
+	separator := len(key) - keyIndexDigits - 1
+	if separator < 1 || key[separator] != '/' {
+		return 0, 0, false
+	}
+	keyIndex, err := strconv.Atoi(key[separator+1:])
+	if err != nil || keyIndex < 0 {
+		return 0, 0, false
+	}
+	prefix := strings.TrimRightFunc(key[:separator], func(digit rune) bool { return '0' <= digit && digit <= '9' })
+	for classIndex := range w.Classes {
+		if class := &w.Classes[classIndex]; class.Prefix == prefix {
+			remainder, err := strconv.Atoi(key[len(prefix):separator])
+			return classIndex, keyIndex, err == nil && remainder == keyIndex%class.PrefixCount
+		}
+	}
+	return 0, 0, false
+}
+
+// ParseWriteNumber returns the write number in the header of value, which has at
+// least ValueHeaderBytes.
+func ParseWriteNumber(value []byte) uint64 { return binary.BigEndian.Uint64(value[8:]) }
+
+// ValueGenerator computes the value of any write of one class, so that no value
+// has to be stored to check an answer.
+type ValueGenerator struct {
+	buckets [][3]float64
+	seed    uint64
+	// blockMask clears the compressible end of a block.
+	blockMask [blockBytes / 8]uint64
+}
+
+// NewValueGenerator returns the generator of the class at classIndex.
+func (w *Workload) NewValueGenerator(classIndex int) *ValueGenerator {
+	class := &w.Classes[classIndex]
+	generator := &ValueGenerator{buckets: class.ValueBytes, seed: w.NewRandom(StreamValues, classIndex).Uint64()}
+	for position := range blockBytes - int(blockBytes*class.Compressibility) {
+		generator.blockMask[position/8] |= 0xff << (position % 8 * 8)
+	}
+	return generator
+}
+
+func (g *ValueGenerator) getState(keyIndex, writeNumber int) uint64 {
+	return mixBits(mixBits(g.seed+uint64(keyIndex)*goldenRatio) + uint64(writeNumber)*goldenRatio)
+}
+
+// GetSize returns the length of a value.
+func (g *ValueGenerator) GetSize(keyIndex, writeNumber int) int {
+	state := g.getState(keyIndex, writeNumber)
+	position := float64(state>>11) / (1 << 53)
+	bucket := g.buckets[len(g.buckets)-1]
+	for _, candidate := range g.buckets {
+		if position -= candidate[0]; position < 0 {
+			bucket = candidate
+			break
+		}
+	}
+	return int(bucket[1]) + int(mixBits(state)%uint64(bucket[2]-bucket[1]+1))
+}
+
+// FillValue returns a value, reusing the capacity of buffer.
+func (g *ValueGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) []byte {
+	size := g.GetSize(keyIndex, writeNumber)
+	value := slices.Grow(buffer[:0], size+blockBytes)[:size+blockBytes]
+	binary.BigEndian.PutUint64(value, uint64(keyIndex))
+	binary.BigEndian.PutUint64(value[8:], uint64(writeNumber))
+	state := g.getState(keyIndex, writeNumber)
+	for offset := ValueHeaderBytes; offset < size; offset += blockBytes {
+		block := (*[blockBytes]byte)(value[offset:])
+		for word, mask := range &g.blockMask {
+			state += goldenRatio
+			binary.LittleEndian.PutUint64(block[word*8:], mixBits(state)&mask)
+		}
+	}
+	return value[:size]
+}
