@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,18 +10,27 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-func BenchmarkNow(b *testing.B) {
-	for b.Loop() {
-		readClock()
+// BenchmarkClock measures each clock alone, and with the lookup that a view's read makes.
+func BenchmarkClock(b *testing.B) {
+	keys, values := make([]string, 1<<17), map[string]int{}
+	for index := range keys {
+		keys[index] = fmt.Sprint("player/", index)
+		values[keys[index]] = index
 	}
-}
-
-func BenchmarkNowParallel(b *testing.B) {
-	b.RunParallel(func(iterations *testing.PB) {
-		for iterations.Next() {
-			readClock()
-		}
-	})
+	clocks := map[string]func() time.Duration{"none": func() time.Duration { return 0 }, "now": readClock, "upper-bound": readClockUpperBound}
+	for name, readTime := range clocks {
+		b.Run(name+"/alone", func(b *testing.B) {
+			for b.Loop() {
+				readTime()
+			}
+		})
+		b.Run(name+"/with-lookup", func(b *testing.B) {
+			sum := 0
+			for index := 0; b.Loop(); index += 40503 {
+				sum += values[keys[index%len(keys)]] + int(readTime())
+			}
+		})
+	}
 }
 
 func BenchmarkStartAndStopTimer(b *testing.B) {

@@ -10,6 +10,9 @@ import (
 // takes longer than this, so the first call after a resume reads it.
 const suspendCheckInterval = time.Millisecond
 
+// MaxClockOvershoot is the most by which [Loop.GetTimeUpperBound] exceeds [Loop.Now].
+const MaxClockOvershoot = 100 * time.Microsecond
+
 // clock is Go's monotonic time plus the time spent in suspend.
 type clock struct {
 	origin           time.Time
@@ -44,8 +47,11 @@ func (c *clock) read() time.Duration {
 // it, so read is monotonic.
 func (c *clock) measureSuspendedTime() {
 	total := c.readSuspendClock()
-	measured := int64(total - c.offset - time.Since(c.origin))
-	for known := c.suspendedTime.Load(); measured > known; known = c.suspendedTime.Load() {
-		c.suspendedTime.CompareAndSwap(known, measured)
+	raiseTo(&c.suspendedTime, total-c.offset-time.Since(c.origin))
+}
+
+func raiseTo(variable *atomic.Int64, value time.Duration) {
+	for current := variable.Load(); int64(value) > current; current = variable.Load() {
+		variable.CompareAndSwap(current, int64(value))
 	}
 }

@@ -18,8 +18,8 @@ import (
 // the ready events, then the deferred callbacks, then one write for each
 // connection that has output.
 //
-// Now, Post, Call, Done and Close are safe on any goroutine. The other methods
-// may be called only from callbacks.
+// After, Defer, RunBlocking and Random may be called only from callbacks. The
+// other methods are safe on any goroutine.
 type Loop struct {
 	poller poller
 	done   chan struct{}
@@ -67,6 +67,16 @@ func newLoop(newPoller func(*Loop) poller) *Loop {
 
 // Now implements [eventloop.Loop]. All loops of a process share one origin.
 func (*Loop) Now() time.Duration { return readClock() }
+
+// GetTimeUpperBound returns a time from Now to Now plus [MaxClockOvershoot]. It is
+// cheaper than Now, and suits an age that must not be understated.
+func (*Loop) GetTimeUpperBound() time.Duration { return readClockUpperBound() }
+
+// SetBusyPollTime makes the loop poll for duration after each batch before it
+// sleeps, on Linux. The default is zero: 1 ms halves the median network latency of
+// a chain of nodes but takes a whole core under load, so set it only where the
+// process has a core to itself. See journal/transport.md.
+func (l *Loop) SetBusyPollTime(duration time.Duration) { l.busyPollTime.Store(int64(duration)) }
 
 // Random implements [eventloop.Loop].
 func (l *Loop) Random() *rand.Rand { return l.random }

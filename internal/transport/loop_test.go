@@ -164,3 +164,20 @@ func TestClockCountsSuspend(t *testing.T) {
 	time.Sleep(suspendCheckInterval)
 	require.InDelta(t, sleptTime, testClock.read()-lastReading, float64(testTimeout))
 }
+
+func TestTimeUpperBoundIsNeverEarly(t *testing.T) {
+	loop := NewLoop()
+	defer loop.Close()
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for range 200000 {
+				if before, bound, after := loop.Now(), loop.GetTimeUpperBound(), loop.Now(); bound < before || bound > after+MaxClockOvershoot {
+					t.Errorf("upper bound %s between readings %s and %s", bound, before, after)
+					return
+				}
+			}
+		})
+	}
+	readers.Wait()
+}

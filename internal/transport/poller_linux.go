@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -17,7 +18,7 @@ import (
 // batch holds the events of all of them.
 type epollPoller struct {
 	loop *Loop
-	// file owns epollDescriptor, and registers it with Go's network poller if isNested.
+	// file owns epollDescriptor. Go's network poller waits for it if isNested.
 	file                                             *os.File
 	isNested                                         bool
 	epollDescriptor, wakeDescriptor, timerDescriptor int
@@ -28,7 +29,6 @@ type epollPoller struct {
 	events     [256]unix.EpollEvent
 	eventCount int
 	readBuffer []byte
-	yield      bool
 }
 
 // Event IDs that are not sockets.
@@ -37,8 +37,24 @@ const (
 	timerEventID = -2
 )
 
+const (
+	// processorsPerBlockingPoller keeps Go processors free for other goroutines.
+	processorsPerBlockingPoller = 4
+	// yieldInterval is under the 10 ms after which the Go runtime preempts a
+	// goroutine, since each preemption makes its monitor thread poll every 20 µs.
+	yieldInterval = 4 * time.Millisecond
+)
+
+var blockingPollerCount atomic.Int64
+
+// newPlatformPoller prefers to block in epoll_wait, which wakes one thread where
+// Go's network poller wakes two. A blocked poller holds a Go processor, so those
+// past a share of GOMAXPROCS nest their descriptor in Go's network poller instead.
+// See journal/transport.md.
 func newPlatformPoller(loop *Loop) poller {
-	return newEpollPoller(loop, runtime.GOMAXPROCS(0) < 3)
+	isNested := blockingPollerCount.Add(1)*processorsPerBlockingPoller > int64(runtime.GOMAXPROCS(0))
+	defer blockingPollerCount.Add(-1) // newEpollPoller has counted itself by then
+	return newEpollPoller(loop, isNested)
 }
 
 // newEpollPoller falls back to the portable poller if the kernel refuses a descriptor.
@@ -58,6 +74,9 @@ func newEpollPoller(loop *Loop, isNested bool) poller {
 		return newPortablePoller(loop)
 	}
 	p.file = os.NewFile(uintptr(epollDescriptor), "epoll")
+	if !isNested {
+		blockingPollerCount.Add(1)
+	}
 	return p
 }
 
@@ -80,8 +99,8 @@ func (p *epollPoller) run() {
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
 		p.eventCount = 0
 		now := readClock()
-		if p.yield && now > nextYieldTime {
-			nextYieldTime = now + 4*time.Millisecond
+		if !p.isNested && now > nextYieldTime {
+			nextYieldTime = now + yieldInterval
 			runtime.Gosched()
 		}
 		if p.busyPoll(now) || p.isNested && raw.Read(pollEvents) == nil {
@@ -92,6 +111,9 @@ func (p *epollPoller) run() {
 	}
 	closeDescriptors(p.wakeDescriptor, p.timerDescriptor)
 	_ = p.file.Close()
+	if !p.isNested {
+		blockingPollerCount.Add(-1)
+	}
 }
 
 // pollEvents collects the ready events without blocking. It reports false if there are none.
@@ -104,6 +126,7 @@ func (p *epollPoller) pollEvents() bool {
 	return count != 0
 }
 
+// busyPoll reports whether events arrived within the loop's busy poll time.
 func (p *epollPoller) busyPoll(now time.Duration) bool {
 	for deadline := now + time.Duration(p.loop.busyPollTime.Load()); now < deadline; now = readClock() {
 		if p.pollEvents() {
