@@ -1,0 +1,131 @@
+package storage
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// overwriteValue saves a new version of key without recording it in the model.
+func (h *harness) overwriteValue(key string, valueBytes int) {
+	state, _ := h.store.Get(key)
+	h.store.AppendSaved(h.makeRecord(key, record.Version{Generation: 1, Counter: state.Saved.Version.Counter + 1}, valueBytes))
+}
+
+func TestCleaningBoundsSpaceAndWriteAmplification(t *testing.T) {
+	const keyCount, valueBytes, writeCount = 4000, 2000, 30000
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, LogRetentionBytes: 128 << 10, CacheBytes: 1})
+	var maxUsedBytes int64
+	for count := range writeCount {
+		keyIndex := count
+		if count >= keyCount {
+			// 80% of the writes go to 20% of the keys.
+			if keyIndex = h.random.IntN(keyCount); h.random.IntN(4) > 0 {
+				keyIndex /= 5
+			}
+		}
+		h.overwriteValue(fmt.Sprint("key/", keyIndex), valueBytes)
+		h.store.Sync(nil)
+		h.world.RunFor(time.Millisecond)
+		if count%100 == 0 {
+			maxUsedBytes = max(maxUsedBytes, h.disk.GetUsedBytes())
+		}
+	}
+	stats := h.store.GetStats()
+	t.Logf("space %.2fx, %+v", float64(maxUsedBytes)/float64(stats.LiveBytes), stats)
+	require.EqualValues(t, keyCount*valueBytes, stats.LiveBytes)
+	require.Less(t, maxUsedBytes, 2*stats.LiveBytes)
+	require.Less(t, stats.MovedBytes, int64(writeCount*valueBytes))
+	h.checkValues()
+
+	h.store.DropSpan(allSlots)
+	h.world.RunFor(time.Minute)
+	require.Less(t, h.disk.GetUsedBytes(), stats.LiveBytes/5)
+}
+
+func TestFullDiskAdmitsRemovalsAndRecovers(t *testing.T) {
+	for seed := range uint64(20) {
+		h := startHarness(t, seed, Config{SegmentBytes: 8192, LogRetentionBytes: 1 << 20, CacheBytes: 1, RetryDelay: 50 * time.Millisecond})
+		h.disk.SetCapacity(int64(200+seed*7) << 10)
+		keyCount := 0
+		for isFull := false; !isFull; {
+			for ; !h.store.IsFull(); keyCount++ {
+				h.putValue(fmt.Sprint("key/", keyCount), 1000)
+				h.waitUntilDurable()
+			}
+			isFull = !h.world.RunUntil(time.Second, func() bool { return !h.store.IsFull() })
+		}
+		require.Greater(t, keyCount, 80)
+
+		// Metadata writes many times larger than the reserve, and restarts, need no new space.
+		for count := range 600 {
+			value := fmt.Sprint(count)
+			h.forkModel().metadata["cursor"] = value
+			h.store.PutMetadata("cursor", []byte(value))
+			h.waitUntilDurable()
+			if count%100 == 0 {
+				h.killProcess(false, seed)
+				h.recoverStore()
+			}
+		}
+		for index := 0; index < keyCount; index += 2 {
+			h.forkModel().dropKey(fmt.Sprint("key/", index))
+			h.store.Drop(fmt.Sprint("key/", index))
+			h.waitUntilDurable()
+		}
+		h.world.RunFor(time.Second)
+		require.False(t, h.store.IsFull())
+		h.checkContents()
+	}
+}
+
+func TestCommitsWaitForSpace(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	h.world.RunFor(time.Second)
+	h.disk.SetCapacity(1)
+	for index := range 100 {
+		h.putValue(fmt.Sprint("key/", index), 100*index)
+	}
+	isDurable := false
+	h.store.Sync(func() { isDurable = true })
+	h.world.RunFor(time.Second)
+	require.True(t, h.store.IsFull())
+	require.False(t, isDurable)
+	h.checkContents()
+
+	h.disk.SetCapacity(0)
+	h.waitUntil(func() bool { return isDurable && !h.store.IsFull() })
+	h.waitUntilDurable()
+	h.killProcess(false, 0)
+	h.recoverStore()
+}
+
+func TestIdleStoreDoesNoIO(t *testing.T) {
+	for seed := range uint64(20) {
+		h := startHarness(t, seed, getSmallConfig(seed))
+		h.runWorkload(500)
+		h.world.RunFor(10 * time.Second)
+		h.disk.SetFault(func(operation vfs.Operation, path string) error {
+			t.Errorf("seed %d: %s of %s on an idle store", seed, operation, path)
+			return nil
+		})
+		eventCount := h.world.GetEventCount()
+		h.world.RunFor(time.Minute)
+		require.Equal(t, eventCount, h.world.GetEventCount())
+	}
+}
+
+func TestMetadataTrafficUsesBoundedSpace(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 4096})
+	h.putValue("key", 100)
+	for count := range 5000 {
+		h.store.PutMetadata("cursor", fmt.Append(nil, count))
+		h.waitUntilDurable()
+	}
+	require.Less(t, h.disk.GetUsedBytes(), int64(16*4096))
+}

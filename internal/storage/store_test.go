@@ -1,0 +1,248 @@
+package storage
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+func TestCheckPositionDetectsTruncationAndRollback(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 4096, MaxRetainedEntries: 50})
+	for range 100 {
+		h.putValue("key", 100)
+	}
+	h.waitUntilDurable()
+	h.world.RunFor(time.Second)
+	durable := h.store.GetDurable()
+	h.putValue("key", 100)
+	lost := h.store.GetHead()
+	require.NoError(t, h.store.CheckPosition(lost))
+	h.killProcess(false, 0)
+	h.recoverStore()
+	for range 10 {
+		h.putValue("key", 100)
+	}
+
+	require.NotEqual(t, durable.LogEpoch, h.store.GetHead().LogEpoch)
+	require.NoError(t, h.store.CheckPosition(durable))
+	require.NoError(t, h.store.CheckPosition(record.Position{LogEpoch: durable.LogEpoch, Entry: 60}))
+	require.ErrorIs(t, h.store.CheckPosition(record.Position{LogEpoch: durable.LogEpoch, Entry: 59}), ErrTruncated)
+	require.ErrorIs(t, h.store.CheckPosition(record.Position{}), ErrTruncated)
+	require.ErrorIs(t, h.store.CheckPosition(lost), ErrUnknownPosition)
+	require.ErrorIs(t, h.store.CheckPosition(record.Position{LogEpoch: 2, Entry: 1}), ErrUnknownPosition)
+}
+
+func TestRestartKeepsRetainedEntriesAndReadsFewValues(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, LogRetentionBytes: 2 << 20})
+	for index := range 2000 {
+		h.overwriteValue(fmt.Sprint("key/", index), 4000)
+		h.world.RunFor(time.Millisecond)
+	}
+	h.world.RunFor(time.Second)
+	before := h.store.GetStats()
+	require.Positive(t, before.CheckpointCount)
+	h.killProcess(false, 0)
+	require.NoError(t, h.openStore())
+	after := h.store.GetStats()
+	require.Equal(t, before.RetainedEntryCount, after.RetainedEntryCount)
+	require.Equal(t, before.LiveBytes, after.LiveBytes)
+	require.Less(t, after.ReadBytes, before.LiveBytes/10)
+}
+
+func TestSyncGroupsMutationsAndKeepsCallOrder(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10})
+	commitCount := h.store.GetStats().CommitCount
+	var order []int
+	for index := range 4 {
+		h.store.Sync(func() { order = append(order, index) })
+		require.Empty(t, order)
+		h.putValue("key", 100)
+	}
+	require.Greater(t, h.store.GetUnsyncedBytes(), 400)
+	h.waitUntil(func() bool { return len(order) == 4 })
+	require.Equal(t, []int{0, 1, 2, 3}, order)
+	require.Equal(t, commitCount+1, h.store.GetStats().CommitCount)
+	require.Zero(t, h.store.GetUnsyncedBytes())
+
+	h.putValue("key", 100)
+	h.world.RunFor(12 * time.Millisecond)
+	require.Equal(t, h.store.GetHead(), h.store.GetDurable(), "mutation without Sync")
+}
+
+func TestCacheIsBoundedAndKeepsUnsyncedValues(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, CacheBytes: 5000})
+	first := h.putValue("first", 1000)
+	for index := range 50 {
+		h.putValue(fmt.Sprint("key/", index), 1000)
+	}
+	value, isCached := h.store.PeekValue("first", first.Version)
+	require.True(t, isCached)
+	require.Equal(t, first.Value, value)
+	h.waitUntilDurable()
+	_, isCached = h.store.PeekValue("first", first.Version)
+	require.True(t, isCached, "recently read value")
+	_, isCached = h.store.PeekValue("key/0", first.Version)
+	require.False(t, isCached, "old unread value")
+	h.checkValues()
+	require.LessOrEqual(t, h.store.GetStats().CacheBytes, int64(5000))
+}
+
+func TestReadOutlivesRemovalAndRecycling(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 2048, CacheBytes: 1, LogRetentionBytes: 1})
+	saved := h.putValue("key", 500)
+	h.waitUntilDurable()
+	records, isDone := []record.Record{{Key: "key", Header: saved.Header}}, false
+	h.process.ExtraBlockingDelay = 10 * time.Second
+	h.store.ReadValues(records, func(errors []error) {
+		require.Nil(t, errors)
+		isDone = true
+	})
+	h.process.ExtraBlockingDelay = 0
+	for range 200 {
+		h.putValue("key", 500)
+		h.waitUntilDurable()
+	}
+	require.False(t, isDone)
+	require.Positive(t, h.store.GetStats().RecycledSegmentCount)
+	h.waitUntil(func() bool { return isDone })
+	require.Equal(t, saved.Value, records[0].Value)
+}
+
+// TestLargeIndexStaysOrdered uses enough keys for leaf splits, several arena chunks and hash collisions.
+func TestLargeIndexStaysOrdered(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20})
+	expected, keysByHash := map[string]bool{}, map[uint32]string{}
+	addKey := func(key string) {
+		expected[key] = true
+		h.store.AppendPromise(key, 1)
+	}
+	var collidingKeys []string
+	for len(collidingKeys) < 4 {
+		key := fmt.Sprint("key/", h.random.Uint64())
+		if other, isTaken := keysByHash[uint32(xxh3.HashString(key))]; isTaken {
+			collidingKeys = append(collidingKeys, other, key)
+		}
+		keysByHash[uint32(xxh3.HashString(key))] = key
+	}
+	for _, key := range collidingKeys {
+		addKey(key)
+	}
+	for _, key := range []string{collidingKeys[0], collidingKeys[3]} {
+		delete(expected, key)
+		h.store.Drop(key)
+	}
+	for round := range 4 {
+		for range 30000 {
+			key := fmt.Sprint([]string{"{tag}", "key/"}[h.random.IntN(2)], h.random.IntN(40000))
+			if h.random.IntN(4) > 0 {
+				addKey(key)
+			} else {
+				delete(expected, key)
+				h.store.Drop(key)
+			}
+		}
+		if round%2 == 1 {
+			span := ring.Span{First: ring.HashKey("{tag}") / 2, Last: ring.HashKey("{tag}")}
+			maps.DeleteFunc(expected, func(key string, _ bool) bool { return span.Contains(ring.HashKey(key)) })
+			h.store.DropSpan(span)
+			addKey("{tag}7")
+		}
+		h.world.RunFor(5 * time.Millisecond)
+		if round == 2 {
+			h.closeStore()
+			require.NoError(t, h.openStore())
+		}
+		var actual, actualTagged []string
+		h.store.ScanKeys("", func(key string, _ ring.Slot, _ record.State) bool {
+			actual = append(actual, key)
+			_, isPresent := h.store.Get(key)
+			return isPresent
+		})
+		h.store.ScanSlot(ring.HashKey("{tag}"), "{tag}2", func(key string, _ record.State) bool {
+			actualTagged = append(actualTagged, key)
+			return true
+		})
+		require.Equal(t, slices.Sorted(maps.Keys(expected)), actual)
+		start, _ := slices.BinarySearch(actual, "{tag}2")
+		require.Equal(t, actual[start:], actualTagged)
+	}
+}
+
+func TestGetDoesNotAllocate(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	const key = "a key that is longer than the compiler's 32-byte stack buffer"
+	h.putValue(key, 10)
+	h.store.AppendPending(h.makeRecord(key, record.Version{Generation: 2, Counter: 1}, 10))
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		h.store.Get(key)
+		h.store.Get("absent")
+	}))
+}
+
+func TestSameSeedWritesSameBytes(t *testing.T) {
+	runSeed := func() (Stats, uint64) {
+		h := startHarness(t, 3, getSmallConfig(3))
+		h.runWorkload(1000)
+		return h.store.GetStats(), h.world.GetEventCount()
+	}
+	firstStats, firstEventCount := runSeed()
+	secondStats, secondEventCount := runSeed()
+	require.Equal(t, firstStats, secondStats)
+	require.Equal(t, firstEventCount, secondEventCount)
+}
+
+func TestOpenRefusesInvalidConfig(t *testing.T) {
+	for message, config := range map[string]Config{
+		"SegmentBytes is 1": {SegmentBytes: 1}, "MaxConcurrentCommits is 9": {MaxConcurrentCommits: 9}, "CacheBytes (-1)": {CacheBytes: -1},
+	} {
+		require.ErrorContains(t, newHarness(t, 1, config).openStore(), message)
+	}
+}
+
+func TestRealDiskKeepsLargestValuesAndIsLocked(t *testing.T) {
+	node := startRealStore(t, Config{Directory: t.TempDir(), SegmentBytes: 1 << 20, LogRetentionBytes: 1 << 20, CacheBytes: 1})
+	h := newHarness(t, 1, Config{})
+	expected := make([]record.Record, 200)
+	for count := range 2000 {
+		keyIndex, valueBytes := count, 1+h.random.IntN(20000)
+		if count >= len(expected) {
+			keyIndex = min(h.random.IntN(len(expected)), h.random.IntN(len(expected)))
+		}
+		if count == 1999 {
+			valueBytes = record.MaxValueBytes
+		}
+		expected[keyIndex] = h.makeRecord(fmt.Sprint("key/", keyIndex), record.Version{Generation: 1, Counter: uint64(count + 1)}, valueBytes)
+		node.loop.Call(func() { node.store.AppendSaved(expected[keyIndex]) })
+		if count%20 == 0 {
+			node.waitUntilDurable()
+		}
+	}
+	metadata := h.makeRecord("", record.Version{}, MaxMetadataBytes).Value
+	var lockErr error
+	node.loop.Call(func() {
+		node.store.PutMetadata("large", metadata)
+		_, lockErr = Open(Config{Loop: node.loop, FS: vfs.OS{}, Directory: node.config.Directory})
+	})
+	require.ErrorIs(t, lockErr, ErrLocked)
+	node.closeStore()
+	node.openStore()
+
+	actual, result := slices.Clone(expected), make(chan []error, 1)
+	var actualMetadata []byte
+	node.loop.Call(func() {
+		actualMetadata = node.store.GetMetadata("large")
+		node.store.ReadValues(actual, func(errors []error) { result <- errors })
+	})
+	require.Nil(t, <-result)
+	require.Equal(t, expected, actual)
+	require.Equal(t, metadata, actualMetadata)
+}
