@@ -1,0 +1,123 @@
+package agent_test
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+)
+
+const (
+	testTimeout  = 30 * time.Second
+	pollInterval = 5 * time.Millisecond
+)
+
+// startAgent runs an agent until the end of the test, and returns its address.
+func startAgent(t *testing.T, config agent.Config) string {
+	t.Helper()
+	addresses, result := make(chan string, 1), make(chan error, 1)
+	config.ListenAddress = cmp.Or(config.ListenAddress, "127.0.0.1:0")
+	config.OnReady = func(address string) { addresses <- address }
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { result <- agent.Run(ctx, config) }()
+	select {
+	case err := <-result:
+		cancel()
+		t.Fatalf("agent did not start: %v", err)
+		return ""
+	case address := <-addresses:
+		t.Cleanup(func() {
+			cancel()
+			assert.NoError(t, <-result)
+		})
+		return address
+	}
+}
+
+// connectRedis returns a go-redis client with one connection and no retries.
+func connectRedis(t *testing.T, options redis.Options) *redis.Client {
+	t.Helper()
+	if path, isUnix := strings.CutPrefix(options.Addr, "unix:"); isUnix {
+		options.Network, options.Addr = "unix", path
+	}
+	options.PoolSize, options.MaxRetries, options.ReadTimeout = 1, -1, testTimeout
+	client := redis.NewClient(&options)
+	t.Cleanup(func() { assert.NoError(t, client.Close()) })
+	return client
+}
+
+func openWriter(t *testing.T, config ringkv.Config, name string) *ringkv.Writer {
+	t.Helper()
+	client, err := ringkv.Connect(t.Context(), config)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, client.Close()) })
+	writer, err := client.OpenWriter(t.Context(), name)
+	require.NoError(t, err)
+	return writer
+}
+
+func requireReply(t *testing.T, client *redis.Client, expected any, command ...any) {
+	t.Helper()
+	reply, err := client.Do(t.Context(), command...).Result()
+	if expected == nil {
+		require.ErrorIs(t, err, redis.Nil, "%.80v", command)
+		return
+	}
+	require.NoError(t, err, "%.80v", command)
+	require.EqualValues(t, expected, reply, "%.80v", command)
+}
+
+func requireErrorCode(t *testing.T, client *redis.Client, code string, command ...any) {
+	t.Helper()
+	require.Regexp(t, "^"+code+" ", client.Do(t.Context(), command...).Err(), "%.80v", command)
+}
+
+// rawConnection sends bytes as they are, and reads replies by line.
+type rawConnection struct {
+	*net.TCPConn
+	t      *testing.T
+	reader *bufio.Reader
+}
+
+func connectRaw(t *testing.T, address string) *rawConnection {
+	t.Helper()
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return &rawConnection{TCPConn: socket.(*net.TCPConn), t: t, reader: bufio.NewReader(socket)}
+}
+
+func (c *rawConnection) send(text string) {
+	c.t.Helper()
+	_, err := c.Write([]byte(text))
+	require.NoError(c.t, err)
+}
+
+// requireLines reads one line for each of prefixes.
+func (c *rawConnection) requireLines(prefixes ...string) {
+	c.t.Helper()
+	for _, prefix := range prefixes {
+		line, err := c.reader.ReadString('\n')
+		require.NoError(c.t, err, "expected %q", prefix)
+		require.True(c.t, strings.HasPrefix(line, prefix), "got %q, expected %q", line, prefix)
+	}
+}
+
+func (c *rawConnection) requireClosed() {
+	c.t.Helper()
+	line, err := c.reader.ReadString('\n')
+	require.Error(c.t, err)
+	require.Empty(c.t, line)
+	require.NotContains(c.t, err.Error(), "timeout")
+}

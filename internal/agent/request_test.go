@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+var testLimits = requestLimits{maxArgumentCount: 4, maxArgumentBytes: 8, maxDiscardedBytes: 16, maxCommandBytes: 64}
+
+func TestReadRequest(t *testing.T) {
+	for input, expected := range map[string]struct {
+		arguments                 string
+		requestError, streamError error
+	}{
+		"*2\r\n$3\r\nGET\r\n$4\r\na\r\nb\r\n":       {arguments: "GET|a\r\nb"},
+		"*2\r\n$3\r\nGET\r\n$0\r\n\r\n":             {arguments: "GET|"},
+		"set k \"a b\"\n":                           {arguments: "set|k|a b"},
+		"\r\n":                                      {},
+		"*0\r\n":                                    {},
+		"*2\r\n$9\r\n123456789\r\n$1\r\nx\r\n":      {requestError: ringkv.ErrTooLarge},
+		"*4\r\n" + strings.Repeat("$1\r\nx\r\n", 4): {arguments: "x|x|x", requestError: ringkv.ErrTooLarge},
+		"*1\r\n$17\r\n":                             {streamError: errProtocol},
+		"*1\r\n$-1\r\n":                             {streamError: errProtocol},
+		"*1\r\n$9223372036854775807\r\n":            {streamError: errProtocol},
+		"*5\r\n":                                    {streamError: errProtocol},
+		"*1\r\n:1\r\n":                              {streamError: errProtocol},
+		"*1\r\n$1\r\nab\r\n":                        {streamError: errProtocol},
+		"$1 x\r\n":                                  {streamError: errProtocol},
+		"get \"k\n":                                 {streamError: errProtocol},
+		"POST / HTTP/1.1\r\n":                       {streamError: errProtocol},
+		strings.Repeat("x", 5000):                   {streamError: errProtocol},
+		"*1\r\n$3\r\nGE":                            {streamError: io.ErrUnexpectedEOF},
+	} {
+		reader := bufio.NewReader(strings.NewReader(input))
+		parsed, err := readRequest(reader, testLimits)
+		require.ErrorIs(t, err, expected.streamError, "%q", input)
+		require.ErrorIs(t, parsed.err, expected.requestError, "%q", input)
+		require.Equal(t, expected.arguments, string(bytes.Join(parsed.arguments, []byte("|"))), "%q", input)
+		if err == nil {
+			require.Zero(t, reader.Buffered(), "%q", input)
+		}
+	}
+}
+
+func FuzzReadRequest(f *testing.F) {
+	f.Add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\nset k 'a\\n b'\r\n"))
+	f.Add([]byte("*2\r\n$9\r\n123456789\r\n$1\r\nx\r\n"))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := bufio.NewReader(bytes.NewReader(input))
+		for {
+			parsed, err := readRequest(reader, testLimits)
+			if err != nil {
+				return
+			}
+			require.LessOrEqual(t, len(bytes.Join(parsed.arguments, nil)), len(input))
+		}
+	})
+}
+
+func TestFindLiteralPrefix(t *testing.T) {
+	for pattern, expected := range map[string]string{"*": "", "market/*": "market/", "a?c*": "a", `a\*b*`: "a*b", `a*\[`: "a", `a\`: `a\`} {
+		prefix, err := findLiteralPrefix(pattern)
+		require.NoError(t, err)
+		require.Equal(t, expected, prefix, pattern)
+	}
+	_, err := findLiteralPrefix("a*[bc]")
+	require.ErrorContains(t, err, "not supported")
+}
