@@ -62,7 +62,7 @@ type Node struct {
 	controller *controller.Controller
 
 	identity identity
-	// durableDiskID is the disk ID that reports may carry.
+	// durableDiskID is the disk ID that reports may carry, or zero until it is durable.
 	durableDiskID uint64
 	ring          *ring.Ring
 	clients       clientSet
@@ -148,7 +148,7 @@ func (n *Node) putMetadata(name string, value any) {
 // replaceDiskID takes the node out of every range, until the controller admits the new ID.
 func (n *Node) replaceDiskID() {
 	diskID := n.config.Loop.Random().Uint64() | 1
-	n.identity.DiskID = diskID
+	n.identity.DiskID, n.durableDiskID = diskID, 0
 	n.putMetadata(identityMetadataName, n.identity)
 	n.store.Sync(func() {
 		if !n.isStopped {
