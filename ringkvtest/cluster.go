@@ -19,6 +19,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/server"
 )
 
@@ -37,15 +38,19 @@ type Config struct {
 	// LogRetentionBytes and ReplaceAfter are the node flags of the same names.
 	LogRetentionBytes int64
 	ReplaceAfter      time.Duration
+	// CredentialsDirectory, if set, is the output of "ringkv credentials generate".
+	// The cluster then requires TLS and a credential from that directory.
+	CredentialsDirectory string
 	// Logger gets the logs of the nodes. Default: none.
 	Logger *slog.Logger
 }
 
 // Cluster is a running cluster. Its methods are not safe for concurrent use.
 type Cluster struct {
-	config    Config
-	directory string
-	addresses []string
+	config      Config
+	directory   string
+	credentials *security.Credentials
+	addresses   []string
 	// servers has a nil element for a stopped node.
 	servers []*server.Server
 }
@@ -78,11 +83,16 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	directory, err := os.MkdirTemp("", "ringkvtest-")
-	if err != nil {
+	cluster := &Cluster{config: config}
+	var err error
+	if config.CredentialsDirectory != "" {
+		if cluster.credentials, err = security.Load(filepath.Join(config.CredentialsDirectory, "node.pem"), config.Logger); err != nil {
+			return nil, err
+		}
+	}
+	if cluster.directory, err = os.MkdirTemp("", "ringkvtest-"); err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{config: config, directory: directory}
 	if err := cluster.form(ctx); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
@@ -95,9 +105,9 @@ func (c *Cluster) form(ctx context.Context) error {
 			return err
 		}
 	}
-	client := admin.NewClient(c.addresses, nil)
+	client := admin.NewClient(c.addresses, c.credentials)
 	defer client.Close()
-	if err := client.InitCluster(ctx); err != nil {
+	if err := client.InitCluster(ctx, nil); err != nil {
 		return err
 	}
 	_, err := client.GetHealthyStatus(ctx)
@@ -133,6 +143,7 @@ func (c *Cluster) startServer(index int, address string) (*server.Server, error)
 		JoinAddresses:     c.GetAddresses(),
 		LogRetentionBytes: c.config.LogRetentionBytes,
 		ReplaceAfter:      c.config.ReplaceAfter,
+		Credentials:       c.credentials,
 		Logger:            c.config.Logger.With("node", index),
 	})
 }
@@ -165,7 +176,7 @@ func (c *Cluster) StartNode(index int) (err error) {
 
 // WaitUntilHealthy returns once every range has 3 voters that have caught up.
 func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
-	client := admin.NewClient(c.addresses, nil)
+	client := admin.NewClient(c.addresses, c.credentials)
 	defer client.Close()
 	_, err := client.GetHealthyStatus(ctx)
 	return err

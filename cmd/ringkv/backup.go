@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -109,6 +110,9 @@ func importFile(ctx context.Context, config backup.ImportConfig) error {
 	config.OnProgress = bar.update
 	summary, err := backup.Import(ctx, config)
 	bar.clear()
+	if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
+		return fmt.Errorf("%w; --force takes the key", err)
+	}
 	if err == nil {
 		printSummary("imported", config.Path, summary)
 	}

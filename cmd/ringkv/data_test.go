@@ -67,6 +67,7 @@ func TestWriterCommands(t *testing.T) {
 	_, err = live.Put(ctx, "data/1", []byte("not fenced"))
 	require.NoError(t, err)
 	cluster.run("put", "--writer", "zone", "--force", "data/1", "forced").requireSuccess()
+	cluster.run("put", "--writer", "zone", "data/1", "the holder is fenced").requireSuccess()
 	_, err = live.Put(ctx, "data/1", []byte("fenced"))
 	require.ErrorIs(t, err, ringkv.ErrFenced)
 
@@ -126,6 +127,7 @@ func TestExportAndImport(t *testing.T) {
 	expected := source.readAll()
 	source.nodes[1].kill()
 	require.Contains(t, source.run("export", path).requireSuccess(), "exported 8002 keys")
+	source.run("export", filepath.Dir(path)).requireFailure("not a regular file")
 	source.run("import", path).requireFailure(`a live process holds the writer name "market"`)
 
 	destination := startCluster(t, 3, "")
@@ -136,7 +138,7 @@ func TestExportAndImport(t *testing.T) {
 	require.Empty(t, destination.readAll())
 
 	destination.run("put", "--writer", "other", "data/5", "conflict").requireSuccess()
-	destination.run("import", path).requireFailure(`"data/5"`)
+	destination.run("import", path).requireFailure("--force takes the key")
 	destination.run("import", "--force", path).requireSuccess()
 	require.True(t, maps.Equal(expected, destination.readAll()), "the imported keys differ from the exported ones")
 	destination.run("put", "--writer", "other", "reserved", "v").requireFailure("--take-ownership")

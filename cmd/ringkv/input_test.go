@@ -105,7 +105,7 @@ func TestSecuredCluster(t *testing.T) {
 		cluster.run(append([]string{"credentials", "issue", "--authority", cluster.getCredentials("authority"), "--name", name, path}, flags...)...).requireSuccess()
 		return path
 	}
-	expired, zone := issue("expired", "--role", "operator", "--validity", "1ms"), issue("zone", "--role", "writer", "--writer", "zone-*", "--prefix", "player/")
+	expired, zone := issue("short-lived", "--role", "operator", "--validity", "1ms"), issue("zone", "--role", "writer", "--writer", "zone-*", "--prefix", "player/")
 	foreign, readOnly := filepath.Join(generateCredentials(t), "operator.pem"), cluster.getCredentials("read-only")
 
 	cluster.run("put", "--credentials", zone, "--writer", "zone-1", "player/1", "allowed").requireSuccess()
@@ -113,9 +113,9 @@ func TestSecuredCluster(t *testing.T) {
 	cluster.run("put", "--credentials", zone, "--writer", "zone-1", "market/1", "v").requireFailure("credential")
 	cluster.run("put", "--credentials", zone, "--writer", "market", "--force", "player/2", "v").requireFailure("credential")
 	cluster.run("node", "--credentials", zone, "--data-dir", t.TempDir(), "--listen", allocateAddresses(1)[0]).requireFailure("role")
-	for _, path := range []string{"", foreign, expired, readOnly} {
-		cluster.run("put", "--credentials", path, "--writer", "zone-1", "--force", "player/1", "v").requireFailure("credential")
-		cluster.run("maintenance", "start", "--credentials", path, cluster.addresses[0]).requireFailure("credential")
+	for path, expectedText := range map[string]string{"": "requires credentials", foreign: "unknown authority", expired: "expired", readOnly: "permission denied"} {
+		cluster.run("put", "--credentials", path, "--writer", "zone-1", "--force", "player/1", "v").requireFailure(expectedText)
+		cluster.run("maintenance", "start", "--credentials", path, cluster.addresses[0]).requireFailure(expectedText)
 	}
 
 	baseURL := "https://" + cluster.nodes[0].httpAddress

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,28 +11,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
-
-// progressLineInterval is the least time between two lines about an unfinished command.
-const progressLineInterval = time.Second
-
-// runControllerCommand runs request until it is done. It shows a bar on a terminal
-// if the controller counts the remaining slots, and otherwise what it waits for.
-func runControllerCommand(ctx context.Context, client *admin.Client, request wire.Command) error {
-	bar := newProgressBar(string(request.Action))
-	defer bar.clear()
-	var slotCount int
-	var lastMessage string
-	var lastLineTime time.Time
-	_, err := client.RunCommand(ctx, request, func(remainingSlots int, message string) {
-		if slotCount = max(slotCount, remainingSlots); remainingSlots > 0 && isTerminal(os.Stderr) {
-			bar.update(int64(slotCount-remainingSlots), int64(slotCount))
-		} else if message != lastMessage && time.Since(lastLineTime) >= progressLineInterval {
-			lastMessage, lastLineTime = message, time.Now()
-			fmt.Fprintln(os.Stderr, "waiting:", message)
-		}
-	})
-	return err
-}
 
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -47,7 +24,7 @@ join by starting.`,
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			if err := client.InitCluster(ctx); err != nil {
+			if err := client.InitCluster(ctx, newCommandProgress("init").report); err != nil {
 				return err
 			}
 			status, err := client.GetHealthyStatus(ctx)
@@ -74,7 +51,9 @@ func newNodeActionCommand(name, summary string, action wire.Action, outcome stri
 			if err := client.DiscoverNodes(ctx); err != nil {
 				return err
 			}
-			err := runControllerCommand(ctx, client, wire.Command{Action: action, Address: arguments[0]})
+			progress := newCommandProgress(name)
+			_, err := client.RunCommand(ctx, wire.Command{Action: action, Address: arguments[0]}, progress.report)
+			progress.bar.clear()
 			if err == nil {
 				fmt.Println(arguments[0], outcome)
 			}
@@ -110,7 +89,7 @@ cannot come back. Without --accept-data-loss it lists the ranges and changes not
 	isAccepted := command.Flags().Bool("accept-data-loss", false, "accept that saved writes may be lost")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			reply, err := client.RunCommand(ctx, wire.Command{Action: wire.ActionRecover, IsDryRun: !*isAccepted}, nil)
+			reply, err := client.RunCommand(ctx, wire.Command{Action: wire.ActionRecover, IsDryRun: !*isAccepted}, newCommandProgress("recover").report)
 			if err == nil {
 				printRecovery(reply, *isAccepted)
 			}

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"syscall"
 	"testing"
@@ -89,7 +93,7 @@ func TestJoinAndLeaveUnderLoad(t *testing.T) {
 	require.Len(t, cluster.getStatus().Nodes, 3)
 
 	cluster.run("leave", cluster.nodes[2].address).requireFailure("refused")
-	cluster.run("leave", allocateAddresses(1)[0]).requireFailure("is not a node of the cluster")
+	cluster.run("leave", allocateAddresses(1)[0]).requireFailure("no node of the cluster advertises")
 	finishLoad()
 	require.Len(t, cluster.readAll(), 1016)
 }
@@ -151,4 +155,43 @@ func TestHTTPEndpoints(t *testing.T) {
 	statusCode, body := fetchURL(t, http.DefaultClient, "http://"+unjoined[1]+"/ready")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	require.Contains(t, body, "not joined")
+}
+
+// corruptValue inverts a byte in every stored copy of value under directory.
+func corruptValue(t *testing.T, directory string, value []byte) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(t, err)
+	corruptedCount := 0
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if offset := bytes.Index(data, value); offset >= 0 {
+			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			require.NoError(t, err)
+			offset += len(value) / 2
+			_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
+			require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+			corruptedCount++
+		}
+	}
+	require.Positive(t, corruptedCount, "no file holds the value")
+}
+
+func TestVerifyFindsAndRepairsCorruptValue(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	value := make([]byte, 64<<10) // Random bytes are stored uncompressed.
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	_, err := cluster.openWriter("zone").Put(t.Context(), "damaged", value)
+	require.NoError(t, err)
+	cluster.requireConvergence()
+
+	corruptValue(t, cluster.nodes[1].directory, value)
+	cluster.run("verify", "--quick").requireSuccess()
+	verification := cluster.run("verify")
+	require.Equal(t, exitNegative, verification.waitForExit())
+	require.Contains(t, verification.stdout.String(), cluster.addresses[1]+` has 1 corrupt values, for example of the keys ["damaged"]`)
+	waitUntil(t, "the value is repaired", func() bool { return cluster.run("verify").waitForExit() == 0 })
+	require.True(t, string(value) == cluster.run("get", "--raw", "damaged").requireSuccess(), "the value changed")
 }

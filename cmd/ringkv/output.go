@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -56,3 +57,29 @@ func (p progressBar) update(done, total int64) {
 
 // clear removes the bar from the terminal.
 func (p progressBar) clear() { _ = p.bar.Finish() }
+
+// progressLineInterval is the least time before and between lines about an unfinished command.
+const progressLineInterval = time.Second
+
+// commandProgress shows a bar on a terminal if the controller counts a command's
+// remaining slots, and otherwise prints what the command waits for.
+type commandProgress struct {
+	bar          progressBar
+	slotCount    int
+	lastMessage  string
+	lastLineTime time.Time
+}
+
+func newCommandProgress(description string) *commandProgress {
+	return &commandProgress{bar: newProgressBar(description), lastLineTime: time.Now()}
+}
+
+func (p *commandProgress) report(remainingSlots int, message string) {
+	p.slotCount = max(p.slotCount, remainingSlots)
+	if remainingSlots > 0 && isTerminal(os.Stderr) {
+		p.bar.update(int64(p.slotCount-remainingSlots), int64(p.slotCount))
+	} else if message != p.lastMessage && time.Since(p.lastLineTime) >= progressLineInterval {
+		p.lastMessage, p.lastLineTime = message, time.Now()
+		fmt.Fprintln(os.Stderr, "waiting:", message)
+	}
+}

@@ -53,7 +53,7 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write func(contex
 			}
 		}
 		saved, err := write(ctx, writer)
-		if errors.Is(err, ringkv.ErrNotOwner) {
+		if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
 			return fmt.Errorf("%w; --take-ownership takes the key", err)
 		}
 		if err == nil {

@@ -13,14 +13,18 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// commandHedgeDelay is the wait for a node before a repeatable command goes to the next one too.
-const commandHedgeDelay = 700 * time.Millisecond
+const (
+	// commandHedgeDelay is the wait for a node before a command goes to the next one too.
+	commandHedgeDelay      = 700 * time.Millisecond
+	maxDiscoveredAddresses = 8
+)
 
-const maxDiscoveredAddresses = 8
+// ProgressFunc receives what an unfinished command waits for. remainingSlots is zero if unknown.
+type ProgressFunc func(remainingSlots int, message string)
 
 // RunCommand repeats command until the controller reports that it is done, and
-// returns the last reply. onProgress, if not nil, learns why each earlier attempt was not the last.
-func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgress func(remainingSlots int, message string)) (*wire.CommandReply, error) {
+// returns the last reply. onProgress may be nil.
+func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgress ProgressFunc) (*wire.CommandReply, error) {
 	var reply *wire.CommandReply
 	err := retryUntilDone(ctx, func() (err error) {
 		remainingSlots := 0
@@ -94,10 +98,10 @@ func (c *Client) sendCommandTo(ctx context.Context, address string, command wire
 }
 
 // InitCluster forms a cluster from the client's addresses, and waits for them to
-// listen. It fails with ErrRefused if one of them is in a cluster already.
-func (c *Client) InitCluster(ctx context.Context) error {
+// listen. It fails with ErrRefused if one of them is in a cluster already. onProgress may be nil.
+func (c *Client) InitCluster(ctx context.Context, onProgress ProgressFunc) error {
 	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1}
-	_, err := c.RunCommand(ctx, command, nil)
+	_, err := c.RunCommand(ctx, command, onProgress)
 	return err
 }
 

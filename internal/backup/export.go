@@ -49,6 +49,9 @@ type ExportConfig struct {
 // PartialSuffix, continues such a file of the same cluster and incarnation, and
 // renames it when it is complete and durable.
 func Export(ctx context.Context, config ExportConfig) (Summary, error) {
+	if err := checkRegularFile(config.Path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return Summary{}, err
+	}
 	file, err := os.OpenFile(config.Path+PartialSuffix, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return Summary{}, err
@@ -73,6 +76,15 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 	}
 	summary := Summary{KeyCount: output.entryCount, ResumedKeyCount: resumedKeyCount, FileBytes: output.offset}
 	return summary, publishFile(file, config.Path)
+}
+
+// checkRegularFile refuses a directory, a pipe or a device, which can be neither replaced nor read twice.
+func checkRegularFile(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return err
 }
 
 // resumeExport truncates file after its last valid page, and returns the position after that page.

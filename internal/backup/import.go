@@ -47,6 +47,9 @@ type importProgress struct {
 // Import checks the whole file at config.Path, and only then writes its entries.
 // It records its progress beside the file, and continues from there if it is run again.
 func Import(ctx context.Context, config ImportConfig) (Summary, error) {
+	if err := checkRegularFile(config.Path); err != nil {
+		return Summary{}, err
+	}
 	file, err := os.Open(config.Path)
 	if err != nil {
 		return Summary{}, err

@@ -23,7 +23,7 @@ func newHandler(served *node.Node, address string) *handler {
 		node:      served,
 		address:   address,
 		inspector: inspector{node: served, address: address},
-		writers:   connectedWriters{epochs: map[eventloop.Connection]map[string]uint64{}},
+		writers:   newConnectedWriters(),
 	}
 }
 

@@ -9,16 +9,25 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxWritersPerConnection bounds the list, which is advisory and may be incomplete.
-const maxWritersPerConnection = 4096
+// These limits bound the list, which is advisory and may be incomplete.
+const (
+	maxWritersPerConnection = 4096
+	maxRememberedNames      = 1 << 16
+)
 
 // connectedWriters tracks the writers that use each open connection, so that the
 // command line can avoid fencing a live process. It belongs to the loop.
 type connectedWriters struct {
 	epochs map[eventloop.Connection]map[string]uint64
+	// highestEpochs tells which connected writers are fenced.
+	highestEpochs map[string]uint64
 	// lastConnection and lastWriter spare a run of writes the map lookups.
 	lastConnection eventloop.Connection
 	lastWriter     record.Writer
+}
+
+func newConnectedWriters() connectedWriters {
+	return connectedWriters{epochs: map[eventloop.Connection]map[string]uint64{}, highestEpochs: map[string]uint64{}}
 }
 
 // handleMessage observes message, and reports whether it consumed it.
@@ -48,6 +57,12 @@ func (w *connectedWriters) add(connection eventloop.Connection, writer record.Wr
 		return
 	}
 	w.lastConnection, w.lastWriter = connection, writer
+	if writer.Epoch > w.highestEpochs[writer.Name] {
+		if len(w.highestEpochs) >= maxRememberedNames {
+			clear(w.highestEpochs)
+		}
+		w.highestEpochs[writer.Name] = writer.Epoch
+	}
 	epochs := w.epochs[connection]
 	if epochs == nil {
 		epochs = map[string]uint64{}
@@ -63,12 +78,12 @@ func (w *connectedWriters) removeConnection(connection eventloop.Connection) {
 	w.lastConnection = nil
 }
 
-// listNames returns the sorted connected names: all of them if onlyName is empty.
+// listNames returns the sorted names of the connected writers that are not fenced: all of them if onlyName is empty.
 func (w *connectedWriters) listNames(onlyName string) []string {
 	names := map[string]bool{}
 	for _, epochs := range w.epochs {
-		for name := range epochs {
-			if (onlyName == "" || name == onlyName) && len(names) < wire.MaxListLength {
+		for name, epoch := range epochs {
+			if (onlyName == "" || name == onlyName) && epoch >= w.highestEpochs[name] && len(names) < wire.MaxListLength {
 				names[name] = true
 			}
 		}
