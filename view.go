@@ -94,19 +94,17 @@ func (v *View) UnwatchPrefix(prefix string) {
 // is false. Get takes no lock and allocates nothing. The value is read-only, and
 // stays valid after the key changes.
 func (v *View) Get(key string) (item Item, ok bool) {
-	ok = v.core.ReadItem(key, v.client.loop.Now(), (*view.Item)(&item))
+	ok = v.core.ReadItem(key, v.client.loop.GetTimeUpperBound(), (*view.Item)(&item))
 	return item, ok
 }
 
 // AppendItems appends the item of each key to items. Found is false for a key that
-// is not watched. It reads the clock once, not once for each key as Get does, so
-// every Lag is as of the start of the call.
+// is not watched. It is faster than a Get for each key, because it overlaps their
+// cache misses and reads the clock once. Every Lag is as of the start of the call.
 func (v *View) AppendItems(items []Item, keys ...string) []Item {
-	now, firstIndex := v.client.loop.Now(), len(items)
+	now, firstIndex := v.client.loop.GetTimeUpperBound(), len(items)
 	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]
-	for index, key := range keys {
-		v.core.ReadItem(key, now, (*view.Item)(&items[firstIndex+index]))
-	}
+	v.core.ReadItems(keys, now, func(index int) *view.Item { return (*view.Item)(&items[firstIndex+index]) })
 	return items
 }
 

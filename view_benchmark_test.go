@@ -1,10 +1,11 @@
 package ringkv_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -15,7 +16,10 @@ import (
 	"github.com/helmsgate/ringkv"
 )
 
-const benchmarkValueBytes = 300
+const (
+	benchmarkValueBytes = 300
+	tickKeyCount        = 2000
+)
 
 // drawReadKeys returns skewed draws from keys. Each is a copy, so that no lookup can
 // compare pointers in place of bytes.
@@ -35,7 +39,7 @@ func startUpdates(b *testing.B, writer *ringkv.Writer, keys []string) {
 	var group sync.WaitGroup
 	b.Cleanup(func() { stop(); group.Wait() })
 	group.Go(func() {
-		value := make([]byte, benchmarkValueBytes)
+		value := bytes.Repeat([]byte{1}, benchmarkValueBytes)
 		for index := 0; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			for range 10 {
 				index++
@@ -45,60 +49,77 @@ func startUpdates(b *testing.B, writer *ringkv.Writer, keys []string) {
 	})
 }
 
-// BenchmarkViewGet reads 22,000 watched keys while updates arrive, beside a map that
-// nothing writes. Run it with -cpu 1,8 for one and eight reading goroutines.
+// BenchmarkViewGet times ticks of 2,000 reads of 22,000 watched keys while updates
+// arrive, beside a map that nothing writes. Each read uses the first byte of its
+// value. The ticks draw on 500 keys, which stay in the CPU's cache, or on all.
 func BenchmarkViewGet(b *testing.B) {
 	f := startViewFixture(b, ringkv.ViewConfig{})
-	keys := f.putKeys(b, "market/price/0/", 22_000, make([]byte, benchmarkValueBytes))
+	keys := f.putKeys(b, "market/price/0/", 22_000, bytes.Repeat([]byte{1}, benchmarkValueBytes))
 	require.NoError(b, f.view.WatchPrefix(b.Context(), "market/price/"))
 	bareMap := map[string]ringkv.Item{}
 	for item := range f.view.Scan("") {
+		item.Value = bytes.Clone(item.Value)
 		bareMap[strings.Clone(item.Key)] = item
 	}
-	readKeys := drawReadKeys(keys, 1<<16)
-	startUpdates(b, f.writer, readKeys)
+	startUpdates(b, f.writer, drawReadKeys(keys, len(keys)))
 
-	const tickKeyCount = 2048
-	runTicks := func(name string, newTick func() func(keys []string) (valueBytes int)) {
-		b.Run(name, func(b *testing.B) {
-			b.RunParallel(func(iterations *testing.PB) {
-				runTick := newTick()
-				for offset := 0; iterations.Next(); offset = (offset + tickKeyCount) % len(readKeys) {
-					if runTick(readKeys[offset:offset+tickKeyCount]) != tickKeyCount*benchmarkValueBytes {
-						b.Error("a read returned the wrong length")
-					}
-				}
-			})
-			b.ReportMetric(float64(b.Elapsed())*float64(runtime.GOMAXPROCS(0))/float64(b.N*tickKeyCount), "ns/read")
-		})
-	}
-	runTicks("map", func() func([]string) int {
-		return func(keys []string) (valueBytes int) {
+	methods := []struct {
+		name    string
+		runTick func(keys []string, items []ringkv.Item) int
+	}{
+		{"map", func(keys []string, _ []ringkv.Item) (sum int) {
 			for _, key := range keys {
-				valueBytes += len(bareMap[key].Value)
+				sum += int(bareMap[key].Value[0])
 			}
-			return valueBytes
-		}
-	})
-	runTicks("Get", func() func([]string) int {
-		return func(keys []string) (valueBytes int) {
+			return sum
+		}},
+		{"Get", func(keys []string, _ []ringkv.Item) (sum int) {
 			for _, key := range keys {
 				item, _ := f.view.Get(key)
-				valueBytes += len(item.Value)
+				sum += int(item.Value[0])
 			}
-			return valueBytes
-		}
-	})
-	runTicks("AppendItems", func() func([]string) int {
-		var items []ringkv.Item
-		return func(keys []string) (valueBytes int) {
+			return sum
+		}},
+		{"AppendItems", func(keys []string, items []ringkv.Item) (sum int) {
 			items = f.view.AppendItems(items[:0], keys...)
 			for index := range items {
-				valueBytes += len(items[index].Value)
+				sum += int(items[index].Value[0])
 			}
-			return valueBytes
+			return sum
+		}},
+	}
+	for _, keyCount := range []int{500, len(keys)} {
+		readKeys := drawReadKeys(keys[:keyCount], tickKeyCount*(1+keyCount/1000))
+		for _, goroutineCount := range []int{1, 8} {
+			for _, method := range methods {
+				b.Run(fmt.Sprintf("keys=%d/goroutines=%d/%s", keyCount, goroutineCount, method.name), func(b *testing.B) {
+					timeTicks(b, goroutineCount, readKeys, method.runTick)
+				})
+			}
 		}
-	})
+	}
+}
+
+// timeTicks runs b.N ticks on each goroutine.
+func timeTicks(b *testing.B, goroutineCount int, keys []string, runTick func([]string, []ringkv.Item) int) {
+	durations := make([]time.Duration, goroutineCount*b.N)
+	var group sync.WaitGroup
+	for own := range slices.Chunk(durations, b.N) {
+		group.Go(func() {
+			items := make([]ringkv.Item, tickKeyCount)
+			for index := range own {
+				startTime := time.Now()
+				if sum := runTick(keys[index*tickKeyCount%len(keys):][:tickKeyCount], items); sum != tickKeyCount {
+					b.Errorf("the first bytes sum to %d, expected %d", sum, tickKeyCount)
+				}
+				own[index] = time.Since(startTime)
+			}
+		})
+	}
+	group.Wait()
+	slices.Sort(durations)
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*tickKeyCount), "ns/read")
+	b.ReportMetric(float64(durations[len(durations)*99/100].Microseconds()), "µs/tick-p99")
 }
 
 // BenchmarkLoad times the ways to load 100,000 keys, as a zone server does at its start.

@@ -53,7 +53,7 @@ type Config struct {
 	MaxChangedKeys int
 	// ReplayLength (16,384) is the number of recent changes kept for views that fail over.
 	ReplayLength int
-	// SliceKeys (512) limits the keys handled before the loop gets control back.
+	// SliceKeys (256) limits the keys handled before the loop gets control back.
 	SliceKeys int
 	// MinHeartbeat (10 ms) is the silence allowed after a change. It doubles with
 	// each heartbeat, up to MaxHeartbeat (200 ms).
@@ -110,7 +110,7 @@ func New(config Config) *Feed {
 	config.CreditBytes = cmp.Or(config.CreditBytes, 1<<20)
 	config.MaxChangedKeys = cmp.Or(config.MaxChangedKeys, 1<<16)
 	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<14)
-	config.SliceKeys = cmp.Or(config.SliceKeys, 512)
+	config.SliceKeys = cmp.Or(config.SliceKeys, 256)
 	config.MinHeartbeat = cmp.Or(config.MinHeartbeat, 10*time.Millisecond)
 	config.MaxHeartbeat = cmp.Or(config.MaxHeartbeat, 200*time.Millisecond)
 	config.StaleAfter = cmp.Or(config.StaleAfter, 600*time.Millisecond)

@@ -25,8 +25,8 @@ func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
 		hasMoreToList:     request.Operation == wire.WatchPrefix || request.Operation == wire.ReconcilePrefix,
 	}
 	s.loads = append(s.loads, added)
+	f.scheduleLoad(s)
 	if !added.isAwaitingBarrier {
-		f.scheduleLoad(s)
 		return
 	}
 	f.runBarrier(s.span, request.Barrier, func(mayServe bool) {
@@ -44,8 +44,11 @@ func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
 // getLoadCredit leaves half of a client's credit to changes.
 func (f *Feed) getLoadCredit(c *client) int { return c.getCredit((f.config.CreditBytes + 1) / 2) }
 
-// canLoad reports whether the first load of s waits for nothing.
+// canLoad reports whether s has a subscription to apply, or a first load that waits for nothing.
 func (f *Feed) canLoad(s *stream) bool {
+	if s.subscribedCount < len(s.loads) {
+		return true
+	}
 	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier {
 		return false
 	}
@@ -88,8 +91,16 @@ func (f *Feed) runLoadSlice() {
 	}
 }
 
-// advanceLoad sends the next page of the first load of s, and returns its cost in keys.
+// advanceLoad applies the next subscription of s, or else sends the next page of its
+// first load. It returns the cost in keys.
 func (f *Feed) advanceLoad(s *stream) (cost int) {
+	if s.subscribedCount < len(s.loads) {
+		request := s.loads[s.subscribedCount].StreamRequest
+		s.subscribedCount++
+		cost = max(len(request.Keys), 1)
+		f.applySubscription(s, request)
+		return cost
+	}
 	current := s.loads[0]
 	s.startedRequest = current.RequestID
 	// A page is a fraction of the credit, so that the client applies one while the next is read.
@@ -135,7 +146,7 @@ func (f *Feed) selectPrefixPage(s *stream, current *load, selected *selection) {
 
 // completeLoad removes the first load of s if it has started and sent everything.
 func (s *stream) completeLoad() bool {
-	if len(s.loads) == 0 {
+	if s.subscribedCount == 0 {
 		return false
 	}
 	first := s.loads[0]
@@ -143,6 +154,6 @@ func (s *stream) completeLoad() bool {
 		return false
 	}
 	s.completedRequest = first.RequestID
-	s.loads = slices.Delete(s.loads, 0, 1)
+	s.loads, s.subscribedCount = slices.Delete(s.loads, 0, 1), s.subscribedCount-1
 	return true
 }

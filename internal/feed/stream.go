@@ -55,7 +55,9 @@ type stream struct {
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
 
+	// loads holds the open requests. The first subscribedCount have changed the subscriptions.
 	loads                            []*load
+	subscribedCount                  int
 	startedRequest, completedRequest uint64
 	// isLoading is set while the stream is in Feed.loadingStreams.
 	isLoading bool
@@ -157,7 +159,7 @@ func (f *Feed) failStream(s *stream, status wire.Status) {
 // closeStream leaves the subscriptions of s, which may be many, to later slices.
 func (f *Feed) closeStream(s *stream) {
 	s.isClosed = true
-	s.changes, s.changedKeys, s.loads = nil, nil, nil
+	s.changes, s.changedKeys, s.loads, s.subscribedCount = nil, nil, nil, 0
 	s.client.streams = removeElement(s.client.streams, s)
 	delete(s.client.streamsByID, s.id)
 	f.stats.Streams--
@@ -170,6 +172,11 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 		f.failStream(s, status)
 		return
 	}
+	f.addLoad(s, request)
+}
+
+// applySubscription changes what s watches, and queues the replay that request asks for.
+func (f *Feed) applySubscription(s *stream, request *wire.StreamRequest) {
 	switch request.Operation {
 	case wire.WatchKeys:
 		for _, held := range request.Keys {
@@ -186,7 +193,6 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 		f.subscriptions.removePrefix(s, request.Prefix)
 	case wire.LoadKeys:
 	}
-	f.addLoad(s, request)
 	if request.ReplayAge > 0 {
 		f.history.visitSince(f.loop.Now()-request.ReplayAge, s.span, func(key string) {
 			// The replay is optional, so it must not overflow the stream.

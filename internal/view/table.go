@@ -96,6 +96,27 @@ func (t *table) find(key string) (found *entry, index int, watermark int64) {
 	}
 }
 
+// prefetchCount is about the number of cache misses that a core can have outstanding.
+const prefetchCount = 16
+
+// prefetch loads the cells and then the entries of up to prefetchCount keys, so that
+// their cache misses overlap. Atomic loads serve because the compiler keeps them.
+func (t *table) prefetch(keys []string) {
+	var cells [prefetchCount]*cell
+	for index, key := range keys {
+		cells[index] = &t.cells[int(hashKey(key)>>tagHashShift)&(len(t.cells)-1)]
+	}
+	var entries [prefetchCount]*entry
+	for index := range keys {
+		entries[index] = cells[index].entry.Load()
+	}
+	for _, found := range entries[:len(keys)] {
+		if found != nil {
+			atomic.LoadUint32(&found.valueLength)
+		}
+	}
+}
+
 func (t *table) findPartitionIndex(key string) int {
 	index, _ := slices.BinarySearch(t.lastSlots, ring.HashKey(key))
 	return index

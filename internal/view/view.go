@@ -34,8 +34,9 @@ type Options struct {
 
 // View is an in-memory copy of the watched keys.
 //
-// Get, Scan, Changes, GetLag and GetBytes are safe on any goroutine, provided
-// that the loop's Now is. The other methods may be called only on the loop.
+// Get, ReadItem, ReadItems, Scan, Changes, GetLag and GetBytes are safe on any
+// goroutine, provided that the loop's Now is. The other methods may be called
+// only on the loop.
 type View struct {
 	loop  eventloop.Loop
 	table atomic.Pointer[table]
@@ -81,6 +82,16 @@ func (v *View) ReadItem(key string, now time.Duration, item *Item) bool {
 	item.Version, item.Owner = found.version, found.getOwner()
 	item.Lag = max(now-time.Duration(watermark), 0)
 	return true
+}
+
+// ReadItems is ReadItem for each key, into the item that getItem returns for its index.
+func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index int) *Item) {
+	for index, key := range keys {
+		if index%prefetchCount == 0 {
+			v.table.Load().prefetch(keys[index:min(index+prefetchCount, len(keys))])
+		}
+		v.ReadItem(key, now, getItem(index))
+	}
 }
 
 var absentEntry = newAbsentEntry("", 0)

@@ -13,7 +13,7 @@ func init() {
 }
 
 // MaxKeysPerRequest is the limit on the keys of one Read or StreamRequest.
-const MaxKeysPerRequest = 512
+const MaxKeysPerRequest = 256
 
 // BarrierMode says whether a node runs a barrier before it serves a request.
 type BarrierMode uint8

@@ -66,8 +66,8 @@ type KeyVersion struct {
 	Version record.Version
 }
 
-// StreamRequest changes or reloads what a stream watches. A subscription changes
-// when the request arrives. Barriers and loads then run in request order.
+// StreamRequest changes or reloads what a stream watches. Subscriptions change
+// in request order, without waiting for barriers. Loads follow, in request order too.
 type StreamRequest struct {
 	StreamID uint64
 	// RequestID increases within a stream.
