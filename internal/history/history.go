@@ -16,7 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// Never is the End of an operation that has not returned.
+// Never is the End of a write that has not returned, or that its client may still send.
 const Never = time.Duration(math.MaxInt64)
 
 // Kind says what a Write does.

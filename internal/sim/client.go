@@ -125,9 +125,18 @@ func (cl *client) submitWrite(kind history.Kind, key string, timeout time.Durati
 	if c.options.Log != nil {
 		c.logf("%s starts %s of %s %v", cl.address, kind, key, write.Content)
 	}
+	if err := owner.Reserve(operation); err != nil {
+		c.fail(err)
+	}
 	owner.Submit(operation)
 	if timeout > 0 {
-		cl.process.After(timeout, func() { owner.Cancel(operation, session.ErrUnavailable) })
+		cl.process.After(timeout, func() {
+			wasOpen := write.End == history.Never
+			if owner.Cancel(operation, session.ErrUnavailable); wasOpen && write.Outcome == history.Unknown {
+				// The writer may go on sending it, for the sake of a write that it was coalesced with.
+				write.End = history.Never
+			}
+		})
 	}
 	return write
 }

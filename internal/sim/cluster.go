@@ -131,8 +131,12 @@ func (c *cluster) newLogger(address string) *slog.Logger {
 	if c.options.Log == nil {
 		return slog.New(slog.DiscardHandler)
 	}
+	level := slog.LevelInfo
+	if c.options.LogsMessages {
+		level = slog.LevelDebug
+	}
 	return slog.New(slog.NewTextHandler(nodeLog{c, address}, &slog.HandlerOptions{
-		Level: slog.LevelDebug,
+		Level: level,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Attr{}
@@ -222,8 +226,9 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case errors.Is(err, syscall.EIO):
-		c.After(c.settings.node.Controller.DemoteAfter/2, func() { c.startNode(m) })
+	case errors.Is(err, syscall.EIO), vfs.IsNoSpace(err) && !m.isRunning():
+		// A start needs one commit, for which a full disk may have no reserve left.
+		c.After(c.settings.faultDuration/2, func() { c.startNode(m) })
 	default:
 		c.fail(fmt.Errorf("node %s stopped: %w", m.address, err))
 	}

@@ -16,6 +16,10 @@ import (
 
 // Each test here replays an interleaving that breaks a simpler version of the protocol.
 
+func isReplicationMessage(message wire.Message) bool {
+	return (*wire.PeerHello).Kind(nil) <= message.Kind() && message.Kind() <= (*wire.PeerReply).Kind(nil)
+}
+
 func TestCursorIsNotAnAcceptance(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		_, next := s.createKey()
@@ -46,7 +50,11 @@ func TestPhaseOneReturnsRecordThatItsOriginRejected(t *testing.T) {
 func TestRemovalDrainsWriteThatOnlyRemovedVoterAccepted(t *testing.T) {
 	runDirected(t, 5, func(s *scenario) {
 		_, next := s.createKey()
-		s.Partition([]string{s.b.address}, []string{s.a.address, s.c.address})
+		// Only replication is held, so that the controller keeps its leader.
+		s.HoldMessages(func(from, to string, message wire.Message) bool {
+			return from == s.a.address && to == s.b.address && isReplicationMessage(message)
+		})
+		s.blockOutput(s.c, s.b)
 		saved := s.saveWrite(s.a, firstWriter, history.Put, next)
 		s.destroyMachine(s.c)
 		s.requireThat("the demotion", func() bool { return !s.getRange().HasVoter(s.getID(s.c)) })
@@ -160,12 +168,13 @@ func TestLagCoversOldWriteThatArrivesAsPending(t *testing.T) {
 		_, next := s.createKey()
 		s.isolateMachine(s.c)
 		// B accepts, and never learns that the record is durable at A.
-		s.HoldMessages(func(from, _ string, message wire.Message) bool {
-			exchange, isExchange := message.(*wire.Exchange)
-			return from == s.a.address && (!isExchange || len(exchange.Proposals) == 0) && len(s.getState(s.b).Pending) > 0
+		s.a.process.ExtraBlockingDelay = 2 * millisecond
+		s.HoldMessages(func(from, to string, _ wire.Message) bool {
+			return from == s.a.address && to == s.b.address && len(s.getState(s.b).Pending) > 0
 		})
 		s.saveWrite(s.a, firstWriter, history.Put, next)
 		savedAt := s.Now()
+		require.NotEmpty(s.t, s.getState(s.b).Pending)
 		s.stopNode(s.a, losePower)
 		s.advanceTime(50 * millisecond)
 		s.Unblock(s.b.address, s.c.address)
@@ -223,7 +232,9 @@ func TestAbortedAdditionLosesNoWrite(t *testing.T) {
 		s.startNode(s.c)
 		s.requireThat("the addition", func() bool { return s.getRange().Joining != 0 })
 		s.Partition([]string{s.b.address}, []string{s.a.address, s.c.address})
-		s.HoldMessages(func(from, _ string, message wire.Message) bool { return from == s.c.address && message.Kind() >= 60 })
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			return from == s.c.address && !isReplicationMessage(message)
+		})
 		write := s.startWrite(s.a, firstWriter, history.Put, next)
 		// Only A and the joining node can hold the write, which is no quorum.
 		require.NotEqual(s.t, history.Saved, s.awaitOutcome(write.Write))

@@ -29,6 +29,10 @@ var faults = []weighted[fault]{
 	{1, (*injector).failDisk},
 	{1, (*injector).restartClient},
 	{1, (*injector).pauseClient},
+}
+
+// membershipFaults need a run that is long enough for voter changes.
+var membershipFaults = []weighted[fault]{
 	{2, (*injector).wipeDisk},
 	{1, (*injector).destroyNode},
 	{2, (*injector).restoreDisk},
@@ -58,10 +62,15 @@ type injector struct {
 	losses     lossBudget
 	// commandCount is the number of operator commands under way.
 	commandCount int
+	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
+	stallsEndAt time.Duration
 }
 
 func startFaults(c *cluster) *injector {
 	f := &injector{cluster: c, mix: drawMix(c.random, faults), quietSince: -time.Hour}
+	if c.settings.faultDuration >= c.settings.node.Controller.DemoteAfter {
+		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
+	}
 	f.losses.controllerCount = len(c.ring.Controllers)
 	c.onMessage = f.handleMessage
 	if c.random.IntN(3) > 0 {
@@ -132,9 +141,9 @@ func (f *injector) injectFault(target *machine) {
 	}
 }
 
-// drawFaultDuration returns a time below, around or well above the demotion timeout.
+// drawFaultDuration returns a time below, around or well above the typical one.
 func (f *injector) drawFaultDuration() time.Duration {
-	return drawDuration(f.random, 0, f.settings.node.Controller.DemoteAfter*pickElement[time.Duration](f.random, 1, 4, 8, 16, 32)/8)
+	return drawDuration(f.random, 0, f.settings.faultDuration*pickElement[time.Duration](f.random, 1, 4, 8, 16, 32)/8)
 }
 
 // addFault counts a fault, and has repair end it after duration.
@@ -226,6 +235,7 @@ func (f *injector) stallConnections(target *machine) {
 	for range 3 {
 		target.process.StallRandomConnection(duration)
 	}
+	f.stallsEndAt = max(f.stallsEndAt, f.Now()+duration)
 	f.addFault("stall at "+target.address, duration, func() {})
 }
 
@@ -264,5 +274,5 @@ func (f *injector) fillDisk(target *machine) {
 // failDisk makes syncs fail. The node must stop, and is then restarted.
 func (f *injector) failDisk(target *machine) {
 	target.disk.SetFault(failSyncs)
-	f.addFault("failing disk of "+target.address, f.settings.node.Controller.DemoteAfter, func() { target.disk.SetFault(nil) })
+	f.addFault("failing disk of "+target.address, f.settings.faultDuration, func() { target.disk.SetFault(nil) })
 }

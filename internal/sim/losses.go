@@ -12,7 +12,7 @@ import (
 // This file has the faults that destroy data or change the membership. They stay
 // within what P2 and P7 promise.
 
-const maxMachineCount = 8
+const maxMachineCount = 7
 
 // lossBudget tracks the disks lost since the cluster was last healthy.
 type lossBudget struct {
@@ -163,7 +163,7 @@ func (f *injector) corruptDisk(target *machine) {
 }
 
 func (f *injector) joinNode(*machine) {
-	if len(f.machines) < min(f.settings.nodeCount+2, maxMachineCount) {
+	if len(f.machines) < maxMachineCount && (f.settings.nodeCount > ring.ReplicaCount || len(f.machines) == ring.ReplicaCount && f.random.IntN(4) == 0) {
 		f.counts[Joins]++
 		f.startNode(f.addMachine())
 	}

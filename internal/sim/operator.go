@@ -8,6 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+const commandRetryDelay = 25 * millisecond
+
 // operator sends commands as the command line does. No fault touches its process.
 type operator struct {
 	cluster *cluster
@@ -49,7 +51,7 @@ func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.Comman
 	c := o.cluster
 	o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(message wire.Message) {
 		if reply, isReply := message.(*wire.CommandReply); !isReply || !isFinal(reply) {
-			o.process.After(c.settings.node.Controller.DemoteAfter/4, func() { o.repeatCommand(command, isFinal) })
+			o.process.After(commandRetryDelay, func() { o.repeatCommand(command, isFinal) })
 		}
 	})
 }

@@ -12,9 +12,9 @@ import (
 
 // checkRecovery runs once faults and calls have stopped. It waits for the cluster to
 // converge, checks the history, and then checks that a new client can take every key.
-func (c *cluster) checkRecovery(isOperatorDone func() bool) {
+func (c *cluster) checkRecovery(haveFaultsEnded func() bool) {
 	start := c.Now()
-	c.waitUntil("operator commands", isOperatorDone)
+	c.waitUntil("operator commands", haveFaultsEnded)
 	c.waitUntilHealthy()
 	problem := c.findDivergence()
 	for ; problem != "" && c.err == nil && c.Now()-start <= history.MaxConvergenceTime; problem = c.findDivergence() {
@@ -39,7 +39,7 @@ func (c *cluster) checkRecovery(isOperatorDone func() bool) {
 // findDivergence describes something that is not yet in its final state, or returns "".
 func (c *cluster) findDivergence() string {
 	for _, cl := range c.listClients() {
-		if cl.openCount+cl.readCount > 0 || cl.isOpening {
+		if cl.openCount+cl.readCount > 0 || cl.isOpening || cl.dispatcher.GetStats().PendingBytes > 0 {
 			return fmt.Sprintf("%s has %d open writes or watches and %d open reads; opening a writer: %t", cl.address, cl.openCount, cl.readCount, cl.isOpening)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/replica"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -39,6 +40,8 @@ type settings struct {
 	duration time.Duration
 	// operationInterval and faultInterval are mean gaps.
 	operationInterval, faultInterval time.Duration
+	// faultDuration is the typical length of a fault.
+	faultDuration time.Duration
 }
 
 func pickElement[T any](random *rand.Rand, choices ...T) T {
@@ -67,23 +70,45 @@ func drawSettings(seed uint64) settings {
 			DeadPeerTimeout:   pickElement(random, 150*millisecond, time.Second),
 			SocketBufferBytes: pickElement(random, 64, 1<<16),
 		},
-		nodeCount:         pickElement(random, 3, 3, 4, 4, 4, 5, 5, 6),
 		rackCount:         pickElement(random, 0, 0, 0, 3),
 		clientCount:       pickElement(random, 2, 2, 3),
 		writerNames:       []string{"a", "b", "c"}[:pickElement(random, 1, 2, 2, 3)],
 		maxPaddingBytes:   pickElement(random, 1, 1, 100, 600),
-		duration:          drawDuration(random, 300*millisecond, 900*millisecond),
-		operationInterval: pickElement(random, 3*millisecond, 6*millisecond, 12*millisecond),
-		faultInterval:     pickElement(random, 25*millisecond, 60*millisecond, 150*millisecond),
+		operationInterval: pickElement(random, 1500*microsecond, 3*millisecond, 6*millisecond),
 	}
 	// Keys with one tag share a slot, and so a generation floor and a resync page.
 	tagCount := pickElement(random, 1, 2, 100)
-	for index := range pickElement(random, 1, 2, 3, 4, 8) {
+	for index := range pickElement(random, 1, 1, 2, 2, 3, 4, 8) {
 		s.keys = append(s.keys, fmt.Sprintf("%c/{%d}%d", "pq"[index%2], seed%1000*100+random.Uint64N(uint64(tagCount)), index))
 	}
 	s.drawNodeTuning(random)
+	s.drawScale(random, seed)
 	s.drawClientTuning(random)
 	return s
+}
+
+// drawScale divides the seeds by their last digit. A large cluster costs about ten
+// times the CPU time of a run in which the voters stay the same.
+func (s *settings) drawScale(random *rand.Rand, seed uint64) {
+	demoteAfter := pickElement(random, 75*millisecond, 120*millisecond)
+	s.nodeCount, s.faultDuration = ring.ReplicaCount, demoteAfter
+	switch digit := seed % 10; {
+	case digit < 6: // Faults end before any demotion, so the write and read paths meet many.
+		demoteAfter, s.faultDuration = 600*millisecond, 20*millisecond
+		s.duration = drawDuration(random, 50*millisecond, 200*millisecond)
+		s.faultInterval = pickElement(random, 6*millisecond, 15*millisecond, 30*millisecond)
+	case digit < 9: // One range loses and regains voters.
+		s.duration = drawDuration(random, 200*millisecond, 500*millisecond)
+		s.faultInterval = pickElement(random, 25*millisecond, 60*millisecond, 120*millisecond)
+		s.operationInterval *= 2
+	default: // Several ranges move between nodes.
+		s.nodeCount = pickElement(random, 4, 4, 5, 5, 6)
+		s.duration = drawDuration(random, 300*millisecond, 800*millisecond)
+		s.faultInterval = pickElement(random, 25*millisecond, 60*millisecond, 120*millisecond)
+		s.operationInterval *= 2
+	}
+	s.node.Controller.DemoteAfter = demoteAfter
+	s.node.Controller.ReplaceAfter = demoteAfter * pickElement[time.Duration](random, 2, 2, 6)
 }
 
 func (s *settings) drawNodeTuning(random *rand.Rand) {
@@ -109,11 +134,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		CreditBytes:        pickElement(random, 200, 1<<20, 1<<20),
 		SyncBeforeSend:     random.IntN(8) == 0,
 	}
-	demoteAfter := pickElement(random, 75*millisecond, 120*millisecond)
-	s.node.Controller = controller.Config{
-		DemoteAfter: demoteAfter, ReplaceAfter: demoteAfter * pickElement[time.Duration](random, 2, 2, 6),
-		MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64),
-	}
+	s.node.Controller = controller.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
 	s.node.Feed = feed.Config{
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64),
 		ReplayLength: pickElement(random, 2, 32), SliceKeys: pickElement(random, 1, 64),

@@ -21,13 +21,14 @@ import (
 
 // heapBytesPerWorker is the heap at which garbage is collected. A seed keeps little
 // alive, so the default pacing would collect all the time.
-const heapBytesPerWorker = 64 << 20
+const heapBytesPerWorker = 32 << 20
 
 type campaign struct {
-	firstSeed, seedCount, maxFailures uint64
-	timeLimit                         time.Duration
-	workerCount                       int
-	profilePath                       string
+	firstSeed, seedStep    uint64
+	seedCount, maxFailures uint64
+	timeLimit              time.Duration
+	workerCount            int
+	profilePath            string
 
 	startedCount, failureCount atomic.Uint64
 	mutex                      sync.Mutex
@@ -42,6 +43,7 @@ func main() {
 	flag.Uint64Var(&c.maxFailures, "max-failures", 10, "stop after this many failing seeds")
 	flag.DurationVar(&c.timeLimit, "time-limit", 0, "start no seed after this time; 0 means no limit")
 	flag.IntVar(&c.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run at once")
+	flag.Uint64Var(&c.seedStep, "step", 1, "distance between seeds; -first 9 -step 10 runs only large clusters")
 	flag.StringVar(&c.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	replaySeed := flag.Uint64("replay", 0, "run only this seed, and log its faults, rings and calls")
 	logsMessages := flag.Bool("messages", false, "with -replay, log every message too")
@@ -84,7 +86,7 @@ func (c *campaign) runSeeds() (err error) {
 				if index >= c.seedCount {
 					return
 				}
-				c.runSeed(c.firstSeed + index)
+				c.runSeed(c.firstSeed + index*c.seedStep)
 			}
 		})
 	}
