@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +92,35 @@ func runEchoBenchmark(b *testing.B, newPoller func(*Loop) poller, window int) {
 	b.ResetTimer()
 	dialAndSend(NewNetwork(clientLoop, Config{}), address, client, messages...)
 	<-done
+}
+
+// BenchmarkCompletionOnBusyLoop measures the time from the end of blocking work
+// to its done callback, on a loop that is saturated with 50 µs batches.
+func BenchmarkCompletionOnBusyLoop(b *testing.B) {
+	loop, done := NewLoop(), make(chan struct{})
+	defer loop.Close()
+	var delays []time.Duration
+	var runBusyBatch, startWork func()
+	runBusyBatch = func() {
+		for end := loop.Now() + 50*time.Microsecond; loop.Now() < end; {
+			continue
+		}
+		loop.Post(runBusyBatch)
+	}
+	startWork = func() {
+		var endTime time.Duration
+		loop.RunBlocking(func() { endTime = loop.Now() }, func() {
+			if delays = append(delays, loop.Now()-endTime); len(delays) == b.N {
+				close(done)
+			} else {
+				loop.After(100*time.Microsecond, startWork)
+			}
+		})
+	}
+	loop.Post(runBusyBatch)
+	loop.Post(startWork)
+	<-done
+	slices.Sort(delays)
+	b.ReportMetric(float64(delays[b.N/2].Microseconds()), "p50-us")
+	b.ReportMetric(float64(delays[b.N*99/100].Microseconds()), "p99-us")
 }

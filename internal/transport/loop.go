@@ -104,6 +104,10 @@ func (l *Loop) Post(callback func()) {
 // that they take. Calling it from a callback deadlocks.
 func (l *Loop) Call(callback func()) bool {
 	l.mutex.Lock()
+	return l.runBatchAndUnlock(callback)
+}
+
+func (l *Loop) runBatchAndUnlock(callback func()) bool {
 	defer l.mutex.Unlock()
 	if l.isClosed.Load() {
 		return false

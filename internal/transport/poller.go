@@ -24,8 +24,8 @@ type poller interface {
 
 // socket is a stream whose methods are called on the loop and never block.
 type socket interface {
-	// write returns how much of data it took. If that is not all, it calls the
-	// connection's flush when it can take more.
+	// write returns how much of data it took. If that is not all, it has the
+	// connection flushed when it can take more.
 	write(data []byte) (int, error)
 	// closeWrite ends the stream after the bytes taken so far.
 	closeWrite()

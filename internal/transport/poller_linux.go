@@ -232,18 +232,20 @@ func (s *epollSocket) setAwaitingOutput(isAwaiting bool) error {
 	return s.poller.control(unix.EPOLL_CTL_MOD, s.descriptor, events, s.id)
 }
 
+// write takes about one chunk in a batch, so that a range copy on a fast network
+// does not hold the loop.
 func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
 	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+		uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), 2*chunkBytes)), unix.MSG_NOSIGNAL, 0, 0)
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		return 0, s.setAwaitingOutput(true)
 	case errno != 0:
 		return 0, os.NewSyscallError("write", errno)
-	case int(length) < len(data):
+	case int(length) < len(data) || length >= chunkBytes:
 		return int(length), s.setAwaitingOutput(true)
 	}
 	return len(data), nil

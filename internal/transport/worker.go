@@ -43,25 +43,30 @@ func (l *Loop) dispatchJobs() {
 	}
 }
 
-// runWorker runs each done callback itself, which saves a thread wake-up. It is
-// on top of the idle stack by then, so work that done starts, such as the next
-// group commit, continues on this thread too.
+// runWorker runs each done callback itself if the loop is idle, which saves a
+// thread wake-up. It is on top of the idle stack by then, so work that done starts,
+// such as the next group commit, continues on this thread too. If the loop is busy,
+// done joins its next batch: waiting for the lock could take a millisecond.
 func (l *Loop) runWorker(current job) {
 	jobs := make(chan job, 1)
 	finishJob := func() {
+		done := current.done
+		current = job{}
 		l.workers.idle = append(l.workers.idle, jobs)
-		if current.done != nil {
-			current.done()
+		if done != nil {
+			done()
 		}
 	}
 	for {
 		current.work()
-		if !l.Call(finishJob) {
-			return
+		if l.mutex.TryLock() {
+			l.runBatchAndUnlock(finishJob)
+		} else {
+			l.Post(finishJob)
 		}
-		current = job{}
 		select {
-		case current = <-jobs:
+		case next := <-jobs:
+			current = next
 		case <-l.done:
 			return
 		}
