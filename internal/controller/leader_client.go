@@ -210,7 +210,7 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	c, link := l.controller, l.link
 	isNewSession := link.session == 0
-	if c.getReport().DiskID != link.lastSent.Report.DiskID || !c.hasValidDisk() {
+	if c.diskID != link.lastSent.Report.DiskID || !c.hasValidDisk() {
 		l.retryLater(link.leaderCandidate, nil)
 		return
 	}

@@ -1,0 +1,432 @@
+package controller
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	sampleCount      = 16
+	testBytesPerSlot = 1000
+	testCopyLimit    = 2
+)
+
+// modelNode is a storage node that holds, for each sampled slot, a set of write numbers.
+type modelNode struct {
+	observation
+	writes         [sampleCount]big.Int
+	caughtUpEpochs map[uint64]bool
+}
+
+// placementModel applies decidePlacement to model nodes, and checks every step.
+type placementModel struct {
+	t          *testing.T
+	random     *rand.Rand
+	current    *placement
+	addresses  []string
+	nodes      map[string]*modelNode
+	saved      [sampleCount]big.Int
+	writeCount int
+	// isStalled keeps nodes from catching up.
+	isStalled     bool
+	stalledEpochs map[uint64]bool
+}
+
+func getSampleSlot(sample int) ring.Slot { return ring.Slot(sample*ring.SlotCount/sampleCount + 77) }
+
+func newPlacementModel(t *testing.T, seed uint64, nodeCount, rackCount int) *placementModel {
+	m := &placementModel{t: t, random: rand.New(rand.NewPCG(seed, 1)), nodes: map[string]*modelNode{}}
+	var nodes []ring.Node
+	for index := range nodeCount {
+		rack := ""
+		if rackCount > 0 {
+			rack = fmt.Sprint("rack", index%rackCount)
+		}
+		node := m.addNode(rack)
+		nodes = append(nodes, ring.Node{Address: m.addresses[index], Rack: rack, DiskID: node.report.DiskID})
+	}
+	m.current = newInitialPlacement(1, nodes)
+	m.settle()
+	return m
+}
+
+func (m *placementModel) addNode(rack string) *modelNode {
+	node := &modelNode{observation: observation{isReporting: true, rack: rack}}
+	m.wipeNode(node)
+	address := fmt.Sprintf("node%d", len(m.addresses))
+	m.addresses, m.nodes[address] = append(m.addresses, address), node
+	return node
+}
+
+func (m *placementModel) wipeNode(node *modelNode) {
+	node.report, node.writes, node.caughtUpEpochs = Report{DiskID: m.random.Uint64()}, [sampleCount]big.Int{}, map[uint64]bool{}
+}
+
+func (m *placementModel) getNode(id ring.NodeID) *modelNode {
+	return m.nodes[m.current.Ring.FindNode(id).Address]
+}
+
+func (m *placementModel) stopNode(id ring.NodeID, isExpired bool) {
+	node := m.getNode(id)
+	node.isReporting, node.isSilent, node.isExpired = false, true, isExpired
+}
+
+func (node *modelNode) start() { node.isReporting, node.isSilent, node.isExpired = true, false, false }
+
+func (m *placementModel) isIntact(id ring.NodeID) bool {
+	return m.getNode(id).report.DiskID == m.current.Ring.FindNode(id).DiskID
+}
+
+func (m *placementModel) listRunning(ids []ring.NodeID) []ring.NodeID {
+	running := filterIDs(ids, func(id ring.NodeID) bool { return m.isIntact(id) && m.getNode(id).isReporting })
+	m.random.Shuffle(len(running), func(i, j int) { running[i], running[j] = running[j], running[i] })
+	return running
+}
+
+// saveWrites saves one write in each sampled slot, on just two of its voters.
+func (m *placementModel) saveWrites() {
+	m.writeCount++
+	for sample := range sampleCount {
+		if voters := m.listRunning(m.current.Ring.FindRange(getSampleSlot(sample)).Voters); len(voters) >= ring.QuorumSize {
+			for _, writes := range []*big.Int{&m.saved[sample], &m.getNode(voters[0]).writes[sample], &m.getNode(voters[1]).writes[sample]} {
+				writes.SetBit(writes, m.writeCount, 1)
+			}
+		}
+	}
+}
+
+// catchUp copies the least that the protocol guarantees before a node reports an epoch.
+func (m *placementModel) catchUp(id ring.NodeID, current *ring.Range) {
+	sources, sourceCount := m.listRunning(removeID(current.Voters, id)), 1
+	isLearner := !current.HasVoter(id)
+	if isLearner && (len(current.Voters) == ring.ReplicaCount || len(current.Previous) > 0) {
+		sourceCount = ring.QuorumSize
+	}
+	node := m.getNode(id)
+	if len(sources) < sourceCount || node.caughtUpEpochs[current.Epoch] {
+		return
+	}
+	node.caughtUpEpochs[current.Epoch] = true
+	for sample := range sampleCount {
+		if writes := &node.writes[sample]; current.Contains(getSampleSlot(sample)) {
+			if isLearner {
+				writes.SetInt64(0)
+			}
+			for _, source := range sources[:sourceCount] {
+				writes.Or(writes, &m.getNode(source).writes[sample])
+			}
+		}
+	}
+}
+
+// runStep lets each node make progress with the given probability, and applies one decision.
+func (m *placementModel) runStep(progressProbability float64, commands ...wire.Command) (bool, []wire.CommandReply) {
+	for _, node := range m.nodes {
+		node.report.Ranges = nil
+	}
+	for index := range m.current.Ring.Ranges {
+		current := &m.current.Ring.Ranges[index]
+		for _, id := range m.listRunning(slices.Concat(current.Voters, current.Learners)) {
+			if !m.isStalled && m.random.Float64() < progressProbability {
+				m.catchUp(id, current)
+			}
+			node := m.getNode(id)
+			node.report.Ranges = append(node.report.Ranges, RangeReport{
+				Epoch: current.Epoch, IsCaughtUp: node.caughtUpEpochs[current.Epoch], StoredBytes: int64(current.CountSlots()) * testBytesPerSlot,
+			})
+		}
+	}
+	m.saveWrites()
+	inputs := &placementInputs{nodes: map[string]observation{}, commands: commands, maxCopiesPerNode: testCopyLimit, stalledEpochs: m.stalledEpochs}
+	for address, node := range m.nodes {
+		if !slices.Contains(m.current.RemovedAddresses, address) {
+			inputs.nodes[address] = node.observation
+		}
+	}
+	before := encodeJSON(m.current)
+	change, replies := decidePlacement(m.current, inputs)
+	if change != nil {
+		next, err := m.current.applyChange(change)
+		require.NoError(m.t, err)
+		require.Equal(m.t, before, encodeJSON(m.current), "a decision must not modify its input")
+		if next.Ring.Incarnation == m.current.Ring.Incarnation {
+			requireLegalTransition(m.t, m.current.Ring, next.Ring)
+		} else {
+			m.saved = [sampleCount]big.Int{}
+		}
+		m.current = next
+	}
+	m.requireSavedWrites()
+	return change != nil, replies
+}
+
+// requireSavedWrites checks that each set of nodes that the protocol would trust holds every saved write.
+func (m *placementModel) requireSavedWrites() {
+	for sample := range sampleCount {
+		current := m.current.Ring.FindRange(getSampleSlot(sample))
+		members, needsPair := current.Voters, len(current.Voters) == ring.ReplicaCount
+		if len(current.Previous) > 0 {
+			members, needsPair = current.Previous, true
+		}
+		members = filterIDs(members, m.isIntact)
+		for _, first := range members {
+			for _, second := range members {
+				var missing big.Int
+				missing.AndNot(&m.saved[sample], &m.getNode(first).writes[sample]).AndNot(&missing, &m.getNode(second).writes[sample])
+				if missing.Sign() != 0 && (first != second || !needsPair) {
+					m.t.Fatalf("nodes %d and %d lack saved write %d of range %+v", first, second, missing.BitLen()-1, *current)
+				}
+			}
+		}
+	}
+}
+
+// requireLegalTransition checks the rules for epochs and voter sets between two consecutive rings.
+func requireLegalTransition(t *testing.T, before, after *ring.Ring) {
+	t.Helper()
+	var lastEpoch uint64
+	for _, old := range before.Ranges {
+		lastEpoch = max(lastEpoch, old.Epoch)
+	}
+	for _, next := range after.Ranges {
+		for _, old := range before.Ranges[before.FindRangeIndex(next.First) : before.FindRangeIndex(next.Last)+1] {
+			isSameConfiguration := old.Span == next.Span && old.Joining == next.Joining && slices.Equal(old.Voters, next.Voters) &&
+				(len(next.Previous) == 0 || slices.Equal(old.Previous, next.Previous))
+			if next.Epoch <= lastEpoch && (next.Epoch != old.Epoch || !isSameConfiguration) {
+				t.Fatalf("range %+v became %+v without a new epoch", old, next)
+			}
+			for _, id := range slices.Concat(next.Voters, next.Previous) {
+				if !old.HasVoter(id) && !slices.Contains(old.Previous, id) && id != old.Joining ||
+					before.FindNode(id).DiskID != after.FindNode(id).DiskID {
+					t.Fatalf("range %+v became %+v, which trusts node %d without a copy", old, next, id)
+				}
+			}
+		}
+	}
+}
+
+func (m *placementModel) settle() {
+	for range 500 {
+		if hasChanged, _ := m.runStep(1); !hasChanged {
+			return
+		}
+	}
+	m.t.Fatalf("placement does not settle: %s", encodeJSON(m.current))
+}
+
+func (m *placementModel) runCommand(action wire.Action, id ring.NodeID) wire.CommandReply {
+	_, replies := m.runStep(1, wire.Command{Action: action, Address: m.current.Ring.FindNode(id).Address})
+	return replies[0]
+}
+
+func (m *placementModel) requireHealthy() {
+	m.t.Helper()
+	ranges := m.current.Ring.Ranges
+	for index := range ranges {
+		require.True(m.t, isSettled(&ranges[index]), "range %+v", ranges[index])
+		require.Len(m.t, m.listRunning(ranges[index].Voters), ring.ReplicaCount)
+		require.False(m.t, index > 0 && canMerge(&ranges[index-1], &ranges[index]))
+	}
+	require.Len(m.t, m.current.Ring.GetTargetArcs(), m.current.countPlannedNodes())
+}
+
+func (m *placementModel) injectFault() {
+	member := m.current.Ring.Nodes[m.random.IntN(len(m.current.Ring.Nodes))]
+	node := m.nodes[member.Address]
+	switch m.random.IntN(14) {
+	case 0, 1:
+		m.stopNode(member.ID, m.random.IntN(2) == 0)
+	case 2:
+		node.isReporting = false
+	case 3:
+		m.wipeNode(node)
+	case 4:
+		node.report.IsDiskFull = m.random.IntN(2) == 0
+	case 5:
+		m.addNode(node.rack)
+	case 6:
+		m.runCommand([]wire.Action{wire.ActionLeave, wire.ActionStartMaintenance, wire.ActionStopMaintenance}[m.random.IntN(3)], member.ID)
+	case 7:
+		m.stalledEpochs = map[uint64]bool{m.current.LastRangeEpoch: true}
+	default:
+		node.start()
+	}
+}
+
+func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
+	recoveryCount := 0
+	for seed := range uint64(250) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := newPlacementModel(t, seed, 3+int(seed%9), int(seed%5))
+			for range 80 {
+				if m.random.IntN(3) == 0 {
+					m.injectFault()
+				}
+				m.runStep(0.6)
+			}
+			for _, node := range m.nodes {
+				node.start()
+				node.report.IsDiskFull = false
+			}
+			for _, node := range m.current.Ring.Nodes {
+				if m.current.Ring.FindNode(node.ID) != nil {
+					m.runCommand(wire.ActionStopMaintenance, node.ID)
+				}
+			}
+			m.settle()
+			_, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover})
+			recoveryCount += min(1, len(replies[0].Recovered))
+			m.settle()
+			m.requireHealthy()
+			for id, facts := range m.current.Members {
+				require.Zero(t, facts, "node %d", id)
+			}
+		})
+	}
+	t.Logf("%d seeds lost two disks of one range and needed a recovery", recoveryCount)
+	require.Positive(t, recoveryCount)
+}
+
+func TestSecondLossDuringHandoffNeedsNoOperator(t *testing.T) {
+	for stepCount := 2; stepCount < 10; stepCount++ {
+		for _, isWiped := range []bool{false, true} {
+			m := newPlacementModel(t, 1, 8, 0)
+			m.stopNode(3, true)
+			for range stepCount {
+				m.runStep(1)
+			}
+			if isWiped {
+				m.wipeNode(m.getNode(4))
+			} else {
+				m.stopNode(4, true)
+			}
+			m.settle()
+			m.requireHealthy()
+		}
+	}
+}
+
+func TestUndrainedSurvivorWaitsForRecovery(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.isStalled = true
+	m.wipeNode(m.getNode(1))
+	m.runStep(1)
+	m.wipeNode(m.getNode(2))
+	m.isStalled = false
+	m.settle()
+	require.Equal(t, []ring.NodeID{3}, m.current.Ring.Ranges[0].Previous)
+	require.Equal(t, []ring.NodeID{3}, m.current.Ring.Ranges[0].Voters)
+
+	hasChanged, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover, IsDryRun: true})
+	require.False(t, hasChanged)
+	require.Equal(t, "node2", replies[0].Recovered[0].Source)
+	m.runStep(1, wire.Command{Action: wire.ActionRecover})
+	m.settle()
+	m.requireHealthy()
+	require.EqualValues(t, 2, m.current.Ring.Incarnation)
+}
+
+func TestStalledRemovalReturnsToThreeVoters(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.isStalled = true
+	m.stopNode(1, false)
+	m.runStep(1)
+	m.getNode(1).start()
+	m.settle()
+	require.Len(t, m.current.Ring.Ranges[0].Voters, 2)
+	m.stalledEpochs = map[uint64]bool{m.current.Ring.Ranges[0].Epoch: true}
+	m.settle()
+	m.requireHealthy()
+}
+
+func TestNoReplacementWhileMostNodesAreSilent(t *testing.T) {
+	m := newPlacementModel(t, 1, 10, 0)
+	for _, id := range []ring.NodeID{1, 3, 5, 7, 9} {
+		m.stopNode(id, true)
+	}
+	m.settle()
+	require.Equal(t, 10, m.current.countPlannedNodes())
+	m.getNode(9).start()
+	m.settle()
+	require.Equal(t, 6, m.current.countPlannedNodes())
+}
+
+func TestNoReplacementThatWouldFillDisk(t *testing.T) {
+	m := newPlacementModel(t, 1, 6, 0)
+	setFreeBytes := func(freeBytes int64) {
+		for _, node := range m.nodes {
+			node.report.StoredBytes, node.report.FreeBytes = ring.SlotCount/2*testBytesPerSlot, freeBytes
+		}
+		m.settle()
+	}
+	m.stopNode(1, false)
+	m.settle()
+	m.stopNode(1, true)
+	setFreeBytes(ring.SlotCount / 8 * testBytesPerSlot)
+	require.Equal(t, ring.NodeDown, m.current.Ring.FindNode(1).State)
+	setFreeBytes(ring.SlotCount * testBytesPerSlot)
+	require.Equal(t, ring.NodeReplaced, m.current.Ring.FindNode(1).State)
+	m.requireHealthy()
+}
+
+func TestFullDiskIsDemotedUntilSpaceReturns(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.getNode(2).report.IsDiskFull = true
+	m.settle()
+	require.Equal(t, []ring.NodeID{1, 3}, m.current.Ring.Ranges[0].Voters)
+	m.getNode(2).report.IsDiskFull = false
+	m.settle()
+	m.requireHealthy()
+}
+
+func TestCopiesAreLimitedForEachNode(t *testing.T) {
+	m := newPlacementModel(t, 1, 12, 0)
+	m.addNode("")
+	m.isStalled = true
+	m.settle()
+	copyCount := 0
+	for _, current := range m.current.Ring.Ranges {
+		require.Len(t, current.Voters, ring.ReplicaCount, "a planned move copies first")
+		if slices.Contains(current.Learners, 13) {
+			copyCount++
+		}
+	}
+	require.Equal(t, testCopyLimit, copyCount)
+	m.isStalled = false
+	m.settle()
+	m.requireHealthy()
+}
+
+func TestLateNodeTakesBackItsArc(t *testing.T) {
+	m := newPlacementModel(t, 1, 12, 4)
+	arc := m.current.Ring.GetTargetArcs()[5]
+	m.stopNode(5, true)
+	m.settle()
+	require.Zero(t, countInvolvedSlots(m.current.Ring, 5))
+	m.getNode(5).start()
+	m.runStep(1)
+	// The node deletes what is outside its target as soon as it is up.
+	require.Equal(t, ring.NodeUp, m.current.Ring.FindNode(5).State)
+	require.Equal(t, arc, m.current.Ring.GetTargetArcs()[5])
+	m.settle()
+	m.requireHealthy()
+}
+
+func TestWriterTableIsBounded(t *testing.T) {
+	applied := newState(nil)
+	applied.applyWriterChange(&writerChange{Name: "retired", IsRetirement: true})
+	for index := range 40000 {
+		reply := applied.applyWriterChange(&writerChange{Name: fmt.Sprintf("%0200d", index)})
+		require.EqualValues(t, index+2, reply.Epoch)
+	}
+	require.LessOrEqual(t, len(encodeJSON(applied.Writers)), maxWriterBytes)
+	require.Equal(t, wire.StatusFenced, applied.applyWriterChange(&writerChange{Name: "retired"}).Status)
+}
