@@ -125,7 +125,7 @@ func (r *Replica) advanceBarriers(state *rangeState) {
 		if oldest := state.unsettled.Front(); !r.isSettled(&oldest) {
 			break
 		}
-		state.unsettled.PopFront()
+		delete(state.recoveryBackoffs, state.unsettled.PopFront().key)
 	}
 	state.openBarriers = slices.DeleteFunc(state.openBarriers, func(barrier openBarrier) bool {
 		if state.unsettled.Len() > 0 && state.unsettled.Front().sequence < barrier.drainSequence {

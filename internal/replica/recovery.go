@@ -9,7 +9,17 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const maxConcurrentRecoveries = 256
+const (
+	maxConcurrentRecoveries = 256
+	maxRecoveryBackoffShift = 5
+)
+
+// recoveryBackoff delays the recovery of a key that other voters keep preempting.
+// Without it they can do so for ever, once an attempt takes about RecoveryDelay.
+type recoveryBackoff struct {
+	preemptionCount int
+	until           time.Duration
+}
 
 // recoverRecords settles pending records whose writer or origin has stopped. The
 // delay is drawn anew at each tick, so that two voters rarely preempt each other.
@@ -32,7 +42,7 @@ func (r *Replica) recoverRecords(state *rangeState, now time.Duration) {
 	for index := range min(state.unsettled.Len(), 4*r.config.BatchKeyCount) {
 		pending := state.unsettled.At(index)
 		if pending.arrival+delay > now || pending.arrival+delay/2 > lastDrain || r.recoveringKeys[pending.key] ||
-			len(r.recoveringKeys) >= maxConcurrentRecoveries || r.isSettled(&pending) {
+			len(r.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[pending.key].until || r.isSettled(&pending) {
 			continue
 		}
 		pending.arrival = now
@@ -50,12 +60,25 @@ func (r *Replica) recoverKey(state *rangeState, key string) {
 		rewritten := result.newest
 		rewritten.Version = record.Version{Generation: result.generation, Counter: 1}
 		if result.status != wire.StatusOK || result.newest.Version.IsZero() || !r.canVote(state) || isSuperseded(held, rewritten.Version) {
-			delete(r.recoveringKeys, key)
+			r.endRecovery(state, key, result.status)
 			return
 		}
 		r.proposeRecord(state, &proposal{
 			Proposal: wire.Proposal{Record: rewritten}, slot: ring.HashKey(key),
-			onEnd: func(wire.Status) { delete(r.recoveringKeys, key) },
+			onEnd: func(status wire.Status) { r.endRecovery(state, key, status) },
 		})
 	})
+}
+
+func (r *Replica) endRecovery(state *rangeState, key string, status wire.Status) {
+	delete(r.recoveringKeys, key)
+	if held, _ := r.store.Get(key); status != wire.StatusPreempted || len(held.Pending) == 0 {
+		return
+	}
+	if state.recoveryBackoffs == nil {
+		state.recoveryBackoffs = map[string]recoveryBackoff{}
+	}
+	count := state.recoveryBackoffs[key].preemptionCount
+	delay := r.drawDuration(0, r.config.RecoveryDelay<<min(count, maxRecoveryBackoffShift))
+	state.recoveryBackoffs[key] = recoveryBackoff{count + 1, r.loop.Now() + delay}
 }
