@@ -92,7 +92,12 @@ func (f *injector) stop() {
 	for _, m := range f.machines {
 		f.startNode(m)
 	}
+	f.stallsEndAt = max(f.stallsEndAt, f.Now()+f.Config.NetworkDelay.Maximum+f.Config.NetworkDelay.Tail)
+	f.After(f.stallsEndAt-f.Now(), f.stopLateMaintenance)
 }
+
+// hasEnded reports whether no command or delayed packet is left from the faults.
+func (f *injector) hasEnded() bool { return f.commandCount == 0 && f.Now() >= f.stallsEndAt }
 
 func (f *injector) scheduleFault() {
 	f.After(drawDuration(f.random, 0, 2*f.settings.faultInterval), func() {

@@ -184,6 +184,18 @@ func (f *injector) leaveNode(target *machine) {
 	})
 }
 
+// stopLateMaintenance undoes a start command whose delayed duplicate followed its stop
+// command. The controller applies each copy, and its status tells the operator to do this.
+func (f *injector) stopLateMaintenance() {
+	f.After(4*commandRetryDelay, f.stopLateMaintenance)
+	for _, member := range f.ring.Nodes {
+		if member.State == ring.NodeMaintenance && f.commandCount == 0 {
+			f.commandCount++
+			f.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: member.Address}, func(*wire.CommandReply) { f.commandCount-- })
+		}
+	}
+}
+
 // runMaintenance takes target out of its ranges, restarts it and brings it back.
 func (f *injector) runMaintenance(target *machine) {
 	if f.commandCount > 0 || f.losses.count > 0 {

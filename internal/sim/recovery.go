@@ -39,7 +39,8 @@ func (c *cluster) checkRecovery(haveFaultsEnded func() bool) {
 // findDivergence describes something that is not yet in its final state, or returns "".
 func (c *cluster) findDivergence() string {
 	for _, cl := range c.listClients() {
-		if cl.openCount+cl.readCount > 0 || cl.isOpening || cl.dispatcher.GetStats().PendingBytes > 0 {
+		stats := cl.dispatcher.GetStats()
+		if cl.openCount+cl.readCount > 0 || cl.isOpening || stats.PendingBytes > 0 || stats.OutstandingRequests > 0 {
 			return fmt.Sprintf("%s has %d open writes or watches and %d open reads; opening a writer: %t", cl.address, cl.openCount, cl.readCount, cl.isOpening)
 		}
 	}

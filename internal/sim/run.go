@@ -33,7 +33,7 @@ func Run(seed uint64, options Options) Result {
 		c.advanceTime(c.settings.duration)
 		load.isStopped = true
 		faults.stop()
-		c.checkRecovery(func() bool { return faults.commandCount == 0 && c.Now() >= faults.stallsEndAt })
+		c.checkRecovery(faults.hasEnded)
 	})
 }
 
