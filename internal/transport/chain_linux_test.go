@@ -112,7 +112,7 @@ func runChainNode(pollerName, nextAddress, credentialsPath string) error {
 
 // startChainNode returns the node's address, and a function that stops it and returns its CPU time
 // and its voluntary context switches.
-func startChainNode(b *testing.B, settings ...string) (string, func() (time.Duration, int64)) {
+func startChainNode(b *testing.B, settings ...string) (string, func() (time.Duration, float64)) {
 	command := exec.CommandContext(b.Context(), os.Args[0])
 	command.Env = append(os.Environ(), chainNodeVariable+"="+strings.Join(settings, ","), fmt.Sprint("GOMAXPROCS=", runtime.GOMAXPROCS(0)))
 	command.Stderr = os.Stderr
@@ -123,11 +123,11 @@ func startChainNode(b *testing.B, settings ...string) (string, func() (time.Dura
 	require.NoError(b, command.Start())
 	address, err := bufio.NewReader(output).ReadString('\n')
 	require.NoError(b, err)
-	return strings.TrimSpace(address), func() (time.Duration, int64) {
+	return strings.TrimSpace(address), func() (time.Duration, float64) {
 		require.NoError(b, input.Close())
 		require.NoError(b, command.Wait())
 		usage, _ := command.ProcessState.SysUsage().(*syscall.Rusage)
-		return command.ProcessState.UserTime() + command.ProcessState.SystemTime(), int64(usage.Nvcsw)
+		return command.ProcessState.UserTime() + command.ProcessState.SystemTime(), float64(usage.Nvcsw)
 	}
 }
 
@@ -199,5 +199,5 @@ func runChainBenchmark(b *testing.B, pollerName, variant string) {
 	firstCPUTime, firstSwitchCount := stopFirstNode()
 	lastCPUTime, lastSwitchCount := stopLastNode()
 	b.ReportMetric(float64((firstCPUTime+lastCPUTime).Microseconds())/float64(b.N), "node-cpu-us/op")
-	b.ReportMetric(float64(firstSwitchCount+lastSwitchCount)/float64(b.N), "node-switches/op")
+	b.ReportMetric((firstSwitchCount+lastSwitchCount)/float64(b.N), "node-switches/op")
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"testing"
@@ -71,13 +70,13 @@ func receiveValue[T any](t testing.TB, values <-chan T) T {
 	}
 }
 
-func expectCause(t *testing.T, handler *recordingHandler, expected error) error {
+func expectCause(t *testing.T, handler *recordingHandler, expected error, expectedTexts ...string) {
 	t.Helper()
 	cause := receiveValue(t, handler.causes)
-	if !errors.Is(cause, expected) {
-		t.Fatalf("close cause is %q, expected %q", cause, expected)
+	require.ErrorIs(t, cause, expected)
+	for _, expectedText := range expectedTexts {
+		require.ErrorContains(t, cause, expectedText)
 	}
-	return cause
 }
 
 func startListener(t testing.TB, network *Network, handler eventloop.Handler) string {

@@ -104,11 +104,11 @@ func TestFailedHandshakeNamesItsCause(t *testing.T) {
 		{"ringkv\xc8\x00", "wire format 200", testTimeout, ErrIncompatible},
 		{"HTTP/1.1 400", "not ringkv", testTimeout, ErrIncompatible},
 		{string(encodePreamble(modeTLS)), "requires credentials", testTimeout, ErrCredentials},
-		{"", "timeout|not completed within 50ms", 50 * time.Millisecond, context.DeadlineExceeded},
+		{"", "not completed within 500ms", 500 * time.Millisecond, context.DeadlineExceeded},
 	} {
 		client := newRecordingHandler()
 		dialAndSend(NewNetwork(loop, Config{HandshakeTimeout: testCase.timeout}), startRawServer(t, []byte(testCase.greeting)), client)
-		require.Regexp(t, testCase.text, expectCause(t, client, testCase.expected).Error())
+		expectCause(t, client, testCase.expected, testCase.text)
 	}
 }
 
@@ -148,7 +148,7 @@ func TestConnectionLimit(t *testing.T) {
 			receiveValue(t, client.messages)
 		}
 		dialAndSend(network, address, client, &wire.Hello{})
-		require.ErrorContains(t, expectCause(t, client, ErrRefused), "connection limit")
+		expectCause(t, client, ErrRefused, "connection limit")
 		for _, connection := range connections {
 			loop.Call(connection.Close)
 		}
@@ -225,7 +225,7 @@ func TestRefusalReachesAPeerThatIsStillSending(t *testing.T) {
 		}
 		serverNetwork := NewNetwork(startLoop(), Config{})
 		dialAndSend(NewNetwork(startLoop(), Config{}), startListener(t, serverNetwork, server), client, generateWrites(300)...)
-		require.ErrorContains(t, expectCause(t, client, ErrRefused), "other cluster")
+		expectCause(t, client, ErrRefused, "other cluster")
 		waitUntilNoConnections(t, serverNetwork)
 		require.Equal(t, uint64(1), getStats(serverNetwork).ReceivedMessages)
 		require.Empty(t, server.causes)
