@@ -108,7 +108,7 @@ type reader struct {
 	client     valkey.Client
 	subscriber valkey.DedicatedClient
 	context    context.Context
-	cancel     context.CancelFunc
+	cancel     context.CancelCauseFunc
 }
 
 func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, apply func(sharded.Entry)) (sharded.Reader, error) {
@@ -117,7 +117,7 @@ func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, appl
 		return nil, err
 	}
 	r := &reader{client: client}
-	r.context, r.cancel = context.WithCancel(ctx)
+	r.context, r.cancel = context.WithCancelCause(ctx)
 	r.subscriber, _ = client.Dedicate()
 	failure := r.subscriber.SetPubSubHooks(valkey.PubSubHooks{OnMessage: func(message valkey.PubSubMessage) {
 		entry := sharded.Entry{Key: message.Channel}
@@ -126,10 +126,7 @@ func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, appl
 		}
 		apply(entry)
 	}})
-	go func() {
-		<-failure
-		r.cancel()
-	}()
+	go func() { r.cancel(<-failure) }()
 	return r, nil
 }
 
@@ -184,7 +181,7 @@ func (r *reader) Done() <-chan struct{} { return r.context.Done() }
 
 // Close does not wait, because closing a connection to a silent server blocks.
 func (r *reader) Close() {
-	r.cancel()
+	r.cancel(nil)
 	go r.subscriber.Close()
 	go r.client.Close()
 }
