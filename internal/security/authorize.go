@@ -69,7 +69,7 @@ func (a *authorizer) HandleMessage(connection eventloop.Connection, message wire
 		a.handler.HandleMessage(connection, message)
 		return
 	}
-	cause := fmt.Errorf("%w: credential %q with role %q may not send this %T", ErrDenied, certificate.Subject.CommonName, identity.Role, message)
+	cause := fmt.Errorf("%w: credential %q with role %q may not %s", ErrDenied, certificate.Subject.CommonName, identity.Role, describeRequest(message))
 	if now := time.Now(); now.After(a.nextLogTime) {
 		a.nextLogTime = now.Add(time.Second)
 		a.logger.Warn("request denied", "peer", peer.GetRemoteAddress(), "error", cause)
@@ -132,6 +132,28 @@ func (i *Identity) canSend(message wire.Message) bool {
 	}
 	kind := message.Kind()
 	return firstReadKind <= kind && kind <= lastReadKind || i.CanOperate() && firstOperatorKind <= kind && kind <= lastOperatorKind
+}
+
+// describeRequest returns a verb phrase for a denied request.
+func describeRequest(request wire.Message) string {
+	const writeFormat = "write key %.64q as writer %.64q"
+	const writerFormat = "use writer name %.64q"
+	switch request := request.(type) {
+	case *wire.Write:
+		return fmt.Sprintf(writeFormat, request.Record.Key, request.Writer.Name)
+	case *wire.Prepare:
+		return fmt.Sprintf(writeFormat, request.Key, request.Writer.Name)
+	case *wire.OpenWriter:
+		return fmt.Sprintf(writerFormat, request.Name)
+	case *wire.InspectWriters:
+		if request.Name != "" {
+			return fmt.Sprintf(writerFormat, request.Name)
+		}
+	}
+	if kind := request.Kind(); firstOperatorKind <= kind && kind <= lastOperatorKind {
+		return "run operator commands"
+	}
+	return fmt.Sprintf("send this message of kind %d (%T)", request.Kind(), request)
 }
 
 func newDeniedReply(request wire.Message) wire.Message {
