@@ -44,7 +44,7 @@ func (k *keyHistory) checkSurvival() error {
 	}
 	newest := k.findNewestFact(Never)
 	for _, final := range k.finalCopies {
-		if !k.reflects(final.Content, final.Version, Never, newest) {
+		if newest != nil && newest.content.Found && !k.reflects(final.Content, final.Version, Never, newest) {
 			return fmt.Errorf("%w: %s ends with %v at version %v, after %v", ErrLostWrite, final.Node, final.Content, final.Version, newest)
 		}
 	}

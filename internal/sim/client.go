@@ -80,13 +80,14 @@ func (cl *client) stop(mode stopMode) {
 }
 
 // openWriter replaces the client's writer. The old one keeps its incomplete operations.
-func (cl *client) openWriter(name string, options writer.Options) {
+func (cl *client) openWriter(name string, options writer.Options, onOpen func()) {
 	cl.isOpening = true
 	cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {
 		cl.writer, cl.isOpening = opened, false
 		clear(cl.ownedKeys)
 		if err == nil {
 			cl.cluster.logf("%s opened %v", cl.address, opened.GetIdentity())
+			onOpen()
 		} else if !errors.Is(err, writer.ErrFenced) {
 			cl.cluster.fail(fmt.Errorf("%s: open writer %q: %w", cl.address, name, err))
 		}

@@ -43,9 +43,9 @@ type cluster struct {
 	// openWrites holds the Write messages that nodes have received and not answered.
 	openWrites map[requestKey]*wire.Write
 
-	// onRingChange and onMessage let faults follow protocol events.
-	onRingChange func(previous, current *ring.Ring)
-	onMessage    func(from, to string, message wire.Message)
+	// These let faults follow protocol events.
+	onRingChange          func(previous, current *ring.Ring)
+	onMessage, onDelivery func(from, to string, message wire.Message)
 }
 
 // machine is one address and disk. Its process and node are nil while it is stopped.
@@ -58,6 +58,7 @@ type machine struct {
 	isRetired bool
 	// hasLostData is set from a disk loss until the next start.
 	hasLostData bool
+	startedAt   time.Duration
 }
 
 func newCluster(drawn settings, options Options) *cluster {
@@ -203,7 +204,7 @@ func (c *cluster) startNode(m *machine) {
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = "data", m.address, m.rack, c.listAddresses()
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
-	m.process = process
+	m.process, m.startedAt = process, c.Now()
 	started, err := node.New(config)
 	if err != nil {
 		c.handleNodeFailure(m, err)

@@ -16,10 +16,6 @@ import (
 
 // Each test here replays an interleaving that breaks a simpler version of the protocol.
 
-func isReplicationMessage(message wire.Message) bool {
-	return (*wire.PeerHello).Kind(nil) <= message.Kind() && message.Kind() <= (*wire.PeerReply).Kind(nil)
-}
-
 func TestCursorIsNotAnAcceptance(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		_, next := s.createKey()

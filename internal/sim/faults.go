@@ -24,6 +24,8 @@ var faults = []weighted[fault]{
 	{1, (*injector).resetConnections},
 	{2, (*injector).stallConnections},
 	{2, (*injector).holdMessageKind},
+	{1, (*injector).holdClientWrites},
+	{1, (*injector).restartOwnerBehindPartition},
 	{2, (*injector).slowDisk},
 	{1, (*injector).fillDisk},
 	{1, (*injector).failDisk},
@@ -46,7 +48,8 @@ var membershipFaults = []weighted[fault]{
 // the rare interleavings are.
 type injector struct {
 	*cluster
-	mix []fault
+	load *workload
+	mix  []fault
 	// repairs holds the function that ends each fault, or nil once it has run.
 	repairs []func()
 	// activeCount counts the faults that have not ended, the last of which did at quietSince.
@@ -59,20 +62,22 @@ type injector struct {
 	// seenKinds lists the kinds sent so far, so that rare and common ones are picked alike.
 	seenKinds  []wire.Kind
 	isKindSeen [256]bool
-	losses     lossBudget
+	// holds has the predicates of the messages that are being delayed.
+	holds  []*messageFilter
+	losses lossBudget
 	// commandCount is the number of operator commands under way.
 	commandCount int
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
 	stallsEndAt time.Duration
 }
 
-func startFaults(c *cluster) *injector {
-	f := &injector{cluster: c, mix: drawMix(c.random, faults), quietSince: -time.Hour}
+func startFaults(c *cluster, load *workload) *injector {
+	f := &injector{cluster: c, load: load, mix: drawMix(c.random, faults), quietSince: -time.Hour}
 	if c.settings.faultDuration >= c.settings.node.Controller.DemoteAfter {
 		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
 	}
 	f.losses.controllerCount = len(c.ring.Controllers)
-	c.onMessage = f.handleMessage
+	c.onMessage, c.onDelivery = f.handleMessage, f.handleDelivery
 	if c.random.IntN(3) > 0 {
 		c.onRingChange = f.handleRingChange
 	}
@@ -131,6 +136,10 @@ func (f *injector) handleRingChange(previous, current *ring.Ring) {
 	if placement.Epoch == previous.FindRange(slot).Epoch || f.random.IntN(3) > 0 {
 		return
 	}
+	if placement.IsChanging() && f.random.IntN(2) == 0 {
+		f.After(0, func() { f.prolongVoterChange(placement) })
+		return
+	}
 	id := pickElement(f.random, slices.Concat(placement.Voters, placement.Learners, placement.Previous, current.Controllers[:1])...)
 	f.injectSoon(f.findMachineByID(id))
 }
@@ -140,8 +149,10 @@ func (f *injector) injectSoon(target *machine) {
 	f.After(delay, func() { f.injectFault(target) })
 }
 
+func (f *injector) isEnabled() bool { return !f.isStopped && !f.isSuspended }
+
 func (f *injector) injectFault(target *machine) {
-	if target != nil && target.isRunning() && !target.isRetired && !f.isStopped && !f.isSuspended {
+	if target != nil && target.isRunning() && !target.isRetired && f.isEnabled() {
 		pickElement(f.random, f.mix...)(f, target)
 	}
 }
@@ -156,6 +167,7 @@ func (f *injector) addFault(name string, duration time.Duration, repair func()) 
 	f.logf("FAULT %s for %v", name, duration)
 	f.counts[Faults]++
 	f.activeCount++
+	f.load.handleFault()
 	index := len(f.repairs)
 	f.repairs = append(f.repairs, func() {
 		f.logf("end of %s", name)
@@ -242,18 +254,6 @@ func (f *injector) stallConnections(target *machine) {
 	}
 	f.stallsEndAt = max(f.stallsEndAt, f.Now()+duration)
 	f.addFault("stall at "+target.address, duration, func() {})
-}
-
-// holdMessageKind delays one step of the protocol at target, while the others go on.
-func (f *injector) holdMessageKind(target *machine) {
-	if len(f.seenKinds) == 0 {
-		return
-	}
-	kind, isInbound := pickElement(f.random, f.seenKinds...), f.random.IntN(2) == 0
-	f.HoldMessages(func(from, to string, message wire.Message) bool {
-		return message.Kind() == kind && (isInbound && to == target.address || !isInbound && from == target.address)
-	})
-	f.addFault("held messages at "+target.address, f.drawFaultDuration(), func() { f.HoldMessages(nil) })
 }
 
 // slowDisk widens the time between an append and its sync, and often ends in a power loss.

@@ -25,7 +25,32 @@ type lossBudget struct {
 	controllerCount int
 	// hasCorruption forbids further losses: a corrupt value may stay unnoticed.
 	hasCorruption bool
-	snapshots     map[*machine]*vfs.Memory
+	snapshots     map[*machine]*snapshot
+}
+
+// snapshot is a backup of a disk.
+type snapshot struct {
+	contents *vfs.Memory
+	takenAt  time.Duration
+	// isOutdated means that the controller has durably recorded a later state of the disk.
+	isOutdated bool
+}
+
+func (s *snapshot) restoreContents() *vfs.Memory {
+	contents := s.contents.Clone()
+	contents.SetCapacity(0)
+	contents.Crash(0)
+	return contents
+}
+
+// handleDelivery notes the confirmation of a disk, which records its new log epoch.
+func (f *injector) handleDelivery(_, to string, message wire.Message) {
+	if reply, isReply := message.(*wire.HeartbeatReply); isReply && reply.IsConfirmed {
+		target := f.findMachine(to)
+		if backup := f.losses.snapshots[target]; backup != nil && backup.takenAt < target.startedAt {
+			backup.isOutdated = true
+		}
+	}
 }
 
 // canLoseData allows one loss in a healthy cluster, and a second one during the
@@ -106,10 +131,12 @@ func (f *injector) destroyNode(target *machine) {
 // takeSnapshots keeps a backup of each disk, of a random age.
 func (f *injector) takeSnapshots() {
 	if f.losses.snapshots == nil {
-		f.losses.snapshots = map[*machine]*vfs.Memory{}
+		f.losses.snapshots = map[*machine]*snapshot{}
 	}
 	if target := pickElement(f.random, f.machines...); !f.isStopped {
-		f.losses.snapshots[target] = target.disk.Clone()
+		if f.losses.snapshots[target] == nil || f.random.IntN(2) == 0 {
+			f.losses.snapshots[target] = &snapshot{contents: target.disk.Clone(), takenAt: f.Now()}
+		}
 		f.After(drawDuration(f.random, 0, f.settings.duration/4), f.takeSnapshots)
 	}
 }
@@ -140,13 +167,14 @@ func (f *injector) runRollback(name string, target *machine, buildContents func(
 }
 
 func (f *injector) restoreDisk(target *machine) {
-	if snapshot := f.losses.snapshots[target]; snapshot != nil {
-		f.runRollback("restore", target, func() *vfs.Memory {
-			contents := snapshot.Clone()
-			contents.SetCapacity(0)
-			contents.Crash(0)
-			return contents
-		})
+	switch backup := f.losses.snapshots[target]; {
+	case backup == nil:
+	case !backup.isOutdated:
+		f.runRollback("restore", target, backup.restoreContents)
+	case f.losses.count == 0 && f.canLoseData(target):
+		f.addFault("restore of an old backup of "+target.address, f.drawFaultDuration(), func() { f.startNode(target) })
+		f.replaceDisk(target, backup.restoreContents())
+		f.recordLoss(target, false)
 	}
 }
 
@@ -205,7 +233,7 @@ func (f *injector) runMaintenance(target *machine) {
 	command := wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}
 	f.operator.runCommand(command, func(*wire.CommandReply) {
 		var downtime time.Duration
-		if !f.isStopped && !f.isSuspended {
+		if f.isEnabled() {
 			downtime = f.drawFaultDuration()
 			f.addFault("maintenance of "+target.address, downtime, func() { f.startNode(target) })
 			f.stopNode(target, killProcess)

@@ -27,6 +27,9 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 	if write, isWrite := message.(*wire.Write); isWrite {
 		c.openWrites[requestKey{from, to, write.RequestID}] = write
 	}
+	if c.onDelivery != nil {
+		c.onDelivery(from, to, message)
+	}
 }
 
 func (c *cluster) observeSend(from, to string, message wire.Message) {

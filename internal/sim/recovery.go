@@ -113,7 +113,7 @@ func (c *cluster) startWriter(name string) *client {
 	started := c.startClient()
 	c.waitUntil("a ring at "+started.address, func() bool { return started.session.GetRing() != nil })
 	for c.err == nil && started.writer == nil {
-		started.openWriter(name, writer.Options{})
+		started.openWriter(name, writer.Options{}, func() {})
 		c.waitUntil("writer "+name, func() bool { return !started.isOpening })
 	}
 	return started

@@ -29,7 +29,8 @@ type Result struct {
 // checks the result. It is safe to call concurrently.
 func Run(seed uint64, options Options) Result {
 	return runScenario(drawSettings(seed), options, func(c *cluster) {
-		load, faults := startWorkload(c), startFaults(c)
+		load := startWorkload(c)
+		faults := startFaults(c, load)
 		c.advanceTime(c.settings.duration)
 		load.isStopped = true
 		faults.stop()

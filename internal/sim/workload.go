@@ -49,10 +49,21 @@ func newWriteAction(kind history.Kind) clientAction {
 }
 
 func reopenWriter(cl *client, _ string) {
-	if c := cl.cluster; !cl.isOpening {
-		cl.openWriter(pickElement(c.random, c.settings.writerNames...), writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64)})
+	restartOwner(cl, pickElement(cl.cluster.random, cl.cluster.settings.writerNames...))
+}
+
+// restartOwner opens name and, as a restarted owner does, often scans for its keys.
+func restartOwner(cl *client, name string) {
+	if c := cl.cluster; !cl.isOpening && cl.isActive() {
+		cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64)}, func() {
+			if c.random.IntN(2) == 0 {
+				scanOwnedKeys(cl, "")
+			}
+		})
 	}
 }
+
+func (cl *client) isActive() bool { return !cl.process.IsPaused() && cl.session.GetRing() != nil }
 
 func scanOwnedKeys(cl *client, _ string) {
 	if scanner := cl.writer; scanner != nil {
@@ -89,10 +100,15 @@ type workload struct {
 	cluster       *cluster
 	writes, reads []clientAction
 	isStopped     bool
+	// idleUntil keeps writes off a deleted key, so that they cannot hide its revival.
+	idleUntil map[string]time.Duration
+	// deletesAtFaults makes the start of a fault delete a key.
+	deletesAtFaults bool
 }
 
 func startWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, writes: drawMix(c.random, writeActions), reads: drawMix(c.random, readActions)}
+	w.idleUntil, w.deletesAtFaults = map[string]time.Duration{}, c.random.IntN(2) == 0
 	w.writes = append(w.writes, writeActions[0].choice, writeActions[0].choice, writeActions[1].choice)
 	for range c.settings.clientCount {
 		c.startClient()
@@ -108,20 +124,39 @@ func (w *workload) runStep() {
 	}
 	key := pickElement(c.random, c.settings.keys...)
 	c.sampleReplicas(key)
-	if cl := pickElement(c.random, c.listClients()...); !cl.process.IsPaused() && cl.session.GetRing() != nil {
+	if cl := pickElement(c.random, c.listClients()...); cl.isActive() {
 		cl.sampleViews(key)
 		if c.random.IntN(2) == 0 {
 			pickElement(c.random, w.reads...)(cl, pickElement(c.random, c.settings.keys...))
 		}
 		if c.random.IntN(40) == 0 {
 			reopenWriter(cl, key)
-		} else if cl.openCount < maxOpenCalls {
+		} else if cl.openCount < maxOpenCalls && c.Now() >= w.idleUntil[key] {
 			pickElement(c.random, w.writes...)(cl, key)
 		}
 	}
 	// Bursts make calls race, and long gaps let tombstones age.
 	scale := pickElement[time.Duration](c.random, 1, 1, 4, 8, 8, 8, 8, 8, 8, 8, 8, 60)
 	c.After(drawDuration(c.random, 0, c.settings.operationInterval*scale/5), w.runStep)
+}
+
+// handleFault deletes a key while a node may miss the tombstone, and then leaves it alone.
+func (w *workload) handleFault() {
+	c := w.cluster
+	key := pickElement(c.random, c.settings.keys...)
+	if !w.deletesAtFaults || c.Now() < w.idleUntil[key] || c.random.IntN(2) == 0 {
+		return
+	}
+	delay := drawDuration(c.random, 0, c.settings.faultDuration*pickElement[time.Duration](c.random, 1, 8)/4)
+	w.idleUntil[key] = c.Now() + delay + drawDuration(c.random, 0, 6*c.settings.faultDuration)
+	c.After(delay, func() {
+		cl := pickElement(c.random, c.listClients()...)
+		for _, kind := range []history.Kind{history.Force, history.Delete} {
+			if cl.isActive() && cl.writer != nil && !w.isStopped {
+				cl.submitWrite(kind, key, 0)
+			}
+		}
+	})
 }
 
 // listClients returns the clients that have not been stopped.

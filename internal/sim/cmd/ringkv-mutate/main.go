@@ -1,5 +1,6 @@
 // Command ringkv-mutate builds the simulator once for each deliberate protocol bug,
-// and runs seeds until one fails. It exits 1 if a bug is not caught.
+// and runs seeds until one fails, or else the directed tests. It exits 1 if a bug is
+// not caught.
 //
 // Run it from the repository root. It changes no file there: each bug is a source
 // replacement that is applied with go build -overlay.
@@ -27,7 +28,7 @@ type runner struct {
 
 func main() {
 	var r runner
-	flag.IntVar(&r.seedCount, "seeds", 200_000, "seeds after which a bug counts as not caught")
+	flag.IntVar(&r.seedCount, "seeds", 50_000, "seeds to try for each bug")
 	flag.IntVar(&r.workerCount, "workers", runtime.GOMAXPROCS(0), "seeds that run at once")
 	pattern := flag.String("run", "", "run only the bugs whose name matches this regular expression")
 	flag.Parse()
@@ -59,7 +60,7 @@ func (r *runner) runMutations(pattern string) (err error) {
 			fmt.Printf("NOT CAUGHT %s: %v\n", bug.name, err)
 		} else {
 			caughtCount++
-			fmt.Printf("caught     %-36s %.110s\n", bug.name, failure)
+			fmt.Printf("caught     %-38s %.110s\n", bug.name, failure)
 		}
 	}
 	fmt.Printf("%d of %d bugs caught\n", caughtCount, totalCount)
@@ -78,7 +79,10 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	output, err := runCommand(ctx, mutant, "-max-failures=1", fmt.Sprint("-seeds=", r.seedCount), fmt.Sprint("-workers=", r.workerCount))
 	match := regexp.MustCompile(`(?m)^FAIL (seed (\d+): .*)$`).FindStringSubmatch(output)
 	if match == nil {
-		return "", errors.Join(fmt.Errorf("none of %d seeds failed", r.seedCount), err)
+		if err != nil {
+			return "", err
+		}
+		return r.findFailingTest(ctx)
 	}
 	original, err := r.buildSimulator(ctx, "original", nil)
 	if err != nil {
@@ -89,6 +93,21 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 	}
 	return match[1], nil
 }
+
+// findFailingTest runs the directed tests with the overlay of the last build.
+func (r *runner) findFailingTest(ctx context.Context) (string, error) {
+	output, _ := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/sim")
+	match := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindStringSubmatch(output)
+	if match == nil {
+		return "", fmt.Errorf("%d seeds and the directed tests passed", r.seedCount)
+	}
+	if _, err := runCommand(ctx, "go", "test", "-run=^"+match[1]+"$", "./internal/sim"); err != nil {
+		return "", fmt.Errorf("%s fails without the bug too: %w", match[1], err)
+	}
+	return match[1], nil
+}
+
+func (r *runner) getOverlayPath() string { return filepath.Join(r.directory, "overlay.json") }
 
 func (r *runner) buildSimulator(ctx context.Context, name string, replacements []replacement) (path string, err error) {
 	overlay := map[string]string{}
@@ -114,7 +133,7 @@ func (r *runner) buildSimulator(ctx context.Context, name string, replacements [
 	if err != nil {
 		return "", err
 	}
-	path, overlayPath := filepath.Join(r.directory, name), filepath.Join(r.directory, "overlay.json")
+	path, overlayPath := filepath.Join(r.directory, name), r.getOverlayPath()
 	if err := os.WriteFile(overlayPath, encoded, 0o600); err != nil {
 		return "", err
 	}

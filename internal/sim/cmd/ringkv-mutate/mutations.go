@@ -51,10 +51,18 @@ var mutations = []mutation{
 	disableCondition("purge-runs-during-voter-change", "replica/purge.go", "state.IsChanging()"),
 	skipStatement("learner-keeps-purged-key", "replica/merge.go", "r.store.Drop(key)"),
 	skipStatement("copy-omits-promises", "replica/merge.go", "r.store.AppendPromise(key, source.Promise)"),
-	disableCondition("rollback-is-not-detected", "replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)"),
+	{"rollback-is-not-detected", []replacement{
+		{"replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/raft_peers.go", "stamp.WriteCount > p.startWriteCount", "false"},
+	}},
+	newMutation("removal-commits-without-drain", "controller/voters.go",
+		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
+	newMutation("learner-joins-without-copy", "controller/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
+	skipStatement("wiped-voter-keeps-voting", "controller/placement.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
 
 	// Clients.
-	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.predatesBatch(newest)"),
+	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
 	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),
 	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
 	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
