@@ -51,6 +51,7 @@ node and stop it.`,
 }
 
 func runNode(ctx context.Context, config server.Config) error {
+	raiseProcessorCount()
 	running, err := server.Start(config)
 	if err != nil {
 		return err

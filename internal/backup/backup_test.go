@@ -198,10 +198,10 @@ func TestImportResumesOnlyIntoTheSameCluster(t *testing.T) {
 func FuzzDecoder(f *testing.F) {
 	_, data := createBackup(f, generateEntries(6, 20), 2)
 	f.Add(data)
-	f.Add(encodePage(page{entries: generateEntries(3, 5)}))
+	f.Add(appendPage(nil, page{entries: generateEntries(3, 5)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, isValid := decodePage(data); isValid {
-			again, isValid := decodePage(encodePage(decoded))
+			again, isValid := decodePage(appendPage(nil, decoded))
 			require.True(t, isValid)
 			require.Equal(t, decoded, again)
 		}

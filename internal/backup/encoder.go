@@ -21,6 +21,8 @@ type encoder struct {
 	fileState
 	output     io.Writer
 	compressor *zstd.Encoder
+	// The buffers are reused from block to block.
+	pageBuffer, compressedBuffer, blockBuffer []byte
 }
 
 // newEncoder returns an encoder that continues the file described by state.
@@ -34,10 +36,11 @@ func newEncoder(output io.Writer, state fileState) (*encoder, error) {
 
 // writeBlock writes prefix and then one block.
 func (e *encoder) writeBlock(prefix []byte, kind byte, body []byte) error {
-	block := binary.LittleEndian.AppendUint32(prefix, uint32(1+len(body)))
+	block := binary.LittleEndian.AppendUint32(append(e.blockBuffer[:0], prefix...), uint32(1+len(body)))
 	block = append(append(block, kind), body...)
 	e.checksum = crc32.Update(e.checksum, castagnoliTable, block)
-	written, err := e.output.Write(binary.LittleEndian.AppendUint32(block, e.checksum))
+	e.blockBuffer = binary.LittleEndian.AppendUint32(block, e.checksum)
+	written, err := e.output.Write(e.blockBuffer)
 	e.offset += int64(written)
 	return err
 }
@@ -50,7 +53,9 @@ func (e *encoder) writeHeader(header Header) error {
 
 func (e *encoder) writePage(source page) error {
 	e.entryCount += uint64(len(source.entries))
-	return e.writeBlock(nil, kindPage, e.compressor.EncodeAll(encodePage(source), nil))
+	e.pageBuffer = appendPage(e.pageBuffer[:0], source)
+	e.compressedBuffer = e.compressor.EncodeAll(e.pageBuffer, e.compressedBuffer[:0])
+	return e.writeBlock(nil, kindPage, e.compressedBuffer)
 }
 
 func (e *encoder) writeTrailer() error {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -65,11 +67,8 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	resumedKeyCount := output.entryCount
-	for position != endPosition {
-		if position, err = exportPage(ctx, config, output, position); err != nil {
-			return Summary{}, err
-		}
-		config.OnProgress(int64(position.Slot))
+	if err := copyPages(ctx, config, output, position); err != nil {
+		return Summary{}, err
 	}
 	if err := output.writeTrailer(); err != nil {
 		return Summary{}, err
@@ -111,31 +110,65 @@ func resumeExport(file *os.File, header Header) (*encoder, wire.ScanPosition, er
 	return output, position, err
 }
 
-// exportPage reads one page of the source, and writes it as pages of bounded decompressed size.
-func exportPage(ctx context.Context, config ExportConfig, output *encoder, start wire.ScanPosition) (wire.ScanPosition, error) {
-	ctx, cancel := withPageTimeout(ctx, config.PageTimeout)
-	defer cancel()
-	records, next, err := config.Source.ReadPage(ctx, start)
-	if err != nil {
-		return start, err
-	}
+// sourcePage is the result of Source.ReadPage.
+type sourcePage struct {
+	records []record.Record
+	next    wire.ScanPosition
+}
+
+// copyPages reads the next page of the source while it writes the last.
+func copyPages(ctx context.Context, config ExportConfig, output *encoder, start wire.ScanPosition) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan sourcePage)
+	group.Go(func() error {
+		defer close(pages)
+		for start != endPosition {
+			readContext, cancel := withPageTimeout(ctx, config.PageTimeout)
+			records, next, err := config.Source.ReadPage(readContext, start)
+			cancel()
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- sourcePage{records, next}:
+				start = next
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for read := range pages {
+			if err := writeSourcePage(output, read); err != nil {
+				return err
+			}
+			config.OnProgress(int64(read.next.Slot))
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// writeSourcePage splits read into pages of bounded decompressed size.
+func writeSourcePage(output *encoder, read sourcePage) error {
 	var entries []Entry
 	pageBytes := 0
-	for _, saved := range records {
+	for _, saved := range read.records {
 		if pageBytes >= targetPageBytes || len(entries) == maxPageEntries {
 			if err := output.writePage(page{entries, wire.ScanPosition{Slot: uint32(ring.HashKey(saved.Key)), Key: saved.Key}}); err != nil {
-				return start, err
+				return err
 			}
 			entries, pageBytes = nil, 0
 		}
 		entry, err := convertRecord(saved)
 		if err != nil {
-			return start, fmt.Errorf("key %q: %w", saved.Key, err)
+			return fmt.Errorf("key %q: %w", saved.Key, err)
 		}
 		entries = append(entries, entry)
 		pageBytes += len(entry.Key) + len(entry.Owner) + len(entry.Value)
 	}
-	return next, output.writePage(page{entries, next})
+	return output.writePage(page{entries, read.next})
 }
 
 func convertRecord(saved record.Record) (Entry, error) {

@@ -73,8 +73,8 @@ func appendField[T string | []byte](buffer []byte, field T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 
-func encodePage(source page) []byte {
-	buffer := binary.AppendUvarint(nil, uint64(source.next.Slot))
+func appendPage(buffer []byte, source page) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(source.next.Slot))
 	buffer = appendField(buffer, source.next.Key)
 	for _, entry := range source.entries {
 		var flags byte

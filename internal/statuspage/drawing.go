@@ -60,7 +60,7 @@ func drawRing(status *wire.ClusterStatus) drawing {
 			Title: fmt.Sprintf("slots %d-%d, %s, voters: %s", current.FirstSlot, current.LastSlot, condition, strings.Join(current.Voters, ", ")),
 		})
 	}
-	for laneIndex, lane := range assignLanes(findArcs(status)) {
+	for laneIndex, lane := range slices.Concat(assignLanes(findArcs(status, false)), assignLanes(findArcs(status, true))) {
 		for _, placed := range lane {
 			result.Arcs = append(result.Arcs, drawArc(placed, max(minLaneRadius, outerLaneRadius-laneSpacing*float64(laneIndex))))
 		}
@@ -83,12 +83,11 @@ func drawArc(placed arc, radius float64) shape {
 	return drawn
 }
 
-// findArcs returns each node's maximal runs of slots as a voter and as a learner, by start.
-func findArcs(status *wire.ClusterStatus) []arc {
+// findArcs returns each node's maximal runs of slots as a learner or as a voter, by start.
+func findArcs(status *wire.ClusterStatus, isLearner bool) []arc {
 	var arcs []arc
 	for _, member := range status.Nodes {
-		arcs = append(arcs, findRuns(status.Ranges, member, false)...)
-		arcs = append(arcs, findRuns(status.Ranges, member, true)...)
+		arcs = append(arcs, findRuns(status.Ranges, member, isLearner)...)
 	}
 	slices.SortStableFunc(arcs, func(a, b arc) int { return cmp.Compare(a.start, b.start) })
 	return arcs

@@ -36,7 +36,7 @@ func getPage(status *wire.ClusterStatus, err error) *httptest.ResponseRecorder {
 }
 
 func TestArcsJoinAcrossSlotZeroAndDoNotOverlap(t *testing.T) {
-	arcs := findArcs(newStatus())
+	arcs := findArcs(newStatus(), false)
 	require.Len(t, arcs, 4)
 	for _, found := range arcs {
 		require.Equal(t, 3*ring.SlotCount/4, found.end-found.start)

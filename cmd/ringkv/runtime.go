@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -13,7 +14,18 @@ const (
 	// heapHeadroomBytes is the garbage that a heap of intermediate size may accumulate.
 	heapHeadroomBytes          = 256 << 20
 	minGCPercent, maxGCPercent = 25, 100
+
+	minProcessorCount = 4
 )
+
+// raiseProcessorCount keeps a thread that is blocked in a log commit from delaying
+// the event loop on a small machine. Setting GOMAXPROCS turns this off. See
+// journal/transport.md.
+func raiseProcessorCount() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
+}
 
 // limitHeapGrowth lowers the garbage collector's target as the live heap grows,
 // until ctx ends. A large heap is mostly the index, which has no pointers, so a
