@@ -25,6 +25,11 @@ type Stats struct {
 	PendingBytes int64
 	// HedgeDelay is the current wait before a hedge: twice the 90th percentile of write latency.
 	HedgeDelay time.Duration
+
+	// SourceChanges counts the times that the views moved a range to another replica.
+	SourceChanges uint64
+	// HedgedReads counts the plain reads sent to a second replica because the first was slow.
+	HedgedReads uint64
 }
 
 // Stats returns a snapshot. After Close it returns the zero Stats.
@@ -32,7 +37,10 @@ func (c *Client) Stats() Stats {
 	var stats Stats
 	c.loop.Call(func() {
 		nodes, traffic, writes := c.session.GetStats(), c.network.GetStats(), c.dispatcher.GetStats()
+		reads := c.reader.GetStats()
 		stats = Stats{
+			SourceChanges:       reads.SourceChanges,
+			HedgedReads:         reads.HedgedReads,
 			RingVersion:         nodes.RingVersion,
 			ConnectedNodes:      nodes.ConnectedNodes,
 			SuspectedNodes:      nodes.SuspectedNodes,

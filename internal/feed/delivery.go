@@ -129,14 +129,16 @@ func (f *Feed) addChanges(s *stream, credit int) int {
 	count := 0
 	for ; count < min(len(s.changes), f.config.SliceKeys) && selected.remainingBytes > 0; count++ {
 		key := s.changes[count].key
-		delete(s.changedKeys, key)
+		if s.hasIndexedChanges {
+			delete(s.changedKeys, key)
+		}
 		if len(selected.missing) == 0 {
 			barrierStart = s.changes[count].barrierStart
 		}
 		f.selectRecord(&selected, f.getSaved(key))
 	}
 	if count == len(s.changes) {
-		s.changes = s.changes[:0]
+		s.changes, s.hasIndexedChanges = s.changes[:0], false
 	} else {
 		s.changes = s.changes[count:]
 	}

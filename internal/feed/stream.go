@@ -47,10 +47,13 @@ type stream struct {
 
 	keys, prefixes map[string]bool
 
-	// changes queues the changed keys once each, oldest first. changedKeys is the same set.
+	// changes queues the changed keys once each, oldest first. changedKeys holds those
+	// that were queued behind unindexedChangeCount others.
 	changes     []change
 	changedKeys map[string]bool
-	diskReads   []*diskRead
+	// hasIndexedChanges saves the cache miss of looking into an empty changedKeys.
+	hasIndexedChanges bool
+	diskReads         []*diskRead
 	// barrierStart is the replica's barrier when the stream last looked. Every
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
@@ -62,6 +65,10 @@ type stream struct {
 	// isLoading is set while the stream is in Feed.loadingStreams.
 	isLoading bool
 }
+
+// unindexedChangeCount is the length up to which searching a queue beats hashing.
+// A stream that keeps up rarely has more changes.
+const unindexedChangeCount = 8
 
 // change is a key that waits to be sent.
 type change struct {
@@ -237,8 +244,17 @@ func (f *Feed) resumeStreams(c *client) {
 	}
 }
 
+func (s *stream) isChanged(key string) bool {
+	for _, queued := range s.changes[:min(len(s.changes), unindexedChangeCount)] {
+		if queued.key == key {
+			return true
+		}
+	}
+	return s.hasIndexedChanges && s.changedKeys[key]
+}
+
 func (f *Feed) markChanged(s *stream, key string) {
-	if s.isClosed || s.changedKeys[key] {
+	if s.isClosed || len(s.changes) > 0 && s.isChanged(key) {
 		return
 	}
 	if len(s.changes) >= f.config.MaxChangedKeys {
@@ -246,7 +262,10 @@ func (f *Feed) markChanged(s *stream, key string) {
 		f.failStream(s, wire.StatusOverloaded)
 		return
 	}
-	s.changedKeys[key] = true
+	if len(s.changes) >= unindexedChangeCount {
+		s.changedKeys[key] = true
+		s.hasIndexedChanges = true
+	}
 	s.changes = append(s.changes, change{key: key, barrierStart: s.barrierStart})
 	f.scheduleFlush(s.client)
 }
