@@ -141,6 +141,33 @@ func TestRestartOfAllNodesChangesNothing(t *testing.T) {
 	})
 }
 
+func TestGraceEndsForNodeThatHasReturned(t *testing.T) {
+	c := startHealthyCluster(t, 1, 6)
+	for _, node := range c.nodes {
+		node.crash()
+		c.world.After(time.Millisecond, node.start)
+	}
+	c.world.RunFor(time.Second)
+	c.waitUntilHealthy(2 * time.Second)
+	node := c.listFollowers()[0]
+	node.crash()
+	c.world.RunFor(4 * time.Second)
+	require.Zero(t, c.countVotingSlots(node))
+}
+
+func TestRestartOfAllOtherNodesChangesNothing(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 20)
+		version := c.newest.Version
+		for _, node := range c.listNodes(func(node *testNode) bool { return node.controller.replica == nil }) {
+			node.crash()
+			c.world.After(time.Duration(c.world.Random().Int64N(int64(4*time.Second)))+10*time.Second, node.start)
+		}
+		c.world.RunFor(time.Minute)
+		require.Equal(t, version, c.waitUntilHealthy(0).RingVersion)
+	})
+}
+
 func TestControllerReturnsWithOneNodeDead(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3+int(seed%2)*3)

@@ -20,18 +20,27 @@ type liveness struct {
 // every node as heard at its start, so a change of leader demotes nobody.
 type failureDetector struct {
 	config *Config
-	// graceEndsAt postpones all verdicts of silence.
-	graceEndsAt       time.Duration
-	updatedAt         time.Duration
-	suspectsPartition bool
+	// Until graceEndsAt, no node that was last heard by graceCauseAt is declared silent.
+	graceCauseAt, graceEndsAt time.Duration
+	updatedAt                 time.Duration
+	suspectsPartition         bool
 }
 
 func newFailureDetector(config *Config, isAfterFullRestart bool) failureDetector {
 	detector := failureDetector{config: config, updatedAt: config.Loop.Now()}
 	if isAfterFullRestart {
-		detector.extendGrace(graceMultiple * config.DemoteAfter)
+		detector.startGrace(graceMultiple * config.DemoteAfter)
 	}
 	return detector
+}
+
+func (d *failureDetector) startGrace(duration time.Duration) {
+	d.graceCauseAt = d.config.Loop.Now()
+	d.extendGrace(duration)
+}
+
+func (d *failureDetector) isInGrace(node *nodeRecord) bool {
+	return d.config.Loop.Now() < d.graceEndsAt && (node.heardAt <= d.graceCauseAt || node.lastSession == 0)
 }
 
 func (d *failureDetector) extendGrace(duration time.Duration) {
@@ -68,7 +77,7 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 	now := d.config.Loop.Now()
 	if now-d.updatedAt > d.config.getHeartbeatInterval() {
 		// This process was paused, and heartbeats may be waiting in its sockets.
-		d.extendGrace(d.config.DemoteAfter)
+		d.startGrace(d.config.DemoteAfter)
 	}
 	d.updatedAt = now
 	var nodeCount, suspectCount int
@@ -85,11 +94,13 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 	}
 	suspectsPartition := exceedsSilentLimit(suspectCount, nodeCount)
 	if suspectsPartition && !d.suspectsPartition {
-		d.extendGrace(graceMultiple * d.config.DemoteAfter)
+		d.startGrace(graceMultiple * d.config.DemoteAfter)
+	} else if suspectsPartition {
+		d.graceCauseAt = now
 	}
 	d.suspectsPartition = suspectsPartition
 	for _, node := range nodes {
-		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || now >= d.graceEndsAt)
+		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || !d.isInGrace(node))
 		verdict := liveness{
 			isReporting: d.isReporting(node), isSilent: isSilent,
 			isReplicaExpired: isSilent && d.getSilence(node) > replicaExpiryMultiple*d.config.DemoteAfter,
