@@ -36,6 +36,8 @@ type cluster struct {
 	ring *ring.Ring
 	// err is the first failure, which ends the run.
 	err error
+	// hasAcceptedLoss voids the history: the operator has recovered with data loss.
+	hasAcceptedLoss bool
 
 	// valueWrites holds the write of each value ID, and valuesByChecksum its value.
 	valueWrites      []*history.Write

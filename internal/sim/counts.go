@@ -37,15 +37,18 @@ const (
 	Crashes
 	DiskLosses
 	SecondLosses
+	AvailabilityChecks
+	AcceptedLosses
 	Events
 	SimulatedMilliseconds
 	counterCount
 )
 
 var counterNames = [counterCount]string{
-	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recoveries", "purges", "resyncs",
+	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
-	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses", "events", "simulated ms",
+	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses",
+	"availability checks", "recoveries with data loss", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

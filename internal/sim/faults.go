@@ -73,7 +73,7 @@ type injector struct {
 
 func startFaults(c *cluster, load *workload) *injector {
 	f := &injector{cluster: c, load: load, mix: drawMix(c.random, faults), quietSince: -time.Hour}
-	if c.settings.faultDuration >= c.settings.node.Controller.DemoteAfter {
+	if c.settings.allowsVoterChanges() {
 		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
 	}
 	f.losses.controllerCount = len(c.ring.Controllers)

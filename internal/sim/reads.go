@@ -29,17 +29,15 @@ func getItemContent(item view.Item) history.Content {
 	return history.Content{Found: item.Found, Value: string(item.Value)}
 }
 
-func (cl *client) recordRead(observer string, item view.Item, start time.Duration) *history.Read {
+func (cl *client) recordRead(observer string, item view.Item, start time.Duration) {
 	c := cl.cluster
 	c.history.Reads = append(c.history.Reads, history.Read{
 		Observer: observer, Client: cl.address, Key: item.Key, Content: getItemContent(item), Version: item.Version,
-		Start: start, End: c.Now(), Lag: item.Lag,
+		Start: start, End: c.Now(), Lag: item.Lag, IsHealthy: c.counts[Faults] == 0 && start == c.Now(),
 	})
-	read := &c.history.Reads[len(c.history.Reads)-1]
 	if c.options.Log != nil {
-		c.logf("%s: %v", item.Key, read)
+		c.logf("%s: %v", item.Key, &c.history.Reads[len(c.history.Reads)-1])
 	}
-	return read
 }
 
 func (cl *client) sampleViews(key string) {

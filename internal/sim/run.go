@@ -34,7 +34,13 @@ func Run(seed uint64, options Options) Result {
 		c.advanceTime(c.settings.duration)
 		load.isStopped = true
 		faults.stop()
-		c.checkRecovery(faults.hasEnded)
+		switch choice := c.random.IntN(32); {
+		case choice < 4:
+			faults.checkAvailability()
+		case choice == 4 && c.settings.allowsVoterChanges():
+			faults.loseQuorum()
+		}
+		c.checkConvergence(faults.hasEnded)
 	})
 }
 

@@ -46,7 +46,7 @@ func runDirected(t *testing.T, nodeCount int, steps func(s *scenario)) {
 				for _, m := range c.machines {
 					c.startNode(m)
 				}
-				c.checkRecovery(func() bool { return true })
+				c.checkConvergence(func() bool { return true })
 			})
 			require.NoError(t, result.Err)
 		})

@@ -84,6 +84,9 @@ func drawSettings(seed uint64) settings {
 	s.drawNodeTuning(random)
 	s.drawScale(random, seed)
 	s.drawClientTuning(random)
+	if seed%1000 == 999 {
+		s.useProductionTimeouts()
+	}
 	return s
 }
 
@@ -109,6 +112,20 @@ func (s *settings) drawScale(random *rand.Rand, seed uint64) {
 	}
 	s.node.Controller.DemoteAfter = demoteAfter
 	s.node.Controller.ReplaceAfter = demoteAfter * pickElement[time.Duration](random, 2, 2, 6)
+}
+
+func (s *settings) allowsVoterChanges() bool { return s.faultDuration >= s.node.Controller.DemoteAfter }
+
+// useProductionTimeouts checks the limits of P5 and P6 against the real timers. Only
+// purges and replacements, which take longer than those limits, stay shortened.
+func (s *settings) useProductionTimeouts() {
+	const timeScale = 25
+	s.duration, s.faultInterval, s.operationInterval = timeScale*s.duration, timeScale*s.faultInterval, timeScale*s.operationInterval
+	s.faultDuration, s.world.DeadPeerTimeout = 3*time.Second, 0
+	s.node.Controller = controller.Config{DemoteAfter: 3 * time.Second, ReplaceAfter: 6 * time.Second}
+	s.node.Replica = replica.Config{ActivePullInterval: 20 * millisecond, RequestTimeout: time.Second, PurgeDelay: time.Second}
+	s.node.Feed, s.node.Storage.RetryDelay = feed.Config{}, 0
+	s.session, s.view, s.writer = session.Config{}, view.Config{}, writer.Config{RequestTimeout: 10 * time.Second}
 }
 
 func (s *settings) drawNodeTuning(random *rand.Rand) {

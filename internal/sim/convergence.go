@@ -10,9 +10,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-// checkRecovery runs once faults and calls have stopped. It waits for the cluster to
+// checkConvergence runs once faults and calls have stopped. It waits for the cluster to
 // converge, checks the history, and then checks that a new client can take every key.
-func (c *cluster) checkRecovery(haveFaultsEnded func() bool) {
+func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
 	start := c.Now()
 	c.waitUntil("operator commands", haveFaultsEnded)
 	c.waitUntilHealthy()
@@ -26,7 +26,7 @@ func (c *cluster) checkRecovery(haveFaultsEnded func() bool) {
 		c.recordFinalState()
 	}
 	// A broken promise is usually the cause of any other failure, so it goes first.
-	if err := c.history.Check(); err != nil {
+	if err := c.history.Check(); err != nil && !c.hasAcceptedLoss {
 		c.err = err
 	} else if problem != "" {
 		c.fail(fmt.Errorf("%w: %s", history.ErrNotConverged, problem))

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Some runs end with one of these steps. Each starts from whatever state the
+// random faults left, before the cluster has healed.
+
+// checkAvailability checks that every key can be written while one node or link stays broken.
+func (f *injector) checkAvailability() {
+	machines := f.listMachines((*machine).isRunning)
+	if f.losses.count > 0 || f.commandCount > 0 || len(machines) < len(f.listAddresses()) {
+		return
+	}
+	f.counts[AvailabilityChecks]++
+	f.counts[Faults]++
+	target := pickElement(f.random, machines...)
+	process, peers := target.process, f.listAddresses()
+	name := pickElement(f.random, "crash", "pause", "input", "output", "link", "disk")
+	f.logf("FAULT lasting %s of %s", name, target.address)
+	switch name {
+	case "crash":
+		f.stopNode(target, pickElement(f.random, killProcess, losePower))
+	case "pause":
+		process.Pause()
+	case "input":
+		for _, peer := range peers {
+			f.Block(peer, target.address)
+		}
+	case "output":
+		for _, peer := range peers {
+			f.Block(target.address, peer)
+		}
+	case "link":
+		f.Partition([]string{target.address}, []string{pickElement(f.random, peers...)})
+	case "disk":
+		target.disk.SetCapacity(1)
+	}
+	prober := f.startWriter("prober")
+	for _, key := range f.settings.keys {
+		// An open operation of another client may take the key back between the two writes.
+		for isSaved := false; !isSaved && f.err == nil; {
+			prober.submitWrite(history.Force, key, 0)
+			write := prober.submitWrite(history.Put, key, 0)
+			f.waitUntil(fmt.Sprintf("a write of key %q despite the %s fault of %s", key, name, target.address), func() bool { return prober.openCount == 0 })
+			isSaved = write.Outcome == history.Saved
+		}
+	}
+	f.logf("end of the lasting fault")
+	f.Heal()
+	process.Resume()
+	target.disk.SetCapacity(0)
+	f.startNode(target)
+}
+
+// loseQuorum wipes more disks than P2 covers, and recovers with --accept-data-loss.
+// The replicas and views must still converge, and take writes.
+func (f *injector) loseQuorum() {
+	machines := f.listMachines((*machine).isRunning)
+	if f.losses.count > 0 || f.commandCount > 0 || len(machines) != len(f.ring.Nodes) {
+		return
+	}
+	f.counts[AcceptedLosses]++
+	f.hasAcceptedLoss = true
+	f.random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
+	for _, target := range machines[:2+f.random.IntN(len(machines)-2)] {
+		f.replaceDisk(target, vfs.NewMemory())
+		f.startNode(target)
+	}
+	// An operator repeats the command if status still asks for it.
+	isHealthy := false
+	f.operator.awaitHealth(func() { isHealthy = true })
+	var runRecover func()
+	runRecover = func() {
+		if !isHealthy {
+			f.commandCount++
+			f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) {
+				f.commandCount--
+				f.After(8*f.settings.faultDuration, runRecover)
+			})
+		}
+	}
+	f.After(f.settings.faultDuration, runRecover)
+	f.waitUntil("a healthy status after recover", func() bool { return isHealthy })
+}
