@@ -35,6 +35,8 @@ const (
 	cellCompressed = 1 << 25
 	cellUnsettled  = 1 << 26
 	cellFree       = 1 << 27
+	// cellUnordered marks a cell that a bulk insert has not yet added to the ordered sets.
+	cellUnordered = 1 << 28
 )
 
 const (

@@ -148,11 +148,16 @@ func BenchmarkSaturatedWrites(b *testing.B) {
 // a pending record, a Sync and a saved mark. Run it with -benchtime=60000x. With
 // many keys the log grows into new files; with few it recycles and cleans.
 func BenchmarkCommitLatency(b *testing.B) {
+	variants := []struct {
+		name   string
+		config Config
+	}{{"default", Config{}}, {"no-prewrite", Config{DisablePrewrite: true}}, {"concurrent-commits", Config{MaxConcurrentCommits: 2}}}
 	for _, storeCount := range []int{1, 6} {
 		for _, keyCount := range []int{20_000, 100_000_000} {
-			for _, concurrency := range []int{1, 2, 4} {
-				b.Run(fmt.Sprintf("stores=%d/keys=%d/concurrency=%d", storeCount, keyCount, concurrency), func(b *testing.B) {
-					measureCommitLatency(b, storeCount, keyCount, Config{MaxConcurrentCommits: concurrency, LogRetentionBytes: 16 << 20})
+			for _, variant := range variants {
+				variant.config.LogRetentionBytes = 16 << 20
+				b.Run(fmt.Sprintf("stores=%d/keys=%d/%s", storeCount, keyCount, variant.name), func(b *testing.B) {
+					measureCommitLatency(b, storeCount, keyCount, variant.config)
 				})
 			}
 		}

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -143,15 +142,16 @@ func (s *Store) openFrame() {
 func (s *Store) newFrame() *frame {
 	created := &frame{}
 	write := func() error { return s.writeCommit(created) }
-	created.work = func() { created.err = s.directory.runUnlessStopped(write) }
+	// The result is passed in the frame, under the gate, so that Close may read it too.
+	created.work = func() { _ = s.directory.runUnlessStopped(write) }
 	created.done = func() { s.handleCommitDone(created) }
 	return created
 }
 
 func (s *Store) writeCommit(commit *frame) error {
-	err := s.directory.writeFrame(commit.header, commit.values, commit.operations, commit.segment.file.WriteDurableAt)
-	commit.isWritten = err == nil
-	return err
+	commit.err = s.directory.writeFrame(commit.header, commit.values, commit.operations, commit.segment.file.WriteDurableAt)
+	commit.isWritten = commit.err == nil
+	return commit.err
 }
 
 // closeFrame moves the open frame, if there is one, to the queue.
@@ -176,7 +176,8 @@ func (s *Store) rotateSegment() {
 	s.closeFrame()
 	w, sealed, operations := &s.log, s.log.active, s.log.operations
 	description := root{fileID: uint32(sealed.id), offset: w.offset, firstSequence: w.firstSequence, nextSequence: w.lastSequence + 1}
-	s.space.isPrewriteUseful = w.offset < int64(description.nextSequence-w.firstSequence)*maxLatencyBoundFrameBytes
+	s.space.isPrewriteUseful = !s.config.DisablePrewrite &&
+		w.offset < int64(description.nextSequence-w.firstSequence)*maxLatencyBoundFrameBytes
 	sealed.useCount++
 	s.runWhenDurable(func() { s.writeFooter(sealed, description, operations) })
 	s.activateSegment(sealed.id + segmentIDStep)
@@ -309,7 +310,7 @@ func (s *Store) writeQueuedFrames() error {
 	s.closeFrame()
 	for _, commit := range s.log.queue {
 		if !commit.isWritten {
-			if commit.err != nil && !errors.Is(commit.err, errStopped) && !vfs.IsNoSpace(commit.err) {
+			if commit.err != nil && !vfs.IsNoSpace(commit.err) {
 				return commit.err
 			}
 			if err := s.attachFileNow(commit.segment); err != nil {

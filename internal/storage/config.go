@@ -49,6 +49,8 @@ type Config struct {
 	SegmentBytes int64
 	// MaxConcurrentCommits bounds the group commits in flight. Default 1.
 	MaxConcurrentCommits int
+	// DisablePrewrite stops writing zeros to new segment files ahead of the log.
+	DisablePrewrite bool
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration
 	// RetryDelay separates attempts to get space on a full disk. Default 1 s.

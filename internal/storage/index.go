@@ -27,6 +27,10 @@ type index struct {
 	// droppedSlots has one element for each element of a slotState.dropped.
 	droppedSlots []ring.Slot
 
+	// isBulkInsert defers the ordering of new keys, which are listed in unordered.
+	isBulkInsert bool
+	unordered    []cellID
+
 	keyCount int
 	// encodedBytes estimates the size of all keys in a checkpoint.
 	encodedBytes int64
@@ -74,7 +78,7 @@ func (x *index) findKey(key string, handle *keyHandle) {
 }
 
 func (x *index) isDropped(id cellID) bool {
-	if len(x.droppedSlots) == 0 {
+	if len(x.droppedSlots) == 0 || x.cells.getCell(id).hasFlag(cellUnordered) {
 		return false
 	}
 	slot := x.slots.findSlot(x.cells.getCell(id).getSlot())
@@ -127,7 +131,7 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 		target.set32(cellOwner, x.owners.retainOwner(saved.Owner))
 		x.encodedBytes += int64(len(saved.Owner.Name) - len(handle.state.Saved.Owner.Name))
 	}
-	length := saved.ValueLength
+	length := saved.ValueLength | target.get32(cellLength)&cellUnordered
 	if saved.Deleted {
 		length |= cellDeleted
 	}
@@ -165,6 +169,9 @@ func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
 	if last := x.ordered.getLast(); last == 0 || string(x.cells.getCell(last).getKey()) < handle.key {
 		x.ordered.appendCell(id)
 		slot.keys.appendCell(id)
+	} else if x.isBulkInsert {
+		x.cells.getCell(id).set32(cellLength, cellUnordered)
+		x.unordered = append(x.unordered, id)
 	} else {
 		x.ordered.insertCell(&x.cells, handle.key, id)
 		slot.keys.insertCell(&x.cells, handle.key, id)
@@ -189,14 +196,18 @@ func (x *index) removeUnsettled(id cellID) {
 func (x *index) removeCell(id cellID, state *keyState) {
 	target := x.cells.getCell(id)
 	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
-	if slot.keys.removeCell(&x.cells, id) {
+	isVisible := true
+	if !target.hasFlag(cellUnordered) {
+		x.ordered.removeCell(&x.cells, id)
+		isVisible = slot.keys.removeCell(&x.cells, id)
+		for index := range slot.dropped {
+			slot.dropped[index].removeCell(&x.cells, id)
+		}
+	}
+	if isVisible {
 		slot.summary.addState(hash, &state.State, -1)
 		x.keyCount--
 	}
-	for index := range slot.dropped {
-		slot.dropped[index].removeCell(&x.cells, id)
-	}
-	x.ordered.removeCell(&x.cells, id)
 	if x.byHash[uint32(hash)] == id {
 		delete(x.byHash, uint32(hash))
 	} else {

@@ -169,14 +169,9 @@ func (s *Store) applyOperation(change *operation, source *segment) {
 		s.index.findKey(change.name, &handle)
 		s.index.slots.raiseFloor(handle.slot, change.number)
 		s.removeCell(handle.id)
-		s.checkpoints.replayCost += insertReplayCost
+		s.checkpoints.replayCost += removeReplayCost
 	case operationDropSpan:
-		for position := len(s.index.unsettled) - 1; position >= 0; position-- {
-			if id := s.index.unsettled[position].id; change.span.Contains(s.index.cells.getCell(id).getSlot()) {
-				s.removeCell(id)
-			}
-		}
-		s.index.hideSpan(change.span)
+		s.applyDropSpan(change.span)
 	case operationFloor:
 		s.index.slots.raiseFloor(change.span.First, change.number)
 	case operationPutMetadata:
@@ -190,6 +185,23 @@ func (s *Store) applyOperation(change *operation, source *segment) {
 			s.history.epochs = nil
 		}
 	}
+}
+
+// applyDropSpan hides the keys of span. It first removes those that cannot be hidden.
+func (s *Store) applyDropSpan(span ring.Span) {
+	x := &s.index
+	for position := len(x.unsettled) - 1; position >= 0; position-- {
+		if id := x.unsettled[position].id; span.Contains(x.cells.getCell(id).getSlot()) {
+			s.removeCell(id)
+		}
+	}
+	for _, id := range x.unordered {
+		if current := x.cells.getCell(id); current.hasFlag(cellUnordered) && span.Contains(current.getSlot()) {
+			s.removeCell(id)
+		}
+	}
+	x.hideSpan(span)
+	s.checkpoints.replayCost += dropSpanReplayCost
 }
 
 func (s *Store) applyState(handle *keyHandle, change *operation, source *segment) {

@@ -31,6 +31,7 @@ type logTail struct {
 func (s *Store) recoverState() error {
 	// Replay supersedes values, which must not start maintenance before the state is complete.
 	s.segments.isMaintenanceScheduled = true
+	s.index.isBulkInsert = true
 	r := recovery{store: s, scanner: frameScanner{directory: s.directory}}
 	for _, step := range []func() error{r.openFiles, r.loadCheckpoint, r.replayLog} {
 		if err := step(); err != nil {
@@ -38,7 +39,11 @@ func (s *Store) recoverState() error {
 		}
 	}
 	r.removeKeysWithoutFiles()
+	s.index.endBulkInsert()
 	r.resumeLog()
+	// On a full disk, the reserve may consist of empty segments that still have their old names.
+	s.space.isFull = s.space.freeBytes < s.config.SegmentBytes && len(s.space.pool) < reserveFileCount
+	s.recycleEmptySegments()
 	s.segments.isMaintenanceScheduled = false
 	s.commitOperation(&operation{kind: operationEpoch, number: s.config.Loop.Random().Uint64() | 1, extra: s.history.head})
 	return s.writeQueuedFrames()

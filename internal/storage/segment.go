@@ -133,6 +133,13 @@ func (s *Store) scheduleMaintenance() {
 // runMaintenance recycles empty segments and starts whatever background work is due.
 func (s *Store) runMaintenance() {
 	s.segments.isMaintenanceScheduled, s.segments.releasedBytes = false, 0
+	s.recycleEmptySegments()
+	s.manageSpace()
+	s.startCheckpointIfDue()
+	s.startCleaningIfDue()
+}
+
+func (s *Store) recycleEmptySegments() {
 	oldestRetained := s.getOldestRetainedSegment(s.log.active.id)
 	s.segments.list = slices.DeleteFunc(s.segments.list, func(candidate *segment) bool {
 		if candidate.id < oldestRetained {
@@ -149,7 +156,4 @@ func (s *Store) runMaintenance() {
 		s.recycleFile(candidate)
 		return true
 	})
-	s.manageSpace()
-	s.startCheckpointIfDue()
-	s.startCleaningIfDue()
 }
