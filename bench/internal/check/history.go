@@ -34,6 +34,8 @@ const (
 	NotApplied
 	// Unknown writes failed and may take effect.
 	Unknown
+	// Remote writes belong to another load process, which alone knows their outcome.
+	Remote
 )
 
 type outcome struct {
@@ -184,7 +186,10 @@ func (h *History) CheckFreshness(kind Kind, keyIndex int, observation Observatio
 		return
 	}
 	for number := h.GetNextWrite(keyIndex, observation.Number); number != 0 && h.Writes[number].At < savedBefore; number = h.Writes[number].Next {
-		if h.GetState(int(number)) != Saved {
+		if state := h.GetState(int(number)); state != Saved {
+			if state == Remote {
+				h.recordClaim(number, savedBefore)
+			}
 			continue
 		}
 		if issuedAt, savedAt := h.GetTimes(int(number)); issuedAt >= issuedFrom && savedAt < savedBefore {
@@ -209,11 +214,12 @@ func (h *History) reportKey(kind Kind, keyIndex int, format string, arguments ..
 }
 
 // CheckFinalValue checks a read made after convergence: it must reflect every
-// write saved before savedBefore, and every write that any reader has seen.
-func (h *History) CheckFinalValue(keyIndex int, item *target.Item, savedBefore time.Duration) {
+// write saved before savedBefore, and every write that any reader has seen. It
+// returns the number of the write that was read, or 0.
+func (h *History) CheckFinalValue(keyIndex int, item *target.Item, savedBefore time.Duration) int32 {
 	observation, isValid := h.ResolveItem(keyIndex, item, Observation{})
 	if !isValid || observation.isAmbiguous {
-		return
+		return 0
 	}
 	for number := h.GetNextWrite(keyIndex, observation.Number); number != 0; number = h.Writes[number].Next {
 		_, completedAt := h.GetTimes(int(number))
@@ -226,6 +232,7 @@ func (h *History) CheckFinalValue(keyIndex int, item *target.Item, savedBefore t
 			kind = RevivedKey
 		}
 		h.reportKey(kind, keyIndex, "final read returned write %d (found %t), expected write %d", observation.Number, item.Found, number)
-		return
+		break
 	}
+	return observation.Number
 }

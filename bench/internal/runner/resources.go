@@ -31,10 +31,7 @@ func (r *runner) sampleResources(ctx context.Context) (sample resources) {
 	for _, node := range r.servers.GetNodes() {
 		sample.servers = sample.servers.Add(node.GetUsage())
 	}
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		sample.clientCPUTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
+	sample.clientCPUTime = getProcessCPUTime()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	sample.collectionCount = memory.NumGC
@@ -162,4 +159,13 @@ func (e *errorCounts) add(operation string, err error) {
 	if e.counts[operation]++; e.counts[operation] == 1 {
 		e.firstErrors[operation] = err.Error()
 	}
+}
+
+// getProcessCPUTime returns the user and system time of this process, or 0 if it is unknown.
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
+		return 0
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -83,6 +83,8 @@ type runner struct {
 	violations   check.Violations
 	errors       errorCounts
 	pendingCount atomic.Int64
+	// share is nil unless other processes run some of the application nodes.
+	share *Share
 }
 
 // Run starts a cluster, runs the workload, checks the final state and stops the
@@ -208,6 +210,9 @@ func (r *runner) visitApplications(ctx context.Context, visit func(*application,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(16)
 	for _, node := range r.applications {
+		if !r.isLocal(node) {
+			continue
+		}
 		group.Go(func() error {
 			if err := visit(node, ctx); err != nil {
 				return fmt.Errorf("application node %d: %w", node.index, err)
@@ -231,6 +236,13 @@ func (r *runner) generateLoad(ctx context.Context) error {
 	r.Logger.Printf("running for %v at load factor %g", r.Workload.GetDuration(), r.LoadFactor)
 	r.clock.scheduleStart(200 * time.Millisecond)
 	group, groupContext := errgroup.WithContext(ctx)
+	r.startApplications(groupContext, group)
+	r.faults.start(groupContext, group)
+	r.startProfiles(groupContext, group)
+	return r.waitForLoad(ctx, groupContext, group)
+}
+
+func (r *runner) startApplications(groupContext context.Context, group *errgroup.Group) {
 	for _, class := range r.classes {
 		laneCount := class.countLanes(r.Workload.GetDuration())
 		for lane := range laneCount {
@@ -238,10 +250,14 @@ func (r *runner) generateLoad(ctx context.Context) error {
 		}
 	}
 	for _, node := range r.applications {
-		node.startReads(groupContext, group)
+		if r.isLocal(node) {
+			node.startReads(groupContext, group)
+		}
 	}
-	r.faults.start(groupContext, group)
-	r.startProfiles(groupContext, group)
+}
+
+// waitForLoad waits for the end of the run, for group and for the last writes.
+func (r *runner) waitForLoad(ctx, groupContext context.Context, group *errgroup.Group) error {
 	group.Go(func() error {
 		r.clock.sleepUntil(groupContext, r.Workload.GetDuration())
 		return nil

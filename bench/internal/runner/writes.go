@@ -54,7 +54,7 @@ func (r *runner) issueWrites(ctx context.Context, class *class, lane, laneCount 
 	var buffer []byte
 	for number := 1; number < len(class.Writes) && ctx.Err() == nil; number++ {
 		write := &class.Writes[number]
-		if int(write.KeyIndex)%laneCount != lane {
+		if int(write.KeyIndex)%laneCount != lane || !r.isLocalKey(class, int(write.KeyIndex)) {
 			continue
 		}
 		var value []byte
@@ -96,6 +96,9 @@ func (r *runner) writeInitialKeys(ctx context.Context) error {
 	for _, class := range r.classes {
 		for writerIndex := range class.Class.WriterCount {
 			_, node := r.findOwner(class, writerIndex)
+			if !r.isLocal(node) {
+				continue
+			}
 			writer := node.session.Load().writers[class.index][writerIndex]
 			group.Go(func() error {
 				var keyIndexes []int

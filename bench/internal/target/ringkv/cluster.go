@@ -52,6 +52,8 @@ type cluster struct {
 	credentialsDirectory string
 	httpClient           *http.Client
 	httpScheme           string
+	// attachedAddresses and attachedVoters are set by Attach, in place of Servers.
+	attachedAddresses, attachedVoters []string
 }
 
 // Start implements target.StartFunc.
@@ -124,6 +126,9 @@ func (c *cluster) startNode(node *server.Process, joinAddresses []string) error 
 
 // listAddresses omits the nodes that are stopped or paused.
 func (c *cluster) listAddresses() (addresses []string) {
+	if c.attachedAddresses != nil {
+		return c.attachedAddresses
+	}
 	for _, node := range c.Servers.GetNodes() {
 		if startCount, isRunning := node.GetState(); isRunning || startCount == 0 {
 			addresses = append(addresses, node.Addresses[0])
@@ -187,11 +192,11 @@ func (c *cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
 	}
 	findIndexes := func(addresses []string) (indexes []int) {
 		for _, address := range addresses {
-			indexes = append(indexes, c.Servers.FindNodeIndex(address))
+			indexes = append(indexes, c.findNodeIndex(address))
 		}
 		return indexes
 	}
-	placement := &target.Placement{ControllerLeader: c.Servers.FindNodeIndex(current.ControllerLeader)}
+	placement := &target.Placement{ControllerLeader: c.findNodeIndex(current.ControllerLeader)}
 	for _, span := range current.Ranges {
 		placement.Shards = append(placement.Shards, target.Shard{
 			Share:  float64(span.LastSlot-span.FirstSlot+1) / ring.SlotCount,

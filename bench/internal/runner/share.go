@@ -1,0 +1,272 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/coordinator"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+const (
+	// barrierTimeout bounds the wait for the slowest process.
+	barrierTimeout = 10 * time.Minute
+	// defaultStartDelay is the time from the last process's readiness to the start.
+	defaultStartDelay = 2 * time.Second
+	// remoteIssueLead is how long before its scheduled time another process's write counts as issued.
+	remoteIssueLead = 10 * time.Second
+)
+
+// Share describes one of the load processes of a run on many machines.
+type Share struct {
+	// The process runs the application nodes whose index modulo ProcessCount is ProcessIndex.
+	ProcessIndex, ProcessCount int
+	// CoordinatorAddress is that of a coordinator.Server for ProcessCount processes.
+	CoordinatorAddress string
+	// StartTime is read on the coordinator's clock. If it is zero, the run starts when all processes are ready.
+	StartTime time.Time
+	Cluster   target.Cluster
+}
+
+// isLocal reports whether this process runs node.
+func (r *runner) isLocal(node *application) bool {
+	return r.share == nil || node.index%r.share.ProcessCount == r.share.ProcessIndex
+}
+
+func (r *runner) isLocalKey(class *class, keyIndex int) bool {
+	_, node := r.findOwner(class, keyIndex)
+	return r.isLocal(node)
+}
+
+type shareRunner struct {
+	*runner
+	coordinator coordinator.Client
+	result      *ShareResult
+	placement   *target.Placement
+	// clockOffset is the coordinator's time minus the time since clock.origin, before the run.
+	clockOffset time.Duration
+}
+
+// RunShare runs one process's application nodes against a running cluster. It
+// starts no server and applies no fault. config.Workload must have no faults.
+func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, error) {
+	if share.ProcessIndex < 0 || share.ProcessIndex >= share.ProcessCount {
+		return nil, fmt.Errorf("process index is %d, expected 0 to %d", share.ProcessIndex, share.ProcessCount-1)
+	}
+	r := &shareRunner{
+		runner:      &runner{Config: config, clock: newClock(), cluster: share.Cluster, share: &share},
+		coordinator: coordinator.Client{Address: share.CoordinatorAddress, ProcessIndex: share.ProcessIndex},
+		result: &ShareResult{
+			Workload: config.Workload, LoadFactor: config.LoadFactor, ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount,
+		},
+	}
+	defer r.closeApplications()
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	for _, step := range []func(context.Context) error{r.loadShare, r.scheduleStart, r.generateShareLoad, r.checkShare} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	r.fillShareResult()
+	return r.result, nil
+}
+
+func (r *shareRunner) waitForAll(ctx context.Context, name string) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	r.Logger.Printf("%s after %.1f s", name, time.Since(r.clock.origin).Seconds())
+	return r.coordinator.WaitForAll(ctx, name)
+}
+
+func (r *shareRunner) loadShare(ctx context.Context) (err error) {
+	if r.placement, err = r.cluster.GetPlacement(ctx); err != nil {
+		return err
+	}
+	for _, phase := range []struct {
+		name     string
+		duration *time.Duration
+		run      func() error
+	}{
+		{"connected", &r.result.ConnectTime, func() error { return r.visitApplications(ctx, (*application).connect) }},
+		{"loaded", &r.result.InitialWriteTime, func() error { return r.writeInitialKeys(ctx) }},
+		{"watching", &r.result.InitialWatchTime, func() error { return r.visitApplications(ctx, (*application).watchWorkingSets) }},
+	} {
+		start := time.Now()
+		if err := phase.run(); err != nil {
+			return fmt.Errorf("before %q: %w", phase.name, err)
+		}
+		*phase.duration = time.Since(start)
+		if _, err := r.waitForAll(ctx, phase.name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *shareRunner) scheduleStart(ctx context.Context) (err error) {
+	runtime.GC()
+	if r.clockOffset, r.result.ClockError, err = r.coordinator.MeasureOffset(ctx, r.clock.origin); err != nil {
+		return err
+	}
+	readyAt, err := r.waitForAll(ctx, "ready")
+	if err != nil {
+		return err
+	}
+	r.result.StartTime = readyAt + defaultStartDelay
+	if !r.share.StartTime.IsZero() {
+		if r.result.StartTime = time.Duration(r.share.StartTime.UnixNano()); r.result.StartTime < readyAt {
+			return fmt.Errorf("the processes were ready %v after the start time", readyAt-r.result.StartTime)
+		}
+	}
+	r.clock.startOffset.Store(int64(r.result.StartTime - r.clockOffset))
+	r.Logger.Printf("running for %v from Unix time %.3f", r.Workload.GetDuration(), r.result.StartTime.Seconds())
+	return nil
+}
+
+func (r *shareRunner) generateShareLoad(ctx context.Context) error {
+	cpuTimeBefore := getProcessCPUTime()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, class := range r.classes {
+		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
+	}
+	r.startApplications(groupContext, group)
+	if err := r.waitForLoad(ctx, groupContext, group); err != nil {
+		return err
+	}
+	r.result.CPUTime = getProcessCPUTime() - cpuTimeBefore
+	if _, err := r.waitForAll(ctx, "finished"); err != nil {
+		return err
+	}
+	offset, maxError, err := r.coordinator.MeasureOffset(ctx, r.clock.origin)
+	r.result.ClockError = max(r.result.ClockError, maxError+(offset-r.clockOffset).Abs())
+	return err
+}
+
+func (r *shareRunner) recordRemoteIssues(ctx context.Context, class *class) error {
+	horizon := time.Duration(-1)
+	for number := 1; number < len(class.Writes); number++ {
+		write := &class.Writes[number]
+		if write.At > horizon {
+			if !r.clock.sleepUntil(ctx, write.At-remoteIssueLead) {
+				return ctx.Err()
+			}
+			horizon = write.At + 10*time.Millisecond
+		}
+		if !r.isLocalKey(class, int(write.KeyIndex)) {
+			class.RecordRemoteIssue(number)
+		}
+	}
+	return nil
+}
+
+// checkShare checks the final state of the keys that this process wrote or saw. Process 0 also compares the replicas.
+func (r *shareRunner) checkShare(ctx context.Context) error {
+	for _, class := range r.classes {
+		r.result.Evidences = append(r.result.Evidences, class.CollectEvidence())
+	}
+	if r.share.ProcessIndex == 0 {
+		r.result.ConvergenceTime = r.checkReplicas(ctx)
+	}
+	if _, err := r.waitForAll(ctx, "compared"); err != nil {
+		return err
+	}
+	if err := r.readShareKeys(ctx); err != nil {
+		r.violations.Report(check.UnreadableAfterRun, "%v", err)
+	}
+	for _, class := range r.classes {
+		class.CheckFailedWrites()
+	}
+	deadline := time.Now().Add(convergenceLimit)
+	for _, node := range r.applications {
+		for _, session := range node.sessions {
+			for _, subscriber := range session.subscribers {
+				for !subscriber.IsCaughtUp() && time.Now().Before(deadline) {
+					time.Sleep(50 * time.Millisecond)
+				}
+				subscriber.Finish()
+			}
+		}
+	}
+	_, err := r.waitForAll(ctx, "checked")
+	return err
+}
+
+// checkReplicas returns the time until the replicas were identical.
+func (r *shareRunner) checkReplicas(ctx context.Context) time.Duration {
+	start := time.Now()
+	convergenceContext, cancel := context.WithTimeout(ctx, convergenceLimit)
+	defer cancel()
+	err := r.waitForConvergence(convergenceContext)
+	duration := time.Since(start)
+	if err != nil {
+		r.violations.Report(check.ConvergenceTimeout, "after %v: %v", convergenceLimit, err)
+	} else if err := r.cluster.VerifyValues(ctx); err != nil {
+		r.violations.Report(check.ReplicaMismatch, "%v", err)
+	}
+	return duration
+}
+
+// listShareKeys returns the keys of class that this process owns, watches or has seen a write to.
+func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
+	isSubscribed := make([]bool, len(class.keys))
+	for _, node := range r.applications {
+		for _, session := range node.sessions {
+			for _, keyIndex := range session.subscribers[class.index].ListSubscribedKeys() {
+				isSubscribed[keyIndex] = true
+			}
+		}
+	}
+	for keyIndex := range class.keys {
+		if isSubscribed[keyIndex] || r.isLocalKey(class, keyIndex) || class.WasKeyObserved(keyIndex) {
+			keyIndexes = append(keyIndexes, keyIndex)
+		}
+	}
+	return keyIndexes
+}
+
+func (r *shareRunner) readShareKeys(ctx context.Context) error {
+	savedBefore := r.clock.getTime()
+	connectContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	client, err := r.cluster.Connect(connectContext, target.ClientConfig{OnChange: func(target.Item) {}})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(finalReadConcurrency)
+	for _, class := range r.classes {
+		for keyIndexes := range slices.Chunk(r.listShareKeys(class), finalReadBatchSize) {
+			group.Go(func() error { return checkShareKeys(ctx, client, class, keyIndexes, savedBefore) })
+		}
+	}
+	return group.Wait()
+}
+
+func checkShareKeys(ctx context.Context, client target.Client, class *class, keyIndexes []int, savedBefore time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, convergenceLimit)
+	defer cancel()
+	keys := make([]string, len(keyIndexes))
+	for index, keyIndex := range keyIndexes {
+		keys[index] = class.keys[keyIndex]
+	}
+	items, err := client.GetRemote(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	if len(items) != len(keys) {
+		return fmt.Errorf("a read of %d keys returned %d items", len(keys), len(items))
+	}
+	for index, keyIndex := range keyIndexes {
+		class.RecordFinalWrite(class.CheckFinalValue(keyIndex, &items[index], savedBefore))
+	}
+	return nil
+}
