@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -129,7 +130,9 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 	case <-client.closed:
 		return zero, ErrClosed
 	case <-ctx.Done():
-		client.loop.Post(func() { cancel() })
+		if client.loop.Call(func() { cancel() }); len(result) > 0 {
+			return value, <-result
+		}
 		return zero, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 }
@@ -202,7 +205,7 @@ func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 			}
 			item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
 			window = window[1:]
-			if errors.Is(err, ErrNotOwner) || err == nil && !item.Found {
+			if errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found {
 				continue
 			}
 			if !yield(item, err) || err != nil {
@@ -223,22 +226,40 @@ func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) 
 
 // Flush waits until every earlier write is complete. It returns the first error of an
 // asynchronous write that neither an earlier Flush nor [Future.Wait] has returned.
-// If ctx ends first, it returns ErrOutcomeUnknown and the writes go on.
+//
+// If ctx ends first, or has no deadline and none of the writes completes within
+// Config.Timeout, Flush returns ErrOutcomeUnknown and the writes go on.
 func (w *Writer) Flush(ctx context.Context) error {
-	ctx, cancel := w.client.applyTimeout(ctx)
-	defer cancel()
-	flushed := make(chan struct{})
-	w.client.loop.Post(func() { w.core.Flush(func() { close(flushed) }) })
-	select {
-	case <-flushed:
-	case <-w.client.closed:
-	case <-ctx.Done():
-		return fmt.Errorf("flush writer %q: %w", w.Name(), newContextError(ctx))
+	var (
+		countPending func() int
+		pendingCount int
+	)
+	flushed, loop := make(chan struct{}), w.client.loop
+	loop.Call(func() {
+		countPending = w.core.Flush(func() { close(flushed) })
+		pendingCount = countPending()
+	})
+	_, hasDeadline := ctx.Deadline()
+	ticker := time.NewTicker(w.client.config.Timeout)
+	defer ticker.Stop()
+	for pendingCount > 0 {
+		select {
+		case <-flushed:
+			pendingCount = 0
+		case <-ctx.Done():
+			return fmt.Errorf("flush writer %q: %w", w.Name(), newContextError(ctx))
+		case <-ticker.C:
+			previousCount := pendingCount
+			loop.Call(func() { pendingCount = countPending() })
+			if !hasDeadline && pendingCount == previousCount {
+				return fmt.Errorf("flush writer %q: %w: none of %d writes completed within %v", w.Name(), ErrOutcomeUnknown, pendingCount, w.client.config.Timeout)
+			}
+		}
 	}
 	return w.failures.takeError()
 }
 
-// Close refuses new writes, flushes for at most Config.Timeout, and fails the writes
+// Close refuses new writes, flushes as Flush does with no deadline, and fails the writes
 // that remain. It returns the error of the flush. The name keeps its keys.
 func (w *Writer) Close() error {
 	var err error

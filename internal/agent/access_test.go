@@ -1,6 +1,8 @@
 package agent_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,7 +12,10 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 func testPassword(t *testing.T, config agent.Config) {
@@ -53,4 +58,57 @@ func testUnixSocket(t *testing.T, config agent.Config) {
 func testPublicAddressIsRefused(t *testing.T, config agent.Config) {
 	config.ListenAddress = "0.0.0.0:0"
 	require.ErrorContains(t, agent.Run(t.Context(), config), "insecure")
+}
+
+func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
+	directory, foreignDirectory := t.TempDir(), t.TempDir()
+	for _, path := range []string{directory, foreignDirectory} {
+		_, err := security.GenerateCluster(path, security.ClusterOptions{})
+		require.NoError(t, err)
+	}
+	authority, err := security.LoadAuthority(filepath.Join(directory, security.AuthorityFileName))
+	require.NoError(t, err)
+	for name, identity := range map[string]security.Identity{
+		"agent.pem": {Name: "agent", Role: security.RoleWriter, WriterNames: []string{"agent", "zone-*"}, KeyPrefixes: []string{"player/", "guild/"}},
+		"zone.pem":  {Name: "zone", Role: security.RoleWriter, WriterNames: []string{"zone-1"}, KeyPrefixes: []string{"player/", "market/"}},
+	} {
+		require.NoError(t, authority.Issue(filepath.Join(directory, name), identity, security.IssueOptions{}))
+	}
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{CredentialsDirectory: directory}).GetAddresses()}
+	cluster.CredentialsFile = filepath.Join(foreignDirectory, "writer.pem")
+	require.ErrorIs(t, agent.Run(t.Context(), agent.Config{Client: cluster, ListenAddress: "127.0.0.1:0"}), ringkv.ErrDenied)
+	cluster.CredentialsFile = filepath.Join(directory, "agent.pem")
+	address := startAgent(t, agent.Config{Client: cluster, WriterName: "agent"})
+
+	roots := x509.NewCertPool()
+	rootPEM, err := os.ReadFile(filepath.Join(directory, security.AuthorityCertificateFileName))
+	require.NoError(t, err)
+	require.True(t, roots.AppendCertsFromPEM(rootPEM))
+	connectAs := func(path string) *redis.Client {
+		certificate, err := tls.LoadX509KeyPair(path, path)
+		require.NoError(t, err)
+		return connectRedis(t, redis.Options{Addr: address, TLSConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}})
+	}
+	for _, refused := range []*redis.Client{
+		connectRedis(t, redis.Options{Addr: address}),
+		connectRedis(t, redis.Options{Addr: address, TLSConfig: &tls.Config{RootCAs: roots}}),
+		connectAs(filepath.Join(foreignDirectory, "operator.pem")),
+	} {
+		require.Error(t, refused.Set(t.Context(), "guild/1", "refused", 0).Err())
+	}
+
+	zone, reader := connectAs(filepath.Join(directory, "zone.pem")), connectAs(filepath.Join(directory, "read-only.pem"))
+	requireDenied := func(client *redis.Client, command ...any) {
+		require.ErrorContains(t, client.Do(t.Context(), command...).Err(), "permission denied", command)
+	}
+	requireDenied(reader, "SET", "guild/1", "refused")
+	requireDenied(reader, "RKV.OPEN", "zone-1")
+	requireDenied(zone, "SET", "player/1", "under the agent's writer name")
+	requireDenied(zone, "RKV.OPEN", "zone-2")
+	requireReply(t, zone, "OK", "RKV.OPEN", "zone-1")
+	requireReply(t, zone, "OK", "SET", "player/1", "saved")
+	requireDenied(zone, "SET", "guild/1", "outside the client's prefixes")
+	requireDenied(zone, "SET", "market/1", "outside the agent's prefixes")
+	requireDenied(zone, "DEL", "player/1", "guild/1")
+	requireReply(t, reader, []any{"saved", nil, nil}, "MGET", "player/1", "guild/1", "market/1")
 }

@@ -116,13 +116,22 @@ func newNotOwnerError(newest record.Header) error {
 	}
 }
 
+// deniedError also matches ErrNotOwner, which says that the write was not applied.
+type deniedError struct{}
+
+func (deniedError) Error() string {
+	return "permission denied: the credential does not cover this writer name or key"
+}
+
+func (deniedError) Unwrap() []error { return []error{session.ErrDenied, ErrNotOwner} }
+
 // newStatusError describes a refusal by node id that no retry can fix.
 func newStatusError(id ring.NodeID, status wire.Status) error {
 	switch status {
 	case wire.StatusNotOwner:
 		return ErrNotOwner
 	case wire.StatusDenied:
-		return fmt.Errorf("%w: %w: the credential does not cover this writer name or key", ErrNotOwner, session.ErrDenied)
+		return deniedError{}
 	default:
 		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
 	}

@@ -38,7 +38,7 @@ type Writer struct {
 	// lastSequence numbers operations, rounds and batches.
 	lastSequence uint64
 	pendingCount int
-	flushes      []flush
+	flushes      []*flush
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 }
@@ -131,13 +131,15 @@ func (w *Writer) Cancel(operation *Operation, cause error) {
 }
 
 // Flush calls done, under the rules for a Handler, once every operation submitted
-// so far is complete.
-func (w *Writer) Flush(done func()) {
+// so far is complete. countPending returns the number of those that are not.
+func (w *Writer) Flush(done func()) (countPending func() int) {
+	started := &flush{sequence: w.lastSequence, pendingCount: w.pendingCount, done: done}
 	if w.pendingCount == 0 {
 		done()
-		return
+	} else {
+		w.flushes = append(w.flushes, started)
 	}
-	w.flushes = append(w.flushes, flush{sequence: w.lastSequence, pendingCount: w.pendingCount, done: done})
+	return func() int { return started.pendingCount }
 }
 
 // Close fails the incomplete operations and all later ones. The name keeps its keys.
@@ -225,9 +227,9 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		w.dispatcher.stats.FailedWrites++
 	}
 	operation.Handler.HandleResult(result)
-	for index := range w.flushes {
-		if operation.sequence <= w.flushes[index].sequence {
-			w.flushes[index].pendingCount--
+	for _, waiting := range w.flushes {
+		if operation.sequence <= waiting.sequence {
+			waiting.pendingCount--
 		}
 	}
 	for len(w.flushes) > 0 && w.flushes[0].pendingCount == 0 {
