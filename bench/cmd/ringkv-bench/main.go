@@ -135,7 +135,7 @@ func (b *benchmark) execute(ctx context.Context) (err error) {
 			return err
 		}
 		defer os.RemoveAll(directory)
-		if b.Target.Binary, err = ringkv.BuildBinary(ctx, directory); err != nil {
+		if b.Target.Binary, err = ringkv.BuildBinary(ctx, directory, b.Workload.HasAction(workload.ActionClockJump)); err != nil {
 			return err
 		}
 	}

@@ -57,6 +57,9 @@ func newFaultRunner(r *runner) (*faultRunner, error) {
 	}
 	f := &faultRunner{runner: r}
 	for index, description := range r.Workload.Faults {
+		if description.Action == workload.ActionClockJump && (r.Workload.TargetsApplication(index) || !r.servers.GetNodes()[0].CanShiftClock()) {
+			return nil, fmt.Errorf("%w: clock_jump applies only to the storage nodes of a ringkv binary that the benchmark builds", ErrUnsupported)
+		}
 		f.list = append(f.list, &fault{Fault: description, index: index, applied: make(chan struct{})})
 	}
 	return f, nil
@@ -197,6 +200,11 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	case workload.ActionPartition:
 		fromServers, fromClients := fault.IsolateFrom != workload.IsolateApplication, fault.IsolateFrom != workload.IsolateStorage
 		return f.firewall.IsolateNodes(ruleName, nodes, fromServers, fromClients)
+	case workload.ActionClockJump:
+		shiftClocks := func(seconds float64) error {
+			return visitNodes(func(node *server.Process) error { return node.ShiftClock(workload.ToDuration(seconds)) })
+		}
+		return func() error { return shiftClocks(-fault.OffsetSeconds) }, shiftClocks(fault.OffsetSeconds)
 	default:
 		return f.startHandoff(ctx, fault)
 	}

@@ -31,7 +31,12 @@ func (f *faultRunner) isHealthy(at time.Duration) bool {
 
 // stopsReplication reports whether the target of the fault can be part of no quorum.
 func (f *fault) stopsReplication() bool {
-	return f.Action != workload.ActionJoin && f.Action != workload.ActionLeave && f.IsolateFrom != workload.IsolateApplication
+	switch f.Action {
+	case workload.ActionJoin, workload.ActionLeave, workload.ActionClockJump:
+		return false
+	default:
+		return f.IsolateFrom != workload.IsolateApplication
+	}
 }
 
 // hasQuorum reports whether 2 of voters have no fault that stops replication and satisfies isInEffect.

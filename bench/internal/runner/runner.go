@@ -119,9 +119,6 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 func (r *runner) prepare() (err error) {
-	if r.Workload.HasAction(workload.ActionClockJump) {
-		return fmt.Errorf("%w: clock_jump: all processes of a Linux machine share one wall clock", ErrUnsupported)
-	}
 	if NeedsNamespace(r.Workload) {
 		if r.firewall, err = server.NewFirewall(); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnsupported, err)

@@ -38,7 +38,7 @@ var binaryPath string
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "ringkv-build-")
 	if err == nil {
-		binaryPath, err = ringkv.BuildBinary(context.Background(), directory)
+		binaryPath, err = ringkv.BuildBinary(context.Background(), directory, false)
 	}
 	if err != nil {
 		log.Fatal(err)

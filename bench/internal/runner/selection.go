@@ -106,7 +106,9 @@ func (f *faultRunner) listCandidates(fault *fault, random *rand.Rand) ([]int, er
 		key := f.Workload.FindHottestKey(f.schedules, workload.ToDuration(fault.AtSeconds))
 		return fault.findVoters(key), nil
 	case workload.TargetNeighbor:
-		shares := f.sumSharedKeys(f.list[fault.index-1].nodeIndexes)
+		previousIndexes := f.list[fault.index-1].nodeIndexes
+		candidates = slices.DeleteFunc(candidates, func(index int) bool { return slices.Contains(previousIndexes, index) })
+		shares := f.sumSharedKeys(previousIndexes)
 		slices.SortStableFunc(candidates, func(left, right int) int { return int(math.Round(1e9 * (shares[right] - shares[left]))) })
 	case workload.TargetControllerLeader:
 		if placement.ControllerLeader < 0 {

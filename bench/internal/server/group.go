@@ -81,6 +81,9 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 	if err := os.MkdirAll(process.Directory, 0o750); err != nil {
 		return nil, err
 	}
+	if err := process.ShiftClock(0); err != nil {
+		return nil, err
+	}
 	if hasVolume {
 		var err error
 		if process.volume, err = createVolume(process.Directory); err != nil {

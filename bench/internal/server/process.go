@@ -33,6 +33,7 @@ type Process struct {
 	// isExitExpected is true from Kill or ExpectExit until the next Start.
 	isExitExpected bool
 	startCount     int
+	clockOffset    time.Duration
 	crashes        []error
 	// finishedUsage sums the earlier runs of the process; currentUsage is the last sample of this one.
 	finishedUsage, currentUsage Usage
@@ -58,6 +59,7 @@ func (p *Process) Start() error {
 	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Dir, command.Env = p.Directory, append(os.Environ(), p.environment...)
+	command.Env = append(command.Env, clockVariable+"="+p.getClockPath())
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if p.groupID != 0 {

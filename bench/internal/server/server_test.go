@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,4 +131,35 @@ func TestFirewallSeparatesServersFromClients(t *testing.T) {
 		require.NoError(t, heal())
 	}
 	require.Equal(t, []bool{true, true, true}, listReachable())
+}
+
+func TestShiftClockMovesOnlyTheWallClock(t *testing.T) {
+	const program = `package main
+import "time"
+func main() {
+	start := time.Now()
+	println("started")
+	for time.Now().Unix()-start.Unix() < 3600 { time.Sleep(time.Millisecond) }
+	println(int(time.Since(start).Hours()), time.Now().Unix())
+}`
+	directory := t.TempDir()
+	goRoot, err := exec.Command("go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	overlayPath, err := WriteClockOverlay(strings.TrimSpace(string(goRoot)), directory)
+	require.NoError(t, err)
+	sourcePath, executablePath := filepath.Join(directory, "main.go"), filepath.Join(directory, "main")
+	require.NoError(t, os.WriteFile(sourcePath, []byte(program), 0o600))
+	require.NoError(t, runCommand("go", "build", "-overlay", overlayPath, "-o", executablePath, sourcePath))
+
+	node := startNode(t, GroupConfig{}, "exec "+executablePath)
+	require.False(t, node.CanShiftClock())
+	require.True(t, (&Process{Command: []string{executablePath}}).CanShiftClock())
+	require.Eventually(t, func() bool { return len(node.readLogEnd()) > 0 }, 10*time.Second, time.Millisecond)
+	require.NoError(t, node.ShiftClock(24*time.Hour))
+	<-node.exited
+	fields := strings.Fields(string(node.readLogEnd()))
+	require.Equal(t, []string{"started", "0"}, fields[:2])
+	wallSeconds, err := strconv.ParseInt(fields[2], 10, 64)
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(24*time.Hour), time.Unix(wallSeconds, 0), time.Minute)
 }

@@ -31,13 +31,24 @@ const (
 )
 
 // BuildBinary compiles the ringkv command of the enclosing repository into directory, and returns its path.
-func BuildBinary(ctx context.Context, directory string) (string, error) {
+// hasShiftableClock builds it with server.WriteClockOverlay.
+func BuildBinary(ctx context.Context, directory string, hasShiftableClock bool) (string, error) {
 	moduleDirectory, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", modulePath).Output()
 	if err != nil {
 		return "", fmt.Errorf("find module %s (run from the bench directory, or pass --binary): %w", modulePath, err)
 	}
 	path := filepath.Join(directory, "ringkv")
-	command := exec.CommandContext(ctx, "go", "build", "-o", path, "./cmd/ringkv")
+	var overlayPath string
+	if hasShiftableClock {
+		goRoot, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
+		if err != nil {
+			return "", fmt.Errorf("find GOROOT: %w", err)
+		}
+		if overlayPath, err = server.WriteClockOverlay(strings.TrimSpace(string(goRoot)), directory); err != nil {
+			return "", err
+		}
+	}
+	command := exec.CommandContext(ctx, "go", "build", "-overlay="+overlayPath, "-o", path, "./cmd/ringkv")
 	command.Dir, command.Env = strings.TrimSpace(string(moduleDirectory)), append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build ringkv: %w\n%s", err, output)
