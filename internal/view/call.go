@@ -98,7 +98,7 @@ func (c *call) sendAttempt() {
 		return c.onlyNode != 0 && id != c.onlyNode ||
 			slices.ContainsFunc(c.attempts, func(open *attempt) bool { return open.node == id })
 	})
-	if readyTime > r.loop.Now() {
+	if readyTime > now {
 		c.task.RunAt(min(readyTime, c.deadline))
 		return
 	}

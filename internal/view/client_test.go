@@ -27,9 +27,20 @@ type testClient struct {
 	reader  *Reader
 }
 
+// advancingLoop has a clock that, like a real one, advances within a callback.
+type advancingLoop struct {
+	*simnet.Process
+	lastTime time.Duration
+}
+
+func (l *advancingLoop) Now() time.Duration {
+	l.lastTime = max(l.lastTime+1, l.Process.Now())
+	return l.lastTime
+}
+
 func startClient(t testing.TB, cluster *feedtest.Cluster, address string, config Config) *testClient {
 	process := cluster.World.StartProcess(address)
-	config.Loop = process
+	config.Loop = &advancingLoop{Process: process}
 	config.Session = session.New(session.Config{Loop: process, Network: process, Addresses: cluster.GetAddresses()})
 	return &testClient{Cluster: cluster, t: t, process: process, reader: NewReader(config)}
 }

@@ -34,7 +34,7 @@ type Config struct {
 	// MinHedgeDelay (5 ms) is the least time before a read is also sent to another voter.
 	MinHedgeDelay time.Duration
 	// SilenceMargin (15 ms) is how late a source's heartbeat may be before views
-	// leave it. The margin widens for a while after each false alarm.
+	// leave it. The margin widens for a while after a batch that is late by over half of it.
 	SilenceMargin time.Duration
 	// AvoidDuration (1 s) is how long a voter that failed ranks below the others.
 	AvoidDuration time.Duration
@@ -209,7 +209,7 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 	if lost := r.findSource(id); lost != nil {
 		lost.isDisconnected = true
 		r.leaveSource(lost)
-		lost.isDisconnected, lost.silenceTime = false, 0
+		lost.isDisconnected, lost.wasSilent = false, false
 	}
 	for _, open := range listInOrder(r.attempts) {
 		if open.node == id && r.attempts[open.requestID] != nil {

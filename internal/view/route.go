@@ -230,7 +230,8 @@ func (r *Reader) markAnswered(target *route, id ring.NodeID, isStale bool) {
 }
 
 // selectVoter returns the best voter that isExcluded, which may be nil, allows,
-// and the time from which it may be asked. Among equals it keeps the source.
+// and the time from which it may be asked, which is zero unless it has just failed.
+// Among equals it keeps the source.
 func (r *Reader) selectVoter(target *route, isExcluded func(ring.NodeID) bool) (id ring.NodeID, readyTime time.Duration) {
 	now := r.loop.Now()
 	var best *voter
@@ -254,6 +255,6 @@ func (r *Reader) selectVoter(target *route, isExcluded func(ring.NodeID) bool) (
 	case bestPenalty >= penaltyFailed:
 		return best.id, best.failureTime + min(minRetryDelay<<min(target.failureCount/ring.ReplicaCount, 8), maxRetryDelay)
 	default:
-		return best.id, now
+		return best.id, 0
 	}
 }

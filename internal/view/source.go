@@ -17,7 +17,8 @@ const (
 	// the client was the one that stalled.
 	silenceConfirmationDelay = 2 * time.Millisecond
 	maxSilenceMargin         = 5 * time.Second
-	silenceMarginHalfLife    = 5 * time.Second
+	// minMarginHalfLife is the least time for which a widened silence margin holds.
+	minMarginHalfLife = time.Second
 )
 
 // source is a node that feeds streams, or has done so.
@@ -25,10 +26,11 @@ type source struct {
 	id         ring.NodeID
 	partitions []*partition
 	// deadline is when its next batch is due.
-	deadline  time.Duration
-	isOverdue bool
-	// silenceTime is when it was left for silence, until its next batch.
-	silenceTime    time.Duration
+	deadline time.Duration
+	// confirmationTime is when an overdue source is checked for the last time, or zero.
+	confirmationTime time.Duration
+	// wasSilent is set from when it is left for silence until its next batch.
+	wasSilent      bool
 	isDisconnected bool
 }
 
@@ -78,7 +80,7 @@ func (r *Reader) attachPartition(id ring.NodeID, p *partition) (attached *source
 		r.sources = append(r.sources, attached)
 	}
 	if len(attached.partitions) == 0 {
-		attached.deadline, attached.isOverdue = r.loop.Now()+openAllowance, false
+		attached.deadline, attached.confirmationTime = r.loop.Now()+openAllowance, 0
 		r.monitorTask.RunAt(attached.deadline + r.silenceMargin)
 	}
 	attached.partitions = append(attached.partitions, p)
@@ -123,11 +125,14 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 	if batch.NeedsPull {
 		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now})
 	}
-	if sender.silenceTime != 0 {
+	if sender.wasSilent {
 		r.stats.FalseAlarms++
-		r.silenceMargin, r.marginTime, sender.silenceTime = min(2*r.silenceMargin, maxSilenceMargin), now, 0
 	}
-	sender.deadline, sender.isOverdue = now+batch.NextBatchDelay, false
+	// A late batch widens the margin before a later one causes a needless reconcile.
+	if lateness := now - sender.deadline; lateness > r.silenceMargin/2 && (sender.wasSilent || len(sender.partitions) > 0) {
+		r.silenceMargin, r.marginTime = min(2*lateness, 2*r.silenceMargin, maxSilenceMargin), now
+	}
+	sender.deadline, sender.confirmationTime, sender.wasSilent = now+batch.NextBatchDelay, 0, false
 	r.monitorTask.RunAt(sender.deadline + r.silenceMargin)
 }
 
@@ -150,7 +155,7 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 // monitorSources leaves the sources that are silent, or worse than another voter.
 func (r *Reader) monitorSources() {
 	now := r.loop.Now()
-	if now-r.marginTime > silenceMarginHalfLife {
+	if now-r.marginTime > max(minMarginHalfLife, 8*r.silenceMargin) {
 		r.silenceMargin, r.marginTime = max(r.silenceMargin/2, r.config.SilenceMargin), now
 	}
 	for _, candidate := range r.sources {
@@ -172,16 +177,16 @@ func (r *Reader) monitorSources() {
 }
 
 func (r *Reader) checkSilence(candidate *source, now time.Duration) {
-	switch limit := candidate.deadline + r.silenceMargin; {
+	switch limit := max(candidate.deadline+r.silenceMargin, candidate.confirmationTime); {
 	case len(candidate.partitions) == 0:
 	case now < limit:
 		r.monitorTask.RunAt(limit)
-	case !candidate.isOverdue:
-		candidate.deadline, candidate.isOverdue = now+silenceConfirmationDelay-r.silenceMargin, true
-		r.monitorTask.RunAt(now + silenceConfirmationDelay)
+	case candidate.confirmationTime == 0:
+		candidate.confirmationTime = now + silenceConfirmationDelay
+		r.monitorTask.RunAt(candidate.confirmationTime)
 	default:
 		r.stats.SilentSources++
-		candidate.silenceTime = now
+		candidate.wasSilent = true
 		r.session.Probe(candidate.id)
 		r.leaveSource(candidate)
 	}
