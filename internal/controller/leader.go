@@ -226,6 +226,7 @@ func (l *leader) collectInputs() *placementInputs {
 	inputs := &placementInputs{
 		nodes: make(map[string]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
 		stalledEpochs: map[uint64]bool{}, maxCopiesPerNode: l.config.MaxCopiesPerNode,
+		isChangingMembership: l.isChangingMembership,
 	}
 	isRecovering := false
 	for _, queued := range l.commands {

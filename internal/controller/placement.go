@@ -34,6 +34,8 @@ type placementInputs struct {
 	// nodes is keyed by address, and includes the nodes that ask to join.
 	nodes    map[string]observation
 	replicas []replicaMember
+	// isChangingMembership means that replicas may lack one that is proposed and not yet applied.
+	isChangingMembership bool
 	// stalledEpochs marks the removals whose drain takes too long.
 	stalledEpochs    map[uint64]bool
 	commands         []wire.Command
@@ -328,6 +330,9 @@ func (d *draft) replaceNodes(ids []ring.NodeID) {
 
 // removeLeftNodes removes the leaving nodes that no range and no replica needs.
 func (d *draft) removeLeftNodes() {
+	if d.inputs.isChangingMembership {
+		return
+	}
 	d.Ring.Nodes = slices.DeleteFunc(d.Ring.Nodes, func(node ring.Node) bool {
 		return d.Members[node.ID].IsLeaving && countInvolvedSlots(d.Ring, node.ID) == 0 &&
 			!slices.ContainsFunc(d.inputs.replicas, func(replica replicaMember) bool { return replica.Node == node.ID })
