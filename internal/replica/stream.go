@@ -219,7 +219,8 @@ func (r *Replica) StartRepair(span ring.Span) {
 func (r *Replica) startDueComparisons(now time.Duration) {
 	for _, state := range r.ranges {
 		if now >= state.nextComparison {
-			state.nextComparison = now + r.config.ComparisonInterval
+			// In fixed phases, the voters could keep restoring each other's purged tombstones.
+			state.nextComparison = now + r.drawDuration(r.config.ComparisonInterval/2, r.config.ComparisonInterval*3/2)
 			r.StartRepair(state.Span)
 		}
 	}
