@@ -229,8 +229,7 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case errors.Is(err, syscall.EIO), vfs.IsNoSpace(err) && !m.isRunning():
-		// A start needs one commit, for which a full disk may have no reserve left.
+	case errors.Is(err, syscall.EIO):
 		c.After(c.settings.faultDuration/2, func() { c.startNode(m) })
 	default:
 		c.fail(fmt.Errorf("node %s stopped: %w", m.address, err))
