@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -194,4 +197,39 @@ func TestVerifyFindsAndRepairsCorruptValue(t *testing.T) {
 	require.Contains(t, verification.stdout.String(), cluster.addresses[1]+` has 1 corrupt values, for example of the keys ["damaged"]`)
 	waitUntil(t, "the value is repaired", func() bool { return cluster.run("verify").waitForExit() == 0 })
 	require.True(t, string(value) == cluster.run("get", "--raw", "damaged").requireSuccess(), "the value changed")
+}
+
+func TestEveryNodeKilledTwiceLosesNoSavedWrite(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 4, "")
+	writer := cluster.openWriter("zone")
+	var savedKeys sync.Map
+	var savedCount atomic.Int64
+	for round := range int64(2) {
+		firstCount := savedCount.Load()
+		for index := 0; savedCount.Load() < firstCount+500; index++ {
+			key := fmt.Sprintf("%d/%d", round, index)
+			writer.PutAsync(key, []byte(key)).OnDone(func(_ ringkv.Version, err error) {
+				if err == nil {
+					savedKeys.Store(key, true)
+					savedCount.Add(1)
+				}
+			})
+			require.Less(t, index, 100_000, "too few writes were saved")
+			time.Sleep(100 * time.Microsecond)
+		}
+		for _, node := range cluster.nodes {
+			node.sendSignal(syscall.SIGKILL)
+		}
+		for _, node := range cluster.nodes {
+			node.waitForExit()
+			cluster.startNode(node)
+		}
+		cluster.requireConvergence()
+	}
+	require.NoError(t, writer.Close())
+	contents := cluster.readAll()
+	for key := range savedKeys.Range {
+		require.Equal(t, key, contents[key.(string)][1])
+	}
 }
