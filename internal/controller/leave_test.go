@@ -1,0 +1,21 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+func TestLeavingNodeStaysWhileReplicaChangeIsInFlight(t *testing.T) {
+	current := newInitialPlacement(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}})
+	leaving := ring.Node{ID: 4, Address: "d", DiskID: 4, State: ring.NodeLeaving}
+	current.Ring.Nodes = append(current.Ring.Nodes, leaving)
+	current.Members = map[ring.NodeID]member{leaving.ID: {IsLeaving: true}}
+
+	change, _ := decidePlacement(current, &placementInputs{isChangingMembership: true})
+	require.Nil(t, change)
+	change, _ = decidePlacement(current, &placementInputs{})
+	require.Equal(t, []ring.NodeID{leaving.ID}, change.Delta.RemovedNodes)
+}
