@@ -87,7 +87,7 @@ func (p *partition) storeEntry(key string, replacement, previous *entry, index i
 // revealEntry makes readable a hidden overlay that is no older than the source's record.
 func (p *partition) revealEntry(found *entry, index int) {
 	if !found.isVisible() {
-		key := found.getKey()
+		key := strings.Clone(found.getKey())
 		p.view.replaceEntry(index, newEntry(key, found.version, found.getOwner(), found.getValue(), found.flags&^entryHidden))
 		p.view.announceChange(key)
 	}

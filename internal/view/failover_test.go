@@ -10,8 +10,11 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/feed/feedtest"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 func TestViewLeavesAFailedSource(t *testing.T) {
@@ -152,4 +155,45 @@ func TestSlowNetworkWidensTheSilenceMargin(t *testing.T) {
 	c.Put("key", []byte("value"))
 	require.Equal(t, "value", readValue(c.startView("key"), "key"))
 	require.NotZero(t, c.reader.GetStats().FalseAlarms)
+}
+
+func TestReadFailsRatherThanGoBackAfterASplit(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.Put("key", []byte("old"))
+	c.World.RunFor(10 * time.Millisecond)
+	source := c.findSourceNode("key")
+	for _, other := range c.Nodes {
+		other.IsIsolated = other != source
+	}
+	c.Put("key", []byte("new"))
+	require.Equal(t, "new", string(c.getItem("key").Value))
+
+	source.Process.Kill()
+	c.Repartition(7, 0)
+	_, err := c.getItems("key")
+	require.ErrorIs(t, err, session.ErrUnavailable)
+}
+
+// A prefix can make a key readable while the key's own request waits for its barrier.
+// An absence is then not yet conclusive, so the watermark must wait too.
+func TestIgnoredAbsenceHoldsBackTheWatermark(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	c.getItem("key")
+	v := c.reader.NewView(Options{})
+	v.WatchPrefix("k", func(error) {})
+	v.sendRequests()
+	p := v.findPartition("key")
+	listingID := p.requests[len(p.requests)-1].RequestID
+	v.Watch([]string{"key"}, func(error) {})
+	v.sendRequests()
+
+	oldWatermark := c.process.Now() - time.Minute
+	update := wire.StreamUpdate{StartedRequest: listingID, CompletedRequest: listingID, Watermark: oldWatermark}
+	update.Records = []record.Record{c.Put("key", []byte("value"))}
+	require.NoError(t, p.handleUpdate(&update))
+	update.Records, update.Watermark = []record.Record{{Key: "key"}}, c.process.Now()
+	require.NoError(t, p.handleUpdate(&update))
+	item, _ := v.Get("key")
+	require.True(t, item.Found)
+	require.GreaterOrEqual(t, item.Lag, time.Minute)
 }

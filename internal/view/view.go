@@ -137,7 +137,8 @@ func (v *View) listKeys(isIncluded func(*entry) bool) []string {
 	var keys []string
 	for _, current := range v.table.Load().listEntries() {
 		if current.isVisible() && isIncluded(current) {
-			keys = append(keys, current.getKey())
+			// A key that the caller retains must not keep an old value in memory.
+			keys = append(keys, strings.Clone(current.getKey()))
 		}
 	}
 	slices.Sort(keys)
