@@ -171,7 +171,10 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 		d.hedging.addSample(d.loop.Now() - answered.sentAt)
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
-		q.handlePrepared(answered.origin.id, prepareReply)
+		if q.handlePrepared(prepareReply) {
+			q.retry(answered.origin, wire.StatusUnknown)
+			return
+		}
 	default:
 		q.handleRefusal(answered, status)
 		return

@@ -10,6 +10,10 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// maxAbsenceCount bounds the repetitions of phase 1 that find no record of an uncertain
+// write. With the default backoff they take over a second, which outlasts a recovery.
+const maxAbsenceCount = 20
+
 func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 	prepare := &wire.Prepare{
 		RequestID:   requestID,
@@ -27,24 +31,24 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 }
 
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
-func (q *keyQueue) handlePrepared(source ring.NodeID, reply *wire.PrepareReply) {
+// It reports true if phase 1 must be repeated instead.
+func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	newest := reply.Newest
 	if q.writer.identity.IsFencedBy(newest.Owner) {
 		q.writer.markFenced()
-		return
+		return false
 	}
 	if reply.Status != wire.StatusOK || !q.canWriteOver(reply) {
-		if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < ring.ReplicaCount {
-			// The record may be pending at a voter that was not in this quorum.
+		if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < maxAbsenceCount {
+			// The record may be in flight to, or pending at, a voter that was not in this quorum.
 			q.absenceCount++
-			q.addRefuser(source)
 			q.startRound()
-			return
+			return true
 		}
 		// An uncertain write may have made the writer an owner that has now lost the key.
 		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
 		q.failBatch(newNotOwnerError(newest))
-		return
+		return false
 	}
 	if q.uncertainCount == 0 {
 		q.key.isLive = newest.IsLive()
@@ -53,7 +57,7 @@ func (q *keyQueue) handlePrepared(source ring.NodeID, reply *wire.PrepareReply) 
 	if q.head.Kind.isAcquisition() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
 			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
-			return
+			return false
 		}
 		q.setRecord(reply.Value, !newest.IsLive(), newest.Compressed)
 	}
@@ -61,6 +65,7 @@ func (q *keyQueue) handlePrepared(source ring.NodeID, reply *wire.PrepareReply) 
 		q.assignVersion()
 	}
 	q.startRound()
+	return false
 }
 
 // canWriteOver reports whether the leading operations may replace the newest record of reply.

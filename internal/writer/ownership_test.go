@@ -197,3 +197,15 @@ func TestListKeysUnitesAQuorumOfOneRangeEpoch(t *testing.T) {
 	c.runUntil(func() bool { return keys != nil })
 	require.Equal(t, []string{"a", "b", "c"}, keys)
 }
+
+func TestCreateWaitsForItsRecordPendingOutsideTheQuorum(t *testing.T) {
+	c, w := startWriter(t)
+	// Hedged prepares have used up generations, so the key's absence proves nothing.
+	c.loseNextReply(false, func() { c.getRegister("k").promise += 5 })
+	put := c.submit(w, "put k a")
+	c.world.RunFor(300 * time.Millisecond)
+	require.False(t, put.isDone, "the put ended with %v before a recovery could save its record", put.Err)
+	c.overwrite("k", "a", c.writes[0].Owner)
+	c.waitFor(put)
+	require.NoError(t, put.Err)
+}
