@@ -20,6 +20,15 @@ const (
 // pullInterval is the longest time for which one reading of a client's clock is used.
 const pullInterval = time.Second
 
+// heartbeatSpacing limits a node to 4,000 heartbeats per second after changes, however
+// many clients it has. journal/scale.md has the measurements.
+const heartbeatSpacing = 250 * time.Microsecond
+
+// getMinHeartbeat returns the silence allowed after a change.
+func (f *Feed) getMinHeartbeat() time.Duration {
+	return min(max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatSpacing), f.config.MaxHeartbeat)
+}
+
 // diskRead is a set of records whose values are being read for a stream.
 type diskRead struct {
 	// load is the load that needs the records, or nil if they are changes.
@@ -202,7 +211,7 @@ func (f *Feed) addUpdate(s *stream, records []record.Record) {
 	}
 	if len(records) > 0 {
 		f.stats.SentRecords += uint64(len(records))
-		c.heartbeatInterval = f.config.MinHeartbeat
+		c.heartbeatInterval = f.getMinHeartbeat()
 	}
 	f.batch.Updates = append(f.batch.Updates, wire.StreamUpdate{
 		StreamID: s.id, StartedRequest: s.startedRequest, CompletedRequest: s.completedRequest,

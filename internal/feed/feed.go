@@ -55,8 +55,9 @@ type Config struct {
 	ReplayLength int
 	// SliceKeys (256) limits the keys handled before the loop gets control back.
 	SliceKeys int
-	// MinHeartbeat (10 ms) is the silence allowed after a change. It doubles with
-	// each heartbeat, up to MaxHeartbeat (200 ms).
+	// MinHeartbeat (10 ms) is the silence allowed after a change, on a node with up to
+	// 40 clients. It grows with more clients and doubles with each heartbeat,
+	// up to MaxHeartbeat (200 ms).
 	MinHeartbeat, MaxHeartbeat time.Duration
 	// StaleAfter (600 ms) is the lag past which clients are told to prefer another voter.
 	StaleAfter time.Duration

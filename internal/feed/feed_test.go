@@ -190,3 +190,16 @@ func TestIdleHeartbeatsBackOff(t *testing.T) {
 	c.send()
 	require.Equal(t, 0, c.GetStats().Streams+c.GetStats().Subscriptions)
 }
+
+func TestHeartbeatIntervalGrowsWithTheClientCount(t *testing.T) {
+	cluster := startCluster(feed.Config{})
+	expectedIntervals := map[int]time.Duration{40: 10 * time.Millisecond, 400: 100 * time.Millisecond, 1000: 200 * time.Millisecond}
+	for clientCount := 1; clientCount <= 1000; clientCount++ {
+		c := connect(cluster, fmt.Sprintf("client%d", clientCount))
+		c.connection.Send(&wire.OpenStream{StreamID: 1, Span: wholeRing})
+		require.True(t, cluster.World.RunUntil(time.Second, func() bool { return c.lastBatch != nil }))
+		if expected, isListed := expectedIntervals[clientCount]; isListed {
+			require.Equal(t, expected, c.lastBatch.NextBatchDelay, "with %d clients", clientCount)
+		}
+	}
+}

@@ -133,7 +133,7 @@ func (f *Feed) openStream(connection eventloop.Connection, request *wire.OpenStr
 	if len(owner.streams) > maxStreamsPerClient {
 		f.failStream(opened, wire.StatusOverloaded)
 	} else if f.refreshBarrier(opened) {
-		owner.heartbeatInterval = f.config.MinHeartbeat
+		owner.heartbeatInterval = f.getMinHeartbeat()
 		f.addUpdate(opened, nil)
 		f.sendBatch(owner)
 	}
