@@ -42,6 +42,9 @@ const (
 )
 
 type driver struct {
+	// expectsFaults adds two protections that cost CPU. Message IDs discard a write that a
+	// returning server forwards after its retry, and reads go to the leader, not to any replica.
+	expectsFaults bool
 	// monitors has a connection to each storage node.
 	monitors []jetstream.JetStream
 }
@@ -79,7 +82,7 @@ func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 			}
 		}
 	}
-	d := &driver{}
+	d := &driver{expectsFaults: len(config.Workload.Faults) > 0}
 	if err := d.createBuckets(ctx, nodes, tuning.ShardsPerGroup); err != nil {
 		d.Close()
 		return nil, err
@@ -108,13 +111,26 @@ func (d *driver) createBuckets(ctx context.Context, nodes []*server.Process, buc
 		if err := target.RetryUntilSuccess(ctx, 50*time.Millisecond, func() error {
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
-			_, err := d.monitors[shard/bucketsPerGroup*sharded.ReplicaCount].CreateKeyValue(ctx, bucket)
-			return err
+			return d.createBucket(ctx, d.monitors[shard/bucketsPerGroup*sharded.ReplicaCount], bucket)
 		}); err != nil {
 			return fmt.Errorf("create bucket %s: %w", bucket.Bucket, err)
 		}
 	}
 	return nil
+}
+
+func (d *driver) createBucket(ctx context.Context, client jetstream.JetStream, bucket jetstream.KeyValueConfig) error {
+	if _, err := client.CreateOrUpdateKeyValue(ctx, bucket); err != nil || !d.expectsFaults {
+		return err
+	}
+	stream, err := client.Stream(ctx, "KV_"+bucket.Bucket)
+	if err != nil {
+		return err
+	}
+	configuration := stream.CachedInfo().Config
+	configuration.AllowDirect = false
+	_, err = client.UpdateStream(ctx, configuration)
+	return err
 }
 
 func (d *driver) getReplication(ctx context.Context, shard int, node *server.Process) (*jetstream.ClusterInfo, error) {

@@ -15,11 +15,13 @@ import (
 
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/sharded"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
 )
 
 const (
-	// acknowledgementTimeout bounds the wait for a write that a leader dropped without a reply.
-	acknowledgementTimeout = 5 * time.Second
+	// acknowledgementTimeout bounds the wait for a write that a failing leader dropped
+	// without a reply. It applies only with message IDs, which make a retry safe.
+	acknowledgementTimeout = time.Second
 	changeQueueLength      = 1 << 15
 	readConcurrency        = 32
 	// replicaCatchUpTime is how long a watcher outlives its snapshot, which a lagging replica may have served.
@@ -64,8 +66,9 @@ func (c *connection) Close() { go c.Conn.Close() }
 
 type writer struct {
 	*connection
-	inbox   string
-	replies chan *nats.Msg
+	setsMessageID bool
+	inbox         string
+	replies       chan *nats.Msg
 }
 
 func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, _ target.WriterConfig) (sharded.BatchWriter, error) {
@@ -73,7 +76,7 @@ func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, _ targ
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{dialed, nats.NewInbox(), make(chan *nats.Msg, sharded.MaxBatchCount)}
+	w := &writer{dialed, d.expectsFaults, nats.NewInbox(), make(chan *nats.Msg, sharded.MaxBatchCount)}
 	if _, err := w.ChanSubscribe(w.inbox, w.replies); err != nil {
 		w.Close()
 		return nil, err
@@ -83,16 +86,22 @@ func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, _ targ
 
 func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
 	for _, entry := range entries {
-		message := &nats.Msg{Subject: formatStorePrefix(w.shard) + formatSubject(entry.Key), Reply: w.inbox, Data: entry.Value}
+		message := &nats.Msg{Subject: formatStorePrefix(w.shard) + formatSubject(entry.Key), Reply: w.inbox, Data: entry.Value, Header: nats.Header{}}
 		if entry.Value == nil {
-			message.Header = nats.Header{"KV-Operation": {"DEL"}}
+			message.Header.Set("KV-Operation", "DEL")
+		}
+		if w.setsMessageID {
+			message.Header.Set(nats.MsgIdHdr, fmt.Sprintf("%s@%x", entry.Key, entry.Value[:min(len(entry.Value), workload.ValueHeaderBytes)]))
 		}
 		if err := w.PublishMsg(message); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
-	defer cancel()
+	if w.setsMessageID {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, acknowledgementTimeout)
+		defer cancel()
+	}
 	for range entries {
 		select {
 		case reply := <-w.replies:
@@ -110,9 +119,8 @@ func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
 
 type reader struct {
 	*connection
-	apply  func(sharded.Entry)
-	client jetstream.JetStream
-	// stream serves direct gets, which the connected server answers itself if it is a replica.
+	apply   func(sharded.Entry)
+	client  jetstream.JetStream
 	stream  jetstream.Stream
 	changes chan *nats.Msg
 
