@@ -69,8 +69,13 @@ func (c *connection) authenticate(username, password string) error {
 	if expected := c.server.passwordHash; username != "default" || expected != nil && subtle.ConstantTimeCompare(hash[:], expected) != 1 {
 		return errWrongPassword
 	}
-	c.isAuthenticated.Store(true)
+	c.markAuthenticated()
 	return nil
+}
+
+func (c *connection) markAuthenticated() {
+	c.isAuthenticated = true
+	c.input.raiseLimit()
 }
 
 func (c *connection) checkWriterName(name string) error {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// entryOverheadBytes approximates the memory of a cacheEntry, which counts toward the limit.
-	entryOverheadBytes = 160
+	entryOverheadBytes = 200
 	// estimatedItemBytes is what a key that is being loaded counts toward maxPendingBytes.
 	estimatedItemBytes = 64 << 10
 	// evictionBatchDivisor makes one step of eviction take 1/64 of the entries.
@@ -32,8 +32,11 @@ type cache struct {
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
 	evictionMutex sync.Mutex
 
-	mutex          sync.RWMutex
-	keys, prefixes map[string]*cacheEntry
+	// keys maps a key to its *cacheEntry. Reads take no lock; changes hold mutex.
+	keys sync.Map
+
+	mutex    sync.Mutex
+	prefixes map[string]*cacheEntry
 	// clock holds the entries that may be evicted, next candidate first.
 	clock list.List
 }
@@ -51,20 +54,18 @@ type cacheEntry struct {
 }
 
 func newCache(client *ringkv.Client, view *ringkv.View, maxBytes int64) *cache {
-	return &cache{client: client, view: view, targetBytes: maxBytes - maxBytes/8, keys: map[string]*cacheEntry{}, prefixes: map[string]*cacheEntry{}}
+	return &cache{client: client, view: view, targetBytes: maxBytes - maxBytes/8, prefixes: map[string]*cacheEntry{}}
 }
 
 // getCachedItems appends the item of each key to items, and reports false at the first miss.
 func (c *cache) getCachedItems(items []ringkv.Item, keys []string) ([]ringkv.Item, bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
 	for _, key := range keys {
 		item, isWatched := c.view.Get(key)
 		if !isWatched {
 			return items, false
 		}
-		if entry := c.keys[key]; entry != nil && !entry.isUsed.Load() {
-			entry.isUsed.Store(true)
+		if entry, isCached := c.keys.Load(key); isCached && !entry.(*cacheEntry).isUsed.Load() {
+			entry.(*cacheEntry).isUsed.Store(true)
 		}
 		items = append(items, item)
 	}
@@ -99,15 +100,17 @@ func (c *cache) addKeys(keys []string) {
 	var duplicates []string
 	c.mutex.Lock()
 	for _, key := range keys {
-		if c.keys[key] != nil {
-			duplicates = append(duplicates, key)
-			continue
-		}
 		entry := &cacheEntry{name: key}
-		entry.element, c.keys[key] = c.clock.PushBack(entry), entry
+		if _, isDuplicate := c.keys.LoadOrStore(key, entry); isDuplicate {
+			duplicates = append(duplicates, key)
+		} else {
+			entry.element = c.clock.PushBack(entry)
+		}
 	}
 	c.mutex.Unlock()
-	c.view.Unwatch(duplicates...)
+	if len(duplicates) > 0 {
+		c.view.Unwatch(duplicates...)
+	}
 }
 
 // holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
@@ -179,9 +182,12 @@ func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
 	if c.view.GetBytes()+int64(c.clock.Len())*entryOverheadBytes <= targetBytes {
 		return nil, nil
 	}
-	for batchSize := 1 + c.clock.Len()/evictionBatchDivisor; c.clock.Len() > 0 && len(keys)+len(prefixes) < batchSize; {
+	// Concurrent reads could keep every entry marked, so at most one pass spares any.
+	batchSize, remainingSpares := 1+c.clock.Len()/evictionBatchDivisor, c.clock.Len()
+	for c.clock.Len() > 0 && len(keys)+len(prefixes) < batchSize {
 		entry := c.clock.Front().Value.(*cacheEntry)
-		if entry.isUsed.Swap(false) {
+		if entry.isUsed.Swap(false) && remainingSpares > 0 {
+			remainingSpares--
 			c.clock.MoveToBack(entry.element)
 			continue
 		}
@@ -190,7 +196,7 @@ func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
 			delete(c.prefixes, entry.name)
 			prefixes = append(prefixes, entry.name)
 		} else {
-			delete(c.keys, entry.name)
+			c.keys.Delete(entry.name)
 			keys = append(keys, entry.name)
 		}
 	}

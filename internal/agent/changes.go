@@ -147,7 +147,7 @@ func (c *connection) runWatch(arguments [][]byte) error {
 		if len(target.prefixes) == maxPrefixes {
 			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
 		}
-		c.flushOutput()
+		c.prepareToBlock()
 		ctx, cancel := c.newCallContext()
 		defer cancel()
 		if err := c.server.cache.holdPrefix(ctx, prefix); err != nil {

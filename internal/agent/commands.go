@@ -80,7 +80,7 @@ func (c *connection) dispatchCommand(next request) error {
 	name, arguments := convertToUpper(next.arguments[0]), next.arguments[1:]
 	found, isKnown := commands[string(name)]
 	switch {
-	case found.flags&flagPublic == 0 && !c.isAuthenticated.Load():
+	case found.flags&flagPublic == 0 && !c.isAuthenticated:
 		return errNoAuth
 	case (c.isInTransaction || string(name) == "MULTI") && string(name) != "QUIT":
 		c.isInTransaction = string(name) != "EXEC" && string(name) != "DISCARD"

@@ -1,11 +1,11 @@
 package agent
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -19,17 +19,17 @@ const (
 	flushBytes = 64 << 10
 )
 
-// connection executes one client's commands. One goroutine uses it, beside its inbox.
+// connection executes one client's commands. One goroutine uses it.
 type connection struct {
 	server *server
 	// ctx ends with the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
 	socket net.Conn
-	inbox  *inbox
+	input  *input
 	// identity is nil without TLS.
 	identity        *security.Identity
-	isAuthenticated atomic.Bool
+	isAuthenticated bool
 
 	id   int64
 	name string
@@ -60,9 +60,10 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 		return
 	}
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
-	c.isAuthenticated.Store(s.passwordHash == nil)
-	c.inbox = newInbox(ctx.Done(), secured, &c.isAuthenticated)
-	c.calls.Go(c.inbox.readRequests)
+	c.input = newInput(secured)
+	if s.passwordHash == nil {
+		c.markAuthenticated()
+	}
 	c.executeRequests()
 	c.flushOutput()
 	cancel()
@@ -72,25 +73,45 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c.closeWriter()
 }
 
+// executeRequests returns when the input or the connection has ended.
 func (c *connection) executeRequests() {
-	var requests []request
+	reader := bufio.NewReaderSize(c, readBufferBytes)
 	for c.ctx.Err() == nil {
-		hasEnded := c.hasInputEnded()
-		requests = c.inbox.takeRequests(requests)
-		for _, next := range requests {
-			if c.executeRequest(next); c.ctx.Err() != nil {
-				return
-			}
+		limits := unauthenticatedLimits
+		if c.isAuthenticated {
+			limits = authenticatedLimits
 		}
-		switch {
-		case len(requests) > 0:
-		case hasEnded:
+		next, err := readRequest(reader, limits)
+		if errors.Is(err, errProtocol) {
+			c.executeRequest(request{err: err})
+		}
+		if err != nil {
 			c.finishPendingReplies()
 			return
-		default:
-			c.waitForProgress(c.inbox.ready)
+		}
+		if len(next.arguments) > 0 || next.err != nil {
+			c.executeRequest(next)
 		}
 	}
+}
+
+// Read implements io.Reader. It sends replies while it waits for input, so the replies
+// to a pipeline leave together.
+func (c *connection) Read(buffer []byte) (int, error) {
+	for c.ctx.Err() == nil {
+		byteCount, isReadingAhead, err := c.input.takeBuffered(buffer)
+		switch {
+		case byteCount > 0 || err != nil:
+			return byteCount, err
+		case len(c.output.bytes) > 0 && len(c.pipeline.replies) == 0:
+			c.flushOutput()
+		case isReadingAhead || len(c.pipeline.replies) > 0:
+			c.waitForProgress(c.input.ready)
+		default:
+			return c.socket.Read(buffer)
+		}
+	}
+	return 0, c.ctx.Err()
 }
 
 // executeRequest runs or starts one command, and puts its reply in order.
@@ -101,23 +122,21 @@ func (c *connection) executeRequest(next request) {
 		c.reply.writeError(err)
 	}
 	c.queueReply()
-	if errors.Is(err, errProtocol) {
-		c.closeAfterReplies()
-	}
 }
 
-func (c *connection) hasInputEnded() bool { return isClosed(c.inbox.ended) }
+func (c *connection) hasInputEnded() bool { return isClosed(c.input.ended) }
 
-func (c *connection) closeAfterReplies() {
-	c.finishPendingReplies()
+// prepareToBlock precedes a call to the cluster on the connection's own goroutine.
+func (c *connection) prepareToBlock() {
 	c.flushOutput()
-	c.cancel()
+	c.input.readAhead()
 }
 
 func (c *connection) flushOutput() {
 	if len(c.output.bytes) == 0 {
 		return
 	}
+	c.input.readAheadIfBlocked()
 	err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout))
 	if err == nil {
 		_, err = c.socket.Write(c.output.bytes)

@@ -60,7 +60,7 @@ func (c *connection) runHello(arguments [][]byte) error {
 			return fmt.Errorf("%w in HELLO, expected AUTH username password or SETNAME name", errSyntax)
 		}
 	}
-	if !c.isAuthenticated.Load() {
+	if !c.isAuthenticated {
 		return errNoAuth
 	}
 	c.reply.isRESP3, c.name = isRESP3, name
@@ -88,7 +88,8 @@ func (c *connection) writeHelloReply() {
 
 func (c *connection) runQuit([][]byte) error {
 	c.output.writeOK()
-	c.closeAfterReplies()
+	c.flushOutput()
+	c.cancel()
 	return nil
 }
 

@@ -183,6 +183,7 @@ func (c *connection) waitForProgress(wake <-chan struct{}) {
 		if done = first.getWaitChannel(); done == nil {
 			return
 		}
+		c.input.readAhead()
 		if !first.deadline.IsZero() {
 			timer := time.NewTimer(time.Until(first.deadline))
 			defer timer.Stop()
@@ -190,7 +191,7 @@ func (c *connection) waitForProgress(wake <-chan struct{}) {
 		}
 	}
 	// A client that has only stopped sending still gets the replies to its reads.
-	ended := c.inbox.ended
+	ended := c.input.ended
 	if first != nil && !first.isWrite && c.hasInputEnded() {
 		ended = nil
 	}

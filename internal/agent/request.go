@@ -128,5 +128,5 @@ func parseInlineRequest(line []byte) (request, error) {
 	if len(arguments) > 0 && (bytes.EqualFold(arguments[0], []byte("POST")) || bytes.EqualFold(arguments[0], []byte("Host:"))) {
 		return request{}, fmt.Errorf("%w: got an HTTP request, expected RESP", errProtocol)
 	}
-	return request{arguments: arguments, byteCount: len(line) + len(arguments)*argumentOverheadBytes}, nil
+	return request{arguments: arguments}, nil
 }

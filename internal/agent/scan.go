@@ -152,7 +152,7 @@ func (c *connection) runScan(arguments [][]byte) error {
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, prefix); err != nil {
 		return err
 	}
-	c.flushOutput()
+	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
 	defer context.AfterFunc(ctx, scan.cancel)()

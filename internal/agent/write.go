@@ -124,7 +124,7 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	if err := c.checkWriterName(name); err != nil {
 		return err
 	}
-	c.flushOutput()
+	c.prepareToBlock()
 	if c.writer != nil && c.writer != c.server.writer {
 		if err := c.flushWriter(c.writer); err != nil {
 			return err
@@ -145,7 +145,7 @@ func (c *connection) runOpen(arguments [][]byte) error {
 func (c *connection) runFlush([][]byte) error {
 	writer, err := c.getWriter()
 	if err == nil {
-		c.flushOutput()
+		c.prepareToBlock()
 		err = c.flushWriter(writer)
 	}
 	if err == nil {
