@@ -301,6 +301,19 @@ func TestJoinAndLeave(t *testing.T) {
 	})
 }
 
+func TestLeaveDuringProposalOfReplica(t *testing.T) {
+	for delay := range 40 {
+		c := startHealthyCluster(t, uint64(delay), 4)
+		leader, node := c.getLeader(), c.addNode()
+		node.start()
+		require.True(t, c.world.RunUntil(time.Second, func() bool { return node.GetRing() != nil }))
+		c.world.RunFor(time.Duration(delay) * 100 * time.Microsecond)
+		c.sendCommand(leader, wire.Command{Action: wire.ActionLeave, Address: node.address})
+		c.world.RunFor(time.Second)
+		require.Len(t, c.waitUntilHealthy(5*time.Second).Nodes, 4)
+	}
+}
+
 func TestMaintenance(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 4)

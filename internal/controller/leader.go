@@ -214,6 +214,7 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 			replies[index] = result
 		} else if replies[index].Status == wire.StatusOK {
 			l.addProgress(&queued.command, &replies[index])
+			l.logRecovery(&queued.command, &replies[index])
 		}
 		queued.done(replies[index])
 	}

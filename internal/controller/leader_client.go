@@ -120,7 +120,11 @@ func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
 
 func (l *leaderClient) handleTimer() {
 	interval := l.config.getHeartbeatInterval()
-	if silence := l.config.Loop.Now() - l.link.heardAt; silence > interval*3/2+interval/4 {
+	timeout := interval * 3 / 2
+	if l.link.session != 0 {
+		timeout += heartbeatsPerReply * interval
+	}
+	if silence := l.config.Loop.Now() - l.link.heardAt; silence > timeout {
 		l.retryLater(leaderCandidate{}, fmt.Errorf("no reply for %v", silence))
 		return
 	}

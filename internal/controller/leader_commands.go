@@ -56,6 +56,17 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	reply.IsDone = reply.Message == ""
 }
 
+// logRecovery keeps a record of what may be lost, since the reply may not arrive.
+func (l *leader) logRecovery(command *wire.Command, reply *wire.CommandReply) {
+	if command.IsDryRun {
+		return
+	}
+	for _, recovered := range reply.Recovered {
+		l.config.Logger.Warn("restarted a range from one node", "first_slot", recovered.FirstSlot, "last_slot", recovered.LastSlot,
+			"source", recovered.Source, "possible_loss", recovered.Loss)
+	}
+}
+
 // findInitObstacle returns what a new cluster still lacks, or "".
 func (l *leader) findInitObstacle() string {
 	for _, node := range l.getRing().Nodes {

@@ -12,8 +12,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxNameBytes limits the address and the rack of a node.
-const maxNameBytes = 255
+const (
+	// maxNameBytes limits the address and the rack of a node.
+	maxNameBytes = 255
+	// heartbeatsPerReply is how rarely the leader answers when it has no news. Writes
+	// are most of an idle leader's work, and a new leader announces itself anyway.
+	heartbeatsPerReply = 4
+)
 
 // nodeRecord is what a leader knows of one address.
 type nodeRecord struct {
@@ -46,6 +51,7 @@ type session struct {
 	// ringVersion is what the node has once all sent replies arrive.
 	ringVersion uint64
 	isConfirmed bool
+	repliedAt   time.Duration
 }
 
 func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }
@@ -110,7 +116,8 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 		l.rejectSession(open, &wire.Redirect{})
 		return
 	}
-	if open.record == nil {
+	isNew := open.record == nil
+	if isNew {
 		if _, position := l.getKnownDisk(heartbeat.Address); heartbeat.Session != open.number || heartbeat.CheckedPosition != position {
 			l.sendReply(open, true)
 			return
@@ -121,7 +128,10 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	}
 	open.record.heardAt = l.config.Loop.Now()
 	l.recordPosition(open)
-	l.sendReply(open, false)
+	if interval := l.config.getHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version ||
+		open.record.heardAt-open.repliedAt > heartbeatsPerReply*interval-interval/2 {
+		l.sendReply(open, false)
+	}
 	l.handleProbeAnswer(open)
 }
 
@@ -255,5 +265,6 @@ func (l *leader) sendReply(open *session, needsReport bool) {
 			open.ringVersion = current.Version
 		}
 	}
+	open.repliedAt = l.config.Loop.Now()
 	open.connection.Send(reply)
 }

@@ -127,13 +127,17 @@ func describeRing(current *ring.Ring) *wire.ClusterStatus {
 
 // describeNodes adds the reports to the nodes of cluster, and returns their problems.
 func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) {
+	rangesByEpoch := map[uint64]*ring.Range{}
+	for index := range l.getRing().Ranges {
+		rangesByEpoch[l.getRing().Ranges[index].Epoch] = &l.getRing().Ranges[index]
+	}
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if answer := l.findAnswer(node.ID); answer != nil {
 			node.HasAnswered, node.IsDiskFull = true, answer.Report.IsDiskFull
 			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
 			for _, report := range answer.Report.Ranges {
-				if slices.ContainsFunc(l.getRing().Ranges, func(current ring.Range) bool { return current.Epoch == report.Epoch && current.HasVoter(node.ID) }) {
+				if current := rangesByEpoch[report.Epoch]; current != nil && current.HasVoter(node.ID) {
 					node.Lag = max(node.Lag, report.Lag)
 				}
 			}

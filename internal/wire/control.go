@@ -78,7 +78,8 @@ const (
 
 // Command is an operator's request to the controller. Any node accepts it, with
 // no Hello, and answers within about 3 s. Every command may be repeated: the
-// caller does so on StatusUnavailable, and on StatusOK until IsDone.
+// caller does so on StatusUnavailable, and on StatusOK until IsDone. An attempt
+// that got no answer may still take effect, even after a later command.
 type Command struct {
 	RequestID uint64
 	Action    Action

@@ -88,7 +88,8 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	List(c, &m.Report.Ranges, transcodeRangeReport)
 }
 
-// HeartbeatReply answers a Heartbeat. The leader also sends it unasked.
+// HeartbeatReply goes to a node when the leader has news for it, and otherwise
+// after every few heartbeats.
 type HeartbeatReply struct {
 	Session uint64
 	// DiskID is the receiver's disk ID in the leader's ring, and Position is the

@@ -1,0 +1,53 @@
+package controller
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+var scaleNodeCount = flag.Int("nodes", 100, "cluster size in TestTenthOfNodesFailsAndJoins")
+
+func TestTenthOfNodesFailsAndJoins(t *testing.T) {
+	nodeCount := *scaleNodeCount
+	c := startHealthyCluster(t, 1, nodeCount)
+	leader := c.getLeader()
+	var codec wire.Codec
+	var messageCount, byteCount int
+	c.world.OnSend = func(from, to string, message wire.Message) {
+		if from == leader.address || to == leader.address {
+			messageCount, byteCount = messageCount+1, byteCount+len(codec.Encode(nil, message))
+		}
+	}
+	c.world.RunFor(20 * time.Second)
+	t.Logf("idle leader: %d messages/s, %d bytes/s", messageCount/20, byteCount/20)
+	c.world.OnSend = nil
+
+	runChange := func(name string, waitTime time.Duration) {
+		before := c.newest
+		c.world.RunFor(waitTime)
+		c.waitUntilHealthy(30 * time.Second)
+		copiedSlots := 0
+		for slot := range ring.SlotCount {
+			old := before.FindRange(ring.Slot(slot))
+			copiedSlots += len(filterIDs(c.newest.FindRange(ring.Slot(slot)).Voters, func(id ring.NodeID) bool { return !old.HasVoter(id) }))
+		}
+		shares := float64(copiedSlots) / (ring.ReplicaCount * ring.SlotCount) * 10
+		t.Logf("%s: %d ring versions, %.2f shares for each node", name, c.newest.Version-before.Version, shares)
+		require.Less(t, shares, 1.6)
+	}
+	// Nodes 5, 15, 25, ... share no range, so every range keeps its quorum.
+	for index := 5; index < nodeCount; index += 10 {
+		c.nodes[index].crash()
+	}
+	runChange("failure", testReplaceAfter+5*time.Second)
+	for range nodeCount / 10 {
+		c.addNode().start()
+	}
+	runChange("join", time.Second)
+}
