@@ -26,6 +26,8 @@ type unsettledRecord struct {
 	sequence uint64
 	// arrival is the time of the append, or of the last recovery attempt.
 	arrival time.Duration
+	// isSaved, if set, says that the record is settled.
+	isSaved bool
 }
 
 type openBarrier struct {
@@ -84,7 +86,8 @@ func (r *Replica) moveWaiters(closed *rangeState) {
 }
 
 func (r *Replica) trackPending(state *rangeState, key string, version record.Version) {
-	state.unsettled.PushBack(unsettledRecord{key, version, r.takeSequence(), r.loop.Now()})
+	state.unsettled.PushBack(unsettledRecord{key: key, version: version, sequence: r.takeSequence(), arrival: r.loop.Now()})
+	state.trackedCount++
 }
 
 // trackStoredPending gives newly created voter ranges the pending records in the store.
@@ -103,6 +106,9 @@ func (r *Replica) trackStoredPending(created []*rangeState) {
 }
 
 func (r *Replica) isSettled(pending *unsettledRecord) bool {
+	if pending.isSaved {
+		return true
+	}
 	held, _ := r.store.Get(pending.key)
 	return len(held.Pending) == 0 || held.Saved.Version.Compare(pending.version) >= 0
 }

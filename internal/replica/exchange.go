@@ -46,6 +46,9 @@ func (r *Replica) sendProposals(s *stream) {
 		p := s.unsentProposals.PopFront()
 		size := getProposalBytes(&p.Proposal)
 		link.outgoing.Proposals = append(link.outgoing.Proposals, p.Proposal)
+		if p.Promise == 0 {
+			link.sentRecords.PushBack(sentRecord{p.ID, p})
+		}
 		link.usedCreditBytes += size
 		link.lastSentID = max(link.lastSentID, p.ID)
 		r.expectAnswer(s.peer)

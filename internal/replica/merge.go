@@ -11,9 +11,31 @@ import (
 // hasValue reports whether value is the one that header describes, and not omitted.
 func hasValue(header record.Header, value []byte) bool { return len(value) == int(header.ValueLength) }
 
-func (r *Replica) appendPending(state *rangeState, pending record.Record) {
-	if r.store.AppendPending(pending) && state.isVoter {
-		r.trackPending(state, pending.Key, pending.Version)
+func (r *Replica) appendPending(state *rangeState, pending record.Record) appendedRecord {
+	if !r.store.AppendPending(pending) || !state.isVoter {
+		return appendedRecord{}
+	}
+	r.trackPending(state, pending.Key, pending.Version)
+	appended := appendedRecord{state: state, unsettledNumber: state.trackedCount}
+	if !pending.Deleted {
+		appended.pendingEntry = r.store.GetHead().Entry
+	}
+	return appended
+}
+
+// markAppendedSaved is markSaved for a record of the write path, which updates appended.
+func (r *Replica) markAppendedSaved(state *rangeState, appended *appendedRecord, slot ring.Slot, key string, version record.Version) {
+	if !r.markSaved(state, slot, key, version) || appended.state != state {
+		return
+	}
+	if appended.pendingEntry != 0 {
+		appended.savedEntry = r.store.GetHead().Entry
+	}
+	// The flag spares the next barrier an index lookup.
+	if index := state.unsettled.Len() - 1 - (state.trackedCount - appended.unsettledNumber); index >= 0 {
+		tracked := state.unsettled.At(index)
+		tracked.isSaved = true
+		state.unsettled.Set(index, tracked)
 	}
 }
 

@@ -30,6 +30,7 @@ type peer struct {
 // link is the state that ends with a neighbor's connection.
 type link struct {
 	connection eventloop.Connection
+	peerID     ring.NodeID
 	// isOpen says that the neighbor's PeerHello has arrived.
 	isOpen bool
 	diskID uint64
@@ -45,6 +46,8 @@ type link struct {
 	// to hear that lastSentID is durable.
 	usedCreditBytes           int
 	lastSentID, sentDurableID uint64
+	// sentRecords holds the phase 2 proposals whose votes are due, which come in order.
+	sentRecords deque.Deque[sentRecord]
 
 	// As follower: the votes and credit that the next Sync covers.
 	unsyncedVotes       []wire.Vote
@@ -125,7 +128,7 @@ func (r *Replica) dialIfDue(neighbor *peer) {
 
 // attach makes connection the neighbor's only one, and sends the PeerHello.
 func (r *Replica) attach(neighbor *peer, connection eventloop.Connection) {
-	neighbor.link = &link{connection: connection, replyHandlers: map[uint64]func(*wire.PeerReply){}}
+	neighbor.link = &link{connection: connection, peerID: neighbor.id, replyHandlers: map[uint64]func(*wire.PeerReply){}}
 	neighbor.liveness.waitingSince = r.loop.Now()
 	r.peersByConnection[connection] = neighbor
 	connection.Send(&wire.PeerHello{

@@ -13,12 +13,15 @@ import (
 // is durable here and one other voter has accepted it.
 type proposal struct {
 	wire.Proposal
-	state    *rangeState
-	slot     ring.Slot
-	start    time.Duration
+	state *rangeState
+	slot  ring.Slot
+	start time.Duration
 	// voterCount is the number of voters that may still accept.
 	voterCount          int
 	isAccepted, isEnded bool
+	// appended locates a record, and acceptor is the first voter that accepted it.
+	appended appendedRecord
+	acceptor ring.NodeID
 
 	// A record's result goes to client or, in a recovery, to onEnd.
 	client    eventloop.Connection
@@ -27,6 +30,12 @@ type proposal struct {
 	onEnd func(status wire.Status)
 	// voterRecord is the accepting voter's newest record, if newer than the origin's.
 	voterRecord *record.Record
+}
+
+// sentRecord is a proposal with the ID that it had when it was sent.
+type sentRecord struct {
+	id       uint64
+	proposal *proposal
 }
 
 // prepareResult is the outcome of phase 1.
@@ -44,7 +53,7 @@ func getProposalBytes(sent *wire.Proposal) int {
 
 // proposeRecord runs phase 2. The caller has checked that the record is not superseded.
 func (r *Replica) proposeRecord(state *rangeState, p *proposal) {
-	r.appendPending(state, p.Record)
+	p.appended = r.appendPending(state, p.Record)
 	r.startProposal(state, p)
 }
 
@@ -158,11 +167,16 @@ func (r *Replica) handleVotes(neighbor *peer, exchange *wire.Exchange) {
 		r.scheduleFlush()
 	}
 	for _, vote := range exchange.Votes {
+		if sent := &neighbor.link.sentRecords; sent.Len() > 0 && sent.Front().id == vote.ID {
+			if p := sent.PopFront().proposal; vote.IsAccepted {
+				r.holders.addHolder(&p.appended, neighbor.id)
+			}
+		}
 		p := r.findProposal(vote.ID)
 		switch {
 		case p == nil || p.isAccepted:
 		case vote.IsAccepted:
-			p.isAccepted, p.voterRecord = true, vote.Newest
+			p.isAccepted, p.acceptor, p.voterRecord = true, neighbor.id, vote.Newest
 			if p.ID <= r.durableID {
 				r.endProposal(p, wire.StatusOK)
 			}
@@ -212,7 +226,8 @@ func (r *Replica) endProposal(p *proposal, status wire.Status) {
 	} else if status == wire.StatusOK {
 		r.stats.WritesSaved++
 		r.stats.SaveDuration += r.loop.Now() - p.start
-		r.markSaved(p.state, p.slot, p.Record.Key, p.Record.Version)
+		r.markAppendedSaved(p.state, &p.appended, p.slot, p.Record.Key, p.Record.Version)
+		r.holders.addHolder(&p.appended, p.acceptor)
 	}
 	if p.onEnd != nil {
 		p.onEnd(status)

@@ -32,6 +32,8 @@ type rangeState struct {
 
 	// unsettled holds the pending records in order of arrival. It may also hold settled ones.
 	unsettled deque.Deque[unsettledRecord]
+	// trackedCount counts the records ever added to unsettled.
+	trackedCount int
 	// recoveryBackoffs has only keys that are in unsettled.
 	recoveryBackoffs map[string]recoveryBackoff
 	// openBarriers have drained a quorum and wait for unsettled records.

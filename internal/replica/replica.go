@@ -143,6 +143,7 @@ type Replica struct {
 	openProposalBytes    int
 	isFlushScheduled     bool
 	flushCallback        func()
+	holders              holderTable
 	recoveringKeys       map[string]bool
 	corruptValues        []corruptValue
 

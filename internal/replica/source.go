@@ -54,7 +54,7 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 	reply.IsDrained = true
 	var listedKeys map[string]bool
 	r.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
-		if listedKeys[key] {
+		if reverse != nil && r.holders.isHeldBy(entry, neighbor.id) || listedKeys[key] {
 			return true
 		}
 		if len(reply.States) == r.config.BatchKeyCount {

@@ -12,6 +12,7 @@ type acceptedRecord struct {
 	state      *rangeState
 	key        string
 	version    record.Version
+	appended   appendedRecord
 }
 
 // handleProposals votes on the proposals of the origin neighbor.
@@ -50,8 +51,8 @@ func (r *Replica) voteOnRecord(link *link, state *rangeState, received *wire.Pro
 	case len(received.Record.Value) > 0 && r.store.IsFull():
 	default:
 		vote.IsAccepted = true
-		r.appendPending(state, received.Record)
-		link.accepted.PushBack(acceptedRecord{received.ID, state, received.Record.Key, received.Record.Version})
+		appended := r.appendPending(state, received.Record)
+		link.accepted.PushBack(acceptedRecord{received.ID, state, received.Record.Key, received.Record.Version, appended})
 		link.acceptedCount++
 	}
 	link.unsyncedVotes = append(link.unsyncedVotes, vote)
@@ -110,7 +111,8 @@ func (r *Replica) markAcceptedSaved(link *link) {
 			accepted.state = r.findRange(slot)
 		}
 		if r.canVote(accepted.state) {
-			r.markSaved(accepted.state, slot, accepted.key, accepted.version)
+			r.markAppendedSaved(accepted.state, &accepted.appended, slot, accepted.key, accepted.version)
+			r.holders.addHolder(&accepted.appended, link.peerID)
 		}
 	}
 }
