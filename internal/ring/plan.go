@@ -18,6 +18,19 @@ type Arc struct {
 // Contains reports whether slot is in a.
 func (a Arc) Contains(slot Slot) bool { return int(slot-a.Start) < a.Length }
 
+// GetMargin returns the number of slots from slot to the nearer end of a, or -1 if
+// a does not contain slot. An arc that covers the ring has no end, and a margin of 0.
+func (a Arc) GetMargin(slot Slot) int {
+	switch offset := int(slot - a.Start); {
+	case offset >= a.Length:
+		return -1
+	case a.Length == SlotCount:
+		return 0
+	default:
+		return min(offset, a.Length-1-offset)
+	}
+}
+
 // Candidate is a node that is to get an arc.
 type Candidate struct {
 	ID NodeID

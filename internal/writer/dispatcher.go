@@ -65,8 +65,9 @@ type Dispatcher struct {
 	requests map[uint64]*request
 	schedule schedule
 	hedging  hedgePolicy
-	// originOffset makes different clients prefer different origins for a slot.
-	originOffset int
+	// arcs holds the planned arcs of arcRing.
+	arcs    map[ring.NodeID]ring.Arc
+	arcRing *ring.Ring
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
 	stats      Stats
@@ -113,14 +114,13 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.MaxNodeRequests = cmp.Or(config.MaxNodeRequests, 1024)
 	config.MaxNodeBytes = cmp.Or(config.MaxNodeBytes, 8<<20)
 	d := &Dispatcher{
-		config:       config,
-		loop:         config.Loop,
-		session:      config.Session,
-		origins:      map[ring.NodeID]*origin{},
-		requests:     map[uint64]*request{},
-		schedule:     schedule{loop: config.Loop},
-		hedging:      newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
-		originOffset: config.Loop.Random().IntN(ring.SlotCount),
+		config:   config,
+		loop:     config.Loop,
+		session:  config.Session,
+		origins:  map[ring.NodeID]*origin{},
+		requests: map[uint64]*request{},
+		schedule: schedule{loop: config.Loop},
+		hedging:  newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
 	}
 	d.schedule.onTimer = d.schedule.runDueQueues
 	d.session.AddListener(d)

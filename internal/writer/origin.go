@@ -69,18 +69,34 @@ func (d *Dispatcher) isFull(target *origin) bool {
 	return target.requests.length >= d.config.MaxNodeRequests || target.outstandingBytes >= d.config.MaxNodeBytes
 }
 
+// findCentralVoter returns the index of the voter in whose arc slot lies most centrally.
+// All clients then use one origin for a slot, so that a node exchanges proposals
+// and votes with two neighbors instead of four. See journal/write-path.md.
+func (d *Dispatcher) findCentralVoter(voters []ring.NodeID, slot ring.Slot) (bestIndex int) {
+	if current := d.session.GetRing(); current != d.arcRing {
+		d.arcs, d.arcRing = current.GetTargetArcs(), current
+	}
+	bestMargin := -2
+	for offset := range voters {
+		index := (int(slot) + offset) % len(voters)
+		if margin := d.arcs[voters[index]].GetMargin(slot); margin > bestMargin {
+			bestIndex, bestMargin = index, margin
+		}
+	}
+	return bestIndex
+}
+
 // chooseOrigin returns the best connected voter at which queue has no attempt
-// outstanding, or nil. Among equals the slot decides, so origins share the load
-// and one key keeps to one origin.
+// outstanding, or nil. Among equals the slot decides.
 //
 // Only a node that has answered on its connection is chosen, so a write that
 // reaches no node fails definitely.
 func (d *Dispatcher) chooseOrigin(queue *keyQueue, now time.Duration) (best *origin, bestHealth health) {
 	voters := d.session.GetRing().FindRange(queue.key.slot).Voters
-	preference := int(queue.key.slot) + d.originOffset
+	preference := d.findCentralVoter(voters, queue.key.slot)
 	// The direction alternates, so that both other voters share a failed node's load.
 	step := 1
-	if preference%2 == 1 && len(voters) == ring.ReplicaCount {
+	if queue.key.slot%2 == 1 && len(voters) == ring.ReplicaCount {
 		step = ring.ReplicaCount - 1
 	}
 	bestRank := 0
