@@ -246,6 +246,10 @@ func (s *Store) attachFileNow(target *segment) error {
 	if err := opened.Allocate(s.config.SegmentBytes); err != nil && !vfs.IsNoSpace(err) {
 		return err
 	}
+	// After a power loss, a start on a full disk needs the space to be there still.
+	if err := opened.Sync(); err != nil {
+		return err
+	}
 	s.attachFile(target, opened, s.config.SegmentBytes)
 	return d.fs.SyncDirectory(d.path)
 }
