@@ -89,7 +89,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 		return "", err
 	}
 	if _, err := runCommand(ctx, original, "-seeds=1", "-first="+match[2]); err != nil {
-		return "", fmt.Errorf("seed %s fails without the bug too: %w", match[2], err)
+		return "", fmt.Errorf("seed %s fails without the bug too", match[2])
 	}
 	return match[1], nil
 }
