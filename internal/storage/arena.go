@@ -35,8 +35,8 @@ const (
 	cellCompressed = 1 << 25
 	cellUnsettled  = 1 << 26
 	cellFree       = 1 << 27
-	// cellUnordered marks a cell that a bulk insert has not yet added to the ordered sets.
-	cellUnordered = 1 << 28
+	// cellReplayed marks a cell that recovery created from the log.
+	cellReplayed = 1 << 28
 )
 
 const (
@@ -64,7 +64,8 @@ func getCellBytes(keyLength int) int { return (cellKey + keyLength + wordBytes -
 type arena struct {
 	chunks [][]byte
 	// freeCells maps a cell size to the head of its free list.
-	freeCells map[int]cellID
+	freeCells   map[int]cellID
+	prefetchSum uint64
 }
 
 // getCell returns the cell with id. The result is valid until the next allocation.

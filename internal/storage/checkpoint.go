@@ -11,12 +11,11 @@ import (
 const (
 	checkpointFileCount = 2
 	// Replay costs are in units of about 0.5 µs at 10 million keys. A checkpoint
-	// starts when the log since the last one would take about 2 s to replay.
+	// starts when the log since the last one would take about 1.5 s to replay.
 	updateReplayCost   = 1
-	insertReplayCost   = 2
-	removeReplayCost   = 12
-	dropSpanReplayCost = 10_000
-	maxReplayCost      = 4 << 20
+	insertReplayCost   = 1
+	cellsPerReplayCost = 32
+	maxReplayCost      = 3 << 20
 	// minCheckpointSegments is the fewest log segments between routine checkpoints.
 	minCheckpointSegments = 4
 	// checkpointStepBytes takes about 0.2 ms of the loop to encode.

@@ -188,10 +188,12 @@ func getSampleOperations() (encoded []byte) {
 func FuzzDecodeOperations(f *testing.F) {
 	f.Add(getSampleOperations())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		err := decodeOperations(data, func(decoded *operation) {
-			encoded := decoded.appendTo(nil)
-			require.LessOrEqual(t, len(encoded), decoded.getMaxBytes())
-			require.NoError(t, decodeOperations(encoded, func(again *operation) { require.Equal(t, decoded, again) }))
+		err := decodeOperations(data, make([]operation, 3), func(batch []operation) {
+			for _, decoded := range batch {
+				encoded := decoded.appendTo(nil)
+				require.LessOrEqual(t, len(encoded), decoded.getMaxBytes())
+				require.NoError(t, decodeOperations(encoded, make([]operation, 3), func(again []operation) { require.Equal(t, []operation{decoded}, again) }))
+			}
 		})
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)

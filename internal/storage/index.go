@@ -2,7 +2,6 @@ package storage
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,28 +12,31 @@ import (
 // index maps keys to their state. Its per-key memory is free of pointers, and
 // no part of it is ever rebuilt or copied whole.
 type index struct {
-	cells arena
-	// byHash finds a cell from 32 bits of its key's hash. A key whose bits were
-	// taken when it was created is in collisions.
-	byHash     map[uint32]cellID
-	collisions map[string]cellID
-	ordered    orderedCells
-	slots      slotTable
-	owners     ownerTable
+	cells   arena
+	byHash  hashTable
+	ordered orderedCells
+	slots   slotTable
+	owners  ownerTable
 
 	unsettled        []unsettledKey
 	unsettledIndexes map[cellID]int
 	// droppedSlots has one element for each element of a slotState.dropped.
 	droppedSlots []ring.Slot
 
-	// isBulkInsert defers the ordering of new keys, which are listed in unordered.
-	isBulkInsert bool
-	unordered    []cellID
-
+	phase    indexPhase
 	keyCount int
 	// encodedBytes estimates the size of all keys in a checkpoint.
 	encodedBytes int64
 }
+
+// indexPhase says where new keys come from. Before phaseServing the ordered sets are empty.
+type indexPhase uint8
+
+const (
+	phaseCheckpoint indexPhase = iota
+	phaseReplay
+	phaseServing
+)
 
 // unsettledKey holds the pending records of one key.
 type unsettledKey struct {
@@ -57,17 +59,13 @@ type keyHandle struct {
 }
 
 func (x *index) reserveKeys(keyCount int) {
-	x.byHash = make(map[uint32]cellID, keyCount)
-	x.collisions = map[string]cellID{}
+	x.byHash.reserveKeys(keyCount)
 	x.unsettledIndexes = map[cellID]int{}
 }
 
 func (x *index) findKey(key string, handle *keyHandle) {
 	*handle = keyHandle{key: key, hash: xxh3.HashString(key)}
-	id := x.byHash[uint32(handle.hash)]
-	if id == 0 || string(x.cells.getCell(id).getKey()) != key {
-		id = x.collisions[key]
-	}
+	id := x.byHash.findCell(&x.cells, key, handle.hash)
 	if id != 0 && !x.isDropped(id) {
 		handle.id, handle.slot = id, x.cells.getCell(id).getSlot()
 		x.loadState(id, &handle.state)
@@ -78,7 +76,7 @@ func (x *index) findKey(key string, handle *keyHandle) {
 }
 
 func (x *index) isDropped(id cellID) bool {
-	if len(x.droppedSlots) == 0 || x.cells.getCell(id).hasFlag(cellUnordered) {
+	if len(x.droppedSlots) == 0 {
 		return false
 	}
 	slot := x.slots.findSlot(x.cells.getCell(id).getSlot())
@@ -131,7 +129,7 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 		target.set32(cellOwner, x.owners.retainOwner(saved.Owner))
 		x.encodedBytes += int64(len(saved.Owner.Name) - len(handle.state.Saved.Owner.Name))
 	}
-	length := saved.ValueLength | target.get32(cellLength)&cellUnordered
+	length := saved.ValueLength | target.get32(cellLength)&cellReplayed
 	if saved.Deleted {
 		length |= cellDeleted
 	}
@@ -160,19 +158,11 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 
 func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
 	id := x.cells.allocateCell(handle.key, handle.slot)
-	if x.byHash[uint32(handle.hash)] == 0 {
-		x.byHash[uint32(handle.hash)] = id
-	} else {
-		x.collisions[strings.Clone(handle.key)] = id
-	}
-	// A checkpoint is sorted, so loading it always takes the first branch.
-	if last := x.ordered.getLast(); last == 0 || string(x.cells.getCell(last).getKey()) < handle.key {
-		x.ordered.appendCell(id)
-		slot.keys.appendCell(id)
-	} else if x.isBulkInsert {
-		x.cells.getCell(id).set32(cellLength, cellUnordered)
-		x.unordered = append(x.unordered, id)
-	} else {
+	x.byHash.insertCell(id, handle.hash)
+	switch x.phase {
+	case phaseReplay:
+		x.cells.getCell(id).set32(cellLength, cellReplayed)
+	case phaseServing:
 		x.ordered.insertCell(&x.cells, handle.key, id)
 		slot.keys.insertCell(&x.cells, handle.key, id)
 	}
@@ -197,7 +187,7 @@ func (x *index) removeCell(id cellID, state *keyState) {
 	target := x.cells.getCell(id)
 	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
 	isVisible := true
-	if !target.hasFlag(cellUnordered) {
+	if x.phase == phaseServing {
 		x.ordered.removeCell(&x.cells, id)
 		isVisible = slot.keys.removeCell(&x.cells, id)
 		for index := range slot.dropped {
@@ -208,11 +198,7 @@ func (x *index) removeCell(id cellID, state *keyState) {
 		slot.summary.addState(hash, &state.State, -1)
 		x.keyCount--
 	}
-	if x.byHash[uint32(hash)] == id {
-		delete(x.byHash, uint32(hash))
-	} else {
-		delete(x.collisions, string(target.getKey()))
-	}
+	x.byHash.removeCell(id, hash)
 	if target.hasFlag(cellUnsettled) {
 		x.removeUnsettled(id)
 	}

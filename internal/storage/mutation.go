@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -169,7 +170,7 @@ func (s *Store) applyOperation(change *operation, source *segment) {
 		s.index.findKey(change.name, &handle)
 		s.index.slots.raiseFloor(handle.slot, change.number)
 		s.removeCell(handle.id)
-		s.checkpoints.replayCost += removeReplayCost
+		s.checkpoints.replayCost += updateReplayCost
 	case operationDropSpan:
 		s.applyDropSpan(change.span)
 	case operationFloor:
@@ -187,21 +188,24 @@ func (s *Store) applyOperation(change *operation, source *segment) {
 	}
 }
 
-// applyDropSpan hides the keys of span. It first removes those that cannot be hidden.
+// applyDropSpan hides the keys of span, for the sweep to free. It removes those
+// with pending records at once, and during recovery all of them.
 func (s *Store) applyDropSpan(span ring.Span) {
-	x := &s.index
+	x, keyCount := &s.index, s.index.keyCount
+	if x.phase != phaseServing {
+		x.cells.scanCells(firstCellID, math.MaxInt, func(id cellID, current cell) {
+			if span.Contains(current.getSlot()) {
+				s.removeCell(id)
+			}
+		})
+	}
 	for position := len(x.unsettled) - 1; position >= 0; position-- {
 		if id := x.unsettled[position].id; span.Contains(x.cells.getCell(id).getSlot()) {
 			s.removeCell(id)
 		}
 	}
-	for _, id := range x.unordered {
-		if current := x.cells.getCell(id); current.hasFlag(cellUnordered) && span.Contains(current.getSlot()) {
-			s.removeCell(id)
-		}
-	}
 	x.hideSpan(span)
-	s.checkpoints.replayCost += dropSpanReplayCost
+	s.checkpoints.replayCost += keyCount/cellsPerReplayCost + (keyCount-x.keyCount)*updateReplayCost
 }
 
 func (s *Store) applyState(handle *keyHandle, change *operation, source *segment) {

@@ -3,6 +3,8 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -124,15 +126,19 @@ func appendHeader(buffer []byte, header *record.Header, target location) []byte 
 	return buffer
 }
 
-// decoder reads fields from data. Its strings share one copy of data, in text.
+// decoder reads fields from data. Its strings alias data: copying them all
+// would double the memory that a restart touches.
 type decoder struct {
 	data      []byte
-	text      string
 	offset    int
 	isInvalid bool
 }
 
 func (d *decoder) readNumber(limit uint64) uint64 {
+	if d.offset < len(d.data) && uint64(d.data[d.offset]) <= min(limit, 0x7f) {
+		d.offset++
+		return uint64(d.data[d.offset-1])
+	}
 	number, size := binary.Uvarint(d.data[d.offset:])
 	if size <= 0 || number > limit {
 		d.isInvalid = true
@@ -157,12 +163,12 @@ func (d *decoder) readFixed32() uint32 {
 
 func (d *decoder) readString(maxBytes uint64) string {
 	length := int(d.readNumber(maxBytes))
-	if length > len(d.text)-d.offset {
-		d.isInvalid = true
+	if length == 0 || length > len(d.data)-d.offset {
+		d.isInvalid = d.isInvalid || length > 0
 		return ""
 	}
 	d.offset += length
-	return d.text[d.offset-length : d.offset]
+	return unsafe.String(&d.data[d.offset-length], length)
 }
 
 func (d *decoder) readHeader() (header record.Header, target location) {
@@ -191,7 +197,11 @@ func (d *decoder) readOperation(o *operation) {
 		o.state.Saved, o.state.savedLocation = d.readHeader()
 		for ; pendingCount > 0 && !d.isInvalid; pendingCount-- {
 			header, target := d.readHeader()
+			header.Owner.Name = strings.Clone(header.Owner.Name)
 			o.state.Pending, o.state.pendingLocations = append(o.state.Pending, header), append(o.state.pendingLocations, target)
+		}
+		if o.kind == operationEntry || len(o.state.Pending) > 0 {
+			o.name = strings.Clone(o.name)
 		}
 		d.isInvalid = d.isInvalid || (o.kind == operationEntry && o.number == 0)
 	case operationRemove:
@@ -211,17 +221,21 @@ func (d *decoder) readOperation(o *operation) {
 	}
 }
 
-// decodeOperations visits the operations in data, up to the first invalid one.
-// visit may retain the operation's fields but not the operation.
-func decodeOperations(data []byte, visit func(*operation)) error {
-	source := decoder{data: data, text: string(data)}
-	var current operation
+// decodeOperations visits the operations in data, up to the first invalid one, in
+// batches that it decodes into buffer. The strings that the store retains, those of
+// entries and pending records, are copies. The others are valid as long as data.
+func decodeOperations(data []byte, buffer []operation, visit func([]operation)) error {
+	source := decoder{data: data}
 	for source.offset < len(data) {
-		start := source.offset
-		if source.readOperation(&current); source.isInvalid {
-			return fmt.Errorf("%w: invalid operation at byte %d of %d", ErrCorrupt, start, len(data))
+		count := 0
+		for ; count < len(buffer) && source.offset < len(data); count++ {
+			start := source.offset
+			if source.readOperation(&buffer[count]); source.isInvalid {
+				visit(buffer[:count])
+				return fmt.Errorf("%w: invalid operation at byte %d of %d", ErrCorrupt, start, len(data))
+			}
 		}
-		visit(&current)
+		visit(buffer[:count])
 	}
 	return nil
 }

@@ -5,31 +5,42 @@ import (
 	"sort"
 )
 
-const maxLeafCells = 256
+const (
+	maxLeafCells = 256
+	// searchStride splits the search of a leaf into two rounds of overlapping cache misses.
+	searchStride = 16
+)
 
 // orderedCells is a set of cells sorted by key: a two-level B-tree that holds 4
 // bytes for each key and reads the keys from the arena. No leaf is empty.
 type orderedCells struct {
-	leaves [][]cellID
+	leaves []leaf
+}
+
+type leaf struct {
+	// lowerBound is at most the leaf's keys and above those of earlier leaves. The first leaf ignores it.
+	lowerBound string
+	ids        []cellID
 }
 
 func (o *orderedCells) getLast() cellID {
 	if len(o.leaves) == 0 {
 		return 0
 	}
-	leaf := o.leaves[len(o.leaves)-1]
-	return leaf[len(leaf)-1]
+	ids := o.leaves[len(o.leaves)-1].ids
+	return ids[len(ids)-1]
 }
 
 // seekKey returns the position at which key is or would be inserted. The set must not be empty.
 func (o *orderedCells) seekKey(cells *arena, key string) (leafIndex, cellIndex int) {
-	leafIndex = sort.Search(len(o.leaves)-1, func(index int) bool {
-		return string(cells.getCell(o.leaves[index+1][0]).getKey()) > key
-	})
-	leaf := o.leaves[leafIndex]
-	return leafIndex, sort.Search(len(leaf), func(index int) bool {
-		return string(cells.getCell(leaf[index]).getKey()) >= key
-	})
+	leafIndex = sort.Search(len(o.leaves)-1, func(index int) bool { return o.leaves[index+1].lowerBound > key })
+	ids := o.leaves[leafIndex].ids
+	isAtOrAfterKey := func(id cellID) bool { return string(cells.getCell(id).getKey()) >= key }
+	cells.prefetchCells(ids, searchStride)
+	start := searchStride * sort.Search((len(ids)-1)/searchStride, func(index int) bool { return isAtOrAfterKey(ids[(index+1)*searchStride]) })
+	ids = ids[start:min(len(ids), start+searchStride)]
+	cells.prefetchCells(ids, 1)
+	return leafIndex, start + sort.Search(len(ids), func(index int) bool { return isAtOrAfterKey(ids[index]) })
 }
 
 // findCell returns the position of id, and whether id is in the set.
@@ -38,34 +49,41 @@ func (o *orderedCells) findCell(cells *arena, id cellID) (leafIndex, cellIndex i
 		return 0, 0, false
 	}
 	leafIndex, cellIndex = o.seekKey(cells, string(cells.getCell(id).getKey()))
-	leaf := o.leaves[leafIndex]
-	return leafIndex, cellIndex, cellIndex < len(leaf) && leaf[cellIndex] == id
+	ids := o.leaves[leafIndex].ids
+	return leafIndex, cellIndex, cellIndex < len(ids) && ids[cellIndex] == id
 }
 
-// appendCell adds id, whose key is greater than all others.
-func (o *orderedCells) appendCell(id cellID) {
-	if len(o.leaves) == 0 || len(o.leaves[len(o.leaves)-1]) == maxLeafCells {
-		o.leaves = append(o.leaves, nil)
+// appendCell adds id, whose key is greater than all others, and so than all lower bounds.
+func (o *orderedCells) appendCell(cells *arena, id cellID) {
+	if len(o.leaves) == 0 {
+		o.leaves = append(o.leaves, leaf{})
+	} else if len(o.leaves[len(o.leaves)-1].ids) == maxLeafCells {
+		o.leaves = append(o.leaves, newLeaf(cells, id))
+		return
 	}
 	last := &o.leaves[len(o.leaves)-1]
-	*last = append(*last, id)
+	last.ids = append(last.ids, id)
+}
+
+func newLeaf(cells *arena, ids ...cellID) leaf {
+	return leaf{string(cells.getCell(ids[0]).getKey()), append(make([]cellID, 0, maxLeafCells), ids...)}
 }
 
 func (o *orderedCells) insertCell(cells *arena, key string, id cellID) {
 	if len(o.leaves) == 0 {
-		o.appendCell(id)
+		o.appendCell(cells, id)
 		return
 	}
 	leafIndex, cellIndex := o.seekKey(cells, key)
-	if leaf := o.leaves[leafIndex]; len(leaf) == maxLeafCells {
+	if ids := o.leaves[leafIndex].ids; len(ids) == maxLeafCells {
 		const half = maxLeafCells / 2
-		o.leaves[leafIndex] = leaf[:half]
-		o.leaves = slices.Insert(o.leaves, leafIndex+1, append(make([]cellID, 0, maxLeafCells), leaf[half:]...))
+		o.leaves[leafIndex].ids = ids[:half]
+		o.leaves = slices.Insert(o.leaves, leafIndex+1, newLeaf(cells, ids[half:]...))
 		if cellIndex > half {
 			leafIndex, cellIndex = leafIndex+1, cellIndex-half
 		}
 	}
-	o.leaves[leafIndex] = slices.Insert(o.leaves[leafIndex], cellIndex, id)
+	o.leaves[leafIndex].ids = slices.Insert(o.leaves[leafIndex].ids, cellIndex, id)
 }
 
 // removeCell removes id and reports whether it was in the set.
@@ -74,13 +92,13 @@ func (o *orderedCells) removeCell(cells *arena, id cellID) bool {
 	if !isFound {
 		return false
 	}
-	switch leaf := slices.Delete(o.leaves[leafIndex], cellIndex, cellIndex+1); {
-	case len(leaf) == 0:
+	switch ids := slices.Delete(o.leaves[leafIndex].ids, cellIndex, cellIndex+1); {
+	case len(ids) == 0:
 		o.leaves = slices.Delete(o.leaves, leafIndex, leafIndex+1)
-	case len(leaf) < cap(leaf)/4:
-		o.leaves[leafIndex] = slices.Clone(leaf)
+	case len(ids) < cap(ids)/4:
+		o.leaves[leafIndex].ids = slices.Clone(ids)
 	default:
-		o.leaves[leafIndex] = leaf
+		o.leaves[leafIndex].ids = ids
 	}
 	return true
 }
@@ -91,10 +109,13 @@ func (o *orderedCells) scanCells(cells *arena, startKey string, visit func(cellI
 		return true
 	}
 	leafIndex, cellIndex := o.seekKey(cells, startKey)
-	for _, leaf := range o.leaves[leafIndex:] {
-		for _, id := range leaf[cellIndex:] {
-			if !visit(id) {
-				return false
+	for _, current := range o.leaves[leafIndex:] {
+		for ids := range slices.Chunk(current.ids[cellIndex:], prefetchCount) {
+			cells.prefetchCells(ids, 1)
+			for _, id := range ids {
+				if !visit(id) {
+					return false
+				}
 			}
 		}
 		cellIndex = 0

@@ -11,8 +11,9 @@ import (
 
 // recovery rebuilds a store's memory from the newest checkpoint and the log after it.
 type recovery struct {
-	store   *Store
-	scanner frameScanner
+	store       *Store
+	scanner     frameScanner
+	batchBuffer []operation
 	// nextSequence is the commit that must come next.
 	nextSequence  uint64
 	tail          logTail
@@ -31,7 +32,6 @@ type logTail struct {
 func (s *Store) recoverState() error {
 	// Replay supersedes values, which must not start maintenance before the state is complete.
 	s.segments.isMaintenanceScheduled = true
-	s.index.isBulkInsert = true
 	r := recovery{store: s, scanner: frameScanner{directory: s.directory}}
 	for _, step := range []func() error{r.openFiles, r.loadCheckpoint, r.replayLog} {
 		if err := step(); err != nil {
@@ -39,7 +39,7 @@ func (s *Store) recoverState() error {
 		}
 	}
 	r.removeKeysWithoutFiles()
-	s.index.endBulkInsert()
+	s.index.buildOrderedSets()
 	r.resumeLog()
 	// On a full disk, the reserve may consist of empty segments that still have their old names.
 	s.space.isFull = s.space.freeBytes < s.config.SegmentBytes && len(s.space.pool) < reserveFileCount
@@ -137,14 +137,27 @@ func (r *recovery) loadCheckpoint() error {
 	return source.Sync()
 }
 
+func (r *recovery) getBatchBuffer() []operation {
+	if r.batchBuffer == nil {
+		r.batchBuffer = make([]operation, prefetchCount)
+	}
+	return r.batchBuffer
+}
+
 func (r *recovery) applyOperations(operations []byte, source *segment) {
-	if err := decodeOperations(operations, func(change *operation) { r.store.applyOperation(change, source) }); err != nil {
+	if err := decodeOperations(operations, r.getBatchBuffer(), func(changes []operation) {
+		r.store.index.prefetchKeys(changes)
+		for index := range changes {
+			r.store.applyOperation(&changes[index], source)
+		}
+	}); err != nil {
 		r.reportDamage("%v", err)
 	}
 }
 
 func (r *recovery) replayLog() error {
 	s, checkpoint := r.store, r.store.checkpoints.committed
+	s.index.phase = phaseReplay
 	// openFiles listed the segments in name order.
 	logSegments := slices.DeleteFunc(slices.Clone(s.segments.list), func(listed *segment) bool {
 		return !listed.id.isLog() || listed.file == nil
@@ -194,10 +207,12 @@ func (r *recovery) scanCommits(source *segment, visit func(*scannedFrame)) error
 func (r *recovery) loadRetainedEntries(source *segment) error {
 	appendEntries := func(_ root, operations []byte) {
 		// An invalid operation leaves a gap in the entry numbers, which appendEntry handles.
-		_ = decodeOperations(operations, func(change *operation) {
-			if change.kind == operationEntry {
-				r.store.history.appendEntry(change, ring.HashKey(change.name))
-				source.lastEntry = change.number
+		_ = decodeOperations(operations, r.getBatchBuffer(), func(changes []operation) {
+			for index := range changes {
+				if change := &changes[index]; change.kind == operationEntry {
+					r.store.history.appendEntry(change, ring.HashKey(change.name))
+					source.lastEntry = change.number
+				}
 			}
 		})
 	}
@@ -260,10 +275,8 @@ func (r *recovery) removeKeysWithoutFiles() {
 		s.index.loadState(id, &state)
 		for index := range state.getRecordCount() {
 			if target := state.getLocation(index); target != 0 && s.segments.byID[target.getSegmentID()].file == nil {
-				if !s.index.isDropped(id) {
-					r.reportDamage("%s is missing", target.getSegmentID().getName())
-					s.removeCell(id)
-				}
+				r.reportDamage("%s is missing", target.getSegmentID().getName())
+				s.removeCell(id)
 				return
 			}
 		}

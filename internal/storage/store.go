@@ -89,7 +89,6 @@ func Open(config Config) (*Store, error) {
 		s.isClosed = true
 		return nil, errors.Join(fmt.Errorf("recover data directory %s: %w", config.Directory, err), directory.close())
 	}
-	s.startSweep()
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
 	return s, nil

@@ -3,12 +3,13 @@ package storage
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -117,32 +118,17 @@ func TestReadOutlivesRemovalAndRecycling(t *testing.T) {
 	require.Equal(t, saved.Value, records[0].Value)
 }
 
-// TestLargeIndexStaysOrdered uses enough keys for leaf splits, several arena chunks and hash collisions.
+// TestLargeIndexStaysOrdered uses enough keys for leaf splits, hash table growth and several arena chunks.
 func TestLargeIndexStaysOrdered(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20})
-	expected, keysByHash := map[string]bool{}, map[uint32]string{}
+	expected := map[string]bool{}
 	addKey := func(key string) {
 		expected[key] = true
 		h.store.AppendPromise(key, 1)
 	}
-	var collidingKeys []string
-	for len(collidingKeys) < 4 {
-		key := fmt.Sprint("key/", h.random.Uint64())
-		if other, isTaken := keysByHash[uint32(xxh3.HashString(key))]; isTaken {
-			collidingKeys = append(collidingKeys, other, key)
-		}
-		keysByHash[uint32(xxh3.HashString(key))] = key
-	}
-	for _, key := range collidingKeys {
-		addKey(key)
-	}
-	for _, key := range []string{collidingKeys[0], collidingKeys[3]} {
-		delete(expected, key)
-		h.store.Drop(key)
-	}
 	for round := range 4 {
-		for range 30000 {
-			key := fmt.Sprint([]string{"{tag}", "key/"}[h.random.IntN(2)], h.random.IntN(40000))
+		for range 60000 {
+			key := fmt.Sprint([]string{"{tag}", "key/"}[h.random.IntN(2)], h.random.IntN(400000))
 			if h.random.IntN(4) > 0 {
 				addKey(key)
 			} else {
@@ -157,7 +143,7 @@ func TestLargeIndexStaysOrdered(t *testing.T) {
 			addKey("{tag}7")
 		}
 		h.world.RunFor(5 * time.Millisecond)
-		if round == 2 {
+		if round >= 2 {
 			h.closeStore()
 			require.NoError(t, h.openStore())
 		}
@@ -175,6 +161,43 @@ func TestLargeIndexStaysOrdered(t *testing.T) {
 		start, _ := slices.BinarySearch(actual, "{tag}2")
 		require.Equal(t, actual[start:], actualTagged)
 	}
+}
+
+func TestHashTableSeparatesCollidingKeys(t *testing.T) {
+	var table hashTable
+	var cells arena
+	random, ids := rand.New(rand.NewPCG(1, 1)), make([]cellID, 100)
+	// Five hashes, of which the last makes probes wrap around.
+	getHash := func(index int) uint64 { return uint64(index%5) * (1<<32 - 1) / 4 }
+	for range 2000 {
+		if index := random.IntN(len(ids)); ids[index] == 0 {
+			ids[index] = cells.allocateCell(fmt.Sprint(index), 0)
+			table.insertCell(ids[index], getHash(index))
+		} else {
+			table.removeCell(ids[index], getHash(index))
+			cells.freeCell(ids[index])
+			ids[index] = 0
+		}
+		for index, id := range ids {
+			require.Equal(t, id, table.findCell(&cells, fmt.Sprint(index), getHash(index)))
+		}
+	}
+}
+
+func TestSortByKeyOrdersKeysWithCommonPrefixes(t *testing.T) {
+	var cells arena
+	var items []sortItem
+	var expected, actual []string
+	for index := range 3000 {
+		key := strings.Repeat("a", index%20) + strings.Repeat("\x00", index/20%30) + []string{"", "b", "\xff", "ab", "0123456789"}[index/600]
+		items, expected = append(items, sortItem{id: cells.allocateCell(key, 0)}), append(expected, key)
+	}
+	cells.sortByKey(items, 0)
+	for _, item := range items {
+		actual = append(actual, string(cells.getCell(item.id).getKey()))
+	}
+	slices.Sort(expected)
+	require.Equal(t, expected, actual)
 }
 
 func TestGetDoesNotAllocate(t *testing.T) {

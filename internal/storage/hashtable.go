@@ -1,0 +1,104 @@
+package storage
+
+const (
+	shardBits       = 8
+	minShardBuckets = 4
+)
+
+// hashTable finds the cell of a key, usually with one cache miss beside that of
+// the cell. Each shard grows by itself, so a resize moves 1/256 of the keys.
+type hashTable struct {
+	shards [1 << shardBits]*hashShard
+	// initialBuckets is the size of a new shard.
+	initialBuckets int
+}
+
+// hashShard uses linear probing, and is at most 80% full.
+type hashShard struct {
+	buckets   []bucket
+	usedCount int
+}
+
+// bucket holds a cell and the low 32 bits of its key's hash. An empty one has id 0.
+type bucket struct {
+	hash uint32
+	id   cellID
+}
+
+func (h *hashShard) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(h.buckets)) >> 32) }
+
+func (h *hashShard) getNext(position int) int {
+	if position+1 == len(h.buckets) {
+		return 0
+	}
+	return position + 1
+}
+
+func (h *hashShard) putBucket(added bucket) {
+	position := h.getHome(added.hash)
+	for h.buckets[position].id != 0 {
+		position = h.getNext(position)
+	}
+	h.buckets[position] = added
+}
+
+func (t *hashTable) getShard(hash uint64) **hashShard { return &t.shards[hash>>(64-shardBits)] }
+
+// reserveKeys sizes the shards that do not exist yet for keyCount keys in all.
+func (t *hashTable) reserveKeys(keyCount int) { t.initialBuckets = keyCount >> shardBits * 3 / 2 }
+
+// getHomeBucket returns the first bucket that a search for hash reads.
+func (t *hashTable) getHomeBucket(hash uint64) bucket {
+	if shard := *t.getShard(hash); shard != nil {
+		return shard.buckets[shard.getHome(uint32(hash))]
+	}
+	return bucket{}
+}
+
+// findCell returns the cell of key, or zero.
+func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
+	shard := *t.getShard(hash)
+	if shard == nil {
+		return 0
+	}
+	for position := shard.getHome(uint32(hash)); ; position = shard.getNext(position) {
+		current := shard.buckets[position]
+		if current.id == 0 || (current.hash == uint32(hash) && string(cells.getCell(current.id).getKey()) == key) {
+			return current.id
+		}
+	}
+}
+
+func (t *hashTable) insertCell(id cellID, hash uint64) {
+	if *t.getShard(hash) == nil {
+		*t.getShard(hash) = &hashShard{buckets: make([]bucket, max(minShardBuckets, t.initialBuckets))}
+	}
+	shard := *t.getShard(hash)
+	if shard.usedCount++; shard.usedCount*5 > len(shard.buckets)*4 {
+		oldBuckets := shard.buckets
+		shard.buckets = make([]bucket, len(oldBuckets)*3/2)
+		for _, moved := range oldBuckets {
+			if moved.id != 0 {
+				shard.putBucket(moved)
+			}
+		}
+	}
+	shard.putBucket(bucket{uint32(hash), id})
+}
+
+// removeCell removes id, which must be present, and shifts later buckets into the gap.
+func (t *hashTable) removeCell(id cellID, hash uint64) {
+	shard := *t.getShard(hash)
+	gap := shard.getHome(uint32(hash))
+	for shard.buckets[gap].id != id {
+		gap = shard.getNext(gap)
+	}
+	getDistance := func(from, to int) int { return (to - from + len(shard.buckets)) % len(shard.buckets) }
+	for position := shard.getNext(gap); shard.buckets[position].id != 0; position = shard.getNext(position) {
+		if getDistance(shard.getHome(shard.buckets[position].hash), position) >= getDistance(gap, position) {
+			shard.buckets[gap], gap = shard.buckets[position], position
+		}
+	}
+	shard.buckets[gap] = bucket{}
+	shard.usedCount--
+}
