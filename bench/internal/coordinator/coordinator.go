@@ -135,6 +135,13 @@ func (c Client) WaitForAll(ctx context.Context, name string) (releasedAt time.Du
 	return releasedAt, nil
 }
 
+// MeasureRoundTrip returns the duration of one request to the server.
+func (c Client) MeasureRoundTrip(ctx context.Context) (time.Duration, error) {
+	start := time.Now()
+	_, err := c.fetchTime(ctx, "/time")
+	return time.Since(start), err
+}
+
 // MeasureOffset returns the server's time minus the time since origin. The true
 // offset differs by at most maxError, which is half of the shortest round trip.
 func (c Client) MeasureOffset(ctx context.Context, origin time.Time) (offset, maxError time.Duration, err error) {

@@ -21,6 +21,8 @@ const (
 	defaultStartDelay = 2 * time.Second
 	// remoteIssueLead is how long before its scheduled time another process's write counts as issued.
 	remoteIssueLead = 10 * time.Second
+	// roundTripInterval is the time between two samples of the network's round trip.
+	roundTripInterval = 100 * time.Millisecond
 )
 
 // Share describes one of the load processes of a run on many machines.
@@ -137,6 +139,7 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 	for _, class := range r.classes {
 		group.Go(func() error { return r.recordRemoteIssues(groupContext, class) })
 	}
+	group.Go(func() error { return r.sampleRoundTrips(groupContext) })
 	r.startApplications(groupContext, group)
 	if err := r.waitForLoad(ctx, groupContext, group); err != nil {
 		return err
@@ -146,8 +149,20 @@ func (r *shareRunner) generateShareLoad(ctx context.Context) error {
 		return err
 	}
 	offset, maxError, err := r.coordinator.MeasureOffset(ctx, r.clock.origin)
+	r.Logger.Printf("clock error %v before the run and %v after it, drift %v", r.result.ClockError, maxError, offset-r.clockOffset)
 	r.result.ClockError = max(r.result.ClockError, maxError+(offset-r.clockOffset).Abs())
 	return err
+}
+
+// sampleRoundTrips measures the network under the run's load, between this process and process 0.
+func (r *shareRunner) sampleRoundTrips(ctx context.Context) error {
+	for at := time.Duration(0); r.share.ProcessIndex != 0 && at < r.Workload.GetDuration() && r.clock.sleepUntil(ctx, at); at = r.clock.getTime() + roundTripInterval {
+		roundTrip, err := r.coordinator.MeasureRoundTrip(ctx)
+		if r.errors.add("round trip", err); err == nil {
+			r.result.RoundTrip.Record(roundTrip)
+		}
+	}
+	return ctx.Err()
 }
 
 func (r *shareRunner) recordRemoteIssues(ctx context.Context, class *class) error {

@@ -21,6 +21,8 @@ type MergedResult struct {
 	Result
 	StartUnixSeconds      float64 `json:"start_unix_s"`
 	ClockError            float64 `json:"clock_error_ms"`
+	RoundTripP50          float64 `json:"round_trip_p50_ms"`
+	RoundTripP99          float64 `json:"round_trip_p99_ms"`
 	SameProcessVisibleP50 float64 `json:"same_process_visible_p50_ms"`
 	SameProcessVisibleP99 float64 `json:"same_process_visible_p99_ms"`
 	SavedBytesPerSecond   float64 `json:"saved_bytes_per_s"`
@@ -87,6 +89,7 @@ func (s *ShareResult) addShare(other *ShareResult) {
 	s.SavedBytes += other.SavedBytes
 	s.ReadCount += other.ReadCount
 	s.DeliveryCount += other.DeliveryCount
+	s.RoundTrip.Merge(&other.RoundTrip)
 	s.TickLatency.Merge(&other.TickLatency)
 	s.ColdReadLatency.Merge(&other.ColdReadLatency)
 	for index := range s.Seconds {
@@ -175,6 +178,7 @@ func (s *ShareResult) summarizeRun() *MergedResult {
 			ViolationCounts: s.ViolationCounts, ViolationExamples: s.ViolationExamples[:min(len(s.ViolationExamples), maxMergedExampleCount)],
 		},
 		StartUnixSeconds: roundNumber(s.StartTime.Seconds()), ClockError: roundNumber(float64(s.ClockError) / float64(time.Millisecond)),
+		RoundTripP50: s.RoundTrip.GetQuantileMilliseconds(0.5), RoundTripP99: s.RoundTrip.GetQuantileMilliseconds(0.99),
 		SameProcessVisibleP50: all.SameProcessVisible.GetQuantileMilliseconds(0.5),
 		SameProcessVisibleP99: all.SameProcessVisible.GetQuantileMilliseconds(0.99),
 		SavedBytesPerSecond:   divideRounded(float64(s.SavedBytes), seconds),

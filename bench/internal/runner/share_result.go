@@ -31,7 +31,7 @@ type ShareResult struct {
 
 	ConnectTime, InitialWriteTime, InitialWatchTime, ConvergenceTime, CPUTime time.Duration
 	SavedBytes, ReadCount, DeliveryCount                                      int64
-	TickLatency, ColdReadLatency                                              histogram.Histogram
+	TickLatency, ColdReadLatency, RoundTrip                                   histogram.Histogram
 	Seconds                                                                   []ShareSecond
 	// ClassVisible and Evidences are indexed by class.
 	ClassVisible []histogram.Histogram
