@@ -81,3 +81,13 @@ and no system call.
 an empty input returns a timeout error, from which it can resume. TLS therefore adds no goroutine hand-off. With authorization
 it costs 74 (72-75) µs against 55 (55-58) µs in the chain. The preamble precedes TLS, at the price of one round trip for each
 connection, so that a missing credential or another format version gets its own error on both sides.
+
+## Idle nodes and dead hosts
+
+With 60 idle nodes each used 1.1-1.9% of a core, two thirds of it in Go's monitor thread: after every wake-up the poller blocked
+in `epoll_wait` again while holding a processor, and the monitor polled until it had taken that back. A loop with under 1,000
+waits a second now waits through Go's network poller. Its epoll descriptor sits inside a second one, so that it can leave that
+poller when it is busy.
+
+After a power loss of all nodes, saves resumed 1.3 s after the nodes were back, because a dial to a dead host waited for the
+kernel's first SYN retransmission at 1 s. A dial now starts again after 200 ms, with a timeout that grows by half.

@@ -103,6 +103,19 @@ func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Conn
 	return connection
 }
 
+// firstDialTimeout is below the 1 s after which the kernel repeats a lost SYN.
+const firstDialTimeout = 200 * time.Millisecond
+
+// dialWithRetries finds a machine that has just come back sooner than the kernel would.
+func dialWithRetries(ctx context.Context, dialer net.Dialer, address string) (net.Conn, error) {
+	for dialer.Timeout = firstDialTimeout; ; dialer.Timeout += dialer.Timeout / 2 {
+		stream, err := dialer.DialContext(ctx, "tcp", address)
+		if cause, isNetworkError := errors.AsType[net.Error](err); !isNetworkError || !cause.Timeout() || ctx.Err() != nil {
+			return stream, err
+		}
+	}
+}
+
 func (n *Network) connect(ctx context.Context, address string) (handshakeResult, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	if n.config.LocalAddress != "" {
@@ -112,7 +125,7 @@ func (n *Network) connect(ctx context.Context, address string) (handshakeResult,
 		}
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 	}
-	stream, err := dialer.DialContext(ctx, "tcp", address)
+	stream, err := dialWithRetries(ctx, dialer, address)
 	if err != nil {
 		return handshakeResult{}, err
 	}

@@ -18,10 +18,12 @@ import (
 // batch holds the events of all of them.
 type epollPoller struct {
 	loop *Loop
-	// file owns epollDescriptor. Go's network poller waits for it if isNested.
-	file                                             *os.File
-	isNested                                         bool
-	epollDescriptor, wakeDescriptor, timerDescriptor int
+	// file owns outerDescriptor, an epoll instance in Go's network poller that
+	// watches epollDescriptor except while the poller blocks on that itself.
+	file *os.File
+	// isNested says that the poller always waits through file, not only when idle.
+	isNested                                                          bool
+	outerDescriptor, epollDescriptor, wakeDescriptor, timerDescriptor int
 	// sockets is keyed by an ID, not a descriptor: a descriptor can be reused
 	// between epoll_wait and the batch.
 	sockets    map[int32]*epollSocket
@@ -43,6 +45,11 @@ const (
 	// yieldInterval is under the 10 ms after which the Go runtime preempts a
 	// goroutine, since each preemption makes its monitor thread poll every 20 µs.
 	yieldInterval = 4 * time.Millisecond
+	// A loop with fewer than busyWaitCount waits in an activityWindow is idle, and
+	// does not block in epoll_wait: each such call keeps the monitor thread polling
+	// for up to 10 ms, which cost an idle node 1% of a core.
+	activityWindow = 50 * time.Millisecond
+	busyWaitCount  = 50
 )
 
 var blockingPollerCount atomic.Int64
@@ -59,21 +66,22 @@ func newPlatformPoller(loop *Loop) poller {
 
 // newEpollPoller falls back to the portable poller if the kernel refuses a descriptor.
 func newEpollPoller(loop *Loop, isNested bool) poller {
+	outerDescriptor, outerErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	epollDescriptor, epollErr := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	timerDescriptor, timerErr := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	p := &epollPoller{
 		loop: loop, isNested: isNested, sockets: map[int32]*epollSocket{}, readBuffer: make([]byte, readBufferBytes),
-		epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, timerDescriptor: timerDescriptor,
+		outerDescriptor: outerDescriptor, epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, timerDescriptor: timerDescriptor,
 	}
 	// Both are edge-triggered, so neither is ever read.
-	if errors.Join(epollErr, wakeErr, timerErr, unix.SetNonblock(epollDescriptor, isNested),
+	if errors.Join(outerErr, epollErr, wakeErr, timerErr, unix.SetNonblock(outerDescriptor, true), p.setBlocking(false),
 		p.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, wakeEventID),
 		p.control(unix.EPOLL_CTL_ADD, timerDescriptor, unix.EPOLLIN|unix.EPOLLET, timerEventID)) != nil {
-		closeDescriptors(epollDescriptor, wakeDescriptor, timerDescriptor)
+		closeDescriptors(outerDescriptor, epollDescriptor, wakeDescriptor, timerDescriptor)
 		return newPortablePoller(loop)
 	}
-	p.file = os.NewFile(uintptr(epollDescriptor), "epoll")
+	p.file = os.NewFile(uintptr(outerDescriptor), "epoll")
 	if !isNested {
 		blockingPollerCount.Add(1)
 	}
@@ -91,25 +99,43 @@ func (p *epollPoller) control(operation, descriptor int, events uint32, id int32
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &event))
 }
 
+// setBlocking takes epollDescriptor out of the outer instance, so that its events
+// wake no thread of Go's, or puts it back.
+func (p *epollPoller) setBlocking(isBlocking bool) error {
+	operation := unix.EPOLL_CTL_ADD
+	if isBlocking {
+		operation = unix.EPOLL_CTL_DEL
+	}
+	return unix.EpollCtl(p.outerDescriptor, operation, p.epollDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN})
+}
+
 func (p *epollPoller) run() {
 	raw, _ := p.file.SyscallConn() // fails only for a nil file
 	pollEvents := func(uintptr) bool { return p.pollEvents() }
 	handleEvents := p.handleEvents
-	var nextYieldTime time.Duration
+	var nextYieldTime, windowEnd time.Duration
+	waitCount, isBlocking := 0, false
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
 		p.eventCount = 0
 		now := readClock()
-		if !p.isNested && now > nextYieldTime {
+		if waitCount++; now > windowEnd {
+			isBusy := !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow
+			if isBusy != isBlocking && p.setBlocking(isBusy) == nil {
+				isBlocking = isBusy
+			}
+			waitCount, windowEnd = 0, now+activityWindow
+		}
+		if isBlocking && now > nextYieldTime {
 			nextYieldTime = now + yieldInterval
 			runtime.Gosched()
 		}
-		if p.busyPoll(now) || p.isNested && raw.Read(pollEvents) == nil {
+		if p.busyPoll(now) || !isBlocking && raw.Read(pollEvents) == nil {
 			continue
 		}
 		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
 		p.eventCount = max(count, 0)
 	}
-	closeDescriptors(p.wakeDescriptor, p.timerDescriptor)
+	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	_ = p.file.Close()
 	if !p.isNested {
 		blockingPollerCount.Add(-1)
