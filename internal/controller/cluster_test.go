@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -44,11 +45,13 @@ func (d testDisk) clone() testDisk {
 // testNode implements Store, Host and eventloop.Handler. Its data path is a timer:
 // it catches up in each range epoch after testCopyTime.
 type testNode struct {
-	cluster       *testCluster
-	address, rack string
-	joinAddresses []string
-	process       *simnet.Process
-	controller    *Controller
+	cluster *testCluster
+	address string
+	// advertisedAddress is empty if it is address.
+	advertisedAddress string
+	joinAddresses     []string
+	process           *simnet.Process
+	controller        *Controller
 
 	disk, durableDisk testDisk
 	unsynced          []func(*testDisk)
@@ -177,7 +180,7 @@ func (n *testNode) start() {
 	n.epochSeenAt = map[uint64]time.Duration{}
 	n.appendEntries(n.process.Random().Uint64(), 0)
 	config := Config{
-		Loop: n.process, Network: n.process, Store: n, Host: n, Address: n.address, Rack: n.rack,
+		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
 		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8,
 	}
 	if os.Getenv("RINGKV_TEST_LOG") != "" {

@@ -127,6 +127,16 @@ func TestNewLeaderDemotesOnlyTheOldOne(t *testing.T) {
 	})
 }
 
+func TestResetConnectionDoesNotDeposeLeader(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		leader := c.getLeader().controller.getLeader()
+		c.listFollowers()[0].process.ResetConnections("")
+		c.world.RunFor(5 * time.Second)
+		require.Same(t, leader, c.getLeader().controller.getLeader())
+	})
+}
+
 func TestRestartOfAllNodesChangesNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 20)
@@ -273,6 +283,43 @@ func TestRolledBackReplicaDoesNotVote(t *testing.T) {
 		c.waitUntilHealthy(15 * time.Second)
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})
+}
+
+// Only the old leader knows of the rollback, and its answer comes last.
+func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		leader, followers := c.getLeader(), c.listFollowers()
+		rolledBack, other := followers[0], followers[1]
+		c.world.RunFor(3 * time.Second)
+		c.world.Partition([]string{leader.address}, []string{other.address})
+		backup := rolledBack.disk.clone()
+		epoch := c.sendCommand(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
+		require.Positive(t, epoch)
+		rolledBack.process.Kill()
+		c.world.RunFor(2 * time.Second)
+		c.world.Block(leader.address, rolledBack.address)
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		c.world.RunFor(900 * time.Millisecond)
+		require.False(t, other.controller.GetStats().IsLeader || rolledBack.controller.GetStats().IsLeader)
+		c.world.Heal()
+		c.waitUntilHealthy(15 * time.Second)
+		require.Equal(t, 1, rolledBack.invalidationCount)
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+func TestSecondProcessWithSameAddressEvictsNobody(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	version := c.newest.Version
+	duplicate := c.addNode()
+	duplicate.advertisedAddress = c.nodes[2].address
+	duplicate.start()
+	c.world.RunFor(time.Minute)
+	require.Nil(t, duplicate.GetRing())
+	duplicate.crash()
+	require.Equal(t, version, c.waitUntilHealthy(0).RingVersion)
 }
 
 func TestJoinAndLeave(t *testing.T) {

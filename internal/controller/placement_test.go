@@ -159,6 +159,11 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		require.Equal(m.t, before, encodeJSON(m.current), "a decision must not modify its input")
 		if next.Ring.Incarnation == m.current.Ring.Incarnation {
 			requireLegalTransition(m.t, m.current.Ring, next.Ring)
+			for _, old := range m.current.Ring.Ranges {
+				if old.Joining != 0 && next.Ring.FindRange(old.First).HasVoter(old.Joining) {
+					require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the drain of range %+v", old)
+				}
+			}
 		} else {
 			m.saved = [sampleCount]big.Int{}
 		}

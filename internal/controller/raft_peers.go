@@ -67,7 +67,10 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	}
 	connection := p.connections[address]
 	if connection == nil {
-		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(error) { delete(p.connections, address) }})
+		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(error) {
+			delete(p.connections, address)
+			p.replica.handlePeerClose(address)
+		}})
 		p.connections[address] = connection
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {

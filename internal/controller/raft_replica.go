@@ -177,6 +177,15 @@ func (r *raftReplica) handleTimer() {
 	}
 }
 
+// handlePeerClose campaigns early if the connection to the leader has failed. If the
+// leader is alive, the other followers refuse the pre-vote and nothing changes.
+func (r *raftReplica) handlePeerClose(address string) {
+	if timeout := r.getElectionTimeout(); !r.isTicking && address == r.getLeaderAddress() {
+		r.leaderHeardAt = r.config.Loop.Now() - 2*timeout
+		r.scheduleCampaign(timeout/64, timeout/8)
+	}
+}
+
 func (r *raftReplica) isVoter() bool {
 	if r.state == nil {
 		return false
