@@ -36,7 +36,7 @@ late. The 5 s figures are the session's probe timeout.
 
 ## Real processes
 
-6 nodes and one client on a shared 32-core machine; 5,000 writes/s of 1 KB on Zipf keys; the fault lasts for the last second of
+6 nodes and one throwaway load generator on a shared 32-core machine; 5,000 writes/s of 1 KB on Zipf keys; the fault lasts for the last second of
 3. The figure is the longest save latency in milliseconds, from 50 ms before the fault on. No write failed in any run.
 
 | load average | variant | run 1 | run 2 | run 3 |
