@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,7 +158,7 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 	if err := r.loadInitialState(ctx, result); err != nil {
 		return nil, err
 	}
-	runtime.GC()
+	prefaultHeap()
 	before := r.sampleResources(ctx)
 	if err := r.generateLoad(ctx); err != nil {
 		return nil, err

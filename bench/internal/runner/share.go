@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -114,7 +113,7 @@ func (r *shareRunner) loadShare(ctx context.Context) (err error) {
 }
 
 func (r *shareRunner) scheduleStart(ctx context.Context) (err error) {
-	runtime.GC()
+	prefaultHeap()
 	if r.clockOffset, r.result.ClockError, err = r.coordinator.MeasureOffset(ctx, r.clock.origin); err != nil {
 		return err
 	}
