@@ -36,6 +36,8 @@ type cluster struct {
 	ring *ring.Ring
 	// err is the first failure, which ends the run.
 	err error
+	// isFaultFree is set in a random run until its first fault.
+	isFaultFree bool
 	// hasAcceptedLoss voids the history: the operator has recovered with data loss.
 	hasAcceptedLoss bool
 

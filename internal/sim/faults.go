@@ -66,7 +66,8 @@ type injector struct {
 	holds  []*messageFilter
 	losses lossBudget
 	// commandCount is the number of operator commands under way.
-	commandCount int
+	commandCount    int
+	isInMaintenance bool
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
 	stallsEndAt time.Duration
 }
@@ -81,6 +82,7 @@ func startFaults(c *cluster, load *workload) *injector {
 	if c.random.IntN(3) > 0 {
 		c.onRingChange = f.handleRingChange
 	}
+	f.isFaultFree = true
 	f.takeSnapshots()
 	f.scheduleFault()
 	return f
@@ -88,7 +90,7 @@ func startFaults(c *cluster, load *workload) *injector {
 
 // stop ends every fault.
 func (f *injector) stop() {
-	f.isStopped, f.onMessage, f.onRingChange = true, nil, nil
+	f.isStopped, f.isFaultFree, f.onMessage, f.onRingChange = true, false, nil, nil
 	f.logf("end of faults")
 	for index := 0; index < len(f.repairs); index++ {
 		f.runRepair(index)
@@ -166,6 +168,7 @@ func (f *injector) drawFaultDuration() time.Duration {
 func (f *injector) addFault(name string, duration time.Duration, repair func()) {
 	f.logf("FAULT %s for %v", name, duration)
 	f.counts[Faults]++
+	f.isFaultFree = false
 	f.activeCount++
 	f.load.handleFault()
 	index := len(f.repairs)

@@ -217,9 +217,9 @@ func (f *injector) leaveNode(target *machine) {
 func (f *injector) stopLateMaintenance() {
 	f.After(4*commandRetryDelay, f.stopLateMaintenance)
 	for _, member := range f.ring.Nodes {
-		if member.State == ring.NodeMaintenance && f.commandCount == 0 {
-			f.commandCount++
-			f.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: member.Address}, func(*wire.CommandReply) { f.commandCount-- })
+		if member.State == ring.NodeMaintenance && !f.isInMaintenance {
+			f.commandCount, f.isInMaintenance = f.commandCount+1, true
+			f.stopMaintenance(member.Address)
 		}
 	}
 }
@@ -229,16 +229,20 @@ func (f *injector) runMaintenance(target *machine) {
 	if f.commandCount > 0 || f.losses.count > 0 {
 		return
 	}
-	f.commandCount++
-	command := wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}
-	f.operator.runCommand(command, func(*wire.CommandReply) {
+	f.commandCount, f.isInMaintenance = f.commandCount+1, true
+	f.operator.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}, func(*wire.CommandReply) {
 		var downtime time.Duration
 		if f.isEnabled() {
 			downtime = f.drawFaultDuration()
 			f.addFault("maintenance of "+target.address, downtime, func() { f.startNode(target) })
 			f.stopNode(target, killProcess)
 		}
-		command.Action = wire.ActionStopMaintenance
-		f.After(downtime, func() { f.operator.runCommand(command, func(*wire.CommandReply) { f.commandCount-- }) })
+		f.After(downtime, func() { f.stopMaintenance(target.address) })
+	})
+}
+
+func (f *injector) stopMaintenance(address string) {
+	f.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: address}, func(*wire.CommandReply) {
+		f.commandCount, f.isInMaintenance = f.commandCount-1, false
 	})
 }

@@ -117,7 +117,7 @@ func (c *cluster) sampleReplicas(key string) {
 			state, _ := m.node.GetStore().Get(key)
 			c.history.Reads = append(c.history.Reads, history.Read{
 				Observer: m.address, Key: key, Content: c.getContent(state.Saved), Version: state.Saved.Version,
-				Start: c.Now(), End: c.Now(), Lag: m.process.Now() - start, IsHealthy: c.counts[Faults] == 0,
+				Start: c.Now(), End: c.Now(), Lag: m.process.Now() - start, IsHealthy: c.isFaultFree,
 			})
 		}
 	}

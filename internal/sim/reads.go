@@ -33,7 +33,7 @@ func (cl *client) recordRead(observer string, item view.Item, start time.Duratio
 	c := cl.cluster
 	c.history.Reads = append(c.history.Reads, history.Read{
 		Observer: observer, Client: cl.address, Key: item.Key, Content: getItemContent(item), Version: item.Version,
-		Start: start, End: c.Now(), Lag: item.Lag, IsHealthy: c.counts[Faults] == 0 && start == c.Now(),
+		Start: start, End: c.Now(), Lag: item.Lag, IsHealthy: c.isFaultFree && start == c.Now(),
 	})
 	if c.options.Log != nil {
 		c.logf("%s: %v", item.Key, &c.history.Reads[len(c.history.Reads)-1])
