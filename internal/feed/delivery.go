@@ -13,7 +13,7 @@ import (
 // a core at any load. journal/views.md has the measurements.
 const (
 	coalesceDelayPerBatch  = 50 * time.Microsecond
-	coalesceDelayPerRecord = 10 * time.Microsecond
+	coalesceDelayPerRecord = 2 * time.Microsecond
 	maxCoalesceDelay       = 4 * time.Millisecond
 )
 
