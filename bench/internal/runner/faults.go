@@ -37,6 +37,8 @@ type fault struct {
 	outer, inner interval
 	// snapshot is the pause for the copy that restore_disk takes.
 	snapshot interval
+	// earlierCatchUpBytes is the target's counter at the start of the fault.
+	earlierCatchUpBytes int64
 }
 
 // faultRunner applies the faults of a workload, each on its own goroutine.
@@ -102,6 +104,7 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 		}
 	}
 	f.counters.sample(ctx, f.getNodes(fault))
+	fault.earlierCatchUpBytes = f.counters.sumCatchUpBytes(fault.nodeIndexes)
 
 	fault.outer = interval{f.clock.getTime(), check.Never}
 	end, err := f.applyFault(ctx, fault)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -23,6 +24,7 @@ const counterTimeout = time.Second
 type resources struct {
 	servers         server.Usage
 	counters        map[string]float64
+	clientCounters  map[string]float64
 	clientCPUTime   time.Duration
 	collectionCount uint32
 }
@@ -37,6 +39,12 @@ func (r *runner) sampleResources(ctx context.Context) (sample resources) {
 	sample.collectionCount = memory.NumGC
 	r.counters.sample(ctx, r.servers.GetNodes())
 	sample.counters = r.counters.sumCounters()
+	sample.clientCounters = map[string]float64{}
+	for _, node := range r.applications {
+		if s := node.session.Load(); s != nil {
+			addCounters(sample.clientCounters, s.client.GetCounters())
+		}
+	}
 	return sample
 }
 
@@ -91,11 +99,38 @@ func (c *counterTotals) sumCounters() map[string]float64 {
 	defer c.mutex.Unlock()
 	totals := map[string]float64{}
 	for _, counters := range c.latest {
-		for name, value := range counters {
-			totals[name] += value
-		}
+		addCounters(totals, counters)
 	}
 	return totals
+}
+
+// sumCatchUpBytes returns the bytes of values that the nodes with nodeIndexes have received to catch up.
+func (c *counterTotals) sumCatchUpBytes(nodeIndexes []int) (byteCount int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for run, counters := range c.latest {
+		if slices.Contains(nodeIndexes, run.nodeIndex) {
+			byteCount += int64(counters[target.ResyncedBytes] + counters[target.FetchedBytes])
+		}
+	}
+	return byteCount
+}
+
+func addCounters(totals, counters map[string]float64) {
+	for name, value := range counters {
+		totals[name] += value
+	}
+}
+
+// subtractCounters returns the counters that have increased, and by how much.
+func subtractCounters(after, before map[string]float64) map[string]float64 {
+	increases := map[string]float64{}
+	for name, value := range after {
+		if increase := value - before[name]; increase > 0 {
+			increases[name] = roundNumber(increase)
+		}
+	}
+	return increases
 }
 
 // startProfiles writes client.pprof and a CPU profile of each storage node that survives the run.

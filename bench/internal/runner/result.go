@@ -46,6 +46,7 @@ type Result struct {
 	Classes           []ClassResult      `json:"classes"`
 	Faults            []FaultResult      `json:"faults,omitempty"`
 	ServerCounters    map[string]float64 `json:"server_counters,omitempty"`
+	ClientCounters    map[string]float64 `json:"client_counters,omitempty"`
 	ErrorCounts       map[string]int     `json:"error_counts,omitempty"`
 	FirstErrors       map[string]string  `json:"first_errors,omitempty"`
 	ViolationCounts   map[check.Kind]int `json:"violation_counts,omitempty"`
@@ -74,6 +75,7 @@ type FaultResult struct {
 	EndSeconds   float64 `json:"end_s,omitempty"`
 	VisibleP99   float64 `json:"visible_p99_ms"`
 	ChangedBytes int64   `json:"changed_bytes"`
+	CatchUpBytes int64   `json:"catch_up_bytes"`
 }
 
 func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }
@@ -114,12 +116,8 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 	result.ServerMaxResidentBytes = final.servers.MaxResidentBytes
 	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)
 	result.PeerNetworkBytesPerByte = divideRounded(after.counters[target.PeerSentBytes]-before.counters[target.PeerSentBytes], savedBytes)
-	result.ServerCounters = map[string]float64{}
-	for name, value := range final.counters {
-		if increase := value - before.counters[name]; increase != 0 {
-			result.ServerCounters[name] = roundNumber(increase)
-		}
-	}
+	result.ServerCounters = subtractCounters(final.counters, before.counters)
+	result.ClientCounters = subtractCounters(after.clientCounters, before.clientCounters)
 	for _, node := range r.servers.GetNodes() {
 		result.StoredBytes = append(result.StoredBytes, node.GetStoredBytes())
 	}

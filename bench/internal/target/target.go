@@ -62,8 +62,13 @@ type Cluster interface {
 	Close()
 }
 
-// PeerSentBytes is the counter of bytes sent to other storage nodes.
-const PeerSentBytes = "peer_sent_bytes"
+// The counters of Cluster.GetCounters that the runner interprets.
+const (
+	// PeerSentBytes is the bytes sent to other storage nodes.
+	PeerSentBytes = "peer_sent_bytes"
+	// ResyncedBytes and FetchedBytes are the values received to catch up.
+	ResyncedBytes, FetchedBytes = "resynced_bytes", "fetched_bytes"
+)
 
 // Resizer is a Cluster whose membership can change.
 type Resizer interface {
@@ -124,6 +129,8 @@ type Client interface {
 	GetLocal(key string) (Item, bool)
 	// GetRemote reads from storage nodes and returns one item for each key.
 	GetRemote(ctx context.Context, keys ...string) ([]Item, error)
+	// GetCounters returns the client's counters, if it has any.
+	GetCounters() map[string]float64
 	Close()
 }
 

@@ -57,6 +57,14 @@ func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, 
 	return converted, err
 }
 
+func (c *client) GetCounters() map[string]float64 {
+	stats := c.connection.Stats()
+	return map[string]float64{
+		"coalesced_writes": float64(stats.CoalescedWrites), "hedged_writes": float64(stats.Hedges), "retries": float64(stats.Retries),
+		"hedged_reads": float64(stats.HedgedReads), "source_changes": float64(stats.SourceChanges),
+	}
+}
+
 // Close ignores the error, which repeats those of the writes.
 func (c *client) Close() { _ = c.connection.Close() }
 

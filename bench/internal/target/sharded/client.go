@@ -51,6 +51,8 @@ func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 	return connected, nil
 }
 
+func (c *client) GetCounters() map[string]float64 { return nil }
+
 func (c *client) Close() { c.cancel() }
 
 // findEndpoint returns the leader of shard, and a context that ends when it changes or the client closes.
