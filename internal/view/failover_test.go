@@ -197,3 +197,21 @@ func TestIgnoredAbsenceHoldsBackTheWatermark(t *testing.T) {
 	require.True(t, item.Found)
 	require.GreaterOrEqual(t, item.Lag, time.Minute)
 }
+
+func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView("key")
+	source := c.findSourceNode("key")
+	accuser := c.Nodes[int(source.ID)%len(c.Nodes)]
+	require.NotSame(t, source, accuser)
+	for index := range 200 {
+		c.Put("key", []byte(fmt.Sprint(index)))
+		c.World.RunFor(5 * time.Millisecond)
+		if index >= 20 {
+			accuser.SendHint(source.ID)
+		}
+	}
+	require.True(t, c.reader.session.IsSuspected(source.ID))
+	require.Zero(t, c.reader.GetStats().SourceChanges)
+	c.waitForValue(v, "key", "199")
+}

@@ -27,6 +27,8 @@ type route struct {
 	voters []*voter
 	// source feeds the range's views, or is zero.
 	source ring.NodeID
+	// sourceWatermark is the newest watermark that source has reported, or the time at which it was chosen.
+	sourceWatermark time.Duration
 	// failureCount counts the failures since the last success.
 	failureCount int
 	// isReplaced is set when a split or merge has ended the route.
@@ -127,7 +129,7 @@ func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
 }
 
 func replaceRoutes(overlapping []*route, span ring.Span) *route {
-	replacement := &route{span: span, source: overlapping[0].source}
+	replacement := &route{span: span, source: overlapping[0].source, sourceWatermark: overlapping[0].sourceWatermark}
 	for _, previous := range overlapping {
 		previous.isReplaced = true
 		replacement.otherSourceClock = max(replacement.otherSourceClock, previous.otherSourceClock, previous.lastSourceClock)

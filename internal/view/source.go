@@ -19,6 +19,10 @@ const (
 	maxSilenceMargin         = 5 * time.Second
 	// minMarginHalfLife is the least time for which a widened silence margin holds.
 	minMarginHalfLife = time.Second
+	// A suspected source is kept until its watermark is hintToleranceFactor silence
+	// margins old, or maxHintTolerance.
+	hintToleranceFactor = 4
+	maxHintTolerance    = 600 * time.Millisecond
 )
 
 // source is a node that feeds streams, or has done so.
@@ -66,7 +70,7 @@ func (r *Reader) moveRoute(target *route, id ring.NodeID) {
 	if target.source != 0 {
 		r.stats.SourceChanges++
 	}
-	target.source = id
+	target.source, target.sourceWatermark = id, r.loop.Now()
 	index := r.findRouteIndex(target.span.First)
 	for _, v := range r.views {
 		v.partitions[index].closeStream()
@@ -137,6 +141,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 }
 
 func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
+	p.route.sourceWatermark = max(p.route.sourceWatermark, update.Watermark)
 	switch {
 	case update.Status == wire.StatusOverloaded && p.isVerified() && p.startedRequest != 0:
 		// The view was too slow, which is no fault of the source.
@@ -206,7 +211,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		current.source = 0
 		return false
 	}
-	if serving := current.findVoter(current.source); serving == nil || r.computePenalty(serving, now) > 0 {
+	if serving := current.findVoter(current.source); serving == nil || r.isWorthLeaving(current, serving, now) {
 		id, readyTime := r.selectVoter(current, nil)
 		if id != current.source && readyTime <= now &&
 			(serving == nil || r.computePenalty(current.findVoter(id), now) < penaltyFailed) {
@@ -214,6 +219,22 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		}
 	}
 	return true
+}
+
+// isWorthLeaving reports whether serving has a penalty that justifies a reconcile. A
+// suspicion alone does not while the source's watermark advances: every client gets the
+// same hint, and their simultaneous reconciles would make the next source suspected
+// too. journal/scale.md has the measurements.
+func (r *Reader) isWorthLeaving(current *route, serving *voter, now time.Duration) bool {
+	penalty := r.computePenalty(serving, now)
+	if penalty != penaltySuspected || serving.isDown {
+		return penalty > 0
+	}
+	deadline := current.sourceWatermark + min(hintToleranceFactor*r.silenceMargin, maxHintTolerance)
+	if now < deadline {
+		r.monitorTask.RunAt(deadline)
+	}
+	return now >= deadline
 }
 
 // rebalance moves at most one range back to its preferred source, and only after
