@@ -113,8 +113,10 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	}
 	message := &raftpb.Message{}
 	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
-	p.hasHeardLeader = p.hasHeardLeader || hasMessage && isFromLeader(message)
-	if !p.verifyOwnState() || !hasMessage {
+	// A pre-vote changes no state, and the vote request that follows it carries the stamps
+	// of a majority. This replica may know an older group, whose majority no longer exists.
+	p.hasHeardLeader = p.hasHeardLeader || hasMessage && (isFromLeader(message) || message.GetType() == raftpb.MsgVote)
+	if !p.verifyOwnState() && message.GetType() != raftpb.MsgPreVote || !hasMessage {
 		return nil
 	}
 	if lastIndex := p.replica.storage.header.LastIndex; message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
@@ -164,8 +166,8 @@ func (p *raftPeers) requestStamps() {
 }
 
 // verifyOwnState reports whether enough peers have shown their stamps for this
-// replica to take part: all other voters or, after an election timeout, a leader or
-// a majority. To wait for more would let one dead node stop the controller.
+// replica to take part: all other voters or, after an election timeout, a leader, a
+// candidate or a majority. To wait for more would let one dead node stop the controller.
 func (p *raftPeers) verifyOwnState() bool {
 	if p.isVerified {
 		return true
