@@ -52,3 +52,11 @@ late. The 5 s figures are the session's probe timeout.
 With hedges, the fault cannot be told from the machine's noise: the healthy part of the 28.8 ms run reached 52 ms. These runs
 therefore do not separate the last two variants from the chosen one. Healthy runs hedged 0.4-0.9% of their writes, and a run at
 100,000 writes/s hedged 1.9%.
+
+## Open: a hedged create can end as outcome unknown
+
+A hedged phase 1 preempts its own write. If that write creates the key, may have been appended, and the next phase 1 finds the key
+absent, the writer cannot tell "never saved" from "saved, deleted and purged". It repeats the write only if the new generation is too
+close to the old one for a purge, and otherwise repeats phase 1 with backoff in case the record turns up. The first version had no
+backoff, and failed creates on 60 nodes. If the origin died with the only copy, the write still ends as outcome unknown. Returning
+both voters' slot floors from phase 1 would prove that nothing was purged; that is not built.
