@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -128,4 +129,34 @@ func TestFailedSyncStopsStore(t *testing.T) {
 	h.world.RunFor(time.Second)
 	require.Zero(t, h.store.GetDurable().Entry)
 	require.ErrorIs(t, h.store.Close(), syscall.EIO)
+}
+
+// TestPowerLossAfterKillDuringSync kills the process in each sync of one kind, so
+// that the next process starts from state that is visible but not durable.
+func TestPowerLossAfterKillDuringSync(t *testing.T) {
+	for operation, name := range map[vfs.Operation]string{vfs.OperationSync: "checkpoint", vfs.OperationSyncDirectory: "data"} {
+		for number := 1; number <= 12; number++ {
+			for _, mutationCount := range []int{1, 3, 6, 10, 15} {
+				h, count := startHarness(t, 0, getSmallConfig(0)), 0
+				h.disk.SetFault(func(actual vfs.Operation, path string) error {
+					if actual == operation && strings.Contains(path, name) {
+						if count++; count == number {
+							return syscall.EIO
+						}
+					}
+					return nil
+				})
+				h.runWorkload(2000)
+				require.Error(t, h.failure)
+				h.killProcess(true, 0)
+				h.recoverStore()
+				for range mutationCount {
+					h.putValue("key", 300)
+					h.waitUntilDurable()
+				}
+				h.killProcess(false, 0)
+				h.recoverStore()
+			}
+		}
+	}
 }

@@ -112,12 +112,12 @@ func (s *Store) manageSpace() {
 	})
 	switch {
 	case assignable >= 0:
-		s.assignFile(m.waiting[assignable])
+		s.assignFile(m.waiting[assignable], m.takeFromPool(m.waiting[assignable].id.isLog()))
 	case len(m.discarded) > 0 && (!m.isPacing || m.isFull):
 		s.removeDiscardedFile()
 	case len(m.pool) < reserveFileCount && !m.isAllocationDelayed:
 		s.allocateFile()
-	case isCheckpointSpaceShort && !m.isAllocationDelayed:
+	case isCheckpointSpaceShort && !m.isAllocationDelayed && !s.checkpoints.isRunning:
 		s.allocateCheckpointSpace()
 	case m.isPrewriteUseful && !m.isPacing && len(m.pool) > 0:
 		s.prewriteFile()
@@ -195,12 +195,21 @@ func (s *Store) trimPool() {
 	}
 }
 
-func (s *Store) assignFile(target *segment) {
-	m := &s.space
-	taken := m.takeFromPool(target.id.isLog())
-	m.lastAssignTime = s.config.Loop.Now()
-	m.isBusy = true
-	s.runWork(func() error { return s.directory.renameDurably(taken.name, target.id.getName()) }, func(err error) {
+func (s *Store) assignFile(target *segment, taken *poolFile) {
+	m, d, isRenamed := &s.space, s.directory, false
+	m.isBusy, m.lastAssignTime = true, s.config.Loop.Now()
+	s.runWork(func() error {
+		if err := d.fs.Rename(d.getPath(taken.name), d.getPath(target.id.getName())); err != nil {
+			return err
+		}
+		isRenamed = true
+		return d.fs.SyncDirectory(d.path)
+	}, func(err error) {
+		if vfs.IsNoSpace(err) && !isRenamed {
+			s.handleNoSpace()
+			s.runAfter(s.config.RetryDelay, func() { s.assignFile(target, taken) })
+			return
+		}
 		if err != nil {
 			s.fail("create "+target.id.getName(), err)
 			return
@@ -276,6 +285,8 @@ func (s *Store) allocateFile() {
 // full disk can free no log segment without a checkpoint.
 func (s *Store) allocateCheckpointSpace() {
 	size := alignUp(s.estimateCheckpointBytes()*9/8, s.getStepBytes())
+	// Allocate may write zeros, so it excludes a checkpoint.
+	s.checkpoints.isRunning = true
 	s.runSpaceStep("allocate the checkpoint files", func() error {
 		for _, target := range s.checkpoints.files {
 			if err := target.Allocate(size); err != nil {
@@ -287,6 +298,8 @@ func (s *Store) allocateCheckpointSpace() {
 		if isSuccess {
 			s.checkpoints.reservedBytes = size
 		}
+		s.checkpoints.isRunning = false
+		s.scheduleMaintenance()
 	})
 }
 

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,6 +104,24 @@ func TestCommitsWaitForSpace(t *testing.T) {
 	h.waitUntilDurable()
 	h.killProcess(false, 0)
 	h.recoverStore()
+}
+
+// A copy-on-write file system can refuse an overwrite or a rename, too.
+func TestNoSpaceInAnyWriteOrRenameIsRetried(t *testing.T) {
+	for seed := range uint64(20) {
+		h := startHarness(t, seed, getSmallConfig(seed))
+		h.disk.SetFault(func(operation vfs.Operation, _ string) error {
+			if (operation == vfs.OperationWrite || operation == vfs.OperationRename || operation == vfs.OperationAllocate) && h.random.IntN(8) == 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		h.runWorkload(400)
+		h.waitUntilDurable()
+		require.NoError(t, h.failure)
+		h.killProcess(false, seed)
+		h.recoverStore()
+	}
 }
 
 func TestIdleStoreDoesNoIO(t *testing.T) {
