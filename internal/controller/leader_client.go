@@ -21,8 +21,9 @@ type leaderClient struct {
 	controller *Controller
 	config     *Config
 	// link is nil between attempts.
-	link  *leaderLink
-	timer eventloop.Timer
+	link        *leaderLink
+	timer       eventloop.Timer
+	heartbeatAt time.Duration
 
 	attemptCount, failureCount int
 	// leaderHeardAt is the time of the last reply from a leader, or of the start.
@@ -98,7 +99,7 @@ func (l *leaderClient) connect(candidate leaderCandidate) {
 		onClose:   func(cause error) { l.retryLater(leaderCandidate{}, cause) },
 	})
 	l.link = link
-	l.timer = l.config.Loop.After(l.config.getHeartbeatInterval(), l.handleTimer)
+	l.scheduleHeartbeat(link.heardAt + l.config.getHeartbeatInterval())
 	l.sendHeartbeat(false)
 }
 
@@ -118,6 +119,11 @@ func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
 	})
 }
 
+func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
+	l.heartbeatAt = at
+	l.timer = l.config.Loop.After(at-l.config.Loop.Now(), l.handleTimer)
+}
+
 func (l *leaderClient) handleTimer() {
 	interval := l.config.getHeartbeatInterval()
 	timeout := interval * 3 / 2
@@ -128,7 +134,8 @@ func (l *leaderClient) handleTimer() {
 		l.retryLater(leaderCandidate{}, fmt.Errorf("no reply for %v", silence))
 		return
 	}
-	l.timer = l.config.Loop.After(interval, l.handleTimer)
+	// The phase is kept, however late the timer was.
+	l.scheduleHeartbeat(l.heartbeatAt + ((l.config.Loop.Now()-l.heartbeatAt)/interval+1)*interval)
 	if l.link.session != 0 {
 		l.sendHeartbeat(false)
 	}
@@ -225,6 +232,10 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	}
 	link.session, link.probe, link.checkedPosition = reply.Session, reply.Probe, reply.Position
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
+	if reply.HeartbeatDelay > 0 {
+		l.timer.Stop()
+		l.scheduleHeartbeat(l.config.Loop.Now() + min(reply.HeartbeatDelay, l.config.getHeartbeatInterval()))
+	}
 	if !isNewSession {
 		l.failureCount = 0
 	}

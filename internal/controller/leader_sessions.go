@@ -18,6 +18,9 @@ const (
 	// heartbeatsPerReply is how rarely the leader answers when it has no news. Writes
 	// are most of an idle leader's work, and a new leader announces itself anyway.
 	heartbeatsPerReply = 4
+	// heartbeatBatchSize is how many nodes send their heartbeats at the same time, so
+	// that the leader wakes once for all. Larger batches would delay its data path.
+	heartbeatBatchSize = 64
 )
 
 // nodeRecord is what a leader knows of one address.
@@ -246,12 +249,24 @@ func (l *leader) savePositions() {
 	})
 }
 
+// getHeartbeatDelay returns the time until the turn of the batch that open belongs to.
+// It returns zero if waiting for that turn would skip a heartbeat.
+func (l *leader) getHeartbeatDelay(open *session) time.Duration {
+	now, interval := l.config.Loop.Now(), l.config.getHeartbeatInterval()
+	if open.record == nil || now-open.record.heardAt > interval/16 {
+		return 0
+	}
+	batchCount := uint64((len(l.getRing().Nodes) + heartbeatBatchSize - 1) / heartbeatBatchSize)
+	offset := interval * time.Duration(open.number%batchCount) / time.Duration(batchCount)
+	return interval - (now+offset)%interval
+}
+
 func (l *leader) sendReply(open *session, needsReport bool) {
 	current := l.getRing()
 	reply := &wire.HeartbeatReply{
 		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
 		IsReplica: l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil, AppliedIndex: l.replica.appliedIndex,
-		RingVersion: current.Version,
+		RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 	}
 	reply.DiskID, reply.Position = l.getKnownDisk(open.heartbeat.Address)
 	if l.isAdmitted(open) {

@@ -97,6 +97,8 @@ type HeartbeatReply struct {
 	DiskID   uint64
 	Position record.Position
 	Probe    uint64
+	// HeartbeatDelay, unless zero, is the time until the receiver's next periodic Heartbeat.
+	HeartbeatDelay time.Duration
 	// NeedsReport asks for a Heartbeat at once.
 	NeedsReport bool
 	// IsConfirmed means that a controller majority has recorded the receiver's position.
@@ -119,6 +121,7 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 	Integer(c, &m.DiskID)
 	c.Position(&m.Position)
 	Integer(c, &m.Probe)
+	Integer(c, &m.HeartbeatDelay)
 	hasRing := m.Ring != nil
 	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica, &hasRing)
 	Integer(c, &m.AppliedIndex)
