@@ -206,7 +206,7 @@ func (c *cluster) startNode(m *machine) {
 	process := c.StartProcess(m.address)
 	config := c.settings.node
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
-	config.Directory, config.Address, config.Rack, config.JoinAddresses = "data", m.address, m.rack, c.listAddresses()
+	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.address, m.rack, c.listAddresses()
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
 	m.process, m.startedAt = process, c.Now()
 	started, err := node.New(config)
@@ -231,7 +231,8 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case errors.Is(err, syscall.EIO):
+	case errors.Is(err, syscall.EIO), vfs.IsNoSpace(err) && !m.isRunning() && c.settings.node.Storage.SegmentBytes == minSegmentBytes:
+		// A start needs one commit. Only the smallest reserve can be used up by metadata alone.
 		c.After(c.settings.faultDuration/2, func() { c.startNode(m) })
 	default:
 		c.fail(fmt.Errorf("node %s stopped: %w", m.address, err))

@@ -313,3 +313,22 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 		s.requireFinalContent(history.Content{})
 	})
 }
+
+func TestVotersWithSlowDisksStopPreemptingEachOther(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		// The record stays pending everywhere, since the other voters refuse its writer.
+		s.isolateMachine(s.a)
+		s.startWrite(s.a, firstWriter, history.Put, next)
+		s.operator.sendRequest(s.b.address, &wire.Fence{Writer: record.Writer{Name: firstWriter.Name, Epoch: 2}}, func(wire.Message) {})
+		s.advanceTime(10 * millisecond)
+		for _, m := range s.machines {
+			m.process.ExtraBlockingDelay = s.settings.node.Replica.RecoveryDelay
+		}
+		s.Heal()
+		s.requireThat("a recovery", func() bool { return s.getState(s.a).Saved.Version.Generation > next.Generation })
+		for _, m := range s.machines {
+			m.process.ExtraBlockingDelay = 0
+		}
+	})
+}

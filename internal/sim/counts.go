@@ -37,6 +37,7 @@ const (
 	Crashes
 	DiskLosses
 	SecondLosses
+	CorruptValues
 	AvailabilityChecks
 	AcceptedLosses
 	Events
@@ -48,7 +49,7 @@ var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses",
-	"availability checks", "recoveries with data loss", "events", "simulated ms",
+	"corrupt values", "availability checks", "recoveries with data loss", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

@@ -2,11 +2,15 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
+
+const dataDirectory = "data"
 
 // Every written value starts with valueMarker and a decimal ID, so that a disk can
 // tell which values it holds without knowing the storage format.
@@ -39,12 +43,45 @@ type disk struct {
 }
 
 // Open implements vfs.FS.
-func (d *disk) Open(path string) (vfs.File, error) {
-	file, err := d.Memory.Open(path)
+func (d *disk) Open(filePath string) (vfs.File, error) {
+	file, err := d.Memory.Open(filePath)
 	if err != nil {
 		return nil, err
 	}
 	return &diskFile{file, d}, nil
+}
+
+// corruptValue changes the last byte of every stored copy of value.
+func (d *disk) corruptValue(value string) error {
+	names, err := d.List(dataDirectory)
+	for _, name := range names {
+		err = errors.Join(err, d.corruptValueInFile(path.Join(dataDirectory, name), value))
+	}
+	return err
+}
+
+func (d *disk) corruptValueInFile(filePath, value string) (err error) {
+	file, err := d.Memory.Open(filePath)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.GetSize()
+	if err != nil {
+		return err
+	}
+	blockBytes := d.GetBlockBytes()
+	contents := make([]byte, int(size)/blockBytes*blockBytes)
+	if err := file.ReadAt(contents, 0); err != nil {
+		return err
+	}
+	for index := bytes.Index(contents, []byte(value)); index >= 0 && err == nil; index = bytes.Index(contents, []byte(value)) {
+		offset := index + len(value) - 1
+		contents[offset] ^= 1
+		offset -= offset % blockBytes
+		err = file.WriteDurableAt(contents[offset:offset+blockBytes], int64(offset))
+	}
+	return err
 }
 
 func (d *disk) markDurable() {

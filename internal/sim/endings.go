@@ -14,7 +14,7 @@ import (
 // checkAvailability checks that every key can be written while one node or link stays broken.
 func (f *injector) checkAvailability() {
 	machines := f.listMachines((*machine).isRunning)
-	if f.losses.count > 0 || f.commandCount > 0 || len(machines) < len(f.listAddresses()) {
+	if f.losses.count > 0 || f.losses.hasCorruption || f.commandCount > 0 || len(machines) < len(f.listAddresses()) {
 		return
 	}
 	f.counts[AvailabilityChecks]++
@@ -62,7 +62,7 @@ func (f *injector) checkAvailability() {
 // The replicas and views must still converge, and take writes.
 func (f *injector) loseQuorum() {
 	machines := f.listMachines((*machine).isRunning)
-	if f.losses.count > 0 || f.commandCount > 0 || len(machines) != len(f.ring.Nodes) {
+	if f.losses.count > 0 || f.losses.hasCorruption || f.commandCount > 0 || len(machines) != len(f.ring.Nodes) {
 		return
 	}
 	f.counts[AcceptedLosses]++

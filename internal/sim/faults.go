@@ -39,6 +39,7 @@ var membershipFaults = []weighted[fault]{
 	{1, (*injector).destroyNode},
 	{2, (*injector).restoreDisk},
 	{1, (*injector).corruptDisk},
+	{1, (*injector).corruptValue},
 	{1, (*injector).joinNode},
 	{1, (*injector).leaveNode},
 	{1, (*injector).runMaintenance},

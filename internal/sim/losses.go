@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -188,6 +189,30 @@ func (f *injector) corruptDisk(target *machine) {
 		}
 		return target.disk.Memory
 	})
+}
+
+// corruptValue damages a value of a running node, which learns of it only when it
+// reads the value or restarts. Every voter has saved the value, and has committed since.
+func (f *injector) corruptValue(target *machine) {
+	key := pickElement(f.random, f.settings.keys...)
+	store := target.node.GetStore()
+	state, _ := store.Get(key)
+	voters := f.listVoters(key)
+	if !state.Saved.IsLive() || store.GetLastEntry(key) >= store.GetDurable().Entry || f.losses.count > 0 || !f.canLoseData(target) ||
+		len(voters) < ring.ReplicaCount || slices.ContainsFunc(voters, func(voter *machine) bool {
+		if !voter.isRunning() {
+			return true
+		}
+		held, _ := voter.node.GetStore().Get(key)
+		return held.Saved != state.Saved
+	}) {
+		return
+	}
+	f.losses.hasCorruption = true
+	f.counts[CorruptValues]++
+	// A failing disk may refuse the change, or leave it unsynced.
+	err := target.disk.corruptValue(f.getContent(state.Saved).Value)
+	f.addFault(fmt.Sprintf("corrupt value of %s at %s (error: %v)", key, target.address, err), 0, func() {})
 }
 
 func (f *injector) joinNode(*machine) {

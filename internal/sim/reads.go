@@ -70,7 +70,8 @@ func (cl *client) startPlainRead() (finish func(items []view.Item, err error)) {
 
 func (cl *client) getKey(key string) {
 	if cl.readCount < 2 {
-		cl.reader.Get([]string{key}, cl.startPlainRead())
+		keys := slices.Compact([]string{key, pickElement(cl.cluster.random, cl.cluster.settings.keys...)})
+		cl.reader.Get(keys, cl.startPlainRead())
 	}
 }
 
@@ -128,6 +129,14 @@ func (cl *client) toggleKeyWatch(key string) {
 		c.logf("%s watches %s", toggled.observer, key)
 		toggled.keys[key] = true
 		toggled.Watch([]string{key}, cl.newWatchCallback(key))
+	case c.random.IntN(4) == 0:
+		// A second reference, which is given up before or after it is loaded.
+		cancel := toggled.Watch([]string{key}, func(err error) {
+			if err == nil {
+				toggled.Unwatch([]string{key})
+			}
+		})
+		cl.process.After(drawDuration(c.random, 0, millisecond), func() { cancel(session.ErrUnavailable) })
 	case c.random.IntN(4) == 0:
 		c.logf("%s unwatches %s", toggled.observer, key)
 		toggled.keys[key] = false
