@@ -76,6 +76,9 @@ Simulated at 1,000 nodes (`go test ./internal/controller -run Tenth -nodes 1000 
 The full simulator found a leave that removed a node while a replica for it was proposed and not yet applied; every later leader
 then panicked. The controller's own tests missed it, because they never mixed leaves with joins at that timing.
 
+A test on real processes sometimes hung: a node whose `--join` named another cluster did not fail, because its own leader announced
+itself first. A starting node now checks its join addresses apart from its search for a leader.
+
 I checked the tests with 11 deliberate bugs. They missed 4, and 3 of those now have tests. The fourth drops the comparison of
 session numbers, which the position check makes redundant in every schedule that I could construct.
 

@@ -63,6 +63,7 @@ func (c *Controller) ensureStarted() bool {
 			c.fail(err)
 		} else {
 			c.client.start()
+			c.checkJoinAddresses()
 		}
 	}
 	return !c.isClosed

@@ -82,6 +82,26 @@ func TestForeignDirectoryFails(t *testing.T) {
 	require.Len(t, c.listNodes((*testNode).isRunning), 3)
 }
 
+func TestJoinAddressOfOtherClusterFailsEvenIfOwnLeaderAnswersFirst(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	node := c.listFollowers()[0]
+	others := []*testNode{c.addNode(), c.addNode(), c.addNode()}
+	for _, other := range others {
+		other.joinAddresses = nil
+		other.start()
+	}
+	c.sendCommand(others[0], wire.Command{Action: wire.ActionInit, ClusterID: testClusterID + 1, Addresses: listAddresses(others)})
+	node.process.Kill()
+	c.world.RunFor(time.Second)
+	c.world.Block(others[0].address, node.address)
+	node.joinAddresses = []string{others[0].address}
+	node.start()
+	require.True(t, c.world.RunUntil(1900*time.Millisecond, func() bool { return node.isConfirmed }))
+	c.world.Heal()
+	c.world.RunFor(time.Second)
+	require.ErrorIs(t, node.failure, ErrRefused)
+}
+
 func TestDemotionReplacementAndReturn(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 7)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +34,40 @@ func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, don
 			}
 		})
 	}
+}
+
+// maxCheckedJoinAddresses limits the connections that a starting node opens.
+const maxCheckedJoinAddresses = 5
+
+// checkJoinAddresses fails if the join addresses lead to a running cluster, and none
+// to that of the data directory. The search for a leader would notice only if the
+// directory's own leader did not announce itself first.
+func (c *Controller) checkJoinAddresses() {
+	clusterID := c.getClusterID()
+	addresses := slices.DeleteFunc(slices.Clone(c.config.JoinAddresses), func(address string) bool { return address == c.config.Address })
+	if clusterID == 0 || len(addresses) == 0 {
+		return
+	}
+	c.inspectNodes(addresses[:min(len(addresses), maxCheckedJoinAddresses)], &wire.Inspect{}, func(results []inspection) {
+		var refusal error
+		for _, result := range results {
+			switch {
+			case result.err != nil || result.reply.Address == c.config.Address:
+			case result.reply.ClusterID == clusterID:
+				return
+			case result.reply.ClusterID != 0 && result.reply.HasLeader:
+				refusal = fmt.Errorf("%w: %s", ErrRefused, describeOtherCluster(clusterID, result.address, result.reply.ClusterID))
+			}
+		}
+		if refusal != nil {
+			c.fail(refusal)
+		}
+	})
+}
+
+func describeOtherCluster(ownID uint64, address string, otherID uint64) string {
+	return fmt.Sprintf("the data directory belongs to cluster %d, but node %s belongs to cluster %d; check --join, or use an empty directory",
+		ownID, address, otherID)
 }
 
 // delegateFormation passes command to the node that is to be the first member.

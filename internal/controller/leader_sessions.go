@@ -83,8 +83,7 @@ func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	current := l.getRing()
 	switch known := current.FindNode(heartbeat.Node); {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
-		return &wire.Redirect{Refusal: fmt.Sprintf("the data directory belongs to cluster %d, but the controller at %s leads cluster %d; "+
-			"check --join, or use an empty directory", heartbeat.ClusterID, l.config.Address, current.ClusterID)}
+		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
 	case heartbeat.RingVersion > current.Version:
 		return &wire.Redirect{}
 	case heartbeat.Node != 0 && (known == nil || known.Address != heartbeat.Address):
