@@ -31,7 +31,7 @@ join by starting.`,
 			if err != nil {
 				return fmt.Errorf("the cluster is formed: %w", err)
 			}
-			_, err = fmt.Printf("formed cluster %x with %d nodes\n", status.ClusterID, len(status.Nodes))
+			_, err = fmt.Printf("formed cluster %d with %d nodes\n", status.ClusterID, len(status.Nodes))
 			return err
 		})
 	}

@@ -15,7 +15,8 @@ const (
 	heapHeadroomBytes          = 256 << 20
 	minGCPercent, maxGCPercent = 25, 100
 
-	minProcessorCount = 4
+	minProcessorCount   = 4
+	agentProcessorCount = 4
 )
 
 // raiseProcessorCount keeps a thread that is blocked in a log commit from delaying
@@ -24,6 +25,14 @@ const (
 func raiseProcessorCount() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
 		runtime.GOMAXPROCS(minProcessorCount)
+	}
+}
+
+// setAgentProcessorCount spares an agent the wake-ups of idle threads on a large
+// machine. Setting GOMAXPROCS turns this off. See journal/agent.md.
+func setAgentProcessorCount() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(agentProcessorCount)
 	}
 }
 

@@ -11,11 +11,11 @@ const firstPeerKind, lastPeerKind wire.Kind = 40, 79
 
 // handler adds the operator requests and draining to a node. It belongs to the loop.
 type handler struct {
-	node                 *node.Node
-	address              string
-	inspector            inspector
-	writers              connectedWriters
-	isDraining, isClosed bool
+	node       *node.Node
+	address    string
+	inspector  inspector
+	writers    connectedWriters
+	isDraining bool
 }
 
 func newHandler(served *node.Node, address string) *handler {
@@ -29,7 +29,7 @@ func newHandler(served *node.Node, address string) *handler {
 
 // HandleMessage implements eventloop.Handler.
 func (h *handler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if h.isClosed || h.isDraining && h.redirectClient(connection, message) {
+	if h.isDraining && h.redirectClient(connection, message) {
 		return
 	}
 	if !h.writers.handleMessage(connection, message) && !h.inspector.handleMessage(connection, message) {
@@ -40,9 +40,7 @@ func (h *handler) HandleMessage(connection eventloop.Connection, message wire.Me
 // HandleClose implements eventloop.Handler.
 func (h *handler) HandleClose(connection eventloop.Connection, cause error) {
 	h.writers.removeConnection(connection)
-	if !h.isClosed {
-		h.node.HandleClose(connection, cause)
-	}
+	h.node.HandleClose(connection, cause)
 }
 
 // redirectClient tells the sender of a client message to use other voters. It answers

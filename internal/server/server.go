@@ -54,7 +54,7 @@ type Server struct {
 	config  Config
 	loop    *transport.Loop
 	network *transport.Network
-	// node and handler belong to the loop.
+	// node and handler belong to the loop, until it is closed.
 	node    *node.Node
 	handler *handler
 
@@ -145,14 +145,13 @@ func (s *Server) Close() error {
 	if s.adminClient != nil {
 		s.adminClient.Close()
 	}
-	s.loop.Call(func() {
-		if s.node != nil {
-			s.handler.isClosed = true
-			nodeErr = s.node.Close()
-			s.node = nil
-		}
-	})
+	// The connections end first: a node that is silent while it flushes its store
+	// would cost its clients and neighbors a timeout.
 	s.loop.Close()
+	if s.node != nil {
+		nodeErr = s.node.Close()
+		s.node = nil
+	}
 	return errors.Join(httpErr, nodeErr)
 }
 
@@ -162,7 +161,7 @@ func readNode[T any](ctx context.Context, s *Server, read func() T) (T, error) {
 	defer cancel()
 	results := make(chan T, 1)
 	s.loop.Post(func() {
-		if s.node != nil && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			results <- read()
 		}
 	})
