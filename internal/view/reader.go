@@ -91,6 +91,8 @@ type Reader struct {
 	// marginTime is when silenceMargin last changed.
 	marginTime    time.Duration
 	rebalanceTime time.Duration
+	// typicalWatermarkAge is a moving average over the updates that carry records.
+	typicalWatermarkAge time.Duration
 
 	calls       map[uint64]*call
 	attempts    map[uint64]*attempt

@@ -29,6 +29,8 @@ type route struct {
 	source ring.NodeID
 	// sourceWatermark is the newest watermark that source has reported, or the time at which it was chosen.
 	sourceWatermark time.Duration
+	// moveTime is when the route last changed from one source to another, or zero.
+	moveTime time.Duration
 	// failureCount counts the failures since the last success.
 	failureCount int
 	// isReplaced is set when a split or merge has ended the route.

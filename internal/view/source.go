@@ -19,10 +19,12 @@ const (
 	maxSilenceMargin         = 5 * time.Second
 	// minMarginHalfLife is the least time for which a widened silence margin holds.
 	minMarginHalfLife = time.Second
-	// A suspected source is kept until its watermark is hintToleranceFactor silence
-	// margins old, or maxHintTolerance.
+	// A suspected source is kept until its watermark is hintToleranceFactor times
+	// as old as is typical, or maxHintTolerance old.
 	hintToleranceFactor = 4
 	maxHintTolerance    = 600 * time.Millisecond
+	// watermarkAgeSampleCount is the length of the moving average of the watermarks' age.
+	watermarkAgeSampleCount = 1024
 )
 
 // source is a node that feeds streams, or has done so.
@@ -69,6 +71,7 @@ func (r *Reader) selectSource(target *route) ring.NodeID {
 func (r *Reader) moveRoute(target *route, id ring.NodeID) {
 	if target.source != 0 {
 		r.stats.SourceChanges++
+		target.moveTime = r.loop.Now()
 	}
 	target.source, target.sourceWatermark = id, r.loop.Now()
 	index := r.findRouteIndex(target.span.First)
@@ -126,6 +129,10 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		}
 	}
 	now := r.loop.Now()
+	if index := slices.IndexFunc(batch.Updates, func(update wire.StreamUpdate) bool { return len(update.Records) > 0 }); index >= 0 {
+		age := min(now-batch.Updates[index].Watermark, maxHintTolerance/hintToleranceFactor)
+		r.typicalWatermarkAge += (age - r.typicalWatermarkAge) / watermarkAgeSampleCount
+	}
 	if batch.NeedsPull {
 		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now})
 	}
@@ -230,7 +237,11 @@ func (r *Reader) isWorthLeaving(current *route, serving *voter, now time.Duratio
 	if penalty != penaltySuspected || serving.isDown {
 		return penalty > 0
 	}
-	deadline := current.sourceWatermark + min(hintToleranceFactor*r.silenceMargin, maxHintTolerance)
+	tolerance := min(hintToleranceFactor*max(r.typicalWatermarkAge, r.silenceMargin), maxHintTolerance)
+	if current.moveTime != 0 && now-current.moveTime < r.config.AvoidDuration {
+		tolerance = maxHintTolerance
+	}
+	deadline := current.sourceWatermark + tolerance
 	if now < deadline {
 		r.monitorTask.RunAt(deadline)
 	}
