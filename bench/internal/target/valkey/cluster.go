@@ -43,7 +43,7 @@ type driver struct {
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 	d, tuning := &driver{Config: config}, sharded.Config{Config: config, ShardsPerGroup: 1, ProbeInterval: 20 * time.Millisecond}
 	options := flag.NewFlagSet("valkey", flag.ContinueOnError)
-	options.BoolVar(&d.sendsWait, "wait", false, "send WAIT before WAITAOF, which a lightly loaded replica needs to acknowledge promptly")
+	options.BoolVar(&d.sendsWait, "wait", true, "send WAIT before WAITAOF; without it, an idle replica acknowledges up to 1 s late")
 	options.IntVar(&tuning.MaxLaneCount, "lanes", 1, "most connections of one writer to one shard")
 	ioThreadCount := options.Int("io-threads", 1, "I/O threads of each server")
 	downAfter := options.Duration("down-after", 500*time.Millisecond, "Sentinel's failure detection time")
