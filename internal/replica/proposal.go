@@ -30,6 +30,7 @@ type proposal struct {
 	onEnd func(status wire.Status)
 	// voterRecord is the accepting voter's newest record, if newer than the origin's.
 	voterRecord *record.Record
+	voterFloor  uint64
 }
 
 // sentRecord is a proposal with the ID that it had when it was sent.
@@ -42,6 +43,7 @@ type sentRecord struct {
 type prepareResult struct {
 	status     wire.Status
 	generation uint64
+	floor      uint64
 	newest     record.Record
 }
 
@@ -69,6 +71,7 @@ func (r *Replica) proposePromise(state *rangeState, key string, proposer record.
 	p.onEnd = func(status wire.Status) {
 		held, _ := r.store.Get(key)
 		result := prepareResult{generation: generation, newest: record.Record{Key: key, Header: held.GetNewest()}}
+		result.floor = max(p.voterFloor, r.store.GetFloor(p.slot))
 		switch {
 		case status == wire.StatusUnknown:
 			result = prepareResult{status: wire.StatusUnavailable}
@@ -176,7 +179,8 @@ func (r *Replica) handleVotes(neighbor *peer, exchange *wire.Exchange) {
 		switch {
 		case p == nil || p.isAccepted:
 		case vote.IsAccepted:
-			p.isAccepted, p.acceptor, p.voterRecord = true, neighbor.id, vote.Newest
+			p.isAccepted, p.acceptor = true, neighbor.id
+			p.voterRecord, p.voterFloor = vote.Newest, vote.Promise
 			if p.ID <= r.durableID {
 				r.endProposal(p, wire.StatusOK)
 			}

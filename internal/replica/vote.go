@@ -69,7 +69,7 @@ func (r *Replica) voteOnPromise(neighbor *peer, received *wire.Proposal) {
 	r.store.AppendPromise(key, received.Promise)
 	newest := record.Record{Key: key, Header: held.GetNewest()}
 	if newest.Version.Compare(received.Record.Version) <= 0 {
-		link.unsyncedVotes = append(link.unsyncedVotes, wire.Vote{ID: received.ID, IsAccepted: true})
+		link.unsyncedVotes = append(link.unsyncedVotes, wire.Vote{ID: received.ID, IsAccepted: true, Promise: r.store.GetFloor(ring.HashKey(key))})
 		return
 	}
 	r.readRecord(newest, func(newest record.Record, err error) {

@@ -102,7 +102,7 @@ func (r *Replica) handlePrepare(connection eventloop.Connection, request *wire.P
 			return true
 		}
 		r.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
-			reply.Status, reply.Generation = result.status, result.generation
+			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
 			connection.Send(reply)
 		})

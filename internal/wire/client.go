@@ -133,6 +133,9 @@ type PrepareReply struct {
 	RequestID  uint64
 	Status     Status
 	Generation uint64
+	// Floor is the higher of the two voters' generation floors for the key's slot.
+	// A record of the key that they have purged has a lower generation.
+	Floor uint64
 	// Newest is the newest record, saved or pending. StatusNotOwner sets it too.
 	Newest record.Header
 	Value  []byte
@@ -146,6 +149,7 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
 	Integer(c, &m.Generation)
+	Integer(c, &m.Floor)
 	c.Header(&m.Newest)
 	c.Bytes(&m.Value)
 }

@@ -80,7 +80,7 @@ type Proposal struct {
 type Vote struct {
 	ID         uint64
 	IsAccepted bool
-	// Promise is the voter's promise, in a rejection.
+	// Promise is the voter's promise in a rejection, and the slot's floor in an accepted promise.
 	Promise uint64
 	// Newest is the voter's newest record, if it accepted a promise and holds a
 	// newer record than the origin.

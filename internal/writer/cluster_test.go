@@ -21,6 +21,7 @@ import (
 // register is the state of one key in a scriptedCluster.
 type register struct {
 	promise uint64
+	floor   uint64
 	newest  record.Record
 }
 
@@ -122,7 +123,7 @@ func (c *scriptedCluster) overwrite(key, value string, owner record.Writer) {
 // deleteAndPurge has another writer delete key, and the nodes purge its tombstone.
 func (c *scriptedCluster) deleteAndPurge(key string) {
 	c.overwrite(key, "", record.Writer{})
-	*c.getRegister(key) = register{promise: c.getRegister(key).promise + 1}
+	*c.getRegister(key) = register{promise: c.getRegister(key).promise + 1, floor: c.getRegister(key).promise + 1}
 }
 
 // loseNextReply answers the next Write with StatusUnknown, after applying it if
@@ -190,7 +191,7 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 
 func (n *scriptedNode) applyPrepare(prepare *wire.Prepare) *wire.PrepareReply {
 	state := n.cluster.getRegister(prepare.Key)
-	reply := &wire.PrepareReply{RequestID: prepare.RequestID, Newest: state.newest.Header}
+	reply := &wire.PrepareReply{RequestID: prepare.RequestID, Floor: state.floor, Newest: state.newest.Header}
 	switch {
 	case prepare.Writer.Epoch < n.cluster.epochs[prepare.Writer.Name]:
 		reply.Status = wire.StatusFenced

@@ -93,9 +93,8 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 		return reply.Newest.Version.Compare(q.firstVersion) < 0
 	}
 	// An absent key may have been written, deleted and purged. That takes a generation
-	// for the other owner, one for the purge's floor, and then a third for this reply.
-	const purgeGenerationCount = 3
-	return reply.Generation < q.firstVersion.Generation+purgeGenerationCount
+	// for the other owner, and raises the floor above it.
+	return reply.Floor <= q.firstVersion.Generation+1
 }
 
 // isRecordRewritten reports whether newest equals the batch's delete or release, under

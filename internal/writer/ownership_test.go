@@ -198,10 +198,19 @@ func TestListKeysUnitesAQuorumOfOneRangeEpoch(t *testing.T) {
 	require.Equal(t, []string{"a", "b", "c"}, keys)
 }
 
+func TestCreateIsRepeatedIfItsOriginDiedWithTheOnlyCopy(t *testing.T) {
+	c, w := startWriter(t)
+	// Hedged prepares have used up generations, but nothing was purged.
+	c.loseNextReply(false, func() { c.getRegister("k").promise += 5 })
+	put := c.submit(w, "put k a")
+	c.waitFor(put)
+	require.NoError(t, put.Err)
+}
+
 func TestCreateWaitsForItsRecordPendingOutsideTheQuorum(t *testing.T) {
 	c, w := startWriter(t)
-	// Hedged prepares have used up generations, so the key's absence proves nothing.
-	c.loseNextReply(false, func() { c.getRegister("k").promise += 5 })
+	// Purges of other keys have raised the slot's floor, so the key's absence proves nothing.
+	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 6, floor: 6} })
 	put := c.submit(w, "put k a")
 	c.world.RunFor(300 * time.Millisecond)
 	require.False(t, put.isDone, "the put ended with %v before a recovery could save its record", put.Err)
