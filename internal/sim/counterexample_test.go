@@ -332,3 +332,23 @@ func TestVotersWithSlowDisksStopPreemptingEachOther(t *testing.T) {
 		}
 	})
 }
+
+func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
+		leader := s.listMachines(isLeader)[0]
+		followers := s.listMachines(func(m *machine) bool { return m != leader })
+		leaving, lagging := followers[0], followers[len(followers)-1]
+		s.HoldMessages(func(_, to string, message wire.Message) bool {
+			_, isRaft := message.(*wire.RaftEnvelope)
+			return isRaft && to == lagging.address
+		})
+		hasLeft := false
+		s.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address}, func(*wire.CommandReply) { hasLeft = true })
+		s.requireThat("a group of three", func() bool { return hasLeft && len(s.ring.Controllers) == 3 })
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		s.destroyMachine(leaving)
+		s.stopNode(lagging, losePower)
+		s.replaceDisk(leader, vfs.NewMemory())
+	})
+}
