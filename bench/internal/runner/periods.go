@@ -58,12 +58,17 @@ type faultWindow struct{ faultIndex, second int }
 // listWindows returns the windows that a write to key at time at belongs to: those
 // of the faults on a replica of key, if key has a quorum.
 func (f *faultRunner) listWindows(key string, at time.Duration) (windows []faultWindow) {
+	isInEffect := func(other *fault) bool { return other.outer.affects(at) }
 	for _, current := range f.list {
-		if !current.outer.affects(at) {
+		if !isInEffect(current) {
 			continue
 		}
+		// Each fault has its own placement: an earlier one may have changed the voters.
 		voters := current.findVoters(key)
-		if containsAny(voters, current.nodeIndexes) && f.hasQuorum(voters, func(other *fault) bool { return other.outer.affects(at) }) {
+		if !f.hasQuorum(voters, isInEffect) {
+			return nil
+		}
+		if containsAny(voters, current.nodeIndexes) {
 			// A last, partial second belongs to the window before it.
 			start := current.outer.start - inFlightMargin
 			lastSecond := max(0, (min(current.outer.end, f.Workload.GetDuration())-start)/time.Second-1)
