@@ -20,13 +20,21 @@ const (
 // pullInterval is the longest time for which one reading of a client's clock is used.
 const pullInterval = time.Second
 
-// heartbeatSpacing limits a node to 4,000 heartbeats per second after changes, however
-// many clients it has. journal/scale.md has the measurements.
-const heartbeatSpacing = 250 * time.Microsecond
+// The silence allowed after a change grows with a node's clients, and with the nodes
+// that a client may hear from. A node thus sends, and a client receives, at most about
+// 4,000 such heartbeats per second. journal/scale.md has the measurements.
+const (
+	heartbeatDelayPerClient = 250 * time.Microsecond
+	heartbeatDelayPerNode   = 100 * time.Microsecond
+)
 
 // getMinHeartbeat returns the silence allowed after a change.
 func (f *Feed) getMinHeartbeat() time.Duration {
-	return min(max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatSpacing), f.config.MaxHeartbeat)
+	interval := max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatDelayPerClient)
+	if current := f.replica.GetRing(); current != nil {
+		interval = max(interval, time.Duration(len(current.Nodes))*heartbeatDelayPerNode)
+	}
+	return min(interval, f.config.MaxHeartbeat)
 }
 
 // diskRead is a set of records whose values are being read for a stream.

@@ -56,7 +56,7 @@ type Config struct {
 	// SliceKeys (256) limits the keys handled before the loop gets control back.
 	SliceKeys int
 	// MinHeartbeat (10 ms) is the silence allowed after a change, on a node with up to
-	// 40 clients. It grows with more clients and doubles with each heartbeat,
+	// 40 clients in a ring of up to 100. It grows past those, and doubles with each heartbeat,
 	// up to MaxHeartbeat (200 ms).
 	MinHeartbeat, MaxHeartbeat time.Duration
 	// StaleAfter (600 ms) is the lag past which clients are told to prefer another voter.

@@ -203,3 +203,13 @@ func TestHeartbeatIntervalGrowsWithTheClientCount(t *testing.T) {
 		}
 	}
 }
+
+func TestHeartbeatIntervalGrowsWithTheNodeCount(t *testing.T) {
+	cluster := feedtest.NewCluster(1, 200, feed.Config{})
+	cluster.Repartition(1, 0)
+	cluster.World.RunFor(10 * time.Millisecond)
+	c := connect(cluster, "client")
+	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing})
+	require.Equal(t, wire.StatusOK, c.status)
+	require.Equal(t, 20*time.Millisecond, c.lastBatch.NextBatchDelay)
+}
