@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -29,16 +28,9 @@ func loadPasswordHash(path string) ([]byte, error) {
 	if path == "" {
 		return nil, nil
 	}
-	info, err := os.Stat(path)
+	contents, err := security.ReadPrivateFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("read password file: %w", err)
-	}
-	if mode := info.Mode().Perm(); mode&0o007 != 0 {
-		return nil, fmt.Errorf("password file %s has mode %04o, expected no access for other users", path, mode)
-	}
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read password file: %w", err)
+		return nil, fmt.Errorf("read password file %s: %w", path, err)
 	}
 	password := bytes.TrimRight(contents, "\r\n")
 	if len(password) == 0 {

@@ -125,7 +125,7 @@ func newTemplate(name string, validity time.Duration) *x509.Certificate {
 
 // LoadAuthority reads the [AuthorityFileName] file at path.
 func LoadAuthority(path string) (*Authority, error) {
-	content, err := readPrivateFile(path)
+	content, err := ReadPrivateFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("load authority %s: %w", path, err)
 	}

@@ -53,7 +53,7 @@ func Load(path string, logger *slog.Logger) (*Credentials, error) {
 }
 
 func (c *Credentials) readFile() (*credentialFile, error) {
-	content, err := readPrivateFile(c.path)
+	content, err := ReadPrivateFile(c.path)
 	if err != nil {
 		return nil, err
 	}

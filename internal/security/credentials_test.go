@@ -107,6 +107,22 @@ func TestLoadRefusesUnusableFiles(t *testing.T) {
 	}
 }
 
+func TestLoadAcceptsByteOrderMarksAndCRLF(t *testing.T) {
+	cluster, other := generateTestCluster(t), generateTestCluster(t)
+	var plain, edited []byte
+	for _, path := range []string{cluster.getPath("node"), filepath.Join(other.directory, AuthorityCertificateFileName)} {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		plain = append(plain, content...)
+		edited = append(append(edited, byteOrderMark...), bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n"))...)
+	}
+	require.NoError(t, writePrivateFile(cluster.getPath("plain"), plain))
+	require.NoError(t, writePrivateFile(cluster.getPath("edited"), edited))
+	expected, actual := cluster.loadCredentials("plain"), cluster.loadCredentials("edited")
+	require.Equal(t, expected.GetIdentity(), actual.GetIdentity())
+	require.True(t, expected.current.authorities.Equal(actual.current.authorities), "both authorities must be trusted")
+}
+
 func TestInvalidReplacementKeepsThePreviousCredentials(t *testing.T) {
 	cluster := generateTestCluster(t)
 	var output bytes.Buffer

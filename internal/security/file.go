@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -15,11 +16,13 @@ import (
 
 const (
 	certificateBlockType = "CERTIFICATE"
+	byteOrderMark        = "\uFEFF"
 	maxFileBytes         = 1 << 20
 )
 
-// readPrivateFile refuses a file that users outside its owner and group can access.
-func readPrivateFile(path string) ([]byte, error) {
+// ReadPrivateFile returns the text of a credential or password file, without the byte order
+// marks that some editors add. It refuses a file that users outside its owner and group can access.
+func ReadPrivateFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -30,12 +33,14 @@ func readPrivateFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	if info.IsDir() {
-		return nil, errors.New("it is a directory: name one of the .pem files in it")
+		return nil, errors.New("it is a directory: name one of the files in it")
 	}
 	if mode := info.Mode().Perm(); mode&0o007 != 0 && runtime.GOOS != "windows" {
-		return nil, fmt.Errorf("mode %04o lets every user access the private key: run chmod 600 on the file", mode)
+		return nil, fmt.Errorf("mode %04o lets every user access the secret: run chmod 600 on the file", mode)
 	}
-	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	// An appended authority certificate may have its own mark.
+	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
 }
 
 // writePrivateFile replaces path atomically, so that a reload never sees part of it.
@@ -73,7 +78,7 @@ func encodeKeyFile(key crypto.Signer, certificates ...[]byte) ([]byte, error) {
 // parseKeyFile returns the key with its own certificate, and the further certificates.
 func parseKeyFile(content []byte) (keyPair tls.Certificate, authorities [][]byte, err error) {
 	if keyPair, err = tls.X509KeyPair(content, content); err != nil {
-		return tls.Certificate{}, nil, err
+		return tls.Certificate{}, nil, fmt.Errorf("expected a complete UTF-8 PEM file with a certificate and its private key: %w", err)
 	}
 	keyPair.Certificate, authorities = keyPair.Certificate[:1], keyPair.Certificate[1:]
 	keyPair.Leaf, err = x509.ParseCertificate(keyPair.Certificate[0])
