@@ -29,6 +29,16 @@ func runBackup(ctx context.Context, cluster *clusterFlags, run func(*admin.Clien
 	})
 }
 
+// requireBackupFile accepts one path. It refuses "-", which by convention names the standard stream streamName.
+func requireBackupFile(streamName string) cobra.PositionalArgs {
+	return cobra.MatchAll(requireArguments(1, 1), func(_ *cobra.Command, arguments []string) error {
+		if arguments[0] == "-" {
+			return fmt.Errorf("FILE must be a regular file, not standard %s", streamName)
+		}
+		return nil
+	})
+}
+
 func getBackupHeader(current *ring.Ring) backup.Header {
 	return backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation}
 }
@@ -47,8 +57,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Back up every key, with its owner, while the cluster runs. The file has every write
 that was saved before the export began, or a newer value. It is not a snapshot of
 one instant. An interrupted export leaves FILE` + backup.PartialSuffix + `, and the same command
-resumes it.`,
-		Args: requireArguments(1, 1),
+resumes it. A complete export replaces an existing FILE.`,
+		Args: requireBackupFile("output"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "reading one page of keys")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -78,7 +88,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Check the whole file, then write its keys under their owners' names. Existing keys
 that the file has are overwritten, and others are kept. The same command resumes
 an interrupted import.`,
-		Args: requireArguments(1, 1),
+		Args: requireBackupFile("input"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
 	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, and take keys from other owners")

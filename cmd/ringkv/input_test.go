@@ -28,6 +28,8 @@ func TestInvalidArguments(t *testing.T) {
 		"either a VALUE":            {"put", "--writer", "w", "key"},
 		`"host" is not HOST:PORT`:   {"status", "--cluster", "host"},
 		"connection refused":        {"leave", unused},
+		"not standard output":       {"export", "-"},
+		"not standard input":        {"import", "-"},
 		"expected at least 3":       {"dev", "--nodes", "2"},
 		"outside 1 to 65535":        {"dev", "--base-port", "65530"},
 		"positive byte count":       {"node", "--data-dir", directory, "--listen", unused, "--log-retention-bytes", "-1"},
@@ -116,6 +118,7 @@ func TestSecuredCluster(t *testing.T) {
 	for path, expectedText := range map[string]string{"": "requires credentials", foreign: "unknown authority", expired: "expired", readOnly: "permission denied"} {
 		cluster.run("put", "--credentials", path, "--writer", "zone-1", "--force", "player/1", "v").requireFailure(expectedText)
 		cluster.run("maintenance", "start", "--credentials", path, cluster.addresses[0]).requireFailure(expectedText)
+		cluster.run("verify", "--credentials", path).requireFailure(expectedText)
 	}
 
 	baseURL := "https://" + cluster.nodes[0].httpAddress

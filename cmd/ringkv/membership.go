@@ -56,6 +56,8 @@ func newNodeActionCommand(name, summary string, action wire.Action, outcome stri
 			progress.bar.clear()
 			if err == nil {
 				fmt.Println(arguments[0], outcome)
+			} else if ctx.Err() != nil {
+				return fmt.Errorf("%w; the change is not canceled and may still take effect: see ringkv status", err)
 			}
 			return err
 		})
@@ -79,7 +81,7 @@ func newMaintenanceCommand() *cobra.Command {
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --accept-data-loss",
-		Short: "Restart the ranges that lost a quorum for good",
+		Short: "Restart the ranges that lost a quorum permanently",
 		Long: `Restart each range that lost a quorum from the best replica that is left. Saved
 writes may be lost, and deleted keys may return. Use it only if the missing nodes
 cannot come back. Without --accept-data-loss it lists the ranges and changes nothing.`,

@@ -101,6 +101,14 @@ func TestJoinAndLeaveUnderLoad(t *testing.T) {
 	require.Len(t, cluster.readAll(), 1016)
 }
 
+func TestTimedOutMaintenanceSaysThatItIsNotCanceled(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	cluster.run("maintenance", "start", cluster.addresses[0]).requireSuccess()
+	cluster.nodes[0].kill()
+	cluster.run("maintenance", "start", "--timeout", "3s", cluster.addresses[1]).requireFailure("not canceled")
+}
+
 func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, "")

@@ -54,8 +54,8 @@ func describeWriter(listed admin.WriterState) string {
 func newWriterRetireCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retire NAME",
-		Short: "Fence a writer name for good and release its keys",
-		Long: `Fence a writer name for good, and release its keys with their values, so that any
+		Short: "Fence a writer name permanently and release its keys",
+		Long: `Fence a writer name permanently, and release its keys with their values, so that any
 writer can acquire them. Repeat the command if it was interrupted.`,
 		Args: requireArguments(1, 1),
 	}

@@ -21,7 +21,7 @@ const (
 	listTimeout = 10 * time.Second
 )
 
-// RetireWriter fences name for good, releases its keys with their newest values,
+// RetireWriter fences name permanently, releases its keys with their newest values,
 // and returns their number. Repeating it finishes an interrupted call.
 func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 	listed, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)

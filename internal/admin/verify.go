@@ -52,11 +52,14 @@ type RangeVerification struct {
 	IsRepairStarted bool     `json:"repair_started"`
 	// Problems says why the range is not identical.
 	Problems []string `json:"problems,omitempty"`
+	// refusal is the error if a voter refused the request, which says nothing about its data.
+	refusal error
 }
 
 func (r RangeVerification) hasDamage() bool { return len(r.DifferingKeys)+len(r.CorruptKeys) > 0 }
 
 // Verify compares all replicas of every range, and starts a repair where they differ.
+// It fails with ErrRefused if a node refuses a request.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
 	currentRing, err := c.GetRing(ctx)
 	if err != nil {
@@ -64,6 +67,11 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 	}
 	for attempt := 1; ; attempt++ {
 		result := c.verifyRing(ctx, currentRing, options)
+		for _, verified := range result.Ranges {
+			if verified.refusal != nil {
+				return nil, verified.refusal
+			}
+		}
 		if result.IsIdentical || attempt == maxVerifyAttempts || slices.ContainsFunc(result.Ranges, RangeVerification.hasDamage) {
 			return result, nil
 		}
@@ -111,6 +119,9 @@ func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target
 	err := comparison.compare(ctx, &result)
 	if err == nil && !isQuick {
 		err = c.scrubRange(ctx, target.Span, &result)
+	}
+	if errors.Is(err, ErrRefused) {
+		result.refusal = err
 	}
 	if len(result.DifferingKeys) > 0 {
 		result.Problems = append(result.Problems, fmt.Sprintf("the replicas differ, for example in the keys %q", result.DifferingKeys))
