@@ -159,13 +159,13 @@ func (w *Writer) Put(ctx context.Context, key string, value []byte) (Version, er
 	return result.Version, result.Err
 }
 
-// Delete removes key and gives up its ownership. Deleting an absent key succeeds.
+// Delete removes key and releases its ownership. Deleting an absent key succeeds.
 func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
 	result := w.write(ctx, writer.Operation{Kind: writer.KindDelete, Key: key})
 	return result.Version, result.Err
 }
 
-// Release writes finalValue and gives up the ownership of key, so that any writer can Acquire it.
+// Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
 func (w *Writer) Release(ctx context.Context, key string, finalValue []byte) (Version, error) {
 	result := w.write(ctx, writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue})
 	return result.Version, result.Err

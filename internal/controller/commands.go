@@ -83,7 +83,7 @@ func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
 				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
 				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " +
-					"if most controller replicas are lost for good, run ringkv recover --accept-data-loss"}
+					"if most controller replicas are lost permanently, run ringkv recover --accept-data-loss"}
 			}
 			q.finishCommand(command.RequestID, reply)
 		}),

@@ -187,7 +187,7 @@ func (c *Controller) dispatchMessage(connection eventloop.Connection, message wi
 	}
 }
 
-// HandleClose forgets an accepted connection.
+// HandleClose removes the state of an accepted connection.
 func (c *Controller) HandleClose(connection eventloop.Connection) {
 	if current := c.getLeader(); current != nil {
 		current.endSession(current.sessions[connection])

@@ -72,7 +72,7 @@ func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
 }
 
 // updateLiveness sets the verdict on each member of current, and reports whether one
-// changed. It forgets the nodes that asked to join and went away.
+// changed. It removes the nodes that requested to join and then timed out.
 func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*nodeRecord) (hasChanged bool) {
 	now := d.config.Loop.Now()
 	if now-d.updatedAt > d.config.getHeartbeatInterval() {

@@ -163,7 +163,7 @@ func (l *leader) rejectSession(open *session, rejection *wire.Redirect) {
 	l.endSession(open)
 }
 
-// endSession forgets open, which may be nil.
+// endSession removes open, which may be nil.
 func (l *leader) endSession(open *session) {
 	if open == nil {
 		return

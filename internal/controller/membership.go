@@ -24,7 +24,7 @@ func getExpectedGroupSize(current *placement) int {
 type replicaObservation struct {
 	replicaMember
 	isLeader, isLive, isCaughtUp bool
-	// isLost means that the node reports another replica ID, so this one is gone for good.
+	// isLost means that the node reports another replica ID, so this one is gone permanently.
 	isLost bool
 	// isExpired means that the node has been silent long enough to look for another.
 	isExpired bool

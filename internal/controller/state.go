@@ -215,7 +215,7 @@ func (s *state) applyWriterChange(change *writerChange) wire.CommandReply {
 	return wire.CommandReply{IsDone: true, Epoch: s.LastWriterEpoch}
 }
 
-// evictOldWriters forgets the older half of the names that are not retired.
+// evictOldWriters removes the older half of the names that are not retired.
 func (s *state) evictOldWriters() {
 	writers := slices.DeleteFunc(s.listWriters(), func(writer wire.WriterStatus) bool { return writer.IsRetired })
 	slices.SortFunc(writers, func(a, b wire.WriterStatus) int { return cmp.Compare(a.Epoch, b.Epoch) })

@@ -204,7 +204,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 			problems = append(problems, fmt.Sprintf("%d of %d ranges %s", count, len(ranges), description))
 		}
 	}
-	addProblem(stuckCount, "have lost their quorum and refuse writes: start their nodes; if those are lost for good, run ringkv recover --accept-data-loss")
+	addProblem(stuckCount, "have lost their quorum and refuse writes: start their nodes; if those are lost permanently, run ringkv recover --accept-data-loss")
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
 	addProblem(movingCount, "are being moved")
 	addProblem(laggingCount, "have a voter that did not answer or has not caught up")

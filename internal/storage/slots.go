@@ -17,14 +17,11 @@ type SlotSummary struct {
 	StateDigest uint64
 	// KeyCount counts the keys with any state.
 	KeyCount int
-	// PurgeableCount counts the keys for which [IsPurgeable] is true.
+	// PurgeableCount counts the keys whose state is only a promise or an unowned tombstone.
 	PurgeableCount int
 	// LiveBytes is the size of the saved values.
 	LiveBytes int64
 }
-
-// IsPurgeable reports whether state is only a promise or an unowned tombstone.
-func IsPurgeable(state record.State) bool { return isPurgeable(&state) }
 
 func isPurgeable(state *record.State) bool {
 	return len(state.Pending) == 0 && !state.Saved.IsLive() && state.Saved.Owner.Name == ""

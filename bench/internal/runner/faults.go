@@ -266,7 +266,7 @@ func (f *faultRunner) applyApplicationFault(ctx context.Context, fault *fault, r
 	node := fault.application
 	switch {
 	case fault.Action == workload.ActionKill:
-		// Closing a client flushes its writes, so its address is cut off for good first.
+		// Closing a client flushes its writes, so its address is cut off permanently first.
 		closeClient := node.endSession()
 		_, err := f.firewall.IsolateClient(ruleName, node.localAddress)
 		go closeClient()

@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -65,8 +67,24 @@ func (r *runner) listLiveSubscribers() (subscribers []*check.Subscriber) {
 	return subscribers
 }
 
-// readAllKeys checks, through a new client, that every key holds its last saved write or a later one.
+// readAllKeys checks that every key holds its last saved write or a later one.
 func (r *runner) readAllKeys(ctx context.Context) error {
+	listAllKeys := func(class *class) (keyIndexes []int) {
+		for keyIndex := range class.keys {
+			keyIndexes = append(keyIndexes, keyIndex)
+		}
+		return keyIndexes
+	}
+	return r.readFinalValues(ctx, listAllKeys, func(class *class, keyIndex int, item *target.Item, savedBefore time.Duration) {
+		class.CheckFinalValue(keyIndex, item, savedBefore)
+	})
+}
+
+// finalValueFunc checks the item of one key, which must reflect every write saved before savedBefore.
+type finalValueFunc func(class *class, keyIndex int, item *target.Item, savedBefore time.Duration)
+
+// readFinalValues reads the keys that listKeys returns through a new client, and calls checkValue concurrently.
+func (r *runner) readFinalValues(ctx context.Context, listKeys func(*class) []int, checkValue finalValueFunc) error {
 	savedBefore := r.clock.getTime()
 	connectContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -75,29 +93,39 @@ func (r *runner) readAllKeys(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(finalReadConcurrency)
 	for _, class := range r.classes {
-		for first := 0; first < len(class.keys) && ctx.Err() == nil; first += finalReadBatchSize {
-			group.Go(func() error { return checkKeyBatch(ctx, client, class, first, savedBefore) })
+		for keyIndexes := range slices.Chunk(listKeys(class), finalReadBatchSize) {
+			if groupContext.Err() != nil {
+				break
+			}
+			group.Go(func() error {
+				items, err := readKeyBatch(groupContext, client, class, keyIndexes)
+				for index := range items {
+					checkValue(class, keyIndexes[index], &items[index], savedBefore)
+				}
+				return err
+			})
 		}
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
-func checkKeyBatch(ctx context.Context, client target.Client, class *class, first int, savedBefore time.Duration) error {
+// readKeyBatch returns one item for each of keyIndexes, or none and an error.
+func readKeyBatch(ctx context.Context, client target.Client, class *class, keyIndexes []int) ([]target.Item, error) {
 	ctx, cancel := context.WithTimeout(ctx, convergenceLimit)
 	defer cancel()
-	keys := class.keys[first:min(len(class.keys), first+finalReadBatchSize)]
+	keys := make([]string, len(keyIndexes))
+	for index, keyIndex := range keyIndexes {
+		keys[index] = class.keys[keyIndex]
+	}
 	items, err := client.GetRemote(ctx, keys...)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if len(items) != len(keys) {
-		return errors.New("a read of several keys returned another number of items")
+		return nil, fmt.Errorf("a read of %d keys returned %d items", len(keys), len(items))
 	}
-	for offset := range items {
-		class.CheckFinalValue(first+offset, &items[offset], savedBefore)
-	}
-	return nil
+	return items, nil
 }

@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -247,40 +246,7 @@ func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
 }
 
 func (r *shareRunner) readShareKeys(ctx context.Context) error {
-	savedBefore := r.clock.getTime()
-	connectContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	client, err := r.cluster.Connect(connectContext, target.ClientConfig{OnChange: func(target.Item) {}})
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(finalReadConcurrency)
-	for _, class := range r.classes {
-		for keyIndexes := range slices.Chunk(r.listShareKeys(class), finalReadBatchSize) {
-			group.Go(func() error { return checkShareKeys(ctx, client, class, keyIndexes, savedBefore) })
-		}
-	}
-	return group.Wait()
-}
-
-func checkShareKeys(ctx context.Context, client target.Client, class *class, keyIndexes []int, savedBefore time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, convergenceLimit)
-	defer cancel()
-	keys := make([]string, len(keyIndexes))
-	for index, keyIndex := range keyIndexes {
-		keys[index] = class.keys[keyIndex]
-	}
-	items, err := client.GetRemote(ctx, keys...)
-	if err != nil {
-		return err
-	}
-	if len(items) != len(keys) {
-		return fmt.Errorf("a read of %d keys returned %d items", len(keys), len(items))
-	}
-	for index, keyIndex := range keyIndexes {
-		class.RecordFinalWrite(class.CheckFinalValue(keyIndex, &items[index], savedBefore))
-	}
-	return nil
+	return r.readFinalValues(ctx, r.listShareKeys, func(class *class, keyIndex int, item *target.Item, savedBefore time.Duration) {
+		class.RecordFinalWrite(class.CheckFinalValue(keyIndex, item, savedBefore))
+	})
 }
