@@ -55,6 +55,20 @@ func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *
 	return secured, &identity, err
 }
 
+// cancelAtExpiry calls cancel when the certificate of socket's TLS client expires, unless stop is called first.
+func (s *server) cancelAtExpiry(socket net.Conn, cancel context.CancelFunc) (stop func()) {
+	secured, isTLS := socket.(*tls.Conn)
+	if !isTLS {
+		return func() {}
+	}
+	certificate := secured.ConnectionState().PeerCertificates[0]
+	timer := time.AfterFunc(time.Until(certificate.NotAfter), func() {
+		s.config.Logger.Warn("closing a connection whose credential has expired", "client", socket.RemoteAddr(), "credential", certificate.Subject.CommonName)
+		cancel()
+	})
+	return func() { timer.Stop() }
+}
+
 // authenticate accepts any password if the agent has none, as Redis's default user does.
 func (c *connection) authenticate(username, password string) error {
 	hash := sha256.Sum256([]byte(password))

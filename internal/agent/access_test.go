@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
@@ -96,6 +97,14 @@ func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 	} {
 		require.Error(t, refused.Set(t.Context(), "guild/1", "refused", 0).Err())
 	}
+
+	expiringPath := filepath.Join(directory, "expiring.pem")
+	require.NoError(t, authority.Issue(expiringPath, security.Identity{Role: security.RoleOperator}, security.IssueOptions{Validity: 4 * time.Second}))
+	expiring := connectAs(expiringPath)
+	requireReply(t, expiring, "PONG", "PING")
+	require.Eventually(t, func() bool { return expiring.Ping(t.Context()).Err() != nil }, 30*time.Second, 50*time.Millisecond,
+		"an open connection must end when its credential expires")
+	require.Error(t, expiring.Set(t.Context(), "guild/1", "refused", 0).Err())
 
 	zone, reader := connectAs(filepath.Join(directory, "zone.pem")), connectAs(filepath.Join(directory, "read-only.pem"))
 	requireDenied := func(client *redis.Client, command ...any) {

@@ -59,6 +59,8 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 		s.config.Logger.Debug("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
 		return
 	}
+	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
+	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
 	c.input = newInput(secured)
 	if s.passwordHash == nil {
