@@ -101,7 +101,7 @@ func (s *Store) manageSpace() {
 		return
 	}
 	s.trimPool()
-	isCheckpointSpaceShort := s.checkpoints.reservedBytes < s.estimateCheckpointBytes()
+	isCheckpointSpaceShort := s.checkpoints.reservedBytes < s.computeCheckpointReserve()
 	if m.isFull && !m.isAllocationDelayed && !isCheckpointSpaceShort && len(m.pool) >= reserveFileCount {
 		m.isFull = false
 		s.config.Logger.Info("disk has space again", "directory", s.config.Directory)
@@ -281,10 +281,15 @@ func (s *Store) allocateFile() {
 	})
 }
 
+// computeCheckpointReserve leaves room for metadata, which keeps growing on a full disk.
+func (s *Store) computeCheckpointReserve() int64 {
+	return s.estimateCheckpointBytes() + s.config.SegmentBytes/4
+}
+
 // allocateCheckpointSpace keeps both checkpoint files large enough, because a
 // full disk can free no log segment without a checkpoint.
 func (s *Store) allocateCheckpointSpace() {
-	size := alignUp(s.estimateCheckpointBytes()*9/8, s.getStepBytes())
+	size := alignUp(s.computeCheckpointReserve()*9/8, s.getStepBytes())
 	// Allocate may write zeros, so it excludes a checkpoint.
 	s.checkpoints.isRunning = true
 	s.runSpaceStep("allocate the checkpoint files", func() error {
