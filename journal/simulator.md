@@ -61,14 +61,17 @@ None lost data or gave a wrong answer. Seed numbers are omitted, since they chan
 4. **Tombstones are restored for ever** (4 in 119,000). Background comparisons ran at a fixed interval, so the voters' phases never moved, and each restored
    the tombstone that it had just purged. It needs an interval near the time of a purge, far below the default. *Fix: a random interval.*
 5. **No start on a full disk.** The space of a segment that `Open` had created was not synced, so a power loss took it back. *Fix: sync it.*
-   `Open` also did not reuse empty segments, which it now does.
+   `Open` also did not reuse empty segments, which it now does. The checkpoint files had no room for growing metadata, without which a full
+   disk frees no segment; they now have a quarter of a segment. That gain is reasoned, not measured.
 
 ## Known and not fixed
 
 - A delayed duplicate of `maintenance start` can be applied after `maintenance stop` has returned (4 in 61,000). The node stays in maintenance, and
   `status` says so. The simulated operator repeats the stop. A fix needs an ID in each command.
-- A node whose reserve is used up cannot start until the disk has space, because a start commits a new log epoch. It was seen only with 4 KiB segments, whose
-  reserve metadata alone can fill, and only those seeds tolerate it.
+- A node whose reserve is used up cannot start until the disk has space, because a start commits a new log epoch. It exits with the cause.
+  With segments of 4 to 32 KiB, the Raft log alone outgrows the checkpoint files and then fills the reserve (about 1 seed in 100,000). I first tolerated every
+  such exit, then none, then those with 4 KiB segments, which was a wrong guess. Now a seed tolerates and counts it only if the log reached a new segment after the disk
+  became full, and the node must start when space returns.
 - By reasoning only: a removed Raft replica discards its state as soon as the leader has applied the removal. If the leader's disk is lost before any other
   replica learns of that commit, the others may need a vote from the discarded replica. `recover` restarts the controller.
 

@@ -231,8 +231,11 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case errors.Is(err, syscall.EIO), vfs.IsNoSpace(err) && !m.isRunning() && c.settings.node.Storage.SegmentBytes == minSegmentBytes:
-		// A start needs one commit. Only the smallest reserve can be used up by metadata alone.
+	case !m.isRunning() && m.disk.hasExhaustedReserve(err):
+		// A start needs one commit, so the node waits for space.
+		c.counts[DelayedStarts]++
+		fallthrough
+	case errors.Is(err, syscall.EIO):
 		c.After(c.settings.faultDuration/2, func() { c.startNode(m) })
 	default:
 		c.fail(fmt.Errorf("node %s stopped: %w", m.address, err))

@@ -38,6 +38,7 @@ const (
 	DiskLosses
 	SecondLosses
 	CorruptValues
+	DelayedStarts
 	AvailabilityChecks
 	AcceptedLosses
 	Events
@@ -49,7 +50,7 @@ var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses",
-	"corrupt values", "availability checks", "recoveries with data loss", "events", "simulated ms",
+	"corrupt values", "starts delayed by a full disk", "availability checks", "recoveries with data loss", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/vfs"
@@ -40,6 +42,8 @@ type disk struct {
 	*vfs.Memory
 	durableValues  map[int]bool
 	unsyncedValues []int
+	// filesBeforeFull is nil unless the disk is full.
+	filesBeforeFull []string
 }
 
 // Open implements vfs.FS.
@@ -49,6 +53,13 @@ func (d *disk) Open(filePath string) (vfs.File, error) {
 		return nil, err
 	}
 	return &diskFile{file, d}, nil
+}
+
+// hasExhaustedReserve reports whether err is a lack of space for a segment that the
+// log reached only after the disk became full.
+func (d *disk) hasExhaustedReserve(err error) bool {
+	pathError, hasPath := errors.AsType[*fs.PathError](err)
+	return vfs.IsNoSpace(err) && hasPath && !slices.Contains(d.filesBeforeFull, path.Base(pathError.Path))
 }
 
 // corruptValue changes the last byte of every stored copy of value.

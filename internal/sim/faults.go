@@ -277,7 +277,13 @@ func (f *injector) slowDisk(target *machine) {
 func (f *injector) fillDisk(target *machine) {
 	contents := target.disk.Memory
 	contents.SetCapacity(max(1, contents.GetUsedBytes()))
-	f.addFault("full disk of "+target.address, 2*f.drawFaultDuration(), func() { contents.SetCapacity(0) })
+	if target.disk.filesBeforeFull == nil {
+		target.disk.filesBeforeFull, _ = contents.List(dataDirectory) // No fault makes List fail.
+	}
+	f.addFault("full disk of "+target.address, 2*f.drawFaultDuration(), func() {
+		contents.SetCapacity(0)
+		target.disk.filesBeforeFull = nil
+	})
 }
 
 // failDisk makes syncs fail. The node must stop, and is then restarted.

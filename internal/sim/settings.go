@@ -20,8 +20,6 @@ import (
 const (
 	microsecond = time.Microsecond
 	millisecond = time.Millisecond
-
-	minSegmentBytes = 4 << 10
 )
 
 // settings is everything that a seed fixes before the run. Timeouts are 10 to 1,000
@@ -131,7 +129,7 @@ func (s *settings) useProductionTimeouts() {
 }
 
 func (s *settings) drawNodeTuning(random *rand.Rand) {
-	segmentBytes := pickElement[int64](random, minSegmentBytes, 16<<10, 16<<10, 32<<10)
+	segmentBytes := pickElement[int64](random, 4<<10, 16<<10, 16<<10, 32<<10)
 	s.node.Storage = storage.Config{
 		SegmentBytes:         segmentBytes,
 		LogRetentionBytes:    segmentBytes * pickElement[int64](random, 1, 1, 2, 16),
