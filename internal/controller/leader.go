@@ -10,9 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxRetainedDeltas is how many ring versions a node may be behind and still get deltas.
-const maxRetainedDeltas = 256
-
 // leader is what a replica does, and knows beyond the replicated state, in one term
 // as the Raft leader.
 type leader struct {
@@ -23,7 +20,6 @@ type leader struct {
 	sessions    map[eventloop.Connection]*session
 	lastSession uint64
 	detector    failureDetector
-	deltas      []ring.Delta
 
 	proposals      map[uint64]replyFunc
 	lastProposalID uint64
@@ -106,7 +102,6 @@ func (l *leader) handleApplied(change *entry, previous *placement, reply wire.Co
 // handleRingChange sends a new ring at once to the nodes that it concerns. The others
 // get it with their next heartbeat, so a change costs a node the same in any cluster.
 func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
-	l.deltas = append(l.deltas[max(0, len(l.deltas)-maxRetainedDeltas+1):], *delta)
 	var concerned []ring.NodeID
 	for _, node := range delta.Nodes {
 		l.ensureRecord(node.Address).id = node.ID

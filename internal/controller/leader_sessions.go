@@ -271,11 +271,8 @@ func (l *leader) sendReply(open *session, needsReport bool) {
 	if l.isAdmitted(open) {
 		reply.IsConfirmed = open.isConfirmed
 		if open.ringVersion < current.Version {
-			if index := slices.IndexFunc(l.deltas, func(delta ring.Delta) bool { return delta.BaseVersion == open.ringVersion }); index >= 0 {
-				reply.Deltas = l.deltas[index:]
-			} else {
-				reply.Ring = current
-			}
+			update := wire.NewRingUpdate(current, open.ringVersion)
+			reply.Ring, reply.Deltas = update.Ring, update.Deltas
 			open.ringVersion = current.Version
 		}
 	}

@@ -2,8 +2,11 @@ package node
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -52,18 +55,46 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	if n.ring == nil {
 		return // announceRing answers once the node has joined.
 	}
-	update := &wire.RingUpdate{Version: n.ring.Version}
-	if hello.RingVersion < n.ring.Version {
-		update.Ring = n.ring
-	}
-	connection.Send(update)
+	connection.Send(wire.NewRingUpdate(n.ring, hello.RingVersion))
 }
 
-// announceRing tells the clients of a new ring. The first one also answers their Hello.
-func (n *Node) announceRing(isFirst bool) {
-	update := &wire.RingUpdate{Version: n.ring.Version}
-	if isFirst {
-		update.Ring = n.ring
+// announcementDelayPerNode delays the announcement of a ring that changes none of this
+// node's ranges. A client may be connected to every node, and then still gets only about
+// 1,000 such announcements per second. The nodes of a changed range announce it at once.
+const announcementDelayPerNode = time.Millisecond
+
+// announceRing tells the clients of the ring that follows previous. The first one also answers their Hello.
+func (n *Node) announceRing(previous *ring.Ring) {
+	switch {
+	case previous == nil:
+		n.clients.broadcast(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+	case n.hasChangedRange(previous):
+		n.broadcastRingVersion()
+	case n.announcementTimer == nil:
+		n.announcementTimer = n.config.Loop.After(time.Duration(len(n.ring.Nodes))*announcementDelayPerNode, n.broadcastRingVersion)
 	}
-	n.clients.broadcast(update)
+}
+
+func (n *Node) broadcastRingVersion() {
+	if n.announcementTimer != nil {
+		n.announcementTimer.Stop()
+		n.announcementTimer = nil
+	}
+	if !n.isStopped {
+		n.clients.broadcast(&wire.RingUpdate{Version: n.ring.Version})
+	}
+}
+
+// hasChangedRange reports whether a range in which the node votes, or voted in previous, differs between the two rings.
+func (n *Node) hasChangedRange(previous *ring.Ring) bool {
+	member := n.ring.FindNodeByAddress(n.config.Address)
+	if member == nil || previous.Incarnation != n.ring.Incarnation {
+		return true
+	}
+	hasOwnRangeNotIn := func(source, other *ring.Ring) bool {
+		return slices.ContainsFunc(source.Ranges, func(current ring.Range) bool {
+			return current.HasVoter(member.ID) && !current.Equal(other.FindRange(current.First))
+		})
+	}
+	return hasOwnRangeNotIn(previous, n.ring) || hasOwnRangeNotIn(n.ring, previous)
 }

@@ -17,11 +17,11 @@ func (h host) AdoptRing(next *ring.Ring) {
 		h.config.Logger.Error("ignoring an invalid ring", "version", next.Version, "error", err)
 		return
 	}
-	isFirst := h.ring == nil
+	previous := h.ring
 	h.ring = next
 	h.putMetadata(ringMetadataName, next)
 	h.applyRing()
-	h.announceRing(isFirst)
+	h.announceRing(previous)
 	h.controller.HandleRing(next)
 }
 

@@ -66,7 +66,9 @@ type Node struct {
 	durableDiskID uint64
 	ring          *ring.Ring
 	clients       clientSet
-	isStopped     bool
+	// announcementTimer is set while the clients have not been told of the newest ring.
+	announcementTimer eventloop.Timer
+	isStopped         bool
 }
 
 // New opens the data directory and starts the node. It must run on the loop.

@@ -34,7 +34,7 @@ type link struct {
 	// isOpen says that the neighbor's PeerHello has arrived.
 	isOpen bool
 	diskID uint64
-	// sentRingVersion is the newest ring sent whole.
+	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
 	replyHandlers   map[uint64]func(*wire.PeerReply)
 
@@ -235,14 +235,19 @@ func (r *Replica) announceRing(version uint64) {
 func (r *Replica) offerRing(neighbor *peer, neighborVersion uint64) {
 	if max(neighborVersion, neighbor.link.sentRingVersion) < r.ring.Version {
 		neighbor.link.sentRingVersion = r.ring.Version
-		neighbor.link.connection.Send(&wire.RingUpdate{Version: r.ring.Version, Ring: r.ring})
+		neighbor.link.connection.Send(wire.NewRingUpdate(r.ring, neighborVersion))
 	}
 }
 
 func (r *Replica) handleRingUpdate(neighbor *peer, update *wire.RingUpdate) {
 	switch {
-	case update.Ring != nil:
-		r.host.AdoptRing(update.Ring)
+	case update.Ring != nil || len(update.Deltas) > 0:
+		if next, err := update.ResolveRing(r.ring); err != nil {
+			r.config.Logger.Error("neighbor sent invalid ring deltas", "node", neighbor.id, "error", err)
+			r.disconnect(neighbor)
+		} else if next != nil {
+			r.host.AdoptRing(next)
+		}
 	case update.Version > r.ring.Version:
 		neighbor.link.connection.Send(&wire.RingUpdate{Version: r.ring.Version})
 	default:

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// maxRecentDeltaCount is how many versions a receiver may be behind and still get deltas.
+const maxRecentDeltaCount = 256
+
 // Delta is the difference between two versions of a ring. Its size does not
 // depend on the size of the cluster.
 type Delta struct {
@@ -54,6 +57,7 @@ func ComputeDelta(base, next *Ring) Delta {
 func (r *Ring) ApplyDeltas(deltas ...Delta) (*Ring, error) {
 	next := *r
 	next.Nodes, next.Ranges = slices.Clone(r.Nodes), slices.Clone(r.Ranges)
+	next.recentDeltas = slices.Clone(r.getRecentDeltas())
 	for _, delta := range deltas {
 		if delta.Version <= next.Version {
 			continue
@@ -64,11 +68,30 @@ func (r *Ring) ApplyDeltas(deltas ...Delta) (*Ring, error) {
 		next.Version, next.Incarnation, next.Controllers = delta.Version, delta.Incarnation, delta.Controllers
 		next.applyNodes(&delta)
 		next.applyRanges(delta.Ranges)
+		next.recentDeltas = append(next.recentDeltas, delta)
 	}
+	next.recentDeltas = next.recentDeltas[max(0, len(next.recentDeltas)-maxRecentDeltaCount):]
 	if err := next.Validate(); err != nil {
 		return nil, err
 	}
 	return &next, nil
+}
+
+// getRecentDeltas returns nil if r is a copy whose version was changed by other means.
+func (r *Ring) getRecentDeltas() []Delta {
+	if count := len(r.recentDeltas); count == 0 || r.recentDeltas[count-1].Version != r.Version {
+		return nil
+	}
+	return r.recentDeltas
+}
+
+// GetDeltasSince returns the deltas that lead from version to r, or nil if r does not retain them all.
+func (r *Ring) GetDeltasSince(version uint64) []Delta {
+	deltas := r.getRecentDeltas()
+	if index := slices.IndexFunc(deltas, func(delta Delta) bool { return delta.BaseVersion == version }); index >= 0 {
+		return deltas[index:]
+	}
+	return nil
 }
 
 func (r *Ring) applyNodes(delta *Delta) {

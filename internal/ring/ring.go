@@ -107,6 +107,9 @@ type Ring struct {
 	Ranges []Range
 	// Controllers lists the nodes that run a controller replica.
 	Controllers []NodeID
+
+	// recentDeltas is a gapless chain of the last deltas that ApplyDeltas applied. It is not encoded.
+	recentDeltas []Delta
 }
 
 // FindRangeIndex returns the index in Ranges of the range that contains slot.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -92,14 +91,15 @@ func (d *discoveryDial) HandleMessage(_ eventloop.Connection, message wire.Messa
 	case *wire.Refusal:
 		d.fail(fmt.Errorf("%w: %s", ErrRefused, message.Reason))
 	case *wire.RingUpdate:
-		d.handleRing(message.Ring)
+		d.handleRing(message)
 	}
 }
 
-// handleRing adopts received and connects to a member, which then reports ring changes.
-func (d *discoveryDial) handleRing(received *ring.Ring) {
+// handleRing adopts the ring of update and connects to a member, which then reports ring changes.
+func (d *discoveryDial) handleRing(update *wire.RingUpdate) {
 	s := d.discovery.session
-	if err := s.checkRing(received); err != nil {
+	received, err := s.resolveRing(update)
+	if err != nil {
 		d.fail(err)
 		return
 	}

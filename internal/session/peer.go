@@ -133,13 +133,14 @@ func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
 
 func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 	s := p.session
-	if s.checkRing(update.Ring) != nil {
+	received, err := s.resolveRing(update)
+	if err != nil {
 		p.disconnect()
 		return
 	}
 	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
 	s.discovery.stop()
-	s.adoptRing(update.Ring)
+	s.adoptRing(received)
 	if update.Version > s.ring.Version {
 		s.refreshRing()
 	}

@@ -44,15 +44,16 @@ func (s *Session) refreshRing() {
 	})
 }
 
-// checkRing returns an error if candidate is malformed or of another cluster. Nil is valid.
-func (s *Session) checkRing(candidate *ring.Ring) error {
+// resolveRing returns the ring of update, which may be nil, or an error if it is malformed or of another cluster.
+func (s *Session) resolveRing(update *wire.RingUpdate) (*ring.Ring, error) {
+	candidate := update.Ring
 	if candidate == nil {
-		return nil
+		return update.ResolveRing(s.ring)
 	}
 	if s.ring != nil && candidate.ClusterID != s.ring.ClusterID {
-		return fmt.Errorf("ring is of cluster %x, expected %x", candidate.ClusterID, s.ring.ClusterID)
+		return nil, fmt.Errorf("ring is of cluster %x, expected %x", candidate.ClusterID, s.ring.ClusterID)
 	}
-	return candidate.Validate()
+	return candidate, candidate.Validate()
 }
 
 // adoptRing installs current, if it is newer than the Session's ring.

@@ -37,11 +37,32 @@ func (m *Hello) Transcode(c *Codec) {
 }
 
 // RingUpdate announces the sender's ring. A client that lacks Version and did
-// not get Ring asks for it by sending Hello again.
+// not get it asks for it by sending Hello again.
 type RingUpdate struct {
 	Version uint64
-	// Ring is set in an answer to a Hello with an older version, and between nodes.
-	Ring *ring.Ring
+	// Ring or Deltas is set in an answer to a Hello with an older version, and between nodes.
+	Ring   *ring.Ring
+	Deltas []ring.Delta
+}
+
+// NewRingUpdate returns the update that brings a receiver from knownVersion to current.
+func NewRingUpdate(current *ring.Ring, knownVersion uint64) *RingUpdate {
+	update := &RingUpdate{Version: current.Version}
+	if knownVersion < current.Version {
+		if update.Deltas = current.GetDeltasSince(knownVersion); update.Deltas == nil {
+			update.Ring = current
+		}
+	}
+	return update
+}
+
+// ResolveRing returns the ring that m carries, or that its deltas make of current. It
+// returns nil if m has neither, or only deltas that current includes. current may be nil.
+func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
+	if m.Ring != nil || len(m.Deltas) == 0 || current == nil || current.Version >= m.Version {
+		return m.Ring, nil
+	}
+	return current.ApplyDeltas(m.Deltas...)
 }
 
 // Kind implements Message.
@@ -51,6 +72,7 @@ func (*RingUpdate) Kind() Kind { return 2 }
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
 	c.JSON(&m.Ring)
+	List(c, &m.Deltas, func(c *Codec, delta *ring.Delta) { c.JSON(delta) })
 }
 
 // Refusal says why the sender closes the connection.
