@@ -55,7 +55,7 @@ func TestDeltasRebuildRing(t *testing.T) {
 	for _, base := range []*Ring{first, merged, split} {
 		result, err := base.ApplyDeltas(deltas...)
 		require.NoError(t, err)
-		require.Equal(t, split, result)
+		require.EqualExportedValues(t, split, result)
 	}
 	require.Equal(t, newValidRing(), first)
 	_, err := first.ApplyDeltas(deltas[1])
@@ -63,4 +63,27 @@ func TestDeltasRebuildRing(t *testing.T) {
 	deltas[0].Ranges[0].Last--
 	_, err = first.ApplyDeltas(deltas[0])
 	require.ErrorContains(t, err, "must start at slot 199")
+}
+
+func TestRingRetainsAGaplessChainOfDeltas(t *testing.T) {
+	current := newValidRing()
+	advanceVersion := func() {
+		var err error
+		current, err = current.ApplyDeltas(Delta{BaseVersion: current.Version, Version: current.Version + 1, Controllers: current.Controllers})
+		require.NoError(t, err)
+	}
+	for range maxRecentDeltaCount + 1 {
+		advanceVersion()
+	}
+	require.Nil(t, current.GetDeltasSince(1))
+	require.Len(t, current.GetDeltasSince(2), maxRecentDeltaCount)
+	require.Len(t, current.GetDeltasSince(current.Version-1), 1)
+	require.Nil(t, current.GetDeltasSince(current.Version))
+
+	versionBeforeJump := current.Version - 1
+	current.Version += 100
+	require.Nil(t, current.GetDeltasSince(versionBeforeJump))
+	advanceVersion()
+	require.Nil(t, current.GetDeltasSince(versionBeforeJump))
+	require.Len(t, current.GetDeltasSince(current.Version-1), 1)
 }
