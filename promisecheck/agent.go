@@ -1,0 +1,73 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/redis/go-redis/v9"
+)
+
+// startAgent starts an agent, and Redis clients that each write and read their own keys until ctx ends.
+func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
+	agent := &process{address: l.allocateAddress(), logPath: filepath.Join(l.directory, "agent.log")}
+	l.startProcess(agent, "agent", "--listen", agent.address, "--writer", "agent", "--write-timeout", "1s", "--cluster", strings.Join(l.getAddresses(), ","))
+	time.Sleep(500 * time.Millisecond)
+	for index := range 2 {
+		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)
+		l.writers.Go(func() {
+			client := redis.NewClient(&redis.Options{Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute})
+			defer client.Close()
+			for sleepUntilDone(ctx, 5*time.Millisecond) {
+				l.writeThroughAgent(client, workerRandom, pickKey(workerRandom, keys))
+			}
+		})
+	}
+	return agent
+}
+
+func (l *workload) writeThroughAgent(client *redis.Client, random *rand.Rand, key string) {
+	ctx := context.Background()
+	o := &owner{workload: l, clientName: "agent", session: session{Name: "agent"}}
+	w, value := o.beginWrite([]writeKind{kindPut, kindPut, kindDelete}[random.IntN(3)], key, pickSize(random))
+	var err error
+	if w.Kind == kindPut {
+		err = client.Set(ctx, key, value, 0).Err()
+	} else {
+		err = client.Del(ctx, key).Err()
+	}
+	w.End, w.Outcome = l.history.getTime(), outcomeSaved
+	if err != nil {
+		w.Error, w.Outcome = err.Error(), outcomeUnknown
+		switch strings.Fields(w.Error)[0] {
+		case "UNAVAILABLE", "NOTOWNER", "FENCED", "OVERLOADED", "ERR":
+			w.Outcome = outcomeRefused
+		}
+	}
+	defer l.history.addWrite(w)
+	start := l.history.getTime()
+	reply, err := client.Do(ctx, "RKV.GET", key).Slice()
+	if err != nil {
+		return
+	}
+	text, isFound := reply[0].(string)
+	item := ringkv.Item{Key: key, Value: []byte(text), Found: isFound, Lag: time.Duration(reply[2].(int64)) * time.Microsecond}
+	_, err = fmt.Sscanf(reply[1].(string), "%d.%d", &item.Version.Generation, &item.Version.Counter)
+	requireNoError(err)
+	l.history.addItem(read{Reader: "agent", Client: "agent", Start: start, End: l.history.getTime()}, item)
+	if w.Outcome != outcomeSaved {
+		return
+	}
+	// SET and DEL return no version, so the write takes it, and its end, from the read.
+	if id := l.history.getValueID(item); id == w.ValueID {
+		w.Version, w.End = item.Version, l.history.getTime()
+	} else {
+		l.history.addViolation("own-write", key, "RKV.GET returned value %d at version %v after %+v", id, item.Version, *w)
+	}
+}

@@ -1,0 +1,272 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// state is the evidence that a key had valueID at version, no later than time.
+type state struct {
+	version ringkv.Version
+	valueID uint64
+	time    time.Duration
+}
+
+func getState(w *write) state { return state{w.Version, w.ValueID, w.End} }
+
+func getNewer(a, b state) state {
+	if b.version.Compare(a.version) > 0 {
+		return b
+	}
+	return a
+}
+
+// newestStates answers "which was the newest state acknowledged before time t".
+type newestStates []state
+
+// add must be called in the order of s.time.
+func (n newestStates) add(s state) newestStates {
+	newest := getNewer(n.getBefore(unknownLag), s)
+	newest.time = s.time
+	return append(n, newest)
+}
+
+func (n newestStates) getBefore(t time.Duration) state {
+	index := sort.Search(len(n), func(i int) bool { return n[i].time >= t })
+	if index == 0 {
+		return state{}
+	}
+	return n[index-1]
+}
+
+// keyChecker checks the history of one key.
+type keyChecker struct {
+	history *history
+	key     string
+	writes  []*write // in call order
+	reads   []*read
+	saved   []*write // acknowledged with a version, in version order
+	byValue map[uint64]*write
+}
+
+// checkHistory appends to h.violations every promise that h breaks.
+func checkHistory(h *history) {
+	checkers := map[string]*keyChecker{}
+	getChecker := func(key string) *keyChecker {
+		if checkers[key] == nil {
+			checkers[key] = &keyChecker{history: h, key: key, byValue: map[uint64]*write{}}
+		}
+		return checkers[key]
+	}
+	for _, w := range h.writes {
+		c := getChecker(w.Key)
+		c.writes = append(c.writes, w)
+		if w.Kind == kindPut || w.Kind == kindRelease {
+			c.byValue[w.ValueID] = w
+		}
+		if w.Outcome == outcomeSaved && !w.Version.IsZero() {
+			c.saved = append(c.saved, w)
+		}
+	}
+	for _, r := range h.reads {
+		c := getChecker(r.Key)
+		c.reads = append(c.reads, r)
+	}
+	for _, key := range slices.Sorted(maps.Keys(checkers)) {
+		c := checkers[key]
+		slices.SortStableFunc(c.writes, func(a, b *write) int { return cmp.Compare(a.Start, b.Start) })
+		slices.SortStableFunc(c.saved, func(a, b *write) int { return a.Version.Compare(b.Version) })
+		c.checkAcknowledgments()
+		c.checkOwnership()
+		c.checkValueOrigins()
+		c.checkVersionOrder()
+		c.checkFreshness()
+		c.checkMonotonicReads()
+	}
+}
+
+func (c *keyChecker) report(check, format string, arguments ...any) {
+	c.history.addViolation(check, c.key, format, arguments...)
+}
+
+// hasLaterWrite reports whether a matching write that began before deadline can have been applied after previous.
+func (c *keyChecker) hasLaterWrite(previous state, deadline time.Duration, isMatch func(*write) bool) bool {
+	var previousStart time.Duration
+	if w := c.byValue[previous.valueID]; w != nil {
+		previousStart = w.Start
+	}
+	count := sort.Search(len(c.writes), func(i int) bool { return c.writes[i].Start > deadline })
+	for _, w := range slices.Backward(c.writes[:count]) {
+		if !isMatch(w) || w.Outcome == outcomeRefused || w.End < previousStart {
+			continue
+		}
+		if w.Version.IsZero() || w.Version.Compare(previous.version) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func isDelete(w *write) bool { return w.Kind == kindDelete }
+
+// isAtLeast reports whether r reflects required. A purged tombstone has version 0.0.
+func (c *keyChecker) isAtLeast(r *read, required state) bool {
+	if r.ValueID == 0 && r.Version.IsZero() {
+		return required.valueID == 0 || c.hasLaterWrite(required, r.End, isDelete)
+	}
+	return r.Version.Compare(required.version) >= 0
+}
+
+// checkAcknowledgments checks that no write is saved without a quorum, or by a fenced writer.
+func (c *keyChecker) checkAcknowledgments() {
+	for _, w := range c.saved {
+		for _, outage := range c.history.outages {
+			if w.Start > outage.Start && w.End < outage.End {
+				c.report("quorum", "%+v was saved during the outage %+v", *w, outage)
+			}
+		}
+		successor := session{w.Session.Name, w.Session.Epoch + 1}
+		if openTime, exists := c.history.openTimes[successor]; exists && w.Start > openTime {
+			c.report("fencing", "%+v was saved, but began after %+v opened at %v", *w, successor, openTime)
+		}
+	}
+}
+
+// checkOwnership checks that a key passes to another name only by Force, Release or Delete.
+func (c *keyChecker) checkOwnership() {
+	for index := 1; index < len(c.saved); index++ {
+		previous, next := c.saved[index-1], c.saved[index]
+		if previous.Session.Name == next.Session.Name || next.Kind == kindForce ||
+			previous.Kind == kindDelete || previous.Kind == kindRelease {
+			continue
+		}
+		isTransfer := func(w *write) bool {
+			return w != next && w.End >= previous.Start &&
+				(w.Kind == kindDelete || w.Kind == kindRelease || w.Kind == kindForce && w.Session.Name == next.Session.Name)
+		}
+		if !c.hasLaterWrite(getState(previous), next.End, isTransfer) {
+			c.report("ownership", "%+v took the key from %+v", *next, *previous)
+		}
+	}
+}
+
+// checkValueOrigins checks that every value read was written to this key, and not refused.
+func (c *keyChecker) checkValueOrigins() {
+	for _, r := range c.reads {
+		if r.ValueID == 0 {
+			continue
+		}
+		if w := c.byValue[r.ValueID]; w == nil || w.Start > r.End {
+			c.report("unwritten-value", "%+v", *r)
+		} else if w.Outcome == outcomeRefused {
+			c.report("refused-write-applied", "%+v returned %+v", *r, *w)
+		}
+	}
+}
+
+// checkVersionOrder checks that all states, sorted by version, form one legal sequence of writes.
+func (c *keyChecker) checkVersionOrder() {
+	var states []state
+	for _, w := range c.saved {
+		states = append(states, getState(w))
+	}
+	for _, r := range c.reads {
+		if !r.Version.IsZero() {
+			states = append(states, state{r.Version, r.ValueID, r.End})
+		}
+	}
+	slices.SortFunc(states, func(a, b state) int { return cmp.Or(a.version.Compare(b.version), cmp.Compare(a.time, b.time)) })
+	var previous state
+	var latestStart time.Duration
+	sessionStarts := map[session]time.Duration{}
+	isApplied := map[uint64]bool{}
+	for _, current := range states {
+		w := c.byValue[current.valueID]
+		switch {
+		case current.valueID == previous.valueID:
+		case current.version == previous.version:
+			c.report("version-conflict", "version %v has values %d and %d", current.version, previous.valueID, current.valueID)
+			continue
+		case current.valueID == 0:
+			if !c.hasLaterWrite(previous, current.time, isDelete) {
+				c.report("lost-value", "value %d at %v is absent at %v without a delete", previous.valueID, previous.version, current.version)
+			}
+		case isApplied[current.valueID]:
+			c.report("resurrection", "value %d returns at %v after value %d at %v", current.valueID, current.version, previous.valueID, previous.version)
+		case w != nil:
+			if w.End < latestStart || w.Start < sessionStarts[w.Session] {
+				c.report("write-order", "%+v has version %v, above a later write", *w, current.version)
+			}
+			latestStart, sessionStarts[w.Session] = max(latestStart, w.Start), w.Start
+		}
+		isApplied[current.valueID] = true
+		previous = current
+	}
+	// An acknowledged write is newer than every state that was known before the call.
+	slices.SortFunc(states, func(a, b state) int { return cmp.Compare(a.time, b.time) })
+	var known newestStates
+	for _, s := range states {
+		known = known.add(s)
+	}
+	for _, w := range c.saved {
+		newest := known.getBefore(w.Start)
+		if order := w.Version.Compare(newest.version); order < 0 || order == 0 && !w.isAcquire() && w.ValueID != 0 {
+			c.report("version-regression", "%+v follows version %v", *w, newest.version)
+		}
+	}
+}
+
+// checkFreshness checks each read against its lag, its client's writes and its writer's predecessors.
+func (c *keyChecker) checkFreshness() {
+	var all newestStates
+	byClient := map[string]newestStates{}
+	bySession := map[session]state{}
+	for _, w := range slices.SortedFunc(slices.Values(c.saved), func(a, b *write) int { return cmp.Compare(a.End, b.End) }) {
+		all = all.add(getState(w))
+		if !w.isAcquire() {
+			byClient[w.Client] = byClient[w.Client].add(getState(w))
+			bySession[w.Session] = getNewer(bySession[w.Session], getState(w))
+		}
+	}
+	for _, r := range c.reads {
+		require := func(check string, required state) {
+			if !c.isAtLeast(r, required) {
+				c.report(check, "%+v lacks value %d at version %v", *r, required.valueID, required.version)
+			}
+		}
+		require("stale-read", all.getBefore(r.Start-r.Lag))
+		require("own-write", byClient[r.Client].getBefore(r.Start))
+		for epoch := range r.Session.Epoch {
+			require("predecessor-write", bySession[session{r.Session.Name, epoch}])
+		}
+		if healthy := c.history.healthy; r.Start > healthy.Start && r.End < healthy.End && r.Lag >= time.Second && r.Lag != unknownLag {
+			c.report("healthy-lag", "%+v", *r)
+		}
+	}
+}
+
+// checkMonotonicReads checks that no reader goes back to an older version, or to a value that it saw deleted.
+func (c *keyChecker) checkMonotonicReads() {
+	newest := map[string]state{}
+	wasAbsent := map[string]bool{}
+	for _, r := range c.reads {
+		if r.Reader == "" {
+			continue
+		}
+		previous := newest[r.Reader]
+		if !c.isAtLeast(r, previous) {
+			c.report("monotonic-read", "%+v follows value %d at version %v", *r, previous.valueID, previous.version)
+		} else if wasAbsent[r.Reader] && r.ValueID != 0 && r.ValueID == previous.valueID {
+			c.report("reappearance", "%+v returns a value that this reader saw deleted", *r)
+		}
+		newest[r.Reader] = getNewer(previous, state{r.Version, r.ValueID, r.End})
+		wasAbsent[r.Reader] = r.ValueID == 0
+	}
+}

@@ -1,0 +1,144 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// process is a child process that can be started repeatedly. A fault holds mutex while it acts on it.
+type process struct {
+	mutex                  sync.Mutex
+	address, directory     string
+	logPath                string
+	arguments              []string
+	command                *exec.Cmd
+	exited                 chan struct{}
+	isStopping, isDeparted atomic.Bool
+}
+
+// cluster is a set of node processes on one private loopback subnet.
+type cluster struct {
+	options
+	history   *history
+	directory string
+	mutex     sync.Mutex
+	nodes     []*process
+	addresses []string // of the initial nodes
+	// runningCount counts node processes, paused ones included.
+	runningCount atomic.Int32
+	hostCount    int
+}
+
+// allocateAddress returns an address on which nothing listens. Its port is outside the ephemeral range.
+func (c *cluster) allocateAddress() string {
+	c.hostCount++
+	address := fmt.Sprintf("127.%d.%d.%d:23917", 100+os.Getpid()/256%100, os.Getpid()%256, c.hostCount)
+	listener, err := net.Listen("tcp", address)
+	requireNoError(err)
+	requireNoError(listener.Close())
+	return address
+}
+
+func (c *cluster) addNode(address string) *process {
+	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
+	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
+	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", address,
+		"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
+	c.startNode(node, append(c.getAddresses(), c.addresses...))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes = append(c.nodes, node)
+	return node
+}
+
+func (c *cluster) getMembers() []*process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var members []*process
+	for _, node := range c.nodes {
+		if !node.isDeparted.Load() {
+			members = append(members, node)
+		}
+	}
+	return members
+}
+
+func (c *cluster) getAddresses() []string {
+	var addresses []string
+	for _, node := range c.getMembers() {
+		addresses = append(addresses, node.address)
+	}
+	return addresses
+}
+
+func (c *cluster) startNode(node *process, joinAddresses []string) {
+	if c.runningCount.Add(1) == 2 {
+		c.history.update(func() {
+			if count := len(c.history.outages); count > 0 {
+				c.history.outages[count-1].End = c.history.getTime()
+			}
+		})
+	}
+	c.startProcess(node, "--join", strings.Join(joinAddresses, ","))
+}
+
+func (c *cluster) stopNode(node *process, signal syscall.Signal) {
+	if node.stop(signal) && c.runningCount.Add(-1) == 1 {
+		c.history.update(func() { c.history.outages = append(c.history.outages, interval{Start: c.history.getTime()}) })
+	}
+}
+
+func (c *cluster) startProcess(p *process, extraArguments ...string) {
+	logFile, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	requireNoError(err)
+	defer logFile.Close()
+	command := exec.Command(c.binary, append(p.arguments, extraArguments...)...)
+	command.Stdout, command.Stderr = logFile, logFile
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	// Setsid avoids the SIGHUP that an orphaned process group gets while a member is paused.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	requireNoError(command.Start())
+	exited := make(chan struct{})
+	p.command, p.exited = command, exited
+	p.isStopping.Store(false)
+	go func() {
+		defer close(exited)
+		err := command.Wait()
+		if !p.isStopping.Load() && (!p.isDeparted.Load() || err != nil) {
+			c.history.addViolation("process-exit", "", "%s exited at %v with %v; see %s", p.address, c.history.getTime(), err, p.logPath)
+		}
+	}()
+}
+
+// stop ends the process and waits for it. It returns false if it was already stopped.
+func (p *process) stop(signal syscall.Signal) bool {
+	if p.isStopping.Swap(true) {
+		return false
+	}
+	p.sendSignal(signal)
+	<-p.exited
+	return true
+}
+
+// sendSignal ignores a process that has exited, which startProcess reports.
+func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// runCommand runs an operator command against the current members.
+func (c *cluster) runCommand(ctx context.Context, arguments ...string) error {
+	arguments = append(arguments, "--cluster", strings.Join(c.getAddresses(), ","))
+	output, err := exec.CommandContext(ctx, c.binary, arguments...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("ringkv %s: %w: %s", arguments[0], err, output)
+	}
+	return nil
+}

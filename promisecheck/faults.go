@@ -1,0 +1,190 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// injector runs process faults, which overlap freely, and one disk or membership fault at a time.
+type injector struct {
+	*cluster
+	// gate is held exclusively to suspend process faults until the cluster is healthy.
+	gate       sync.RWMutex
+	countMutex sync.Mutex
+	counts     map[string]int
+}
+
+func getRandomDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}
+
+func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// injectFaults returns once ctx has ended and every fault is healed.
+func (f *injector) injectFaults(ctx context.Context) {
+	var group sync.WaitGroup
+	for lane := range uint64(2) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(f.seed, lane))
+			for sleepUntilDone(ctx, getRandomDuration(random, 5*time.Second)) {
+				f.injectProcessFault(ctx, random)
+			}
+		})
+	}
+	random := rand.New(rand.NewPCG(f.seed, 2))
+	for sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second)) && f.injectStructuralFault(ctx, random) {
+	}
+	group.Wait()
+}
+
+func (f *injector) recordFault(kind string, nodes ...*process) {
+	f.countMutex.Lock()
+	defer f.countMutex.Unlock()
+	f.counts[kind]++
+	for _, node := range nodes {
+		f.history.addEvent("%s %s", kind, node.address)
+	}
+}
+
+// lockNodes locks up to count members, adjacent in join order, that no other fault holds.
+func (f *injector) lockNodes(random *rand.Rand, count int) []*process {
+	members := f.getMembers()
+	first := random.IntN(len(members))
+	var nodes []*process
+	for index := range members {
+		if node := members[(first+index)%len(members)]; len(nodes) < count && node.mutex.TryLock() {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func (f *injector) restartNode(node *process) {
+	f.history.addEvent("start %s", node.address)
+	f.startNode(node, f.getAddresses())
+}
+
+func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
+	f.gate.RLock()
+	defer f.gate.RUnlock()
+	kinds := []struct {
+		name      string
+		signal    syscall.Signal
+		nodeCount int
+	}{
+		{"kill", syscall.SIGKILL, 1}, {"kill", syscall.SIGKILL, 1}, {"kill-2", syscall.SIGKILL, 2}, {"kill-all", syscall.SIGKILL, 1000},
+		{"pause", syscall.SIGSTOP, 1}, {"pause", syscall.SIGSTOP, 1}, {"pause-2", syscall.SIGSTOP, 2}, {"terminate", syscall.SIGTERM, 1},
+	}
+	kind := kinds[random.IntN(len(kinds))]
+	limits := []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second, 5 * time.Second, 14 * time.Second}
+	if kind.nodeCount > 1 {
+		limits = limits[:4]
+	}
+	limit := limits[random.IntN(len(limits))]
+	nodes := f.lockNodes(random, kind.nodeCount)
+	if len(nodes) == 0 {
+		return
+	}
+	f.recordFault(kind.name, nodes...)
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		duration := limit/2 + getRandomDuration(random, limit/2)
+		group.Go(func() {
+			defer node.mutex.Unlock()
+			if kind.signal == syscall.SIGSTOP {
+				node.sendSignal(syscall.SIGSTOP)
+				sleepUntilDone(ctx, duration)
+				f.history.addEvent("resume %s", node.address)
+				node.sendSignal(syscall.SIGCONT)
+				return
+			}
+			f.stopNode(node, kind.signal)
+			sleepUntilDone(ctx, duration)
+			f.restartNode(node)
+		})
+	}
+	group.Wait()
+}
+
+// waitUntilHealthy separates disk losses, since the promises cover one at a time.
+func (f *injector) waitUntilHealthy() bool {
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", "30s")
+	if err != nil {
+		f.history.addViolation("recovery", "", "not healthy at %v, 30 s after all faults healed: %v", f.history.getTime(), err)
+	}
+	f.history.addEvent("healthy: %t", err == nil)
+	return err == nil
+}
+
+// injectStructuralFault returns false if the cluster failed to recover.
+func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
+	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace"}[random.IntN(6)]
+	if (kind == "leave" || kind == "replace") && len(f.getMembers()) <= 3 {
+		kind = "join"
+	}
+	if kind == "join" {
+		f.recordFault(kind, f.addNode(f.allocateAddress()))
+		return true
+	}
+	nodes := f.lockNodes(random, 1)
+	if len(nodes) == 0 {
+		return true
+	}
+	node := nodes[0]
+	switch kind {
+	case "leave", "replace":
+		// The node stays locked, so that no other fault restarts it.
+		f.recordFault(kind, node)
+		if kind == "replace" {
+			f.stopNode(node, syscall.SIGKILL)
+			sleepUntilDone(ctx, f.replaceAfter+getRandomDuration(random, 3*time.Second))
+		}
+		node.isDeparted.Store(true)
+		if err := f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s"); err != nil {
+			f.history.addViolation("leave", "", "%s at %v: %v", node.address, f.history.getTime(), err)
+			return false
+		}
+		f.history.addEvent("left %s", node.address)
+		f.stopNode(node, syscall.SIGKILL)
+	default:
+		snapshotDirectory := node.directory + ".snapshot"
+		if kind == "restore" {
+			f.history.addEvent("snapshot %s", node.address)
+			f.stopNode(node, syscall.SIGKILL)
+			requireNoError(os.MkdirAll(node.directory, 0o700))
+			requireNoError(exec.Command("cp", "-a", node.directory, snapshotDirectory).Run())
+			f.restartNode(node)
+			node.mutex.Unlock()
+			// A rollback of under about 1 s may go unnoticed in a double fault.
+			time.Sleep(3 * time.Second)
+			sleepUntilDone(ctx, getRandomDuration(random, 10*time.Second))
+			node.mutex.Lock()
+		}
+		f.recordFault(kind, node)
+		f.stopNode(node, syscall.SIGKILL)
+		requireNoError(os.RemoveAll(node.directory))
+		if kind == "restore" {
+			requireNoError(os.Rename(snapshotDirectory, node.directory))
+		}
+		sleepUntilDone(ctx, getRandomDuration(random, 2*time.Second))
+		f.restartNode(node)
+		node.mutex.Unlock()
+	}
+	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
+	return ctx.Err() == nil && f.waitUntilHealthy()
+}

@@ -1,0 +1,159 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+type writeKind string
+
+const (
+	kindPut     writeKind = "put"
+	kindDelete  writeKind = "delete"
+	kindRelease writeKind = "release"
+	kindAcquire writeKind = "acquire"
+	kindForce   writeKind = "force"
+)
+
+type outcome string
+
+const (
+	outcomeSaved   outcome = "saved"
+	outcomeRefused outcome = "refused"
+	outcomeUnknown outcome = "unknown"
+)
+
+// unknownLag marks a read that reports no lag, such as a key that a scan omits.
+const unknownLag = time.Duration(math.MaxInt64 / 2)
+
+// session identifies one OpenWriter call. Epoch increases with each call for Name.
+type session struct {
+	Name  string
+	Epoch int
+}
+
+// write is one call on a writer. Times are monotonic offsets from the start of the run.
+type write struct {
+	Key        string
+	Kind       writeKind
+	Client     string
+	Session    session
+	Start, End time.Duration
+	// ValueID identifies the value written, or the value that Acquire returned. 0 is absent.
+	ValueID uint64
+	Outcome outcome
+	Version ringkv.Version
+	Error   string
+}
+
+func (w *write) isAcquire() bool { return w.Kind == kindAcquire || w.Kind == kindForce }
+
+// read is one returned item. The reads of one Reader are sequential, and recorded in order.
+type read struct {
+	Key            string
+	Reader, Client string
+	// Session is set for the results of Acquire and Writer.Scan, which have no Reader.
+	Session    session
+	Start, End time.Duration
+	ValueID    uint64
+	Version    ringkv.Version
+	Lag        time.Duration
+}
+
+type interval struct{ Start, End time.Duration }
+
+type violation struct{ Check, Key, Detail string }
+
+// history is everything that the clients sent and received.
+type history struct {
+	mutex  sync.Mutex
+	origin time.Time
+	writes []*write
+	reads  []*read
+	// openTimes holds the time at which each OpenWriter returned.
+	openTimes map[session]time.Duration
+	// outages holds the intervals in which fewer than 2 node processes existed.
+	outages []interval
+	// healthy is the interval between the initial load and the first fault.
+	healthy    interval
+	events     []string
+	violations []violation
+}
+
+func newHistory() *history {
+	return &history{origin: time.Now(), openTimes: map[session]time.Duration{}}
+}
+
+func (h *history) getTime() time.Duration { return time.Since(h.origin) }
+
+func (h *history) update(change func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	change()
+}
+
+func (h *history) addWrite(w *write) { h.update(func() { h.writes = append(h.writes, w) }) }
+
+func (h *history) addRead(r read) { h.update(func() { h.reads = append(h.reads, &r) }) }
+
+// addItem records item, with the reader and the times of template.
+func (h *history) addItem(template read, item ringkv.Item) {
+	template.Key, template.Version, template.Lag = item.Key, item.Version, item.Lag
+	template.ValueID = h.getValueID(item)
+	if template.Session.Name != "" {
+		template.Lag = 0
+	}
+	h.addRead(template)
+}
+
+func (h *history) getValueID(item ringkv.Item) uint64 {
+	if !item.Found {
+		return 0
+	}
+	id, isIntact := decodeValue(item.Value)
+	if !isIntact {
+		h.addViolation("checksum", item.Key, "value of %d bytes at version %v is corrupt", len(item.Value), item.Version)
+	}
+	return id
+}
+
+func (h *history) addEvent(format string, arguments ...any) {
+	line := fmt.Sprintf("%s %9.3f %s", time.Now().Format("15:04:05.000"), h.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+	h.update(func() { h.events = append(h.events, line) })
+}
+
+func (h *history) addViolation(check, key, format string, arguments ...any) {
+	h.update(func() { h.violations = append(h.violations, violation{check, key, fmt.Sprintf(format, arguments...)}) })
+}
+
+// valueHeaderBytes covers a checksum and the value's ID.
+const valueHeaderBytes = 12
+
+// encodeValue returns size bytes that identify id. Values with an even id are incompressible.
+func encodeValue(id uint64, size int) []byte {
+	value := make([]byte, max(size, valueHeaderBytes))
+	if id%2 == 0 {
+		var seed [32]byte
+		binary.LittleEndian.PutUint64(seed[:], id)
+		_, _ = rand.NewChaCha8(seed).Read(value)
+	}
+	binary.LittleEndian.PutUint64(value[4:], id)
+	binary.LittleEndian.PutUint32(value, crc32.ChecksumIEEE(value[4:]))
+	return value
+}
+
+func decodeValue(value []byte) (id uint64, isIntact bool) {
+	if len(value) < valueHeaderBytes {
+		return math.MaxUint64, false
+	}
+	return binary.LittleEndian.Uint64(value[4:]), binary.LittleEndian.Uint32(value) == crc32.ChecksumIEEE(value[4:])
+}

@@ -1,0 +1,172 @@
+//go:build linux
+
+// Command promisecheck runs real ringkv processes under load and seeded faults, records
+// what the clients send and receive, and checks that history against the documented promises.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const convergenceTimeout = 30 * time.Second
+
+type options struct {
+	binary, logRetentionBytes string
+	seed                      uint64
+	nodeCount                 int
+	duration, replaceAfter    time.Duration
+}
+
+// requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
+func requireNoError(err error) {
+	if err != nil {
+		_ = log.Output(2, err.Error())
+		os.Exit(2)
+	}
+}
+
+func main() {
+	log.SetFlags(log.Lshortfile)
+	c := &cluster{history: newHistory()}
+	flag.StringVar(&c.binary, "binary", "ringkv", "path of the ringkv binary")
+	flag.Uint64Var(&c.seed, "seed", 1, "seed of the faults and the workload")
+	flag.IntVar(&c.nodeCount, "nodes", 6, "initial number of nodes")
+	flag.DurationVar(&c.duration, "duration", time.Minute, "time during which faults begin")
+	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
+	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
+	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
+	flag.Parse()
+	var err error
+	c.directory, err = os.MkdirTemp(*parentDirectory, fmt.Sprintf("promisecheck-%d-", c.seed))
+	requireNoError(err)
+
+	summary := runScenario(c)
+	checkHistory(c.history)
+	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
+	outcomeCounts := map[outcome]int{}
+	for _, w := range c.history.writes {
+		outcomeCounts[w.Outcome]++
+	}
+	fmt.Printf("seed=%d nodes=%d writes=%v reads=%d %s violations=%d\n",
+		c.seed, c.nodeCount, outcomeCounts, len(c.history.reads), summary, len(c.history.violations))
+	if len(c.history.violations) > 0 {
+		reportViolations(c.history, c.directory)
+		os.Exit(1)
+	}
+	requireNoError(os.RemoveAll(c.directory))
+}
+
+// runScenario records one run in c.history, and returns a summary of its faults.
+func runScenario(c *cluster) string {
+	h := c.history
+	for range c.nodeCount {
+		c.addresses = append(c.addresses, c.allocateAddress())
+	}
+	for _, address := range c.addresses {
+		c.addNode(address)
+	}
+	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
+	c.addresses = nil
+
+	random := rand.New(rand.NewPCG(c.seed, 3))
+	load := &workload{cluster: c}
+	writeContext, stopWriters := context.WithCancel(context.Background())
+	readContext, stopReaders := context.WithCancel(context.Background())
+	load.startWriters(writeContext, random)
+	agent := load.startAgent(writeContext, random)
+	load.startReaders(readContext, random)
+	time.Sleep(time.Second)
+	h.healthy.Start = h.getTime()
+	time.Sleep(2 * time.Second)
+	h.healthy.End = h.getTime()
+
+	faults := &injector{cluster: c, counts: map[string]int{}}
+	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
+	defer cancel()
+	faults.injectFaults(faultContext)
+	stopWriters()
+	h.addEvent("faults healed and writes stopped")
+	healTime := time.Now()
+	isConverged := waitForConvergence(load)
+	convergenceTime := time.Since(healTime)
+	stopReaders()
+	load.readers.Wait()
+	if isConverged {
+		load.checkFinalState()
+		if err := c.runCommand(context.Background(), "verify"); err != nil {
+			h.addViolation("verify", "", "%v", err)
+		}
+	}
+	for _, p := range append(c.nodes, agent) {
+		p.stop(syscall.SIGKILL)
+	}
+	for _, client := range load.clients {
+		// Close repeats the errors of asynchronous writes, which the history already holds.
+		_ = client.Close()
+	}
+	load.writers.Wait()
+	return fmt.Sprintf("faults=%v convergence=%.1fs", faults.counts, convergenceTime.Seconds())
+}
+
+// waitForConvergence waits until every write is complete, and the cluster is healthy with identical replicas.
+func waitForConvergence(load *workload) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), convergenceTimeout)
+	defer cancel()
+	writersDone := make(chan struct{})
+	go func() {
+		load.writers.Wait()
+		close(writersDone)
+	}()
+	select {
+	case <-writersDone:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		if load.runCommand(ctx, "status", "--wait") == nil && load.runCommand(ctx, "verify", "--quick") == nil {
+			return true
+		}
+		sleepUntilDone(ctx, 200*time.Millisecond)
+	}
+	load.history.addViolation("convergence", "", "writes incomplete or replicas not identical after %v; status: %v; verify: %v", convergenceTimeout,
+		load.runCommand(context.Background(), "status", "--wait", "--timeout", "2s"), load.runCommand(context.Background(), "verify", "--quick"))
+	return false
+}
+
+// reportViolations prints the first violations of each check, and saves the faults and their keys' histories.
+func reportViolations(h *history, directory string) {
+	saveLines := func(name string, lines []string) {
+		requireNoError(os.WriteFile(filepath.Join(directory, name), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
+	}
+	saveLines("faults.txt", h.events)
+	counts := map[string]int{}
+	for _, v := range h.violations {
+		if counts[v.Check]++; counts[v.Check] > 3 {
+			continue
+		}
+		fmt.Printf("  %s %s: %s\n", v.Check, v.Key, v.Detail)
+		var lines []string
+		for _, w := range h.writes {
+			if w.Key == v.Key {
+				lines = append(lines, fmt.Sprintf("%011.6f write %+v", w.Start.Seconds(), *w))
+			}
+		}
+		for _, r := range h.reads {
+			if r.Key == v.Key {
+				lines = append(lines, fmt.Sprintf("%011.6f read %+v", r.Start.Seconds(), *r))
+			}
+		}
+		slices.Sort(lines)
+		saveLines("key-"+strings.ReplaceAll(v.Key, "/", "_")+".txt", lines)
+	}
+	fmt.Printf("  counts=%v logs and histories: %s\n", counts, directory)
+}
