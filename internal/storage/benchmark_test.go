@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -82,13 +83,23 @@ func newRecordSource(valueBytes int) *recordSource {
 
 func formatKey(index int) string { return fmt.Sprintf("key/%016x", uint64(index)*0x9e3779b97f4a7c15) }
 
+// formatArcKey returns a 20-byte key in the first twentieth of the ring, the arc of one node of 60.
+func formatArcKey(index int) string {
+	key := fmt.Appendf(nil, "key/%014x..", uint64(index)*0x9e3779b97f4a7c15<<8>>8)
+	for suffix := uint16(0); ; suffix++ {
+		if binary.BigEndian.PutUint16(key[len(key)-2:], suffix); ring.HashKey(string(key)) < ring.SlotCount/20 {
+			return string(key)
+		}
+	}
+}
+
 func (r *recordSource) makeRecord(key string) record.Record {
 	r.template.Key = key
 	r.template.Version.Counter++
 	return r.template
 }
 
-func (n *realStore) loadKeys(source *recordSource, keyCount int) {
+func (n *realStore) loadKeys(source *recordSource, keyCount int, formatKey func(int) string) {
 	batchCount := min(2000, (4<<20)/len(source.template.Value))
 	for start := 0; start < keyCount; start += batchCount {
 		n.loop.Call(func() {
@@ -128,7 +139,7 @@ func BenchmarkOpenEmptyInMemory(b *testing.B) {
 func BenchmarkSaturatedWrites(b *testing.B) {
 	const keyCount, valueBytes, batchCount = 100_000, 10_000, 100
 	node, source := startRealStore(b, Config{Directory: b.TempDir(), LogRetentionBytes: 64 << 20}), newRecordSource(valueBytes)
-	node.loadKeys(source, keyCount)
+	node.loadKeys(source, keyCount, formatKey)
 	before, startCPU := node.getStats(), getCPUTime(b)
 	b.SetBytes(valueBytes)
 	for count := 1; b.Loop(); count++ {
@@ -206,14 +217,14 @@ func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config)
 	b.ReportMetric(float64(b.N)/float64(stats.CommitCount), "writes/commit")
 }
 
-// BenchmarkLargeIndex measures a store of 10 million 20-byte keys, created in random order.
+// BenchmarkLargeIndex measures a store of 10 million 20-byte keys of one arc, created in random order.
 func BenchmarkLargeIndex(b *testing.B) {
 	keyCount := *largeKeyCount
 	node, source := startRealStore(b, Config{Directory: b.TempDir(), CacheBytes: 1, MaxRetainedEntries: 1}), newRecordSource(16)
-	node.loadKeys(source, keyCount)
+	node.loadKeys(source, keyCount, formatArcKey)
 	keys := make([]string, 1<<20)
 	for index := range keys {
-		keys[index] = formatKey(rand.IntN(keyCount))
+		keys[index] = formatArcKey(rand.IntN(keyCount))
 	}
 	runOnLoop := func(name string, step func(key string)) {
 		b.Run(name, func(b *testing.B) {
