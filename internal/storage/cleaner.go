@@ -12,6 +12,9 @@ const (
 	// Cleaning starts when reclaimable garbage passes this share of the live
 	// bytes, and stops pacing itself at twice that.
 	garbagePercent = 40
+	// spareGarbagePercent applies instead while the free space exceeds the live
+	// bytes. Emptier segments cost fewer moved bytes (journal/secondary-paths.md).
+	spareGarbagePercent = 65
 	// A segment whose live share is below 1/sparseDivisor is cleaned at any time:
 	// moving its values costs less than prewriting a new file.
 	sparseDivisor = 8
@@ -75,7 +78,11 @@ func (s *Store) selectVictims() []*segment {
 			garbageBytes += garbage
 		}
 	}
-	limitBytes := s.segments.liveBytes*garbagePercent/100 + s.config.SegmentBytes
+	limitPercent := int64(garbagePercent)
+	if s.space.freeBytes > s.segments.liveBytes {
+		limitPercent = spareGarbagePercent
+	}
+	limitBytes := s.segments.liveBytes*limitPercent/100 + s.config.SegmentBytes
 	s.cleaner.isUrgent = s.space.isFull || garbageBytes > 2*limitBytes+minPoolLimit*s.config.SegmentBytes
 	if garbageBytes <= limitBytes && !s.space.isFull {
 		candidates = slices.DeleteFunc(candidates, func(candidate *segment) bool {
