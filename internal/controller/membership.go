@@ -60,12 +60,14 @@ func decideMembership(current *placement, replicas []replicaObservation, spares 
 		return membershipStep{nextLeader: nextLeader}
 	}
 	expectedSize := getExpectedGroupSize(current)
-	if len(group.stayingNodes) < expectedSize && len(spares) > 0 {
+	if len(group.stayingNodes) <= expectedSize && len(spares) > 0 {
 		// Replica IDs are random, so ties spread the group around the ring.
 		spare := slices.MinFunc(spares, func(a, b replicaMember) int {
 			return cmp.Or(cmp.Compare(group.countInRack(a.Node), group.countInRack(b.Node)), cmp.Compare(a.ID, b.ID))
 		})
-		return membershipStep{replica: replicaMember{ID: spare.ID, Node: spare.Node, IsLearner: true}}
+		if len(group.stayingNodes) < expectedSize || len(replicas) == expectedSize && group.improvesRackSpread(spare.Node) {
+			return membershipStep{replica: replicaMember{ID: spare.ID, Node: spare.Node, IsLearner: true}}
+		}
 	}
 	return group.chooseRemoval(expectedSize, len(replicas) > len(group.voters))
 }
@@ -84,6 +86,12 @@ func (g *groupView) isRetiring(replica replicaObservation) bool {
 func (g *groupView) countInRack(id ring.NodeID) int {
 	rack := g.Ring.FindNode(id).Rack
 	return len(filterIDs(g.stayingNodes, func(other ring.NodeID) bool { return rack != "" && g.Ring.FindNode(other).Rack == rack }))
+}
+
+// improvesRackSpread reports whether a replica on id could replace one in a rack with
+// more replicas. A new cluster fills its group from the first nodes that report.
+func (g *groupView) improvesRackSpread(id ring.NodeID) bool {
+	return slices.ContainsFunc(g.stayingNodes, func(other ring.NodeID) bool { return g.countInRack(other) > g.countInRack(id)+1 })
 }
 
 // findNextLeader returns a successor if the leader's node is about to stop.
