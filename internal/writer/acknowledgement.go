@@ -1,5 +1,7 @@
 package writer
 
+import "github.com/helmsgate/ringkv/internal/record"
+
 // acknowledgement holds the operations of a saved batch until the client's own reads
 // reflect its record, which is almost always at once.
 type acknowledgement struct {
@@ -7,6 +9,8 @@ type acknowledgement struct {
 	operations []*Operation
 	// result is that of the first operation.
 	result Result
+	// lastVersion is that of the saved record, which the last operation gets.
+	lastVersion record.Version
 	// onVisible is completeOperations, bound once.
 	onVisible func()
 }
@@ -22,7 +26,10 @@ func (d *Dispatcher) newAcknowledgement() *acknowledgement {
 }
 
 func (a *acknowledgement) completeOperations() {
-	for _, operation := range a.operations {
+	for index, operation := range a.operations {
+		if index == len(a.operations)-1 {
+			a.result.Version = a.lastVersion
+		}
 		a.writer.completeOperation(operation, a.result)
 		a.result.Version.Counter++
 		a.result.WasLive = operation.Kind != KindDelete

@@ -63,9 +63,22 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	}
 	if q.batchTail != nil {
 		q.assignVersion()
+		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
+		// record precedes the batch, and so must precede its coalesced operations.
+		if q.uncertainCount == 0 || !q.hasRecordContents(newest) {
+			q.orderingVersion = q.record.Version
+		}
 	}
 	q.startRound()
 	return false
+}
+
+// hasRecordContents reports whether newest has the value, or the absence, that the batch writes.
+func (q *keyQueue) hasRecordContents(newest record.Header) bool {
+	if q.record.Deleted {
+		return !newest.IsLive()
+	}
+	return newest.IsLive() && newest.ValueLength == q.record.ValueLength && newest.Checksum == q.record.Checksum
 }
 
 // canWriteOver reports whether the leading operations may replace the newest record of reply.

@@ -24,7 +24,10 @@ type keyQueue struct {
 	// record is the batch's record, or before that the newest one for an acquisition.
 	record record.Record
 	// firstVersion is the version under which the batch was first sent.
-	firstVersion      record.Version
+	firstVersion record.Version
+	// orderingVersion is the lowest version under which record may have been saved. The
+	// coalesced operations get the counters before it, so that they precede every copy of record.
+	orderingVersion   record.Version
 	versionAssignedAt time.Duration
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
@@ -104,7 +107,7 @@ func (q *keyQueue) formBatch() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 	}
 	q.assignVersion()
-	q.firstVersion = q.record.Version
+	q.firstVersion, q.orderingVersion = q.record.Version, q.record.Version
 }
 
 func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
@@ -144,8 +147,9 @@ func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 func (q *keyQueue) completeBatch() {
 	key, last, d := q.key, q.batchTail, q.writer.dispatcher
 	saved := d.newAcknowledgement()
-	saved.writer, saved.result = q.writer, Result{Version: q.record.Version, WasLive: key.isLive}
+	saved.writer, saved.result = q.writer, Result{Version: q.orderingVersion, WasLive: key.isLive}
 	saved.result.Version.Counter -= q.batchSize - 1
+	saved.lastVersion = q.record.Version
 	if last.Kind.isAcquisition() {
 		acquired := q.record
 		saved.result.Acquired = &acquired

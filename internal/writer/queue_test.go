@@ -133,3 +133,37 @@ func TestCloseFailsSentWritesAsUnknownAndQueuedOnesDefinitely(t *testing.T) {
 	require.Equal(t, "1", c.getValue("k"))
 	require.ErrorIs(t, c.run(w, "put k 3").Err, session.ErrClosed)
 }
+
+func TestCoalescedVersionIsOrderedWithRewrittenRecords(t *testing.T) {
+	for name, test := range map[string]struct {
+		lastOperation string
+		isApplied     bool
+	}{
+		"batch's put is rewritten":     {"put k last", true},
+		"batch's delete is rewritten":  {"delete k", true},
+		"preceding value is rewritten": {"put k last", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w := startWriter(t)
+			require.NoError(t, c.run(w, "put k old").Err)
+			preceding, coalesced, last := c.submit(w, "put k preceding"), c.submit(w, "put k coalesced"), c.submit(w, test.lastOperation)
+			c.waitFor(preceding)
+			var rewrittenVersion record.Version
+			c.loseNextReply(test.isApplied, func() {
+				state := c.getRegister("k")
+				state.promise++
+				rewrittenVersion = record.Version{Generation: state.promise, Counter: 1}
+				state.newest.Version = rewrittenVersion
+			})
+			c.waitFor(coalesced, last)
+			require.NoError(t, coalesced.Err)
+			require.NoError(t, last.Err)
+			require.NotZero(t, rewrittenVersion)
+			require.Equal(t, c.getRegister("k").newest.Version, last.Version)
+			require.Positive(t, coalesced.Version.Compare(preceding.Version))
+			require.Negative(t, coalesced.Version.Compare(last.Version))
+			require.Equal(t, test.isApplied, coalesced.Version.Compare(rewrittenVersion) < 0,
+				"the coalesced write has version %v, and the rewritten record %v", coalesced.Version, rewrittenVersion)
+		})
+	}
+}
