@@ -40,3 +40,24 @@ func TestFullGroupMovesReplicasToUnusedRacks(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{"a", "b", "c", "d", "e"}, racks)
 }
+
+// Losing a rack during a move must leave each range a quorum.
+func TestPlannedMovesKeepVotersInDistinctRacks(t *testing.T) {
+	for seed := range uint64(5) {
+		m := newPlacementModel(t, seed, 30, 5)
+		for index := range 30 {
+			m.addNode([]string{"rack0", "rack1", "rack2", "rack3", "rack4"}[(index+int(seed))%5])
+		}
+		for range 300 {
+			m.runStep(0.5)
+			for _, current := range m.current.Ring.Ranges {
+				racks := map[string]ring.NodeID{}
+				for _, id := range current.Voters {
+					racks[m.current.Ring.FindNode(id).Rack] = id
+				}
+				require.Len(t, racks, len(current.Voters), "seed %d, range %+v", seed, current)
+			}
+		}
+		m.settle()
+	}
+}

@@ -63,15 +63,36 @@ func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 	return sorted[2]
 }
 
-func (d *draft) startRemoval(current *ring.Range) {
-	removed := d.findFailedVoter(current.Voters)
-	hasSuccessor := slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool {
+// listInOtherRacks returns those of ids that share a rack with none of voters.
+func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
+	return filterIDs(ids, func(id ring.NodeID) bool {
+		rack := d.Ring.FindNode(id).Rack
+		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return d.Ring.FindNode(voter).Rack == rack })
+	})
+}
+
+// findReplaceableVoter returns a voter outside Target whose successor has caught up, or zero.
+// It prefers one whose replacement leaves no two voters in a rack.
+func (d *draft) findReplaceableVoter(current *ring.Range) (fallback ring.NodeID) {
+	successors := filterIDs(current.Learners, func(id ring.NodeID) bool {
 		return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood && d.isCaughtUp(id, current)
 	})
 	for _, id := range current.Voters {
-		if removed == 0 && hasSuccessor && !slices.Contains(current.Target, id) && d.areCurrent(removeID(current.Voters, id), current) {
-			removed = id
+		if len(successors) == 0 || slices.Contains(current.Target, id) || !d.areCurrent(removeID(current.Voters, id), current) {
+			continue
 		}
+		if len(d.listInOtherRacks(successors, removeID(current.Voters, id))) > 0 {
+			return id
+		}
+		fallback = cmp.Or(fallback, id)
+	}
+	return fallback
+}
+
+func (d *draft) startRemoval(current *ring.Range) {
+	removed := d.findFailedVoter(current.Voters)
+	if removed == 0 {
+		removed = d.findReplaceableVoter(current)
 	}
 	if removed != 0 {
 		current.Previous, current.Voters = current.Voters, removeID(current.Voters, removed)
@@ -124,6 +145,9 @@ func (d *draft) startAddition(current *ring.Range) {
 	// A removed voter returns only if its successor cannot join.
 	targeted := filterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
 	if len(targeted) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
+		if spread := d.listInOtherRacks(targeted, current.Voters); len(spread) > 0 {
+			targeted = spread
+		}
 		candidates = targeted
 	}
 	for _, id := range slices.Concat(targeted, candidates) {
