@@ -33,13 +33,12 @@ func drawReadKeys(keys []string, count int) []string {
 	return drawn
 }
 
-// startUpdates writes 2,000 of keys a second until the benchmark ends.
-func startUpdates(b *testing.B, writer *ringkv.Writer, keys []string) {
+// startUpdates writes value to 2,000 of keys a second until the benchmark ends.
+func startUpdates(b *testing.B, writer *ringkv.Writer, keys []string, value []byte) {
 	ctx, stop := context.WithCancel(b.Context())
 	var group sync.WaitGroup
 	b.Cleanup(func() { stop(); group.Wait() })
 	group.Go(func() {
-		value := bytes.Repeat([]byte{1}, benchmarkValueBytes)
 		for index := 0; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
 			for range 10 {
 				index++
@@ -54,14 +53,15 @@ func startUpdates(b *testing.B, writer *ringkv.Writer, keys []string) {
 // value. The ticks draw on 500 keys, which stay in the CPU's cache, or on all.
 func BenchmarkViewGet(b *testing.B) {
 	f := startViewFixture(b, ringkv.ViewConfig{})
-	keys := f.putKeys(b, "market/price/0/", 22_000, bytes.Repeat([]byte{1}, benchmarkValueBytes))
+	value := bytes.Repeat([]byte{1}, benchmarkValueBytes)
+	keys := f.putKeys(b, "market/price/0/", 22_000, value)
 	require.NoError(b, f.view.WatchPrefix(b.Context(), "market/price/"))
 	bareMap := map[string]ringkv.Item{}
 	for item := range f.view.Scan("") {
 		item.Value = bytes.Clone(item.Value)
 		bareMap[strings.Clone(item.Key)] = item
 	}
-	startUpdates(b, f.writer, drawReadKeys(keys, len(keys)))
+	startUpdates(b, f.writer, drawReadKeys(keys, len(keys)), value)
 
 	methods := []struct {
 		name    string
@@ -122,12 +122,16 @@ func timeTicks(b *testing.B, goroutineCount int, keys []string, runTick func([]s
 	b.ReportMetric(float64(durations[len(durations)*99/100].Microseconds()), "µs/tick-p99")
 }
 
-// BenchmarkLoad times the ways to load 100,000 keys, as a zone server does at its start.
+// BenchmarkLoad times the ways to load many keys, as a zone server does at its start.
 func BenchmarkLoad(b *testing.B) {
+	for _, keyCount := range []int{100, 100_000} {
+		b.Run(fmt.Sprintf("keys=%d", keyCount), func(b *testing.B) { timeLoads(b, keyCount) })
+	}
+}
+
+func timeLoads(b *testing.B, keyCount int) {
 	f := startViewFixture(b, ringkv.ViewConfig{})
-	value := make([]byte, benchmarkValueBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	keys := f.putKeys(b, "player/0/", 100_000, value)
+	keys := f.putKeys(b, "player/0/", keyCount, makeRandomValue(benchmarkValueBytes))
 	loadView := func(watch func(*ringkv.View) error) error {
 		view, err := f.reader.NewView(ringkv.ViewConfig{})
 		if err != nil {
@@ -146,14 +150,14 @@ func BenchmarkLoad(b *testing.B) {
 		}},
 		{"GetMany", func() error { _, err := f.reader.GetMany(b.Context(), keys...); return err }},
 		{"Scan", func() error {
-			keyCount := 0
+			scannedCount := 0
 			for _, err := range f.reader.Scan(b.Context(), "player/") {
-				if keyCount++; err != nil {
+				if scannedCount++; err != nil {
 					return err
 				}
 			}
-			if keyCount != len(keys) {
-				return fmt.Errorf("scanned %d keys, expected %d", keyCount, len(keys))
+			if scannedCount != keyCount {
+				return fmt.Errorf("scanned %d keys, expected %d", scannedCount, keyCount)
 			}
 			return nil
 		}},

@@ -46,10 +46,10 @@ func (f *viewFixture) connectClient(t testing.TB) *ringkv.Client {
 }
 
 func (f *viewFixture) putKeys(t testing.TB, prefix string, keyCount int, value []byte) []string {
-	keys := make([]string, keyCount)
+	keys, flushCount := make([]string, keyCount), min(5000, 1+(16<<20)/(1+len(value)))
 	for index := range keys {
 		keys[index] = fmt.Sprintf("%s%010d", prefix, index)
-		if f.writer.PutAsync(keys[index], value); index%5000 == 4999 {
+		if f.writer.PutAsync(keys[index], value); (index+1)%flushCount == 0 {
 			require.NoError(t, f.writer.Flush(t.Context()))
 		}
 	}

@@ -1,0 +1,96 @@
+package ringkv_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// measureDiskRates returns the bytes per second of durable sequential writes to a
+// new file, and of a copy of that file on the same disk.
+func measureDiskRates(b *testing.B) (writeRate, copyRate float64) {
+	const fileBytes, stepBytes, goroutineCount = 512 << 20, 1 << 20, 8
+	directory := b.TempDir()
+	openFile := func(name string) vfs.File {
+		file, err := vfs.OS{}.Open(filepath.Join(directory, name))
+		require.NoError(b, err)
+		b.Cleanup(func() { assert.NoError(b, file.Close()) })
+		require.NoError(b, file.Allocate(fileBytes))
+		return file
+	}
+	measureRate := func(source, target vfs.File) float64 {
+		var group sync.WaitGroup
+		value, startTime := makeRandomValue(stepBytes), time.Now()
+		for index := range int64(goroutineCount) {
+			group.Go(func() {
+				buffer := vfs.NewBuffer(stepBytes, vfs.OS{}.GetBlockBytes())
+				copy(buffer, value)
+				for offset := index * stepBytes; offset < fileBytes; offset += goroutineCount * stepBytes {
+					if source != nil {
+						assert.NoError(b, source.ReadAt(buffer, offset))
+					}
+					assert.NoError(b, target.WriteDurableAt(buffer, offset))
+				}
+			})
+		}
+		group.Wait()
+		return fileBytes / time.Since(startTime).Seconds()
+	}
+	first, second := openFile("first"), openFile("second")
+	return measureRate(nil, first), measureRate(first, second)
+}
+
+// BenchmarkRangeCopy times a fourth node's join, from its start until the cluster is
+// healthy, with no client load. All nodes share one disk. Run it with -benchtime=1x.
+func BenchmarkRangeCopy(b *testing.B) {
+	for _, size := range []struct{ valueBytes, keyCount int }{{100, 1000}, {1000, 500_000}, {32_000, 50_000}} {
+		b.Run(fmt.Sprintf("bytes=%d", size.valueBytes), func(b *testing.B) {
+			f := startViewFixture(b, ringkv.ViewConfig{})
+			keys := f.putKeys(b, "inventory/0/", size.keyCount, makeRandomValue(size.valueBytes))
+			writeRate, copyRate := measureDiskRates(b)
+			client := admin.NewClient(f.cluster.GetAddresses(), nil)
+			defer client.Close()
+			oldRing, err := client.GetRing(b.Context())
+			require.NoError(b, err)
+			isNewNode := func(id ring.NodeID) bool { return !slices.Contains(oldRing.Ranges[0].Voters, id) }
+			hasNewVoter := func(current ring.Range) bool { return slices.ContainsFunc(current.Voters, isNewNode) }
+			isMoving := func(current ring.Range) bool {
+				return len(current.Learners) > 0 || len(current.Voters) < ring.ReplicaCount
+			}
+
+			b.ResetTimer()
+			_, err = f.cluster.AddNode()
+			require.NoError(b, err)
+			newRing := oldRing
+			for !slices.ContainsFunc(newRing.Ranges, hasNewVoter) || slices.ContainsFunc(newRing.Ranges, isMoving) {
+				time.Sleep(10 * time.Millisecond)
+				newRing, err = client.GetRing(b.Context())
+				require.NoError(b, err)
+			}
+			b.StopTimer()
+
+			copiedBytes := 0.0
+			for _, key := range keys {
+				slot := ring.HashKey(key)
+				if slices.ContainsFunc(newRing.Ranges, func(current ring.Range) bool { return current.Contains(slot) && hasNewVoter(current) }) {
+					copiedBytes += float64(size.valueBytes)
+				}
+			}
+			b.ReportMetric(copiedBytes/1e6, "copied-MB")
+			b.ReportMetric(copiedBytes/1e6/b.Elapsed().Seconds(), "MB/s")
+			b.ReportMetric(writeRate/1e6, "disk-write-MB/s")
+			b.ReportMetric(copyRate/1e6, "disk-copy-MB/s")
+		})
+	}
+}
