@@ -352,3 +352,31 @@ func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
 		s.replaceDisk(leader, vfs.NewMemory())
 	})
 }
+
+func TestLearnerCopiesAgainBeforeItJoins(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.stopNode(s.c, killProcess)
+		s.awaitRemoval(s.c)
+		s.startNode(s.c)
+		// C's report that it has caught up is delayed until the key is deleted and purged.
+		hasReported, holdsReport := false, true
+		filter := func(from, to string, message wire.Message) bool {
+			heartbeat, isHeartbeat := message.(*wire.Heartbeat)
+			if isHeartbeat && from == s.c.address && slices.ContainsFunc(heartbeat.Report.Ranges, func(report wire.RangeReport) bool { return report.IsCaughtUp }) {
+				hasReported = true
+				return holdsReport
+			}
+			return hasReported && to == s.c.address && isReplicationMessage(message)
+		}
+		s.HoldMessages(filter)
+		s.requireThat("the report", func() bool { return hasReported })
+		s.saveWrite(s.a, firstWriter, history.Delete, next)
+		s.awaitPurge(s.a, s.b)
+		holdsReport = false
+		s.HoldMessages(filter)
+		s.advanceTime(100 * millisecond)
+		require.False(s.t, s.getRange().HasVoter(s.getID(s.c)))
+		s.requireFinalContent(history.Content{})
+	})
+}

@@ -96,9 +96,12 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 
 // findFailingTest runs the directed tests with the overlay of the last build.
 func (r *runner) findFailingTest(ctx context.Context) (string, error) {
-	output, _ := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/sim")
+	output, err := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/sim")
 	match := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindStringSubmatch(output)
 	if match == nil {
+		if err != nil {
+			return "", err
+		}
 		return "", fmt.Errorf("%d seeds and the directed tests passed", r.seedCount)
 	}
 	if _, err := runCommand(ctx, "go", "test", "-run=^"+match[1]+"$", "./internal/sim"); err != nil {
