@@ -22,6 +22,7 @@ type process struct {
 	logPath                string
 	arguments              []string
 	command                *exec.Cmd
+	proxy                  *proxy
 	exited                 chan struct{}
 	isStopping, isDeparted atomic.Bool
 }
@@ -52,7 +53,12 @@ func (c *cluster) allocateAddress() string {
 func (c *cluster) addNode(address string) *process {
 	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
 	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
-	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", address,
+	listenAddress := address
+	if c.hasNetworkFaults {
+		listenAddress = c.allocateAddress()
+		node.proxy = startProxy(address, listenAddress)
+	}
+	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", listenAddress, "--advertise", address,
 		"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
 	c.startNode(node, append(c.getAddresses(), c.addresses...))
 	c.mutex.Lock()

@@ -3,10 +3,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -39,8 +42,16 @@ func (f *injector) injectFaults(ctx context.Context) {
 	for lane := range uint64(2) {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(f.seed, lane))
-			for sleepUntilDone(ctx, getRandomDuration(random, 5*time.Second)) {
+			for sleepUntilDone(ctx, getRandomDuration(random, f.faultGap)) {
 				f.injectProcessFault(ctx, random)
+			}
+		})
+	}
+	if f.hasNetworkFaults {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(f.seed, 4))
+			for sleepUntilDone(ctx, getRandomDuration(random, f.faultGap/4)) {
+				f.injectNetworkFault(ctx, random)
 			}
 		})
 	}
@@ -119,11 +130,67 @@ func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
 	group.Wait()
 }
 
+// injectNetworkFault stalls the inbound connections of up to 2 nodes, and then delivers or discards their data.
+func (f *injector) injectNetworkFault(ctx context.Context, random *rand.Rand) {
+	f.gate.RLock()
+	defer f.gate.RUnlock()
+	members := f.getMembers()
+	var nodes []*process
+	for _, index := range random.Perm(len(members))[:1+random.IntN(2)] {
+		nodes = append(nodes, members[index])
+		members[index].proxy.stall.Lock()
+	}
+	kind := []string{"stall", "reset"}[random.IntN(2)]
+	f.recordFault(kind, nodes...)
+	sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}[random.IntN(3)]))
+	for _, node := range nodes {
+		if kind == "reset" {
+			node.proxy.resetCount.Add(1)
+		}
+		f.history.addEvent("forward %s", node.address)
+		node.proxy.stall.Unlock()
+	}
+}
+
+// corruptFile inverts 64 bytes at a random offset of a random file under directory.
+func (f *injector) corruptFile(random *rand.Rand, directory string) {
+	var paths []string
+	requireNoError(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	for _, index := range random.Perm(len(paths)) {
+		content, err := os.ReadFile(paths[index])
+		requireNoError(err)
+		// Trailing zeros are preallocated space.
+		usedBytes := len(bytes.TrimRight(content, "\x00"))
+		if usedBytes == 0 {
+			continue
+		}
+		start := random.IntN(usedBytes)
+		for offset := start; offset < min(start+64, usedBytes); offset++ {
+			content[offset] ^= 0xff
+		}
+		requireNoError(os.WriteFile(paths[index], content, 0o600))
+		f.history.addEvent("corrupted %s at offset %d of %d", paths[index], start, usedBytes)
+		return
+	}
+}
+
 // waitUntilHealthy separates disk losses, since the promises cover one at a time.
 func (f *injector) waitUntilHealthy() bool {
 	f.gate.Lock()
 	defer f.gate.Unlock()
 	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", "30s")
+	// The first verify may find a corrupt value, and start its repair.
+	if deadline := time.Now().Add(convergenceTimeout); err == nil && f.hasCorruption {
+		for err = f.runCommand(context.Background(), "verify"); err != nil && time.Now().Before(deadline); {
+			time.Sleep(200 * time.Millisecond)
+			err = f.runCommand(context.Background(), "verify")
+		}
+	}
 	if err != nil {
 		f.history.addViolation("recovery", "", "not healthy at %v, 30 s after all faults healed: %v", f.history.getTime(), err)
 	}
@@ -131,9 +198,25 @@ func (f *injector) waitUntilHealthy() bool {
 	return err == nil
 }
 
+// removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
+func (f *injector) removeNode(node *process) error {
+	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
+		return nil
+	}
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	f.recordFault("leave-retry", node)
+	// A restarted node needs a moment to listen, and leave fails at once if none does.
+	time.Sleep(time.Second)
+	return f.runCommand(context.Background(), "leave", node.address, "--timeout", (convergenceTimeout - time.Second).String())
+}
+
 // injectStructuralFault returns false if the cluster failed to recover.
 func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
 	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace"}[random.IntN(6)]
+	if f.hasCorruption && random.IntN(2) == 0 {
+		kind = "corrupt"
+	}
 	if (kind == "leave" || kind == "replace") && len(f.getMembers()) <= 3 {
 		kind = "join"
 	}
@@ -155,7 +238,7 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 			sleepUntilDone(ctx, f.replaceAfter+getRandomDuration(random, 3*time.Second))
 		}
 		node.isDeparted.Store(true)
-		if err := f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s"); err != nil {
+		if err := f.removeNode(node); err != nil {
 			f.history.addViolation("leave", "", "%s at %v: %v", node.address, f.history.getTime(), err)
 			return false
 		}
@@ -177,7 +260,12 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		}
 		f.recordFault(kind, node)
 		f.stopNode(node, syscall.SIGKILL)
-		requireNoError(os.RemoveAll(node.directory))
+		if kind == "corrupt" {
+			requireNoError(os.MkdirAll(node.directory, 0o700))
+			f.corruptFile(random, node.directory)
+		} else {
+			requireNoError(os.RemoveAll(node.directory))
+		}
 		if kind == "restore" {
 			requireNoError(os.Rename(snapshotDirectory, node.directory))
 		}
@@ -186,5 +274,5 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		node.mutex.Unlock()
 	}
 	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
-	return ctx.Err() == nil && f.waitUntilHealthy()
+	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy()
 }

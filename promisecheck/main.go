@@ -21,10 +21,11 @@ import (
 const convergenceTimeout = 30 * time.Second
 
 type options struct {
-	binary, logRetentionBytes string
-	seed                      uint64
-	nodeCount                 int
-	duration, replaceAfter    time.Duration
+	binary, logRetentionBytes        string
+	seed                             uint64
+	nodeCount                        int
+	duration, replaceAfter, faultGap time.Duration
+	hasNetworkFaults, hasCorruption  bool
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -44,6 +45,9 @@ func main() {
 	flag.DurationVar(&c.duration, "duration", time.Minute, "time during which faults begin")
 	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
 	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
+	flag.DurationVar(&c.faultGap, "fault-gap", 5*time.Second, "longest wait between two faults of a stream")
+	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also stall and reset connections, through a proxy for each node")
+	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var err error

@@ -1,0 +1,60 @@
+//go:build linux
+
+package main
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+)
+
+// proxy forwards the connections that others dial to one node. The node's own dials bypass it,
+// so a stall is an asymmetric partition.
+type proxy struct {
+	// stall is held exclusively to stop forwarding.
+	stall sync.RWMutex
+	// resetCount is incremented to close each open connection at its next data, which is lost.
+	resetCount atomic.Int64
+}
+
+// startProxy serves until the program ends.
+func startProxy(address, targetAddress string) *proxy {
+	listener, err := net.Listen("tcp", address)
+	requireNoError(err)
+	p := &proxy{}
+	go func() {
+		for {
+			accepted, err := listener.Accept()
+			requireNoError(err)
+			go func() {
+				target, err := net.Dial("tcp", targetAddress)
+				if err != nil {
+					accepted.Close()
+					return
+				}
+				go p.forwardBytes(accepted, target)
+				p.forwardBytes(target, accepted)
+			}()
+		}
+	}()
+	return p
+}
+
+func (p *proxy) forwardBytes(source, destination net.Conn) {
+	defer source.Close()
+	defer destination.Close()
+	initialResetCount := p.resetCount.Load()
+	buffer := make([]byte, 32<<10)
+	for {
+		byteCount, err := source.Read(buffer)
+		p.stall.RLock()
+		isReset := p.resetCount.Load() != initialResetCount
+		p.stall.RUnlock()
+		if err != nil || isReset {
+			return
+		}
+		if _, err := destination.Write(buffer[:byteCount]); err != nil {
+			return
+		}
+	}
+}
