@@ -380,3 +380,28 @@ func TestLearnerCopiesAgainBeforeItJoins(t *testing.T) {
 		s.requireFinalContent(history.Content{})
 	})
 }
+
+func TestWipedVoterFormsNoQuorumWithStaleOne(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		isHeld := func(from, to string, message wire.Message) bool {
+			return isReplicationMessage(message) && (from == s.b.address || to == s.b.address)
+		}
+		s.HoldMessages(func(_, to string, message wire.Message) bool {
+			return to == s.c.address && isReplicationMessage(message)
+		})
+		saved := s.saveWrite(s.a, firstWriter, history.Put, next)
+		s.replaceDisk(s.a, vfs.NewMemory())
+		s.c.process.ResetConnections("")
+		s.advanceTime(millisecond)
+		// Only B has the write, and the others cannot pull from it.
+		s.HoldMessages(isHeld)
+		s.startNode(s.a)
+		s.advanceTime(3 * time.Second)
+		require.NotEqual(s.t, next, s.getState(s.c).Saved.Version, "C was not stale")
+		reply := s.startPrepare(s.a, secondWriter)
+		s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
+		require.NotEqual(s.t, wire.StatusOK, reply.Status)
+		s.requireFinalContent(saved.Content)
+	})
+}
