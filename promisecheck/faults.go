@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -208,7 +209,12 @@ func (f *injector) removeNode(node *process) error {
 	f.recordFault("leave-retry", node)
 	// A restarted node needs a moment to listen, and leave fails at once if none does.
 	time.Sleep(time.Second)
-	return f.runCommand(context.Background(), "leave", node.address, "--timeout", (convergenceTimeout - time.Second).String())
+	err := f.runCommand(context.Background(), "leave", node.address, "--timeout", (convergenceTimeout - time.Second).String())
+	if err != nil && strings.Contains(err.Error(), "no node of the cluster advertises") {
+		// The node was killed before it joined, or the first leave has removed it.
+		return nil
+	}
+	return err
 }
 
 // injectStructuralFault returns false if the cluster failed to recover.
