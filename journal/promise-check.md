@@ -1,0 +1,43 @@
+# Checking the promises from outside
+
+The simulator and the benchmark were written with knowledge of the protocol. [promisecheck](../promisecheck/README.md) was designed
+from the requirements and the manual alone. The implementation was read only to diagnose a violation.
+
+## Runs
+
+Each run had 3 to 24 initial nodes and 60 s of faults (25 or 45 s in seven runs). Four ran at once, at times more, on 8 cores of a
+shared machine whose load average was 40 to 60 when sampled. About a quarter used the disk, and the rest tmpfs. `ringkv` was built
+from a clean export of each commit.
+
+| commit | runs | saved writes | reads checked | runs that failed |
+|---|---|---|---|---|
+| `3390641` | 2 | 96,219 | 919,505 | seed 2: finding 1. Seeds 1 and 2: checker error 1 |
+| `9eb7e0b` | 19 | 987,913 | 12,169,802 | seeds 4, 200, 202, 301, 401, 402: finding 1. Seed 402: finding 2 |
+| `9cb38f4`, which fixes finding 1 | 8 | 274,878 | 4,144,705 | seed 800: checker error 2 |
+| `b03ba77`, with all seeds of finding 1 | 9 | 440,845 | 5,463,782 | seed 301: checker error 3 |
+| `6fe38f1` | 8 | 406,287 | 5,144,015 | none |
+| `bf72a87` | 12 | 622,263 | 7,994,294 | none |
+
+The 58 runs also recorded 393,974 refused calls and 306,586 with an unknown outcome; the load provokes both. Their faults were 706
+kills (176 of all nodes that no other fault held), 503 pauses, 170 SIGTERMs, 533 stalls or resets, 82 restored directories, 36 wiped
+ones, 28 corruptions, 59 joins, 30 leaves and 42 replacements. The longest convergence took 4.9 s.
+
+## Findings
+
+**1. Coalesced writes were acknowledged with inverted versions.** It appeared in 7 of 21 runs before the fix, and in 0 of 37 after it.
+Two `PutAsync` calls, A and then B, were sent as one record. A view showed B at version 2.1. The writer then prepared again, and
+acknowledged A as 3.1 and B as 3.2, so the older write had a higher version than one at which the newer was read. No data was lost and
+no reader went back. The histories of seeds 2 and 4 were read; the other five runs failed the same two checks. `9cb38f4` keeps the
+first versions when phase 1 finds the batch's own contents. The first proposal, to keep them always, would have inverted them with
+a rewrite of the preceding value.
+
+**2. Demotion can take much longer than 3 s.** After a full restart, or when over 40% of the nodes become suspect, the controller
+demotes no node for 15 s, and each such event starts that period again. The manual gave only the 3 s. In seed 402 a dead node stayed a
+member for 73 s, and left 15 s after the last restart. The delay is deliberate and gave no wrong answer.
+
+## Errors of the checker
+
+1. Its shell exited while a node was paused, so the kernel sent SIGHUP to the orphaned process group. Nodes now have their own sessions.
+2. It required `leave` to succeed during faults, even with every node killed, which nothing promises. A failed `leave` is now repeated
+   once faults have healed, and must succeed within 30 s. The failure of seed 402 is no violation under this rule.
+3. It required `leave` to succeed for a node that was killed 10 ms after its start and had never joined. That refusal is now accepted.
