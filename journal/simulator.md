@@ -81,3 +81,5 @@ None lost data or gave a wrong answer. Seed numbers are omitted, since they chan
   earlier coalesced one stays queued, which `ErrOutcomeUnknown` allows. Such a write now has no end time.
 - The first "P8 violation" was a cancelled write that was still on the network when the replicas were compared. Convergence now waits for it.
 - I expected faults in the purge and promotion rules, as in the model. The real faults were all in liveness, and two of five in the controller, which the model lacked.
+- The checkers ignore the versions of coalesced writes, since no reader sees them. So the simulator missed a real fault that the check on real processes found:
+  after a recovery, a coalesced write was acknowledged with a higher version than one at which its successor had been read. That order is still not checked here.
