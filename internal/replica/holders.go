@@ -1,5 +1,6 @@
 package replica
 
+import "github.com/helmsgate/ringkv/internal/experiment"
 import "github.com/helmsgate/ringkv/internal/ring"
 
 // holderTableLength covers the entries between two pulls at any sustainable rate.
@@ -14,6 +15,8 @@ const holderTableLength = 1 << 14
 type holderTable struct {
 	elements []entryHolders
 }
+
+var usesHolders = experiment.GetSetting("HOLDERS", 1) == 1
 
 type entryHolders struct {
 	entry   uint64
@@ -50,6 +53,6 @@ func (t *holderTable) addHolder(appended *appendedRecord, holder ring.NodeID) {
 
 func (t *holderTable) isHeldBy(entry uint64, holder ring.NodeID) bool {
 	index := int(entry % holderTableLength)
-	return index < len(t.elements) && t.elements[index].entry == entry &&
+	return usesHolders && index < len(t.elements) && t.elements[index].entry == entry &&
 		(t.elements[index].holders[0] == holder || t.elements[index].holders[1] == holder)
 }
