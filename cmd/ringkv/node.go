@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,9 +52,6 @@ node and stop it.`,
 
 func runNode(ctx context.Context, config server.Config) error {
 	raiseProcessorCount()
-	if experiment.GetSetting("HUGE_PAGES", 0) == 1 {
-		requestHugePages()
-	}
 	running, err := server.Start(config)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"slices"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 // After a flush, further changes coalesce for a time that grows with the work
 // done. A lone change thus leaves at once, and delivery takes a bounded share of
 // a core at any load. journal/views.md has the measurements.
-var (
-	coalesceDelayPerBatch  = time.Duration(experiment.GetSetting("COALESCE", 50)) * time.Microsecond
+const (
+	coalesceDelayPerBatch  = 50 * time.Microsecond
 	coalesceDelayPerRecord = 2 * time.Microsecond
 	maxCoalesceDelay       = 4 * time.Millisecond
 )

@@ -1,9 +1,6 @@
 package replica
 
-import "github.com/helmsgate/ringkv/internal/experiment"
 import "github.com/helmsgate/ringkv/internal/wire"
-
-var isPolling, isOnePull = experiment.GetSetting("POLLING", 0) == 1, experiment.GetSetting("ONE_PULL", 0) == 1
 
 // maxExchangeBytes is the size past which an Exchange is sent at once.
 const maxExchangeBytes = 1 << 20
@@ -29,13 +26,8 @@ func (r *Replica) flush() {
 		}
 		link := neighbor.link
 		r.syncVotes(link)
-		isWaiting := isOnePull && link.usedCreditBytes > 0
 		for _, s := range neighbor.streams {
-			if isWaiting {
-				break
-			}
 			r.sendProposals(s)
-			s.isPulledByPeer = s.isPulledByPeer && !isPolling
 		}
 		if outgoing := &link.outgoing; len(outgoing.Proposals) > 0 || len(outgoing.Votes) > 0 || outgoing.CreditBytes > 0 ||
 			min(link.lastSentID, r.durableID) > link.sentDurableID {

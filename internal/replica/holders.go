@@ -1,6 +1,5 @@
 package replica
 
-import "github.com/helmsgate/ringkv/internal/experiment"
 import "github.com/helmsgate/ringkv/internal/ring"
 
 // holderTableLength covers the entries between two pulls at any sustainable rate.
@@ -15,8 +14,6 @@ const holderTableLength = 1 << 14
 type holderTable struct {
 	elements []entryHolders
 }
-
-var usesHolders = experiment.GetSetting("HOLDERS", 1) == 1
 
 type entryHolders struct {
 	entry   uint64
@@ -53,6 +50,6 @@ func (t *holderTable) addHolder(appended *appendedRecord, holder ring.NodeID) {
 
 func (t *holderTable) isHeldBy(entry uint64, holder ring.NodeID) bool {
 	index := int(entry % holderTableLength)
-	return usesHolders && index < len(t.elements) && t.elements[index].entry == entry &&
+	return index < len(t.elements) && t.elements[index].entry == entry &&
 		(t.elements[index].holders[0] == holder || t.elements[index].holders[1] == holder)
 }

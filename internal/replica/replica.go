@@ -11,7 +11,6 @@ package replica
 
 import (
 	"cmp"
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"log/slog"
 	"time"
 
@@ -73,11 +72,6 @@ type Config struct {
 }
 
 func (c *Config) applyDefaults() {
-	c.SyncBeforeSend = experiment.GetSetting("SYNC_FIRST", 0) == 1
-	if isPolling {
-		c.ActivePullInterval = 200 * time.Millisecond
-		c.RecoveryDelay = time.Second
-	}
 	c.TickInterval = cmp.Or(c.TickInterval, 5*time.Millisecond)
 	c.ActivePullInterval = cmp.Or(c.ActivePullInterval, 20*time.Millisecond)
 	c.IdlePullInterval = cmp.Or(c.IdlePullInterval, 200*time.Millisecond)

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"slices"
 	"time"
 
@@ -177,7 +176,7 @@ func (s *Store) rotateSegment() {
 	s.closeFrame()
 	w, sealed, operations := &s.log, s.log.active, s.log.operations
 	description := root{fileID: uint32(sealed.id), offset: w.offset, firstSequence: w.firstSequence, nextSequence: w.lastSequence + 1}
-	s.space.isPrewriteUseful = experiment.GetSetting("PREWRITE", 1) == 1 && !s.config.DisablePrewrite &&
+	s.space.isPrewriteUseful = !s.config.DisablePrewrite &&
 		w.offset < int64(description.nextSequence-w.firstSequence)*maxLatencyBoundFrameBytes
 	sealed.useCount++
 	s.runWhenDurable(func() { s.writeFooter(sealed, description, operations) })

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"log/slog"
 	"time"
 
@@ -74,7 +73,7 @@ func (c *Config) applyDefaults() error {
 	c.MaxRetainedEntries = cmp.Or(c.MaxRetainedEntries, 1<<20)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
-	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, experiment.GetSetting("COMMITS", 1))
+	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -21,8 +20,6 @@ type origin struct {
 	lastReplyAt   time.Duration
 	refusedUntil  time.Duration
 }
-
-var isOriginSpread = experiment.GetSetting("SPREAD", 0) == 1
 
 // health orders origins from the best choice to the worst.
 type health int
@@ -78,9 +75,6 @@ func (d *Dispatcher) isFull(target *origin) bool {
 func (d *Dispatcher) findCentralVoter(voters []ring.NodeID, slot ring.Slot) (bestIndex int) {
 	if current := d.session.GetRing(); current != d.arcRing {
 		d.arcs, d.arcRing = current.GetTargetArcs(), current
-	}
-	if isOriginSpread {
-		return int(slot)
 	}
 	bestMargin := -2
 	for offset := range voters {
