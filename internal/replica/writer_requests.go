@@ -52,7 +52,7 @@ func (r *Replica) handleWrite(connection eventloop.Connection, request *wire.Wri
 	slot := ring.HashKey(request.Record.Key)
 	state := r.findWriterRange(slot, request.Incarnation)
 	held, _ := r.store.Get(request.Record.Key)
-	status := wire.StatusOK
+	var status wire.Status
 	switch {
 	case !isValidWrite(request):
 		status = wire.StatusInvalid
