@@ -98,9 +98,13 @@ func (v *View) Get(key string) (item Item, ok bool) {
 	return item, ok
 }
 
-// AppendItems appends the item of each key to items. Found is false for a key that
-// is not watched. It is faster than a Get for each key, because it overlaps their
-// cache misses and reads the clock once. Every Lag is as of the start of the call.
+// UnwatchedLag, the largest duration, is the Lag that [View.AppendItems] reports
+// for a key that is not watched.
+const UnwatchedLag = view.UnwatchedLag
+
+// AppendItems appends the item of each key to items. It is faster than a Get for
+// each key, because it overlaps their cache misses and reads the clock once. Every
+// Lag is as of the start of the call, or [UnwatchedLag].
 func (v *View) AppendItems(items []Item, keys ...string) []Item {
 	now, firstIndex := v.client.loop.GetTimeUpperBound(), len(items)
 	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]

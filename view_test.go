@@ -93,6 +93,9 @@ func TestViewAndReadsReturnValuesOfEverySize(t *testing.T) {
 		require.Equal(t, keys[index%len(keys)], item.Key)
 		require.True(t, item.Found && item.Owner == "owner" && bytes.Equal(values[index%len(keys)], item.Value), item.Key)
 	}
+	absent := f.view.AppendItems(nil, "k/absent", "other")
+	require.Less(t, absent[0].Lag, time.Minute)
+	require.Equal(t, ringkv.Item{Key: "other", Lag: ringkv.UnwatchedLag}, absent[1])
 	require.GreaterOrEqual(t, changeCount.Load(), int64(len(keys)))
 	require.Zero(t, testing.AllocsPerRun(100, func() { f.view.Get("k/largest"); f.view.Get("k/absent"); f.view.Get("other") }))
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -84,13 +85,18 @@ func (v *View) ReadItem(key string, now time.Duration, item *Item) bool {
 	return true
 }
 
+// UnwatchedLag keeps a key that is not watched from passing for a fresh absence.
+const UnwatchedLag = time.Duration(math.MaxInt64)
+
 // ReadItems is ReadItem for each key, into the item that getItem returns for its index.
 func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index int) *Item) {
 	for index, key := range keys {
 		if index%prefetchCount == 0 {
 			v.table.Load().prefetch(keys[index:min(index+prefetchCount, len(keys))])
 		}
-		v.ReadItem(key, now, getItem(index))
+		if item := getItem(index); !v.ReadItem(key, now, item) {
+			item.Lag = UnwatchedLag
+		}
 	}
 }
 
