@@ -34,6 +34,7 @@ type application struct {
 
 	// The tick goroutine owns these fields.
 	tickLatency    histogram.Histogram
+	tickKeys       []string
 	localReadCount int64
 	// maxLags holds the highest lag that a local read reported, for each second of the run.
 	maxLags []time.Duration

@@ -69,17 +69,19 @@ func (a *application) runTicks(ctx context.Context) {
 
 // runTick times the reads alone, and checks the answers afterwards.
 func (a *application) runTick(s *session, reads []tickRead, at time.Duration) {
-	startedAt := a.runner.clock.getTime()
+	a.tickKeys = a.tickKeys[:0]
 	for index := range reads {
-		read := &reads[index]
-		read.Item, read.IsServed = s.client.GetLocal(read.key)
+		a.tickKeys = append(a.tickKeys, reads[index].key)
 	}
+	startedAt := a.runner.clock.getTime()
+	getAnswer := s.client.ReadLocal(a.tickKeys)
 	a.tickLatency.Record(a.runner.clock.getTime() - startedAt)
 	a.localReadCount += int64(len(reads))
 
 	maxLag := &a.maxLags[at/time.Second]
 	for index := range reads {
 		read := &reads[index]
+		read.Item, read.IsServed = getAnswer(index)
 		s.subscribers[read.classIndex].CheckLocalRead(&read.LocalRead, startedAt)
 		*maxLag = max(*maxLag, read.Item.Lag)
 	}

@@ -125,8 +125,9 @@ type Client interface {
 	Watch(ctx context.Context, keys ...string) error
 	WatchPrefix(ctx context.Context, prefix string) error
 	Unwatch(key string)
-	// GetLocal reads from memory. It reports false if key is not watched.
-	GetLocal(key string) (Item, bool)
+	// ReadLocal reads keys from memory, the fastest way that the store has. Until
+	// the next call, getAnswer returns the item of keys[index], and whether it is watched.
+	ReadLocal(keys []string) (getAnswer func(index int) (Item, bool))
 	// GetRemote reads from storage nodes and returns one item for each key.
 	GetRemote(ctx context.Context, keys ...string) ([]Item, error)
 	// GetCounters returns the client's counters, if it has any.

@@ -15,6 +15,7 @@ const viewMaxBytes = 64 << 30
 type client struct {
 	*ringkv.View
 	connection *ringkv.Client
+	localItems []ringkv.Item
 }
 
 func convertItem(item *ringkv.Item) target.Item {
@@ -38,14 +39,17 @@ func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &client{view, connection}, nil
+	return &client{View: view, connection: connection}, nil
 }
 
 func (c *client) Unwatch(key string) { c.View.Unwatch(key) }
 
-func (c *client) GetLocal(key string) (target.Item, bool) {
-	item, isWatched := c.Get(key)
-	return convertItem(&item), isWatched
+func (c *client) ReadLocal(keys []string) func(int) (target.Item, bool) {
+	c.localItems = c.AppendItems(c.localItems[:0], keys...)
+	return func(index int) (target.Item, bool) {
+		item := &c.localItems[index]
+		return convertItem(item), item.Lag != ringkv.UnwatchedLag
+	}
 }
 
 func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, error) {

@@ -23,6 +23,9 @@ func convertEntry(entry Entry) target.Item {
 
 // cache is a client's copy of its watched keys.
 type cache struct {
+	// answers belongs to the caller of readItems.
+	answers []localAnswer
+
 	onChange func(target.Item)
 	// changeMutex orders the calls of onChange without blocking readers.
 	changeMutex sync.Mutex
@@ -38,11 +41,21 @@ func (c *cache) isWatched(key string) bool {
 	return isWatched || slices.ContainsFunc(c.prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
-func (c *cache) getItem(key string) (target.Item, bool) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	item, isPresent := c.items[key]
-	return item, isPresent || c.isWatched(key)
+type localAnswer struct {
+	item      target.Item
+	isWatched bool
+}
+
+// readItems locks for each key, so that a tick does not hold back deliveries.
+func (c *cache) readItems(keys []string) func(int) (target.Item, bool) {
+	c.answers = c.answers[:0]
+	for _, key := range keys {
+		c.mutex.RLock()
+		item, isPresent := c.items[key]
+		c.answers = append(c.answers, localAnswer{item, isPresent || c.isWatched(key)})
+		c.mutex.RUnlock()
+	}
+	return func(index int) (target.Item, bool) { return c.answers[index].item, c.answers[index].isWatched }
 }
 
 // applyEntry ignores an entry that is not newer than the cached one.

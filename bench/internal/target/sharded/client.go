@@ -192,7 +192,9 @@ func (c *client) Unwatch(key string) {
 	}
 }
 
-func (c *client) GetLocal(key string) (target.Item, bool) { return c.cache.getItem(key) }
+func (c *client) ReadLocal(keys []string) func(int) (target.Item, bool) {
+	return c.cache.readItems(keys)
+}
 
 func (c *client) GetRemote(ctx context.Context, keys ...string) ([]target.Item, error) {
 	items := make([]target.Item, len(keys))
