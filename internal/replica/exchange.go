@@ -3,7 +3,7 @@ package replica
 import "github.com/helmsgate/ringkv/internal/wire"
 
 // maxExchangeBytes is the size past which an Exchange is sent at once.
-const maxExchangeBytes = 1 << 20
+const maxExchangeBytes = 128 << 10
 
 func (r *Replica) scheduleFlush() {
 	if !r.isFlushScheduled {

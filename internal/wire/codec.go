@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -162,6 +163,10 @@ func (c *Codec) Bytes(value *[]byte) {
 	if c.isDecoding {
 		*value = append([]byte(nil), c.takeBytes(c.takeVarint())...)
 		return
+	}
+	if len(*value) > cap(c.buffer)-len(c.buffer) {
+		// append grows a large slice by a quarter, and would copy a long message many times.
+		c.buffer = slices.Grow(c.buffer, len(c.buffer)+len(*value))
 	}
 	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
 }
