@@ -24,7 +24,7 @@ const handoffTimeout = 2 * time.Minute
 type fault struct {
 	workload.Fault
 	index int
-	// applied closes when the fault has taken effect.
+	// applied closes when the fault has taken effect, and for a restart when it has ended.
 	applied chan struct{}
 
 	// faultRunner.mutex guards the target and isActive while the run lasts.
@@ -56,6 +56,9 @@ type faultRunner struct {
 func newFaultRunner(r *runner) (*faultRunner, error) {
 	if _, canResize := r.cluster.(target.Resizer); !canResize && r.Workload.HasAction(workload.ActionJoin, workload.ActionLeave) {
 		return nil, fmt.Errorf("%w: join and leave are not implemented for %s", ErrUnsupported, r.TargetName)
+	}
+	if _, hasReadiness := r.cluster.(target.ReadinessChecker); !hasReadiness && r.Workload.HasAction(workload.ActionRestart) {
+		return nil, fmt.Errorf("%w: restart is not implemented for %s", ErrUnsupported, r.TargetName)
 	}
 	f := &faultRunner{runner: r}
 	for index, description := range r.Workload.Faults {
@@ -113,10 +116,14 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 	}
 	fault.inner = interval{f.clock.getTime(), check.Never}
 	f.Logger.Printf("%6.2f s: start of %s", fault.outer.start.Seconds(), fault)
-	close(fault.applied)
+	if fault.Action == workload.ActionRestart {
+		defer close(fault.applied)
+	} else {
+		close(fault.applied)
+	}
 
-	isHandoff := fault.Action == workload.ActionJoin || fault.Action == workload.ActionLeave
-	if !isHandoff {
+	endsByItself := fault.Action == workload.ActionJoin || fault.Action == workload.ActionLeave || fault.Action == workload.ActionRestart
+	if !endsByItself {
 		if fault.DurationSeconds == 0 {
 			return nil
 		}
@@ -137,8 +144,7 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 }
 
 func (f *faultRunner) takeSnapshot(ctx context.Context, fault *fault) error {
-	isRelative := fault.Target == workload.TargetPrevious || fault.Target == workload.TargetNeighbor
-	if err := f.waitForStart(ctx, fault, workload.ToDuration(fault.AtSeconds-fault.AgeSeconds), isRelative); err != nil {
+	if err := f.waitForStart(ctx, fault, workload.ToDuration(fault.AtSeconds-fault.AgeSeconds), fault.HasRelativeTarget()); err != nil {
 		return err
 	}
 	if err := f.selectTarget(ctx, fault); err != nil {
@@ -181,6 +187,9 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	case workload.ActionKill:
 		server.KillAll(nodes)
 		return restart, nil
+	case workload.ActionRestart:
+		server.TerminateAll(nodes)
+		return func() error { return errors.Join(restart(), f.waitUntilReady(ctx, nodes)) }, nil
 	case workload.ActionWipeDisk:
 		server.KillAll(nodes)
 		return restart, visitNodes((*server.Process).WipeDisk)
@@ -211,6 +220,19 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	default:
 		return f.startHandoff(ctx, fault)
 	}
+}
+
+// waitUntilReady returns an error if one of nodes is not ready by the end of the run.
+func (f *faultRunner) waitUntilReady(ctx context.Context, nodes []*server.Process) error {
+	checker, _ := f.cluster.(target.ReadinessChecker)
+	ctx, cancel := context.WithTimeout(ctx, f.Workload.GetDuration()-f.clock.getTime())
+	defer cancel()
+	for _, node := range nodes {
+		if err := target.RetryUntilSuccess(ctx, 10*time.Millisecond, func() error { return checker.CheckReady(ctx, node.Index) }); err != nil {
+			return fmt.Errorf("node %d is not ready at the end of the run: %w", node.Index, err)
+		}
+	}
+	return nil
 }
 
 // startHandoff starts a join or leave. The returned function waits until it is complete.

@@ -74,6 +74,17 @@ func TestRunWithKilledNodeHasNoViolation(t *testing.T) {
 	}
 }
 
+func TestRollingRestartFailsNoWrite(t *testing.T) {
+	t.Parallel()
+	next := workload.Fault{Action: workload.ActionRestart, Target: workload.TargetNext}
+	config := newTestConfig(t, workload.Fault{Action: workload.ActionRestart, Target: workload.TargetRandom}, next, next)
+	config.Workload.DurationSeconds = 10
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Empty(t, result.ViolationExamples)
+	require.Zero(t, result.FailedWrites)
+}
+
 func TestPeersRunWithoutViolation(t *testing.T) {
 	for executable, start := range map[string]target.StartFunc{"valkey-server": valkey.Start, "nats-server": nats.Start, "etcd": etcd.Start} {
 		t.Run(executable, func(t *testing.T) {

@@ -110,6 +110,12 @@ func (f *faultRunner) listCandidates(fault *fault, random *rand.Rand) ([]int, er
 		candidates = slices.DeleteFunc(candidates, func(index int) bool { return slices.Contains(previousIndexes, index) })
 		shares := f.sumSharedKeys(previousIndexes)
 		slices.SortStableFunc(candidates, func(left, right int) int { return int(math.Round(1e9 * (shares[right] - shares[left]))) })
+	case workload.TargetNext:
+		previousIndexes, indexes := f.list[fault.index-1].nodeIndexes, f.listNodeIndexes()
+		if len(previousIndexes) != 1 {
+			return nil, nil
+		}
+		return slices.Concat(indexes[previousIndexes[0]+1:], indexes[:previousIndexes[0]]), nil
 	case workload.TargetControllerLeader:
 		if placement.ControllerLeader < 0 {
 			return nil, fmt.Errorf("%w: %s reports no controller leader", ErrUnsupported, f.TargetName)

@@ -127,16 +127,21 @@ func (p *Process) sendSignal(signal syscall.Signal) <-chan struct{} {
 	}
 	p.sampleUsage()
 	p.isPaused = signal != syscall.SIGCONT
-	p.isExitExpected = p.isExitExpected || signal == syscall.SIGKILL
+	p.isExitExpected = p.isExitExpected || signal == syscall.SIGKILL || signal == syscall.SIGTERM
 	_ = syscall.Kill(-p.running.Pid, signal) // It fails only if the process has just ended.
 	return p.exited
 }
 
 // KillAll sends SIGKILL to all processes, then waits until they have ended.
-func KillAll(processes []*Process) {
+func KillAll(processes []*Process) { stopAll(processes, syscall.SIGKILL) }
+
+// TerminateAll sends SIGTERM to all processes, then waits until they have ended.
+func TerminateAll(processes []*Process) { stopAll(processes, syscall.SIGTERM) }
+
+func stopAll(processes []*Process, signal syscall.Signal) {
 	var exits []<-chan struct{}
 	for _, process := range processes {
-		if exited := process.sendSignal(syscall.SIGKILL); exited != nil {
+		if exited := process.sendSignal(signal); exited != nil {
 			exits = append(exits, exited)
 		}
 	}

@@ -78,6 +78,11 @@ type Resizer interface {
 	RemoveNode(ctx context.Context, nodeIndex int) error
 }
 
+// ReadinessChecker is a Cluster whose nodes report when the next one may be stopped.
+type ReadinessChecker interface {
+	CheckReady(ctx context.Context, nodeIndex int) error
+}
+
 // Profiler is a Cluster whose nodes can record a CPU profile.
 type Profiler interface {
 	FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error)

@@ -95,9 +95,9 @@ func (w *Workload) validateClass(p *problems, index int) {
 func (w *Workload) validateFault(p *problems, index int) {
 	fault := w.Faults[index]
 	applicationActions := []string{ActionKill, ActionPause, ActionPartition, ActionClockJump}
-	actions := append([]string{ActionPowerLoss, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave}, applicationActions...)
+	actions := append([]string{ActionRestart, ActionPowerLoss, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave}, applicationActions...)
 	targets := []string{
-		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetAll, TargetApplication,
+		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetApplication,
 		TargetCopySource, TargetCopyReceiver, TargetControllerLeader,
 	}
 	p.require(slices.Contains(actions, fault.Action), "action is %q, expected one of %v", fault.Action, actions)
@@ -108,7 +108,7 @@ func (w *Workload) validateFault(p *problems, index int) {
 		previous := w.Faults[index-1].AtSeconds
 		p.require(fault.AtSeconds >= previous, "at_s %v precedes the previous fault's %v", fault.AtSeconds, previous)
 	} else {
-		p.require(fault.Target != TargetPrevious && fault.Target != TargetNeighbor, "target %q needs an earlier fault", fault.Target)
+		p.require(!fault.HasRelativeTarget(), "target %q needs an earlier fault", fault.Target)
 	}
 	if fault.Action == ActionJoin {
 		p.require(fault.Target == "", "target is %q, expected none for a join", fault.Target)
@@ -119,7 +119,7 @@ func (w *Workload) validateFault(p *problems, index int) {
 		p.require(slices.Contains(applicationActions, fault.Action), "action %q does not apply to an application node", fault.Action)
 	}
 	switch fault.Action {
-	case ActionJoin, ActionLeave:
+	case ActionJoin, ActionLeave, ActionRestart:
 		p.require(fault.DurationSeconds == 0, "duration_s is %v, expected none for a %s", fault.DurationSeconds, fault.Action)
 	case ActionPartition:
 		sides := []string{IsolateStorage, IsolateApplication, IsolateAll}

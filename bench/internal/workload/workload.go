@@ -94,9 +94,15 @@ type Fault struct {
 	OffsetSeconds   float64 `json:"offset_s"`
 }
 
+// HasRelativeTarget reports whether the target depends on that of the preceding fault.
+func (f Fault) HasRelativeTarget() bool {
+	return f.Target == TargetPrevious || f.Target == TargetNeighbor || f.Target == TargetNext
+}
+
 // The values of Fault.Action.
 const (
 	ActionKill        = "kill"
+	ActionRestart     = "restart"
 	ActionPowerLoss   = "power_loss"
 	ActionPause       = "pause"
 	ActionPartition   = "partition"
@@ -113,6 +119,7 @@ const (
 	TargetHottest          = "hottest"
 	TargetNeighbor         = "neighbor"
 	TargetPrevious         = "previous"
+	TargetNext             = "next"
 	TargetAll              = "all"
 	TargetApplication      = "application"
 	TargetCopySource       = "copy_source"

@@ -246,6 +246,11 @@ func (c *cluster) FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]b
 	return target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds)))
 }
 
+func (c *cluster) CheckReady(ctx context.Context, nodeIndex int) error {
+	_, err := target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/ready"))
+	return err
+}
+
 func (c *cluster) AddNode() (int, error) {
 	joinAddresses := c.listAddresses()
 	node, err := c.Servers.AddNode(2)
