@@ -53,9 +53,10 @@ func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }
 }
 
-// WithMaxCachedKeys limits the keys that the writer remembers owning, at about 150 bytes
-// each beyond the key. The default is 1,048,576. The next write to a forgotten key is
-// treated as a first write: it takes an extra round trip, and creates the key if absent.
+// WithMaxCachedKeys limits the keys whose version the writer caches, at about 150 bytes
+// each beyond the key. The default is 1,048,576. The next write to an evicted key takes
+// an extra round trip. An evicted key still costs up to 40 bytes until the writer deletes
+// or releases it, so that Put never creates a key again that another owner has deleted.
 func WithMaxCachedKeys(keyCount int) WriterOption {
 	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
 }

@@ -19,6 +19,8 @@ const (
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
 	maxOpenWriters = 4096
 	maxCachedKeys  = 2 * maxConcurrentWrites
+	// maxEntriesBeforeReopen bounds the evicted keys that the writers remember.
+	maxEntriesBeforeReopen = 1 << 22
 )
 
 func (e Entry) getWriterName() string { return cmp.Or(e.Owner, releasingWriterName) }
@@ -28,6 +30,8 @@ type clusterDestination struct {
 	client   *ringkv.Client
 	isForced bool
 	writers  map[string]func() (*ringkv.Writer, error)
+	// entryCount counts the entries since the writers were last closed.
+	entryCount int
 }
 
 // NewClusterDestination returns a Destination that writes through client. If
@@ -38,11 +42,12 @@ func NewClusterDestination(client *ringkv.Client, isForced bool) Destination {
 
 // WriteEntries implements Destination.
 func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) error {
-	if len(d.writers) >= maxOpenWriters {
+	if len(d.writers) >= maxOpenWriters || d.entryCount >= maxEntriesBeforeReopen {
 		if err := d.closeWriters(); err != nil {
 			return err
 		}
 	}
+	d.entryCount += len(entries)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWrites)
 	for _, entry := range entries {
@@ -77,6 +82,7 @@ func (d *clusterDestination) closeWriters() error {
 		errs = append(errs, err)
 	}
 	clear(d.writers)
+	d.entryCount = 0
 	return errors.Join(errs...)
 }
 

@@ -92,6 +92,29 @@ func TestLostKeyIsNotCreatedAgainUntilAcquired(t *testing.T) {
 	require.NoError(t, c.run(w, "put k again").Err)
 }
 
+func TestLostKeyIsNotCreatedAgainAfterEviction(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
+	require.NoError(t, c.run(w, "put k mine").Err)
+	c.deleteAndPurge("k")
+	for range 2 {
+		require.NoError(t, c.run(w, "put other a").Err)
+		requireOnly(t, c.run(w, "put k again").Err, writer.ErrNotOwner)
+	}
+	for _, operation := range []string{"acquire k", "put other a", "delete k", "put other a", "put k again"} {
+		require.NoError(t, c.run(w, operation).Err, operation)
+	}
+}
+
+func TestRepeatedReleaseDoesNotCreateADeletedKey(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k mine").Err)
+	c.loseNextReply(true, func() { c.deleteAndPurge("k") })
+	requireOnly(t, c.run(w, "release k final").Err, writer.ErrOutcomeUnknown)
+	requireOnly(t, c.run(w, "release k final").Err, writer.ErrNotOwner)
+	require.Empty(t, c.getValue("k"))
+}
+
 func TestOwnDeleteAllowsCreateAndReleaseDoesNot(t *testing.T) {
 	c, w := startWriter(t)
 	for _, operation := range []string{"put k a", "delete k", "put k b", "release k c"} {

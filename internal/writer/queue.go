@@ -176,8 +176,8 @@ func (q *keyQueue) failBatch(cause error) {
 	last := q.findBatchTail()
 	if q.uncertainCount > 0 {
 		cause = newUnknownError(cause)
-		// The writer's own delete may be what makes the key absent.
-		q.key.wasOwned = q.key.wasOwned && !last.Kind.clearsOwner()
+		// The writer's own delete may be what makes the key absent. Its own release cannot.
+		q.key.wasOwned = q.key.wasOwned && last.Kind != KindDelete
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -32,7 +34,10 @@ type Writer struct {
 	options    Options
 	keys       map[string]*keyState
 	// idleKeys holds the keys with no operation, least recently used first.
-	idleKeys     list[keyState]
+	idleKeys list[keyState]
+	// evictedOwnedKeys holds the hashes of the keys that left keys with wasOwned set.
+	evictedOwnedKeys map[uint64]struct{}
+
 	activeQueues list[keyQueue]
 	pendingBytes atomic.Int64
 	// lastSequence numbers operations, rounds and batches.
@@ -70,7 +75,7 @@ type flush struct {
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
-	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}}
+	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedOwnedKeys: map[uint64]struct{}{}}
 	dispatcher.writers = append(dispatcher.writers, writer)
 	return writer
 }
@@ -97,9 +102,7 @@ func (w *Writer) Submit(operation *Operation) {
 	w.pendingCount++
 	key := w.keys[operation.Key]
 	if key == nil {
-		// The copy keeps the cache from holding a larger string that contains the key.
-		key = &keyState{name: strings.Clone(operation.Key), slot: ring.HashKey(operation.Key)}
-		w.keys[key.name] = key
+		key = w.addKey(operation.Key)
 	}
 	if key.queue != nil {
 		key.queue.pushOperation(operation)
@@ -154,7 +157,7 @@ func (w *Writer) Close() {
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
-	w.keys, w.idleKeys = map[string]*keyState{}, list[keyState]{}
+	w.keys, w.idleKeys, w.evictedOwnedKeys = map[string]*keyState{}, list[keyState]{}, map[uint64]struct{}{}
 	for _, node := range d.session.GetRing().Nodes {
 		if d.session.IsConnected(node.ID) {
 			d.session.Send(node.ID, &wire.CloseWriter{Writer: w.identity})
@@ -180,10 +183,31 @@ func (w *Writer) forgetGenerations() {
 	for w.idleKeys.length > 0 {
 		w.removeKey(w.idleKeys.getFirst())
 	}
+	clear(w.evictedOwnedKeys)
 	for _, queue := range w.activeQueues.listElements() {
 		queue.key.version, queue.key.wasOwned = record.Version{}, false
 		queue.startRound()
 	}
+}
+
+func (w *Writer) addKey(name string) *keyState {
+	// The copy keeps the cache from holding a larger string that contains the key.
+	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
+	w.keys[key.name] = key
+	if len(w.evictedOwnedKeys) > 0 {
+		hash := xxh3.HashString(name)
+		_, key.wasOwned = w.evictedOwnedKeys[hash]
+		delete(w.evictedOwnedKeys, hash)
+	}
+	return key
+}
+
+// evictKey forgets all of an idle key except wasOwned.
+func (w *Writer) evictKey(key *keyState) {
+	if key.wasOwned {
+		w.evictedOwnedKeys[xxh3.HashString(key.name)] = struct{}{}
+	}
+	w.removeKey(key)
 }
 
 func (w *Writer) removeKey(key *keyState) {
@@ -203,7 +227,7 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	}
 	w.idleKeys.pushBack(&key.link, key)
 	if w.idleKeys.length > w.options.MaxCachedKeys {
-		w.removeKey(w.idleKeys.getFirst())
+		w.evictKey(w.idleKeys.getFirst())
 	}
 }
 
