@@ -1,6 +1,14 @@
 package ringkv
 
-import "time"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/latency"
+)
+
+// LatencyHistogram counts durations in buckets from 100 µs to 10 s. It has the methods
+// GetCount, GetSum and Buckets, which yields each upper bound with its cumulative count.
+type LatencyHistogram = latency.Histogram
 
 // Stats is a snapshot of a Client's state, and of its totals since Connect.
 type Stats struct {
@@ -14,6 +22,8 @@ type Stats struct {
 	SavedWrites, FailedWrites uint64
 	// CoalescedWrites is the part of SavedWrites that a later write replaced before it was sent.
 	CoalescedWrites uint64
+	// SaveLatency holds the time that SavedWrites took, with their queueing and retries.
+	SaveLatency LatencyHistogram
 	// Prepares counts the requests for a key's ownership, which precede its first write.
 	Prepares uint64
 	// Hedges counts the requests sent to a second replica because the first was slow.
@@ -50,6 +60,7 @@ func (c *Client) Stats() Stats {
 			SavedWrites:         writes.SavedWrites,
 			FailedWrites:        writes.FailedWrites,
 			CoalescedWrites:     writes.CoalescedWrites,
+			SaveLatency:         writes.SaveLatency,
 			Prepares:            writes.Prepares,
 			Hedges:              writes.Hedges,
 			Retries:             writes.Retries,

@@ -44,6 +44,13 @@ groups:
         annotations:
           summary: "More than 1% of the writes of {{ $labels.instance }} fail."
           description: "The application's errors name the cause."
+      - alert: RingkvWritesSlow
+        expr: histogram_quantile(0.99, rate(ringkv_client_save_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the writes of {{ $labels.instance }} take over 50 ms."
+          description: "If ringkv_commit_seconds is high too, check the nodes' disks; otherwise their CPUs and the network."
       - alert: RingkvDiskFull
         expr: ringkv_disk_full == 1
         labels: {severity: critical}

@@ -155,7 +155,7 @@ func TestHTTPEndpoints(t *testing.T) {
 		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`ringkv_\w+`).FindAllString(string(text), -1) {
 			if name != "ringkv_credential_expiry_timestamp_seconds" {
-				require.Contains(t, exported, "\n"+name+" ", "%s uses a metric that is not exported", path)
+				require.Regexp(t, "\n"+name+"[ {]", exported, "%s uses a metric that is not exported", path)
 			}
 		}
 	}

@@ -1,7 +1,11 @@
 // Package metrics exports the fields of a statistics snapshot to Prometheus.
 package metrics
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/helmsgate/ringkv/internal/latency"
+)
 
 // Collector takes one snapshot of type Snapshot for each scrape. Metrics must be
 // added before it is registered.
@@ -13,8 +17,7 @@ type Collector[Snapshot any] struct {
 
 type definition[Snapshot any] struct {
 	description *prometheus.Desc
-	valueType   prometheus.ValueType
-	read        func(*Snapshot) float64
+	newSample   func(*Snapshot) prometheus.Metric
 }
 
 // NewCollector returns a collector whose metric names start with namePrefix. An
@@ -43,8 +46,23 @@ func (c *Collector[Snapshot]) AddFlag(name, help string, read func(*Snapshot) bo
 	})
 }
 
+// AddHistogram adds the metrics name_bucket, name_sum and name_count, in seconds.
+func (c *Collector[Snapshot]) AddHistogram(name, help string, read func(*Snapshot) *latency.Histogram) {
+	description := prometheus.NewDesc(c.namePrefix+name, help, nil, nil)
+	c.definitions = append(c.definitions, definition[Snapshot]{description, func(snapshot *Snapshot) prometheus.Metric {
+		histogram, buckets := read(snapshot), map[float64]uint64{}
+		for upperBound, count := range histogram.Buckets() {
+			buckets[upperBound.Seconds()] = count
+		}
+		return prometheus.MustNewConstHistogram(description, histogram.GetCount(), histogram.GetSum().Seconds(), buckets)
+	}})
+}
+
 func (c *Collector[Snapshot]) add(name, help string, valueType prometheus.ValueType, read func(*Snapshot) float64) {
-	c.definitions = append(c.definitions, definition[Snapshot]{prometheus.NewDesc(c.namePrefix+name, help, nil, nil), valueType, read})
+	description := prometheus.NewDesc(c.namePrefix+name, help, nil, nil)
+	c.definitions = append(c.definitions, definition[Snapshot]{description, func(snapshot *Snapshot) prometheus.Metric {
+		return prometheus.MustNewConstMetric(description, valueType, read(snapshot))
+	}})
 }
 
 // Describe implements prometheus.Collector.
@@ -62,6 +80,6 @@ func (c *Collector[Snapshot]) Collect(samples chan<- prometheus.Metric) {
 		return
 	}
 	for _, metric := range c.definitions {
-		samples <- prometheus.MustNewConstMetric(metric.description, metric.valueType, metric.read(&snapshot))
+		samples <- metric.newSample(&snapshot)
 	}
 }

@@ -229,7 +229,7 @@ func (r *Replica) endProposal(p *proposal, status wire.Status) {
 		r.stats.Prepares++
 	} else if status == wire.StatusOK {
 		r.stats.WritesSaved++
-		r.stats.SaveDuration += r.loop.Now() - p.start
+		r.stats.SaveLatency.Add(r.loop.Now() - p.start)
 		r.markAppendedSaved(p.state, &p.appended, p.slot, p.Record.Key, p.Record.Version)
 		r.holders.addHolder(&p.appended, p.acceptor)
 	}

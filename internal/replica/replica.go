@@ -17,6 +17,7 @@ import (
 	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -88,8 +89,8 @@ func (c *Config) applyDefaults() {
 type Stats struct {
 	// WritesSaved and Prepares count the proposals that this node originated and completed.
 	WritesSaved, Prepares uint64
-	// SaveDuration sums the time from append to saved over WritesSaved.
-	SaveDuration time.Duration
+	// SaveLatency holds the time from append to saved of WritesSaved.
+	SaveLatency latency.Histogram
 	// WritesRefused counts the writes that this node did not append.
 	WritesRefused uint64
 	// Recoveries counts the pending records that this node began to settle.

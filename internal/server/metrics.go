@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/metrics"
 	"github.com/helmsgate/ringkv/internal/replica"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -109,7 +110,7 @@ func addStateMetrics(c *collector) {
 
 func addReplicaMetrics(c *collector) {
 	c.AddCounter("saved_writes", "Writes that this node originated and saved.", func(s *snapshot) float64 { return float64(s.replica.WritesSaved) })
-	c.AddCounter("save_seconds", "Time from append to saved of those writes.", func(s *snapshot) float64 { return s.replica.SaveDuration.Seconds() })
+	c.AddHistogram("save_seconds", "Time from append to saved of those writes.", func(s *snapshot) *latency.Histogram { return &s.replica.SaveLatency })
 	c.AddCounter("refused_writes", "Writes that this node did not append.", func(s *snapshot) float64 { return float64(s.replica.WritesRefused) })
 	c.AddCounter("prepares", "Ownership requests that this node completed.", func(s *snapshot) float64 { return float64(s.replica.Prepares) })
 	c.AddCounter("recoveries", "Pending records that this node began to settle.", func(s *snapshot) float64 { return float64(s.replica.Recoveries) })
@@ -134,7 +135,7 @@ func addStorageMetrics(c *collector) {
 	c.AddGauge("log_retained_bytes", "Bytes of the log that neighbors can still pull.", func(s *snapshot) float64 { return float64(s.storage.RetainedBytes) })
 	c.AddCounter("disk_written_bytes", "Bytes written to the store's files.", func(s *snapshot) float64 { return float64(s.storage.WrittenBytes) })
 	c.AddCounter("commits", "Group commits of the log.", func(s *snapshot) float64 { return float64(s.storage.CommitCount) })
-	c.AddCounter("commit_seconds", "Time spent in those commits.", func(s *snapshot) float64 { return s.storage.CommitTime.Seconds() })
+	c.AddHistogram("commit_seconds", "Time to write and sync those commits.", func(s *snapshot) *latency.Histogram { return &s.storage.CommitLatency })
 	c.AddCounter("cache_misses", "Values read from the disk for a request.", func(s *snapshot) float64 { return float64(s.storage.CacheMissCount) })
 	c.AddGauge("live_bytes", "Bytes of the live records.", func(s *snapshot) float64 { return float64(s.storage.LiveBytes) })
 }

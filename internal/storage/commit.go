@@ -274,7 +274,7 @@ func (s *Store) handleCommitDone(commit *frame) {
 	case s.isStopped():
 	case commit.err == nil:
 		commit.isComplete = true
-		s.counters.CommitTime += s.config.Loop.Now() - commit.startTime
+		s.counters.CommitLatency.Add(s.config.Loop.Now() - commit.startTime)
 		s.retireFrames()
 		s.deferFlush()
 		s.runWaiters()

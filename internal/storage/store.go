@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
 )
 
 // Store holds the records, promises, generation floors and metadata of one node.
@@ -42,9 +43,9 @@ type Store struct {
 type Counters struct {
 	// WrittenBytes and ReadBytes count all file I/O.
 	WrittenBytes, ReadBytes int64
-	// CommitCount, CommitBytes and CommitTime describe the group commits.
+	// CommitCount, CommitBytes and CommitLatency describe the group commits.
 	CommitCount, CommitBytes int64
-	CommitTime               time.Duration
+	CommitLatency            latency.Histogram
 	CheckpointCount          int64
 	// MovedBytes counts the values that the cleaner copied.
 	MovedBytes int64

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -43,6 +44,8 @@ type Stats struct {
 	// SavedWrites and FailedWrites count operations. CoalescedWrites is the part of
 	// SavedWrites for which a later operation's record was sent.
 	SavedWrites, FailedWrites, CoalescedWrites uint64
+	// SaveLatency holds the time from Submit to the result of SavedWrites.
+	SaveLatency latency.Histogram
 	// Prepares counts phase 1 requests.
 	Prepares uint64
 	// Hedges counts requests sent while an earlier attempt was outstanding.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"errors"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -84,6 +85,7 @@ type Operation struct {
 	// reservedBytes is this operation's share of Writer.pendingBytes.
 	reservedBytes  int32
 	sequence       uint64
+	submittedAt    time.Duration
 	previous, next *Operation
 }
 

@@ -98,7 +98,7 @@ func (w *Writer) Reserve(operation *Operation) error {
 // Submit queues operation behind the earlier ones for its key. It is retried until
 // it is saved, is cancelled, or can no longer be saved.
 func (w *Writer) Submit(operation *Operation) {
-	operation.sequence = w.newSequence()
+	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	w.pendingCount++
 	key := w.keys[operation.Key]
 	if key == nil {
@@ -247,6 +247,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	w.pendingCount--
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
+		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)
 	} else {
 		w.dispatcher.stats.FailedWrites++
 	}
