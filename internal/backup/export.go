@@ -74,7 +74,7 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{KeyCount: output.entryCount, ResumedKeyCount: resumedKeyCount, FileBytes: output.offset}
-	return summary, publishFile(file, config.Path)
+	return summary, publishFile(file, config.Path, file.Sync)
 }
 
 // checkRegularFile refuses a directory, a pipe or a device, which can be neither replaced nor read twice.
@@ -184,10 +184,11 @@ func convertRecord(saved record.Record) (Entry, error) {
 	return entry, err
 }
 
-// publishFile makes file durable under path.
-func publishFile(file *os.File, path string) error {
-	if err := file.Sync(); err != nil {
-		return err
+// publishFile makes file durable under path, with syncFile. It removes file if that fails:
+// the lost pages stay readable in the page cache, so a resumed export would accept them.
+func publishFile(file *os.File, path string, syncFile func() error) error {
+	if err := syncFile(); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
@@ -199,8 +200,20 @@ func publishFile(file *os.File, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// lockFile fails if another export holds file, or has published it since it was opened.
 func lockFile(file *os.File) error {
-	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return err
+	}
+	locked, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(file.Name())
+	if err == nil && !os.SameFile(locked, named) {
+		return errors.New("the file was replaced")
+	}
+	return err
 }
 
 func withPageTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {

@@ -65,7 +65,7 @@ func GenerateCluster(directory string, options ClusterOptions) ([]string, error)
 			return nil, fmt.Errorf("generate credentials: %s: %w", path, cmp.Or(err, fs.ErrExist))
 		}
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := makeDirectory(filepath.Clean(directory)); err != nil {
 		return nil, fmt.Errorf("generate credentials: %w", err)
 	}
 	if err := writeClusterFiles(paths[0], paths[1], paths[2:], options); err != nil {

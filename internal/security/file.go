@@ -43,7 +43,7 @@ func ReadPrivateFile(path string) ([]byte, error) {
 	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
 }
 
-// writePrivateFile replaces path atomically, so that a reload never sees part of it.
+// writePrivateFile replaces path durably and atomically, so that a reload never sees part of it.
 func writePrivateFile(path string, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+"-*") // mode 0600
 	if err != nil {
@@ -55,6 +55,35 @@ func writePrivateFile(path string, content []byte) error {
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+// makeDirectory durably creates directory and its parents, if they are absent.
+func makeDirectory(directory string) error {
+	parent := filepath.Dir(directory)
+	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) || parent == directory {
+		return err
+	}
+	if err := makeDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(parent)
+}
+
+// syncDirectory makes the names in directory durable. Windows has no such call, and
+// elsewhere it needs read permission. It is a variable so that a test can observe it.
+var syncDirectory = func(directory string) error {
+	opened, err := os.Open(directory)
+	if err == nil {
+		err = errors.Join(opened.Sync(), opened.Close())
+	}
+	if runtime.GOOS == "windows" || errors.Is(err, os.ErrPermission) {
+		return nil
 	}
 	return err
 }

@@ -37,7 +37,7 @@ type checkpointState struct {
 	// replayCost is that of the operations since the last checkpoint began.
 	replayCost int
 	isRunning  bool
-	// isRequired is set until a checkpoint has replaced damaged files.
+	// isRequired is set until a checkpoint has replaced damaged files or an abandoned checkpoint.
 	isRequired bool
 }
 
@@ -133,44 +133,57 @@ func (w *checkpointWriter) writeNextFrame() {
 	}
 	w.description.offset += s.directory.getFrameBytes(int64(len(w.buffer)))
 	w.description.frameCount++
-	w.runWork(func() error {
-		err := s.directory.writeFrame(header, nil, w.buffer, w.file.WriteAt)
-		if err == nil && (header.sequence+1)%checkpointSyncFrames == 0 {
-			return w.file.Sync()
+	next := func() { s.runAfter(delay, w.writeNextFrame) }
+	if isLast {
+		next = func() {
+			w.description.nextSequence, w.description.head = s.log.lastSequence+1, s.history.head
+			s.runWhenDurable(w.commit)
 		}
-		return err
-	}, func() {
-		w.buffer = w.buffer[:0]
-		if !isLast {
-			s.runAfter(delay, w.writeNextFrame)
-			return
+	}
+	w.runWrite(func() error { return s.directory.writeFrame(header, nil, w.buffer, w.file.WriteAt) }, func() {
+		if w.buffer = w.buffer[:0]; isLast || w.description.frameCount%checkpointSyncFrames == 0 {
+			w.syncFrames(next)
+		} else {
+			next()
 		}
-		w.description.nextSequence, w.description.head = s.log.lastSequence+1, s.history.head
-		s.runWhenDurable(w.commit)
+	})
+}
+
+// syncFrames runs done once the frames so far are durable. A sync that fails for lack
+// of space may have lost any of them, so the checkpoint then starts again.
+func (w *checkpointWriter) syncFrames(done func()) {
+	s := w.store
+	s.runWork(w.file.Sync, func(err error) {
+		w.handleResult(err, done, func() {
+			s.checkpoints.isRunning, s.checkpoints.isRequired = false, true
+			s.scheduleMaintenance()
+		})
 	})
 }
 
 func (w *checkpointWriter) commit() {
 	s := w.store
-	w.runWork(func() error { return s.directory.writeRoot(w.file, w.description) }, func() {
+	w.runWrite(func() error { return s.directory.writeRoot(w.file, w.description) }, func() {
 		s.checkpoints.committed, s.checkpoints.isRunning, s.checkpoints.isRequired = w.description, false, false
 		s.counters.CheckpointCount++
 		s.scheduleMaintenance()
 	})
 }
 
-// runWork repeats work while the disk is full, and then runs done.
-func (w *checkpointWriter) runWork(work func() error, done func()) {
-	s := w.store
-	s.runWork(work, func(err error) {
-		switch {
-		case err == nil:
-			done()
-		case vfs.IsNoSpace(err):
-			s.handleNoSpace()
-			s.runAfter(s.config.RetryDelay, func() { w.runWork(work, done) })
-		default:
-			s.fail("write "+getCheckpointName(int(w.description.fileID)), err)
-		}
-	})
+// runWrite repeats write while the disk is full, and then runs done.
+func (w *checkpointWriter) runWrite(write func() error, done func()) {
+	w.store.runWork(write, func(err error) { w.handleResult(err, done, func() { w.runWrite(write, done) }) })
+}
+
+// handleResult runs done if err is nil, and retry after a delay if the disk is full.
+func (w *checkpointWriter) handleResult(err error, done, retry func()) {
+	switch s := w.store; {
+	case err == nil:
+		done()
+	case vfs.IsNoSpace(err):
+		s.handleNoSpace()
+		s.runAfter(s.config.RetryDelay, retry)
+	default:
+		s.fail("write "+getCheckpointName(int(w.description.fileID)), err)
+	}
 }

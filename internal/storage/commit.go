@@ -206,6 +206,9 @@ func (s *Store) writeFooter(sealed *segment, description root, operations []byte
 		}); err != nil {
 			return err
 		}
+		if err := sealed.file.Sync(); err != nil {
+			return err
+		}
 		return s.directory.writeRoot(sealed.file, description)
 	}, func(err error) {
 		if err != nil && !vfs.IsNoSpace(err) {

@@ -73,6 +73,13 @@ func (f *file) WriteDurableAt(buffer []byte, offset int64) error {
 	return f.File.WriteDurableAt(buffer, offset)
 }
 
+func (f *file) allocateDurably(size int64) error {
+	if err := f.Allocate(size); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
 func (f *file) Close() error {
 	f.directory.filesMutex.Lock()
 	defer f.directory.filesMutex.Unlock()

@@ -145,11 +145,8 @@ type root struct {
 	frameCount, keyCount uint64
 }
 
-// writeRoot makes the earlier writes to target durable, and then durably writes description.
+// writeRoot durably writes description. The frames that it describes must be durable.
 func (d *directory) writeRoot(target *file, description root) error {
-	if err := target.Sync(); err != nil {
-		return err
-	}
 	body := appendNumbers(nil, uint64(description.offset), description.firstSequence, description.nextSequence,
 		uint64(description.firstSegment), description.head, description.frameCount, description.keyCount)
 	return d.writeFrame(frameHeader{kind: frameRoot, fileID: description.fileID}, nil, body, target.WriteDurableAt)

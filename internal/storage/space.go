@@ -270,10 +270,10 @@ func (s *Store) allocateFile() {
 		if created.file, err = s.directory.openFile(created.name); err != nil {
 			return err
 		}
-		if err = created.file.Allocate(created.fileBytes); err != nil {
+		if err = created.file.allocateDurably(created.fileBytes); err != nil {
 			return errors.Join(err, s.directory.removeFile(created.name, created.file))
 		}
-		return created.file.Sync()
+		return nil
 	}, func(isSuccess bool) {
 		if isSuccess {
 			s.addToPool(created)
@@ -294,7 +294,7 @@ func (s *Store) allocateCheckpointSpace() {
 	s.checkpoints.isRunning = true
 	s.runSpaceStep("allocate the checkpoint files", func() error {
 		for _, target := range s.checkpoints.files {
-			if err := target.Allocate(size); err != nil {
+			if err := target.allocateDurably(size); err != nil {
 				return err
 			}
 		}

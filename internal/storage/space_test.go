@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -147,4 +148,52 @@ func TestMetadataTrafficUsesBoundedSpace(t *testing.T) {
 		h.waitUntilDurable()
 	}
 	require.Less(t, h.disk.GetUsedBytes(), int64(16*4096))
+}
+
+// A file system that allocates at writeback reports ENOSPC from fsync, once, and drops the data.
+func TestCheckpointIsRewrittenAfterFailedSync(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	hasWritten, hasFailed := false, false
+	h.disk.SetFault(func(operation vfs.Operation, path string) error {
+		if !strings.Contains(path, "checkpoint") {
+			return nil
+		}
+		hasWritten = hasWritten || operation == vfs.OperationWrite
+		if operation == vfs.OperationSync && hasWritten && !hasFailed {
+			hasFailed = true
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for count := 0; h.store.GetStats().CheckpointCount == 0; count++ {
+		h.putValue(fmt.Sprint("key/", count%20), 300)
+		h.waitUntilDurable()
+	}
+	require.True(t, hasFailed)
+	h.killProcess(false, 0)
+	h.recoverStore()
+}
+
+func TestReserveSurvivesPowerLoss(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	h.world.RunFor(time.Second)
+	reservedBytes := h.store.checkpoints.reservedBytes
+	require.Positive(t, reservedBytes)
+	h.killProcess(false, 0)
+	require.NoError(t, h.openStore())
+	require.Equal(t, reservedBytes, h.store.checkpoints.reservedBytes)
+}
+
+func TestFailedSyncOfNewFileLeavesNoFile(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	h.disk.SetFault(func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationSync && strings.Contains(path, "free-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	h.world.RunFor(time.Second)
+	names, err := h.disk.List("data")
+	require.NoError(t, err)
+	require.LessOrEqual(t, strings.Count(strings.Join(names, " "), "free-"), 1)
 }

@@ -73,8 +73,9 @@ func NewMemory() *Memory {
 }
 
 // SetFault makes every later operation call fault first. If fault returns an
-// error, the operation fails with it and has no effect. fault must not call m.
-// A nil fault ends the injection.
+// error, the operation fails with it and has no effect, except that a Sync that
+// fails with ENOSPC loses the file's unsynced writes. fault must not call m. A nil
+// fault ends the injection.
 func (m *Memory) SetFault(fault func(operation Operation, path string) error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -58,11 +58,15 @@ func (n *inode) writeDurable(buffer []byte, offset int64) {
 	n.durableSize = max(n.durableSize, end)
 }
 
-// crash discards unsynced state: all of it if random is nil, otherwise a random part.
-func (n *inode) crash(random *rand.Rand) {
+func (n *inode) undoUnsynced() {
 	for _, write := range slices.Backward(n.unsynced) {
 		copy(n.data[write.offset:], write.oldData)
 	}
+}
+
+// crash discards unsynced state: all of it if random is nil, otherwise a random part.
+func (n *inode) crash(random *rand.Rand) {
+	n.undoUnsynced()
 	if random != nil {
 		for _, write := range n.unsynced {
 			switch random.IntN(3) {
@@ -166,6 +170,10 @@ func (f *memoryFile) Sync() error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	if err := f.checkOperation(OperationSync, 0, 0); err != nil {
+		if IsNoSpace(err) {
+			f.node.undoUnsynced()
+			f.node.unsynced = nil
+		}
 		return err
 	}
 	f.node.unsynced = nil

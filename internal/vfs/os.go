@@ -26,19 +26,26 @@ type OS struct{}
 func (OS) GetBlockBytes() int { return osBlockBytes }
 
 // MakeDirectory implements [FS].
-func (o OS) MakeDirectory(directory string) error {
-	directory = filepath.Clean(directory)
-	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+func (o OS) MakeDirectory(directory string) error { return makeDirectory(directory, o.SyncDirectory) }
+
+// makeDirectory syncs the ancestors of an existing directory too, because mkdir(1)
+// or a killed process may have created it a moment ago.
+func makeDirectory(directory string, syncDirectory func(string) error) error {
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
-	parent := filepath.Dir(directory)
-	if err := o.MakeDirectory(parent); err != nil {
-		return err
+	path, err := filepath.Abs(directory)
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
 	}
-	if err := os.Mkdir(directory, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		// An ancestor may be unreadable, or on a read-only file system that has no fsync.
+		if err = syncDirectory(filepath.Dir(path)); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) ||
+			errors.Is(err, unix.EROFS) || errors.Is(err, errors.ErrUnsupported) {
+			err = nil
+		}
 	}
-	return o.SyncDirectory(parent)
+	return err
 }
 
 // Lock implements [FS].
@@ -53,7 +60,14 @@ func (OS) Lock(path string) (io.Closer, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
 	}
-	return file, nil
+	return fileLock{file}, nil
+}
+
+type fileLock struct{ file *os.File }
+
+// Close unlocks explicitly: a child process shares the lock between its fork and its exec.
+func (l fileLock) Close() error {
+	return errors.Join(os.NewSyscallError("flock", unix.Flock(int(l.file.Fd()), unix.LOCK_UN)), l.file.Close())
 }
 
 // List implements [FS].
@@ -77,7 +91,9 @@ func (OS) Open(path string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{file: file, descriptor: int(file.Fd())}, nil
+	opened := &osFile{file: file, descriptor: int(file.Fd())}
+	opened.dropCleanPages()
+	return opened, nil
 }
 
 // Rename implements [FS].
@@ -101,7 +117,7 @@ func (OS) GetFreeBytes(directory string) (int64, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return 0, fmt.Errorf("statfs %s: %w", directory, err)
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	return getAvailableBytes(&status), nil
 }
 
 type osFile struct {
@@ -110,12 +126,41 @@ type osFile struct {
 }
 
 func (f *osFile) ReadAt(buffer []byte, offset int64) error {
-	count, err := f.file.ReadAt(buffer, offset)
-	if errors.Is(err, io.EOF) {
-		clear(buffer[count:])
-		return nil
+	return readBlocks(buffer, offset, func(buffer []byte, offset int64) (count int, err error) {
+		err = f.retryInterrupted("pread", func() error {
+			count, err = unix.Pread(f.descriptor, buffer, offset)
+			return err
+		})
+		return count, err
+	})
+}
+
+// readBlocks treats a partial block as the end of the file. [os.File.ReadAt] would
+// continue at an unaligned offset, which direct I/O on XFS refuses with EINVAL.
+func readBlocks(buffer []byte, offset int64, read func([]byte, int64) (int, error)) error {
+	for len(buffer) > 0 {
+		count, err := read(buffer, offset)
+		if err != nil {
+			return err
+		}
+		if buffer, offset = buffer[count:], offset+int64(count); count == 0 || count%osBlockBytes != 0 {
+			break
+		}
 	}
-	return err
+	clear(buffer)
+	return nil
+}
+
+func (f *osFile) retryInterrupted(name string, call func() error) error {
+	for {
+		err := call()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &fs.PathError{Op: name, Path: f.file.Name(), Err: err}
+		}
+	}
 }
 
 func (f *osFile) WriteAt(buffer []byte, offset int64) error {

@@ -37,14 +37,14 @@ func (f *osFile) Allocate(size int64) error {
 	return err
 }
 
-func (f *osFile) retryInterrupted(name string, call func() error) error {
-	for {
-		err := call()
-		if err == nil {
-			return nil
-		}
-		if !errors.Is(err, unix.EINTR) {
-			return &fs.PathError{Op: name, Path: f.file.Name(), Err: err}
-		}
-	}
+// dropCleanPages matters without direct I/O. After a failed fsync, Linux keeps the
+// unwritten pages as clean, and a restarted process would read them as durable.
+func (f *osFile) dropCleanPages() {
+	_ = unix.Fadvise(f.descriptor, 0, 0, unix.FADV_DONTNEED) // fails only for a pipe or invalid arguments
+}
+
+// getAvailableBytes uses Frsize, the unit of Bavail. Bsize is the preferred I/O
+// size, which is larger on virtiofs and other FUSE file systems.
+func getAvailableBytes(status *unix.Statfs_t) int64 {
+	return int64(status.Bavail * uint64(status.Frsize))
 }

@@ -19,7 +19,7 @@ type FS interface {
 	// GetBlockBytes returns the alignment of every offset, length and buffer
 	// address in file I/O. An interrupted write damages only its own blocks.
 	GetBlockBytes() int
-	// MakeDirectory durably creates directory and its parents, if they are absent.
+	// MakeDirectory creates directory and its parents, if they are absent, and makes them durable.
 	MakeDirectory(directory string) error
 	// Lock creates and exclusively locks the file at path, or returns [ErrLocked].
 	Lock(path string) (io.Closer, error)
@@ -45,7 +45,8 @@ type File interface {
 	WriteAt(buffer []byte, offset int64) error
 	// WriteDurableAt writes buffer at offset and returns when that data is durable.
 	WriteDurableAt(buffer []byte, offset int64) error
-	// Sync makes all earlier writes and the file's size durable.
+	// Sync makes all earlier writes and the file's size durable. After an error those
+	// writes may be lost, even if a later Sync succeeds.
 	Sync() error
 	// Allocate extends the file to at least size bytes and reserves their space.
 	Allocate(size int64) error

@@ -24,7 +24,7 @@ func openFile(t *testing.T, fs FS, path string) File {
 	return file
 }
 
-func readBlocks(t *testing.T, fs FS, path string, blockCount int) []byte {
+func readFileBlocks(t *testing.T, fs FS, path string, blockCount int) []byte {
 	buffer := makeBlocks(fs, 0xee, blockCount)
 	require.NoError(t, openFile(t, fs, path).ReadAt(buffer, 0))
 	return buffer
@@ -46,7 +46,7 @@ func TestImplementationsAgree(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, 3*blockBytes, size)
 			expected := bytes.Join([][]byte{makeBlocks(fs, 1, 1), makeBlocks(fs, 2, 1), makeBlocks(fs, 0, 2)}, nil)
-			require.Equal(t, expected, readBlocks(t, fs, directory+"/new", 4))
+			require.Equal(t, expected, readFileBlocks(t, fs, directory+"/new", 4))
 
 			openFile(t, fs, directory+"/removed")
 			require.NoError(t, fs.Remove(directory+"/removed"))
@@ -82,8 +82,8 @@ func TestCrashKeepsSyncedDataAndDropsOrTearsTheRest(t *testing.T) {
 		fs, replay := original.Clone(), original.Clone()
 		fs.Crash(seed)
 		replay.Crash(seed)
-		contents := readBlocks(t, fs, "d/file", 5)
-		require.Equal(t, contents, readBlocks(t, replay, "d/file", 5))
+		contents := readFileBlocks(t, fs, "d/file", 5)
+		require.Equal(t, contents, readFileBlocks(t, replay, "d/file", 5))
 		require.Equal(t, makeBlocks(fs, 1, 1), contents[:memoryBlockBytes])
 		names, err := fs.List("d")
 		require.NoError(t, err)
@@ -98,7 +98,7 @@ func TestCrashKeepsSyncedDataAndDropsOrTearsTheRest(t *testing.T) {
 
 	original.KillProcess()
 	require.Error(t, file.Sync())
-	require.Equal(t, makeBlocks(original, 2, 4), readBlocks(t, original, "d/file", 5)[memoryBlockBytes:])
+	require.Equal(t, makeBlocks(original, 2, 4), readFileBlocks(t, original, "d/file", 5)[memoryBlockBytes:])
 }
 
 func TestMemoryInjectsFaults(t *testing.T) {
@@ -118,5 +118,5 @@ func TestMemoryInjectsFaults(t *testing.T) {
 	path, offset := fs.CorruptByte(1)
 	expected := makeBlocks(fs, 1, 1)
 	expected[offset] ^= 0xff
-	require.Equal(t, expected, readBlocks(t, fs, path, 1))
+	require.Equal(t, expected, readFileBlocks(t, fs, path, 1))
 }

@@ -1,0 +1,23 @@
+package security
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGenerateClusterSyncsItsDirectories(t *testing.T) {
+	var syncedPaths []string
+	original := syncDirectory
+	t.Cleanup(func() { syncDirectory = original })
+	syncDirectory = func(directory string) error {
+		syncedPaths = append(syncedPaths, directory)
+		return original(directory)
+	}
+	root := t.TempDir()
+	directory := filepath.Join(root, "a", "b")
+	_, err := GenerateCluster(directory, ClusterOptions{})
+	require.NoError(t, err)
+	require.Subset(t, syncedPaths, []string{root, filepath.Dir(directory), directory})
+}
