@@ -50,7 +50,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 1% of the writes of {{ $labels.instance }} take over 50 ms."
-          description: "If ringkv_commit_seconds is high too, check the nodes' disks; otherwise their CPUs and the network."
+          description: "If log commits are slow too, check the nodes' disks; otherwise their CPUs and the network."
       - alert: RingkvDiskFull
         expr: ringkv_disk_full == 1
         labels: {severity: critical}
