@@ -25,6 +25,9 @@ type process struct {
 	proxy                  *proxy
 	exited                 chan struct{}
 	isStopping, isDeparted atomic.Bool
+	processID              atomic.Int64
+	// isPersistent exempts a node from every fault that ends its process.
+	isPersistent bool
 }
 
 // cluster is a set of node processes on one private loopback subnet.
@@ -43,7 +46,7 @@ type cluster struct {
 // allocateAddress returns an address on which nothing listens. Its port is outside the ephemeral range.
 func (c *cluster) allocateAddress() string {
 	c.hostCount++
-	address := fmt.Sprintf("127.%d.%d.%d:23917", 100+os.Getpid()/256%100, os.Getpid()%256, c.hostCount)
+	address := fmt.Sprintf("127.%d.%d.%d:%d", 100+os.Getpid()/256%100, os.Getpid()%256, 1+c.hostCount%250, 23917+c.hostCount/250)
 	listener, err := net.Listen("tcp", address)
 	requireNoError(err)
 	requireNoError(listener.Close())
@@ -53,6 +56,7 @@ func (c *cluster) allocateAddress() string {
 func (c *cluster) addNode(address string) *process {
 	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
 	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
+	node.isPersistent = c.isSoak && len(c.nodes) < 2
 	listenAddress := address
 	if c.hasNetworkFaults {
 		listenAddress = c.allocateAddress()
@@ -60,6 +64,9 @@ func (c *cluster) addNode(address string) *process {
 	}
 	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", listenAddress, "--advertise", address,
 		"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
+	if node.isPersistent {
+		node.arguments = append(node.arguments, "--http", c.allocateAddress())
+	}
 	c.startNode(node, append(c.getAddresses(), c.addresses...))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -117,6 +124,7 @@ func (c *cluster) startProcess(p *process, extraArguments ...string) {
 	exited := make(chan struct{})
 	p.command, p.exited = command, exited
 	p.isStopping.Store(false)
+	p.processID.Store(int64(command.Process.Pid))
 	go func() {
 		defer close(exited)
 		err := command.Wait()

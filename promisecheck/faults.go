@@ -72,12 +72,12 @@ func (f *injector) recordFault(kind string, nodes ...*process) {
 }
 
 // lockNodes locks up to count members, adjacent in join order, that no other fault holds.
-func (f *injector) lockNodes(random *rand.Rand, count int) []*process {
+func (f *injector) lockNodes(random *rand.Rand, count int, isRestart bool) []*process {
 	members := f.getMembers()
 	first := random.IntN(len(members))
 	var nodes []*process
 	for index := range members {
-		if node := members[(first+index)%len(members)]; len(nodes) < count && node.mutex.TryLock() {
+		if node := members[(first+index)%len(members)]; len(nodes) < count && (!isRestart || !node.isPersistent) && node.mutex.TryLock() {
 			nodes = append(nodes, node)
 		}
 	}
@@ -106,7 +106,7 @@ func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
 		limits = limits[:4]
 	}
 	limit := limits[random.IntN(len(limits))]
-	nodes := f.lockNodes(random, kind.nodeCount)
+	nodes := f.lockNodes(random, kind.nodeCount, kind.signal != syscall.SIGSTOP)
 	if len(nodes) == 0 {
 		return
 	}
@@ -223,14 +223,17 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 	if f.hasCorruption && random.IntN(2) == 0 {
 		kind = "corrupt"
 	}
-	if (kind == "leave" || kind == "replace") && len(f.getMembers()) <= 3 {
+	memberCount := len(f.getMembers())
+	if (kind == "leave" || kind == "replace") && (memberCount <= 3 || f.isSoak && memberCount < f.nodeCount) {
 		kind = "join"
+	} else if kind == "join" && f.isSoak && memberCount > f.nodeCount {
+		kind = "leave"
 	}
 	if kind == "join" {
 		f.recordFault(kind, f.addNode(f.allocateAddress()))
 		return true
 	}
-	nodes := f.lockNodes(random, 1)
+	nodes := f.lockNodes(random, 1, true)
 	if len(nodes) == 0 {
 		return true
 	}
@@ -250,6 +253,7 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		}
 		f.history.addEvent("left %s", node.address)
 		f.stopNode(node, syscall.SIGKILL)
+		requireNoError(os.RemoveAll(node.directory))
 	default:
 		snapshotDirectory := node.directory + ".snapshot"
 		if kind == "restore" {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -84,8 +85,9 @@ type history struct {
 	// outages holds the intervals in which fewer than 2 node processes existed.
 	outages []interval
 	// healthy is the interval between the initial load and the first fault.
-	healthy    interval
-	events     []string
+	healthy interval
+	// eventLog receives the faults, and the violations that are found during the run.
+	eventLog   io.Writer
 	violations []violation
 }
 
@@ -127,11 +129,14 @@ func (h *history) getValueID(item ringkv.Item) uint64 {
 }
 
 func (h *history) addEvent(format string, arguments ...any) {
-	line := fmt.Sprintf("%s %9.3f %s", time.Now().Format("15:04:05.000"), h.getTime().Seconds(), fmt.Sprintf(format, arguments...))
-	h.update(func() { h.events = append(h.events, line) })
+	if h.eventLog != nil {
+		_, err := fmt.Fprintf(h.eventLog, "%s %9.3f %s\n", time.Now().Format("15:04:05.000"), h.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+		requireNoError(err)
+	}
 }
 
 func (h *history) addViolation(check, key, format string, arguments ...any) {
+	h.addEvent("violation %s %s: %s", check, key, fmt.Sprintf(format, arguments...))
 	h.update(func() { h.violations = append(h.violations, violation{check, key, fmt.Sprintf(format, arguments...)}) })
 }
 

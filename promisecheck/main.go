@@ -9,11 +9,13 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -26,6 +28,7 @@ type options struct {
 	nodeCount                        int
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
+	isSoak                           bool
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -33,6 +36,17 @@ func requireNoError(err error) {
 	if err != nil {
 		_ = log.Output(2, err.Error())
 		os.Exit(2)
+	}
+}
+
+// startTask runs task until stop is called, which waits for it.
+func startTask(task func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { task(ctx) })
+	return func() {
+		cancel()
+		group.Wait()
 	}
 }
 
@@ -48,23 +62,30 @@ func main() {
 	flag.DurationVar(&c.faultGap, "fault-gap", 5*time.Second, "longest wait between two faults of a stream")
 	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also stall and reset connections, through a proxy for each node")
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
+	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var err error
 	c.directory, err = os.MkdirTemp(*parentDirectory, fmt.Sprintf("promisecheck-%d-", c.seed))
 	requireNoError(err)
 
+	c.history.eventLog, err = os.Create(filepath.Join(c.directory, "faults.txt"))
+	requireNoError(err)
+
+	records := createArchive(c.history, filepath.Join(c.directory, "history"))
+	stopArchiving := startTask(func(ctx context.Context) {
+		for sleepUntilDone(ctx, time.Second) {
+			records.flushHistory()
+		}
+	})
 	summary := runScenario(c)
-	checkHistory(c.history)
+	stopArchiving()
+	records.checkShards()
 	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
-	outcomeCounts := map[outcome]int{}
-	for _, w := range c.history.writes {
-		outcomeCounts[w.Outcome]++
-	}
 	fmt.Printf("seed=%d nodes=%d writes=%v reads=%d %s violations=%d\n",
-		c.seed, c.nodeCount, outcomeCounts, len(c.history.reads), summary, len(c.history.violations))
+		c.seed, c.nodeCount, records.outcomeCounts, records.readCount, summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
-		reportViolations(c.history, c.directory)
+		reportViolations(records, c.directory)
 		os.Exit(1)
 	}
 	requireNoError(os.RemoveAll(c.directory))
@@ -97,7 +118,15 @@ func runScenario(c *cluster) string {
 	faults := &injector{cluster: c, counts: map[string]int{}}
 	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
 	defer cancel()
+	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}
+	stopSampling := startTask(sampler.sampleResources)
 	faults.injectFaults(faultContext)
+	stopSampling()
+	for _, name := range slices.Sorted(maps.Keys(sampler.series)) {
+		if samples := sampler.series[name]; c.isSoak && len(samples) >= windowCount {
+			fmt.Printf("%-26s medians=%.0f maximum=%.0f\n", name, h.checkGrowth(name, samples), slices.Max(samples))
+		}
+	}
 	stopWriters()
 	h.addEvent("faults healed and writes stopped")
 	healTime := time.Now()
@@ -146,18 +175,21 @@ func waitForConvergence(load *workload) bool {
 	return false
 }
 
-// reportViolations prints the first violations of each check, and saves the faults and their keys' histories.
-func reportViolations(h *history, directory string) {
+// reportViolations prints the first violations of each check, and saves their keys' histories.
+func reportViolations(records *archive, directory string) {
 	saveLines := func(name string, lines []string) {
 		requireNoError(os.WriteFile(filepath.Join(directory, name), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
 	}
-	saveLines("faults.txt", h.events)
 	counts := map[string]int{}
-	for _, v := range h.violations {
+	for _, v := range records.history.violations {
 		if counts[v.Check]++; counts[v.Check] > 3 {
 			continue
 		}
 		fmt.Printf("  %s %s: %s\n", v.Check, v.Key, v.Detail)
+		if v.Key == "" {
+			continue
+		}
+		h := records.loadShard(getShardIndex(v.Key))
 		var lines []string
 		for _, w := range h.writes {
 			if w.Key == v.Key {

@@ -65,7 +65,9 @@ func (l *workload) readChanges(view watchedView) {
 	start := l.history.getTime()
 	for item := range view.Changes() {
 		l.history.addItem(read{Reader: view.name, Client: view.clientName, Start: start, End: l.history.getTime()}, item)
-		view.changedValues[item.Key] = l.history.getValueID(item)
+		if view.changedValues[item.Key] = l.history.getValueID(item); !item.Found {
+			delete(view.changedValues, item.Key)
+		}
 	}
 }
 
@@ -137,10 +139,20 @@ func (l *workload) checkFinalState() {
 	// Any older lag would break the promise for a healthy cluster.
 	time.Sleep(time.Second)
 	start := l.history.getTime()
-	items, err := l.connectClient().GetMany(context.Background(), l.allKeys...)
-	if err != nil {
-		l.history.addViolation("final-read", "", "GetMany: %v", err)
-		return
+	for index := range l.transientKeyCount {
+		l.allKeys = append(l.allKeys, getTransientKey(index))
+	}
+	// The first view watches every key.
+	l.views[0].keys = l.allKeys
+	client := l.connectClient()
+	var items []ringkv.Item
+	for keys := range slices.Chunk(l.allKeys, 5000) {
+		chunk, err := client.GetMany(context.Background(), keys...)
+		if err != nil {
+			l.history.addViolation("final-read", "", "GetMany: %v", err)
+			return
+		}
+		items = append(items, chunk...)
 	}
 	finalValues := map[string]uint64{}
 	for _, item := range items {

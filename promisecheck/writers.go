@@ -26,11 +26,12 @@ const (
 // workload runs the clients. Each goroutine has a random stream of its own.
 type workload struct {
 	*cluster
-	writers, readers sync.WaitGroup
-	lastValueID      atomic.Uint64
-	allKeys          []string
-	clients          []*ringkv.Client
-	views            []watchedView
+	writers, readers  sync.WaitGroup
+	lastValueID       atomic.Uint64
+	transientKeyCount int
+	allKeys           []string
+	clients           []*ringkv.Client
+	views             []watchedView
 }
 
 // owner is an open writer.
@@ -210,11 +211,17 @@ func (l *workload) runZone(ctx context.Context, random *rand.Rand, name string, 
 			}
 		}
 		const workerCount = 4
+		var workers sync.WaitGroup
 		for worker := range workerCount {
 			workerRandom := forkRandom(random)
 			workerKeys := keys[worker*len(keys)/workerCount : (worker+1)*len(keys)/workerCount]
-			l.writers.Go(func() { o.writeZoneKeys(ctx, workerRandom, workerKeys) })
+			workers.Go(func() { o.writeZoneKeys(ctx, workerRandom, workerKeys) })
 		}
+		l.writers.Go(func() {
+			workers.Wait()
+			// Close repeats the errors of asynchronous writes, which the history already holds.
+			_ = o.writer.Close()
+		})
 		sleepUntilDone(ctx, getRandomDuration(random, 8*time.Second))
 	}
 }
@@ -252,6 +259,19 @@ func (o *owner) writeColdKeys(ctx context.Context, random *rand.Rand, keys []str
 	}
 }
 
+func getTransientKey(index int) string { return fmt.Sprintf("transient/%d", index) }
+
+// writeTransientKeys creates keys that are never used again, and deletes each soon after. State kept for deleted keys then shows as growth.
+func (o *owner) writeTransientKeys(ctx context.Context, random *rand.Rand, _ []string) {
+	const liveKeyCount = 500
+	for ; sleepUntilDone(ctx, 5*time.Millisecond); o.transientKeyCount++ {
+		o.startWrite(kindPut, getTransientKey(o.transientKeyCount), pickSize(random))
+		if o.transientKeyCount >= liveKeyCount {
+			o.startWrite(kindDelete, getTransientKey(o.transientKeyCount-liveKeyCount), 0)
+		}
+	}
+}
+
 func (o *owner) writeLargeKeys(ctx context.Context, random *rand.Rand, keys []string) {
 	for sleepUntilDone(ctx, getRandomDuration(random, 1500*time.Millisecond)) {
 		size := []int{ringkv.MaxValueBytes, random.IntN(ringkv.MaxValueBytes), random.IntN(300 << 10)}[random.IntN(3)]
@@ -286,4 +306,5 @@ func (l *workload) startWriters(ctx context.Context, random *rand.Rand) {
 	}
 	requireNoError(o.writer.Flush(ctx))
 	start(o.writeColdKeys, coldKeys)
+	start(o.writeTransientKeys, nil)
 }

@@ -1,0 +1,119 @@
+//go:build linux
+
+package main
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+const (
+	shardCount         = 64
+	parallelShardCount = 6
+)
+
+// batch is a part of a history.
+type batch struct {
+	Writes []*write
+	Reads  []*read
+}
+
+type shard struct {
+	file       *os.File
+	compressor *gzip.Writer
+	encoder    *gob.Encoder
+}
+
+// archive holds a history's writes and reads on disk, sharded by key, so that a long run needs constant memory.
+type archive struct {
+	history       *history
+	shards        [shardCount]shard
+	outcomeCounts map[outcome]int
+	readCount     int
+}
+
+func getShardIndex(key string) uint32 { return crc32.ChecksumIEEE([]byte(key)) % shardCount }
+
+func createArchive(h *history, directory string) *archive {
+	requireNoError(os.MkdirAll(directory, 0o700))
+	a := &archive{history: h, outcomeCounts: map[outcome]int{}}
+	for index := range a.shards {
+		file, err := os.Create(filepath.Join(directory, fmt.Sprintf("%d.gob.gz", index)))
+		requireNoError(err)
+		compressor, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
+		requireNoError(err)
+		a.shards[index] = shard{file, compressor, gob.NewEncoder(compressor)}
+	}
+	return a
+}
+
+// takeBatch removes and returns the writes and reads that h holds.
+func (h *history) takeBatch() (taken batch) {
+	h.update(func() {
+		taken = batch{h.writes, h.reads}
+		h.writes, h.reads = nil, nil
+	})
+	return taken
+}
+
+// flushHistory moves the history's writes and reads to disk, in order.
+func (a *archive) flushHistory() {
+	taken := a.history.takeBatch()
+	var batches [shardCount]batch
+	for _, w := range taken.Writes {
+		b := &batches[getShardIndex(w.Key)]
+		b.Writes = append(b.Writes, w)
+		a.outcomeCounts[w.Outcome]++
+	}
+	for _, r := range taken.Reads {
+		b := &batches[getShardIndex(r.Key)]
+		b.Reads = append(b.Reads, r)
+	}
+	a.readCount += len(taken.Reads)
+	for index, b := range batches {
+		requireNoError(a.shards[index].encoder.Encode(b))
+	}
+}
+
+// loadShard returns the history of one shard's keys. The shard's compressor must be closed.
+func (a *archive) loadShard(index uint32) *history {
+	file, err := os.Open(a.shards[index].file.Name())
+	requireNoError(err)
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	requireNoError(err)
+	h := &history{openTimes: a.history.openTimes, outages: a.history.outages, healthy: a.history.healthy}
+	for decoder := gob.NewDecoder(decompressor); ; {
+		var b batch
+		if err = decoder.Decode(&b); errors.Is(err, io.EOF) {
+			return h
+		}
+		requireNoError(err)
+		h.writes, h.reads = append(h.writes, b.Writes...), append(h.reads, b.Reads...)
+	}
+}
+
+// checkShards ends the recording, and adds the violations of every shard to the history.
+func (a *archive) checkShards() {
+	a.flushHistory()
+	var group sync.WaitGroup
+	semaphore := make(chan struct{}, parallelShardCount)
+	for index, s := range a.shards {
+		requireNoError(errors.Join(s.compressor.Close(), s.file.Close()))
+		semaphore <- struct{}{}
+		group.Go(func() {
+			defer func() { <-semaphore }()
+			h := a.loadShard(uint32(index))
+			checkHistory(h)
+			a.history.update(func() { a.history.violations = append(a.history.violations, h.violations...) })
+		})
+	}
+	group.Wait()
+}
