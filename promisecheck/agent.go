@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,9 +16,10 @@ import (
 )
 
 // startAgent starts an agent, and Redis clients that each write and read their own keys until ctx ends.
+// Another reads the keys of other writers, which the agent sometimes has to evict.
 func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 	agent := &process{address: l.allocateAddress(), logPath: filepath.Join(l.directory, "agent.log")}
-	l.startProcess(agent, "agent", "--listen", agent.address, "--writer", "agent", "--write-timeout", "1s", "--cluster", strings.Join(l.getAddresses(), ","))
+	l.startProcess(agent, "agent", "--listen", agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB", "--cluster", strings.Join(l.getAddresses(), ","))
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {
 		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)
@@ -25,17 +27,25 @@ func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 			client := redis.NewClient(&redis.Options{Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute})
 			defer client.Close()
 			for sleepUntilDone(ctx, 5*time.Millisecond) {
-				l.writeThroughAgent(client, workerRandom, pickKey(workerRandom, keys))
+				l.writeThroughAgent(client, workerRandom, l.pickKey(workerRandom, keys))
 			}
 		})
 	}
+	keys, readerRandom := slices.Concat(filterKeys(l.allKeys, "shared/"), filterKeys(l.allKeys, "zone-")), forkRandom(random)
+	l.writers.Go(func() {
+		client := redis.NewClient(&redis.Options{Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute})
+		defer client.Close()
+		for sleepUntilDone(ctx, 5*time.Millisecond) {
+			l.readThroughAgent(client, l.pickKey(readerRandom, keys))
+		}
+	})
 	return agent
 }
 
 func (l *workload) writeThroughAgent(client *redis.Client, random *rand.Rand, key string) {
 	ctx := context.Background()
 	o := &owner{workload: l, clientName: "agent", session: session{Name: "agent"}}
-	w, value := o.beginWrite([]writeKind{kindPut, kindPut, kindDelete}[random.IntN(3)], key, pickSize(random))
+	w, value := o.beginWrite([]writeKind{kindPut, kindPut, kindDelete}[random.IntN(3)], key, l.pickSize(random))
 	var err error
 	if w.Kind == kindPut {
 		err = client.Set(ctx, key, value, 0).Err()
@@ -51,17 +61,8 @@ func (l *workload) writeThroughAgent(client *redis.Client, random *rand.Rand, ke
 		}
 	}
 	defer l.history.addWrite(w)
-	start := l.history.getTime()
-	reply, err := client.Do(ctx, "RKV.GET", key).Slice()
-	if err != nil {
-		return
-	}
-	text, isFound := reply[0].(string)
-	item := ringkv.Item{Key: key, Value: []byte(text), Found: isFound, Lag: time.Duration(reply[2].(int64)) * time.Microsecond}
-	_, err = fmt.Sscanf(reply[1].(string), "%d.%d", &item.Version.Generation, &item.Version.Counter)
-	requireNoError(err)
-	l.history.addItem(read{Reader: "agent", Client: "agent", Start: start, End: l.history.getTime()}, item)
-	if w.Outcome != outcomeSaved {
+	item, isRead := l.readThroughAgent(client, key)
+	if !isRead || w.Outcome != outcomeSaved {
 		return
 	}
 	// SET and DEL return no version, so the write takes it, and its end, from the read.
@@ -70,4 +71,18 @@ func (l *workload) writeThroughAgent(client *redis.Client, random *rand.Rand, ke
 	} else {
 		l.history.addViolation("own-write", key, "RKV.GET returned value %d at version %v after %+v", id, item.Version, *w)
 	}
+}
+
+func (l *workload) readThroughAgent(client *redis.Client, key string) (ringkv.Item, bool) {
+	start := l.history.getTime()
+	reply, err := client.Do(context.Background(), "RKV.GET", key).Slice()
+	if err != nil {
+		return ringkv.Item{}, false
+	}
+	text, isFound := reply[0].(string)
+	item := ringkv.Item{Key: key, Value: []byte(text), Found: isFound, Lag: time.Duration(reply[2].(int64)) * time.Microsecond}
+	_, err = fmt.Sscanf(reply[1].(string), "%d.%d", &item.Version.Generation, &item.Version.Counter)
+	requireNoError(err)
+	l.history.addItem(read{Reader: "agent", Client: "agent", Start: start, End: l.history.getTime()}, item)
+	return item, true
 }

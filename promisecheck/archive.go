@@ -89,7 +89,7 @@ func (a *archive) loadShard(index uint32) *history {
 	defer file.Close()
 	decompressor, err := gzip.NewReader(file)
 	requireNoError(err)
-	h := &history{openTimes: a.history.openTimes, outages: a.history.outages, healthy: a.history.healthy}
+	h := &history{openTimes: a.history.openTimes, outages: a.history.outages, clientOutages: a.history.clientOutages, healthy: a.history.healthy}
 	for decoder := gob.NewDecoder(decompressor); ; {
 		var b batch
 		if err = decoder.Decode(&b); errors.Is(err, io.EOF) {

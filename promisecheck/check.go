@@ -127,10 +127,8 @@ func (c *keyChecker) isAtLeast(r *read, required state) bool {
 // checkAcknowledgments checks that no write is saved without a quorum, or by a fenced writer.
 func (c *keyChecker) checkAcknowledgments() {
 	for _, w := range c.saved {
-		for _, outage := range c.history.outages {
-			if w.Start > outage.Start && w.End < outage.End {
-				c.report("quorum", "%+v was saved during the outage %+v", *w, outage)
-			}
+		if isInsideAny(c.history.outages, w.Start, w.End) || w.Client != "agent" && isInsideAny(c.history.clientOutages, w.Start, w.End) {
+			c.report("quorum", "%+v was saved while fewer than 2 nodes were reachable", *w)
 		}
 		successor := session{w.Session.Name, w.Session.Epoch + 1}
 		if openTime, exists := c.history.openTimes[successor]; exists && w.Start > openTime {
@@ -236,6 +234,10 @@ func (c *keyChecker) checkFreshness() {
 		}
 	}
 	for _, r := range c.reads {
+		if r.Reader == backupReader && r.ValueID != 0 {
+			c.checkBackupValue(r)
+			continue
+		}
 		require := func(check string, required state) {
 			if !c.isAtLeast(r, required) {
 				c.report(check, "%+v lacks value %d at version %v", *r, required.valueID, required.version)
@@ -246,8 +248,22 @@ func (c *keyChecker) checkFreshness() {
 		for epoch := range r.Session.Epoch {
 			require("predecessor-write", bySession[session{r.Session.Name, epoch}])
 		}
-		if healthy := c.history.healthy; r.Start > healthy.Start && r.End < healthy.End && r.Lag >= time.Second && r.Lag != unknownLag {
+		if r.Lag >= time.Second && r.Lag != unknownLag && !r.IsPausable && isInsideAny(c.history.healthy, r.Start, r.End) {
 			c.report("healthy-lag", "%+v", *r)
+		}
+	}
+}
+
+// checkBackupValue checks that no write that was saved before the export supersedes the value of r, which has no version.
+func (c *keyChecker) checkBackupValue(r *read) {
+	exported := c.byValue[r.ValueID]
+	for _, w := range c.saved {
+		if exported == nil || w.End >= r.Start || w.ValueID == r.ValueID {
+			continue
+		}
+		if w.Start > exported.End || !exported.Version.IsZero() && w.Version.Compare(exported.Version) > 0 {
+			c.report("backup", "%+v lacks %+v", *r, *w)
+			return
 		}
 	}
 }
@@ -257,7 +273,7 @@ func (c *keyChecker) checkMonotonicReads() {
 	newest := map[string]state{}
 	wasAbsent := map[string]bool{}
 	for _, r := range c.reads {
-		if r.Reader == "" {
+		if r.Reader == "" || r.Reader == backupReader {
 			continue
 		}
 		previous := newest[r.Reader]

@@ -61,6 +61,11 @@ func TestCheckHistory(t *testing.T) {
 			addTestWrite(h, otherSession, kindAcquire, 4, 3, 4)
 		}},
 		{"write during an outage", "quorum", func(h *history) { h.outages = []interval{{0, 2 * time.Second}} }},
+		{"write inside a partition", "quorum", func(h *history) { h.clientOutages = []interval{{0, 2 * time.Second}} }},
+		{"current backup", "", func(h *history) { addTestRead(h, 3, 2, 0).Reader = backupReader }},
+		{"stale backup", "backup", func(h *history) { addTestRead(h, 3, 1, 0).Reader = backupReader }},
+		{"constant memory", "", func(h *history) { h.checkGrowth("memory", []float64{50, 100, 98, 103, 99, 104}) }},
+		{"growing memory", "resource-growth", func(h *history) { h.checkGrowth("memory", []float64{50, 60, 70, 80, 90, 100}) }},
 		{"write after a successor opened", "fencing", func(h *history) { h.openTimes[secondSession] = time.Second }},
 		{"write by another name", "ownership", func(h *history) { addTestWrite(h, otherSession, kindPut, 3, 3, 3) }},
 		{"value never written", "unwritten-value", func(h *history) { addTestRead(h, 3, 7, 3) }},
@@ -87,7 +92,7 @@ func TestCheckHistory(t *testing.T) {
 		{"own write missing", "own-write", func(h *history) { addTestRead(h, 3, 1, 1).Client = "writer" }},
 		{"predecessor's write missing", "predecessor-write", func(h *history) { addTestRead(h, 2, 1, 1).Session = secondSession }},
 		{"high lag without faults", "healthy-lag", func(h *history) {
-			h.healthy = interval{0, time.Minute}
+			h.healthy = []interval{{0, time.Minute}}
 			addTestRead(h, 3, 2, 2).Lag = time.Second
 		}},
 		{"older version after a newer one", "monotonic-read", func(h *history) {

@@ -4,11 +4,13 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -28,6 +30,8 @@ type process struct {
 	processID              atomic.Int64
 	// isPersistent exempts a node from every fault that ends its process.
 	isPersistent bool
+	// hasJoined is set once the cluster is known to have listed the node.
+	hasJoined bool
 }
 
 // cluster is a set of node processes on one private loopback subnet.
@@ -40,6 +44,7 @@ type cluster struct {
 	addresses []string // of the initial nodes
 	// runningCount counts node processes, paused ones included.
 	runningCount atomic.Int32
+	partition    atomic.Pointer[partition]
 	hostCount    int
 }
 
@@ -53,6 +58,19 @@ func (c *cluster) allocateAddress() string {
 	return address
 }
 
+// startNodes starts the initial nodes and forms the cluster.
+func (c *cluster) startNodes() {
+	requireNoError(os.MkdirAll(c.directory, 0o700))
+	for range c.nodeCount {
+		c.addresses = append(c.addresses, c.allocateAddress())
+	}
+	for _, address := range c.addresses {
+		c.addNode(address).hasJoined = true
+	}
+	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
+	c.addresses = nil
+}
+
 func (c *cluster) addNode(address string) *process {
 	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
 	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
@@ -60,7 +78,7 @@ func (c *cluster) addNode(address string) *process {
 	listenAddress := address
 	if c.hasNetworkFaults {
 		listenAddress = c.allocateAddress()
-		node.proxy = startProxy(address, listenAddress)
+		node.proxy = c.startProxy(node, listenAddress)
 	}
 	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", listenAddress, "--advertise", address,
 		"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
@@ -146,6 +164,24 @@ func (p *process) stop(signal syscall.Signal) bool {
 
 // sendSignal ignores a process that has exited, which startProcess reports.
 func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// getListedAddresses returns the nodes that status lists, and marks them as joined.
+func (c *cluster) getListedAddresses() ([]string, error) {
+	output, err := exec.Command(c.binary, "status", "--json", "--cluster", strings.Join(c.getAddresses(), ",")).Output()
+	if err != nil {
+		return nil, fmt.Errorf("ringkv status: %w", err)
+	}
+	var status struct{ Nodes []struct{ Address string } }
+	requireNoError(json.Unmarshal(output, &status))
+	var addresses []string
+	for _, node := range status.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	for _, node := range c.getMembers() {
+		node.hasJoined = node.hasJoined || slices.Contains(addresses, node.address)
+	}
+	return addresses, nil
+}
 
 // runCommand runs an operator command against the current members.
 func (c *cluster) runCommand(ctx context.Context, arguments ...string) error {

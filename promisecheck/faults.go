@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -38,8 +39,10 @@ func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
 }
 
 // injectFaults returns once ctx has ended and every fault is healed.
-func (f *injector) injectFaults(ctx context.Context) {
+func (f *injector) injectFaults(ctx context.Context, agent *process, keys []string) {
 	var group sync.WaitGroup
+	group.Go(func() { f.injectApplicationFaults(ctx, rand.New(rand.NewPCG(f.seed, 5)), keys) })
+	group.Go(func() { f.injectAgentPauses(ctx, rand.New(rand.NewPCG(f.seed, 6)), agent) })
 	for lane := range uint64(2) {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(f.seed, lane))
@@ -53,6 +56,12 @@ func (f *injector) injectFaults(ctx context.Context) {
 			random := rand.New(rand.NewPCG(f.seed, 4))
 			for sleepUntilDone(ctx, getRandomDuration(random, f.faultGap/4)) {
 				f.injectNetworkFault(ctx, random)
+			}
+		})
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(f.seed, 7))
+			for sleepUntilDone(ctx, getRandomDuration(random, 2*f.faultGap)) {
+				f.injectPartition(ctx, random)
 			}
 		})
 	}
@@ -196,7 +205,47 @@ func (f *injector) waitUntilHealthy() bool {
 		f.history.addViolation("recovery", "", "not healthy at %v, 30 s after all faults healed: %v", f.history.getTime(), err)
 	}
 	f.history.addEvent("healthy: %t", err == nil)
+	if err == nil {
+		f.history.waitInHealthyInterval(500 * time.Millisecond)
+		f.checkDepartures()
+	}
 	return err == nil
+}
+
+// checkDepartures checks that a healthy cluster lists no node whose leave has succeeded.
+func (f *injector) checkDepartures() {
+	addresses, err := f.getListedAddresses()
+	if err != nil {
+		f.history.addViolation("recovery", "", "at %v: %v", f.history.getTime(), err)
+	}
+	for _, address := range addresses {
+		if !slices.Contains(f.getAddresses(), address) {
+			f.history.addViolation("leave", "", "status lists %s after it left", address)
+		}
+	}
+}
+
+// runMaintenance restarts node between maintenance start, which faults may fail, and maintenance stop.
+func (f *injector) runMaintenance(ctx context.Context, random *rand.Rand, node *process) error {
+	if f.runCommand(context.Background(), "maintenance", "start", node.address, "--timeout", "5s") == nil {
+		f.stopNode(node, syscall.SIGTERM)
+		sleepUntilDone(ctx, getRandomDuration(random, 2*f.replaceAfter))
+		f.restartNode(node)
+	}
+	if f.runCommand(context.Background(), "maintenance", "stop", node.address, "--timeout", "5s") == nil {
+		return nil
+	}
+	return f.runWithoutFaults("maintenance", "stop", node.address)
+}
+
+// runWithoutFaults runs a command that must succeed within 30 s after faults have healed.
+func (f *injector) runWithoutFaults(arguments ...string) error {
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	f.recordFault(arguments[0] + "-retry")
+	// A restarted node needs a moment to listen, and a command fails at once if none does.
+	time.Sleep(time.Second)
+	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
@@ -204,14 +253,9 @@ func (f *injector) removeNode(node *process) error {
 	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
 		return nil
 	}
-	f.gate.Lock()
-	defer f.gate.Unlock()
-	f.recordFault("leave-retry", node)
-	// A restarted node needs a moment to listen, and leave fails at once if none does.
-	time.Sleep(time.Second)
-	err := f.runCommand(context.Background(), "leave", node.address, "--timeout", (convergenceTimeout - time.Second).String())
-	if err != nil && strings.Contains(err.Error(), "no node of the cluster advertises") {
-		// The node was killed before it joined, or the first leave has removed it.
+	err := f.runWithoutFaults("leave", node.address)
+	if err != nil && !node.hasJoined && strings.Contains(err.Error(), "no node of the cluster advertises") {
+		// The node was killed before it joined.
 		return nil
 	}
 	return err
@@ -219,7 +263,7 @@ func (f *injector) removeNode(node *process) error {
 
 // injectStructuralFault returns false if the cluster failed to recover.
 func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
-	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace"}[random.IntN(6)]
+	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace", "maintenance"}[random.IntN(7)]
 	if f.hasCorruption && random.IntN(2) == 0 {
 		kind = "corrupt"
 	}
@@ -239,6 +283,18 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 	}
 	node := nodes[0]
 	switch kind {
+	case "maintenance":
+		if !node.hasJoined {
+			node.mutex.Unlock()
+			return true
+		}
+		f.recordFault(kind, node)
+		err := f.runMaintenance(ctx, random, node)
+		node.mutex.Unlock()
+		if err != nil {
+			f.history.addViolation("maintenance", "", "%s at %v: %v", node.address, f.history.getTime(), err)
+			return false
+		}
 	case "leave", "replace":
 		// The node stays locked, so that no other fault restarts it.
 		f.recordFault(kind, node)

@@ -9,10 +9,12 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sort"
 	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"golang.org/x/sys/unix"
 )
 
 type writeKind string
@@ -68,34 +70,59 @@ type read struct {
 	ValueID    uint64
 	Version    ringkv.Version
 	Lag        time.Duration
+	// IsPausable marks a reader that may be paused while the cluster is healthy.
+	IsPausable bool
 }
 
 type interval struct{ Start, End time.Duration }
+
+// isInsideAny reports whether one of intervals, which are sorted and disjoint, contains start and end.
+func isInsideAny(intervals []interval, start, end time.Duration) bool {
+	count := sort.Search(len(intervals), func(i int) bool { return intervals[i].Start >= start })
+	return count > 0 && end < intervals[count-1].End
+}
 
 type violation struct{ Check, Key, Detail string }
 
 // history is everything that the clients sent and received.
 type history struct {
-	mutex  sync.Mutex
-	origin time.Time
+	mutex sync.Mutex
+	// origin is a time of the monotonic clock, which all processes share.
+	origin time.Duration
 	writes []*write
 	reads  []*read
 	// openTimes holds the time at which each OpenWriter returned.
 	openTimes map[session]time.Duration
 	// outages holds the intervals in which fewer than 2 node processes existed.
 	outages []interval
-	// healthy is the interval between the initial load and the first fault.
-	healthy interval
+	// clientOutages holds the intervals in which a partition left the Go clients with one node.
+	clientOutages []interval
+	// healthy holds the intervals in which the cluster was healthy and had no fault.
+	healthy []interval
 	// eventLog receives the faults, and the violations that are found during the run.
 	eventLog   io.Writer
 	violations []violation
 }
 
 func newHistory() *history {
-	return &history{origin: time.Now(), openTimes: map[session]time.Duration{}}
+	return &history{origin: getMonotonicTime(), openTimes: map[session]time.Duration{}}
 }
 
-func (h *history) getTime() time.Duration { return time.Since(h.origin) }
+func (h *history) getTime() time.Duration { return getMonotonicTime() - h.origin }
+
+func getMonotonicTime() time.Duration {
+	var now unix.Timespec
+	requireNoError(unix.ClockGettime(unix.CLOCK_MONOTONIC, &now))
+	return time.Duration(now.Nano())
+}
+
+// waitInHealthyInterval lets the clients reconnect for 1 s, and then marks duration as healthy.
+func (h *history) waitInHealthyInterval(duration time.Duration) {
+	time.Sleep(time.Second)
+	start := h.getTime()
+	time.Sleep(duration)
+	h.update(func() { h.healthy = append(h.healthy, interval{start, h.getTime()}) })
+}
 
 func (h *history) update(change func()) {
 	h.mutex.Lock()

@@ -23,6 +23,8 @@ import (
 const convergenceTimeout = 30 * time.Second
 
 type options struct {
+	profile
+	profileName                      string
 	binary, logRetentionBytes        string
 	seed                             uint64
 	nodeCount                        int
@@ -52,6 +54,9 @@ func startTask(task func(context.Context)) (stop func()) {
 
 func main() {
 	log.SetFlags(log.Lshortfile)
+	if os.Getenv(applicationVariable) != "" {
+		runApplication()
+	}
 	c := &cluster{history: newHistory()}
 	flag.StringVar(&c.binary, "binary", "ringkv", "path of the ringkv binary")
 	flag.Uint64Var(&c.seed, "seed", 1, "seed of the faults and the workload")
@@ -60,11 +65,16 @@ func main() {
 	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
 	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
 	flag.DurationVar(&c.faultGap, "fault-gap", 5*time.Second, "longest wait between two faults of a stream")
-	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also stall and reset connections, through a proxy for each node")
+	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also partition the network, and stall and reset connections, through a proxy for each node")
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
+	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
+	var exists bool
+	if c.profile, exists = profiles[c.profileName]; !exists {
+		requireNoError(fmt.Errorf("-profile is %q, expected one of %v", c.profileName, slices.Sorted(maps.Keys(profiles))))
+	}
 	var err error
 	c.directory, err = os.MkdirTemp(*parentDirectory, fmt.Sprintf("promisecheck-%d-", c.seed))
 	requireNoError(err)
@@ -82,8 +92,8 @@ func main() {
 	stopArchiving()
 	records.checkShards()
 	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
-	fmt.Printf("seed=%d nodes=%d writes=%v reads=%d %s violations=%d\n",
-		c.seed, c.nodeCount, records.outcomeCounts, records.readCount, summary, len(c.history.violations))
+	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s violations=%d\n",
+		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
 		reportViolations(records, c.directory)
 		os.Exit(1)
@@ -94,15 +104,7 @@ func main() {
 // runScenario records one run in c.history, and returns a summary of its faults.
 func runScenario(c *cluster) string {
 	h := c.history
-	for range c.nodeCount {
-		c.addresses = append(c.addresses, c.allocateAddress())
-	}
-	for _, address := range c.addresses {
-		c.addNode(address)
-	}
-	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
-	c.addresses = nil
-
+	c.startNodes()
 	random := rand.New(rand.NewPCG(c.seed, 3))
 	load := &workload{cluster: c}
 	writeContext, stopWriters := context.WithCancel(context.Background())
@@ -110,17 +112,21 @@ func runScenario(c *cluster) string {
 	load.startWriters(writeContext, random)
 	agent := load.startAgent(writeContext, random)
 	load.startReaders(readContext, random)
-	time.Sleep(time.Second)
-	h.healthy.Start = h.getTime()
-	time.Sleep(2 * time.Second)
-	h.healthy.End = h.getTime()
+	h.waitInHealthyInterval(2 * time.Second)
 
 	faults := &injector{cluster: c, counts: map[string]int{}}
 	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
 	defer cancel()
 	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}
 	stopSampling := startTask(sampler.sampleResources)
-	faults.injectFaults(faultContext)
+	var export interval
+	exportErrors := make(chan error, 1)
+	go func(random *rand.Rand) {
+		var err error
+		export, err = c.exportBackup(faultContext, random)
+		exportErrors <- err
+	}(forkRandom(random))
+	faults.injectFaults(faultContext, agent, load.allKeys)
 	stopSampling()
 	for _, name := range slices.Sorted(maps.Keys(sampler.series)) {
 		if samples := sampler.series[name]; c.isSoak && len(samples) >= windowCount {
@@ -134,7 +140,9 @@ func runScenario(c *cluster) string {
 	convergenceTime := time.Since(healTime)
 	stopReaders()
 	load.readers.Wait()
+	exportError := <-exportErrors
 	if isConverged {
+		faults.checkDepartures()
 		load.checkFinalState()
 		if err := c.runCommand(context.Background(), "verify"); err != nil {
 			h.addViolation("verify", "", "%v", err)
@@ -148,6 +156,11 @@ func runScenario(c *cluster) string {
 		_ = client.Close()
 	}
 	load.writers.Wait()
+	if exportError != nil {
+		h.addViolation("backup", "", "%v", exportError)
+	} else {
+		load.checkBackup(random, export)
+	}
 	return fmt.Sprintf("faults=%v convergence=%.1fs", faults.counts, convergenceTime.Seconds())
 }
 

@@ -9,8 +9,10 @@ import (
 )
 
 // proxy forwards the connections that others dial to one node. The node's own dials bypass it,
-// so a stall is an asymmetric partition.
+// so a stall is an asymmetric partition. A symmetric one involves every proxy.
 type proxy struct {
+	node      *process
+	partition *atomic.Pointer[partition]
 	// stall is held exclusively to stop forwarding.
 	stall sync.RWMutex
 	// resetCount is incremented to close each open connection at its next data, which is lost.
@@ -18,10 +20,10 @@ type proxy struct {
 }
 
 // startProxy serves until the program ends.
-func startProxy(address, targetAddress string) *proxy {
-	listener, err := net.Listen("tcp", address)
+func (c *cluster) startProxy(node *process, targetAddress string) *proxy {
+	listener, err := net.Listen("tcp", node.address)
 	requireNoError(err)
-	p := &proxy{}
+	p := &proxy{node: node, partition: &c.partition}
 	go func() {
 		for {
 			accepted, err := listener.Accept()
@@ -32,21 +34,27 @@ func startProxy(address, targetAddress string) *proxy {
 					accepted.Close()
 					return
 				}
-				go p.forwardBytes(accepted, target)
-				p.forwardBytes(target, accepted)
+				go p.forwardBytes(accepted, target, accepted)
+				p.forwardBytes(target, accepted, accepted)
 			}()
 		}
 	}()
 	return p
 }
 
-func (p *proxy) forwardBytes(source, destination net.Conn) {
+func (p *proxy) forwardBytes(source, destination, accepted net.Conn) {
 	defer source.Close()
 	defer destination.Close()
 	initialResetCount := p.resetCount.Load()
 	buffer := make([]byte, 32<<10)
+	var passedPartition *partition
 	for {
 		byteCount, err := source.Read(buffer)
+		for current := p.partition.Load(); current != nil && current != passedPartition; current = p.partition.Load() {
+			if passedPartition = current; current.isBlocking(accepted, p.node) {
+				<-current.healed
+			}
+		}
 		p.stall.RLock()
 		isReset := p.resetCount.Load() != initialResetCount
 		p.stall.RUnlock()

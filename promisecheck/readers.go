@@ -49,7 +49,7 @@ func (l *workload) startReaders(ctx context.Context, random *rand.Rand) {
 			for sleepUntilDone(ctx, 20*time.Millisecond) {
 				l.readChanges(watched)
 				for range 20 {
-					l.readView(watched, pickKey(viewRandom, watched.keys))
+					l.readView(watched, l.pickKey(viewRandom, watched.keys))
 					l.readView(watched, watched.keys[viewRandom.IntN(len(watched.keys))])
 				}
 			}
@@ -120,7 +120,7 @@ func (l *workload) runPlainReads(ctx context.Context, random *rand.Rand, client 
 			prefix := []string{"shared/", "zone-2/", "cold/2"}[random.IntN(3)]
 			l.history.recordScan(template, filterKeys(l.allKeys, prefix), client.Scan(readContext, prefix))
 		} else {
-			keys := []string{pickKey(random, l.allKeys), pickKey(random, l.allKeys), l.allKeys[random.IntN(len(l.allKeys))]}
+			keys := []string{l.pickKey(random, l.allKeys), l.pickKey(random, l.allKeys), l.allKeys[random.IntN(len(l.allKeys))]}
 			slices.Sort(keys)
 			template.Start = l.history.getTime()
 			if items, err := client.GetMany(readContext, slices.Compact(keys)...); err == nil {

@@ -32,6 +32,8 @@ type workload struct {
 	allKeys           []string
 	clients           []*ringkv.Client
 	views             []watchedView
+	// onBeginWrite, if set, is called before each write is sent.
+	onBeginWrite func(*write)
 }
 
 // owner is an open writer.
@@ -53,20 +55,10 @@ func (l *workload) createKeys(prefix string, count int) []string {
 	return keys
 }
 
-// pickKey favors the first keys.
-func pickKey(random *rand.Rand, keys []string) string {
-	fraction := random.Float64()
-	return keys[int(fraction*fraction*fraction*fraction*float64(len(keys)))]
-}
-
-func pickSize(random *rand.Rand) int {
-	return random.IntN([]int{16, 200, 200, 2000, 10000}[random.IntN(5)])
-}
-
 func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 
 func (l *workload) connectClient() *ringkv.Client {
-	client, err := ringkv.Connect(context.Background(), ringkv.Config{Addresses: l.getAddresses(), Timeout: 3 * time.Second})
+	client, err := ringkv.Connect(context.Background(), ringkv.Config{Addresses: l.getAddresses(), LocalAddress: clientAddress, Timeout: 3 * time.Second})
 	requireNoError(err)
 	l.clients = append(l.clients, client)
 	return client
@@ -93,6 +85,9 @@ func (o *owner) beginWrite(kind writeKind, key string, size int) (*write, []byte
 		value = encodeValue(w.ValueID, size)
 	}
 	w.Start = o.history.getTime()
+	if o.onBeginWrite != nil {
+		o.onBeginWrite(w)
+	}
 	return w, value
 }
 
@@ -229,13 +224,13 @@ func (l *workload) runZone(ctx context.Context, random *rand.Rand, name string, 
 func (o *owner) writeZoneKeys(ctx context.Context, random *rand.Rand, keys []string) {
 	kinds := []writeKind{kindPut, kindPut, kindPut, kindPut, kindDelete, kindDelete, kindAcquire}
 	for !o.isFenced.Load() && sleepUntilDone(ctx, getRandomDuration(random, 16*time.Millisecond)) {
-		key := pickKey(random, keys)
+		key := o.pickKey(random, keys)
 		if random.IntN(3) > 0 {
-			o.runWrite(random, kinds[random.IntN(len(kinds))], key, pickSize(random))
+			o.runWrite(random, o.pickKind(random, kinds...), key, o.pickSize(random))
 			continue
 		}
 		for range 1 + random.IntN(4) {
-			if future := o.startWrite(kinds[random.IntN(len(kinds)-1)], key, pickSize(random)); random.IntN(20) == 0 {
+			if future := o.startWrite(o.pickKind(random, kinds[:len(kinds)-1]...), key, o.pickSize(random)); random.IntN(20) == 0 {
 				future.Cancel()
 			}
 		}
@@ -246,8 +241,8 @@ func (o *owner) writeZoneKeys(ctx context.Context, random *rand.Rand, keys []str
 func (o *owner) raceForKeys(ctx context.Context, random *rand.Rand, keys []string) {
 	kinds := []writeKind{kindAcquire, kindAcquire, kindForce, kindPut, kindPut, kindPut, kindRelease, kindDelete}
 	for sleepUntilDone(ctx, getRandomDuration(random, 10*time.Millisecond)) {
-		key := pickKey(random, keys)
-		for count := 0; count < 4 && o.runWrite(random, kinds[random.IntN(len(kinds))], key, pickSize(random)); count++ {
+		key := o.pickKey(random, keys)
+		for count := 0; count < 4 && o.runWrite(random, o.pickKind(random, kinds...), key, o.pickSize(random)); count++ {
 		}
 	}
 }
@@ -255,7 +250,9 @@ func (o *owner) raceForKeys(ctx context.Context, random *rand.Rand, keys []strin
 // writeColdKeys writes each key rarely, so that a lost write is not overwritten and tombstones are purged.
 func (o *owner) writeColdKeys(ctx context.Context, random *rand.Rand, keys []string) {
 	for sleepUntilDone(ctx, 10*time.Millisecond) {
-		o.startWrite([]writeKind{kindPut, kindDelete}[random.IntN(2)], keys[random.IntN(len(keys))], pickSize(random))
+		for range o.batchSize {
+			o.startWrite(o.pickKind(random, kindPut, kindDelete), keys[random.IntN(len(keys))], o.pickSize(random))
+		}
 	}
 }
 
@@ -264,8 +261,8 @@ func getTransientKey(index int) string { return fmt.Sprintf("transient/%d", inde
 // writeTransientKeys creates keys that are never used again, and deletes each soon after. State kept for deleted keys then shows as growth.
 func (o *owner) writeTransientKeys(ctx context.Context, random *rand.Rand, _ []string) {
 	const liveKeyCount = 500
-	for ; sleepUntilDone(ctx, 5*time.Millisecond); o.transientKeyCount++ {
-		o.startWrite(kindPut, getTransientKey(o.transientKeyCount), pickSize(random))
+	for ; o.transientKeyCount%o.batchSize != 0 || sleepUntilDone(ctx, 5*time.Millisecond); o.transientKeyCount++ {
+		o.startWrite(kindPut, getTransientKey(o.transientKeyCount), o.pickSize(random))
 		if o.transientKeyCount >= liveKeyCount {
 			o.startWrite(kindDelete, getTransientKey(o.transientKeyCount-liveKeyCount), 0)
 		}
@@ -273,9 +270,9 @@ func (o *owner) writeTransientKeys(ctx context.Context, random *rand.Rand, _ []s
 }
 
 func (o *owner) writeLargeKeys(ctx context.Context, random *rand.Rand, keys []string) {
-	for sleepUntilDone(ctx, getRandomDuration(random, 1500*time.Millisecond)) {
+	for sleepUntilDone(ctx, getRandomDuration(random, o.largeWriteGap)) {
 		size := []int{ringkv.MaxValueBytes, random.IntN(ringkv.MaxValueBytes), random.IntN(300 << 10)}[random.IntN(3)]
-		o.runWrite(random, []writeKind{kindPut, kindPut, kindPut, kindDelete, kindAcquire}[random.IntN(5)], pickKey(random, keys), size)
+		o.runWrite(random, []writeKind{kindPut, kindPut, kindPut, kindDelete, kindAcquire}[random.IntN(5)], o.pickKey(random, keys), size)
 	}
 }
 
@@ -291,6 +288,7 @@ func (l *workload) startWriters(ctx context.Context, random *rand.Rand) {
 		start(o.raceForKeys, sharedKeys[:sharedKeyCount/2])
 		start(o.raceForKeys, sharedKeys[sharedKeyCount/2:])
 	}
+	l.createKeys(applicationName+"/", zoneKeyCount/3)
 	clients := [2]*ringkv.Client{l.connectClient(), l.connectClient()}
 	for index := range zoneCount {
 		name := fmt.Sprintf("zone-%d", index)
@@ -302,7 +300,7 @@ func (l *workload) startWriters(ctx context.Context, random *rand.Rand) {
 	start(o.writeLargeKeys, l.createKeys("large/", largeKeyCount))
 	coldKeys := append(l.createKeys("cold/", coldKeyCount), l.createKeys("cold/{tag}/", coldKeyCount/10)...)
 	for _, key := range coldKeys {
-		o.startWrite(kindPut, key, pickSize(random))
+		o.startWrite(kindPut, key, o.pickSize(random))
 	}
 	requireNoError(o.writer.Flush(ctx))
 	start(o.writeColdKeys, coldKeys)

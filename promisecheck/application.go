@@ -1,0 +1,234 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	// applicationVariable makes this program run as an application process.
+	applicationVariable = "PROMISECHECK_APPLICATION"
+	applicationName     = "application"
+)
+
+// applicationConfig is sent to an application process on its standard input.
+type applicationConfig struct {
+	Addresses, Keys []string
+	Origin          time.Duration
+	Epoch           int
+	Seed            uint64
+	Profile         string
+}
+
+// applicationReport is sent by an application process on its standard output.
+type applicationReport struct {
+	Batch      batch
+	Violations []violation
+	OpenTime   time.Duration
+	// BegunWrite is sent before the call, so that a write of a killed process is known.
+	BegunWrite *write
+}
+
+// runApplication is a zone server with a writer and a view. It runs until it is killed.
+func runApplication() {
+	var config applicationConfig
+	requireNoError(gob.NewDecoder(os.Stdin).Decode(&config))
+	var mutex sync.Mutex
+	encoder := gob.NewEncoder(os.Stdout)
+	sendReport := func(report applicationReport) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		requireNoError(encoder.Encode(report))
+	}
+	h := newHistory()
+	h.origin = config.Origin
+	l := &workload{cluster: &cluster{history: h, options: options{profile: profiles[config.Profile]}}}
+	l.onBeginWrite = func(w *write) { sendReport(applicationReport{BegunWrite: w}) }
+	l.lastValueID.Store(uint64(config.Epoch+1) << 32)
+	ctx, random := context.Background(), rand.New(rand.NewPCG(config.Seed, uint64(config.Epoch)))
+	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: config.Addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second})
+	for err != nil {
+		client, err = ringkv.Connect(ctx, ringkv.Config{Addresses: config.Addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second})
+	}
+	o := l.openOwner(ctx, client, session{applicationName, config.Epoch})
+	o.clientName = fmt.Sprintf("%s-%d", applicationName, config.Epoch)
+	sendReport(applicationReport{OpenTime: h.openTimes[o.session]})
+	go o.raceForKeys(ctx, forkRandom(random), filterKeys(config.Keys, "shared/"))
+	go func(random *rand.Rand) {
+		keys := filterKeys(config.Keys, applicationName+"/")
+		for !h.recordScan(read{Session: o.session}, keys, o.writer.Scan(ctx, applicationName+"/")) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		o.writeZoneKeys(ctx, random, keys)
+	}(forkRandom(random))
+	go o.readApplicationView(ctx, forkRandom(random), config.Keys)
+	for range time.Tick(20 * time.Millisecond) {
+		report := applicationReport{Batch: h.takeBatch()}
+		h.update(func() { report.Violations, h.violations = h.violations, nil })
+		sendReport(report)
+	}
+}
+
+// readApplicationView reads often, so that some reads follow a pause before the client has received anything.
+func (o *owner) readApplicationView(ctx context.Context, random *rand.Rand, allKeys []string) {
+	view, err := o.client.NewView(ringkv.ViewConfig{})
+	requireNoError(err)
+	keys := slices.Concat(filterKeys(allKeys, "shared/"), filterKeys(allKeys, "zone-0/"), filterKeys(allKeys, applicationName+"/"))
+	for view.Watch(ctx, keys...) != nil || view.WatchPrefix(ctx, "transient/") != nil {
+		time.Sleep(50 * time.Millisecond)
+	}
+	watched := watchedView{view, o.clientName, o.clientName, keys, map[string]uint64{}}
+	for tick := 0; sleepUntilDone(ctx, 5*time.Millisecond); tick++ {
+		for range 4 {
+			o.readView(watched, o.pickKey(random, keys))
+		}
+		if tick%4 == 0 {
+			o.readChanges(watched)
+		}
+		if tick%100 == 0 {
+			// Changes omits a key whose deletion the view has missed.
+			for item := range view.Scan("transient/") {
+				o.readView(watched, item.Key)
+			}
+		}
+	}
+}
+
+// application is a running application process.
+type application struct {
+	command        *exec.Cmd
+	opened, exited chan struct{}
+}
+
+func (f *injector) startApplication(epoch int, keys []string) *application {
+	path, err := os.Executable()
+	requireNoError(err)
+	a := &application{exec.Command(path), make(chan struct{}), make(chan struct{})}
+	a.command.Env = append(os.Environ(), applicationVariable+"=1", "GOMAXPROCS=2")
+	a.command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	a.command.Stderr = os.Stderr
+	input, err := a.command.StdinPipe()
+	requireNoError(err)
+	output, err := a.command.StdoutPipe()
+	requireNoError(err)
+	requireNoError(a.command.Start())
+	h := f.history
+	requireNoError(gob.NewEncoder(input).Encode(applicationConfig{f.getAddresses(), keys, h.origin, epoch, f.seed, f.profileName}))
+	go func() {
+		defer close(a.exited)
+		a.receiveReports(h, gob.NewDecoder(output), epoch)
+		if err := a.command.Wait(); a.command.ProcessState.Exited() {
+			h.addViolation("process-exit", "", "application %d exited with %v", epoch, err)
+		}
+	}()
+	return a
+}
+
+// receiveReports adds the process's history to h. A write that it never reports complete has an unknown outcome.
+func (a *application) receiveReports(h *history, decoder *gob.Decoder, epoch int) {
+	type writeID struct {
+		key   string
+		start time.Duration
+	}
+	pendingWrites := map[writeID]*write{}
+	for {
+		var report applicationReport
+		if decoder.Decode(&report) != nil {
+			break
+		}
+		if w := report.BegunWrite; w != nil {
+			pendingWrites[writeID{w.Key, w.Start}] = w
+		}
+		if report.OpenTime != 0 {
+			h.update(func() { h.openTimes[session{applicationName, epoch}] = report.OpenTime })
+			close(a.opened)
+		}
+		for _, w := range report.Batch.Writes {
+			delete(pendingWrites, writeID{w.Key, w.Start})
+			h.addWrite(w)
+		}
+		for _, r := range report.Batch.Reads {
+			r.IsPausable = true
+			h.addRead(*r)
+		}
+		for _, v := range report.Violations {
+			h.addViolation(v.Check, v.Key, "%s", v.Detail)
+		}
+	}
+	for _, w := range pendingWrites {
+		w.End, w.Outcome = h.getTime(), outcomeUnknown
+		h.addWrite(w)
+	}
+}
+
+// sendSignal ignores a process that has exited, which startApplication reports.
+func (a *application) sendSignal(signal syscall.Signal) {
+	if a != nil {
+		_ = a.command.Process.Signal(signal)
+	}
+}
+
+func (a *application) kill() {
+	if a != nil {
+		a.sendSignal(syscall.SIGKILL)
+		<-a.exited
+	}
+}
+
+// injectApplicationFaults runs a series of processes with one writer name. Each is paused several times,
+// and its successor opens the name after it is killed, or during a last pause.
+func (f *injector) injectApplicationFaults(ctx context.Context, random *rand.Rand, keys []string) {
+	var predecessor *application
+	for epoch := 0; ctx.Err() == nil; epoch++ {
+		current := f.startApplication(epoch, keys)
+		// Epochs must open in order, so a process is not paused before it has opened its name.
+		select {
+		case <-current.opened:
+		case <-ctx.Done():
+		}
+		sleepUntilDone(ctx, getRandomDuration(random, time.Second))
+		predecessor.sendSignal(syscall.SIGCONT)
+		sleepUntilDone(ctx, time.Second)
+		predecessor.kill()
+		for range 1 + random.IntN(3) {
+			current.sendSignal(syscall.SIGSTOP)
+			f.recordFault("application-pause")
+			sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{200 * time.Millisecond, 3 * time.Second, 25 * time.Second}[random.IntN(3)]))
+			current.sendSignal(syscall.SIGCONT)
+			sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
+		}
+		predecessor = current
+		if random.IntN(2) == 0 {
+			current.kill()
+			f.recordFault("application-kill")
+		} else {
+			current.sendSignal(syscall.SIGSTOP)
+			f.recordFault("application-fence")
+		}
+	}
+	predecessor.kill()
+}
+
+// injectAgentPauses pauses the agent, which keeps its connections.
+func (f *injector) injectAgentPauses(ctx context.Context, random *rand.Rand, agent *process) {
+	for sleepUntilDone(ctx, getRandomDuration(random, 4*f.faultGap)) {
+		f.gate.RLock()
+		f.recordFault("agent-pause", agent)
+		agent.sendSignal(syscall.SIGSTOP)
+		sleepUntilDone(ctx, getRandomDuration(random, 4*time.Second))
+		agent.sendSignal(syscall.SIGCONT)
+		f.gate.RUnlock()
+	}
+}

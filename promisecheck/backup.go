@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const backupReader = "backup"
+
+func (c *cluster) getBackupPath() string { return filepath.Join(c.directory, "cluster.backup") }
+
+// runInterrupted repeats a command until it succeeds or ctx ends, and kills it after a random time that doubles.
+func (c *cluster) runInterrupted(ctx context.Context, random *rand.Rand, arguments ...string) (err error) {
+	for limit := 100 * time.Millisecond; ; limit = min(2*limit, time.Minute) {
+		attemptContext, cancel := context.WithTimeout(ctx, limit/2+getRandomDuration(random, limit/2))
+		err = c.runCommand(attemptContext, arguments...)
+		cancel()
+		c.history.addEvent("%s: %v", arguments[0], err)
+		if err == nil || !sleepUntilDone(ctx, 200*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// exportBackup exports during the faults, and at the latest 30 s after faultContext ends. It returns the export's interval.
+func (c *cluster) exportBackup(faultContext context.Context, random *rand.Rand) (interval, error) {
+	sleepUntilDone(faultContext, getRandomDuration(random, c.duration*3/4))
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	context.AfterFunc(faultContext, func() { time.AfterFunc(convergenceTimeout, cancel) })
+	start := c.history.getTime()
+	err := c.runInterrupted(ctx, random, "export", c.getBackupPath())
+	return interval{start, c.history.getTime()}, err
+}
+
+// checkBackup imports the backup into a new cluster while a node of it is killed, and records its contents as reads.
+func (l *workload) checkBackup(random *rand.Rand, export interval) {
+	destination := &cluster{options: options{binary: l.binary, nodeCount: 4, replaceAfter: time.Minute, logRetentionBytes: "1MiB"},
+		history: newHistory(), directory: filepath.Join(l.directory, "data", "destination"), hostCount: l.hostCount}
+	destination.history.eventLog = l.history.eventLog
+	destination.startNodes()
+	defer func() {
+		for _, node := range destination.nodes {
+			node.stop(syscall.SIGKILL)
+		}
+		l.history.update(func() { l.history.violations = append(l.history.violations, destination.history.violations...) })
+	}()
+	time.AfterFunc(getRandomDuration(random, 300*time.Millisecond), func() { destination.nodes[0].stop(syscall.SIGKILL) })
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	defer cancel()
+	if err := destination.runInterrupted(ctx, random, "import", l.getBackupPath()); err != nil {
+		l.history.addViolation("backup", "", "%v", err)
+		return
+	}
+	// The scan must reflect the import, which another client wrote.
+	time.Sleep(time.Second)
+	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: destination.getAddresses()})
+	requireNoError(err)
+	defer client.Close()
+	valueIDs := map[string]uint64{}
+	for _, key := range l.allKeys {
+		valueIDs[key] = 0
+	}
+	for item, err := range client.Scan(ctx, "") {
+		if err != nil {
+			l.history.addViolation("backup", "", "scan of the destination: %v", err)
+			return
+		}
+		valueIDs[item.Key] = l.history.getValueID(item)
+		if name, _, _ := strings.Cut(item.Key, "/"); strings.HasPrefix(name, "zone-") && item.Owner != name {
+			l.history.addViolation("backup", item.Key, "owner is %q, expected %q", item.Owner, name)
+		}
+	}
+	for key, id := range valueIDs {
+		l.history.addRead(read{Key: key, Reader: backupReader, Start: export.Start, End: export.End, ValueID: id, IsPausable: true})
+	}
+}
