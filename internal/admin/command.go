@@ -28,7 +28,12 @@ func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgres
 	var reply *wire.CommandReply
 	err := retryUntilDone(ctx, func() (err error) {
 		remainingSlots := 0
-		if reply, err = c.sendCommand(ctx, command); err == nil && !reply.IsDone {
+		reply, err = c.sendCommand(ctx, command)
+		for err == nil && reply.Token != (wire.CommandToken{}) {
+			command.Token = reply.Token
+			reply, err = c.sendCommand(ctx, command)
+		}
+		if err == nil && !reply.IsDone {
 			remainingSlots, err = reply.RemainingSlots, errors.New(reply.Message)
 		}
 		if err != nil && onProgress != nil && !isPermanent(err) {

@@ -321,7 +321,16 @@ func (c *testCluster) startCommand(node *testNode, command wire.Command, done re
 	})
 }
 
+// sendCommand repeats command only to pass a token.
 func (c *testCluster) sendCommand(node *testNode, command wire.Command) wire.CommandReply {
+	reply := c.sendAttempt(node, command)
+	if command.Token = reply.Token; reply.Token != (wire.CommandToken{}) {
+		return c.sendCommand(node, command)
+	}
+	return reply
+}
+
+func (c *testCluster) sendAttempt(node *testNode, command wire.Command) wire.CommandReply {
 	var result *wire.CommandReply
 	c.startCommand(node, command, func(reply wire.CommandReply) { result = &reply })
 	require.True(c.t, c.world.RunUntil(time.Minute, func() bool { return result != nil }))

@@ -16,8 +16,8 @@ const maxPendingCommands = 8192
 // replyFunc receives the one reply to a command.
 type replyFunc func(wire.CommandReply)
 
-// commandQueue holds the commands that wait for the leader. All are idempotent, so
-// it sends them again to each new leader.
+// commandQueue holds the commands that wait for the leader. A duplicate is
+// harmless, so it sends them again to each new leader.
 type commandQueue struct {
 	controller *Controller
 	pending    map[uint64]*pendingCommand

@@ -183,10 +183,13 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 			return
 		}
 		best := slices.MaxFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex) })
-		switch {
+		// A recovery that completed has raised the ring version, which invalidates its duplicates.
+		switch token := (wire.CommandToken{RingVersion: newest.Version, IsLeaderless: true}); {
 		case command.IsDryRun:
 			done(wire.CommandReply{IsDone: true, Message: "the controller has no majority, and would restart from node " + best.address +
 				"; the ranges to recover are known only then"})
+		case command.Token != token:
+			done(wire.CommandReply{Token: token})
 		case best.address != c.config.Address && !isDelegated:
 			c.delegateFormation(best.address, command, done)
 		default:

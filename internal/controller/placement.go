@@ -62,6 +62,8 @@ type draft struct {
 	inputs *placementInputs
 	// needsPlan forces new targets even if the set of planned nodes is the same.
 	needsPlan bool
+	// hasIssuedToken forces a new ring version, so that a later token is higher.
+	hasIssuedToken bool
 }
 
 // decidePlacement returns the next step from current, or nil if there is none, and
@@ -126,9 +128,12 @@ func (d *draft) computeChange() *placementChange {
 			change.Members[node.ID] = d.Members[node.ID]
 		}
 	}
+	if d.LastRecovery.TokenVersion != d.base.LastRecovery.TokenVersion {
+		change.Recovery = &d.LastRecovery
+	}
 	change.Delta = ring.ComputeDelta(d.base.Ring, d.Ring)
 	if len(change.Members)+len(change.Delta.Nodes)+len(change.Delta.RemovedNodes)+len(change.Delta.Ranges) == 0 &&
-		d.Ring.Incarnation == d.base.Ring.Incarnation && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
+		!d.hasIssuedToken && change.Recovery == nil && d.Ring.Incarnation == d.base.Ring.Incarnation && slices.Equal(d.Ring.Controllers, d.base.Ring.Controllers) {
 		return nil
 	}
 	return change
@@ -194,6 +199,8 @@ func (d *draft) addJoiningNodes() {
 			d.Ring.Nodes = append(d.Ring.Nodes, ring.Node{
 				ID: d.LastNodeID, Address: address, Rack: observed.rack, DiskID: observed.report.DiskID,
 			})
+			// An earlier command was meant for another node at this address.
+			d.Members[d.LastNodeID] = member{MinTokenVersion: d.Ring.Version}
 		}
 	}
 }
@@ -216,27 +223,6 @@ func (d *draft) updateNode(node *ring.Node) {
 			d.removeLostDisk(&d.Ring.Ranges[index], node.ID)
 		}
 	}
-}
-
-// applyCommand records an operator's intent. The leader adds the progress to the reply.
-func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
-	if command.Action == wire.ActionRecover {
-		return d.recoverRanges(command.IsDryRun)
-	}
-	node := d.Ring.FindNodeByAddress(command.Address)
-	switch {
-	case node == nil && command.Action == wire.ActionLeave && slices.Contains(d.RemovedAddresses, command.Address):
-	case node == nil:
-		return newFailure(wire.StatusInvalid, "no node of the cluster advertises the address %q", command.Address)
-	case command.Action != wire.ActionLeave:
-		d.updateMember(node.ID, func(facts *member) { facts.IsInMaintenance = command.Action == wire.ActionStartMaintenance })
-	case d.Members[node.ID].isPlanned() && d.countPlannedNodes() <= ring.ReplicaCount:
-		return newFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first",
-			command.Address, ring.ReplicaCount)
-	default:
-		d.updateMember(node.ID, func(facts *member) { facts.IsLeaving, facts.IsInMaintenance = true, false })
-	}
-	return wire.CommandReply{IsDone: true}
 }
 
 // updateTargets plans again if the planned nodes are not those in the targets, and

@@ -129,6 +129,9 @@ func (m *placementModel) catchUp(id ring.NodeID, current *ring.Range) {
 
 // runStep lets each node make progress with the given probability, and applies one decision.
 func (m *placementModel) runStep(progressProbability float64, commands ...wire.Command) (bool, []wire.CommandReply) {
+	for index := range commands {
+		commands[index].Token.RingVersion = m.current.Ring.Version
+	}
 	for _, node := range m.nodes {
 		node.report.Ranges = nil
 	}
@@ -292,6 +295,7 @@ func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 			m.settle()
 			m.requireHealthy()
 			for id, facts := range m.current.Members {
+				facts.MinTokenVersion = 0
 				require.Zero(t, facts, "node %d", id)
 			}
 		})

@@ -42,6 +42,13 @@ type placement struct {
 	LastNodeID       ring.NodeID
 	LastRangeEpoch   uint64
 	RemovedAddresses []string
+	LastRecovery     recovery
+}
+
+// recovery is a recover command that took effect. A duplicate gets the same Ranges.
+type recovery struct {
+	TokenVersion uint64
+	Ranges       []wire.RecoveredRange
 }
 
 // member holds the independent facts that ring.NodeState summarizes.
@@ -49,6 +56,8 @@ type member struct {
 	IsDown, IsLeaving, IsInMaintenance, IsReplaced bool
 	// PreviousArc is what a replaced node takes back if it returns.
 	PreviousArc ring.Arc
+	// MinTokenVersion is the lowest token with which a command may still change the node.
+	MinTokenVersion uint64 `json:",omitempty"`
 }
 
 // replicaMember is a member of the Raft group. Its ID is random, and is lost
@@ -83,6 +92,7 @@ type placementChange struct {
 	Members        map[ring.NodeID]member `json:",omitempty"`
 	LastNodeID     ring.NodeID
 	LastRangeEpoch uint64
+	Recovery       *recovery `json:",omitempty"`
 }
 
 type writerChange struct {
@@ -137,6 +147,7 @@ func (p *placement) applyChange(change *placementChange) (*placement, error) {
 	next := &placement{
 		Ring: nextRing, Members: map[ring.NodeID]member{}, RemovedAddresses: slices.Clone(p.RemovedAddresses),
 		LastNodeID: change.LastNodeID, LastRangeEpoch: change.LastRangeEpoch,
+		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery),
 	}
 	maps.Copy(next.Members, p.Members)
 	maps.Copy(next.Members, change.Members)

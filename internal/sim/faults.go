@@ -67,8 +67,7 @@ type injector struct {
 	holds  []*messageFilter
 	losses lossBudget
 	// commandCount is the number of operator commands under way.
-	commandCount    int
-	isInMaintenance bool
+	commandCount int
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
 	stallsEndAt time.Duration
 }
@@ -101,7 +100,6 @@ func (f *injector) stop() {
 		f.startNode(m)
 	}
 	f.stallsEndAt = max(f.stallsEndAt, f.Now()+f.Config.NetworkDelay.Maximum+f.Config.NetworkDelay.Tail)
-	f.After(f.stallsEndAt-f.Now(), f.stopLateMaintenance)
 }
 
 // hasEnded reports whether no command or delayed packet is left from the faults.

@@ -237,24 +237,12 @@ func (f *injector) leaveNode(target *machine) {
 	})
 }
 
-// stopLateMaintenance undoes a start command whose delayed duplicate followed its stop
-// command. The controller applies each copy, and its status tells the operator to do this.
-func (f *injector) stopLateMaintenance() {
-	f.After(4*commandRetryDelay, f.stopLateMaintenance)
-	for _, member := range f.ring.Nodes {
-		if member.State == ring.NodeMaintenance && !f.isInMaintenance {
-			f.commandCount, f.isInMaintenance = f.commandCount+1, true
-			f.stopMaintenance(member.Address)
-		}
-	}
-}
-
 // runMaintenance takes target out of its ranges, restarts it and brings it back.
 func (f *injector) runMaintenance(target *machine) {
 	if f.commandCount > 0 || f.losses.count > 0 {
 		return
 	}
-	f.commandCount, f.isInMaintenance = f.commandCount+1, true
+	f.commandCount++
 	f.operator.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}, func(*wire.CommandReply) {
 		var downtime time.Duration
 		if f.isEnabled() {
@@ -267,7 +255,5 @@ func (f *injector) runMaintenance(target *machine) {
 }
 
 func (f *injector) stopMaintenance(address string) {
-	f.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: address}, func(*wire.CommandReply) {
-		f.commandCount, f.isInMaintenance = f.commandCount-1, false
-	})
+	f.operator.runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: address}, func(*wire.CommandReply) { f.commandCount-- })
 }

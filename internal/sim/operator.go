@@ -50,7 +50,11 @@ func (o *operator) sendRequest(address string, request wire.Message, done func(r
 func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.CommandReply) bool) {
 	c := o.cluster
 	o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(message wire.Message) {
-		if reply, isReply := message.(*wire.CommandReply); !isReply || !isFinal(reply) {
+		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
+			repeated := command
+			repeated.Token = reply.Token
+			o.repeatCommand(repeated, isFinal)
+		} else if !isReply || !isFinal(reply) {
 			o.process.After(commandRetryDelay, func() { o.repeatCommand(command, isFinal) })
 		}
 	})

@@ -78,8 +78,7 @@ const (
 
 // Command is an operator's request to the controller. Any node accepts it, with
 // no Hello, and answers within about 3 s. Every command may be repeated: the
-// caller does so on StatusUnavailable, and on StatusOK until IsDone. An attempt
-// that got no answer may still take effect, even after a later command.
+// caller does so on StatusUnavailable, and on StatusOK until IsDone.
 type Command struct {
 	RequestID uint64
 	Action    Action
@@ -94,6 +93,19 @@ type Command struct {
 	Name string `json:",omitempty"`
 	// IsDryRun makes ActionRecover list the ranges and change nothing.
 	IsDryRun bool `json:",omitempty"`
+	// Token repeats the last CommandReply.Token that was not zero.
+	Token CommandToken `json:",omitzero"`
+}
+
+// CommandToken orders the commands that are not idempotent: leave, maintenance and
+// recover. An attempt without a valid token changes nothing and gets one. A command takes
+// effect at most once for its token, and never after a conflicting one with a later token.
+type CommandToken struct {
+	// RingVersion is the version that the leader created to issue the token.
+	RingVersion uint64
+	// IsLeaderless marks a token that only allows ActionRecover to restart the controller,
+	// and only while RingVersion is the newest that any reachable node has.
+	IsLeaderless bool `json:",omitempty"`
 }
 
 // Kind implements Message.
@@ -109,6 +121,8 @@ type CommandReply struct {
 	// Message is the reason for a failure, or what an unfinished command waits for.
 	Message string `json:",omitempty"`
 	IsDone  bool
+	// Token, unless zero, asks the caller to repeat the command with it at once.
+	Token CommandToken `json:",omitzero"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int              `json:",omitempty"`
 	Epoch          uint64           `json:",omitempty"`

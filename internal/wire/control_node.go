@@ -103,7 +103,7 @@ type HeartbeatReply struct {
 	NeedsReport bool
 	// IsConfirmed means that a controller majority has recorded the receiver's position.
 	IsConfirmed bool
-	// IsReplica says whether the receiver's ReplicaID is a Raft member at AppliedIndex.
+	// IsReplica is false if the Raft group at AppliedIndex no longer needs the receiver's ReplicaID.
 	IsReplica    bool
 	AppliedIndex uint64
 	RingVersion  uint64

@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// recordAttempts runs command until it is done or refused, and returns all its attempts and the last reply.
+func (c *testCluster) recordAttempts(command wire.Command) (attempts []wire.Command, reply wire.CommandReply) {
+	for ; !reply.IsDone && reply.Status != wire.StatusInvalid; c.world.RunFor(100 * time.Millisecond) {
+		require.Less(c.t, len(attempts), 1000, reply.Message)
+		attempts = append(attempts, command)
+		if reply = c.sendAttempt(c.chooseRunningNode(), command); reply.Token != (wire.CommandToken{}) {
+			command.Token = reply.Token
+		}
+	}
+	return attempts, reply
+}
+
+// replayAttempts delivers delayed duplicates, whose replies no caller receives.
+func (c *testCluster) replayAttempts(attempts []wire.Command) {
+	for _, attempt := range attempts {
+		c.sendAttempt(c.chooseRunningNode(), attempt)
+	}
+	c.world.RunFor(2 * time.Second)
+}
+
+func TestDelayedMaintenanceCommandDoesNotUndoLaterOne(t *testing.T) {
+	c := startHealthyCluster(t, 1, 5)
+	node := c.listFollowers()[0]
+	start := wire.Command{Action: wire.ActionStartMaintenance, Address: node.address}
+	starts, _ := c.recordAttempts(start)
+	stops, _ := c.recordAttempts(wire.Command{Action: wire.ActionStopMaintenance, Address: node.address})
+	leader := c.getLeader()
+	leader.crash()
+	leader.start()
+	c.waitUntilHealthy(10 * time.Second)
+	c.replayAttempts(starts)
+	require.Equal(t, ring.NodeUp, c.getState(node))
+
+	c.repeatUntilDone(start)
+	c.replayAttempts(stops)
+	require.Equal(t, ring.NodeMaintenance, c.getState(node))
+}
+
+func TestMaintenanceStopWithdrawsStartThatHasNotArrived(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	start := wire.Command{Action: wire.ActionStartMaintenance, Address: c.nodes[1].address}
+	start.Token = c.sendAttempt(c.nodes[0], start).Token
+	c.repeatUntilDone(wire.Command{Action: wire.ActionStopMaintenance, Address: start.Address})
+	require.Equal(t, wire.StatusInvalid, c.sendAttempt(c.nodes[0], start).Status)
+	c.waitUntilHealthy(0)
+}
+
+func TestDelayedLeaveRemovesNoOtherNode(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	refusedLeaves, reply := c.recordAttempts(wire.Command{Action: wire.ActionLeave, Address: c.nodes[1].address})
+	require.Contains(t, reply.Message, "cannot leave")
+	node := c.addNode()
+	node.start()
+	c.world.RunFor(time.Second)
+	leaves, reply := c.recordAttempts(wire.Command{Action: wire.ActionLeave, Address: node.address})
+	require.True(t, reply.IsDone)
+	require.ErrorIs(t, node.failure, ErrRemoved)
+	node.wipeDisk()
+	node.start()
+	c.world.RunFor(time.Second)
+
+	c.replayAttempts(append(refusedLeaves, leaves...))
+	require.Len(t, c.waitUntilHealthy(5*time.Second).Nodes, 4)
+}
+
+func TestDelayedRecoverDiscardsNoDataInLaterOutage(t *testing.T) {
+	for name, losesController := range map[string]bool{"ranges": false, "controller": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startHealthyCluster(t, 1, 12)
+			stopNodes := func() []*testNode {
+				stopped := c.listFollowers()[:3]
+				if !losesController {
+					stopped = c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })
+				}
+				for _, node := range stopped {
+					node.crash()
+				}
+				c.world.RunFor(20 * time.Second)
+				return stopped
+			}
+			stopped := stopNodes()
+			attempts, reply := c.recordAttempts(wire.Command{Action: wire.ActionRecover})
+			require.True(t, losesController || len(reply.Recovered) > 0)
+			require.Equal(t, reply, c.runCommand(attempts[len(attempts)-1]), "a caller that lost the reply must learn what was lost")
+			for _, node := range stopped {
+				node.start()
+			}
+			c.world.RunFor(10 * time.Second)
+			incarnation := c.waitUntilHealthy(20 * time.Second).Incarnation
+
+			stopNodes()
+			c.replayAttempts(attempts)
+			require.Equal(t, incarnation, c.newest.Incarnation)
+		})
+	}
+}
