@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -328,6 +330,45 @@ func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
 		require.Equal(t, 1, rolledBack.invalidationCount)
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})
+}
+
+// The leader and the removed replica are the only ones to learn that a removal has committed.
+func TestLeaderDiskIsLostAsReplicaRemovalCommits(t *testing.T) {
+	for _, removedHasLongerLog := range []bool{false, true} {
+		runSeeds(t, func(t *testing.T, seed uint64) {
+			c := startHealthyCluster(t, seed, 4)
+			leader, removed := c.getLeader(), c.listFollowers()[0]
+			replica := leader.controller.replica
+			removedID, removalIndex := removed.controller.replicaID, uint64(0)
+			c.world.HoldMessages(func(_, to string, message wire.Message) bool {
+				envelope, isEnvelope := message.(*wire.RaftEnvelope)
+				var decoded raftpb.Message
+				if !isEnvelope || envelope.From != replica.id || to == removed.address || proto.Unmarshal(envelope.Payload, &decoded) != nil {
+					return false
+				}
+				for _, appended := range decoded.GetEntries() {
+					var change raftpb.ConfChange
+					if appended.GetType() == raftpb.EntryConfChange && proto.Unmarshal(appended.GetData(), &change) == nil && change.GetNodeId() == removedID {
+						removalIndex = appended.GetIndex()
+					}
+				}
+				return removalIndex != 0 && (decoded.GetCommit() >= removalIndex || decoded.GetIndex() >= removalIndex && len(decoded.GetEntries()) > 0)
+			})
+			c.sendCommand(leader, wire.Command{Action: wire.ActionLeave, Address: removed.address})
+			require.True(t, c.world.RunUntil(5*time.Second, func() bool { return removalIndex != 0 }))
+			if removedHasLongerLog {
+				require.NoError(t, replica.proposeEntry(&entry{}))
+			}
+			require.True(t, c.world.RunUntil(time.Second, func() bool { return replica.appliedIndex >= removalIndex }))
+			// A status round makes the leader send every node a reply.
+			c.sendCommand(leader, statusCommand)
+			leader.process.PowerOff()
+			leader.wipeDisk()
+			c.world.RunFor(time.Second)
+			leader.start()
+			require.Len(t, c.waitUntilHealthy(30*time.Second).Nodes, 3)
+		})
+	}
 }
 
 func TestSecondProcessWithSameAddressEvictsNobody(t *testing.T) {

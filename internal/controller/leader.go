@@ -30,14 +30,29 @@ type leader struct {
 	// commands wait for the next decision.
 	commands []queuedCommand
 	// removalStartedAt is keyed by range epoch.
-	removalStartedAt     map[uint64]time.Duration
-	isChangingMembership bool
+	removalStartedAt map[uint64]time.Duration
+	membership       membershipPhase
 
 	isSavingPositions bool
 	positionsSavedAt  time.Duration
 	status            statusRounds
 	isStopped         bool
 }
+
+// membershipPhase is the progress of the last change to the Raft group.
+//
+// A replica uses a change only once it knows that the change has committed. Until a
+// majority knows that durably, an election may still need the vote of a removed replica.
+// Any entry proposed after the change was applied carries that knowledge.
+type membershipPhase int
+
+const (
+	// membershipApplied is also a new leader's phase, since it may have applied a change.
+	membershipApplied membershipPhase = iota
+	// membershipPending means that the change, or the entry after it, is proposed.
+	membershipPending
+	membershipSettled
+)
 
 type queuedCommand struct {
 	command wire.Command
@@ -134,7 +149,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 }
 
 func (l *leader) handleMembershipApplied() {
-	l.isChangingMembership = false
+	l.membership = membershipApplied
 	l.scheduleDecision()
 }
 
@@ -207,7 +222,7 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 	for index, queued := range commands {
 		if result.Status != wire.StatusOK {
 			replies[index] = result
-		} else if replies[index].Status == wire.StatusOK {
+		} else if replies[index].IsDone {
 			l.addProgress(&queued.command, &replies[index])
 			l.logRecovery(&queued.command, &replies[index])
 		}
@@ -222,7 +237,7 @@ func (l *leader) collectInputs() *placementInputs {
 	inputs := &placementInputs{
 		nodes: make(map[string]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
 		stalledEpochs: map[uint64]bool{}, maxCopiesPerNode: l.config.MaxCopiesPerNode,
-		isChangingMembership: l.isChangingMembership,
+		isChangingMembership: l.membership != membershipSettled,
 	}
 	isRecovering := false
 	for _, queued := range l.commands {
@@ -246,18 +261,32 @@ func (l *leader) collectInputs() *placementInputs {
 }
 
 func (l *leader) changeMembership() {
-	if l.isChangingMembership {
+	if l.membership == membershipApplied {
+		l.settleMembership()
+	}
+	if l.membership != membershipSettled {
 		return
 	}
 	switch step := decideMembership(l.getPlacement(), l.observeReplicas(), l.listSpares()); {
 	case step.nextLeader != 0:
 		l.replica.transferLeadership(step.nextLeader)
 	case step.replica.ID != 0:
-		if l.isChangingMembership = l.replica.proposeMembershipChange(step.replica, step.isRemoval) == nil; l.isChangingMembership {
+		if l.replica.proposeMembershipChange(step.replica, step.isRemoval) == nil {
+			l.membership = membershipPending
 			l.config.Logger.Info("changing the controller replicas", "address", l.getRecord(step.replica.Node).address,
 				"is_removal", step.isRemoval, "is_learner", step.replica.IsLearner)
 		}
 	}
+}
+
+func (l *leader) settleMembership() {
+	l.membership = membershipPending
+	l.propose(entry{}, func(result wire.CommandReply) {
+		if l.membership = membershipApplied; result.Status == wire.StatusOK {
+			l.membership = membershipSettled
+			l.scheduleDecision()
+		}
+	})
 }
 
 // maxReplicaBacklog is how many entries a replica may lack and still be promoted or lead.

@@ -264,8 +264,8 @@ func (l *leader) sendReply(open *session, needsReport bool) {
 	current := l.getRing()
 	reply := &wire.HeartbeatReply{
 		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
-		IsReplica: l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil, AppliedIndex: l.replica.appliedIndex,
-		RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
+		IsReplica:    l.membership != membershipSettled || l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil,
+		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 	}
 	reply.DiskID, reply.Position = l.getKnownDisk(open.heartbeat.Address)
 	if l.isAdmitted(open) {

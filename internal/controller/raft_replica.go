@@ -270,12 +270,14 @@ func (r *raftReplica) finishReady(ready *raft.Ready) {
 		return
 	}
 	r.peers.recordOwnWrite()
-	for _, message := range ready.Messages {
-		r.peers.sendMessage(message)
-	}
 	if err := r.applyReady(ready); err != nil {
 		r.controller.fail(err)
 		return
+	}
+	// Sending last drops the messages that would tell a removed replica of its removal. It
+	// could then no longer campaign, and yet refuse its vote to replicas with shorter logs.
+	for _, message := range ready.Messages {
+		r.peers.sendMessage(message)
 	}
 	r.node.Advance(*ready)
 	r.isPersisting = false
