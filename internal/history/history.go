@@ -136,7 +136,7 @@ type Copy struct {
 	Version   record.Version
 }
 
-// History is the record of one run. Reads are in the order of their End.
+// History is the record of one run. Writes are in the order of their calls, and Reads in that of their End.
 type History struct {
 	Writes           []*Write
 	Reads            []Read
@@ -169,7 +169,7 @@ func (h *History) Check() error {
 	}
 	for _, key := range h.splitByKey() {
 		if err := errors.Join(
-			key.checkOutcomes(), key.checkSurvival(), key.checkVersionOrder(), key.checkDeletions(),
+			key.checkOutcomes(), key.checkSurvival(), key.checkVersionOrder(), key.checkCallOrder(), key.checkDeletions(),
 			key.checkLag(), key.checkConvergence(), key.checkCatchUp(h.DiskLosses), key.checkOwnership(h.Listings),
 		); err != nil {
 			return fmt.Errorf("key %q: %w", key.name, err)

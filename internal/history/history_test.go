@@ -93,7 +93,13 @@ var checkCases = map[string]struct {
 	"view drops a live key":  {func(b *builder) { b.addRead("y", 2); b.addRead("", 0) }, ErrRegression},
 	"version has two values": {func(b *builder) { b.addRead("x", 2) }, ErrRegression},
 	"own write is missing":   {func(b *builder) { b.addRead("x", 1).Client = "a" }, ErrRegression},
-	"later write is older":   {func(b *builder) { b.addWrite(zoneA, Delete, "", 5); b.addWrite(zoneA, Put, "z", 4) }, ErrRegression},
+	"coalesced write follows a copy of its successor": {func(b *builder) {
+		coalesced, stored := b.addWrite(zoneA, Put, "z", 4), b.addWrite(zoneA, Put, "w", 5)
+		coalesced.IsCoalesced = true
+		b.addRead("w", 3)
+		coalesced.End, stored.End = b.advanceTime(), b.now
+	}, ErrRegression},
+	"later write is older": {func(b *builder) { b.addWrite(zoneA, Delete, "", 5); b.addWrite(zoneA, Put, "z", 4) }, ErrRegression},
 
 	"value follows its tombstone": {func(b *builder) { b.addWrite(zoneA, Delete, "", 3); b.addRead("y", 4) }, ErrRevivedKey},
 	"replicas end revived":        {func(b *builder) { b.addWrite(zoneA, Delete, "", 3); b.addCopies(3, "y", 2) }, ErrRevivedKey},

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -75,6 +76,37 @@ func (k *keyHistory) checkVersionOrder() error {
 		if own := k.findOwnWrite(read); !k.reflects(read.Content, read.Version, read.End, own) {
 			return fmt.Errorf("%w: %v misses its client's %v", ErrRegression, read, own)
 		}
+	}
+	return nil
+}
+
+// checkCallOrder checks P3 for the overlapping calls of one writer, coalesced ones included:
+// every version of a write, acknowledged or read, is below every version of a later call.
+func (k *keyHistory) checkCallOrder() error {
+	versionsByValue := map[string][]record.Version{}
+	for _, known := range k.facts {
+		if known.content.Found {
+			versionsByValue[known.content.Value] = append(versionsByValue[known.content.Value], known.version)
+		}
+	}
+	highestByWriter := map[record.Writer]fact{}
+	for _, write := range k.writes {
+		var versions []record.Version
+		if write.Kind == Put || write.Kind == Release {
+			versions = versionsByValue[write.Content.Value]
+		}
+		if write.Outcome == Saved {
+			versions = append(versions, write.Version)
+		}
+		// An acquisition's version is also one of the value that it returns.
+		if len(versions) == 0 || write.Kind.isAcquisition() {
+			continue
+		}
+		lowest, earlier := slices.MinFunc(versions, record.Version.Compare), highestByWriter[write.Writer]
+		if lowest.Compare(earlier.version) <= 0 {
+			return fmt.Errorf("%w: %v has version %v, and the earlier %v has version %v", ErrRegression, write, lowest, earlier.write, earlier.version)
+		}
+		highestByWriter[write.Writer] = fact{version: slices.MaxFunc(versions, record.Version.Compare), write: write}
 	}
 	return nil
 }
