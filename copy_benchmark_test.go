@@ -2,6 +2,7 @@ package ringkv_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -51,13 +52,27 @@ func measureDiskRates(b *testing.B) (writeRate, copyRate float64) {
 	return measureRate(nil, first), measureRate(first, second)
 }
 
+// putShuffledKeys writes keys in random order, so that the log's order is not the index's.
+func (f *viewFixture) putShuffledKeys(b *testing.B, keyCount int, value []byte) []string {
+	keys, flushCount := make([]string, keyCount), min(5000, 1+(16<<20)/len(value))
+	for index, number := range rand.Perm(keyCount) {
+		keys[index] = fmt.Sprintf("inventory/0/%010d", number)
+		if f.writer.PutAsync(keys[index], value); (index+1)%flushCount == 0 {
+			require.NoError(b, f.writer.Flush(b.Context()))
+		}
+	}
+	require.NoError(b, f.writer.Flush(b.Context()))
+	return keys
+}
+
 // BenchmarkRangeCopy times a fourth node's join, from its start until the cluster is
 // healthy, with no client load. All nodes share one disk. Run it with -benchtime=1x.
 func BenchmarkRangeCopy(b *testing.B) {
-	for _, size := range []struct{ valueBytes, keyCount int }{{100, 1000}, {1000, 500_000}, {32_000, 50_000}} {
+	for _, size := range []struct{ valueBytes, keyCount int }{{100, 1000}, {1000, 500_000}, {3000, 300_000}, {10_000, 120_000}, {32_000, 50_000}} {
 		b.Run(fmt.Sprintf("bytes=%d", size.valueBytes), func(b *testing.B) {
 			f := startViewFixture(b, ringkv.ViewConfig{})
-			keys := f.putKeys(b, "inventory/0/", size.keyCount, makeRandomValue(size.valueBytes))
+			keys := f.putShuffledKeys(b, size.keyCount, makeRandomValue(size.valueBytes))
+			time.Sleep(time.Second) // A copy is paced for this long after the last write.
 			writeRate, copyRate := measureDiskRates(b)
 			client := admin.NewClient(f.cluster.GetAddresses(), nil)
 			defer client.Close()

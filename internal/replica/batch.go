@@ -4,31 +4,38 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/resync"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A copy yields to client traffic by keeping one small fetch outstanding, and
-// waiting for the disk after it. With no traffic it keeps several large ones.
+// A copy yields to client writes by keeping one small fetch outstanding, and
+// waiting for the disk after it. With no writes it keeps several large ones.
 const (
 	pacedFetchBytes  = 256 << 10
+	pacedKeyCount    = 256
 	fullFetchBytes   = 1 << 20
+	fullKeyCount     = 1024
 	fullFetchCount   = 8
-	maxKeysPerFetch  = 1024
 	maxCopyDiskBytes = 16 << 20
 )
 
-// batch is the states of one reply, on their way into the store.
+// batch is the states of one pull reply, or a run of a resync's missing values, on their way into the store.
 type batch struct {
-	// states holds those not merged and not being fetched.
+	// states holds those not merged and not yet requested.
 	states []wire.KeyState
 	// isChecked says that every element of states needs a value.
 	isChecked bool
+	// fetches holds the values of each outstanding Fetch, and retries those that a reply omitted.
+	fetches [][]resync.MissingValue
+	retries []resync.MissingValue
 	// requestCount counts outstanding requests and waits for the disk.
 	requestCount int
 	// fetchTime is the earliest time for a fetch.
-	fetchTime  time.Duration
-	isResync   bool
-	onComplete func()
+	fetchTime time.Duration
+	// isResync says that the batch takes the resync's missing values, until a pull is due and earliestEnd has passed.
+	isResync    bool
+	earliestEnd time.Duration
+	onComplete  func()
 }
 
 // advanceBatch merges what it can, fetches missing values, and completes the batch.
@@ -41,15 +48,15 @@ func (r *Replica) advanceBatch(s *stream) {
 	isUrgent := len(state.waiters) > 0 || state.hasSuspectedVoter()
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+r.config.ActivePullInterval) &&
 		!r.store.IsFull() && !isOtherStreamFetching(s) {
-		fetchBytes, fetchCount := fullFetchBytes, fullFetchCount
-		if r.hasClientTraffic(s, now) && !state.isVoter {
-			fetchBytes, fetchCount = pacedFetchBytes, 1
+		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
+		if r.isPaced(s) {
+			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, 1
 		}
-		for len(current.states) > 0 && current.requestCount < fetchCount {
-			r.sendFetch(s, fetchBytes)
+		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
+			r.sendFetch(s, r.takeMissingValues(s, fetchBytes, keyCount, now))
 		}
 	}
-	if len(current.states) == 0 && current.requestCount == 0 {
+	if !s.hasUnrequestedValue(now) && current.requestCount == 0 {
 		s.batch = nil
 		current.onComplete()
 		for _, other := range state.streams {
@@ -58,8 +65,19 @@ func (r *Replica) advanceBatch(s *stream) {
 	}
 }
 
-func (r *Replica) hasClientTraffic(s *stream, now time.Duration) bool {
-	return s.lastChange != 0 && now-s.lastChange < r.config.RequestTimeout
+func (s *stream) hasUnrequestedValue(now time.Duration) bool {
+	current := s.batch
+	return len(current.states) > 0 || len(current.retries) > 0 ||
+		current.isResync && s.resync.HasMissingValue() && (now < current.earliestEnd || !s.needsPull())
+}
+
+func (r *Replica) hasClientWrites() bool {
+	return r.lastClientWrite != 0 && r.loop.Now()-r.lastClientWrite < r.config.RequestTimeout
+}
+
+// isPaced reports whether s is a copy, and either of its ends serves client writes.
+func (r *Replica) isPaced(s *stream) bool {
+	return !s.state.isVoter && (s.isSourceBusy || r.hasClientWrites())
 }
 
 // isOtherStreamFetching keeps two streams from fetching the same values at once.
@@ -69,32 +87,49 @@ func isOtherStreamFetching(s *stream) bool {
 	})
 }
 
-// sendFetch requests the next values of the batch, up to about fetchBytes.
-func (r *Replica) sendFetch(s *stream, fetchBytes int) {
-	current, request := s.batch, &wire.Fetch{}
-	var requested []wire.KeyState
-	for len(current.states) > 0 && fetchBytes > 0 && len(requested) < maxKeysPerFetch {
-		source := current.states[0]
-		current.states = current.states[1:]
-		if r.mergeState(s.state, &source) {
-			continue
+// takeMissingValues removes the next values from the batch: up to keyCount, and up to about fetchBytes.
+func (r *Replica) takeMissingValues(s *stream, fetchBytes, keyCount int, now time.Duration) []resync.MissingValue {
+	current := s.batch
+	var values []resync.MissingValue
+	for fetchBytes > 0 && len(values) < keyCount && s.hasUnrequestedValue(now) {
+		var value resync.MissingValue
+		switch {
+		case len(current.retries) > 0:
+			value, current.retries = current.retries[0], current.retries[1:]
+		case len(current.states) > 0:
+			source := &current.states[0]
+			if current.states = current.states[1:]; r.mergeState(s.state, source) {
+				continue
+			}
+			value = resync.NewMissingValue(source)
+		default:
+			value = s.resync.TakeMissingValue()
 		}
-		held, _ := r.store.Get(source.Key)
-		request.Keys = append(request.Keys, wire.HeldKey{Key: source.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version})
-		requested = append(requested, source)
-		fetchBytes -= int(source.Saved.ValueLength + source.Pending.ValueLength)
+		values = append(values, value)
+		fetchBytes -= value.ValueBytes
 	}
-	if len(requested) == 0 {
+	return values
+}
+
+func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
+	if len(values) == 0 {
 		return
 	}
+	current, request := s.batch, &wire.Fetch{Keys: make([]wire.HeldKey, len(values))}
+	for index, value := range values {
+		held, _ := r.store.Get(value.Key)
+		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
+	}
 	current.requestCount++
+	current.fetches = append(current.fetches, values)
 	r.sendRequest(s, request, func(reply *wire.PeerReply) {
-		r.handleFetchReply(s, current, requested, reply)
+		current.fetches = slices.DeleteFunc(current.fetches, func(other []resync.MissingValue) bool { return &other[0] == &values[0] })
+		r.handleFetchReply(s, current, values, reply)
 		resume := func() {
 			current.requestCount--
 			r.advanceStream(s)
 		}
-		if r.store.GetUnsyncedBytes() > maxCopyDiskBytes || !s.state.isVoter && r.hasClientTraffic(s, r.loop.Now()) {
+		if r.store.GetUnsyncedBytes() > maxCopyDiskBytes || r.isPaced(s) {
 			r.store.Sync(resume)
 		} else {
 			resume()
@@ -102,20 +137,20 @@ func (r *Replica) sendFetch(s *stream, fetchBytes int) {
 	})
 }
 
-func (r *Replica) handleFetchReply(s *stream, current *batch, requested []wire.KeyState, reply *wire.PeerReply) {
+func (r *Replica) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.PeerReply) {
 	mergedCount, valueBytes := 0, 0
-	for index, source := range requested {
+	for index, value := range requested {
 		if index < len(reply.States) && !r.store.IsFull() {
-			// The fetched state is newer than the batch's, and replaces it.
-			source = reply.States[index]
+			source := &reply.States[index]
 			valueBytes += len(source.SavedValue) + len(source.PendingValue)
-			if r.mergeState(s.state, &source) {
+			if r.mergeState(s.state, source) {
 				mergedCount++
 				continue
 			}
 		}
-		current.states = append(current.states, source)
+		current.retries = append(current.retries, value)
 	}
+	s.isSourceBusy = reply.HasClientWrites
 	if mergedCount > 0 {
 		s.lastAnswer = r.loop.Now()
 	} else {

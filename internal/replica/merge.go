@@ -25,6 +25,7 @@ func (r *Replica) appendPending(state *rangeState, pending record.Record) append
 
 // markAppendedSaved is markSaved for a record of the write path, which updates appended.
 func (r *Replica) markAppendedSaved(state *rangeState, appended *appendedRecord, slot ring.Slot, key string, version record.Version) {
+	r.lastClientWrite = r.lastTick
 	if !r.markSaved(state, slot, key, version) || appended.state != state {
 		return
 	}

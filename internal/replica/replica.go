@@ -157,7 +157,9 @@ type Replica struct {
 	// isTickFast says that timer runs at TickInterval, until activeUntil.
 	isTickFast                                     bool
 	activeUntil, lastTick, nextPull, nextSlowCheck time.Duration
-	lastHead                                       record.Position
+	// lastClientWrite is the time of the tick before the last write that this node saved, or zero.
+	lastClientWrite time.Duration
+	lastHead        record.Position
 }
 
 // New returns a replica with no ring.

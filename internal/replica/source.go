@@ -13,7 +13,7 @@ const maxFetchReplyBytes = 2 << 20
 // the current state of a key, never the content of an old log entry.
 func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMessage) {
 	connection := neighbor.link.connection
-	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID}
+	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID, HasClientWrites: r.hasClientWrites()}
 	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
 	if !r.canVote(state) || !state.isFenced {
 		reply.IsRefused = true
@@ -79,9 +79,9 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 }
 
 // answerFetch omits a value that it cannot read; the store has then reported it for repair.
+// The values of reply are valid only until done returns.
 func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done func()) {
-	var records []record.Record
-	var destinations []*[]byte
+	records, destinations := make([]record.Record, 0, len(fetch.Keys)), make([]*[]byte, 0, len(fetch.Keys))
 	replyBytes := 0
 	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
 	for _, requested := range fetch.Keys {
@@ -102,7 +102,7 @@ func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done fun
 		addValue(state.Pending, &state.PendingValue)
 		replyBytes += len(requested.Key)
 	}
-	r.store.ReadValues(records, func(errs []error) {
+	r.store.BorrowValues(records, func(errs []error) {
 		for index, destination := range destinations {
 			if errs == nil || errs[index] == nil {
 				*destination = records[index].Value

@@ -36,8 +36,10 @@ type stream struct {
 	batch *batch
 	// drained is the start of the last pull that reached the end of the log.
 	drained timestamp
-	// lastChange is the time of the last pull that returned a state.
-	lastChange time.Duration
+	// unfetched holds the values taken from resync whose fetches a lost connection ended.
+	unfetched []resync.MissingValue
+	// isSourceBusy is HasClientWrites of the last reply.
+	isSourceBusy bool
 	// lastAnswer is the time of the last reply that was not a refusal.
 	lastAnswer time.Duration
 
@@ -59,6 +61,9 @@ func (r *Replica) createStream(state *rangeState, source ring.NodeID, cursor rec
 func (s *stream) isCurrent() bool { return !s.state.isClosed && slices.Contains(s.state.streams, s) }
 
 func (s *stream) resetConnectionState() {
+	if s.batch != nil && s.batch.isResync {
+		s.unfetched = slices.Concat(s.unfetched, s.batch.retries, slices.Concat(s.batch.fetches...))
+	}
 	s.batch, s.isPullDue, s.isPulledByPeer = nil, true, false
 	s.unsentProposals.Clear()
 }
@@ -77,19 +82,26 @@ func (r *Replica) restartPulls() {
 	}
 }
 
+// needsPull reports whether a pull is due, or a barrier waits for one.
+func (s *stream) needsPull() bool {
+	waiters := s.state.waiters
+	return s.isPullDue || s.isComplete && len(waiters) > 0 && waiters[len(waiters)-1].sequence > s.drained.sequence
+}
+
 // advanceStream starts whatever s can do now.
 func (r *Replica) advanceStream(s *stream) {
 	state := s.state
 	if !s.isCurrent() || !r.isUsable(s.peer) || state.isVoter && !r.canVote(state) {
 		return
 	}
-	isAwaited := len(state.waiters) > 0 && state.waiters[len(state.waiters)-1].sequence > s.drained.sequence
 	switch {
 	case s.batch != nil:
 		r.advanceBatch(s)
 	case s.isRefused && !s.isPullDue:
-	case s.isPullDue || isAwaited && s.isComplete:
+	case s.needsPull():
 		r.sendPull(s)
+	case s.resync != nil && (s.resync.HasMissingValue() || len(s.unfetched) > 0):
+		r.startResyncFetches(s)
 	case s.resync != nil:
 		r.sendComparison(s)
 	}
@@ -104,7 +116,7 @@ func (r *Replica) startBatch(s *stream, request wire.PeerRequestMessage, handle 
 		if s.isRefused = reply.IsRefused; s.isRefused {
 			s.batch = nil
 		} else {
-			s.lastAnswer = r.loop.Now()
+			s.lastAnswer, s.isSourceBusy = r.loop.Now(), reply.HasClientWrites
 			handle(reply, started)
 		}
 		r.advanceStream(s)
@@ -122,12 +134,9 @@ func (r *Replica) sendPull(s *stream) {
 			current.onComplete = func() { r.startResync(s, reply.Cursor) }
 			return
 		}
-		if current.states = reply.States; len(reply.States) > 0 {
-			s.lastChange = r.loop.Now()
-			if s.state.isVoter && reply.IsDrained {
-				// A missing value is probably on its way from its origin.
-				current.fetchTime = s.lastChange + r.config.ActivePullInterval/2
-			}
+		if current.states = reply.States; len(reply.States) > 0 && s.state.isVoter && reply.IsDrained {
+			// A missing value is probably on its way from its origin.
+			current.fetchTime = r.loop.Now() + r.config.ActivePullInterval/2
 		}
 		current.onComplete = func() {
 			s.cursor = reply.Cursor
@@ -149,24 +158,39 @@ func (r *Replica) startResync(s *stream, cursor record.Position) {
 	}
 	r.stats.Resyncs++
 	s.cursor, s.heldCursor, s.isComplete, s.isPullDue = cursor, record.Position{}, false, false
-	s.resync = resync.NewFollower(r.store, s.state.Span, !s.state.isVoter, r.config.BatchKeyCount)
+	s.resync, s.unfetched = resync.NewFollower(r.store, s.state.Span, !s.state.isVoter, r.config.BatchKeyCount), nil
 	if !s.state.isVoter {
 		s.state.isCaughtUp, s.state.translatedCursors, s.drained = false, nil, timestamp{}
 	}
 }
 
 func (r *Replica) sendComparison(s *stream) {
-	request := s.resync.BuildRequest()
+	keyCount := r.config.BatchKeyCount
+	if s.isSourceBusy || r.hasClientWrites() {
+		keyCount = min(keyCount, pacedKeyCount/2)
+	}
+	request := s.resync.BuildRequest(keyCount)
 	r.startBatch(s, request, func(reply *wire.PeerReply, current *batch) {
-		// The follower advances only when the batch is stored, since a lost connection discards it.
-		next := *s.resync
-		current.states, current.isResync = next.HandleReply(request, reply), true
-		current.onComplete = func() {
-			if s.resync = &next; next.IsDone() {
-				s.resync, s.isComplete, s.isPullDue = nil, true, true
-			}
-		}
+		s.resync.HandleReply(request, reply, func(source *wire.KeyState) bool { return r.mergeState(s.state, source) })
+		s.endResyncIfDone()
+		current.onComplete = func() {}
 	})
+}
+
+// startResyncFetches starts a batch that fetches the resync's missing values until a pull is due.
+// A learner's pulls serve no barrier, so it lets them wait, which keeps its fetches in flight.
+func (r *Replica) startResyncFetches(s *stream) {
+	s.batch = &batch{isResync: true, isChecked: true, retries: s.unfetched, onComplete: s.endResyncIfDone}
+	if s.unfetched = nil; !s.state.isVoter {
+		s.batch.earliestEnd = r.loop.Now() + r.config.IdlePullInterval
+	}
+	r.advanceBatch(s)
+}
+
+func (s *stream) endResyncIfDone() {
+	if s.resync.IsDone() {
+		s.resync, s.isComplete, s.isPullDue = nil, true, true
+	}
 }
 
 // handleDrain starts a barrier, and reports the range as caught up once every stream is drained.

@@ -3,6 +3,9 @@
 // The follower compares slot digests with the source, then bucket digests of
 // pages of the differing slots, and receives the states of the keys in differing
 // buckets. Each step is one bounded request, and the source keeps no state.
+//
+// The values that the follower lacks are queued, and then fetched in the order of
+// the source's files, so that the source reads sequentially.
 package resync
 
 import (
@@ -20,10 +23,13 @@ const (
 	// slotsPerPageKey times the page size limits the digests of one request.
 	slotsPerPageKey = 4
 	keysPerBucket   = 2
+	// queuedPageCount times the page size is the number of missing values at which
+	// the comparison pauses until they are fetched.
+	queuedPageCount = 8192
 )
 
-// Follower walks the slots of one range. Send the result of BuildRequest, and
-// apply the result of HandleReply before building the next request.
+// Follower walks the slots of one range. While HasMissingValue, fetch the results of
+// TakeMissingValue. Otherwise send the result of BuildRequest, and call HandleReply.
 type Follower struct {
 	store *storage.Store
 	span  ring.Span
@@ -36,6 +42,7 @@ type Follower struct {
 	// differingSlots remain to be compared by page, the first from startKey on.
 	differingSlots []ring.Slot
 	startKey       string
+	queue          fetchQueue
 }
 
 // NewFollower starts a comparison of span.
@@ -43,16 +50,28 @@ func NewFollower(store *storage.Store, span ring.Span, isOneWay bool, pageKeyCou
 	return &Follower{store: store, span: span, isOneWay: isOneWay, pageKeyCount: pageKeyCount, nextSlot: int(span.First)}
 }
 
-// IsDone reports whether every slot has been compared.
-func (f *Follower) IsDone() bool { return len(f.differingSlots) == 0 && f.nextSlot > int(f.span.Last) }
+// IsDone reports whether every slot has been compared and every missing value taken.
+func (f *Follower) IsDone() bool { return f.isCompared() && !f.HasMissingValue() }
 
-// BuildRequest returns the next request. It may be built again if its reply is lost.
-func (f *Follower) BuildRequest() wire.PeerRequestMessage {
+func (f *Follower) isCompared() bool {
+	return len(f.differingSlots) == 0 && f.nextSlot > int(f.span.Last)
+}
+
+// HasMissingValue reports whether TakeMissingValue, and not BuildRequest, is the next step.
+func (f *Follower) HasMissingValue() bool { return f.queue.isClosed }
+
+// TakeMissingValue removes and returns the next value to fetch.
+func (f *Follower) TakeMissingValue() MissingValue { return f.queue.takeValue() }
+
+// BuildRequest returns the next request, which covers about keyCount keys, at most
+// the page size. It may be built again if its reply is lost.
+func (f *Follower) BuildRequest(keyCount int) wire.PeerRequestMessage {
 	if len(f.differingSlots) == 0 {
 		return f.buildSlotRequest()
 	}
-	request := &wire.ComparePages{}
-	startKey, budget := f.startKey, f.pageKeyCount
+	// With twice the keys, the source rarely shortens a page that the follower holds too.
+	request := &wire.ComparePages{MaxKeyCount: 2 * keyCount}
+	startKey, budget := f.startKey, keyCount
 	for _, slot := range f.differingSlots {
 		page := wire.Page{Slot: slot, StartKey: startKey}
 		keys := scanPage(f.store, &page, budget)
@@ -81,9 +100,27 @@ func (f *Follower) buildSlotRequest() *wire.CompareSlots {
 	return request
 }
 
-// HandleReply advances past request, and returns the states to apply. In a
-// one-way resync these include an absent state for each key that the source lacks.
-func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply) []wire.KeyState {
+// HandleReply advances past request. It passes each differing state to merge, and
+// queues those for which merge returns false. In a one-way resync the states include
+// an absent one for each key that the source lacks.
+func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply, merge func(*wire.KeyState) bool) {
+	states := f.advancePages(request, reply)
+	for index := range states {
+		if state := &states[index]; !merge(state) {
+			missing := NewMissingValue(state)
+			if index < len(reply.Locations) {
+				missing.Location = reply.Locations[index]
+			}
+			f.queue.addValue(missing)
+		}
+	}
+	if f.isCompared() || f.queue.count >= queuedPageCount*f.pageKeyCount {
+		f.queue.close()
+	}
+}
+
+// advancePages moves past the slots or pages that reply covers, and returns the differing states.
+func (f *Follower) advancePages(request wire.PeerRequestMessage, reply *wire.PeerReply) []wire.KeyState {
 	if slots, isSlots := request.(*wire.CompareSlots); isSlots {
 		if f.isOneWay {
 			for _, floor := range reply.Floors {
@@ -94,10 +131,7 @@ func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.Peer
 		return nil
 	}
 	states := reply.States
-	listedKeys := make(map[string]bool, len(states))
-	for index := range states {
-		listedKeys[states[index].Key] = true
-	}
+	var listedKeys map[string]bool
 	requestedPages := request.(*wire.ComparePages).Pages
 	for index, page := range reply.Pages[:min(len(reply.Pages), len(requestedPages))] {
 		if f.startKey = page.EndKey; page.EndKey == "" {
@@ -108,6 +142,12 @@ func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.Peer
 		}
 		// Only this resync changes the range, so the page still fits the budget.
 		for _, local := range scanPage(f.store, &page, f.pageKeyCount) {
+			if listedKeys == nil {
+				listedKeys = make(map[string]bool, len(states))
+				for index := range states {
+					listedKeys[states[index].Key] = true
+				}
+			}
 			bucket := hashToBucket(local.key, len(requestedPages[index].Buckets))
 			if _, differs := slices.BinarySearch(page.Buckets, bucket); differs && !listedKeys[local.key] {
 				states = append(states, wire.KeyState{Key: local.key, IsAbsent: true})
@@ -142,10 +182,9 @@ func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.P
 	}
 }
 
-// AnswerPages fills reply with the source's side of request. It scans up to twice
-// pageKeyCount keys, so that it rarely shortens a page that the follower holds too.
+// AnswerPages fills reply with the source's side of request. It scans at most twice pageKeyCount keys.
 func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.PeerReply, pageKeyCount int) {
-	budget := 2 * pageKeyCount
+	budget := max(1, min(request.MaxKeyCount, 2*pageKeyCount))
 	for _, requested := range request.Pages {
 		page := wire.Page{Slot: requested.Slot, StartKey: requested.StartKey, EndKey: requested.EndKey}
 		keys := scanPage(store, &page, budget)
@@ -158,6 +197,7 @@ func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.P
 		for _, source := range keys {
 			if _, differs := slices.BinarySearch(page.Buckets, hashToBucket(source.key, len(digests))); differs {
 				reply.States = append(reply.States, wire.NewKeyState(source.key, source.state, true))
+				reply.Locations = append(reply.Locations, source.location)
 			}
 		}
 		reply.Pages = append(reply.Pages, page)
@@ -168,14 +208,15 @@ func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.P
 }
 
 type scannedKey struct {
-	key   string
-	state record.State
+	key      string
+	state    record.State
+	location uint64
 }
 
 // scanPage returns the keys of page, and shortens page if it has more than limit.
 func scanPage(store *storage.Store, page *wire.Page, limit int) []scannedKey {
-	var keys []scannedKey
-	store.ScanSlot(page.Slot, page.StartKey, func(key string, state record.State) bool {
+	keys := make([]scannedKey, 0, min(limit, store.GetSlotSummary(page.Slot).KeyCount))
+	store.ScanSlotLocations(page.Slot, page.StartKey, func(key string, state record.State, location uint64) bool {
 		if page.EndKey != "" && key >= page.EndKey {
 			return false
 		}
@@ -183,7 +224,7 @@ func scanPage(store *storage.Store, page *wire.Page, limit int) []scannedKey {
 			page.EndKey = key
 			return false
 		}
-		keys = append(keys, scannedKey{key, state})
+		keys = append(keys, scannedKey{key, state, location})
 		return true
 	})
 	return keys

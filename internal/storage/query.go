@@ -56,6 +56,12 @@ func (s *Store) ScanKeys(startKey string, visit func(key string, slot ring.Slot,
 
 // ScanSlot is [Store.ScanKeys] for the keys of one slot.
 func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string, state record.State) bool) {
+	s.ScanSlotLocations(slot, startKey, func(key string, state record.State, _ uint64) bool { return visit(key, state) })
+}
+
+// ScanSlotLocations is [Store.ScanSlot] with the location of each key's newest value.
+// Reading values in the order of their locations reads the files sequentially.
+func (s *Store) ScanSlotLocations(slot ring.Slot, startKey string, visit func(key string, state record.State, location uint64) bool) {
 	contents := s.index.slots.findSlot(slot)
 	if contents == nil {
 		return
@@ -63,7 +69,7 @@ func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string,
 	var state keyState
 	contents.keys.scanCells(&s.index.cells, startKey, func(id cellID) bool {
 		s.index.loadState(id, &state)
-		return visit(s.index.getKey(id), state.State)
+		return visit(s.index.getKey(id), state.State, uint64(state.getLocation(len(state.Pending))))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -26,8 +27,9 @@ type valueRead struct {
 	// recordIndex is the caller's index for this read.
 	recordIndex int
 	segment     *segment
-	value       []byte
-	err         error
+	// value is the result. If it is not nil before the read, it receives the bytes.
+	value []byte
+	err   error
 }
 
 func (r *valueRead) getEndOffset() int64 { return r.location.getOffset() + int64(r.header.ValueLength) }
@@ -36,6 +38,8 @@ func (r *valueRead) getEndOffset() int64 { return r.location.getOffset() + int64
 type readQueue struct {
 	waiting      []readJob
 	runningCount int
+	// buffers holds the memory of borrowed values.
+	buffers sync.Pool
 }
 
 type readJob struct {
@@ -76,6 +80,16 @@ func (s *Store) lookUpValue(key string, version record.Version, read *valueRead)
 // with one error, possibly nil, for each record. The caller must leave records
 // unchanged until then.
 func (s *Store) ReadValues(records []record.Record, done func(errors []error)) {
+	s.readValues(records, false, done)
+}
+
+// BorrowValues is [Store.ReadValues] for a bulk transfer. It leaves the cache
+// unchanged, and the values are valid only until done returns.
+func (s *Store) BorrowValues(records []record.Record, done func(errors []error)) {
+	s.readValues(records, true, done)
+}
+
+func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(errors []error)) {
 	var failures []error
 	setError := func(index int, err error) {
 		if failures == nil {
@@ -89,23 +103,52 @@ func (s *Store) ReadValues(records []record.Record, done func(errors []error)) {
 		if !s.lookUpValue(records[index].Key, records[index].Version, &read) {
 			setError(index, ErrNotHeld)
 		} else if records[index].Value = read.value; read.value == nil && read.location != 0 {
+			if reads == nil {
+				reads = make([]valueRead, 0, len(records)-index)
+			}
 			reads = append(reads, read)
 		}
+	}
+	var buffer *[]byte
+	if isBorrowed && len(reads) > 0 {
+		buffer = s.reader.assignBuffer(reads)
 	}
 	s.counters.CacheMissCount += int64(len(reads))
 	s.readFromDisk(reads, maxReadsPerCall, func() {
 		for index := range reads {
 			read := &reads[index]
 			if records[read.recordIndex].Value = read.value; read.err != nil {
+				records[read.recordIndex].Value = nil
 				setError(read.recordIndex, read.err)
-			} else if s.isStillHeld(read) {
+			} else if !isBorrowed && s.isStillHeld(read) {
 				s.cache.insertValue(read.location, read.header.Checksum, read.value, 0)
 			}
 		}
 		s.cache.evictValues(s.log.durableSequence)
 		s.reportCorruptValues(reads)
-		done(failures)
+		if done(failures); buffer != nil {
+			s.reader.buffers.Put(buffer)
+		}
 	})
+}
+
+// assignBuffer gives each of reads a part of one pooled buffer for its value, and returns that buffer.
+func (q *readQueue) assignBuffer(reads []valueRead) *[]byte {
+	buffer, isPooled := q.buffers.Get().(*[]byte)
+	if !isPooled {
+		buffer = new([]byte)
+	}
+	totalBytes := 0
+	for index := range reads {
+		totalBytes += int(reads[index].header.ValueLength)
+	}
+	*buffer = slices.Grow((*buffer)[:0], totalBytes)
+	remaining := (*buffer)[:totalBytes]
+	for index := range reads {
+		length := reads[index].header.ValueLength
+		reads[index].value, remaining = remaining[:0:length], remaining[length:]
+	}
+	return buffer
 }
 
 func (s *Store) isStillHeld(read *valueRead) bool {
@@ -199,7 +242,7 @@ func (d *directory) readAdjacentValues(reads []valueRead) int {
 		for index := range reads {
 			read := &reads[index]
 			if value := buffer[read.location.getOffset()-start : read.getEndOffset()-start]; isValueIntact(&read.header, value) {
-				read.value = slices.Clone(value)
+				read.value = append(read.value, value...)
 			} else {
 				read.err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",
 					ErrCorrupt, len(value), read.location.getOffset(), source.id.getName())

@@ -246,6 +246,8 @@ func transcodePage(c *Codec, page *Page) {
 type ComparePages struct {
 	PeerRequest
 	Pages []Page
+	// MaxKeyCount limits the keys that the source scans.
+	MaxKeyCount int
 }
 
 // Kind implements Message.
@@ -255,6 +257,7 @@ func (*ComparePages) Kind() Kind { return 47 }
 func (m *ComparePages) Transcode(c *Codec) {
 	m.transcode(c)
 	List(c, &m.Pages, transcodePage)
+	Integer(c, &m.MaxKeyCount)
 }
 
 // KeyState is a replica's state for one key, with only its newest pending record.
@@ -288,7 +291,9 @@ type PeerReply struct {
 	RequestID uint64
 	// IsRefused says that the source does not serve the range epoch now.
 	IsRefused bool
-	States    []KeyState
+	// HasClientWrites says that the source has recently saved a write, in any range.
+	HasClientWrites bool
+	States          []KeyState
 
 	// IsCursorLost says that Pull.After is zero, truncated or unknown. The puller
 	// must resync, and follow the log from Cursor.
@@ -302,8 +307,10 @@ type PeerReply struct {
 	// DifferingSlots and Floors answer CompareSlots. Floors omits zero floors.
 	DifferingSlots []ring.Slot
 	Floors         []SlotValue
-	// Pages answers ComparePages.
-	Pages []Page
+	// Pages and Locations answer ComparePages. Locations has, for each of States,
+	// the position of its value in the source's files, as a hint for the order of fetches.
+	Pages     []Page
+	Locations []uint64
 }
 
 // Kind implements Message.
@@ -312,7 +319,7 @@ func (*PeerReply) Kind() Kind { return 48 }
 // Transcode implements Message.
 func (m *PeerReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	c.Flags(&m.IsRefused, &m.IsCursorLost, &m.IsDrained)
+	c.Flags(&m.IsRefused, &m.IsCursorLost, &m.IsDrained, &m.HasClientWrites)
 	List(c, &m.States, func(c *Codec, state *KeyState) {
 		c.Key(&state.Key)
 		c.Flags(&state.IsAbsent)
@@ -330,4 +337,5 @@ func (m *PeerReply) Transcode(c *Codec) {
 	List(c, &m.DifferingSlots, Integer)
 	List(c, &m.Floors, transcodeSlotValue)
 	List(c, &m.Pages, transcodePage)
+	List(c, &m.Locations, Integer)
 }
