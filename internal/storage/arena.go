@@ -23,9 +23,10 @@ const (
 	cellLength     = 36 // value length in the low 24 bits, flags above
 	cellOwner      = 40
 	cellLastEntry  = 44 // low 32 bits
-	cellSlot       = 48
-	cellKeyLength  = 50
-	cellKey        = 52
+	cellLink       = 48 // the position in index.unsettled with cellUnsettled, and otherwise the saved value's cacheIndex
+	cellSlot       = 52
+	cellKeyLength  = 54
+	cellKey        = 56
 )
 
 // The flags in the cellLength field.
@@ -64,8 +65,7 @@ func getCellBytes(keyLength int) int { return (cellKey + keyLength + wordBytes -
 type arena struct {
 	chunks [][]byte
 	// freeCells maps a cell size to the head of its free list.
-	freeCells   map[int]cellID
-	prefetchSum uint64
+	freeCells map[int]cellID
 }
 
 // getCell returns the cell with id. The result is valid until the next allocation.

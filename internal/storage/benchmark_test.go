@@ -217,6 +217,43 @@ func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config)
 	b.ReportMetric(float64(b.N)/float64(stats.CommitCount), "writes/commit")
 }
 
+// BenchmarkVoterWrites reports the loop's time for the calls that a voter makes for
+// one write, in batches of 32 over 200,000 keys.
+func BenchmarkVoterWrites(b *testing.B) {
+	const keyCount, batchCount = 200_000, 32
+	node, source := startRealStore(b, Config{Directory: b.TempDir()}), newRecordSource(300)
+	node.loadKeys(source, keyCount, formatKey)
+	store, batch, loopTime := node.store, make([]record.Record, batchCount), time.Duration(0)
+	runForBatch := func(step func(*record.Record)) {
+		node.loop.Call(func() {
+			start := time.Now()
+			store.PrefetchKeys(len(batch), func(index int) string { return batch[index].Key })
+			for index := range batch {
+				step(&batch[index])
+			}
+			loopTime += time.Since(start)
+		})
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for range b.N/batchCount + 1 {
+		for index := range batch {
+			batch[index] = source.makeRecord(formatKey(rand.IntN(keyCount)))
+		}
+		runForBatch(func(pending *record.Record) {
+			store.Get(pending.Key)
+			store.AppendPending(*pending)
+		})
+		node.waitUntilDurable()
+		runForBatch(func(pending *record.Record) {
+			store.MarkSaved(pending.Key, pending.Version)
+			store.Get(pending.Key)
+			store.PeekValue(pending.Key, pending.Version)
+		})
+	}
+	b.ReportMetric(float64(loopTime.Nanoseconds())/float64(b.N), "loop-ns/op")
+}
+
 // BenchmarkLargeIndex measures a store of 10 million 20-byte keys of one arc, created in random order.
 func BenchmarkLargeIndex(b *testing.B) {
 	keyCount := *largeKeyCount

@@ -234,7 +234,7 @@ func (s *Store) relocateValues(reads []valueRead, target location) {
 		s.index.findKey(read.key, &handle)
 		if recordIndex := handle.state.findLocation(read.location); recordIndex >= 0 {
 			change := operation{kind: operationState, state: handle.state}
-			change.state.setLocation(recordIndex, target)
+			change.state.setValue(recordIndex, valueReference{location: target})
 			s.changeKey(&handle, &change, 0, nil)
 		}
 		target += location(len(read.value))

@@ -29,7 +29,7 @@ func (h *harness) editBlock(name string, offset int64, edit func(fromOffset []by
 func (h *harness) corruptValue(key string) {
 	var handle keyHandle
 	h.store.index.findKey(key, &handle)
-	target := handle.state.savedLocation
+	target := handle.state.savedValue.location
 	h.editBlock(target.getSegmentID().getName(), target.getOffset(), func(data []byte) { data[0] ^= 1 })
 }
 
@@ -178,7 +178,7 @@ func TestOpenRefusesUnknownFormat(t *testing.T) {
 
 func getSampleOperations() (encoded []byte) {
 	header := record.Header{Version: record.Version{Generation: 2, Counter: 3}, Owner: record.Writer{Name: "zone", Epoch: 4}, ValueLength: 9}
-	state := keyState{record.State{Promise: 5, Saved: header, Pending: []record.Header{header}}, 2<<32 | 200, []location{3 << 32}}
+	state := keyState{record.State{Promise: 5, Saved: header, Pending: []record.Header{header}}, valueReference{location: 2<<32 | 200}, []valueReference{{location: 3 << 32}}}
 	for kind := operationEntry; kind <= operationDamage; kind++ {
 		encoded = (&operation{kind: kind, name: "key", number: 1, state: state, value: []byte("value")}).appendTo(encoded)
 	}

@@ -8,7 +8,7 @@ const (
 // hashTable finds the cell of a key, usually with one cache miss beside that of
 // the cell. Each shard grows by itself, so a resize moves 1/256 of the keys.
 type hashTable struct {
-	shards [1 << shardBits]*hashShard
+	shards [1 << shardBits]hashShard
 	// initialBuckets is the size of a new shard.
 	initialBuckets int
 }
@@ -44,23 +44,28 @@ func (h *hashShard) putBucket(added bucket) {
 
 // getShard uses the bits above a bucket's 32. The top bits of hash are the key's slot,
 // and a node holds only one arc of the slots.
-func (t *hashTable) getShard(hash uint64) **hashShard { return &t.shards[hash>>32%(1<<shardBits)] }
+func (t *hashTable) getShard(hash uint64) *hashShard { return &t.shards[hash>>32%(1<<shardBits)] }
 
 // reserveKeys sizes the shards that do not exist yet for keyCount keys in all.
 func (t *hashTable) reserveKeys(keyCount int) { t.initialBuckets = keyCount >> shardBits * 3 / 2 }
 
-// getHomeBucket returns the first bucket that a search for hash reads.
-func (t *hashTable) getHomeBucket(hash uint64) bucket {
-	if shard := *t.getShard(hash); shard != nil {
-		return shard.buckets[shard.getHome(uint32(hash))]
+// findCandidate returns the first cell that may have the key of hash, or zero. It does not read that cell.
+func (t *hashTable) findCandidate(hash uint64) cellID {
+	shard := t.getShard(hash)
+	if shard.usedCount == 0 {
+		return 0
 	}
-	return bucket{}
+	for position := shard.getHome(uint32(hash)); ; position = shard.getNext(position) {
+		if current := shard.buckets[position]; current.id == 0 || current.hash == uint32(hash) {
+			return current.id
+		}
+	}
 }
 
 // findCell returns the cell of key, or zero.
 func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
-	shard := *t.getShard(hash)
-	if shard == nil {
+	shard := t.getShard(hash)
+	if shard.usedCount == 0 {
 		return 0
 	}
 	for position := shard.getHome(uint32(hash)); ; position = shard.getNext(position) {
@@ -72,10 +77,10 @@ func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
 }
 
 func (t *hashTable) insertCell(id cellID, hash uint64) {
-	if *t.getShard(hash) == nil {
-		*t.getShard(hash) = &hashShard{buckets: make([]bucket, max(minShardBuckets, t.initialBuckets))}
+	shard := t.getShard(hash)
+	if shard.buckets == nil {
+		shard.buckets = make([]bucket, max(minShardBuckets, t.initialBuckets))
 	}
-	shard := *t.getShard(hash)
 	if shard.usedCount++; shard.usedCount*5 > len(shard.buckets)*4 {
 		oldBuckets := shard.buckets
 		shard.buckets = make([]bucket, len(oldBuckets)*3/2)
@@ -90,7 +95,7 @@ func (t *hashTable) insertCell(id cellID, hash uint64) {
 
 // removeCell removes id, which must be present, and shifts later buckets into the gap.
 func (t *hashTable) removeCell(id cellID, hash uint64) {
-	shard := *t.getShard(hash)
+	shard := t.getShard(hash)
 	gap := shard.getHome(uint32(hash))
 	for shard.buckets[gap].id != id {
 		gap = shard.getNext(gap)

@@ -15,7 +15,7 @@ func TestKeysOfOneArcFillAllShardsEvenly(t *testing.T) {
 		table.insertCell(cellID(index+1), xxh3.HashString(formatArcKey(index)))
 	}
 	for index, shard := range table.shards {
-		require.NotNil(t, shard, "shard %d", index)
+		require.Positive(t, shard.usedCount, "shard %d", index)
 		require.Less(t, shard.usedCount, 2*keysPerShard, "shard %d", index)
 	}
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -21,17 +22,28 @@ type logEpoch struct {
 }
 
 type retainedEntry struct {
-	key  string
-	size uint32
-	slot ring.Slot
+	keyOffset, size uint32
+	keyLength       uint16
+	slot            ring.Slot
+}
+
+// entryPage holds consecutive entries. It has no pointer for each key, which the
+// garbage collector would have to follow. The bytes of keys never change.
+type entryPage struct {
+	entries []retainedEntry
+	keys    []byte
+}
+
+func (p *entryPage) getKey(entry *retainedEntry) string {
+	return unsafe.String(unsafe.SliceData(p.keys[entry.keyOffset:]), entry.keyLength)
 }
 
 // history holds the log epochs, and the keys of the entries from truncated+1 to head.
 type history struct {
 	epochs          []logEpoch
 	head, truncated uint64
-	// pages[0][0] is the entry after pageBase.
-	pages         [][]retainedEntry
+	// pages starts with the entry after pageBase.
+	pages         []entryPage
 	pageBase      uint64
 	retainedBytes int64
 	maxBytes      int64
@@ -49,9 +61,10 @@ func (h *history) resetEntries(head uint64) {
 	h.head, h.truncated, h.pageBase, h.pages, h.retainedBytes = head, head, head, nil, 0
 }
 
-func (h *history) getEntry(number uint64) *retainedEntry {
+func (h *history) getEntry(number uint64) (*entryPage, *retainedEntry) {
 	position := number - h.pageBase - 1
-	return &h.pages[position/entriesPerPage][position%entriesPerPage]
+	page := &h.pages[position/entriesPerPage]
+	return page, &page.entries[position%entriesPerPage]
 }
 
 // appendEntry adds an operationEntry. A gap in the numbers, which only recovery
@@ -60,11 +73,17 @@ func (h *history) appendEntry(change *operation, slot ring.Slot) {
 	if change.number != h.head+1 {
 		h.resetEntries(change.number - 1)
 	}
-	if len(h.pages) == 0 || len(h.pages[len(h.pages)-1]) == entriesPerPage {
-		h.pages = append(h.pages, make([]retainedEntry, 0, min(len(h.pages), 1)*entriesPerPage))
+	if last := len(h.pages) - 1; last < 0 {
+		h.pages = append(h.pages, entryPage{})
+	} else if full := h.pages[last]; len(full.entries) == entriesPerPage {
+		h.pages = append(h.pages, entryPage{make([]retainedEntry, 0, entriesPerPage), make([]byte, 0, len(full.keys)*17/16)})
 	}
-	entry := retainedEntry{key: change.name, size: uint32(entryOverheadBytes+len(change.name)) + uint32(change.extra), slot: slot}
-	h.pages[len(h.pages)-1] = append(h.pages[len(h.pages)-1], entry)
+	page := &h.pages[len(h.pages)-1]
+	entry := retainedEntry{
+		keyOffset: uint32(len(page.keys)), keyLength: uint16(len(change.name)), slot: slot,
+		size: uint32(entryOverheadBytes+len(change.name)) + uint32(change.extra),
+	}
+	page.entries, page.keys = append(page.entries, entry), append(page.keys, change.name...)
 	h.head++
 	h.retainedBytes += int64(entry.size)
 	for h.truncated+1 < h.head && (h.retainedBytes > h.maxBytes || h.head-h.truncated > uint64(h.maxCount)) {
@@ -75,7 +94,8 @@ func (h *history) appendEntry(change *operation, slot ring.Slot) {
 func (h *history) truncateThrough(number uint64) {
 	for h.truncated < min(number, h.head) {
 		h.truncated++
-		h.retainedBytes -= int64(h.getEntry(h.truncated).size)
+		_, entry := h.getEntry(h.truncated)
+		h.retainedBytes -= int64(entry.size)
 		if h.truncated-h.pageBase == entriesPerPage {
 			h.pages, h.pageBase = slices.Delete(h.pages, 0, 1), h.truncated
 		}
@@ -131,7 +151,7 @@ func (h *history) findEpochEnd(id uint64) (end uint64, isKnown bool) {
 func (s *Store) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
 	through = min(through, s.history.head)
 	for number := max(after, s.history.truncated); number < through; number = max(number+1, s.history.truncated) {
-		if entry := s.history.getEntry(number + 1); span.Contains(entry.slot) && !visit(number+1, entry.key) {
+		if page, entry := s.history.getEntry(number + 1); span.Contains(entry.slot) && !visit(number+1, page.getKey(entry)) {
 			return
 		}
 	}

@@ -18,8 +18,7 @@ type index struct {
 	slots   slotTable
 	owners  ownerTable
 
-	unsettled        []unsettledKey
-	unsettledIndexes map[cellID]int
+	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
 	droppedSlots []ring.Slot
 
@@ -40,10 +39,10 @@ const (
 
 // unsettledKey holds the pending records of one key.
 type unsettledKey struct {
-	id        cellID
-	key       string
-	headers   []record.Header
-	locations []location
+	id              cellID
+	savedCacheIndex cacheIndex
+	headers         []record.Header
+	values          []valueReference
 }
 
 // keyHandle is the result of a lookup. It is valid until the next mutation.
@@ -56,11 +55,6 @@ type keyHandle struct {
 	// droppedID is the hidden cell of an absent key, if it still has one.
 	droppedID cellID
 	state     keyState
-}
-
-func (x *index) reserveKeys(keyCount int) {
-	x.byHash.reserveKeys(keyCount)
-	x.unsettledIndexes = map[cellID]int{}
 }
 
 func (x *index) findKey(key string, handle *keyHandle) {
@@ -100,11 +94,24 @@ func (x *index) loadState(id cellID, state *keyState) {
 		ValueLength: source.get32(cellLength) & cellLengthMask,
 		Checksum:    source.get32(cellChecksum),
 	}
-	state.savedLocation = location(source.get64(cellLocation))
-	state.Pending, state.pendingLocations = nil, nil
+	link := source.get32(cellLink)
+	state.savedValue = valueReference{location(source.get64(cellLocation)), cacheIndex(link)}
+	state.Pending, state.pendingValues = nil, nil
 	if source.hasFlag(cellUnsettled) {
-		pending := &x.unsettled[x.unsettledIndexes[id]]
-		state.Pending, state.pendingLocations = pending.headers, pending.locations
+		pending := &x.unsettled[link]
+		state.savedValue.cacheIndex, state.Pending, state.pendingValues = pending.savedCacheIndex, pending.headers, pending.values
+	}
+}
+
+// setCacheIndex records where the value of a record of the cell with id is cached.
+func (x *index) setCacheIndex(id cellID, recordIndex int, cached cacheIndex) {
+	switch target := x.cells.getCell(id); {
+	case !target.hasFlag(cellUnsettled):
+		target.set32(cellLink, uint32(cached))
+	case recordIndex == 0:
+		x.unsettled[target.get32(cellLink)].savedCacheIndex = cached
+	default:
+		x.unsettled[target.get32(cellLink)].values[recordIndex-1].cacheIndex = cached
 	}
 }
 
@@ -136,21 +143,22 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 	if saved.Compressed {
 		length |= cellCompressed
 	}
+	link := uint32(next.savedValue.cacheIndex)
 	switch wasUnsettled := target.hasFlag(cellUnsettled); {
 	case len(next.Pending) > 0:
 		length |= cellUnsettled
-		if !wasUnsettled {
-			x.unsettledIndexes[id] = len(x.unsettled)
-			x.unsettled = append(x.unsettled, unsettledKey{})
+		if link = target.get32(cellLink); !wasUnsettled {
+			link, x.unsettled = uint32(len(x.unsettled)), append(x.unsettled, unsettledKey{})
 		}
-		x.unsettled[x.unsettledIndexes[id]] = unsettledKey{id, handle.key, next.Pending, next.pendingLocations}
+		x.unsettled[link] = unsettledKey{id, next.savedValue.cacheIndex, next.Pending, next.pendingValues}
 	case wasUnsettled:
-		x.removeUnsettled(id)
+		x.removeUnsettled(target.get32(cellLink))
 	}
+	target.set32(cellLink, link)
 	target.set64(cellPromise, next.Promise)
 	target.set64(cellGeneration, saved.Version.Generation)
 	target.set64(cellCounter, saved.Version.Counter)
-	target.set64(cellLocation, uint64(next.savedLocation))
+	target.set64(cellLocation, uint64(next.savedValue.location))
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
@@ -171,15 +179,12 @@ func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
 	return id
 }
 
-func (x *index) removeUnsettled(id cellID) {
-	position, last := x.unsettledIndexes[id], len(x.unsettled)-1
-	if position != last {
-		x.unsettled[position] = x.unsettled[last]
-		x.unsettledIndexes[x.unsettled[position].id] = position
-	}
+func (x *index) removeUnsettled(position uint32) {
+	last := len(x.unsettled) - 1
+	x.unsettled[position] = x.unsettled[last]
+	x.cells.getCell(x.unsettled[position].id).set32(cellLink, position)
 	x.unsettled[last] = unsettledKey{}
 	x.unsettled = x.unsettled[:last]
-	delete(x.unsettledIndexes, id)
 }
 
 // removeCell frees a visible or hidden cell whose state is state.
@@ -200,7 +205,7 @@ func (x *index) removeCell(id cellID, state *keyState) {
 	}
 	x.byHash.removeCell(id, hash)
 	if target.hasFlag(cellUnsettled) {
-		x.removeUnsettled(id)
+		x.removeUnsettled(target.get32(cellLink))
 	}
 	x.encodedBytes -= int64(typicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
 	x.owners.releaseOwner(target.get32(cellOwner))

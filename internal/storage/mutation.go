@@ -59,7 +59,7 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 		if handle.id == 0 {
 			handle.state.Promise = 0
 		}
-		s.changeKey(&handle, &operation{kind: operationEntry, state: handle.state.withSaved(saved.Header, 0)}, 0, saved.Value)
+		s.changeKey(&handle, &operation{kind: operationEntry, state: handle.state.withSaved(saved.Header, valueReference{})}, 0, saved.Value)
 	}
 	return true
 }
@@ -76,7 +76,7 @@ func (s *Store) promotePending(handle *keyHandle, version record.Version) bool {
 	if recordIndex <= 0 {
 		return false
 	}
-	next := handle.state.withSaved(*handle.state.getHeader(recordIndex), handle.state.getLocation(recordIndex))
+	next := handle.state.withSaved(*handle.state.getHeader(recordIndex), handle.state.getValue(recordIndex))
 	s.changeKey(handle, &operation{kind: operationEntry, state: next}, 0, nil)
 	return true
 }
@@ -135,20 +135,19 @@ func (s *Store) changeKey(handle *keyHandle, change *operation, recordIndex int,
 	if len(handle.key) > record.MaxKeyBytes {
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(handle.key), record.MaxKeyBytes))
 	}
+	s.index.slots.prefetchSlot(handle.slot)
 	change.name, change.number, change.extra = handle.key, s.history.head+1, uint64(len(value))
 	if change.kind == operationState {
 		change.number = s.index.getLastEntry(handle.id, s.history.head)
 	}
 	target := s.reserveLogSpace(change.getMaxBytes(), value)
 	if len(value) > 0 {
-		change.state.setLocation(recordIndex, target)
+		checksum := change.state.getHeader(recordIndex).Checksum
+		change.state.setValue(recordIndex, s.cache.insertValue(target, checksum, value, s.log.lastSequence))
 	}
 	s.log.operations = change.appendTo(s.log.operations)
 	s.applyState(handle, change, s.log.active)
-	if len(value) > 0 {
-		s.cache.insertValue(target, change.state.getHeader(recordIndex).Checksum, value, s.log.lastSequence)
-		s.cache.evictValues(s.log.durableSequence)
-	}
+	s.cache.evictValues(s.log.durableSequence)
 }
 
 // commitOperation logs and applies an operation that has no value.
@@ -214,8 +213,12 @@ func (s *Store) applyState(handle *keyHandle, change *operation, source *segment
 		s.checkpoints.replayCost += insertReplayCost
 		s.removeCell(handle.droppedID)
 	}
-	s.forEachValueNotIn(&change.state, &handle.state, (*Store).retainValue)
-	s.forEachValueNotIn(&handle.state, &change.state, (*Store).releaseValue)
+	for index := range change.state.getRecordCount() {
+		if change.state.hasValueNotIn(index, &handle.state) {
+			s.segments.retainValue(change.state.getLocation(index), change.state.getHeader(index).ValueLength)
+		}
+	}
+	s.releaseValuesNotIn(&handle.state, &change.state)
 	s.index.storeState(handle, &change.state, change.number)
 	if change.kind == operationEntry && source != nil {
 		s.history.appendEntry(change, handle.slot)
@@ -223,14 +226,10 @@ func (s *Store) applyState(handle *keyHandle, change *operation, source *segment
 	}
 }
 
-func (s *Store) forEachValueNotIn(state, other *keyState, visit func(*Store, location, uint32)) {
+func (s *Store) releaseValuesNotIn(state, kept *keyState) {
 	for index := range state.getRecordCount() {
-		target, length := state.getLocation(index), state.getHeader(index).ValueLength
-		if target == 0 {
-			continue
-		}
-		if match := other.findLocation(target); match < 0 || other.getHeader(match).ValueLength != length {
-			visit(s, target, length)
+		if state.hasValueNotIn(index, kept) {
+			s.releaseValue(state.getValue(index), state.getHeader(index))
 		}
 	}
 }
@@ -242,7 +241,7 @@ func (s *Store) removeCell(id cellID) {
 	}
 	var state keyState
 	s.index.loadState(id, &state)
-	s.forEachValueNotIn(&state, &keyState{}, (*Store).releaseValue)
+	s.releaseValuesNotIn(&state, &keyState{})
 	s.index.removeCell(id, &state)
 }
 

@@ -194,14 +194,12 @@ func (d *decoder) readOperation(o *operation) {
 		o.name, o.number, o.extra = d.readString(record.MaxKeyBytes), d.readUint64(), d.readNumber(maxStoredValueBytes)
 		o.state.Promise = d.readUint64()
 		pendingCount := d.readNumber(uint64(len(d.data)))
-		o.state.Saved, o.state.savedLocation = d.readHeader()
+		o.state.Saved, o.state.savedValue.location = d.readHeader()
 		for ; pendingCount > 0 && !d.isInvalid; pendingCount-- {
 			header, target := d.readHeader()
 			header.Owner.Name = strings.Clone(header.Owner.Name)
-			o.state.Pending, o.state.pendingLocations = append(o.state.Pending, header), append(o.state.pendingLocations, target)
-		}
-		if o.kind == operationEntry || len(o.state.Pending) > 0 {
-			o.name = strings.Clone(o.name)
+			o.state.Pending = append(o.state.Pending, header)
+			o.state.pendingValues = append(o.state.pendingValues, valueReference{location: target})
 		}
 		d.isInvalid = d.isInvalid || (o.kind == operationEntry && o.number == 0)
 	case operationRemove:
@@ -222,8 +220,8 @@ func (d *decoder) readOperation(o *operation) {
 }
 
 // decodeOperations visits the operations in data, up to the first invalid one, in
-// batches that it decodes into buffer. The strings that the store retains, those of
-// entries and pending records, are copies. The others are valid as long as data.
+// batches that it decodes into buffer. The owner names of pending records, which the
+// store retains, are copies. The other strings are valid as long as data.
 func decodeOperations(data []byte, buffer []operation, visit func([]operation)) error {
 	source := decoder{data: data}
 	for source.offset < len(data) {

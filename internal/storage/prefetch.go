@@ -1,48 +1,94 @@
 package storage
 
 import (
+	"unsafe"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-// Go has no prefetch instruction. The functions here read memory in loops whose
-// iterations are independent, so that the CPU overlaps their cache misses. Each
-// stores a sum of what it read, or the compiler would remove the reads.
+const (
+	// prefetchCount is about the number of cache misses worth starting at once.
+	prefetchCount  = 32
+	cacheLineBytes = 64
+)
 
-// prefetchCount is about the number of misses worth starting at once.
-const prefetchCount = 32
+// PrefetchKeys loads into the CPU cache what reading or changing count keys will
+// need, and changes nothing. A lookup is a chain of cache misses; here the chains of
+// all keys overlap. Call it before a loop over those keys.
+func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
+	x := &s.index
+	var hashes [prefetchCount]uint64
+	var ids [prefetchCount]cellID
+	for start := 0; start < count; start += prefetchCount {
+		groupCount := min(prefetchCount, count-start)
+		for index := range groupCount {
+			hashes[index] = xxh3.HashString(getKey(start + index))
+			x.byHash.prefetchBucket(hashes[index])
+			x.slots.prefetchSlotPointer(guessSlot(hashes[index]))
+		}
+		for index, hash := range hashes[:groupCount] {
+			if ids[index] = x.byHash.findCandidate(hash); ids[index] != 0 {
+				x.cells.prefetchCell(ids[index])
+			}
+			x.slots.prefetchSlot(guessSlot(hash))
+		}
+		for _, id := range ids[:groupCount] {
+			if id != 0 {
+				s.prefetchLinkedState(x.cells.getCell(id))
+			}
+		}
+	}
+}
+
+// guessSlot returns the slot of a key that has no hash tag.
+func guessSlot(keyHash uint64) ring.Slot { return ring.Slot(keyHash >> 48) }
+
+func (s *Store) prefetchLinkedState(source cell) {
+	link := source.get32(cellLink)
+	if source.hasFlag(cellUnsettled) {
+		pending := &s.index.unsettled[link]
+		prefetchLine(unsafe.Pointer(&pending.headers[0]))
+		prefetchLine(unsafe.Pointer(&pending.values[0]))
+		link = uint32(pending.savedCacheIndex)
+	}
+	if link != 0 {
+		prefetchLine(unsafe.Pointer(&s.cache.items[link]))
+		prefetchLine(unsafe.Pointer(&s.cache.items[link].next))
+	}
+}
+
+func (t *hashTable) prefetchBucket(hash uint64) {
+	if shard := t.getShard(hash); shard.buckets != nil {
+		prefetchLine(unsafe.Pointer(&shard.buckets[shard.getHome(uint32(hash))]))
+	}
+}
+
+func (t *slotTable) prefetchSlotPointer(slot ring.Slot) {
+	if page := t.pages[slot/slotsPerPage]; page != nil {
+		prefetchLine(unsafe.Add(unsafe.Pointer(page), uintptr(slot%slotsPerPage)*unsafe.Sizeof(page[0])))
+	}
+}
+
+// prefetchSlot loads the summary and the floor of slot.
+func (t *slotTable) prefetchSlot(slot ring.Slot) {
+	// A conversion, unlike the address of a field, does not read the state to check it for nil.
+	if state := t.findSlot(slot); state != nil {
+		prefetchLine(unsafe.Pointer(state))
+		prefetchLine(unsafe.Add(unsafe.Pointer(state), unsafe.Offsetof(state.floor)))
+	}
+}
+
+func (a *arena) prefetchCell(id cellID) {
+	target := a.getCell(id)
+	prefetchLine(unsafe.Pointer(&target[0]))
+	prefetchLine(unsafe.Pointer(&target[min(cacheLineBytes, len(target)-1)]))
+}
 
 // prefetchCells loads every stride-th cell of ids.
 func (a *arena) prefetchCells(ids []cellID, stride int) {
-	var sum byte
 	for index := 0; index < len(ids); index += stride {
-		current := a.getCell(ids[index])
-		sum += current[0] + current[min(cellKey+8, len(current)-1)]
+		a.prefetchCell(ids[index])
 	}
-	a.prefetchSum = uint64(sum)
-}
-
-// prefetchKeys loads what applying at most prefetchCount operations will read.
-func (x *index) prefetchKeys(changes []operation) {
-	var hashes [prefetchCount]uint64
-	var slots [prefetchCount]ring.Slot
-	var buckets [prefetchCount]bucket
-	var states [prefetchCount]*slotState
-	for index := range changes {
-		hashes[index], slots[index] = xxh3.HashString(changes[index].name), ring.HashKey(changes[index].name)
-	}
-	for index := range changes {
-		buckets[index], states[index] = x.byHash.getHomeBucket(hashes[index]), x.slots.findSlot(slots[index])
-	}
-	var sum uint64
-	for index, state := range states[:len(changes)] {
-		if state != nil {
-			sum += state.summary.LiveDigest + state.floor
-		}
-		if buckets[index].hash == uint32(hashes[index]) && buckets[index].id != 0 {
-			sum += uint64(x.cells.getCell(buckets[index].id)[cellLastEntry])
-		}
-	}
-	x.cells.prefetchSum = sum
 }

@@ -78,7 +78,7 @@ func (s *Store) ScanSlotLocations(slot ring.Slot, startKey string, visit func(ke
 func (s *Store) ScanUnsettled(visit func(key string)) {
 	keys := make([]string, len(s.index.unsettled))
 	for position := range keys {
-		keys[position] = s.index.unsettled[position].key
+		keys[position] = s.index.getKey(s.index.unsettled[position].id)
 	}
 	for _, key := range keys {
 		visit(key)

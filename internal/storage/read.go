@@ -68,7 +68,7 @@ func (s *Store) lookUpValue(key string, version record.Version, read *valueRead)
 		return false
 	}
 	read.key, read.header, read.location = key, *handle.state.getHeader(recordIndex), handle.state.getLocation(recordIndex)
-	if item := s.cache.findItem(read.location, read.header.Checksum); item != nil {
+	if item := s.cache.findItem(handle.state.getValue(recordIndex), read.header.Checksum); item != nil {
 		item.isReferenced, read.value = true, item.value
 		s.counters.CacheHitCount++
 	}
@@ -98,6 +98,7 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(e
 		failures[index] = fmt.Errorf("read key %q version %v: %w", records[index].Key, records[index].Version, err)
 	}
 	var reads []valueRead
+	s.PrefetchKeys(len(records), func(index int) string { return records[index].Key })
 	for index := range records {
 		read := valueRead{recordIndex: index}
 		if !s.lookUpValue(records[index].Key, records[index].Version, &read) {
@@ -120,8 +121,8 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(e
 			if records[read.recordIndex].Value = read.value; read.err != nil {
 				records[read.recordIndex].Value = nil
 				setError(read.recordIndex, read.err)
-			} else if !isBorrowed && s.isStillHeld(read) {
-				s.cache.insertValue(read.location, read.header.Checksum, read.value, 0)
+			} else if !isBorrowed {
+				s.cacheValue(read)
 			}
 		}
 		s.cache.evictValues(s.log.durableSequence)
@@ -149,6 +150,16 @@ func (q *readQueue) assignBuffer(reads []valueRead) *[]byte {
 		reads[index].value, remaining = remaining[:0:length], remaining[length:]
 	}
 	return buffer
+}
+
+// cacheValue caches the result of read if it is still held, and no other read has cached it.
+func (s *Store) cacheValue(read *valueRead) {
+	var handle keyHandle
+	s.index.findKey(read.key, &handle)
+	recordIndex := handle.state.findLocation(read.location)
+	if recordIndex >= 0 && s.cache.findItem(handle.state.getValue(recordIndex), read.header.Checksum) == nil {
+		s.index.setCacheIndex(handle.id, recordIndex, s.cache.insertValue(read.location, read.header.Checksum, read.value, 0).cacheIndex)
+	}
 }
 
 func (s *Store) isStillHeld(read *valueRead) bool {

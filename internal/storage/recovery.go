@@ -116,7 +116,7 @@ func (r *recovery) loadCheckpoint() error {
 		}
 	}
 	s.checkpoints.committed, r.nextSequence = newest, newest.firstSequence
-	s.index.reserveKeys(int(newest.keyCount))
+	s.index.byHash.reserveKeys(int(newest.keyCount))
 	if newest.fileID == 0 {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (r *recovery) getBatchBuffer() []operation {
 
 func (r *recovery) applyOperations(operations []byte, source *segment) {
 	if err := decodeOperations(operations, r.getBatchBuffer(), func(changes []operation) {
-		r.store.index.prefetchKeys(changes)
+		r.store.PrefetchKeys(len(changes), func(index int) string { return changes[index].name })
 		for index := range changes {
 			r.store.applyOperation(&changes[index], source)
 		}

@@ -69,7 +69,7 @@ func (c *scrubber) collectReads() (reads []valueRead, isLast bool) {
 			s.index.loadState(id, &state)
 			for index := range state.getRecordCount() {
 				header, source := state.getHeader(index), state.getLocation(index)
-				if item := s.cache.findItem(source, header.Checksum); source != 0 && (item == nil || item.sequence <= s.log.durableSequence) {
+				if item := s.cache.findItem(state.getValue(index), header.Checksum); source != 0 && (item == nil || item.sequence <= s.log.durableSequence) {
 					reads = append(reads, valueRead{key: c.nextKey, header: *header, location: source})
 					totalBytes += int64(header.ValueLength)
 				}

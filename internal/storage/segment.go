@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
 )
 
 // segmentID is twice a log segment's number, or twice a data segment's number
@@ -83,14 +85,14 @@ func (t *segmentTable) ensureSegment(id segmentID) *segment {
 	return found
 }
 
-func (s *Store) retainValue(target location, length uint32) {
-	s.segments.ensureSegment(target.getSegmentID()).liveBytes += int64(length)
-	s.segments.liveBytes += int64(length)
+func (t *segmentTable) retainValue(target location, length uint32) {
+	t.ensureSegment(target.getSegmentID()).liveBytes += int64(length)
+	t.liveBytes += int64(length)
 }
 
-func (s *Store) releaseValue(target location, length uint32) {
-	s.cache.removeValue(target)
-	holder := s.segments.byID[target.getSegmentID()]
+func (s *Store) releaseValue(value valueReference, header *record.Header) {
+	s.cache.removeValue(value, header.Checksum)
+	holder, length := s.segments.byID[value.location.getSegmentID()], header.ValueLength
 	holder.liveBytes -= int64(length)
 	holder.releaseSequence = s.log.lastSequence
 	s.segments.liveBytes -= int64(length)

@@ -16,12 +16,18 @@ func newLocation(id segmentID, offset int64) location { return location(id)<<32 
 func (l location) getSegmentID() segmentID            { return segmentID(l >> 32) }
 func (l location) getOffset() int64                   { return int64(uint32(l)) }
 
-// keyState is a key's state with the locations of its values. Its slices are
-// immutable. Record index 0 is Saved, and index n is Pending[n-1].
+// valueReference says where a value is on the disk and where it was last cached.
+type valueReference struct {
+	location   location
+	cacheIndex cacheIndex
+}
+
+// keyState is a key's state with the references to its values. Its slices are immutable,
+// except for the cache indexes. Record index 0 is Saved, and index n is Pending[n-1].
 type keyState struct {
 	record.State
-	savedLocation    location
-	pendingLocations []location
+	savedValue    valueReference
+	pendingValues []valueReference
 }
 
 func (k *keyState) getRecordCount() int { return 1 + len(k.Pending) }
@@ -33,20 +39,25 @@ func (k *keyState) getHeader(index int) *record.Header {
 	return &k.Pending[index-1]
 }
 
-func (k *keyState) getLocation(index int) location {
+func (k *keyState) getValue(index int) valueReference {
 	if index == 0 {
-		return k.savedLocation
+		return k.savedValue
 	}
-	return k.pendingLocations[index-1]
+	return k.pendingValues[index-1]
 }
 
-func (k *keyState) setLocation(index int, target location) {
+func (k *keyState) getLocation(index int) location { return k.getValue(index).location }
+
+func (k *keyState) setValue(index int, value valueReference) {
 	if index == 0 {
-		k.savedLocation = target
+		k.savedValue = value
 		return
 	}
-	k.pendingLocations = slices.Clone(k.pendingLocations)
-	k.pendingLocations[index-1] = target
+	// A reference with no location is that of a record just added, whose slice no other state shares.
+	if k.pendingValues[index-1].location != 0 {
+		k.pendingValues = slices.Clone(k.pendingValues)
+	}
+	k.pendingValues[index-1] = value
 }
 
 // findVersion returns the record index of version, or -1.
@@ -69,6 +80,16 @@ func (k *keyState) findLocation(target location) int {
 	return -1
 }
 
+// hasValueNotIn reports whether the record at index has value bytes that other does not refer to.
+func (k *keyState) hasValueNotIn(index int, other *keyState) bool {
+	target := k.getLocation(index)
+	if target == 0 {
+		return false
+	}
+	match := other.findLocation(target)
+	return match < 0 || other.getHeader(match).ValueLength != k.getHeader(index).ValueLength
+}
+
 // countPendingThrough returns the number of pending records that are not newer than version.
 func (k *keyState) countPendingThrough(version record.Version) int {
 	count := 0
@@ -82,17 +103,26 @@ func (k *keyState) countPendingThrough(version record.Version) int {
 func (k *keyState) withPending(header record.Header) (keyState, int) {
 	next, count := *k, k.countPendingThrough(header.Version)
 	next.Promise = max(k.Promise, header.Version.Generation)
+	if len(k.Pending) == 0 {
+		// The usual case takes one allocation.
+		both := &struct {
+			headers [1]record.Header
+			values  [1]valueReference
+		}{headers: [1]record.Header{header}}
+		next.Pending, next.pendingValues = both.headers[:], both.values[:]
+		return next, 1
+	}
 	next.Pending = slices.Insert(slices.Clip(k.Pending), count, header)
-	next.pendingLocations = slices.Insert(slices.Clip(k.pendingLocations), count, 0)
+	next.pendingValues = slices.Insert(slices.Clip(k.pendingValues), count, valueReference{})
 	return next, count + 1
 }
 
-// withSaved returns k with header as its saved record, whose value is at target.
-func (k *keyState) withSaved(header record.Header, target location) keyState {
-	next := keyState{savedLocation: target}
+// withSaved returns k with header and value as its saved record.
+func (k *keyState) withSaved(header record.Header, value valueReference) keyState {
+	next := keyState{savedValue: value}
 	next.Promise, next.Saved = max(k.Promise, header.Version.Generation), header
 	if count := k.countPendingThrough(header.Version); count < len(k.Pending) {
-		next.Pending, next.pendingLocations = k.Pending[count:], k.pendingLocations[count:]
+		next.Pending, next.pendingValues = k.Pending[count:], k.pendingValues[count:]
 	}
 	return next
 }

@@ -1,0 +1,10 @@
+//go:build amd64 || arm64
+
+package storage
+
+import "unsafe"
+
+// prefetchLine starts loading the cache line at address, and does not wait for it.
+//
+//go:noescape
+func prefetchLine(address unsafe.Pointer)
