@@ -162,7 +162,7 @@ func BenchmarkCommitLatency(b *testing.B) {
 	variants := []struct {
 		name   string
 		config Config
-	}{{"default", Config{}}, {"no-prewrite", Config{DisablePrewrite: true}}, {"concurrent-commits", Config{MaxConcurrentCommits: 2}}}
+	}{{"default", Config{}}, {"concurrent-commits", Config{MaxConcurrentCommits: 2}}}
 	for _, storeCount := range []int{1, 6} {
 		for _, keyCount := range []int{20_000, 100_000_000} {
 			for _, variant := range variants {

@@ -12,9 +12,6 @@ const (
 	targetFrameBytes = 1 << 20
 	// maxFramesInFlight bounds the concurrent writes of complete frames under bulk load.
 	maxFramesInFlight = 4
-	// maxLatencyBoundFrameBytes is the mean commit size above which bandwidth
-	// matters more than latency, so that new files are not prewritten.
-	maxLatencyBoundFrameBytes = 128 << 10
 )
 
 // frame is one group commit, from its first operation until it is durable.
@@ -176,8 +173,6 @@ func (s *Store) rotateSegment() {
 	s.closeFrame()
 	w, sealed, operations := &s.log, s.log.active, s.log.operations
 	description := root{fileID: uint32(sealed.id), offset: w.offset, firstSequence: w.firstSequence, nextSequence: w.lastSequence + 1}
-	s.space.isPrewriteUseful = !s.config.DisablePrewrite &&
-		w.offset < int64(description.nextSequence-w.firstSequence)*maxLatencyBoundFrameBytes
 	sealed.useCount++
 	s.runWhenDurable(func() { s.writeFooter(sealed, description, operations) })
 	s.activateSegment(sealed.id + segmentIDStep)

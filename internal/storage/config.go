@@ -51,10 +51,6 @@ type Config struct {
 	// More may help on a disk that serves syncs in parallel; on the measured one
 	// they cost latency and CPU (journal/storage-engine.md).
 	MaxConcurrentCommits int
-	// DisablePrewrite stops writing zeros to new segment files ahead of the log.
-	// It halves the bytes written while the data grows, and is off because commits
-	// are then slower. Set it where write bandwidth is scarce (journal/storage-engine.md).
-	DisablePrewrite bool
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration
 	// RetryDelay separates attempts to get space on a full disk. Default 1 s.

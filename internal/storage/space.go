@@ -19,19 +19,19 @@ const (
 	minPoolLimit = 24
 	// poolIdleRetryCount is the idle time, in units of RetryDelay, after which the pool shrinks to the reserve.
 	poolIdleRetryCount = 5
-	prewriteStepDelay  = 3 * time.Millisecond
 	removalDelay       = 10 * time.Millisecond
 )
 
 // poolFile is an allocated file that belongs to no segment.
 type poolFile struct {
-	name string
-	file *file
-	// writtenBytes is the prefix that a write can change with no update to file system metadata.
-	writtenBytes, fileBytes int64
+	name      string
+	file      *file
+	fileBytes int64
+	// isRecycled marks a file that was a segment. A commit to it need not flush file system metadata.
+	isRecycled bool
 }
 
-// spaceManager creates, prewrites, assigns and removes segment files, one step at a time.
+// spaceManager creates, assigns and removes segment files, one step at a time.
 type spaceManager struct {
 	pool, discarded []*poolFile
 	// waiting holds the segments that need a file.
@@ -42,9 +42,9 @@ type spaceManager struct {
 	freeBytes        int64
 	lastAssignTime   time.Duration
 
-	isFull, isPrewriteUseful bool
+	isFull bool
 	// isBusy is set during a step; the other flags, while a kind of step is delayed.
-	isBusy, isAllocationDelayed, isPacing, isTrimTimerSet bool
+	isBusy, isAllocationDelayed, isRemovalDelayed, isTrimTimerSet bool
 }
 
 // requestLogFile returns the log segment with id, which gets a file if it has none.
@@ -68,7 +68,7 @@ func (s *Store) recycleFile(empty *segment) {
 	if empty.file == nil {
 		return
 	}
-	recycled := &poolFile{name: empty.id.getName(), file: empty.file, writtenBytes: empty.fileBytes, fileBytes: empty.fileBytes}
+	recycled := &poolFile{name: empty.id.getName(), file: empty.file, fileBytes: empty.fileBytes, isRecycled: true}
 	s.counters.RecycledSegmentCount++
 	s.addToPool(recycled)
 }
@@ -81,14 +81,9 @@ func (s *Store) addToPool(added *poolFile) {
 	}
 }
 
-// takeFromPool removes and returns the most written or the least written file.
-func (m *spaceManager) takeFromPool(isWrittenPreferred bool) *poolFile {
-	best := 0
-	for index, candidate := range m.pool {
-		if other := m.pool[best].writtenBytes; candidate.writtenBytes != other && (candidate.writtenBytes > other) == isWrittenPreferred {
-			best = index
-		}
-	}
+// takeFromPool removes and returns a file, if possible a recycled one or a new one.
+func (m *spaceManager) takeFromPool(isRecycledPreferred bool) *poolFile {
+	best := max(0, slices.IndexFunc(m.pool, func(candidate *poolFile) bool { return candidate.isRecycled == isRecycledPreferred }))
 	taken := m.pool[best]
 	m.pool = slices.Delete(m.pool, best, best+1)
 	return taken
@@ -113,14 +108,12 @@ func (s *Store) manageSpace() {
 	switch {
 	case assignable >= 0:
 		s.assignFile(m.waiting[assignable], m.takeFromPool(m.waiting[assignable].id.isLog()))
-	case len(m.discarded) > 0 && (!m.isPacing || m.isFull):
+	case len(m.discarded) > 0 && (!m.isRemovalDelayed || m.isFull):
 		s.removeDiscardedFile()
 	case len(m.pool) < reserveFileCount && !m.isAllocationDelayed:
 		s.allocateFile()
 	case isCheckpointSpaceShort && !m.isAllocationDelayed && !s.checkpoints.isRunning:
 		s.allocateCheckpointSpace()
-	case m.isPrewriteUseful && !m.isPacing && len(m.pool) > 0:
-		s.prewriteFile()
 	}
 }
 
@@ -154,7 +147,6 @@ func (s *Store) handleNoSpace() {
 		m.isFull = true
 		s.config.Logger.Warn("disk is full", "directory", s.config.Directory, "live_bytes", s.segments.liveBytes)
 	}
-	m.isPrewriteUseful = false
 	s.scheduleMaintenance()
 	if !m.isAllocationDelayed {
 		m.isAllocationDelayed = true
@@ -166,11 +158,11 @@ func (s *Store) handleNoSpace() {
 	}
 }
 
-func (s *Store) pauseSpaceSteps(delay time.Duration) {
-	if !s.space.isPacing {
-		s.space.isPacing = true
-		s.runAfter(delay, func() {
-			s.space.isPacing = false
+func (s *Store) delayNextRemoval() {
+	if !s.space.isRemovalDelayed {
+		s.space.isRemovalDelayed = true
+		s.runAfter(removalDelay, func() {
+			s.space.isRemovalDelayed = false
 			s.manageSpace()
 		})
 	}
@@ -316,30 +308,5 @@ func (s *Store) removeDiscardedFile() {
 			return err
 		}
 		return nil
-	}, func(bool) { s.pauseSpaceSteps(removalDelay) })
-}
-
-// prewriteFile writes one step of zeros to the file that the log takes next. A
-// commit to blocks that were never written also has to flush file system metadata.
-func (s *Store) prewriteFile() {
-	target := s.space.takeFromPool(true)
-	s.space.pool = append(s.space.pool, target)
-	offset := target.writtenBytes
-	size := min(s.getStepBytes(), s.config.SegmentBytes-offset)
-	if size <= 0 {
-		return
-	}
-	s.runSpaceStep("prewrite "+target.name, func() error {
-		return s.directory.withBuffer(size, func(buffer []byte) error {
-			clear(buffer)
-			if offset+size == s.config.SegmentBytes {
-				return target.file.WriteDurableAt(buffer, offset)
-			}
-			return target.file.WriteAt(buffer, offset)
-		})
-	}, func(bool) {
-		target.writtenBytes += size
-		s.counters.PrewrittenBytes += size
-		s.pauseSpaceSteps(prewriteStepDelay)
-	})
+	}, func(bool) { s.delayNextRemoval() })
 }

@@ -48,9 +48,7 @@ type Counters struct {
 	CommitLatency            latency.Histogram
 	CheckpointCount          int64
 	// MovedBytes counts the values that the cleaner copied.
-	MovedBytes int64
-	// PrewrittenBytes counts the zeros written to new segment files.
-	PrewrittenBytes               int64
+	MovedBytes                    int64
 	RecycledSegmentCount          int64
 	CacheHitCount, CacheMissCount int64
 	ScrubbedBytes                 int64
