@@ -42,6 +42,7 @@ type batch struct {
 func (r *Replica) advanceBatch(s *stream) {
 	current, state, now := s.batch, s.state, r.loop.Now()
 	if !current.isChecked && len(current.states) > 0 {
+		r.store.PrefetchKeys(len(current.states), func(index int) string { return current.states[index].Key })
 		current.states = slices.DeleteFunc(current.states, func(source wire.KeyState) bool { return r.mergeState(state, &source) })
 		current.isChecked = true
 	}

@@ -153,6 +153,14 @@ func (r *Replica) findProposal(id uint64) *proposal {
 	return r.proposals.At(int(id - r.firstProposalID))
 }
 
+// getProposalKey returns the key of an open proposal, or "".
+func (r *Replica) getProposalKey(id uint64) string {
+	if p := r.findProposal(id); p != nil {
+		return p.Record.Key
+	}
+	return ""
+}
+
 // handleDurable completes the accepted proposals up to lastID, which are now durable here.
 func (r *Replica) handleDurable(lastID uint64) {
 	for r.durableID < lastID {
@@ -169,6 +177,7 @@ func (r *Replica) handleVotes(neighbor *peer, exchange *wire.Exchange) {
 		neighbor.link.usedCreditBytes -= exchange.CreditBytes
 		r.scheduleFlush()
 	}
+	r.store.PrefetchKeys(len(exchange.Votes), func(index int) string { return r.getProposalKey(exchange.Votes[index].ID) })
 	for _, vote := range exchange.Votes {
 		if sent := &neighbor.link.sentRecords; sent.Len() > 0 && sent.Front().id == vote.ID {
 			if p := sent.PopFront().proposal; vote.IsAccepted {

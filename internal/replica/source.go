@@ -65,10 +65,15 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 			listedKeys = make(map[string]bool, min(uint64(r.config.BatchKeyCount), (reply.Cursor.Entry-entry)/4))
 		}
 		listedKeys[key] = true
-		held, exists := r.store.Get(key)
-		reply.States = append(reply.States, wire.NewKeyState(key, held, exists))
+		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
+	r.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
+	for index := range reply.States {
+		key := reply.States[index].Key
+		held, exists := r.store.Get(key)
+		reply.States[index] = wire.NewKeyState(key, held, exists)
+	}
 	if reverse == nil && reply.IsDrained {
 		for _, s := range state.streams {
 			if s.heldCursor != (record.Position{}) {

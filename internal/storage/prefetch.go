@@ -16,17 +16,21 @@ const (
 
 // PrefetchKeys loads into the CPU cache what reading or changing count keys will
 // need, and changes nothing. A lookup is a chain of cache misses; here the chains of
-// all keys overlap. Call it before a loop over those keys.
+// all keys overlap. Call it before a loop over those keys. It skips empty keys.
 func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
 	x := &s.index
 	var hashes [prefetchCount]uint64
 	var ids [prefetchCount]cellID
 	for start := 0; start < count; start += prefetchCount {
-		groupCount := min(prefetchCount, count-start)
-		for index := range groupCount {
-			hashes[index] = xxh3.HashString(getKey(start + index))
-			x.byHash.prefetchBucket(hashes[index])
-			x.slots.prefetchSlotPointer(guessSlot(hashes[index]))
+		groupCount := 0
+		for index := range min(prefetchCount, count-start) {
+			if key := getKey(start + index); key != "" {
+				hash := xxh3.HashString(key)
+				x.byHash.prefetchBucket(hash)
+				x.slots.prefetchSlotPointer(guessSlot(hash))
+				hashes[groupCount] = hash
+				groupCount++
+			}
 		}
 		for index, hash := range hashes[:groupCount] {
 			if ids[index] = x.byHash.findCandidate(hash); ids[index] != 0 {

@@ -37,7 +37,7 @@ var mutations = []mutation{
 	disableCondition("origin-appends-superseded-write", "replica/writer_requests.go", "version.Generation < held.Promise"),
 	disableCondition("voter-ignores-writer-epoch", "replica/vote.go", "received.Proposer.Epoch < r.writerEpochs[received.Proposer.Name]"),
 	disableCondition("scan-omits-pending-records", "replica/fence.go", "slices.ContainsFunc(held.Pending, isOwned)"),
-	newMutation("voter-exposes-before-origin-sync", "replica/vote.go", "link.accepted.Front().proposalID <= link.originDurableID", "true"),
+	newMutation("voter-exposes-before-origin-sync", "replica/vote.go", "link.accepted.At(savedCount).proposalID <= link.originDurableID", "true"),
 
 	// Barriers and pulls.
 	disableCondition("barrier-ignores-pending-records", "replica/barrier.go", "state.unsettled.Front().sequence < barrier.drainSequence"),
