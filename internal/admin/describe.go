@@ -42,7 +42,7 @@ func DescribeNodeState(status wire.NodeStatus) string {
 	switch {
 	case status.IsDiskFull:
 		return string(status.State) + ", disk full"
-	case !status.HasAnswered && status.State != ring.NodeDown && status.State != ring.NodeReplaced:
+	case !status.HasAnswered && status.State.IsRunning():
 		return string(status.State) + ", no answer"
 	default:
 		return string(status.State)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -57,7 +56,7 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 	}
 	var addresses []string
 	for _, member := range currentRing.Nodes {
-		if member.State != ring.NodeDown && member.State != ring.NodeReplaced {
+		if member.State.IsRunning() {
 			addresses = append(addresses, member.Address)
 		}
 	}

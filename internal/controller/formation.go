@@ -231,7 +231,7 @@ func deriveMembers(current *ring.Ring, older map[ring.NodeID]member) map[ring.No
 	members := map[ring.NodeID]member{}
 	for _, node := range current.Nodes {
 		members[node.ID] = member{
-			IsDown:    node.State == ring.NodeDown || node.State == ring.NodeReplaced,
+			IsDown:    !node.State.IsRunning(),
 			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
 			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
 		}

@@ -144,7 +144,7 @@ func (r *raftReplica) setTimer(delay time.Duration) {
 
 // postponeCampaign sets the next campaign at a random time. The timer follows when it fires.
 func (r *raftReplica) postponeCampaign(minDelay, spread time.Duration) time.Duration {
-	delay := minDelay + time.Duration(r.config.Loop.Random().Int64N(int64(spread)+1))
+	delay := eventloop.DrawDuration(r.config.Loop, minDelay, minDelay+spread)
 	r.campaignAt = r.config.Loop.Now() + delay
 	return delay
 }

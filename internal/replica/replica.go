@@ -249,7 +249,7 @@ func (r *Replica) takeSequence() uint64 {
 
 // drawDuration returns a random duration from low up to high.
 func (r *Replica) drawDuration(low, high time.Duration) time.Duration {
-	return low + time.Duration(r.loop.Random().Int64N(int64(high-low)+1))
+	return eventloop.DrawDuration(r.loop, low, high)
 }
 
 // markActive switches to the fast tick, which an idle node does without.

@@ -48,6 +48,9 @@ const (
 	NodeReplaced NodeState = "replaced"
 )
 
+// IsRunning reports whether the controller considers that a node in state s may be running.
+func (s NodeState) IsRunning() bool { return s != NodeDown && s != NodeReplaced }
+
 // Node is a member of the cluster.
 type Node struct {
 	ID      NodeID

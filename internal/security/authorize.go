@@ -17,12 +17,6 @@ import (
 // ErrDenied reports a message that the sender's credential does not allow.
 var ErrDenied = errors.New("permission denied")
 
-// The blocks of message kinds that are authorized as a whole.
-const (
-	firstReadKind, lastReadKind         wire.Kind = 13, 29
-	firstOperatorKind, lastOperatorKind wire.Kind = 80, 119
-)
-
 const maxCachedIdentities = 4096
 
 // authenticatedConnection is a connection of the TCP transport.
@@ -131,7 +125,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanOperate() || message.Name != "" && i.CanUseWriter(message.Name)
 	}
 	kind := message.Kind()
-	return firstReadKind <= kind && kind <= lastReadKind || i.CanOperate() && firstOperatorKind <= kind && kind <= lastOperatorKind
+	return kind.IsRead() || i.CanOperate() && kind.IsOperator()
 }
 
 // describeRequest returns a verb phrase for a denied request.
@@ -150,7 +144,7 @@ func describeRequest(request wire.Message) string {
 			return fmt.Sprintf(writerFormat, request.Name)
 		}
 	}
-	if kind := request.Kind(); firstOperatorKind <= kind && kind <= lastOperatorKind {
+	if request.Kind().IsOperator() {
 		return "run operator commands"
 	}
 	return fmt.Sprintf("send this message of kind %d (%T)", request.Kind(), request)

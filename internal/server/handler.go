@@ -6,9 +6,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// The block of message kinds that only nodes send.
-const firstPeerKind, lastPeerKind wire.Kind = 40, 79
-
 // handler adds the operator requests and draining to a node. It belongs to the loop.
 type handler struct {
 	node       *node.Node
@@ -46,7 +43,7 @@ func (h *handler) HandleClose(connection eventloop.Connection, cause error) {
 // redirectClient tells the sender of a client message to use other voters. It answers
 // a message that would start a proposal as not appended, and reports whether it did.
 func (h *handler) redirectClient(connection eventloop.Connection, message wire.Message) bool {
-	if current := h.node.GetRing(); current != nil && message.Kind() < firstPeerKind {
+	if current := h.node.GetRing(); current != nil && message.Kind().IsClient() {
 		if self := current.FindNodeByAddress(h.address); self != nil {
 			connection.Send(&wire.Suspicion{Node: self.ID})
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/transport"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // snapshot is the state of a node at one scrape.
@@ -89,8 +90,10 @@ func (s *snapshot) addRing(currentRing *ring.Ring) {
 
 func (s *snapshot) getPeerSentBytes() float64 {
 	var total uint64
-	for _, sentBytes := range s.network.SentBytesByKind[firstPeerKind : lastPeerKind+1] {
-		total += sentBytes
+	for kind, sentBytes := range s.network.SentBytesByKind {
+		if wire.Kind(kind).IsPeer() {
+			total += sentBytes
+		}
 	}
 	return float64(total)
 }

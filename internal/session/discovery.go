@@ -67,7 +67,7 @@ func (d *discovery) dialNextAddress() {
 	d.dials = append(d.dials, dial)
 	d.nextIndex++
 	d.dialCount++
-	d.timer = s.loop.After(s.computeBackoff(d.dialCount/min(len(addresses), 8)), d.dialNextAddress)
+	d.timer = s.loop.After(s.drawBackoff(d.dialCount/min(len(addresses), 8)), d.dialNextAddress)
 }
 
 func (d *discoveryDial) close() {
@@ -89,7 +89,7 @@ func (d *discoveryDial) fail(cause error) {
 func (d *discoveryDial) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Refusal:
-		d.fail(fmt.Errorf("%w: %s", ErrRefused, message.Reason))
+		d.fail(fmt.Errorf("connection refused by the node: %s", message.Reason))
 	case *wire.RingUpdate:
 		d.handleRing(message)
 	}

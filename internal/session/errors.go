@@ -9,6 +9,4 @@ var (
 	ErrTooLarge    = errors.New("too large")
 	ErrDenied      = errors.New("permission denied")
 	ErrClosed      = errors.New("closed")
-	// ErrRefused means that a node closed the connection with a wire.Refusal.
-	ErrRefused = errors.New("connection refused by the node")
 )

@@ -22,8 +22,9 @@ type peer struct {
 	failureCount             int
 	hasDroppedMessage        bool
 
-	// isSilent is set by a disconnect, an overdue probe or Suspect, until the next message.
-	isSilent      bool
+	// isSilent is set by a disconnect or an overdue probe, until the next message.
+	isSilent bool
+	// reportedUntil ends the suspicion that the node asked for itself.
 	reportedUntil time.Duration
 	// hintedUntil ends the suspicion that hintSource asked for.
 	hintedUntil time.Duration
@@ -178,7 +179,7 @@ func (p *peer) announceDisconnect() {
 }
 
 func (p *peer) startBackoff() {
-	p.backoffTimer = p.session.loop.After(p.session.computeBackoff(p.failureCount), func() {
+	p.backoffTimer = p.session.loop.After(p.session.drawBackoff(p.failureCount), func() {
 		p.backoffTimer = nil
 		p.redial()
 		if p.hasDroppedMessage {
@@ -190,12 +191,7 @@ func (p *peer) startBackoff() {
 
 // redial reconnects without waiting for a Send, which a suspected node would not get.
 func (p *peer) redial() {
-	if node := p.findNode(); node != nil && IsRunning(node) {
+	if node := p.findNode(); node != nil && node.State.IsRunning() {
 		p.connect()
 	}
-}
-
-// IsRunning reports whether the controller considers that node may be running.
-func IsRunning(node *ring.Node) bool {
-	return node.State != ring.NodeDown && node.State != ring.NodeReplaced
 }

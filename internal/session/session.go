@@ -113,29 +113,11 @@ func (s *Session) IsConnected(id ring.NodeID) bool {
 	return target != nil && target.isEstablished
 }
 
-// GetQueuedBytes returns the bytes for node id that the network has not yet taken.
-func (s *Session) GetQueuedBytes(id ring.NodeID) int {
-	if target := s.peers[id]; target != nil && target.connection != nil {
-		return target.connection.GetQueuedBytes()
-	}
-	return 0
-}
-
 // IsSuspected reports whether node id is better avoided: it has been silent since
-// a disconnect, a probe or a call to Suspect, or a neighbor has just reported it.
+// a disconnect or a probe, or it or a neighbor has just reported it.
 func (s *Session) IsSuspected(id ring.NodeID) bool {
 	target := s.peers[id]
 	return target != nil && target.isSuspected()
-}
-
-// Suspect makes node id suspected for SuspicionDuration, and from then on until it answers.
-func (s *Session) Suspect(id ring.NodeID) {
-	target := s.getPeer(id)
-	target.announceSuspicion()
-	target.isSilent = true
-	target.reportedUntil = s.loop.Now() + s.config.SuspicionDuration
-	target.connect()
-	target.probe()
 }
 
 // Probe checks the connection to node id, if there is one. The node becomes
@@ -179,10 +161,8 @@ func (s *Session) getPeer(id ring.NodeID) *peer {
 	return target
 }
 
-// computeBackoff returns a jittered delay that doubles with failureCount.
-func (s *Session) computeBackoff(failureCount int) time.Duration {
-	limit := min(s.config.MinBackoff<<min(failureCount, 16), s.config.MaxBackoff)
-	return limit/2 + time.Duration(s.loop.Random().Int64N(int64(limit/2)+1))
+func (s *Session) drawBackoff(failureCount int) time.Duration {
+	return eventloop.DrawBackoff(s.loop, s.config.MinBackoff, s.config.MaxBackoff, failureCount)
 }
 
 func stopTimer(timer *eventloop.Timer) {

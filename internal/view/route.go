@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -151,7 +150,7 @@ func (r *Reader) updateVoters(target *route, current *ring.Ring, ids []ring.Node
 	for index, id := range ids {
 		voters[index] = cmp.Or(target.findVoter(id), &voter{id: id})
 		node := current.FindNode(id)
-		voters[index].isDown = node == nil || !session.IsRunning(node)
+		voters[index].isDown = node == nil || !node.State.IsRunning()
 	}
 	computeRank := func(candidate *voter) uint64 {
 		if candidate.id == preferred {

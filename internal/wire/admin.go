@@ -9,7 +9,6 @@ import (
 // no request ID: a connection carries one request at a time.
 
 func init() {
-	register[CloseWriter]()
 	register[InspectDigests]()
 	register[InspectDigestsReply]()
 	register[InspectRecords]()
@@ -21,18 +20,6 @@ func init() {
 	register[InspectWriters]()
 	register[InspectWritersReply]()
 }
-
-// CloseWriter removes Writer from the advisory list of the writers that use this
-// connection. It has no reply and no effect on fencing or ownership.
-type CloseWriter struct {
-	Writer record.Writer
-}
-
-// Kind implements Message.
-func (*CloseWriter) Kind() Kind { return 39 }
-
-// Transcode implements Message.
-func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }
 
 // InspectDigests asks a voter to run a barrier and summarize the range with RangeEpoch.
 type InspectDigests struct {

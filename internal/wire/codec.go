@@ -28,6 +28,18 @@ var ErrMalformed = errors.New("malformed message")
 // 1-39 clients and replies to them, 40-79 nodes, 80-119 operators and replies to them.
 type Kind uint8
 
+// IsRead reports whether k belongs to plain reads and view streams.
+func (k Kind) IsRead() bool { return 13 <= k && k <= 29 }
+
+// IsClient reports whether k is in the block of clients.
+func (k Kind) IsClient() bool { return k <= 39 }
+
+// IsPeer reports whether k is in the block of nodes.
+func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
+
+// IsOperator reports whether k is in the block of operators.
+func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
+
 // Message is a pointer to a message struct.
 type Message interface {
 	Kind() Kind

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -96,8 +97,8 @@ func (q *keyQueue) getHedgeDelay() time.Duration {
 
 func (q *keyQueue) scheduleRetry(now time.Duration) {
 	d := q.writer.dispatcher
-	limit := min(time.Millisecond<<min(max(q.failureCount-immediateRetryCount, 0), 16), d.config.MaxRetryDelay)
-	d.schedule.setDeadline(q, now+limit/2+time.Duration(d.loop.Random().Int64N(int64(limit/2)+1)))
+	delay := eventloop.DrawBackoff(d.loop, time.Millisecond, d.config.MaxRetryDelay, max(q.failureCount-immediateRetryCount, 0))
+	d.schedule.setDeadline(q, now+delay)
 }
 
 // retry follows an attempt that target refused with status, or lost.

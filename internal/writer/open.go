@@ -90,7 +90,7 @@ func (o *opening) requestEpoch() {
 	d := o.dispatcher
 	nodes := d.session.GetRing().Nodes
 	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node ring.Node) bool {
-		return !session.IsRunning(&node) || d.session.IsSuspected(node.ID)
+		return !node.State.IsRunning() || d.session.IsSuspected(node.ID)
 	})
 	if len(candidates) == 0 {
 		candidates = nodes
@@ -134,7 +134,7 @@ func (o *opening) sendFences() {
 	if o.writer.stopCause == nil {
 		nodes := d.session.GetRing().Nodes
 		for index := range nodes {
-			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && session.IsRunning(&nodes[index]) {
+			if state := o.fenceStates[nodes[index].ID]; state != fenceDone && state != fenceOutstanding && nodes[index].State.IsRunning() {
 				o.sendFence(nodes[index].ID)
 			}
 		}

@@ -1,15 +1,8 @@
 package wire
 
-import (
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-)
+import "github.com/helmsgate/ringkv/internal/record"
 
 func init() {
-	register[Hello]()
-	register[RingUpdate]()
-	register[Refusal]()
-	register[Suspicion]()
 	register[Prepare]()
 	register[PrepareReply]()
 	register[Write]()
@@ -18,112 +11,8 @@ func init() {
 	register[FenceReply]()
 	register[ListOwned]()
 	register[ListOwnedReply]()
+	register[CloseWriter]()
 }
-
-// Hello opens a client's connection. The node answers with a RingUpdate, at once
-// or when it has joined a cluster, and sends another whenever its ring changes.
-type Hello struct {
-	// ClusterID and RingVersion are zero if the client has no ring.
-	ClusterID, RingVersion uint64
-}
-
-// Kind implements Message.
-func (*Hello) Kind() Kind { return 1 }
-
-// Transcode implements Message.
-func (m *Hello) Transcode(c *Codec) {
-	Integer(c, &m.ClusterID)
-	Integer(c, &m.RingVersion)
-}
-
-// RingUpdate announces the sender's ring. A client that lacks Version and did
-// not get it asks for it by sending Hello again.
-type RingUpdate struct {
-	Version uint64
-	// Ring or Deltas is set in an answer to a Hello with an older version, and between nodes.
-	Ring   *ring.Ring
-	Deltas []ring.Delta
-}
-
-// NewRingUpdate returns the update that brings a receiver from knownVersion to current.
-func NewRingUpdate(current *ring.Ring, knownVersion uint64) *RingUpdate {
-	update := &RingUpdate{Version: current.Version}
-	if knownVersion < current.Version {
-		if update.Deltas = current.GetDeltasSince(knownVersion); update.Deltas == nil {
-			update.Ring = current
-		}
-	}
-	return update
-}
-
-// ResolveRing returns the ring that m carries, or that its deltas make of current. It
-// returns nil if m has neither, or only deltas that current includes. current may be nil.
-func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
-	if m.Ring != nil || len(m.Deltas) == 0 || current == nil || current.Version >= m.Version {
-		return m.Ring, nil
-	}
-	return current.ApplyDeltas(m.Deltas...)
-}
-
-// Kind implements Message.
-func (*RingUpdate) Kind() Kind { return 2 }
-
-// Transcode implements Message.
-func (m *RingUpdate) Transcode(c *Codec) {
-	Integer(c, &m.Version)
-	c.JSON(&m.Ring)
-	List(c, &m.Deltas, func(c *Codec, delta *ring.Delta) { c.JSON(delta) })
-}
-
-// Refusal says why the sender closes the connection.
-type Refusal struct {
-	Reason string
-}
-
-// Kind implements Message.
-func (*Refusal) Kind() Kind { return 3 }
-
-// Transcode implements Message.
-func (m *Refusal) Transcode(c *Codec) { c.String(&m.Reason) }
-
-// Suspicion tells a client that a neighbor of the sender has stopped answering.
-// It is a hint, repeated about every 200 ms while it holds.
-type Suspicion struct {
-	Node ring.NodeID
-}
-
-// Kind implements Message.
-func (*Suspicion) Kind() Kind { return 4 }
-
-// Transcode implements Message.
-func (m *Suspicion) Transcode(c *Codec) { Integer(c, &m.Node) }
-
-// Status is the result of one request to one node. For a Write, every status
-// except StatusOK and StatusUnknown means that this attempt was not appended.
-type Status uint8
-
-const (
-	// StatusOK means success.
-	StatusOK Status = iota
-	// StatusUnknown means that the write was appended and is not known to be saved.
-	StatusUnknown
-	// StatusWrongNode means that the node does not serve the slot now.
-	StatusWrongNode
-	// StatusUnavailable means that the node reaches no second voter, or that its disk is full.
-	StatusUnavailable
-	// StatusOverloaded means that the node has too many open requests.
-	StatusOverloaded
-	// StatusPreempted means that a later generation was promised.
-	StatusPreempted
-	// StatusNotOwner means that the writer may not acquire the key.
-	StatusNotOwner
-	// StatusFenced means that a later process opened the writer name.
-	StatusFenced
-	// StatusInvalid means a request that no retry can fix, such as a wrong checksum.
-	StatusInvalid
-	// StatusDenied means that the credential does not allow the request.
-	StatusDenied
-)
 
 // Prepare asks a voter to run phase 1 for a key.
 type Prepare struct {
@@ -283,3 +172,15 @@ func (m *ListOwnedReply) Transcode(c *Codec) {
 	c.Key(&m.NextKey)
 	c.Flags(&m.HasMore)
 }
+
+// CloseWriter removes Writer from the advisory list of the writers that use this
+// connection. It has no reply and no effect on fencing or ownership.
+type CloseWriter struct {
+	Writer record.Writer
+}
+
+// Kind implements Message.
+func (*CloseWriter) Kind() Kind { return 39 }
+
+// Transcode implements Message.
+func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }
