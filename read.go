@@ -38,14 +38,15 @@ func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
 	return converted, nil
 }
 
-func (c *Client) getItems(ctx context.Context, keys []string) (items []view.Item, err error) {
-	err = c.runRead(ctx, func(done func(error)) func(error) {
-		return c.reader.Get(keys, func(received []view.Item, err error) {
-			items = received
-			done(err)
-		})
-	})
-	return items, err
+func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {
+	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.Get(keys, done) })
+}
+
+// scanPage is one result of view.Scanner, whose lags are as of arrivalTime.
+type scanPage struct {
+	items       []view.Item
+	hasMore     bool
+	arrivalTime time.Duration
 }
 
 // Scan yields the keys under prefix that have a value, in key order, with the
@@ -54,47 +55,23 @@ func (c *Client) getItems(ctx context.Context, keys []string) (items []view.Item
 func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		scanner := c.reader.NewScanner(prefix)
-		var page []view.Item
 		for hasMore := true; hasMore; {
-			var arrivalTime time.Duration
-			err := c.runRead(ctx, func(done func(error)) func(error) {
-				return scanner.Next(func(items []view.Item, hasNextPage bool, err error) {
-					page, hasMore, arrivalTime = items, hasNextPage, c.loop.Now()
-					done(err)
+			page, err := callLoop(ctx, c, func(done func(scanPage, error)) func(error) {
+				return scanner.Next(func(items []view.Item, hasMore bool, err error) {
+					done(scanPage{items, hasMore, c.loop.Now()}, err)
 				})
 			})
 			if err != nil {
 				yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
 				return
 			}
-			for _, item := range page {
-				item.Lag += c.loop.Now() - arrivalTime
+			hasMore = page.hasMore
+			for _, item := range page.items {
+				item.Lag += c.loop.Now() - page.arrivalTime
 				if !yield(Item(item), nil) {
 					return
 				}
 			}
 		}
-	}
-}
-
-// runRead runs start on the loop, and waits until it calls done. If ctx ends first,
-// it cancels the operation, which may still report success: a watch must either
-// hold its references or fail.
-func (c *Client) runRead(ctx context.Context, start func(done func(error)) (cancel func(cause error))) error {
-	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
-	}
-	result := make(chan error, 1)
-	var cancel func(error)
-	if !c.loop.Call(func() { cancel = start(func(err error) { result <- err }) }) {
-		return fmt.Errorf("client is %w", ErrClosed)
-	}
-	select {
-	case err := <-result:
-		return err
-	case <-ctx.Done():
-		// Closing the client completes every operation, so the result arrives either way.
-		c.loop.Call(func() { cancel(fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())) })
-		return <-result
 	}
 }

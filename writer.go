@@ -3,18 +3,13 @@ package ringkv
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"iter"
 	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
-
-// scanWindow is the number of keys that Writer.Scan acquires concurrently.
-const scanWindow = 256
 
 var errWriterClosed = fmt.Errorf("%w: the writer is %w", ErrUnavailable, ErrClosed)
 
@@ -33,109 +28,12 @@ type Writer struct {
 	onSubmitted func()
 }
 
-// WriterOption is an option of [Client.OpenWriter].
-type WriterOption func(*writerOptions)
-
-type writerOptions struct {
-	writer.Options
-	errorHandler func(key string, err error)
-}
-
-// WithErrorHandler has handler called for each failed asynchronous write, one call at
-// a time, on a goroutine of its own. It misses failures if it falls 65,536 behind.
-func WithErrorHandler(handler func(key string, err error)) WriterOption {
-	return func(options *writerOptions) { options.errorHandler = handler }
-}
-
-// WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
-// ErrOverloaded. The default is 256 MiB. Each write counts 256 bytes beyond its key and value.
-func WithMaxPendingBytes(byteCount int64) WriterOption {
-	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }
-}
-
-// WithMaxCachedKeys limits the keys whose version the writer caches, at about 150 bytes
-// each beyond the key. The default is 1,048,576. The next write to an evicted key takes
-// an extra round trip. An evicted key still costs up to 40 bytes until the writer deletes
-// or releases it, so that Put never creates a key again that another owner has deleted.
-func WithMaxCachedKeys(keyCount int) WriterOption {
-	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
-}
-
 // AcquireOption is an option of [Writer.Acquire].
 type AcquireOption func(*record.AcquireMode)
 
 // Force makes Acquire take the key even if another name owns it.
 func Force() AcquireOption {
 	return func(mode *record.AcquireMode) { *mode = record.AcquireForce }
-}
-
-// OpenWriter opens name, and fences any earlier Writer of that name in any process.
-// It needs a majority of the controller replicas.
-func (c *Client) OpenWriter(ctx context.Context, name string, options ...WriterOption) (*Writer, error) {
-	opened, err := c.openWriter(ctx, name, options)
-	if err != nil {
-		return nil, fmt.Errorf("open writer %.64q: %w", name, err)
-	}
-	return opened, nil
-}
-
-func (c *Client) openWriter(ctx context.Context, name string, options []WriterOption) (*Writer, error) {
-	var settings writerOptions
-	for _, option := range options {
-		option(&settings)
-	}
-	switch {
-	case name == "":
-		return nil, errors.New("the name is empty")
-	case len(name) > MaxWriterNameBytes:
-		return nil, newTooLargeError("name", len(name), MaxWriterNameBytes)
-	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
-		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
-	}
-	ctx, cancel := c.applyTimeout(ctx)
-	defer cancel()
-	core, err := callLoop(ctx, c, func(done func(*writer.Writer, error)) func() {
-		return c.dispatcher.OpenWriter(name, settings.Options, done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	opened := &Writer{client: c, core: core, failures: failureLog{handler: settings.errorHandler}}
-	opened.onSubmitted = opened.takeSubmitted
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.writers == nil {
-		return nil, ErrClosed
-	}
-	c.writers[opened] = struct{}{}
-	return opened, nil
-}
-
-// callLoop runs start on the loop, and waits until it calls done. If ctx ends first,
-// it runs the function that start returned and fails with ErrUnavailable.
-func callLoop[T any](ctx context.Context, client *Client, start func(done func(T, error)) (cancel func())) (T, error) {
-	var (
-		value, zero T
-		cancel      func()
-	)
-	result := make(chan error, 1)
-	client.loop.Post(func() {
-		cancel = start(func(received T, err error) {
-			value = received
-			result <- err
-		})
-	})
-	select {
-	case err := <-result:
-		return value, err
-	case <-client.closed:
-		return zero, ErrClosed
-	case <-ctx.Done():
-		if client.loop.Call(func() { cancel() }); len(result) > 0 {
-			return value, <-result
-		}
-		return zero, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
-	}
 }
 
 // Name returns the name that the writer was opened with.
@@ -184,47 +82,6 @@ func (w *Writer) DeleteAsync(key string) *Future {
 	return w.submit(writer.Operation{Kind: writer.KindDelete, Key: key, IsAsync: true})
 }
 
-// Scan acquires the keys under prefix that this name owns, and yields those that have
-// a value, in key order. A restarted process loads its state with it. It misses no key
-// of a write that a predecessor was told is saved. An error ends the sequence.
-func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		keys, err := w.listKeys(ctx, prefix)
-		if err != nil {
-			yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
-			return
-		}
-		var window []*Future
-		defer func() {
-			for _, future := range window {
-				future.Cancel()
-			}
-		}()
-		for len(keys)+len(window) > 0 {
-			for ; len(keys) > 0 && len(window) < scanWindow; keys = keys[1:] {
-				window = append(window, w.submit(writer.Operation{Kind: writer.KindResume, Key: keys[0]}))
-			}
-			item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
-			window = window[1:]
-			if errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found {
-				continue
-			}
-			if !yield(item, err) || err != nil {
-				return
-			}
-		}
-	}
-}
-
-func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) {
-	if len(prefix) > MaxKeyBytes {
-		return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
-	}
-	return callLoop(ctx, w.client, func(done func([]string, error)) func() {
-		return w.core.ListKeys(prefix, w.client.config.Timeout, done)
-	})
-}
-
 // Flush waits until every earlier write is complete. It returns the first error of an
 // asynchronous write that neither an earlier Flush nor [Future.Wait] has returned.
 //
@@ -232,14 +89,17 @@ func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) 
 // Config.Timeout, Flush returns ErrOutcomeUnknown and the writes go on.
 func (w *Writer) Flush(ctx context.Context) error {
 	var (
-		countPending func() int
+		flush        *writer.Flush
 		pendingCount int
 	)
 	flushed, loop := make(chan struct{}), w.client.loop
 	loop.Call(func() {
-		countPending = w.core.Flush(func() { close(flushed) })
-		pendingCount = countPending()
+		flush = w.core.StartFlush(func() { close(flushed) })
+		pendingCount = flush.GetPendingCount()
 	})
+	if pendingCount > 0 {
+		defer loop.Post(flush.Cancel)
+	}
 	_, hasDeadline := ctx.Deadline()
 	ticker := time.NewTicker(w.client.config.Timeout)
 	defer ticker.Stop()
@@ -251,7 +111,7 @@ func (w *Writer) Flush(ctx context.Context) error {
 			return fmt.Errorf("flush writer %q: %w", w.Name(), newContextError(ctx))
 		case <-ticker.C:
 			previousCount := pendingCount
-			loop.Call(func() { pendingCount = countPending() })
+			loop.Call(func() { pendingCount = flush.GetPendingCount() })
 			if !hasDeadline && pendingCount == previousCount {
 				return fmt.Errorf("flush writer %q: %w: none of %d writes completed within %v", w.Name(), ErrOutcomeUnknown, pendingCount, w.client.config.Timeout)
 			}

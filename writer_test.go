@@ -161,7 +161,9 @@ func testAsynchronousOrder(t *testing.T, config ringkv.Config) {
 	item, err := client.Get(t.Context(), "ticks")
 	require.NoError(t, err)
 	require.Equal(t, "4999", string(item.Value))
-	require.EqualValues(t, len(futures), client.Stats().SavedWrites)
+	stats := client.Stats()
+	require.EqualValues(t, len(futures), stats.SavedWrites)
+	require.EqualValues(t, len(futures), stats.SaveLatency.GetCount())
 }
 
 func testAsynchronousErrors(t *testing.T, config ringkv.Config) {

@@ -142,11 +142,10 @@ func (p *partition) queueKey(operation wire.StreamOperation, key string, held re
 // discardedRequest is what queueKey returns without a stream. It is never written.
 var discardedRequest request
 
-func (p *partition) queuePrefix(operation wire.StreamOperation, watch *prefixWatch) *request {
+func (p *partition) queuePrefix(operation wire.StreamOperation, watch *prefixWatch) {
 	added := p.queueRequest(operation)
 	added.Prefix, added.watch, added.ownWriteClock = watch.prefix, watch, p.route.ownWriteClock
 	p.listings[watch] = listing{requestID: added.RequestID, phase: p.listings[watch].phase}
-	return added
 }
 
 func (p *partition) markVerification(target *request) {

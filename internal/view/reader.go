@@ -6,6 +6,10 @@
 // Reads therefore never go back, although the client keeps no state for keys that
 // it does not watch.
 //
+// A change arrives in a batch from the source (source.go), goes to the view's partition
+// of its range (partition.go), and is applied (apply.go) to the table (table.go) that
+// [View.Get] reads. Plain reads (get.go, scan.go) are made of calls (call.go).
+//
 // It is a deterministic state machine: call every method on the loop, except
 // where [View] says otherwise.
 package view

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,6 +60,48 @@ type View struct {
 	// sendTask sends queued requests, and completes waiters.
 	sendTask *eventloop.Task
 	isClosed bool
+}
+
+// NewView returns a view that watches nothing.
+func (r *Reader) NewView(options Options) *View {
+	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
+	v.sendTask = eventloop.NewTask(r.loop, v.sendRequests)
+	v.reset()
+	if !v.isClosed {
+		r.views = append(r.views, v)
+	}
+	return v
+}
+
+func (v *View) reset() {
+	v.partitions, v.prefixes, v.tombstones = nil, nil, nil
+	v.publishPrefixes()
+	v.totalBytes.Store(0)
+	empty := newTable(0, v.reader.listLastSlots())
+	for index, current := range v.reader.routes {
+		v.partitions = append(v.partitions, newPartition(v, current, index))
+		empty.watermarks[index].Store(noWatermark)
+	}
+	v.table.Store(empty)
+}
+
+// Close unwatches everything, and fails the watches in progress.
+func (v *View) Close() {
+	v.stop()
+	v.reset()
+}
+
+// stop ends the view's streams and waiters, and keeps its contents.
+func (v *View) stop() {
+	v.isClosed = true
+	v.reader.views = slices.DeleteFunc(v.reader.views, func(other *View) bool { return other == v })
+	for _, p := range v.partitions {
+		p.closeStream()
+	}
+	for _, waiting := range v.waiters {
+		v.completeWaiter(waiting, errViewClosed)
+	}
+	v.waiters = nil
 }
 
 // Get returns the state of key, and reports whether key is watched and loaded. It
@@ -151,24 +192,6 @@ func (v *View) listKeys(isIncluded func(*entry) bool) []string {
 	return slices.Compact(keys)
 }
 
-// Changes yields the current state of each watched key that has changed since the
-// last call. The first call yields every key that has a record. Keys that an
-// iteration does not reach are kept for the next call.
-func (v *View) Changes() iter.Seq[Item] {
-	return func(yield func(Item) bool) {
-		if !v.changes.isEnabled.Swap(true) {
-			v.changes.add(v.listKeys(func(current *entry) bool { return !current.version.IsZero() })...)
-		}
-		keys := v.changes.takeAll()
-		for index, key := range keys {
-			if item, ok := v.Get(key); ok && !yield(item) {
-				v.changes.add(keys[index+1:]...)
-				return
-			}
-		}
-	}
-}
-
 // GetLag returns the highest lag of any loaded key, or zero if there is none.
 func (v *View) GetLag() time.Duration {
 	now, oldest := v.loop.Now(), int64(noWatermark)
@@ -181,37 +204,6 @@ func (v *View) GetLag() time.Duration {
 
 // GetBytes returns the memory that counts against Options.MaxBytes.
 func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
-
-// changeSet holds each changed key once, in the order of their first changes.
-type changeSet struct {
-	// isEnabled is set by the first call to Changes. A view that never calls it keeps nothing.
-	isEnabled atomic.Bool
-	mutex     sync.Mutex
-	keys      []string
-	isListed  map[string]bool
-}
-
-func (s *changeSet) add(keys ...string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isListed == nil {
-		s.isListed = map[string]bool{}
-	}
-	for _, key := range keys {
-		if !s.isListed[key] {
-			s.isListed[key] = true
-			s.keys = append(s.keys, key)
-		}
-	}
-}
-
-func (s *changeSet) takeAll() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	keys := s.keys
-	s.keys, s.isListed = nil, nil
-	return keys
-}
 
 // reserve makes room for entryCount more entries. It may change every cell index.
 func (v *View) reserve(entryCount int) *table {
@@ -239,17 +231,5 @@ func (v *View) replaceEntry(cellIndex int, replacement *entry) {
 	if replacement == nil {
 		current.entryCount--
 		v.partitions[current.getPartitionIndex(cellIndex)].entryCount--
-	}
-}
-
-// announceChange reports that key has become readable in a new state.
-func (v *View) announceChange(key string) {
-	if v.changes.isEnabled.Load() {
-		v.changes.add(key)
-	}
-	if v.options.OnChange != nil {
-		if item, ok := v.Get(key); ok {
-			v.options.OnChange(item)
-		}
 	}
 }

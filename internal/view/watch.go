@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -23,58 +21,6 @@ type prefixWatch struct {
 	referenceCount int
 	// isLoaded is set once every partition has listed the prefix.
 	isLoaded bool
-}
-
-// waiter is a call that waits for the view.
-type waiter struct {
-	isReady func() bool
-	// undo releases the references of a watch that fails.
-	undo func()
-	// canOverflow marks a watch that adds to the view.
-	canOverflow bool
-	done        func(error)
-}
-
-// NewView returns a view that watches nothing.
-func (r *Reader) NewView(options Options) *View {
-	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
-	v.sendTask = eventloop.NewTask(r.loop, v.sendRequests)
-	v.reset()
-	if !v.isClosed {
-		r.views = append(r.views, v)
-	}
-	return v
-}
-
-func (v *View) reset() {
-	v.partitions, v.prefixes, v.tombstones = nil, nil, nil
-	v.publishPrefixes()
-	v.totalBytes.Store(0)
-	empty := newTable(0, v.reader.listLastSlots())
-	for index, current := range v.reader.routes {
-		v.partitions = append(v.partitions, newPartition(v, current, index))
-		empty.watermarks[index].Store(noWatermark)
-	}
-	v.table.Store(empty)
-}
-
-// Close unwatches everything, and fails the watches in progress.
-func (v *View) Close() {
-	v.stop()
-	v.reset()
-}
-
-// stop ends the view's streams and waiters, and keeps its contents.
-func (v *View) stop() {
-	v.isClosed = true
-	v.reader.views = slices.DeleteFunc(v.reader.views, func(other *View) bool { return other == v })
-	for _, p := range v.partitions {
-		p.closeStream()
-	}
-	for _, waiting := range v.waiters {
-		v.completeWaiter(waiting, errViewClosed)
-	}
-	v.waiters = nil
 }
 
 func checkKeys(keys ...string) error {
@@ -235,50 +181,6 @@ func (v *View) publishPrefixes() {
 	v.loadedPrefixes.Store(&loaded)
 }
 
-func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
-	v.waiters = append(v.waiters, added)
-	v.sendTask.Defer()
-	return func(cause error) {
-		if index := slices.Index(v.waiters, added); index >= 0 {
-			v.waiters = slices.Delete(v.waiters, index, index+1)
-			added.undo()
-			v.completeWaiter(added, cause)
-		}
-	}
-}
-
-// completeWaiter defers the callback, which may call the view.
-func (v *View) completeWaiter(completed *waiter, err error) {
-	v.loop.Defer(func() { completed.done(err) })
-}
-
-// checkWaiters completes the waiters that are ready, and fails the newest watches
-// while the view is too large.
-func (v *View) checkWaiters() {
-	for _, watch := range v.prefixes {
-		if !watch.isLoaded && !slices.ContainsFunc(v.partitions, func(p *partition) bool {
-			return p.listings[watch].phase != listingComplete
-		}) {
-			watch.isLoaded = true
-			v.publishPrefixes()
-		}
-	}
-	for index, waiting := range slices.Backward(v.waiters) {
-		if size := v.GetBytes(); v.options.MaxBytes > 0 && size > v.options.MaxBytes && waiting.canOverflow {
-			v.waiters = slices.Delete(v.waiters, index, index+1)
-			waiting.undo()
-			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, size, v.options.MaxBytes))
-		}
-	}
-	v.waiters = slices.DeleteFunc(v.waiters, func(waiting *waiter) bool {
-		isReady := waiting.isReady()
-		if isReady {
-			v.completeWaiter(waiting, nil)
-		}
-		return isReady
-	})
-}
-
 // sendRequests lets every partition open, close or feed its stream.
 func (v *View) sendRequests() {
 	if v.isClosed {
@@ -288,60 +190,4 @@ func (v *View) sendRequests() {
 		p.advance()
 	}
 	v.checkWaiters()
-}
-
-// repartition follows a change of the reader's routes. A partition whose span has
-// changed takes the most cautious state of those that it overlaps, and reconciles.
-func (v *View) repartition() {
-	previous, previousTable := v.partitions, v.table.Load()
-	changed := previousTable.repartition(v.reader.listLastSlots())
-	v.partitions = nil
-	for index, current := range v.reader.routes {
-		firstIndex, _ := slices.BinarySearch(previousTable.lastSlots, current.span.First)
-		lastIndex, _ := slices.BinarySearch(previousTable.lastSlots, current.span.Last)
-		p, watermark := previous[firstIndex], int64(noWatermark)
-		if p.route != current {
-			p = newPartition(v, current, index)
-		}
-		for overlapIndex := firstIndex; overlapIndex <= lastIndex; overlapIndex++ {
-			watermark = min(watermark, previousTable.watermarks[overlapIndex].Load())
-			p.absenceTime = max(p.absenceTime, previous[overlapIndex].absenceTime)
-		}
-		if p.route != previous[firstIndex].route {
-			p.inheritListings(previous[firstIndex : lastIndex+1])
-		}
-		p.index, p.entryCount = index, 0
-		changed.watermarks[index].Store(watermark)
-		v.partitions = append(v.partitions, p)
-	}
-	for index := range changed.listEntries() {
-		v.partitions[changed.getPartitionIndex(index)].entryCount++
-	}
-	v.table.Store(changed)
-	for _, p := range previous {
-		if p.route.isReplaced {
-			p.closeStream()
-		}
-	}
-	v.sendTask.Defer()
-}
-
-// discardVersions follows a new incarnation. Entries stay readable until reloaded.
-func (v *View) discardVersions() {
-	current := v.table.Load()
-	for index := range current.listEntries() {
-		current.states[index].isObsolete = true
-	}
-	for _, p := range v.partitions {
-		p.closeStream()
-	}
-	v.sendTask.Defer()
-}
-
-func (r *Reader) listLastSlots() []ring.Slot {
-	lastSlots := make([]ring.Slot, len(r.routes))
-	for index, current := range r.routes {
-		lastSlots[index] = current.span.Last
-	}
-	return lastSlots
 }

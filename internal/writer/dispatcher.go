@@ -1,6 +1,10 @@
 // Package writer is the client's write side: ownership, versions, coalescing,
 // retries and hedging.
 //
+// An Operation enters at [Writer.Submit] and joins its key's queue (queue.go). The
+// queue sends it (attempt.go) to a chosen voter (origin.go), after phase 1 if the key
+// has no generation (ownership.go). The reply completes it (acknowledgement.go).
+//
 // It is a deterministic state machine. Call every method on the loop, except
 // [Writer.Reserve].
 package writer

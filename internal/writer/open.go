@@ -24,7 +24,7 @@ type opening struct {
 	dispatcher *Dispatcher
 	name       string
 	options    Options
-	// done is nil once it has been called, or the opening is cancelled.
+	// done is nil once it has been called.
 	done  func(*Writer, error)
 	timer eventloop.Timer
 
@@ -45,9 +45,9 @@ const (
 )
 
 // OpenWriter gets a new epoch for name and fences its predecessors. It retries until
-// done is called, which is never from within a call, or until cancel is. The Session
-// must have a ring.
-func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func()) {
+// it calls done, never before it returns. cancel fails it with cause, unless it has
+// completed. The Session must have a ring.
+func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
 	o := &opening{dispatcher: d, name: name, options: options, done: done}
 	if options.Epoch == 0 {
 		o.requestEpoch()
@@ -57,11 +57,11 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 	return o.cancel
 }
 
-func (o *opening) cancel() {
+func (o *opening) cancel(cause error) {
 	if o.done != nil && o.writer != nil {
 		o.writer.Close()
 	}
-	o.done = nil
+	o.finish(nil, cause)
 }
 
 func (o *opening) finish(writer *Writer, err error) {

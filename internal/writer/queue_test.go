@@ -110,7 +110,8 @@ func TestFlushWaitsForEarlierWritesAndTheirVisibility(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{OnSaved: func(_ record.Record, _ time.Duration, done func()) { makeVisible = append(makeVisible, done) }})
 	w := c.openWriter("zone", writer.Options{})
 	earlier, isFlushed := c.submit(w, "put k a"), false
-	w.Flush(func() { isFlushed = true })
+	w.StartFlush(func() { t.Error("a cancelled flush completed") }).Cancel()
+	w.StartFlush(func() { isFlushed = true })
 	c.runUntil(func() bool { return len(makeVisible) == 1 })
 	later := c.submit(w, "put k b")
 	c.runUntil(func() bool { return len(makeVisible) == 2 })

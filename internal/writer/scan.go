@@ -14,7 +14,7 @@ import (
 type listing struct {
 	writer *Writer
 	prefix string
-	// done is nil once it has been called, or the listing is cancelled.
+	// done is nil once it has been called.
 	done    func(keys []string, err error)
 	keys    []string
 	timeout time.Duration
@@ -38,16 +38,17 @@ type listCursor struct {
 	isOutstanding, isComplete bool
 }
 
-// ListKeys calls done, never from within a call, with the sorted keys under prefix
+// ListKeys calls done, never before it returns, with the sorted keys under prefix
 // that the writer's name may own. No key of an acknowledged write is missing. Submit
 // a KindResume for each to learn whether the name still owns it.
 //
-// The listing fails with ErrUnavailable if no page arrives for timeout.
-func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func()) {
+// The listing fails with ErrUnavailable if no page arrives for timeout, and with
+// cause if cancel is called first.
+func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
 	l := &listing{writer: w, prefix: prefix, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
 	l.addRanges(ring.Span{Last: ring.SlotCount - 1})
 	w.dispatcher.loop.Defer(l.requestMissingPages)
-	return func() { l.done = nil }
+	return l.finish
 }
 
 // addRanges adds the current ranges that overlap span.
@@ -70,6 +71,9 @@ func (l *listing) removeRange(removed *rangeListing) {
 
 func (l *listing) finish(err error) {
 	done := l.done
+	if done == nil {
+		return
+	}
 	l.done = nil
 	if err != nil {
 		done(nil, err)

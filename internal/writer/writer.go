@@ -5,13 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -43,33 +39,9 @@ type Writer struct {
 	// lastSequence numbers operations, rounds and batches.
 	lastSequence uint64
 	pendingCount int
-	flushes      []*flush
+	flushes      []*Flush
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
-}
-
-// keyState is what a Writer remembers of one key.
-type keyState struct {
-	link link[keyState]
-	name string
-	// version has the generation that phase 1 granted and the last counter used.
-	// It is zero if phase 1 must run.
-	version record.Version
-	// queue is set while the key has operations.
-	queue *keyQueue
-	slot  ring.Slot
-	// isLive reports whether the newest known record has a value.
-	isLive bool
-	// wasOwned is set once the writer has owned the key, until it gives the key up.
-	// Such a key is never acquired implicitly: if it is absent, another owner deleted it.
-	wasOwned bool
-}
-
-// flush waits for the operations up to sequence.
-type flush struct {
-	sequence     uint64
-	pendingCount int
-	done         func()
 }
 
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
@@ -133,18 +105,6 @@ func (w *Writer) Cancel(operation *Operation, cause error) {
 	}
 }
 
-// Flush calls done, under the rules for a Handler, once every operation submitted
-// so far is complete. countPending returns the number of those that are not.
-func (w *Writer) Flush(done func()) (countPending func() int) {
-	started := &flush{sequence: w.lastSequence, pendingCount: w.pendingCount, done: done}
-	if w.pendingCount == 0 {
-		done()
-	} else {
-		w.flushes = append(w.flushes, started)
-	}
-	return func() int { return started.pendingCount }
-}
-
 // Close fails the incomplete operations and all later ones. The name keeps its keys.
 func (w *Writer) Close() {
 	d := w.dispatcher
@@ -178,59 +138,6 @@ func (w *Writer) markFenced() {
 	}
 }
 
-// forgetGenerations makes every key run phase 1 again, after versions may have gone back.
-func (w *Writer) forgetGenerations() {
-	for w.idleKeys.length > 0 {
-		w.removeKey(w.idleKeys.getFirst())
-	}
-	clear(w.evictedOwnedKeys)
-	for _, queue := range w.activeQueues.listElements() {
-		queue.key.version, queue.key.wasOwned = record.Version{}, false
-		queue.startRound()
-	}
-}
-
-func (w *Writer) addKey(name string) *keyState {
-	// The copy keeps the cache from holding a larger string that contains the key.
-	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
-	w.keys[key.name] = key
-	if len(w.evictedOwnedKeys) > 0 {
-		hash := xxh3.HashString(name)
-		_, key.wasOwned = w.evictedOwnedKeys[hash]
-		delete(w.evictedOwnedKeys, hash)
-	}
-	return key
-}
-
-// evictKey forgets all of an idle key except wasOwned.
-func (w *Writer) evictKey(key *keyState) {
-	if key.wasOwned {
-		w.evictedOwnedKeys[xxh3.HashString(key.name)] = struct{}{}
-	}
-	w.removeKey(key)
-}
-
-func (w *Writer) removeKey(key *keyState) {
-	key.link.unlink()
-	delete(w.keys, key.name)
-}
-
-// releaseQueue makes the key of an empty queue idle.
-func (w *Writer) releaseQueue(queue *keyQueue) {
-	key := queue.key
-	key.queue = nil
-	queue.activeLink.unlink()
-	putFreeObject(&w.dispatcher.freeQueues, queue)
-	if key.version.IsZero() && !key.wasOwned {
-		w.removeKey(key)
-		return
-	}
-	w.idleKeys.pushBack(&key.link, key)
-	if w.idleKeys.length > w.options.MaxCachedKeys {
-		w.evictKey(w.idleKeys.getFirst())
-	}
-}
-
 // releaseBytes returns up to byteCount of the bytes that operation reserved.
 func (w *Writer) releaseBytes(operation *Operation, byteCount int32) {
 	byteCount = min(byteCount, operation.reservedBytes)
@@ -252,16 +159,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 		w.dispatcher.stats.FailedWrites++
 	}
 	operation.Handler.HandleResult(result)
-	for _, waiting := range w.flushes {
-		if operation.sequence <= waiting.sequence {
-			waiting.pendingCount--
-		}
-	}
-	for len(w.flushes) > 0 && w.flushes[0].pendingCount == 0 {
-		done := w.flushes[0].done
-		w.flushes = slices.Delete(w.flushes, 0, 1)
-		done()
-	}
+	w.advanceFlushes(operation.sequence)
 }
 
 // newUnknownError reports that cause ended a write that may have been appended. The

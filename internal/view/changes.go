@@ -1,0 +1,68 @@
+package view
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+// Changes yields the current state of each watched key that has changed since the
+// last call. The first call yields every key that has a record. Keys that an
+// iteration does not reach are kept for the next call.
+func (v *View) Changes() iter.Seq[Item] {
+	return func(yield func(Item) bool) {
+		if !v.changes.isEnabled.Swap(true) {
+			v.changes.add(v.listKeys(func(current *entry) bool { return !current.version.IsZero() })...)
+		}
+		keys := v.changes.takeAll()
+		for index, key := range keys {
+			if item, ok := v.Get(key); ok && !yield(item) {
+				v.changes.add(keys[index+1:]...)
+				return
+			}
+		}
+	}
+}
+
+// changeSet holds each changed key once, in the order of their first changes.
+type changeSet struct {
+	// isEnabled is set by the first call to Changes. A view that never calls it keeps nothing.
+	isEnabled atomic.Bool
+	mutex     sync.Mutex
+	keys      []string
+	isListed  map[string]bool
+}
+
+func (s *changeSet) add(keys ...string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isListed == nil {
+		s.isListed = map[string]bool{}
+	}
+	for _, key := range keys {
+		if !s.isListed[key] {
+			s.isListed[key] = true
+			s.keys = append(s.keys, key)
+		}
+	}
+}
+
+func (s *changeSet) takeAll() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	keys := s.keys
+	s.keys, s.isListed = nil, nil
+	return keys
+}
+
+// announceChange reports that key has become readable in a new state.
+func (v *View) announceChange(key string) {
+	if v.changes.isEnabled.Load() {
+		v.changes.add(key)
+	}
+	if v.options.OnChange != nil {
+		if item, ok := v.Get(key); ok {
+			v.options.OnChange(item)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+)
+
+// waiter is a call that waits for the view.
+type waiter struct {
+	isReady func() bool
+	// undo releases the references of a watch that fails.
+	undo func()
+	// canOverflow marks a watch that adds to the view.
+	canOverflow bool
+	done        func(error)
+}
+
+func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
+	v.waiters = append(v.waiters, added)
+	v.sendTask.Defer()
+	return func(cause error) {
+		if index := slices.Index(v.waiters, added); index >= 0 {
+			v.waiters = slices.Delete(v.waiters, index, index+1)
+			added.undo()
+			v.completeWaiter(added, cause)
+		}
+	}
+}
+
+// completeWaiter defers the callback, which may call the view.
+func (v *View) completeWaiter(completed *waiter, err error) {
+	v.loop.Defer(func() { completed.done(err) })
+}
+
+// checkWaiters completes the waiters that are ready, and fails the newest watches
+// while the view is too large.
+func (v *View) checkWaiters() {
+	for _, watch := range v.prefixes {
+		if !watch.isLoaded && !slices.ContainsFunc(v.partitions, func(p *partition) bool {
+			return p.listings[watch].phase != listingComplete
+		}) {
+			watch.isLoaded = true
+			v.publishPrefixes()
+		}
+	}
+	for index, waiting := range slices.Backward(v.waiters) {
+		if size := v.GetBytes(); v.options.MaxBytes > 0 && size > v.options.MaxBytes && waiting.canOverflow {
+			v.waiters = slices.Delete(v.waiters, index, index+1)
+			waiting.undo()
+			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, size, v.options.MaxBytes))
+		}
+	}
+	v.waiters = slices.DeleteFunc(v.waiters, func(waiting *waiter) bool {
+		isReady := waiting.isReady()
+		if isReady {
+			v.completeWaiter(waiting, nil)
+		}
+		return isReady
+	})
+}

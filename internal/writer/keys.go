@@ -1,0 +1,80 @@
+package writer
+
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// keyState is what a Writer remembers of one key.
+type keyState struct {
+	link link[keyState]
+	name string
+	// version has the generation that phase 1 granted and the last counter used.
+	// It is zero if phase 1 must run.
+	version record.Version
+	// queue is set while the key has operations.
+	queue *keyQueue
+	slot  ring.Slot
+	// isLive reports whether the newest known record has a value.
+	isLive bool
+	// wasOwned is set once the writer has owned the key, until it gives the key up.
+	// Such a key is never acquired implicitly: if it is absent, another owner deleted it.
+	wasOwned bool
+}
+
+// forgetGenerations makes every key run phase 1 again, after versions may have gone back.
+func (w *Writer) forgetGenerations() {
+	for w.idleKeys.length > 0 {
+		w.removeKey(w.idleKeys.getFirst())
+	}
+	clear(w.evictedOwnedKeys)
+	for _, queue := range w.activeQueues.listElements() {
+		queue.key.version, queue.key.wasOwned = record.Version{}, false
+		queue.startRound()
+	}
+}
+
+func (w *Writer) addKey(name string) *keyState {
+	// The copy keeps the cache from holding a larger string that contains the key.
+	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
+	w.keys[key.name] = key
+	if len(w.evictedOwnedKeys) > 0 {
+		hash := xxh3.HashString(name)
+		_, key.wasOwned = w.evictedOwnedKeys[hash]
+		delete(w.evictedOwnedKeys, hash)
+	}
+	return key
+}
+
+// evictKey forgets all of an idle key except wasOwned.
+func (w *Writer) evictKey(key *keyState) {
+	if key.wasOwned {
+		w.evictedOwnedKeys[xxh3.HashString(key.name)] = struct{}{}
+	}
+	w.removeKey(key)
+}
+
+func (w *Writer) removeKey(key *keyState) {
+	key.link.unlink()
+	delete(w.keys, key.name)
+}
+
+// releaseQueue makes the key of an empty queue idle.
+func (w *Writer) releaseQueue(queue *keyQueue) {
+	key := queue.key
+	key.queue = nil
+	queue.activeLink.unlink()
+	putFreeObject(&w.dispatcher.freeQueues, queue)
+	if key.version.IsZero() && !key.wasOwned {
+		w.removeKey(key)
+		return
+	}
+	w.idleKeys.pushBack(&key.link, key)
+	if w.idleKeys.length > w.options.MaxCachedKeys {
+		w.evictKey(w.idleKeys.getFirst())
+	}
+}
