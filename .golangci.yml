@@ -2,10 +2,24 @@ version: "2"
 linters:
   default: standard
   enable:
+    - depguard
     - errorlint
     - misspell
     - unconvert
     - usetesting
+  settings:
+    depguard:
+      rules:
+        state-machines:
+          files:
+            - "**/internal/{controller,feed,node,replica,resync,session,storage,view,writer}/*.go"
+            - "!**/bench/**"
+            - "!$test"
+          deny:
+            - {pkg: net$, desc: use eventloop.Network}
+            - {pkg: os$, desc: use vfs.FS}
+            - {pkg: crypto/rand$, desc: use eventloop.Loop}
+            - {pkg: github.com/helmsgate/ringkv/internal/transport$, desc: use eventloop.Loop and eventloop.Network}
   exclusions:
     presets:
       - std-error-handling
