@@ -16,14 +16,14 @@ type keyHistory struct {
 	acknowledgements []Acknowledgement
 	finalCopies      []Copy
 	writesByValue    map[string]*Write
-	// facts is sorted by version, and has one element for each.
-	facts []fact
+	// savedVersions is sorted by version, and has one element for each.
+	savedVersions []savedVersion
 	// conflict describes two observations that disagree about one version.
 	conflict error
 }
 
-// fact is a version that is known to have been saved.
-type fact struct {
+// savedVersion is a version that is known to have been saved.
+type savedVersion struct {
 	version record.Version
 	content Content
 	// knownAt is the earliest time at which anyone was told of the version.
@@ -32,11 +32,11 @@ type fact struct {
 	write *Write
 }
 
-func (f *fact) String() string {
-	if f.write != nil {
-		return f.write.String()
+func (v *savedVersion) String() string {
+	if v.write != nil {
+		return v.write.String()
 	}
-	return fmt.Sprintf("%v at version %v (first seen at %v)", f.content, f.version, f.knownAt)
+	return fmt.Sprintf("%v at version %v (first seen at %v)", v.content, v.version, v.knownAt)
 }
 
 func (h *History) splitByKey() []*keyHistory {
@@ -57,14 +57,14 @@ func (h *History) splitByKey() []*keyHistory {
 			key.writesByValue[write.Content.Value] = write
 		}
 		if write.Outcome == Saved && !write.IsCoalesced {
-			key.addFact(fact{write.Version, write.Content, write.End, write})
+			key.addVersion(savedVersion{write.Version, write.Content, write.End, write})
 		}
 	}
 	for index := range h.Reads {
 		read := &h.Reads[index]
 		key := getKey(read.Key)
 		key.reads = append(key.reads, read)
-		key.addFact(fact{version: read.Version, content: read.Content, knownAt: read.End})
+		key.addVersion(savedVersion{version: read.Version, content: read.Content, knownAt: read.End})
 	}
 	for _, acknowledgement := range h.Acknowledgements {
 		key := getKey(acknowledgement.Key)
@@ -73,53 +73,53 @@ func (h *History) splitByKey() []*keyHistory {
 	for _, final := range h.FinalCopies {
 		key := getKey(final.Key)
 		key.finalCopies = append(key.finalCopies, final)
-		key.addFact(fact{version: final.Version, content: final.Content, knownAt: Never})
+		key.addVersion(savedVersion{version: final.Version, content: final.Content, knownAt: Never})
 	}
 	return keys
 }
 
-func (k *keyHistory) searchFacts(version record.Version) (index int, isKnown bool) {
-	return slices.BinarySearchFunc(k.facts, version, func(known fact, version record.Version) int {
+func (k *keyHistory) searchVersions(version record.Version) (index int, isKnown bool) {
+	return slices.BinarySearchFunc(k.savedVersions, version, func(known savedVersion, version record.Version) int {
 		return known.version.Compare(version)
 	})
 }
 
-// findFact returns the fact of version, or nil.
-func (k *keyHistory) findFact(version record.Version) *fact {
-	if index, isKnown := k.searchFacts(version); isKnown {
-		return &k.facts[index]
+// findVersion returns the savedVersion of version, or nil.
+func (k *keyHistory) findVersion(version record.Version) *savedVersion {
+	if index, isKnown := k.searchVersions(version); isKnown {
+		return &k.savedVersions[index]
 	}
 	return nil
 }
 
-func (k *keyHistory) addFact(added fact) {
+func (k *keyHistory) addVersion(added savedVersion) {
 	if added.version.IsZero() {
 		return
 	}
-	index, isKnown := k.searchFacts(added.version)
+	index, isKnown := k.searchVersions(added.version)
 	if !isKnown {
-		k.facts = slices.Insert(k.facts, index, added)
+		k.savedVersions = slices.Insert(k.savedVersions, index, added)
 		return
 	}
-	known := &k.facts[index]
+	known := &k.savedVersions[index]
 	if k.conflict == nil && (known.content != added.content || added.write != nil) {
 		k.conflict = fmt.Errorf("one version names both %v and %v", known, new(added))
 	}
 	known.knownAt = min(known.knownAt, added.knownAt)
 }
 
-// findNewestFact returns the newest fact that was known before deadline, or nil.
-func (k *keyHistory) findNewestFact(deadline time.Duration) *fact {
-	for index := len(k.facts) - 1; index >= 0; index-- {
-		if k.facts[index].knownAt < deadline {
-			return &k.facts[index]
+// findNewestVersion returns the newest version that was known before deadline, or nil.
+func (k *keyHistory) findNewestVersion(deadline time.Duration) *savedVersion {
+	for index := len(k.savedVersions) - 1; index >= 0; index-- {
+		if k.savedVersions[index].knownAt < deadline {
+			return &k.savedVersions[index]
 		}
 	}
 	return nil
 }
 
 // getEarliestTime returns a time before which known was not proposed.
-func (k *keyHistory) getEarliestTime(known *fact) time.Duration {
+func (k *keyHistory) getEarliestTime(known *savedVersion) time.Duration {
 	if known.write != nil {
 		return known.write.Start
 	}
@@ -132,7 +132,7 @@ func (k *keyHistory) getEarliestTime(known *fact) time.Duration {
 // mayFollow reports whether write may have taken effect after earlier and by deadline.
 // A write that ended before another began cannot follow it, whatever its outcome:
 // its generation was granted first.
-func (k *keyHistory) mayFollow(write *Write, earlier *fact, deadline time.Duration) bool {
+func (k *keyHistory) mayFollow(write *Write, earlier *savedVersion, deadline time.Duration) bool {
 	switch {
 	case write.Outcome == Refused || write.Start > deadline:
 		return false
@@ -144,7 +144,7 @@ func (k *keyHistory) mayFollow(write *Write, earlier *fact, deadline time.Durati
 }
 
 // mayBeDeleted reports whether a delete may have replaced earlier by deadline.
-func (k *keyHistory) mayBeDeleted(earlier *fact, deadline time.Duration) bool {
+func (k *keyHistory) mayBeDeleted(earlier *savedVersion, deadline time.Duration) bool {
 	return slices.ContainsFunc(k.writes, func(write *Write) bool {
 		return write.Kind == Delete && k.mayFollow(write, earlier, deadline)
 	})
@@ -152,20 +152,20 @@ func (k *keyHistory) mayBeDeleted(earlier *fact, deadline time.Duration) bool {
 
 // reflects reports whether an answer given at answerTime is bound or a later state.
 // A nil bound is the initial state.
-func (k *keyHistory) reflects(content Content, version record.Version, answerTime time.Duration, bound *fact) bool {
+func (k *keyHistory) reflects(content Content, version record.Version, answerTime time.Duration, bound *savedVersion) bool {
 	if bound == nil || version.Compare(bound.version) >= 0 {
 		return true
 	}
 	return !content.Found && (!bound.content.Found || k.mayBeDeleted(bound, answerTime))
 }
 
-// findReversal returns the first facts, in version order, of which the later undoes
+// findReversal returns the first two versions of which the later undoes
 // the earlier and for which isReported returns true. Either the later restores a
 // value that the earlier had replaced, or it lacks a value that nobody deleted.
-func (k *keyHistory) findReversal(isReported func(earlier, later *fact) bool) (earlier, later *fact) {
+func (k *keyHistory) findReversal(isReported func(earlier, later *savedVersion) bool) (earlier, later *savedVersion) {
 	seenValues := map[string]bool{}
-	for index := 1; index < len(k.facts); index++ {
-		earlier, later = &k.facts[index-1], &k.facts[index]
+	for index := 1; index < len(k.savedVersions); index++ {
+		earlier, later = &k.savedVersions[index-1], &k.savedVersions[index]
 		seenValues[earlier.content.Value] = true
 		if earlier.content == later.content {
 			continue

@@ -10,14 +10,14 @@ import (
 // checkOwnership checks P8: an acquisition returns every write saved before it, a
 // key changes owner only as the rules allow, and a scan fences and misses nothing.
 func (k *keyHistory) checkOwnership(listings []Listing) error {
-	if earlier, later := k.findReversal(func(_, later *fact) bool {
+	if earlier, later := k.findReversal(func(_, later *savedVersion) bool {
 		return later.write != nil && later.write.Kind.isAcquisition()
 	}); later != nil {
 		return fmt.Errorf("%w: %v misses %v", ErrOwnership, later, earlier)
 	}
-	var previous *fact
-	for index := range k.facts {
-		current := &k.facts[index]
+	var previous *savedVersion
+	for index := range k.savedVersions {
+		current := &k.savedVersions[index]
 		if current.write == nil {
 			continue
 		}
@@ -35,7 +35,7 @@ func (k *keyHistory) checkOwnership(listings []Listing) error {
 }
 
 // mayTakeOver reports whether write may be the next acknowledged one after previous.
-func (k *keyHistory) mayTakeOver(write *Write, previous *fact) bool {
+func (k *keyHistory) mayTakeOver(write *Write, previous *savedVersion) bool {
 	owner := previous.write.Writer
 	if previous.write.Kind.clearsOwner() {
 		return true
@@ -48,14 +48,14 @@ func (k *keyHistory) mayTakeOver(write *Write, previous *fact) bool {
 
 // mayLoseOwner reports whether a write other than ignored may have taken the key
 // from the name that wrote owned, by deadline.
-func (k *keyHistory) mayLoseOwner(owned *fact, deadline time.Duration, ignored *Write) bool {
+func (k *keyHistory) mayLoseOwner(owned *savedVersion, deadline time.Duration, ignored *Write) bool {
 	return slices.ContainsFunc(k.writes, func(write *Write) bool {
 		isTakeover := write.Kind == Force && write.Writer.Name != owned.write.Writer.Name
 		return write != ignored && (isTakeover || write.Kind.clearsOwner()) && k.mayFollow(write, owned, deadline)
 	})
 }
 
-func (k *keyHistory) checkListing(listing Listing, saved *fact) error {
+func (k *keyHistory) checkListing(listing Listing, saved *savedVersion) error {
 	write := saved.write
 	isPredecessor := write.Writer.IsFencedBy(listing.Writer)
 	if isPredecessor && write.Start > listing.End {

@@ -24,8 +24,8 @@ func (k *keyHistory) checkOutcomes() error {
 				ErrNotSaved, acknowledgement.Version, acknowledgement.Time, acknowledgement.DurableCopies)
 		}
 	}
-	for index := range k.facts {
-		known := &k.facts[index]
+	for index := range k.savedVersions {
+		known := &k.savedVersions[index]
 		if !known.content.Found {
 			continue
 		}
@@ -40,10 +40,10 @@ func (k *keyHistory) checkOutcomes() error {
 
 // checkSurvival checks P2: only a later write replaces a saved one.
 func (k *keyHistory) checkSurvival() error {
-	if earlier, later := k.findReversal(func(earlier, _ *fact) bool { return earlier.content.Found }); later != nil {
+	if earlier, later := k.findReversal(func(earlier, _ *savedVersion) bool { return earlier.content.Found }); later != nil {
 		return fmt.Errorf("%w: %v undoes %v", ErrLostWrite, later, earlier)
 	}
-	newest := k.findNewestFact(Never)
+	newest := k.findNewestVersion(Never)
 	for _, final := range k.finalCopies {
 		if newest != nil && newest.content.Found && !k.reflects(final.Content, final.Version, Never, newest) {
 			return fmt.Errorf("%w: %s ends with %v at version %v, after %v", ErrLostWrite, final.Node, final.Content, final.Version, newest)
@@ -59,19 +59,19 @@ func (k *keyHistory) checkVersionOrder() error {
 		return fmt.Errorf("%w: %w", ErrRegression, k.conflict)
 	}
 	for _, write := range k.writes {
-		if bound := k.findNewestFact(write.Start); write.Outcome == Saved && bound != nil && write.Version.Compare(bound.version) <= 0 {
+		if bound := k.findNewestVersion(write.Start); write.Outcome == Saved && bound != nil && write.Version.Compare(bound.version) <= 0 {
 			return fmt.Errorf("%w: %v began after %v", ErrRegression, write, bound)
 		}
 	}
-	newestFacts := map[string]*fact{}
+	newestByObserver := map[string]*savedVersion{}
 	for _, read := range k.reads {
-		bound := newestFacts[read.Observer]
+		bound := newestByObserver[read.Observer]
 		isOlder := bound != nil && !read.Version.IsZero() && read.Version.Compare(bound.version) < 0
 		if isOlder || !k.reflects(read.Content, read.Version, read.End, bound) {
 			return fmt.Errorf("%w: %v follows its read of %v", ErrRegression, read, bound)
 		}
 		if !read.Version.IsZero() {
-			newestFacts[read.Observer] = k.findFact(read.Version)
+			newestByObserver[read.Observer] = k.findVersion(read.Version)
 		}
 		if own := k.findOwnWrite(read); !k.reflects(read.Content, read.Version, read.End, own) {
 			return fmt.Errorf("%w: %v misses its client's %v", ErrRegression, read, own)
@@ -84,12 +84,12 @@ func (k *keyHistory) checkVersionOrder() error {
 // every version of a write, acknowledged or read, is below every version of a later call.
 func (k *keyHistory) checkCallOrder() error {
 	versionsByValue := map[string][]record.Version{}
-	for _, known := range k.facts {
+	for _, known := range k.savedVersions {
 		if known.content.Found {
 			versionsByValue[known.content.Value] = append(versionsByValue[known.content.Value], known.version)
 		}
 	}
-	highestByWriter := map[record.Writer]fact{}
+	highestByWriter := map[record.Writer]savedVersion{}
 	for _, write := range k.writes {
 		var versions []record.Version
 		if write.Kind == Put || write.Kind == Release {
@@ -106,16 +106,16 @@ func (k *keyHistory) checkCallOrder() error {
 		if lowest.Compare(earlier.version) <= 0 {
 			return fmt.Errorf("%w: %v has version %v, and the earlier %v has version %v", ErrRegression, write, lowest, earlier.write, earlier.version)
 		}
-		highestByWriter[write.Writer] = fact{version: slices.MaxFunc(versions, record.Version.Compare), write: write}
+		highestByWriter[write.Writer] = savedVersion{version: slices.MaxFunc(versions, record.Version.Compare), write: write}
 	}
 	return nil
 }
 
 // findOwnWrite returns the newest write of read's client that was acknowledged before it.
-func (k *keyHistory) findOwnWrite(read *Read) *fact {
-	for index := len(k.facts) - 1; index >= 0 && read.Client != ""; index-- {
-		if write := k.facts[index].write; write != nil && write.Client == read.Client && write.End < read.Start {
-			return &k.facts[index]
+func (k *keyHistory) findOwnWrite(read *Read) *savedVersion {
+	for index := len(k.savedVersions) - 1; index >= 0 && read.Client != ""; index-- {
+		if write := k.savedVersions[index].write; write != nil && write.Client == read.Client && write.End < read.Start {
+			return &k.savedVersions[index]
 		}
 	}
 	return nil
@@ -123,10 +123,10 @@ func (k *keyHistory) findOwnWrite(read *Read) *fact {
 
 // checkDeletions checks P4: a value never returns after a tombstone or an absence.
 func (k *keyHistory) checkDeletions() error {
-	if earlier, later := k.findReversal(func(earlier, _ *fact) bool { return !earlier.content.Found }); later != nil {
+	if earlier, later := k.findReversal(func(earlier, _ *savedVersion) bool { return !earlier.content.Found }); later != nil {
 		return fmt.Errorf("%w: %v follows %v", ErrRevivedKey, later, earlier)
 	}
-	if newest := k.findNewestFact(Never); newest != nil && !newest.content.Found {
+	if newest := k.findNewestVersion(Never); newest != nil && !newest.content.Found {
 		for _, final := range k.finalCopies {
 			if !k.reflects(final.Content, final.Version, Never, newest) {
 				return fmt.Errorf("%w: %s ends with %v at version %v, after %v", ErrRevivedKey, final.Node, final.Content, final.Version, newest)
@@ -156,7 +156,7 @@ func (k *keyHistory) checkLag() error {
 		if read.Lag < 0 || read.IsHealthy && read.Lag >= MaxHealthyLag {
 			return fmt.Errorf("%w: %v is outside 0 to %v", ErrLag, read, MaxHealthyLag)
 		}
-		if bound := k.findNewestFact(read.End - read.Lag); !k.reflects(read.Content, read.Version, read.End, bound) {
+		if bound := k.findNewestVersion(read.End - read.Lag); !k.reflects(read.Content, read.Version, read.End, bound) {
 			return fmt.Errorf("%w: %v misses %v", ErrLag, read, bound)
 		}
 	}
@@ -182,7 +182,7 @@ func (k *keyHistory) checkConvergence() error {
 // saved before it, whatever lag they report.
 func (k *keyHistory) checkCatchUp(losses []DiskLoss) error {
 	for _, loss := range losses {
-		bound := k.findNewestFact(loss.Time)
+		bound := k.findNewestVersion(loss.Time)
 		if index := slices.IndexFunc(k.reads, func(read *Read) bool {
 			return read.Observer == loss.Observer && read.Start >= loss.Time && !k.reflects(read.Content, read.Version, read.End, bound)
 		}); index >= 0 {

@@ -20,15 +20,6 @@ type entryHolders struct {
 	holders [ring.ReplicaCount - 1]ring.NodeID
 }
 
-// appendedRecord locates a record in this node's log and in its range's unsettled queue.
-type appendedRecord struct {
-	state *rangeState
-	// pendingEntry and savedEntry are entry numbers. They are zero for a tombstone.
-	pendingEntry, savedEntry uint64
-	// unsettledNumber counts the records that the range had tracked, with this one.
-	unsettledNumber int
-}
-
 // addHolder records that holder has the record of the entries in appended.
 func (t *holderTable) addHolder(appended *appendedRecord, holder ring.NodeID) {
 	for _, entry := range [...]uint64{appended.pendingEntry, appended.savedEntry} {

@@ -11,54 +11,6 @@ import (
 // hasValue reports whether value is the one that header describes, and not omitted.
 func hasValue(header record.Header, value []byte) bool { return len(value) == int(header.ValueLength) }
 
-func (r *Replica) appendPending(state *rangeState, pending record.Record) appendedRecord {
-	if !r.store.AppendPending(pending) || !state.isVoter {
-		return appendedRecord{}
-	}
-	r.trackPending(state, pending.Key, pending.Version)
-	appended := appendedRecord{state: state, unsettledNumber: state.trackedCount}
-	if !pending.Deleted {
-		appended.pendingEntry = r.store.GetHead().Entry
-	}
-	return appended
-}
-
-// markAppendedSaved is markSaved for a record of the write path, which updates appended.
-func (r *Replica) markAppendedSaved(state *rangeState, appended *appendedRecord, slot ring.Slot, key string, version record.Version) {
-	r.lastClientWrite = r.lastTick
-	if !r.markSaved(state, slot, key, version) || appended.state != state {
-		return
-	}
-	if appended.pendingEntry != 0 {
-		appended.savedEntry = r.store.GetHead().Entry
-	}
-	// The flag spares the next barrier an index lookup.
-	if index := state.unsettled.Len() - 1 - (state.trackedCount - appended.unsettledNumber); index >= 0 {
-		tracked := state.unsettled.At(index)
-		tracked.isSaved = true
-		state.unsettled.Set(index, tracked)
-	}
-}
-
-// markSaved exposes a pending record, and reports whether the store held it.
-func (r *Replica) markSaved(state *rangeState, slot ring.Slot, key string, version record.Version) bool {
-	if !r.store.MarkSaved(key, version) {
-		return false
-	}
-	r.publishSaved(state, slot, key)
-	return true
-}
-
-func (r *Replica) publishSaved(state *rangeState, slot ring.Slot, key string) {
-	if !state.isVoter {
-		return
-	}
-	r.host.HandleSaved(slot, key)
-	if len(state.waiters) > 0 && len(state.openBarriers) > 0 && state.unsettled.Len() > 0 && state.unsettled.Front().key == key {
-		r.loop.Defer(func() { r.advanceBarriers(state) })
-	}
-}
-
 // mergeState applies a neighbor's state for one key. It reports whether the store
 // now holds all of it; otherwise a value must be fetched.
 func (r *Replica) mergeState(state *rangeState, source *wire.KeyState) bool {

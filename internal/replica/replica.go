@@ -1,10 +1,12 @@
 // Package replica keeps a node's ranges identical to its neighbors' copies.
 //
 // Each key is a Paxos register whose leader is the key's owner. A write enters at
-// an origin (proposal.go), is accepted by a second voter (vote.go), and is saved
-// once both hold it durably. Independently, each replica pulls its neighbors'
-// change logs (stream.go, source.go, merge.go), which repairs whatever the write
-// path missed and gives the barriers (barrier.go) that reads rely on.
+// an origin (writer_requests.go, proposal.go), is sent (exchange.go) to a second
+// voter (vote.go), and is saved (append.go) once both hold it durably.
+//
+// Independently, each replica pulls its neighbors' change logs (stream.go,
+// source.go, merge.go), which repairs whatever the write path missed and gives the
+// barriers (barrier.go) that reads rely on.
 //
 // A Replica is a deterministic state machine; all calls run on its loop.
 package replica
