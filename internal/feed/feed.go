@@ -97,6 +97,8 @@ type Feed struct {
 	flushTask, loadTask, heartbeatTask *eventloop.Task
 	// nextFlushTime is the earliest time at which changes are sent again.
 	nextFlushTime time.Duration
+	// loadYieldTime is when loads yielded the loop with work left, or zero.
+	loadYieldTime time.Duration
 
 	// batch and records are scratch space for the message under construction.
 	batch   wire.FeedBatch

@@ -213,3 +213,26 @@ func TestHeartbeatIntervalGrowsWithTheNodeCount(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.status)
 	require.Equal(t, 20*time.Millisecond, c.lastBatch.NextBatchDelay)
 }
+
+func TestLoadCatchesUpAfterALongLoopIteration(t *testing.T) {
+	const sliceKeys, keyCount = 4, 100
+	c := connect(startCluster(feed.Config{SliceKeys: sliceKeys}), "client")
+	for index := range keyCount {
+		c.Put(fmt.Sprint(index), nil)
+	}
+	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing})
+	c.connection.Send(&wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefix})
+	node := c.Nodes[0]
+	waitForMoreRecords := func() {
+		sentCount := node.Feed.GetStats().SentRecords
+		require.True(t, c.World.RunUntil(time.Second, func() bool { return node.Feed.GetStats().SentRecords > sentCount }))
+	}
+	waitForMoreRecords()
+	require.EqualValues(t, sliceKeys, node.Feed.GetStats().SentRecords)
+
+	node.Process.Pause()
+	c.World.RunFor(5 * time.Millisecond)
+	node.Process.Resume()
+	waitForMoreRecords()
+	require.GreaterOrEqual(t, node.Feed.GetStats().SentRecords, uint64(10*sliceKeys))
+}

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -70,9 +71,22 @@ func (f *Feed) scheduleLoad(s *stream) {
 	}
 }
 
+// Loads get one more slice for each loadSliceInterval that other work took since their
+// last turn, so a busy loop slows them by a bounded factor. With one slice in each
+// turn, reconciles took seconds there. journal/drain.md has the measurements.
+const (
+	loadSliceInterval = 500 * time.Microsecond
+	maxLoadSliceCount = 64
+)
+
 // runLoadSlice advances the waiting streams in turn, and then yields the loop.
 func (f *Feed) runLoadSlice() {
-	remainingKeys, sentBytes := f.config.SliceKeys, f.stats.SentBytes
+	sliceCount := 1
+	if f.loadYieldTime != 0 {
+		sliceCount = min(1+int((f.loop.Now()-f.loadYieldTime)/loadSliceInterval), maxLoadSliceCount)
+	}
+	f.loadYieldTime = 0
+	remainingKeys, sentBytes := sliceCount*f.config.SliceKeys, f.stats.SentBytes
 	for remainingKeys > 0 && f.stats.SentBytes-sentBytes < uint64(f.config.CreditBytes) && len(f.loadingStreams) > 0 {
 		s := f.loadingStreams[0]
 		f.loadingStreams = f.loadingStreams[1:]
@@ -87,6 +101,7 @@ func (f *Feed) runLoadSlice() {
 		f.closedStreams = slices.Delete(f.closedStreams, 0, 1)
 	}
 	if len(f.loadingStreams) > 0 || len(f.closedStreams) > 0 {
+		f.loadYieldTime = f.loop.Now()
 		f.loadTask.Yield()
 	}
 }

@@ -215,3 +215,18 @@ func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {
 	require.Zero(t, c.reader.GetStats().SourceChanges)
 	c.waitForValue(v, "key", "199")
 }
+
+func TestViewStaysWhileEveryVoterIsStale(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView("key")
+	source := c.findSourceNode("key")
+	for _, stalled := range c.Nodes {
+		stalled.IsIsolated = true
+	}
+	c.World.RunFor(10 * time.Second)
+	require.Zero(t, c.reader.GetStats().SourceChanges)
+
+	c.Nodes[int(source.ID)%len(c.Nodes)].IsIsolated = false
+	c.Put("key", []byte("after"))
+	c.waitForValue(v, "key", "after")
+}

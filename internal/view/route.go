@@ -50,6 +50,8 @@ type voter struct {
 	barrierClock uint64
 	// failureTime and staleTime are when it last failed and last reported a high lag, or zero.
 	failureTime, staleTime time.Duration
+	// isProbed is set while a read tests whether it could be the source.
+	isProbed bool
 }
 
 func (t *route) findVoter(id ring.NodeID) *voter {

@@ -218,7 +218,16 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		current.source = 0
 		return false
 	}
-	if serving := current.findVoter(current.source); serving == nil || r.isWorthLeaving(current, serving, now) {
+	serving := current.findVoter(current.source)
+	switch {
+	case r.hasStaleSource(current, now):
+		// In an overloaded range every voter is stale, and a move would only restart the reconcile.
+		for _, candidate := range current.voters {
+			if candidate != serving && r.computePenalty(candidate, now) < penaltyFailed {
+				r.moveAfterProbe(current, candidate, func() bool { return r.hasStaleSource(current, r.loop.Now()) })
+			}
+		}
+	case serving == nil || r.isWorthLeaving(current, serving, now):
 		id, readyTime := r.selectVoter(current, nil)
 		if id != current.source && readyTime <= now &&
 			(serving == nil || r.computePenalty(current.findVoter(id), now) < penaltyFailed) {
@@ -226,6 +235,38 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		}
 	}
 	return true
+}
+
+// hasStaleSource reports whether the source of current answers, but with a high lag.
+func (r *Reader) hasStaleSource(current *route, now time.Duration) bool {
+	serving := current.findVoter(current.source)
+	return serving != nil && r.computePenalty(serving, now)&^penaltySuspected == penaltyStale
+}
+
+// moveAfterProbe makes candidate the source of current, if it answers a read after a
+// recent barrier and isStillNeeded holds then.
+func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded func() bool) {
+	if candidate.isProbed {
+		return
+	}
+	candidate.isProbed = true
+	r.startCall(&call{route: current, onlyNode: candidate.id,
+		onError:   func(error) { candidate.isProbed = false },
+		onRestart: func() { candidate.isProbed = false },
+		onReply: func(reply *wire.ReadReply, _ time.Duration) {
+			candidate.isProbed = false
+			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() {
+				r.moveRoute(current, candidate.id)
+			}
+		},
+	})
+}
+
+// isReconciling reports whether a stream has yet to vouch for the keys of its view.
+func (r *Reader) isReconciling() bool {
+	return slices.ContainsFunc(r.sources, func(serving *source) bool {
+		return slices.ContainsFunc(serving.partitions, func(p *partition) bool { return !p.isVerified() })
+	})
 }
 
 // isWorthLeaving reports whether serving has a penalty that justifies a reconcile. A
@@ -248,8 +289,8 @@ func (r *Reader) isWorthLeaving(current *route, serving *voter, now time.Duratio
 	return now >= deadline
 }
 
-// rebalance moves at most one range back to its preferred source, and only after
-// that node has answered a read with a barrier.
+// rebalance moves at most one range back to its preferred source. The move is optional,
+// so it adds no reconcile to one that is unfinished.
 func (r *Reader) rebalance(now time.Duration) {
 	if now < r.rebalanceTime {
 		return
@@ -266,13 +307,7 @@ func (r *Reader) rebalance(now time.Duration) {
 		if preferred.id == current.source || r.computePenalty(preferred, now) > 0 {
 			continue
 		}
-		r.startCall(&call{route: current, onlyNode: preferred.id, onError: func(error) {}, onRestart: func() {},
-			onReply: func(reply *wire.ReadReply, _ time.Duration) {
-				if !reply.IsStale && current.source != preferred.id && current.findVoter(preferred.id) != nil {
-					r.moveRoute(current, preferred.id)
-				}
-			},
-		})
+		r.moveAfterProbe(current, preferred, func() bool { return !r.isReconciling() })
 		return
 	}
 }
