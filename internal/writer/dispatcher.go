@@ -77,8 +77,10 @@ type Dispatcher struct {
 	arcRing *ring.Ring
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
-	stats      Stats
-	isClosed   bool
+	// unannouncedNodes have lost the connection that told them of the open writers.
+	unannouncedNodes []ring.NodeID
+	stats            Stats
+	isClosed         bool
 
 	// These save allocations on the write path.
 	freeRequests        []*request
@@ -215,6 +217,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 
 // HandleDisconnect implements session.Listener.
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
+	d.scheduleAnnouncement(id)
 	if target := d.origins[id]; target != nil {
 		for _, lost := range target.requests.listElements() {
 			d.finishRequest(lost, nil)
