@@ -77,6 +77,8 @@ type Config struct {
 	// Rack is the failure domain. A node without one is a domain of its own.
 	Rack          string
 	JoinAddresses []string
+	// IsSuspended keeps the Controller from sending or answering anything until Resume.
+	IsSuspended bool
 
 	// DemoteAfter is how long a voter may be silent. The heartbeat interval and
 	// the election timeout are a third of it. The default is 3 s.

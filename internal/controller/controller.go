@@ -55,8 +55,17 @@ func New(config Config) *Controller {
 	return c
 }
 
+// Resume ends Config.IsSuspended.
+func (c *Controller) Resume() {
+	c.config.IsSuspended = false
+	c.ensureStarted()
+}
+
 // ensureStarted loads the stored state once, and reports whether the controller is running.
 func (c *Controller) ensureStarted() bool {
+	if c.config.IsSuspended {
+		return false
+	}
 	if !c.isStarted && !c.isClosed {
 		c.isStarted = true
 		if err := c.loadState(); err != nil {

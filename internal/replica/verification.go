@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -24,6 +26,17 @@ type verification struct {
 func (r *Replica) ConfirmDisk() {
 	r.verification.isConfirmedByController = true
 	r.checkVerification()
+}
+
+// ListMissingWitnesses returns the other voters of this node's ranges that have not
+// confirmed its log, each once.
+func (r *Replica) ListMissingWitnesses() (ids []ring.NodeID) {
+	for _, neighbor := range r.peers {
+		if !neighbor.hasConfirmedDisk && slices.ContainsFunc(neighbor.streams, func(s *stream) bool { return s.state.isVoter }) {
+			ids = append(ids, neighbor.id)
+		}
+	}
+	return ids
 }
 
 func (r *Replica) handleWitness(neighbor *peer, witness *wire.Witness) {

@@ -37,6 +37,8 @@ type Config struct {
 	HTTPAddress   string
 	JoinAddresses []string
 	Rack          string
+	// IsCopyTrusted lets a copied data directory vote although a neighbor is down.
+	IsCopyTrusted bool
 
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
@@ -103,6 +105,7 @@ func (s *Server) openNode() error {
 		Address:       s.config.AdvertiseAddress,
 		Rack:          s.config.Rack,
 		JoinAddresses: s.config.JoinAddresses,
+		IsCopyTrusted: s.config.IsCopyTrusted,
 		Logger:        s.config.Logger,
 		OnFailure:     s.reportFailure,
 		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes},

@@ -103,6 +103,12 @@ func openDirectory(fs vfs.FS, path string, newSalt uint64) (*directory, error) {
 	return d, nil
 }
 
+// GetDirectoryStamp returns a value that differs between the data directory and any
+// file-level copy of it: the change time of the lock file, which is never written.
+func (s *Store) GetDirectoryStamp() (int64, error) {
+	return s.directory.fs.GetChangeTime(s.directory.getPath(lockName))
+}
+
 func (d *directory) loadFormat() (err error) {
 	if d.initialNames, err = d.fs.List(d.path); err != nil {
 		return err

@@ -23,6 +23,9 @@ type FS interface {
 	MakeDirectory(directory string) error
 	// Lock creates and exclusively locks the file at path, or returns [ErrLocked].
 	Lock(path string) (io.Closer, error)
+	// GetChangeTime returns when the file at path was created, or last changed in contents
+	// or attributes. Unlike the modification time, no copy of the file preserves it.
+	GetChangeTime(path string) (int64, error)
 	// List returns the sorted names of the files in directory.
 	List(directory string) ([]string, error)
 	// Open opens the file at path for reading and writing, and creates it if it is absent.

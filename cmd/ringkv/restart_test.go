@@ -1,0 +1,90 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *testCluster) stopNodes(nodes ...*testNode) {
+	c.t.Helper()
+	for _, node := range nodes {
+		node.sendSignal(syscall.SIGTERM)
+	}
+	for _, node := range nodes {
+		node.requireSuccess()
+	}
+}
+
+func (c *testCluster) startNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		c.startNode(node)
+	}
+}
+
+func copyDirectory(t *testing.T, source string) string {
+	t.Helper()
+	destination := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(destination, os.DirFS(source)))
+	return destination
+}
+
+// Neither the restored node nor the stale one knows of the last write, and together they are a majority.
+func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
+	c.stopNodes(c.nodes...)
+	outdatedCopy := copyDirectory(t, restored.directory)
+
+	c.startNodes(restored, witness)
+	c.run("put", "--timeout", "1m", "--writer", "owner", "key", "new").requireSuccess()
+	c.stopNodes(restored, witness)
+
+	restored.directory = outdatedCopy
+	c.startNodes(restored, stale)
+	read := c.run("get", "--timeout", "5s", "key")
+	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
+	require.Contains(t, restored.stderr.String(), "missing_neighbors=["+witness.address+"]")
+
+	c.startNode(witness)
+	c.requireConvergence()
+	require.Equal(t, "new\n", c.run("get", "key").requireSuccess())
+}
+
+func TestMovedDirectoriesStartWithAllNeighborsOrWhenTrusted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	c.run("put", "--writer", "owner", "key", "value").requireSuccess()
+	moveDirectories := func() {
+		c.stopNodes(c.nodes...)
+		for _, node := range c.nodes {
+			node.directory = copyDirectory(t, node.directory)
+		}
+	}
+	moveDirectories()
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+
+	moveDirectories()
+	for _, node := range c.nodes[:2] {
+		c.run("node", "--data-dir", node.directory, "--listen", node.address, "--trust-copied-directory")
+	}
+	require.Equal(t, "value\n", c.run("get", "--timeout", "1m", "key").requireSuccess())
+}
+
+func TestIdleWriterStaysListedAfterARestartOfAllNodes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	c.openWriter("idle")
+	c.stopNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	waitUntil(t, "the writer is connected", func() bool { return strings.Contains(c.run("writer", "list").requireSuccess(), "connected") })
+	c.run("put", "--writer", "idle", "key", "value").requireFailure("a live process holds")
+}
