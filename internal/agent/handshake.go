@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/tidwall/match"
 )
 
 // redisVersion is the version reported to clients, which choose commands by it. It has
@@ -151,13 +149,6 @@ func (c *connection) runConfig(arguments [][]byte) error {
 		c.reply.writeString(setting[1])
 	}
 	return nil
-}
-
-// matchPattern matches text against a pattern of *, ? and escapes, in bounded time.
-func matchPattern(text, pattern string) bool {
-	const maxStepsPerByte = 1000
-	isMatch, _ := match.MatchLimit(text, pattern, maxStepsPerByte)
-	return isMatch
 }
 
 func (c *connection) runInfo(arguments [][]byte) error {

@@ -30,7 +30,8 @@ var (
 	authenticatedLimits   = requestLimits{maxArgumentCount: 1 << 18, maxArgumentBytes: ringkv.MaxValueBytes, maxDiscardedBytes: 8 << 20, maxCommandBytes: 32 << 20}
 	unauthenticatedLimits = requestLimits{maxArgumentCount: 16, maxArgumentBytes: readBufferBytes, maxDiscardedBytes: readBufferBytes, maxCommandBytes: 4 * readBufferBytes}
 
-	errProtocol = errors.New("protocol error")
+	errProtocol     = errors.New("protocol error")
+	errInlineEscape = errors.New("an inline command cannot contain a backslash or a control character: send a RESP array")
 )
 
 // request is one command as the client sent it.
@@ -127,6 +128,10 @@ func parseInlineRequest(line []byte) (request, error) {
 	// As in Redis, this keeps a web page from running commands through an HTTP request body.
 	if len(arguments) > 0 && (bytes.EqualFold(arguments[0], []byte("POST")) || bytes.EqualFold(arguments[0], []byte("Host:"))) {
 		return request{}, fmt.Errorf("%w: got an HTTP request, expected RESP", errProtocol)
+	}
+	// redcon reads these differently from Redis, and would change a key or a value.
+	if bytes.ContainsAny(bytes.TrimSuffix(line, []byte("\r\n")), "\\\t\r\v\f\x00") {
+		return request{err: errInlineEscape}, nil
 	}
 	return request{arguments: arguments}, nil
 }

@@ -22,6 +22,8 @@ func TestReadRequest(t *testing.T) {
 		"*2\r\n$3\r\nGET\r\n$4\r\na\r\nb\r\n":       {arguments: "GET|a\r\nb"},
 		"*2\r\n$3\r\nGET\r\n$0\r\n\r\n":             {arguments: "GET|"},
 		"set k \"a b\"\n":                           {arguments: "set|k|a b"},
+		"set k \"\\x41\"\r\n":                       {requestError: errInlineEscape},
+		"del a\tb\n":                                {requestError: errInlineEscape},
 		"\r\n":                                      {},
 		"*0\r\n":                                    {},
 		"*2\r\n$9\r\n123456789\r\n$1\r\nx\r\n":      {requestError: ringkv.ErrTooLarge},
@@ -62,14 +64,4 @@ func FuzzReadRequest(f *testing.F) {
 			require.LessOrEqual(t, len(bytes.Join(parsed.arguments, nil)), len(input))
 		}
 	})
-}
-
-func TestFindLiteralPrefix(t *testing.T) {
-	for pattern, expected := range map[string]string{"*": "", "market/*": "market/", "a?c*": "a", `a\*b*`: "a*b", `a*\[`: "a", `a\`: `a\`} {
-		prefix, err := findLiteralPrefix(pattern)
-		require.NoError(t, err)
-		require.Equal(t, expected, prefix, pattern)
-	}
-	_, err := findLiteralPrefix("a*[bc]")
-	require.ErrorContains(t, err, "not supported")
 }

@@ -116,26 +116,6 @@ func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 	return options, nil
 }
 
-// findLiteralPrefix returns the bytes that every match of pattern starts with.
-func findLiteralPrefix(pattern string) (string, error) {
-	var prefix []byte
-	isLiteral := true
-	for index := 0; index < len(pattern); index++ {
-		switch pattern[index] {
-		case '[':
-			return "", errors.New("character classes in MATCH are not supported: use *, ? and \\")
-		case '*', '?':
-			isLiteral = false
-		case '\\':
-			index = min(index+1, len(pattern)-1)
-		}
-		if isLiteral {
-			prefix = append(prefix, pattern[index])
-		}
-	}
-	return string(prefix), nil
-}
-
 // runScan reads the cluster, not the view, and watches nothing.
 func (c *connection) runScan(arguments [][]byte) error {
 	options, err := parseScanOptions(arguments)
