@@ -10,8 +10,15 @@ import (
 	"os"
 )
 
-// maxRecordBytes is the most plaintext in one TLS record.
-const maxRecordBytes = 16 << 10
+const (
+	// maxRecordBytes is the most plaintext in one TLS record.
+	maxRecordBytes = 16 << 10
+	// maxEncryptedBytes is below the 2^24.5 full records that RFC 8446, section 5.5, allows for
+	// one AES-GCM key. crypto/tls never starts a key update, so the connection ends instead.
+	maxEncryptedBytes = 256 << 30
+)
+
+var errKeyLimit = errors.New("the TLS key has reached its usage limit")
 
 // cipherStream is the [net.Conn] under a [tls.Conn]. During the handshake it is
 // the TCP stream. Afterwards it reads and writes memory, so that the loop can
@@ -22,6 +29,7 @@ type cipherStream struct {
 	peerCertificate *x509.Certificate
 	isDetached      bool
 	input, output   []byte
+	encryptedBytes  int64
 }
 
 // Read reports a timeout when input is empty, which crypto/tls can resume from.
@@ -42,7 +50,7 @@ func (s *cipherStream) Write(data []byte) (int, error) {
 	if !s.isDetached {
 		return s.Conn.Write(data)
 	}
-	s.output = append(s.output, data...)
+	s.output, s.encryptedBytes = append(s.output, data...), s.encryptedBytes+int64(len(data))
 	return len(data), nil
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"path/filepath"
 	"testing"
 
@@ -31,5 +32,27 @@ func TestMessagesArriveInOrderUnderTLS(t *testing.T) {
 		connection := dialAndSend(network, address, client, messages...)
 		expectMessages(t, client, messages)
 		network.loop.Call(func() { require.Zero(t, connection.GetQueuedBytes()) })
+	})
+}
+
+func TestConnectionEndsAtTheLimitOfItsKey(t *testing.T) {
+	credentials, err := security.Load(generateNodeCredentials(t), nil)
+	require.NoError(t, err)
+	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
+		server, client, messages := newRecordingHandler(), newRecordingHandler(), generateWrites(100)
+		address := startListener(t, NewNetwork(startLoop(), newTLSConfig(credentials)), server)
+		network := NewNetwork(startLoop(), newTLSConfig(credentials))
+		connection := dialAndSend(network, address, client, messages[0])
+		expectMessages(t, server, messages[:1])
+		network.loop.Call(func() {
+			connection.(*Connection).cipher.encryptedBytes = maxEncryptedBytes
+			for _, message := range messages {
+				connection.Send(message)
+			}
+		})
+		expectCause(t, client, errKeyLimit)
+		expectMessages(t, server, messages)
+		expectCause(t, server, io.EOF)
+		waitUntilNoConnections(t, network)
 	})
 }

@@ -258,6 +258,13 @@ func (c *Connection) fillWriteBuffer() error {
 	c.writeBuffer, err = c.cipher.encrypt(c.loop.buffers.takeBuffer(), plaintext)
 	c.queuedBytes += len(c.writeBuffer) - len(plaintext)
 	c.loop.buffers.returnBuffer(plaintext)
+	if c.cipher.encryptedBytes > maxEncryptedBytes && !c.isClosed {
+		// A flush must not schedule another.
+		c.loop.Defer(func() {
+			c.reportClose(errKeyLimit)
+			c.startLinger()
+		})
+	}
 	return err
 }
 

@@ -136,6 +136,27 @@ func TestPortInUseAndClosedPort(t *testing.T) {
 	require.ErrorContains(t, receiveValue(t, client.causes), "refused")
 }
 
+func TestDialPassesOverSilentAddressOfHost(t *testing.T) {
+	silent, live := startRawServer(t, nil), startRawServer(t, nil)
+	dialer := net.Dialer{ControlContext: func(ctx context.Context, _, address string, _ syscall.RawConn) error {
+		if address != silent {
+			return nil
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}}
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	stream, err := dialWithRetries(ctx, dialer, []string{silent, live})
+	require.NoError(t, err)
+	require.Equal(t, live, stream.RemoteAddr().String())
+	require.NoError(t, stream.Close())
+
+	resolved, err := resolveAddress(ctx, "localhost:7000")
+	require.NoError(t, err)
+	require.Contains(t, resolved, "127.0.0.1:7000")
+}
+
 func TestConnectionLimit(t *testing.T) {
 	loop := NewLoop()
 	defer loop.Close()

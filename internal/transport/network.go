@@ -106,14 +106,38 @@ func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Conn
 // firstDialTimeout is below the 1 s after which the kernel repeats a lost SYN.
 const firstDialTimeout = 200 * time.Millisecond
 
-// dialWithRetries finds a machine that has just come back sooner than the kernel would.
-func dialWithRetries(ctx context.Context, dialer net.Dialer, address string) (net.Conn, error) {
+// dialWithRetries connects to one of addresses, which it tries in turn. It finds a machine
+// that has just come back sooner than the kernel would, and fails if all of addresses refuse.
+func dialWithRetries(ctx context.Context, dialer net.Dialer, addresses []string) (net.Conn, error) {
 	for dialer.Timeout = firstDialTimeout; ; dialer.Timeout += dialer.Timeout / 2 {
-		stream, err := dialer.DialContext(ctx, "tcp", address)
-		if cause, isNetworkError := errors.AsType[net.Error](err); !isNetworkError || !cause.Timeout() || ctx.Err() != nil {
-			return stream, err
+		var errs []error
+		hasTimedOut := false
+		for _, address := range addresses {
+			stream, err := dialer.DialContext(ctx, "tcp", address)
+			if err == nil || ctx.Err() != nil {
+				return stream, err
+			}
+			cause, isNetworkError := errors.AsType[net.Error](err)
+			errs, hasTimedOut = append(errs, err), hasTimedOut || isNetworkError && cause.Timeout()
+		}
+		if !hasTimedOut {
+			return nil, errors.Join(errs...)
 		}
 	}
+}
+
+// resolveAddress returns address with each IP address of its host. A [net.Dialer] would count
+// the lookup toward its short timeout, and spend all of that on the first IP address.
+func resolveAddress(ctx context.Context, address string) (resolved []string, err error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return []string{address}, err
+	}
+	hosts, err := net.DefaultResolver.LookupHost(ctx, host)
+	for _, host := range hosts {
+		resolved = append(resolved, net.JoinHostPort(host, port))
+	}
+	return resolved, err
 }
 
 func (n *Network) connect(ctx context.Context, address string) (handshakeResult, error) {
@@ -125,7 +149,11 @@ func (n *Network) connect(ctx context.Context, address string) (handshakeResult,
 		}
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 	}
-	stream, err := dialWithRetries(ctx, dialer, address)
+	addresses, err := resolveAddress(ctx, address)
+	if err != nil {
+		return handshakeResult{}, err
+	}
+	stream, err := dialWithRetries(ctx, dialer, addresses)
 	if err != nil {
 		return handshakeResult{}, err
 	}
