@@ -62,10 +62,11 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.setRecord(reply.Value, !newest.IsLive(), newest.Compressed)
 	}
 	if q.batchTail != nil {
-		q.assignVersion()
 		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
 		// record precedes the batch, and so must precede its coalesced operations.
-		if q.uncertainCount == 0 || !q.hasRecordContents(newest) {
+		keepsOrder := q.uncertainCount > 0 && q.isCopyOfRecord(newest)
+		q.assignVersion()
+		if !keepsOrder {
 			q.orderingVersion = q.record.Version
 		}
 	}
@@ -73,10 +74,11 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	return false
 }
 
-// hasRecordContents reports whether newest has the value, or the absence, that the batch writes.
-func (q *keyQueue) hasRecordContents(newest record.Header) bool {
-	if q.record.Deleted {
-		return !newest.IsLive()
+// isCopyOfRecord reports whether newest has the batch's contents, and no other contents lie between the two.
+func (q *keyQueue) isCopyOfRecord(newest record.Header) bool {
+	if sent := q.record.Version; q.record.Deleted {
+		// A tombstone names no writer. A later one may be that of an owner that acquired the preceding value.
+		return !newest.IsLive() && (newest.Version == sent || newest.Version == record.Version{Generation: sent.Generation + 1, Counter: 1})
 	}
 	return newest.IsLive() && newest.ValueLength == q.record.ValueLength && newest.Checksum == q.record.Checksum
 }

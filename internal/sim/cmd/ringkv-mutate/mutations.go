@@ -63,8 +63,8 @@ var mutations = []mutation{
 
 	// Clients.
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
-	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount == 0 || !q.hasRecordContents(newest)", "true"),
-	newMutation("coalesced-write-precedes-older-value", "writer/ownership.go", "q.uncertainCount == 0 || !q.hasRecordContents(newest)", "false"),
+	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "false"),
+	newMutation("coalesced-write-precedes-older-value", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "true"),
 	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),
 	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
 	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
