@@ -254,14 +254,10 @@ func (n *Node) GetReport() controller.Report {
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes,
 	}
 	for _, status := range n.replica.GetRangeStatuses() {
-		rangeReport := controller.RangeReport{
+		report.Ranges = append(report.Ranges, controller.RangeReport{
 			Epoch: status.Range.Epoch, IsCaughtUp: status.IsCaughtUp, Lag: status.Lag, CopiedBytes: status.CopiedBytes,
-		}
-		n.store.ScanSlotSummaries(status.Range.Span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
-			rangeReport.StoredBytes += summary.LiveBytes
-			return true
+			StoredBytes: n.store.GetLiveBytes(status.Range.Span),
 		})
-		report.Ranges = append(report.Ranges, rangeReport)
 	}
 	return report
 }

@@ -117,6 +117,7 @@ func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
 		return
 	}
 	current, request := s.batch, &wire.Fetch{Keys: make([]wire.HeldKey, len(values))}
+	r.store.PrefetchKeys(len(values), func(index int) string { return values[index].Key })
 	for index, value := range values {
 		held, _ := r.store.Get(value.Key)
 		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
@@ -140,6 +141,7 @@ func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
 
 func (r *Replica) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.PeerReply) {
 	mergedCount, valueBytes := 0, 0
+	r.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {
 		if index < len(reply.States) && !r.store.IsFull() {
 			source := &reply.States[index]

@@ -103,7 +103,7 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 		}
 		state := findEpoch(previousRanges, descriptor.Epoch)
 		if state == nil || state.isVoter != isVoter {
-			state = r.createRange(descriptor, isVoter, stored)
+			state = r.createRange(descriptor, isVoter, stored, previousRanges)
 			if previous != nil && previous.Incarnation == current.Incarnation {
 				state.inheritBarrier(previousRanges)
 			}
@@ -148,13 +148,12 @@ func (r *Replica) isAdmitted(id ring.NodeID, diskID uint64) bool {
 	return node != nil && node.DiskID == diskID
 }
 
-func (r *Replica) createRange(descriptor *ring.Range, isVoter bool, stored progress) *rangeState {
+func (r *Replica) createRange(descriptor *ring.Range, isVoter bool, stored progress, previousRanges []*rangeState) *rangeState {
 	state := &rangeState{Range: descriptor, isVoter: isVoter}
 	state.nextComparison = r.loop.Now() + r.drawDuration(r.config.ComparisonInterval/2, r.config.ComparisonInterval)
 	if !isVoter {
 		if len(descriptor.Voters) > 0 {
-			source := descriptor.Voters[r.loop.Random().IntN(len(descriptor.Voters))]
-			state.streams = []*stream{r.createStream(state, source, record.Position{})}
+			state.streams = []*stream{r.createStream(state, r.chooseSource(descriptor.Voters, previousRanges), record.Position{})}
 		}
 		return state
 	}
@@ -168,6 +167,21 @@ func (r *Replica) createRange(descriptor *ring.Range, isVoter bool, stored progr
 		}
 	}
 	return state
+}
+
+// chooseSource returns a random one of the voters from which this node copies the fewest ranges.
+func (r *Replica) chooseSource(voters []ring.NodeID, previousRanges []*rangeState) ring.NodeID {
+	ranges := slices.Concat(r.ranges, previousRanges)
+	countCopies := func(id ring.NodeID) (count int) {
+		for index, state := range ranges {
+			if !state.isVoter && !state.isCaughtUp && slices.Index(ranges, state) == index && state.findStream(r.findPeer(id)) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	first := r.loop.Random().IntN(len(voters))
+	return slices.MinFunc(slices.Concat(voters[first:], voters[:first]), func(a, b ring.NodeID) int { return countCopies(a) - countCopies(b) })
 }
 
 // inheritBarrier lets a node that served every slot of state go on serving them.

@@ -89,6 +89,7 @@ func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done fun
 	records, destinations := make([]record.Record, 0, len(fetch.Keys)), make([]*[]byte, 0, len(fetch.Keys))
 	replyBytes := 0
 	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
+	r.store.PrefetchKeys(len(fetch.Keys), func(index int) string { return fetch.Keys[index].Key })
 	for _, requested := range fetch.Keys {
 		if replyBytes >= maxFetchReplyBytes {
 			break

@@ -164,9 +164,17 @@ func (r *Replica) startResync(s *stream, cursor record.Position) {
 	}
 }
 
+// isBlockingBarriers reports whether the range can complete no barrier until the resync of s ends.
+func (s *stream) isBlockingBarriers() bool {
+	return s.state.isVoter && !slices.ContainsFunc(s.state.streams, func(other *stream) bool {
+		return other.isComplete && !other.peer.liveness.isSuspected
+	})
+}
+
+// sendComparison takes smaller steps under client writes, since each one occupies the loops of both ends.
 func (r *Replica) sendComparison(s *stream) {
 	keyCount := r.config.BatchKeyCount
-	if s.isSourceBusy || r.hasClientWrites() {
+	if (s.isSourceBusy || r.hasClientWrites()) && !s.isBlockingBarriers() {
 		keyCount = min(keyCount, pacedKeyCount/2)
 	}
 	request := s.resync.BuildRequest(keyCount)

@@ -67,7 +67,7 @@ func (f *Follower) TakeMissingValue() MissingValue { return f.queue.takeValue() 
 // the page size. It may be built again if its reply is lost.
 func (f *Follower) BuildRequest(keyCount int) wire.PeerRequestMessage {
 	if len(f.differingSlots) == 0 {
-		return f.buildSlotRequest()
+		return f.buildSlotRequest(keyCount)
 	}
 	// With twice the keys, the source rarely shortens a page that the follower holds too.
 	request := &wire.ComparePages{MaxKeyCount: 2 * keyCount}
@@ -85,10 +85,10 @@ func (f *Follower) BuildRequest(keyCount int) wire.PeerRequestMessage {
 	return request
 }
 
-func (f *Follower) buildSlotRequest() *wire.CompareSlots {
+func (f *Follower) buildSlotRequest(keyCount int) *wire.CompareSlots {
 	request := &wire.CompareSlots{Span: ring.Span{First: ring.Slot(f.nextSlot), Last: f.span.Last}}
 	f.store.ScanSlotSummaries(request.Span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
-		if len(request.Digests) == slotsPerPageKey*f.pageKeyCount {
+		if len(request.Digests) == slotsPerPageKey*keyCount {
 			request.Span.Last = slot - 1
 			return false
 		}
@@ -105,6 +105,7 @@ func (f *Follower) buildSlotRequest() *wire.CompareSlots {
 // an absent one for each key that the source lacks.
 func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply, merge func(*wire.KeyState) bool) {
 	states := f.advancePages(request, reply)
+	f.store.PrefetchKeys(len(states), func(index int) string { return states[index].Key })
 	for index := range states {
 		if state := &states[index]; !merge(state) {
 			missing := NewMissingValue(state)

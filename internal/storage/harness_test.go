@@ -245,6 +245,13 @@ func (h *harness) checkContents() {
 		return true
 	})
 	require.Equal(h.t, m.getSummaries(), summaries)
+	span, liveBytes := ring.Span{First: 100, Last: 50_000}, int64(0)
+	for slot, summary := range summaries {
+		if span.Contains(slot) {
+			liveBytes += summary.LiveBytes
+		}
+	}
+	require.Equal(h.t, liveBytes, h.store.GetLiveBytes(span))
 	slices.Sort(slotKeys)
 	require.Equal(h.t, slices.Sorted(maps.Keys(m.states)), slices.Collect(slices.Values(slotKeys)))
 	require.Len(h.t, slotKeys, h.store.GetStats().KeyCount)

@@ -123,12 +123,14 @@ func (x *index) getLastEntry(id cellID, head uint64) uint64 {
 // storeState sets the state of the key of handle, which must have no hidden cell.
 func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) {
 	slot, id := x.slots.ensureSlot(handle.slot), handle.id
+	previousLiveBytes := slot.summary.LiveBytes
 	if id == 0 {
 		id = x.insertKey(handle, slot)
 	} else {
 		slot.summary.addState(handle.hash, &handle.state.State, -1)
 	}
 	slot.summary.addState(handle.hash, &next.State, 1)
+	x.slots.liveBytes[handle.slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
 
 	target, saved := x.cells.getCell(id), &next.Saved
 	if saved.Owner != handle.state.Saved.Owner {
@@ -200,7 +202,9 @@ func (x *index) removeCell(id cellID, state *keyState) {
 		}
 	}
 	if isVisible {
+		previousLiveBytes := slot.summary.LiveBytes
 		slot.summary.addState(hash, &state.State, -1)
+		x.slots.liveBytes[target.getSlot()/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
@@ -217,6 +221,7 @@ func (x *index) hideSpan(span ring.Span) {
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount
+			x.slots.liveBytes[number/slotsPerPage] -= slot.summary.LiveBytes
 			slot.dropped = append(slot.dropped, slot.keys)
 			slot.keys, slot.summary = orderedCells{}, SlotSummary{}
 			x.droppedSlots = append(x.droppedSlots, number)

@@ -33,6 +33,18 @@ func (s *Store) GetSlotSummary(slot ring.Slot) SlotSummary {
 	return SlotSummary{}
 }
 
+// GetLiveBytes returns the size of the saved values in span. It visits at most 254 slots.
+func (s *Store) GetLiveBytes(span ring.Span) (liveBytes int64) {
+	for slot := int(span.First); slot <= int(span.Last); {
+		if slot%slotsPerPage == 0 && slot+slotsPerPage-1 <= int(span.Last) {
+			liveBytes, slot = liveBytes+s.index.slots.liveBytes[slot/slotsPerPage], slot+slotsPerPage
+		} else {
+			liveBytes, slot = liveBytes+s.GetSlotSummary(ring.Slot(slot)).LiveBytes, slot+1
+		}
+	}
+	return liveBytes
+}
+
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order,
 // until visit returns false.
 func (s *Store) ScanSlotSummaries(span ring.Span, visit func(slot ring.Slot, summary SlotSummary, floor uint64) bool) {

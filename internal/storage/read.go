@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -38,8 +37,9 @@ func (r *valueRead) getEndOffset() int64 { return r.location.getOffset() + int64
 type readQueue struct {
 	waiting      []readJob
 	runningCount int
-	// buffers holds the memory of borrowed values.
-	buffers sync.Pool
+	// spareBuffers holds memory for borrowed values, and borrowedCount counts the buffers in use.
+	spareBuffers  [][]byte
+	borrowedCount int
 }
 
 type readJob struct {
@@ -110,7 +110,7 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(e
 			reads = append(reads, read)
 		}
 	}
-	var buffer *[]byte
+	var buffer []byte
 	if isBorrowed && len(reads) > 0 {
 		buffer = s.reader.assignBuffer(reads)
 	}
@@ -128,28 +128,38 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(e
 		s.cache.evictValues(s.log.durableSequence)
 		s.reportCorruptValues(reads)
 		if done(failures); buffer != nil {
-			s.reader.buffers.Put(buffer)
+			s.reader.releaseBuffer(buffer)
 		}
 	})
 }
 
-// assignBuffer gives each of reads a part of one pooled buffer for its value, and returns that buffer.
-func (q *readQueue) assignBuffer(reads []valueRead) *[]byte {
-	buffer, isPooled := q.buffers.Get().(*[]byte)
-	if !isPooled {
-		buffer = new([]byte)
+// assignBuffer gives each of reads a part of one buffer for its value, and returns that buffer.
+func (q *readQueue) assignBuffer(reads []valueRead) (buffer []byte) {
+	if last := len(q.spareBuffers) - 1; last >= 0 {
+		buffer, q.spareBuffers = q.spareBuffers[last], slices.Delete(q.spareBuffers, last, last+1)
 	}
+	q.borrowedCount++
 	totalBytes := 0
 	for index := range reads {
 		totalBytes += int(reads[index].header.ValueLength)
 	}
-	*buffer = slices.Grow((*buffer)[:0], totalBytes)
-	remaining := (*buffer)[:totalBytes]
+	if len(buffer) < totalBytes {
+		buffer = make([]byte, totalBytes+totalBytes/8)
+	}
+	remaining := buffer
 	for index := range reads {
 		length := reads[index].header.ValueLength
 		reads[index].value, remaining = remaining[:0:length], remaining[length:]
 	}
 	return buffer
+}
+
+// releaseBuffer keeps buffer for reuse. An idle store keeps only that one.
+func (q *readQueue) releaseBuffer(buffer []byte) {
+	if q.borrowedCount--; q.borrowedCount == 0 {
+		q.spareBuffers = nil
+	}
+	q.spareBuffers = append(q.spareBuffers, buffer)
 }
 
 // cacheValue caches the result of read if it is still held, and no other read has cached it.

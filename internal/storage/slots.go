@@ -50,7 +50,9 @@ type slotState struct {
 
 // slotTable allocates the state of a slot at its first use.
 type slotTable struct {
-	pages      [ring.SlotCount / slotsPerPage]*[slotsPerPage]*slotState
+	pages [ring.SlotCount / slotsPerPage]*[slotsPerPage]*slotState
+	// liveBytes holds the sum of LiveBytes over each page.
+	liveBytes  [ring.SlotCount / slotsPerPage]int64
 	floorCount int
 }
 
