@@ -39,6 +39,7 @@ func newAgentCommand() *cobra.Command {
 		if config.Client, err = cluster.getClientConfig(); err != nil {
 			return err
 		}
+		trimPadding(&config.ListenAddress, httpAddress)
 		setAgentProcessorCount()
 		if *httpAddress == "" {
 			return agent.Run(command.Context(), config)

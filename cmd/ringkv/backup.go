@@ -16,7 +16,14 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-const defaultPageTimeout = time.Minute
+const (
+	defaultPageTimeout  = time.Minute
+	defaultMaxResumeAge = 15 * time.Minute
+)
+
+func addResumeFlag(command *cobra.Command) *time.Duration {
+	return command.Flags().Duration("resume-within", defaultMaxResumeAge, "continue a run that was interrupted less than this long ago, and otherwise start over")
+}
 
 // runBackup calls run with an operator client and the current ring.
 func runBackup(ctx context.Context, cluster *clusterFlags, run func(*admin.Client, *ring.Ring) error) error {
@@ -55,21 +62,23 @@ func newExportCommand() *cobra.Command {
 		Use:   "export FILE",
 		Short: "Back up every key, with its owner, while the cluster runs",
 		Long: `Back up every key, with its owner, while the cluster runs. The file has every write
-that was saved before the export began, or a newer value. It is not a snapshot of
+that was saved before the export first began, or a newer value. It is not a snapshot of
 one instant. An interrupted export leaves FILE` + backup.PartialSuffix + `, and the same command
-resumes it. A complete export replaces an existing FILE.`,
+resumes it. A complete export replaces an existing FILE, but not another cluster's backup.`,
 		Args: requireBackupFile("output"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "reading one page of keys")
+	maxResumeAge := addResumeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runBackup(command.Context(), cluster, func(client *admin.Client, current *ring.Ring) error {
 			bar := newProgressBar("export")
 			summary, err := backup.Export(command.Context(), backup.ExportConfig{
-				Path:        arguments[0],
-				Header:      getBackupHeader(current),
-				Source:      client.NewRecordScanner(current),
-				PageTimeout: cluster.timeout,
-				OnProgress:  func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },
+				Path:         arguments[0],
+				Header:       getBackupHeader(current),
+				Source:       client.NewRecordScanner(current),
+				MaxResumeAge: *maxResumeAge,
+				PageTimeout:  cluster.timeout,
+				OnProgress:   func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },
 			})
 			bar.clear()
 			if err == nil {
@@ -91,14 +100,16 @@ an interrupted import.`,
 		Args: requireBackupFile("input"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
+	maxResumeAge := addResumeFlag(command)
 	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, and take keys from other owners")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runBackup(command.Context(), cluster, func(adminClient *admin.Client, current *ring.Ring) error {
 			config := backup.ImportConfig{
-				Path:        arguments[0],
-				Cluster:     getBackupHeader(current),
-				PageTimeout: cluster.timeout,
-				Logger:      slog.New(slog.NewTextHandler(os.Stderr, nil)),
+				Path:         arguments[0],
+				Cluster:      getBackupHeader(current),
+				MaxResumeAge: *maxResumeAge,
+				PageTimeout:  cluster.timeout,
+				Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
 				CheckOwners: func(ctx context.Context, names map[string]bool) error {
 					if *isForced {
 						return nil

@@ -15,8 +15,9 @@ func newCredentialsCommand() *cobra.Command {
 
 func addIssueFlags(command *cobra.Command) *security.IssueOptions {
 	options, flags := new(security.IssueOptions), command.Flags()
-	flags.StringSliceVar(&options.Hosts, "hosts", nil, "`HOST,...` names and IP addresses, beside loopback, at which HTTP and Redis clients reach the holder")
+	flags.StringArrayVar(&options.Hosts, "hosts", nil, "`HOST,...` names and IP addresses, beside loopback, at which HTTP and Redis clients reach the holder")
 	flags.DurationVar(&options.Validity, "validity", security.DefaultValidity, "lifetime of a credential")
+	command.PreRun = func(*cobra.Command, []string) { options.Hosts = splitList(options.Hosts...) }
 	return options
 }
 

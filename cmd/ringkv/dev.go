@@ -29,6 +29,7 @@ const (
 type devCluster struct {
 	nodeCount, basePort int
 	directory           string
+	isTemporary         bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -67,7 +68,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	if err := server.CheckAddressesFree(d.getAddresses(0, 2*d.nodeCount+1)...); err != nil {
 		return fmt.Errorf("%w; choose another --base-port", err)
 	}
-	if d.directory == "" {
+	if d.isTemporary = d.directory == ""; d.isTemporary {
 		if d.directory, err = os.MkdirTemp("", "ringkv-dev-"); err != nil {
 			return err
 		}
@@ -113,7 +114,11 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, agent) }); err != nil {
 		return err
 	}
-	fmt.Printf("ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], d.directory)
+	location := d.directory
+	if d.isTemporary {
+		location += " (deleted at exit; --data-dir keeps them)"
+	}
+	fmt.Printf("ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], location)
 	return nil
 }
 

@@ -3,12 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"os"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -53,11 +55,29 @@ func (f *clusterFlags) getAddresses() ([]string, error) {
 	if f.timeout < 0 {
 		return nil, fmt.Errorf("--timeout is %v, expected 0 or more", f.timeout)
 	}
-	addresses := strings.Split(strings.ReplaceAll(f.addressList, " ", ""), ",")
+	addresses := splitList(f.addressList)
+	if len(addresses) == 0 {
+		return nil, errors.New("--cluster is empty, expected HOST:PORT[,...]")
+	}
 	if err := admin.CheckAddresses(addresses); err != nil {
 		return nil, fmt.Errorf("--cluster: %w", err)
 	}
 	return addresses, nil
+}
+
+// isPadding matches what an editor may leave around a value that a script reads from a
+// file: white space, line breaks and the byte order mark.
+func isPadding(character rune) bool { return unicode.IsSpace(character) || character == '\uFEFF' }
+
+// splitList returns the elements of lists, which commas or padding separate.
+func splitList(lists ...string) []string {
+	return strings.FieldsFunc(strings.Join(lists, ","), func(character rune) bool { return character == ',' || isPadding(character) })
+}
+
+func trimPadding(values ...*string) {
+	for _, value := range values {
+		*value = strings.TrimFunc(*value, isPadding)
+	}
 }
 
 // withTimeout applies --timeout to ctx.
@@ -118,7 +138,7 @@ func (f *clusterFlags) runClient(ctx context.Context, run func(*ringkv.Client) e
 }
 
 func addCredentialsFlag(flags *pflag.FlagSet, path *string) {
-	flags.StringVar(path, "credentials", os.Getenv(credentialsVariable), "`FILE` made by \"ringkv credentials\", or $"+credentialsVariable)
+	flags.StringVar(path, "credentials", strings.TrimFunc(os.Getenv(credentialsVariable), isPadding), "`FILE` made by \"ringkv credentials\", or $"+credentialsVariable)
 }
 
 func addInsecureFlag(flags *pflag.FlagSet, isInsecure *bool) {

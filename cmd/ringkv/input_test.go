@@ -45,6 +45,15 @@ func TestInvalidArguments(t *testing.T) {
 	require.Contains(t, startProcess(t, nil, "completion", "bash").requireSuccess(), "__start_ringkv")
 }
 
+func TestAddressListsAcceptTheContentsOfEditedFiles(t *testing.T) {
+	t.Parallel()
+	for _, list := range []string{"a:1,b:2", "a:1, b:2, ", "\uFEFFa:1,b:2\r", "a:1\r\nb:2\r\n", "a:1\tb:2\n\n"} {
+		addresses, err := (&clusterFlags{addressList: list}).getAddresses()
+		require.NoError(t, err)
+		require.Equal(t, []string{"a:1", "b:2"}, addresses, "list %q", list)
+	}
+}
+
 func TestMisconfiguredNodeIsRefusedAndNothingIsLost(t *testing.T) {
 	t.Parallel()
 	cluster, other := startCluster(t, 3, ""), startCluster(t, 3, "")

@@ -43,6 +43,7 @@ func newNodeActionCommand(name, summary string, action wire.Action, outcome stri
 	command := &cobra.Command{Use: name + " ADDRESS", Short: summary, Args: requireArguments(1, 1)}
 	cluster := newClusterFlags(command, noTimeout, "waiting; the cluster carries on with the change")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		trimPadding(&arguments[0])
 		if err := admin.CheckAddresses(arguments); err != nil {
 			return err
 		}

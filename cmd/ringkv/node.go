@@ -24,6 +24,11 @@ waits for "ringkv init" if they have not formed one. SIGTERM and SIGINT drain th
 node and stop it.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.JoinAddresses = splitList(config.JoinAddresses...)
+			trimPadding(&config.ListenAddress, &config.AdvertiseAddress, &config.HTTPAddress, &config.Rack)
+			if config.ReplaceAfter == 0 {
+				return errors.New("--replace-after is 0, expected a positive duration")
+			}
 			if config.Logger, err = logging.newLogger(); err != nil {
 				return err
 			}
@@ -37,7 +42,7 @@ node and stop it.`,
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the node's data; created if absent")
 	flags.StringVar(&config.ListenAddress, "listen", defaultClusterAddress, "`HOST:PORT` for clients and other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that identifies this node and that others connect to (default --listen)")
-	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "`HOST:PORT,...` of nodes of the cluster")
+	flags.StringArrayVar(&config.JoinAddresses, "join", nil, "`HOST:PORT,...` of nodes of the cluster")
 	flags.StringVar(&config.Rack, "rack", "", "`NAME` of the failure domain; a range's replicas go to different racks")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for the status page, /metrics, /health, /ready and /debug/pprof/")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")

@@ -18,7 +18,8 @@ import (
 
 const (
 	watchPollInterval = 10 * time.Millisecond
-	defaultViewBytes  = 1 << 30
+	// maxHealthyLag is the lag that a healthy cluster stays under.
+	maxHealthyLag = time.Second
 )
 
 // itemJSON is the --json form of an item. A key or value that is not valid UTF-8
@@ -59,8 +60,9 @@ func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 	return err
 }
 
-func printLagOnTerminal(lag time.Duration) {
-	if isTerminal(os.Stdout) {
+// printLag prints lag on a terminal, and elsewhere only if the cluster is not healthy.
+func printLag(lag time.Duration) {
+	if isTerminal(os.Stdout) || lag > maxHealthyLag {
 		fmt.Fprintln(os.Stderr, "lag", lag.Round(10*time.Microsecond))
 	}
 }
@@ -99,13 +101,15 @@ func printValue(item ringkv.Item, isJSON, isRaw bool) (err error) {
 		_, err = fmt.Fprintf(os.Stderr, "key %q is absent\n", item.Key)
 	case isRaw:
 		_, err = os.Stdout.Write(item.Value)
-		return err
+		if item.Lag <= maxHealthyLag {
+			return err
+		}
 	case isTerminal(os.Stdout):
 		_, err = fmt.Println(quoteUnprintable(string(item.Value)))
 	default:
 		_, err = fmt.Printf("%s\n", item.Value)
 	}
-	printLagOnTerminal(item.Lag)
+	printLag(item.Lag)
 	return err
 }
 
@@ -136,7 +140,7 @@ func printPrefix(ctx context.Context, client *ringkv.Client, prefix string, isJS
 		}
 		highestLag = max(highestLag, item.Lag)
 	}
-	defer printLagOnTerminal(highestLag)
+	defer printLag(highestLag)
 	return output.Flush()
 }
 
@@ -149,7 +153,7 @@ that changes faster than it is printed appears with its newest value only.`,
 		Args: requireArguments(1, 1),
 	}
 	cluster, isJSON := newClusterFlags(command, time.Minute, "connecting, and for loading the prefix"), addJSONFlag(command)
-	maxBytes := int64(defaultViewBytes)
+	maxBytes := int64(ringkv.DefaultViewMaxBytes)
 	command.Flags().Var(newByteCountValue(&maxBytes), "max-bytes", "memory limit for the watched keys and values")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
@@ -182,7 +186,7 @@ func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
 		if err := output.Flush(); err != nil {
 			return err
 		}
-		if lag := view.Lag(); (lag > time.Second) != isStale {
+		if lag := view.Lag(); (lag > maxHealthyLag) != isStale {
 			isStale = !isStale
 			fmt.Fprintln(os.Stderr, "lag", lag.Round(time.Millisecond))
 		}

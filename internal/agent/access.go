@@ -32,7 +32,7 @@ func loadPasswordHash(path string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read password file %s: %w", path, err)
 	}
-	password := bytes.TrimRight(contents, "\r\n")
+	password := bytes.TrimSpace(contents)
 	if len(password) == 0 {
 		return nil, fmt.Errorf("password file %s is empty", path)
 	}

@@ -21,7 +21,7 @@ import (
 
 func testPassword(t *testing.T, config agent.Config) {
 	config.PasswordFile = filepath.Join(t.TempDir(), "password")
-	require.NoError(t, os.WriteFile(config.PasswordFile, []byte("\uFEFFsecret\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(config.PasswordFile, []byte("\uFEFFsecret \r\n"), 0o600))
 	address := startAgent(t, config)
 
 	connection := connectRaw(t, address)

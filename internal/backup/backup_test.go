@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,7 +73,10 @@ func (d *memoryDestination) WriteEntries(_ context.Context, entries []Entry) err
 	return nil
 }
 
-const unlimited = -1
+const (
+	unlimited    = -1
+	maxResumeAge = time.Hour
+)
 
 func generateEntries(count, maxValueBytes int) []Entry {
 	random := rand.New(rand.NewPCG(1, 2))
@@ -88,14 +92,17 @@ func generateEntries(count, maxValueBytes int) []Entry {
 }
 
 func exportEntries(t testing.TB, path string, clusterID uint64, source Source) (Summary, error) {
-	return Export(t.Context(), ExportConfig{Path: path, Header: Header{ClusterID: clusterID}, Source: source, OnProgress: func(int64) {}})
+	return Export(t.Context(), ExportConfig{
+		Path: path, Header: Header{ClusterID: clusterID}, Source: source, MaxResumeAge: maxResumeAge, OnProgress: func(int64) {},
+	})
 }
 
 func importEntries(t testing.TB, path string, clusterID uint64, destination Destination) (Summary, error) {
 	return Import(t.Context(), ImportConfig{
 		Path: path, Cluster: Header{ClusterID: clusterID}, Destination: destination, Logger: slog.New(slog.DiscardHandler),
-		CheckOwners: func(context.Context, map[string]bool) error { return nil },
-		OnProgress:  func(int64, int64) {},
+		MaxResumeAge: maxResumeAge,
+		CheckOwners:  func(context.Context, map[string]bool) error { return nil },
+		OnProgress:   func(int64, int64) {},
 	})
 }
 
@@ -192,6 +199,36 @@ func TestImportResumesOnlyIntoTheSameCluster(t *testing.T) {
 		require.Len(t, destination.entries, 40-expectedCount)
 		require.NoFileExists(t, path+ProgressSuffix)
 	}
+}
+
+func TestOldRunsAreNotResumed(t *testing.T) {
+	path, oldTime := filepath.Join(t.TempDir(), "backup"), time.Now().Add(-2*maxResumeAge)
+	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(40, 20), 5, 3})
+	require.ErrorIs(t, err, errInterrupted)
+	require.NoError(t, os.Chtimes(path+PartialSuffix, oldTime, oldTime))
+	entries := generateEntries(40, 5)
+	_, err = exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+	require.NoError(t, err)
+
+	_, err = importEntries(t, path, 2, &memoryDestination{remainingPageCount: 3})
+	require.ErrorIs(t, err, errInterrupted)
+	require.NoError(t, os.Chtimes(path+ProgressSuffix, oldTime, oldTime))
+	requireContents(t, path, entries)
+}
+
+func TestExportThatReadsNothingLeavesNoFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "backup")
+	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(10, 20), 5, 0})
+	require.ErrorIs(t, err, errInterrupted)
+	require.NoFileExists(t, path+PartialSuffix)
+}
+
+func TestExportKeepsTheBackupOfAnotherCluster(t *testing.T) {
+	entries := generateEntries(10, 20)
+	path, _ := createBackup(t, entries, 5)
+	_, err := exportEntries(t, path, 2, &memorySource{nil, 5, unlimited})
+	require.ErrorContains(t, err, "is a backup of cluster 1")
+	requireContents(t, path, entries)
 }
 
 // FuzzDecoder mutates whole files, and payloads inside valid checksums.

@@ -41,6 +41,8 @@ type ExportConfig struct {
 	Path   string
 	Header Header
 	Source Source
+	// MaxResumeAge is the time after its last write within which a partial file is continued.
+	MaxResumeAge time.Duration
 	// PageTimeout bounds the time to read one page, unless it is zero.
 	PageTimeout time.Duration
 	// OnProgress is called with the number of exported slots.
@@ -48,10 +50,10 @@ type ExportConfig struct {
 }
 
 // Export writes every key to config.Path. It writes to the path with
-// PartialSuffix, continues such a file of the same cluster and incarnation, and
-// renames it when it is complete and durable.
+// PartialSuffix, continues a recent such file of the same cluster and incarnation,
+// and renames it when it is complete and durable.
 func Export(ctx context.Context, config ExportConfig) (Summary, error) {
-	if err := checkRegularFile(config.Path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := checkReplaceable(config.Path, config.Header.ClusterID); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return Summary{}, err
 	}
 	file, err := os.OpenFile(config.Path+PartialSuffix, os.O_RDWR|os.O_CREATE, 0o600)
@@ -62,12 +64,15 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 	if err := lockFile(file); err != nil {
 		return Summary{}, fmt.Errorf("lock %s, which another export may be writing: %w", file.Name(), err)
 	}
-	output, position, err := resumeExport(file, config.Header)
+	output, position, err := resumeExport(file, config.Header, isRecent(file.Name(), config.MaxResumeAge))
 	if err != nil {
 		return Summary{}, err
 	}
 	resumedKeyCount := output.entryCount
 	if err := copyPages(ctx, config, output, position); err != nil {
+		if output.entryCount == 0 {
+			err = errors.Join(err, os.Remove(file.Name()))
+		}
 		return Summary{}, err
 	}
 	if err := output.writeTrailer(); err != nil {
@@ -86,12 +91,38 @@ func checkRegularFile(path string) error {
 	return err
 }
 
-// resumeExport truncates file after its last valid page, and returns the position after that page.
-func resumeExport(file *os.File, header Header) (*encoder, wire.ScanPosition, error) {
+// checkReplaceable refuses the backup of a cluster other than clusterID. It may be all that
+// is left of that cluster, and a scheduled export of its empty successor must not replace it.
+func checkReplaceable(path string, clusterID uint64) error {
+	if err := checkRegularFile(path); err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // The file is only read.
+	if existing, err := newDecoder(file); err == nil && existing.header.ClusterID != clusterID {
+		return fmt.Errorf("%s is a backup of cluster %d, not of cluster %d: delete it, or choose another name",
+			path, existing.header.ClusterID, clusterID)
+	}
+	return nil
+}
+
+// isRecent reports whether the file at path was written less than maxAge ago. The work
+// of an older run is not resumed: the result would lack the writes made since then.
+func isRecent(path string, maxAge time.Duration) bool {
+	info, err := os.Stat(path)
+	return err == nil && time.Since(info.ModTime()).Abs() < maxAge
+}
+
+// resumeExport truncates file after its last valid page, and returns the position after
+// that page. Unless isResumable, it starts the file again.
+func resumeExport(file *os.File, header Header, isResumable bool) (*encoder, wire.ScanPosition, error) {
 	var state fileState
 	var position wire.ScanPosition
 	input, err := newDecoder(file)
-	for err == nil && input.header == header {
+	for err == nil && isResumable && input.header == header {
 		var valid page
 		if valid, err = input.readPage(); err == nil {
 			state, position = input.fileState, valid.next

@@ -30,6 +30,8 @@ type ImportConfig struct {
 	Destination Destination
 	// CheckOwners returns an error if the import must not open the writers with these names.
 	CheckOwners func(ctx context.Context, names map[string]bool) error
+	// MaxResumeAge is the time after its last progress within which an import is continued.
+	MaxResumeAge time.Duration
 	// PageTimeout bounds the time to write one page, unless it is zero.
 	PageTimeout time.Duration
 	Logger      *slog.Logger
@@ -45,7 +47,7 @@ type importProgress struct {
 }
 
 // Import checks the whole file at config.Path, and only then writes its entries.
-// It records its progress beside the file, and continues from there if it is run again.
+// It records its progress beside the file, and continues from there if it is run again soon.
 func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err := checkRegularFile(config.Path); err != nil {
 		return Summary{}, err
@@ -74,8 +76,13 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{KeyCount: checked.entryCount, FileBytes: info.Size()}
-	progress := progressFile{path: config.Path + ProgressSuffix, logger: config.Logger}
-	progress.load(importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum})
+	progress := progressFile{
+		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum},
+		path:           config.Path + ProgressSuffix, logger: config.Logger,
+	}
+	if isRecent(progress.path, config.MaxResumeAge) {
+		progress.load()
+	}
 	_, err = visitPages(ctx, file, info.Size(), func(entries []Entry, state fileState) error {
 		defer config.OnProgress(info.Size()+state.offset, 2*info.Size())
 		if state.offset <= progress.Offset {
@@ -124,14 +131,13 @@ type progressFile struct {
 	isDisabled bool
 }
 
-// load starts from the stored offset if the stored file and cluster match initial.
-func (p *progressFile) load(initial importProgress) {
-	p.importProgress = initial
+// load starts from the stored offset if the stored file and cluster match those of p.
+func (p *progressFile) load() {
 	var stored importProgress
 	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {
 		return
 	}
-	if stored.Cluster == initial.Cluster && stored.FileChecksum == initial.FileChecksum {
+	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum {
 		p.Offset = stored.Offset
 	}
 }
