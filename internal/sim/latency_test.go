@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// latencyRun measures write-to-visible latency with production timeouts. Each client
+// writes its own keys, and watches the next watchedClientCount clients' keys.
+type latencyRun struct {
+	*cluster
+	t           *testing.T
+	readers     []*view.Reader
+	dispatchers []*writer.Dispatcher
+	addresses   []string
+	keys        []*latencyKey
+	keysByName  map[string]*latencyKey
+	samples     []latencySample
+	isStopped   bool
+}
+
+type latencySettings struct {
+	seed                                        uint64
+	nodeCount, rackCount                        int
+	clientCount, watchedClientCount             int
+	keysPerClient, valueBytes, writesPerSecond  int
+	networkDelay                                simnet.Delay
+	replaceAfter                                time.Duration
+}
+
+type latencyKey struct {
+	name       string
+	owner      *writer.Writer
+	writeTimes []time.Duration
+	// visibleCounts holds, for each subscriber, how many of writeTimes it has seen.
+	visibleCounts map[int]int
+}
+
+type latencySample struct {
+	key                *latencyKey
+	writeTime, latency time.Duration
+}
+
+func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
+	t.Helper()
+	drawn := settings{
+		world: simnet.Config{Seed: chosen.seed, NetworkDelay: chosen.networkDelay}, nodeCount: chosen.nodeCount, rackCount: chosen.rackCount,
+	}
+	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter = 3*time.Second, chosen.replaceAfter
+	drawn.node.Storage.SegmentBytes = int64(max(64<<10, 64*chosen.valueBytes))
+	r := &latencyRun{cluster: newCluster(drawn, Options{}), t: t, keysByName: map[string]*latencyKey{}}
+	r.OnSend, r.OnDeliver = nil, nil
+	r.form()
+	require.NoError(t, r.err)
+	for index := range chosen.clientCount {
+		r.addClient(index, chosen)
+	}
+	var writeKey func()
+	writeKey = func() {
+		if !r.isStopped {
+			r.submitPut(pickElement(r.random, r.keys...), chosen.valueBytes)
+			r.After(time.Second/time.Duration(chosen.writesPerSecond), writeKey)
+		}
+	}
+	for _, key := range r.keys {
+		r.submitPut(key, chosen.valueBytes)
+	}
+	if len(r.keys) > 0 {
+		writeKey()
+	}
+	r.advanceTime(2 * time.Second)
+	require.NoError(t, r.err)
+	return r
+}
+
+func (r *latencyRun) addClient(index int, chosen latencySettings) {
+	address := fmt.Sprint("c", index)
+	process := r.StartProcess(address)
+	shared := session.New(session.Config{Loop: process, Network: process, Addresses: r.listAddresses()})
+	reader := view.NewReader(view.Config{Loop: process, Session: shared})
+	dispatcher := writer.NewDispatcher(writer.Config{Loop: process, Session: shared, OnSaved: reader.HandleOwnWrite})
+	r.addresses, r.readers, r.dispatchers = append(r.addresses, address), append(r.readers, reader), append(r.dispatchers, dispatcher)
+
+	r.waitUntil("the ring", func() bool { return shared.GetRing() != nil })
+	remainingCount := 1 + chosen.watchedClientCount
+	watching := reader.NewView(view.Options{OnChange: func(item view.Item) {
+		r.recordVisible(r.keysByName[item.Key], index, int(binary.BigEndian.Uint32(item.Value)))
+	}})
+	for offset := range chosen.watchedClientCount {
+		watching.WatchPrefix(fmt.Sprintf("c%d/", (index+1+offset)%chosen.clientCount), func(err error) {
+			require.NoError(r.t, err)
+			remainingCount--
+		})
+	}
+	dispatcher.OpenWriter(address, writer.Options{}, func(opened *writer.Writer, err error) {
+		require.NoError(r.t, err)
+		remainingCount--
+		for keyIndex := range chosen.keysPerClient {
+			key := &latencyKey{name: fmt.Sprint(address, "/", keyIndex), owner: opened, visibleCounts: map[int]int{}}
+			for offset := range chosen.watchedClientCount {
+				key.visibleCounts[(index+chosen.clientCount-1-offset)%chosen.clientCount] = 0
+			}
+			r.keys, r.keysByName[key.name] = append(r.keys, key), key
+		}
+	})
+	r.waitUntil("the client's writer and views", func() bool { return remainingCount == 0 })
+}
+
+func (r *latencyRun) submitPut(key *latencyKey, valueBytes int) {
+	key.writeTimes = append(key.writeTimes, r.Now())
+	value := make([]byte, valueBytes)
+	for index := range value {
+		value[index] = byte(r.random.Uint32())
+	}
+	binary.BigEndian.PutUint32(value, uint32(len(key.writeTimes)))
+	operation := &writer.Operation{Key: key.name, Kind: writer.KindPut, Value: value, IsAsync: true, Handler: writer.HandlerFunc(func(result writer.Result) {
+		if result.Err != nil {
+			r.fail(result.Err)
+		}
+	})}
+	require.NoError(r.t, key.owner.Reserve(operation))
+	key.owner.Submit(operation)
+}
+
+func (r *latencyRun) recordVisible(key *latencyKey, subscriber, writeCount int) {
+	for ; key.visibleCounts[subscriber] < writeCount; key.visibleCounts[subscriber]++ {
+		writeTime := key.writeTimes[key.visibleCounts[subscriber]]
+		r.samples = append(r.samples, latencySample{key, writeTime, r.Now() - writeTime})
+	}
+}
+
+// finish stops the writes, and waits until every subscriber has seen them all.
+func (r *latencyRun) finish() {
+	r.isStopped = true
+	expectedCount := 0
+	for _, key := range r.keys {
+		expectedCount += len(key.writeTimes) * len(key.visibleCounts)
+	}
+	r.waitUntil("the delivery of every write", func() bool { return len(r.samples) == expectedCount })
+	require.NoError(r.t, r.err)
+}
+
+// computeWorstP99 returns the highest p99 over the keys of one node of placement, for the writes of the second from start.
+func (r *latencyRun) computeWorstP99(placement *ring.Ring, start time.Duration) (worst time.Duration) {
+	latenciesByNode := map[ring.NodeID][]time.Duration{}
+	for _, sample := range r.samples {
+		if start <= sample.writeTime && sample.writeTime < start+time.Second {
+			for _, id := range placement.FindRange(ring.HashKey(sample.key.name)).Voters {
+				latenciesByNode[id] = append(latenciesByNode[id], sample.latency)
+			}
+		}
+	}
+	for _, latencies := range latenciesByNode {
+		slices.Sort(latencies)
+		worst = max(worst, latencies[len(latencies)*99/100])
+	}
+	return worst
+}
+
+func (r *latencyRun) isolateRack(rack string) {
+	var inside []string
+	outside := slices.Clone(r.addresses)
+	for _, m := range r.machines {
+		if m.rack == rack {
+			inside = append(inside, m.address)
+		} else {
+			outside = append(outside, m.address)
+		}
+	}
+	r.Partition(inside, append(outside, "operator"))
+}
