@@ -177,12 +177,19 @@ func (l *leader) handleTick() {
 	}
 }
 
+// maxNodeVersionsPerHeartbeat limits the node count times the ring versions in one heartbeat
+// interval. A version costs each client time in proportion to the node count, and a longer
+// pause between decisions puts more steps into one version. journal/scale.md has the measurements.
+const maxNodeVersionsPerHeartbeat = 10_000
+
 // scheduleDecision starts a decision after a delay that lets related reports arrive.
 func (l *leader) scheduleDecision() {
 	l.needsDecision = true
 	if !l.isDeciding {
 		l.isDeciding = true
-		l.config.Loop.After(l.config.getHeartbeatInterval()/500, l.startDecision)
+		interval := l.config.getHeartbeatInterval()
+		earliestTime := l.decidedAt + interval*time.Duration(len(l.getRing().Nodes))/maxNodeVersionsPerHeartbeat
+		l.config.Loop.After(max(interval/500, earliestTime-l.config.Loop.Now()), l.startDecision)
 	}
 }
 

@@ -19,7 +19,7 @@ func (h host) AdoptRing(next *ring.Ring) {
 	}
 	previous := h.ring
 	h.ring = next
-	h.putMetadata(ringMetadataName, next)
+	h.store.PutMetadata(ringMetadataName, new(wire.Codec).Encode(nil, &wire.RingUpdate{Version: next.Version, Ring: next}))
 	h.applyRing()
 	h.announceRing(previous)
 	h.controller.HandleRing(next)

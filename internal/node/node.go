@@ -137,7 +137,11 @@ func (n *Node) loadMetadata() error {
 	if stored == nil {
 		return nil
 	}
-	if err := json.Unmarshal(stored, &n.ring); err != nil {
+	decoded, err := new(wire.Codec).Decode(stored)
+	if update, isUpdate := decoded.(*wire.RingUpdate); isUpdate {
+		n.ring = update.Ring
+	}
+	if err = cmp.Or(err, n.ring.Validate()); err != nil {
 		return fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
 	}
 	for _, member := range n.ring.Nodes {

@@ -222,11 +222,11 @@ func (r *Replica) sendRequest(s *stream, request wire.PeerRequestMessage, handle
 	s.peer.link.connection.Send(request)
 }
 
-// announceRing tells the neighbors that version is durable here.
-func (r *Replica) announceRing(version uint64) {
+// announceRing makes the neighbors fetch the ring if they lack it, and else retry their refused pulls.
+func (r *Replica) announceRing() {
 	for _, neighbor := range r.peers {
-		if neighbor.isOpen() && version == r.ring.Version {
-			neighbor.link.connection.Send(&wire.RingUpdate{Version: version})
+		if neighbor.isOpen() {
+			neighbor.link.connection.Send(&wire.RingUpdate{Version: r.ring.Version})
 		}
 	}
 }

@@ -93,6 +93,9 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 		stored = describeProgress(previousRanges, nil)
 	}
 
+	// Announcing every version would flood each of them through the whole cluster. A node
+	// whose ranges are unchanged gets the ring with the reply to its next heartbeat.
+	hasOwnChange := slices.ContainsFunc(previousRanges, func(state *rangeState) bool { return !state.Equal(current.FindRange(state.First)) })
 	var created []*rangeState
 	isAdmitted := r.isAdmitted(self, diskID)
 	for index := range current.Ranges {
@@ -135,7 +138,9 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 		for _, state := range created {
 			state.isFenced = true
 		}
-		r.announceRing(current.Version)
+		if hasOwnChange || len(created) > 0 {
+			r.announceRing()
+		}
 		r.restartPulls()
 	})
 	r.checkVerification()

@@ -73,7 +73,7 @@ func (r *Replica) checkVerification() {
 		r.verification.isVerified = missingCount == 0 && witnessCount > 0
 	}
 	if r.verification.isVerified {
-		r.announceRing(r.ring.Version)
+		r.announceRing()
 		r.restartPulls()
 	}
 }

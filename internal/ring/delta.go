@@ -107,13 +107,12 @@ func (r *Ring) applyNodes(delta *Delta) {
 }
 
 func (r *Ring) applyRanges(changed []Range) {
-	remaining := changed
-	r.Ranges = slices.DeleteFunc(r.Ranges, func(old Range) bool {
-		for len(remaining) > 0 && remaining[0].Last < old.First {
-			remaining = remaining[1:]
+	for _, replacement := range changed {
+		firstIndex := r.FindRangeIndex(replacement.First)
+		endIndex := firstIndex
+		for endIndex < len(r.Ranges) && r.Ranges[endIndex].Overlaps(replacement.Span) {
+			endIndex++
 		}
-		return len(remaining) > 0 && remaining[0].Overlaps(old.Span)
-	})
-	r.Ranges = append(r.Ranges, changed...)
-	slices.SortFunc(r.Ranges, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+		r.Ranges = slices.Replace(r.Ranges, firstIndex, endIndex, replacement)
+	}
 }

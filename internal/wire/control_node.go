@@ -122,14 +122,11 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 	c.Position(&m.Position)
 	Integer(c, &m.Probe)
 	Integer(c, &m.HeartbeatDelay)
-	hasRing := m.Ring != nil
-	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica, &hasRing)
+	c.Flags(&m.NeedsReport, &m.IsConfirmed, &m.IsReplica)
 	Integer(c, &m.AppliedIndex)
 	Integer(c, &m.RingVersion)
-	if hasRing {
-		c.JSON(&m.Ring)
-	}
-	List(c, &m.Deltas, func(c *Codec, delta *ring.Delta) { c.JSON(delta) })
+	c.Ring(&m.Ring)
+	List(c, &m.Deltas, transcodeDelta)
 }
 
 // Redirect answers a Heartbeat that the sender does not accept.

@@ -62,8 +62,8 @@ func (*RingUpdate) Kind() Kind { return 2 }
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
-	c.JSON(&m.Ring)
-	List(c, &m.Deltas, func(c *Codec, delta *ring.Delta) { c.JSON(delta) })
+	c.Ring(&m.Ring)
+	List(c, &m.Deltas, transcodeDelta)
 }
 
 // Refusal says why the sender closes the connection.
