@@ -65,6 +65,26 @@ func (r *Replica) checkPeers(now, lateness time.Duration) {
 	r.sendHints(now)
 }
 
+// diskWait is the wait for one log entry to become durable.
+type diskWait struct {
+	entry           uint64
+	start, nextHint time.Duration
+}
+
+// checkDisk reports this node to its clients while a commit is overdue. Such a node soon
+// takes no more values, and would look healthy to its views until they were stale.
+func (r *Replica) checkDisk(now, lateness time.Duration) {
+	wait := &r.diskWait
+	wait.start += lateness
+	switch {
+	case r.store.GetDurable().Entry >= wait.entry:
+		wait.entry, wait.start = r.store.GetHead().Entry, now
+	case now-wait.start >= r.config.IdlePullInterval && now >= wait.nextHint:
+		wait.nextHint = now + r.config.IdlePullInterval
+		r.host.HandleSuspicion(r.self)
+	}
+}
+
 // sendHints reports suspected voters to the clients. A node that has heard from
 // no other neighbor meanwhile may itself be the one cut off, and accuses nobody else.
 func (r *Replica) sendHints(now time.Duration) {

@@ -34,7 +34,7 @@ type Host interface {
 	InvalidateDisk(cause error)
 	// HandleSaved reports a new saved record in a range where this node votes.
 	HandleSaved(slot ring.Slot, key string)
-	// HandleSuspicion reports a voter that has stopped answering.
+	// HandleSuspicion reports a voter that has stopped answering, or this node if it is cut off or its disk stalls.
 	HandleSuspicion(suspect ring.NodeID)
 	// HandleProgress reports that a range has caught up in its epoch.
 	HandleProgress()
@@ -135,6 +135,7 @@ type Replica struct {
 	peers             []*peer
 	peersByConnection map[eventloop.Connection]*peer
 	verification      verification
+	diskWait          diskWait
 	writerEpochs      map[string]uint64
 
 	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
@@ -287,6 +288,7 @@ func (r *Replica) tick() {
 	}
 
 	r.checkPeers(now, lateness)
+	r.checkDisk(now, lateness)
 	r.checkVerification()
 	r.expireProposals(now)
 	isPullDue := now >= r.nextPull

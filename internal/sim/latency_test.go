@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -31,12 +32,12 @@ type latencyRun struct {
 }
 
 type latencySettings struct {
-	seed                                        uint64
-	nodeCount, rackCount                        int
-	clientCount, watchedClientCount             int
-	keysPerClient, valueBytes, writesPerSecond  int
-	networkDelay                                simnet.Delay
-	replaceAfter                                time.Duration
+	seed                                       uint64
+	nodeCount, rackCount                       int
+	clientCount, watchedClientCount            int
+	keysPerClient, valueBytes, writesPerSecond int
+	networkDelay                               simnet.Delay
+	replaceAfter                               time.Duration
 }
 
 type latencyKey struct {
@@ -120,9 +121,6 @@ func (r *latencyRun) addClient(index int, chosen latencySettings) {
 func (r *latencyRun) submitPut(key *latencyKey, valueBytes int) {
 	key.writeTimes = append(key.writeTimes, r.Now())
 	value := make([]byte, valueBytes)
-	for index := range value {
-		value[index] = byte(r.random.Uint32())
-	}
 	binary.BigEndian.PutUint32(value, uint32(len(key.writeTimes)))
 	operation := &writer.Operation{Key: key.name, Kind: writer.KindPut, Value: value, IsAsync: true, Handler: writer.HandlerFunc(func(result writer.Result) {
 		if result.Err != nil {
@@ -179,4 +177,55 @@ func (r *latencyRun) isolateRack(rack string) {
 		}
 	}
 	r.Partition(inside, append(outside, "operator"))
+}
+
+// maxFaultP99 is the goal for the visible p99 over a failed node's keys.
+const maxFaultP99 = 250 * millisecond
+
+// requireLowLatency applies fault, and checks each of the next secondCount seconds.
+func (r *latencyRun) requireLowLatency(secondCount int, fault func()) {
+	placement, start := r.machines[0].node.GetRing(), r.Now()
+	fault()
+	r.advanceTime(time.Duration(secondCount) * time.Second)
+	r.finish()
+	for second := range secondCount {
+		require.Less(r.t, r.computeWorstP99(placement, start+time.Duration(second)*time.Second), maxFaultP99, "second %d", second)
+	}
+}
+
+func TestViewsLeaveASourceWhoseDiskStalls(t *testing.T) {
+	t.Parallel()
+	r := startLatencyRun(t, latencySettings{nodeCount: 3, clientCount: 8, watchedClientCount: 1, keysPerClient: 20, valueBytes: 100_000, writesPerSecond: 200})
+	r.requireLowLatency(3, func() { r.machines[1].process.ExtraBlockingDelay = time.Minute })
+}
+
+func TestViewsStayCurrentWhileARackIsCutOff(t *testing.T) {
+	t.Parallel()
+	r := startLatencyRun(t, latencySettings{
+		nodeCount: 12, rackCount: 4, clientCount: 6, watchedClientCount: 2, keysPerClient: 50, valueBytes: 100, writesPerSecond: 1000,
+		networkDelay: simnet.Delay{Minimum: 2 * millisecond, Maximum: 6 * millisecond, TailProbability: 0.004, Tail: 50 * millisecond},
+	})
+	r.requireLowLatency(7, func() {
+		r.isolateRack("rack-1")
+		r.After(5*time.Second, r.Heal)
+	})
+}
+
+func TestRingVersionsOfAJoinDoNotFloodTheCluster(t *testing.T) {
+	t.Parallel()
+	r := startLatencyRun(t, latencySettings{nodeCount: 60})
+	receivers := map[string]bool{}
+	r.OnDeliver = func(_, to string, message wire.Message) {
+		if _, isUpdate := message.(*wire.RingUpdate); isUpdate {
+			receivers[to] = true
+		}
+	}
+	r.startNode(r.addMachine())
+	r.advanceTime(2 * time.Second)
+	r.waitUntilHealthy()
+	require.NoError(t, r.err)
+	require.Less(t, len(receivers), 30)
+	for _, m := range r.machines {
+		require.Len(t, m.node.GetRing().Nodes, 61)
+	}
 }
