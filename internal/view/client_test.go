@@ -31,10 +31,12 @@ type testClient struct {
 type advancingLoop struct {
 	*simnet.Process
 	lastTime time.Duration
+	// lostTime passed while the clock was stopped.
+	lostTime time.Duration
 }
 
 func (l *advancingLoop) Now() time.Duration {
-	l.lastTime = max(l.lastTime+1, l.Process.Now())
+	l.lastTime = max(l.lastTime+1, l.Process.Now()-l.lostTime)
 	return l.lastTime
 }
 

@@ -116,6 +116,20 @@ func TestViewWithoutQuorumServesWithGrowingLag(t *testing.T) {
 	}
 }
 
+// A hypervisor may stop a machine together with its clock, which the source goes on extrapolating.
+func TestLagGrowsAgainAfterClientClockWasStopped(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView("key")
+	c.process.Pause()
+	c.World.RunFor(5 * time.Second)
+	c.reader.loop.(*advancingLoop).lostTime = 5 * time.Second
+	c.process.Resume()
+	c.World.RunFor(10 * time.Millisecond)
+	c.World.Partition([]string{clientAddress}, c.GetAddresses())
+	c.World.RunFor(3 * time.Second)
+	require.GreaterOrEqual(t, v.GetLag(), 2900*time.Millisecond)
+}
+
 func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 	const nodeCount, clientCount = 6, 120
 	cluster := feedtest.NewCluster(1, nodeCount, feed.Config{})

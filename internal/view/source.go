@@ -122,13 +122,16 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 	if sender == nil {
 		return
 	}
+	now := r.loop.Now()
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
+		// The source extrapolates this clock, even while a hypervisor has stopped it.
+		update.Watermark = min(update.Watermark, now)
 		if p := r.partitionsByStream[update.StreamID]; p != nil && p.source == sender {
 			r.handleStreamUpdate(p, update)
 		}
 	}
-	now := r.loop.Now()
+	now = r.loop.Now()
 	if index := slices.IndexFunc(batch.Updates, func(update wire.StreamUpdate) bool { return len(update.Records) > 0 }); index >= 0 {
 		age := min(now-batch.Updates[index].Watermark, maxHintTolerance/hintToleranceFactor)
 		r.typicalWatermarkAge += (age - r.typicalWatermarkAge) / watermarkAgeSampleCount
