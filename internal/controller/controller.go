@@ -41,8 +41,6 @@ type Controller struct {
 type Stats struct {
 	// IsReplica means that the node runs a voting Raft replica.
 	IsReplica, IsLeader bool
-	// LeaderAddress is empty unless the node has a session with a leader.
-	LeaderAddress string
 }
 
 // New returns a Controller that starts in a later callback of the loop.
@@ -127,7 +125,6 @@ func (c *Controller) fail(cause error) {
 func (c *Controller) GetStats() Stats {
 	return Stats{
 		IsReplica: c.replica != nil && c.replica.isVoter(), IsLeader: c.getLeader() != nil,
-		LeaderAddress: c.client.getLeaderAddress(),
 	}
 }
 

@@ -480,7 +480,7 @@ func TestRecoverRestartsLostController(t *testing.T) {
 		require.Greater(t, c.openWriter("zone"), epoch)
 		require.Greater(t, c.newest.Incarnation, incarnation)
 		for _, current := range c.newest.Ranges {
-			require.False(t, isStuck(&current, func(id ring.NodeID) bool { return c.newest.FindNode(id).State == ring.NodeUp }))
+			require.False(t, hasLostQuorum(&current, func(id ring.NodeID) bool { return c.newest.FindNode(id).State == ring.NodeUp }))
 		}
 		// Even with their old Raft state, the lost nodes end up in the new group.
 		for _, node := range lost {

@@ -11,12 +11,12 @@ const (
 	replicaExpiryMultiple = 10
 )
 
-// liveness is the verdict on a node at the last tick.
+// liveness is the state of a node at the last tick.
 type liveness struct {
 	isReporting, isSilent, isReplicaExpired, isExpired bool
 }
 
-// failureDetector turns the times of heartbeats into verdicts. A new leader counts
+// failureDetector turns the times of heartbeats into liveness states. A new leader counts
 // every node as heard at its start, so a change of leader demotes nobody.
 type failureDetector struct {
 	config *Config
@@ -71,7 +71,7 @@ func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
 	return d.getSilence(node) > d.config.DemoteAfter+d.config.getHeartbeatInterval()/3
 }
 
-// updateLiveness sets the verdict on each member of current, and reports whether one
+// updateLiveness sets the liveness of each member of current, and reports whether one
 // changed. It removes the nodes that requested to join and then timed out.
 func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*nodeRecord) (hasChanged bool) {
 	now := d.config.Loop.Now()
@@ -82,11 +82,11 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 	d.updatedAt = now
 	var nodeCount, suspectCount int
 	for address, node := range nodes {
-		switch facts := current.Members[node.id]; {
+		switch flags := current.Members[node.id]; {
 		case node.id == 0 && node.session == nil && d.hasTimedOut(node):
 			delete(nodes, address)
-		case node.id == 0 || facts.IsReplaced:
-		case facts.IsDown || !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil:
+		case node.id == 0 || flags.IsReplaced:
+		case flags.IsDown || !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil:
 			nodeCount, suspectCount = nodeCount+1, suspectCount+1
 		default:
 			nodeCount++
@@ -101,13 +101,13 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 	d.suspectsPartition = suspectsPartition
 	for _, node := range nodes {
 		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || !d.isInGrace(node))
-		verdict := liveness{
+		observed := liveness{
 			isReporting: d.isReporting(node), isSilent: isSilent,
 			isReplicaExpired: isSilent && d.getSilence(node) > replicaExpiryMultiple*d.config.DemoteAfter,
 			isExpired:        isSilent && d.getSilence(node) > d.config.ReplaceAfter,
 		}
-		hasChanged = hasChanged || verdict != node.liveness
-		node.liveness = verdict
+		hasChanged = hasChanged || observed != node.liveness
+		node.liveness = observed
 	}
 	return hasChanged
 }

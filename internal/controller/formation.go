@@ -226,7 +226,7 @@ func (c *Controller) restartGroup(newest *ring.Ring) wire.CommandReply {
 	return newFailure(wire.StatusUnavailable, "the controller has restarted from node %s", c.config.Address)
 }
 
-// deriveMembers returns the facts that the node states of current imply.
+// deriveMembers returns the flags that the node states of current imply.
 func deriveMembers(current *ring.Ring, older map[ring.NodeID]member) map[ring.NodeID]member {
 	members := map[ring.NodeID]member{}
 	for _, node := range current.Nodes {

@@ -44,9 +44,9 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	case command.Action == wire.ActionListWriters:
 		reply.Writers = l.replica.state.listWriters()
 	case command.Action == wire.ActionInit:
-		reply.Message = l.findInitObstacle()
+		reply.Message = l.findInitBlocker()
 	case command.Action == wire.ActionStartMaintenance && node != nil:
-		reply.Message = l.findStopObstacle(node.ID)
+		reply.Message = l.findStopBlocker(node.ID)
 	case command.Action == wire.ActionLeave && node != nil:
 		reply.Message = "moving the controller replica"
 		if reply.RemainingSlots = countInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
@@ -67,8 +67,8 @@ func (l *leader) logRecovery(command *wire.Command, reply *wire.CommandReply) {
 	}
 }
 
-// findInitObstacle returns what a new cluster still lacks, or "".
-func (l *leader) findInitObstacle() string {
+// findInitBlocker returns what a new cluster still lacks, or "".
+func (l *leader) findInitBlocker() string {
 	for _, node := range l.getRing().Nodes {
 		if !l.isIntact(l.nodes[node.Address]) {
 			return "waiting for node " + node.Address + " to join"
@@ -87,8 +87,8 @@ func (l *leader) findGroupProblem() string {
 	return fmt.Sprintf("the controller replicas are changing: %d vote, expected %d", len(voters), expectedSize)
 }
 
-// findStopObstacle returns why stopping a node would cost a quorum or a pause, or "".
-func (l *leader) findStopObstacle(id ring.NodeID) string {
+// findStopBlocker returns why stopping a node would cost a quorum or a pause, or "".
+func (l *leader) findStopBlocker(id ring.NodeID) string {
 	isStaying := func(other ring.NodeID) bool {
 		return other != id && !l.getPlacement().Members[other].IsInMaintenance && l.isIntact(l.getRecord(other))
 	}

@@ -178,9 +178,9 @@ func findRangeReport(report *Report, epoch uint64) (RangeReport, bool) {
 }
 
 func (d *draft) updateMember(id ring.NodeID, update func(*member)) {
-	facts := d.Members[id]
-	update(&facts)
-	d.Members[id] = facts
+	flags := d.Members[id]
+	update(&flags)
+	d.Members[id] = flags
 }
 
 func (d *draft) renewEpoch(current *ring.Range) {
@@ -209,11 +209,11 @@ func (d *draft) updateNode(node *ring.Node) {
 	observed := d.inputs.nodes[node.Address]
 	if !observed.isReporting {
 		if observed.isSilent {
-			d.updateMember(node.ID, func(facts *member) { facts.IsDown = true })
+			d.updateMember(node.ID, func(flags *member) { flags.IsDown = true })
 		}
 		return
 	}
-	d.updateMember(node.ID, func(facts *member) { facts.IsDown, facts.IsReplaced = false, false })
+	d.updateMember(node.ID, func(flags *member) { flags.IsDown, flags.IsReplaced = false, false })
 	if node.Rack != observed.rack {
 		node.Rack, d.needsPlan = observed.rack, true
 	}
@@ -231,19 +231,19 @@ func (d *draft) updateTargets() {
 	arcs := d.Ring.GetTargetArcs()
 	var candidates []ring.Candidate
 	for _, node := range d.Ring.Nodes {
-		facts := d.Members[node.ID]
+		flags := d.Members[node.ID]
 		arc, hasArc := arcs[node.ID]
-		d.needsPlan = d.needsPlan || hasArc != facts.isPlanned()
-		if facts.isPlanned() {
+		d.needsPlan = d.needsPlan || hasArc != flags.isPlanned()
+		if flags.isPlanned() {
 			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc}
-			if !hasArc && facts.PreviousArc.Length > 0 {
-				candidate.Arc, candidate.IsReturning = facts.PreviousArc, true
+			if !hasArc && flags.PreviousArc.Length > 0 {
+				candidate.Arc, candidate.IsReturning = flags.PreviousArc, true
 			}
-			candidates, facts.PreviousArc = append(candidates, candidate), ring.Arc{}
+			candidates, flags.PreviousArc = append(candidates, candidate), ring.Arc{}
 		} else if hasArc {
-			facts.PreviousArc = arc
+			flags.PreviousArc = arc
 		}
-		d.Members[node.ID] = facts
+		d.Members[node.ID] = flags
 	}
 	if d.needsPlan {
 		d.needsPlan = false
@@ -276,15 +276,15 @@ func (d *draft) replaceExpiredNodes() {
 	var expired []ring.NodeID
 	var nodeCount, silentCount int
 	for _, node := range d.Ring.Nodes {
-		facts, observed := d.Members[node.ID], d.inputs.nodes[node.Address]
-		if facts.IsReplaced {
+		flags, observed := d.Members[node.ID], d.inputs.nodes[node.Address]
+		if flags.IsReplaced {
 			continue
 		}
 		nodeCount++
 		if !observed.isReporting {
 			silentCount++
 		}
-		if facts.isPlanned() && facts.IsDown && observed.isExpired && !facts.IsInMaintenance {
+		if flags.isPlanned() && flags.IsDown && observed.isExpired && !flags.IsInMaintenance {
 			expired = append(expired, node.ID)
 		}
 	}
@@ -309,7 +309,7 @@ func exceedsSilentLimit(silentCount, nodeCount int) bool {
 // replaceNodes replaces as many of ids as leaves enough planned nodes.
 func (d *draft) replaceNodes(ids []ring.NodeID) {
 	for _, id := range ids[:min(len(ids), d.countPlannedNodes()-ring.ReplicaCount)] {
-		d.updateMember(id, func(facts *member) { facts.IsReplaced = true })
+		d.updateMember(id, func(flags *member) { flags.IsReplaced = true })
 	}
 	d.updateTargets()
 }

@@ -47,7 +47,7 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	}
 	current, isStart := d.Members[node.ID], command.Action == wire.ActionStartMaintenance
 	// A refusal uses up the token too, so that a duplicate cannot succeed later.
-	d.updateMember(node.ID, func(facts *member) { facts.MinTokenVersion = max(facts.MinTokenVersion, command.Token.RingVersion+1) })
+	d.updateMember(node.ID, func(flags *member) { flags.MinTokenVersion = max(flags.MinTokenVersion, command.Token.RingVersion+1) })
 	switch {
 	case isLeave && current.IsLeaving, !isLeave && current.IsInMaintenance == isStart:
 	case isLeave && current.isPlanned() && d.countPlannedNodes() <= ring.ReplicaCount:
@@ -56,7 +56,7 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	case command.Token.RingVersion < current.MinTokenVersion:
 		return newFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
 	default:
-		d.updateMember(node.ID, func(facts *member) { facts.IsLeaving, facts.IsInMaintenance = facts.IsLeaving || isLeave, isStart })
+		d.updateMember(node.ID, func(flags *member) { flags.IsLeaving, flags.IsInMaintenance = flags.IsLeaving || isLeave, isStart })
 	}
 	return wire.CommandReply{IsDone: true}
 }

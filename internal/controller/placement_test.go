@@ -294,9 +294,9 @@ func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 			recoveryCount += min(1, len(replies[0].Recovered))
 			m.settle()
 			m.requireHealthy()
-			for id, facts := range m.current.Members {
-				facts.MinTokenVersion = 0
-				require.Zero(t, facts, "node %d", id)
+			for id, flags := range m.current.Members {
+				flags.MinTokenVersion = 0
+				require.Zero(t, flags, "node %d", id)
 			}
 		})
 	}

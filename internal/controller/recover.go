@@ -7,8 +7,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// isStuck reports whether current cannot regain a quorum with the nodes that isUsable accepts.
-func isStuck(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
+// hasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
+func hasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	switch {
 	case len(current.Previous) > 0:
 		return len(filterIDs(current.Previous, isUsable)) < ring.QuorumSize
@@ -19,7 +19,7 @@ func isStuck(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	}
 }
 
-// recoverRanges restarts each stuck range from one live node, and replaces the down
+// recoverRanges restarts each range without a quorum from one live node, and replaces the down
 // nodes of every range that has no quorum.
 func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 	var liveNodes []ring.NodeID
@@ -38,7 +38,7 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := d.Ring.Ranges[index]
-		if isStuck(&current, func(id ring.NodeID) bool { return d.getHealth(id).isLive() }) {
+		if hasLostQuorum(&current, func(id ring.NodeID) bool { return d.getHealth(id).isLive() }) {
 			source, loss := d.chooseRecoverySource(&current, liveNodes)
 			reply.Recovered = append(reply.Recovered, wire.RecoveredRange{
 				FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(source).Address, Loss: loss,

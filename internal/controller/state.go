@@ -51,7 +51,7 @@ type recovery struct {
 	Ranges       []wire.RecoveredRange
 }
 
-// member holds the independent facts that ring.NodeState summarizes.
+// member holds the independent flags that ring.NodeState summarizes.
 type member struct {
 	IsDown, IsLeaving, IsInMaintenance, IsReplaced bool
 	// PreviousArc is what a replaced node takes back if it returns.
@@ -155,7 +155,7 @@ func (p *placement) applyChange(change *placementChange) (*placement, error) {
 		delete(next.Members, id)
 		next.RemovedAddresses = append(next.RemovedAddresses, p.Ring.FindNode(id).Address)
 	}
-	maps.DeleteFunc(next.Members, func(_ ring.NodeID, facts member) bool { return facts == member{} })
+	maps.DeleteFunc(next.Members, func(_ ring.NodeID, flags member) bool { return flags == member{} })
 	next.RemovedAddresses = next.RemovedAddresses[max(0, len(next.RemovedAddresses)-maxRemovedAddresses):]
 	return next, nil
 }

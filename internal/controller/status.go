@@ -184,13 +184,13 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 
 // describeRanges adds the reports to the ranges of cluster, and returns their problems.
 func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string) {
-	var stuckCount, degradedCount, movingCount, laggingCount int
+	var lostQuorumCount, degradedCount, movingCount, laggingCount int
 	ranges := l.getRing().Ranges
 	for index := range ranges {
 		current := &ranges[index]
 		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
-		case isStuck(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
-			stuckCount++
+		case hasLostQuorum(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
+			lostQuorumCount++
 		case len(current.Voters) < ring.ReplicaCount:
 			degradedCount++
 		case !isSettled(current) || index > 0 && canMerge(&ranges[index-1], current):
@@ -204,7 +204,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 			problems = append(problems, fmt.Sprintf("%d of %d ranges %s", count, len(ranges), description))
 		}
 	}
-	addProblem(stuckCount, "have lost their quorum and refuse writes: start their nodes; if those are lost permanently, run ringkv recover --accept-data-loss")
+	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; if those are lost permanently, run ringkv recover --accept-data-loss")
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
 	addProblem(movingCount, "are being moved")
 	addProblem(laggingCount, "have a voter that did not answer or has not caught up")
