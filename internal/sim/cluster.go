@@ -231,7 +231,7 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
-	case !m.isRunning() && m.disk.hasExhaustedReserve(err):
+	case !m.isRunning() && m.disk.hasExhaustedReserve(err, c.settings.node.Storage.SegmentBytes):
 		// A start needs one commit, so the node waits for space.
 		c.counts[DelayedStarts]++
 		fallthrough

@@ -61,10 +61,25 @@ func (d *disk) Open(filePath string) (vfs.File, error) {
 }
 
 // hasExhaustedReserve reports whether err is a lack of space for a segment that the
-// log reached only after the disk became full.
-func (d *disk) hasExhaustedReserve(err error) bool {
+// log reached only after the disk became full, with no spare file of segmentBytes left.
+func (d *disk) hasExhaustedReserve(err error, segmentBytes int64) bool {
 	pathError, hasPath := errors.AsType[*fs.PathError](err)
-	return vfs.IsNoSpace(err) && hasPath && !slices.Contains(d.filesBeforeFull, path.Base(pathError.Path))
+	if !vfs.IsNoSpace(err) || !hasPath || d.filesBeforeFull == nil || slices.Contains(d.filesBeforeFull, path.Base(pathError.Path)) {
+		return false
+	}
+	names, err := d.List(dataDirectory)
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		return strings.HasPrefix(name, "free-") && d.getFileSize(name) >= segmentBytes
+	})
+}
+
+// getFileSize returns zero for a file that cannot be opened.
+func (d *disk) getFileSize(name string) (size int64) {
+	if file, err := d.Memory.Open(path.Join(dataDirectory, name)); err == nil {
+		size, _ = file.GetSize()
+		_ = file.Close()
+	}
+	return size
 }
 
 // corruptValue changes the last byte of every stored copy of value.

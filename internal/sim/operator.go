@@ -49,6 +49,12 @@ func (o *operator) sendRequest(address string, request wire.Message, done func(r
 // repeatCommand sends command to random nodes until isFinal accepts a reply.
 func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.CommandReply) bool) {
 	c := o.cluster
+	if command.Action != wire.ActionStatus && c.random.IntN(4) == 0 {
+		// A paused node, or a hedged attempt, delivers a duplicate whose reply nobody reads.
+		o.process.After(drawDuration(c.random, 0, 8*c.settings.faultDuration), func() {
+			o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(wire.Message) {})
+		})
+	}
 	o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(message wire.Message) {
 		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
 			repeated := command

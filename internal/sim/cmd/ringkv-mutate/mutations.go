@@ -60,6 +60,7 @@ var mutations = []mutation{
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
 	newMutation("learner-joins-without-copy", "controller/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
 	skipStatement("wiped-voter-keeps-voting", "controller/placement.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
+	disableCondition("delayed-command-undoes-later-one", "controller/placement_commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
 	// Clients.
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
