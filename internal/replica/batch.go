@@ -50,7 +50,7 @@ func (r *Replica) advanceBatch(s *stream) {
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+r.config.ActivePullInterval) &&
 		!r.store.IsFull() && !isOtherStreamFetching(s) {
 		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
-		if r.isPaced(s) {
+		if s.isFetchPaced() {
 			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, 1
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
@@ -76,10 +76,13 @@ func (r *Replica) hasClientWrites() bool {
 	return r.lastClientWrite != 0 && r.loop.Now()-r.lastClientWrite < r.config.RequestTimeout
 }
 
-// isPaced reports whether s is a copy, and either of its ends serves client writes.
-func (r *Replica) isPaced(s *stream) bool {
-	return !s.state.isVoter && (s.isSourceBusy || r.hasClientWrites())
+// updatePacing lets a range with no quorum copy at full speed, since its writes wait for that copy.
+func (r *Replica) updatePacing(s *stream, reply *wire.PeerReply) {
+	s.isResyncPaced = (reply.HasClientWrites || r.hasClientWrites()) && !reply.LacksQuorum
 }
+
+// isFetchPaced exempts a voter, whose fetches delay barriers.
+func (s *stream) isFetchPaced() bool { return s.isResyncPaced && !s.state.isVoter }
 
 // isOtherStreamFetching keeps two streams from fetching the same values at once.
 func isOtherStreamFetching(s *stream) bool {
@@ -131,7 +134,7 @@ func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
 			current.requestCount--
 			r.advanceStream(s)
 		}
-		if r.store.GetUnsyncedBytes() > maxCopyDiskBytes || r.isPaced(s) {
+		if r.store.GetUnsyncedBytes() > maxCopyDiskBytes || s.isFetchPaced() {
 			r.store.Sync(resume)
 		} else {
 			resume()
@@ -153,7 +156,7 @@ func (r *Replica) handleFetchReply(s *stream, current *batch, requested []resync
 		}
 		current.retries = append(current.retries, value)
 	}
-	s.isSourceBusy = reply.HasClientWrites
+	r.updatePacing(s, reply)
 	if mergedCount > 0 {
 		s.lastAnswer = r.loop.Now()
 	} else {

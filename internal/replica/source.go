@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/resync"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -20,6 +22,7 @@ func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMess
 		connection.Send(reply)
 		return
 	}
+	reply.LacksQuorum = !slices.ContainsFunc(state.streams, func(s *stream) bool { return r.isReachable(s.peer) })
 	switch m := request.(type) {
 	case *wire.Pull:
 		r.answerPull(neighbor, state, m, reply)

@@ -38,8 +38,8 @@ type stream struct {
 	drained timestamp
 	// unfetched holds the values taken from resync whose fetches a lost connection ended.
 	unfetched []resync.MissingValue
-	// isSourceBusy is HasClientWrites of the last reply.
-	isSourceBusy bool
+	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
+	isResyncPaced bool
 	// lastAnswer is the time of the last reply that was not a refusal.
 	lastAnswer time.Duration
 
@@ -116,7 +116,8 @@ func (r *Replica) startBatch(s *stream, request wire.PeerRequestMessage, handle 
 		if s.isRefused = reply.IsRefused; s.isRefused {
 			s.batch = nil
 		} else {
-			s.lastAnswer, s.isSourceBusy = r.loop.Now(), reply.HasClientWrites
+			s.lastAnswer = r.loop.Now()
+			r.updatePacing(s, reply)
 			handle(reply, started)
 		}
 		r.advanceStream(s)
@@ -174,7 +175,7 @@ func (s *stream) isBlockingBarriers() bool {
 // sendComparison takes smaller steps under client writes, since each one occupies the loops of both ends.
 func (r *Replica) sendComparison(s *stream) {
 	keyCount := r.config.BatchKeyCount
-	if (s.isSourceBusy || r.hasClientWrites()) && !s.isBlockingBarriers() {
+	if s.isResyncPaced && !s.isBlockingBarriers() {
 		keyCount = min(keyCount, pacedKeyCount/2)
 	}
 	request := s.resync.BuildRequest(keyCount)
@@ -226,8 +227,11 @@ func (r *Replica) replaceSilentSource(state *rangeState, now time.Duration) {
 	if state.isVoter || len(state.Voters) < 2 {
 		return
 	}
-	current := state.streams[0]
-	if now-current.lastAnswer < r.config.RequestTimeout || r.store.IsFull() {
+	current, timeout := state.streams[0], r.config.RequestTimeout
+	if current.peer.link == nil {
+		timeout = min(timeout, r.config.IdlePullInterval)
+	}
+	if now-current.lastAnswer < timeout || r.store.IsFull() {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.id)+1)%len(state.Voters)]

@@ -10,7 +10,7 @@ import (
 // changed takes the most cautious state of those that it overlaps, and reconciles.
 func (v *View) repartition() {
 	previous, previousTable := v.partitions, v.table.Load()
-	changed := previousTable.repartition(v.reader.listLastSlots())
+	changed, entryCounts := previousTable.repartition(v.reader.listLastSlots())
 	v.partitions = nil
 	for index, current := range v.reader.routes {
 		firstIndex, _ := slices.BinarySearch(previousTable.lastSlots, current.span.First)
@@ -26,12 +26,9 @@ func (v *View) repartition() {
 		if p.route != previous[firstIndex].route {
 			p.inheritListings(previous[firstIndex : lastIndex+1])
 		}
-		p.index, p.entryCount = index, 0
+		p.index, p.entryCount = index, entryCounts[index]
 		changed.watermarks[index].Store(watermark)
 		v.partitions = append(v.partitions, p)
-	}
-	for index := range changed.listEntries() {
-		v.partitions[changed.getPartitionIndex(index)].entryCount++
 	}
 	v.table.Store(changed)
 	for _, p := range previous {

@@ -65,6 +65,8 @@ type keyState struct {
 	isOverlay bool
 	// isObsolete marks a record of an earlier incarnation, whose version orders nothing.
 	isObsolete bool
+	// slot spares a change of partitions a cache miss on each entry.
+	slot ring.Slot
 }
 
 func newTable(entryCount int, lastSlots []ring.Slot) *table {
@@ -178,12 +180,35 @@ func (t *table) resize(extraCount int) *table {
 	return resized
 }
 
-// repartition returns a copy of t for other partitions. The caller sets its watermarks.
-func (t *table) repartition(lastSlots []ring.Slot) *table {
-	changed := newTable(t.entryCount, lastSlots)
-	for index, current := range t.listEntries() {
-		key := current.getKey()
-		changed.insert(hashKey(key)|uint64(changed.findPartitionIndex(key)), current, t.states[index])
+// repartition returns a copy of t for other partitions, with the entry count of each.
+// The copy takes over the states of t. The caller sets its watermarks.
+func (t *table) repartition(lastSlots []ring.Slot) (changed *table, entryCounts []int) {
+	changed = &table{
+		cells: slices.Clone(t.cells), lastSlots: lastSlots, watermarks: make([]atomic.Int64, len(lastSlots)),
+		states: t.states, usedCount: t.usedCount, entryCount: t.entryCount,
 	}
-	return changed
+	entryCounts = make([]int, len(lastSlots))
+	// Only the keys of a partition that was split need a search.
+	firstIndexes := make([]int, len(t.lastSlots))
+	for index, lastSlot := range t.lastSlots[:len(t.lastSlots)-1] {
+		firstIndexes[index+1], _ = slices.BinarySearch(lastSlots, lastSlot+1)
+	}
+	for index := range changed.cells {
+		current := &changed.cells[index]
+		tag := current.tag.Load()
+		if tag == 0 {
+			continue
+		}
+		partitionIndex := firstIndexes[tag&tagPartitionMask]
+		for lastSlots[partitionIndex] < t.states[index].slot {
+			partitionIndex++
+		}
+		if changedTag := tag&^tagPartitionMask | uint64(partitionIndex); changedTag != tag {
+			current.tag.Store(changedTag)
+		}
+		if current.entry.Load() != nil {
+			entryCounts[partitionIndex]++
+		}
+	}
+	return changed, entryCounts
 }

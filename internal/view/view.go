@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // Item is the result of reading one key.
@@ -219,6 +220,7 @@ func (v *View) reserve(entryCount int) *table {
 func (v *View) insertEntry(p *partition, added *entry, state keyState) *keyState {
 	current := v.reserve(1)
 	p.entryCount++
+	state.slot = ring.HashKey(added.getKey())
 	v.totalBytes.Add(added.getBytes())
 	return &current.states[current.insert(hashKey(added.getKey())|uint64(p.index), added, state)]
 }

@@ -293,7 +293,9 @@ type PeerReply struct {
 	IsRefused bool
 	// HasClientWrites says that the source has recently saved a write, in any range.
 	HasClientWrites bool
-	States          []KeyState
+	// LacksQuorum says that the source can reach no other voter of the range.
+	LacksQuorum bool
+	States      []KeyState
 
 	// IsCursorLost says that Pull.After is zero, truncated or unknown. The puller
 	// must resync, and follow the log from Cursor.
@@ -319,7 +321,7 @@ func (*PeerReply) Kind() Kind { return 48 }
 // Transcode implements Message.
 func (m *PeerReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	c.Flags(&m.IsRefused, &m.IsCursorLost, &m.IsDrained, &m.HasClientWrites)
+	c.Flags(&m.IsRefused, &m.IsCursorLost, &m.IsDrained, &m.HasClientWrites, &m.LacksQuorum)
 	List(c, &m.States, func(c *Codec, state *KeyState) {
 		c.Key(&state.Key)
 		c.Flags(&state.IsAbsent)
