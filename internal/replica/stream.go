@@ -100,7 +100,8 @@ func (r *Replica) advanceStream(s *stream) {
 	case s.isRefused && !s.isPullDue:
 	case s.needsPull():
 		r.sendPull(s)
-	case s.resync != nil && (s.resync.HasMissingValue() || len(s.unfetched) > 0):
+	// A connection may end after the last fetch has returned, which leaves an empty batch to complete.
+	case s.resync != nil && (s.resync.HasMissingValue() || s.resync.IsDone() || len(s.unfetched) > 0):
 		r.startResyncFetches(s)
 	case s.resync != nil:
 		r.sendComparison(s)
