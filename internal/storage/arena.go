@@ -138,3 +138,16 @@ func (a *arena) scanCells(start cellID, maxCount int, visit func(cellID, cell)) 
 	}
 	return id
 }
+
+// scanChunks visits the used cells of the chunks from first to before end, in memory order.
+func (a *arena) scanChunks(first, end int, visit func(cellID, cell)) {
+	for number := first; number < end; number++ {
+		for id := max(firstCellID, cellID(number<<chunkWordBits)); int(id>>chunkWordBits) == number && len(a.getCell(id)) > 0; {
+			current := a.getCell(id)
+			if !current.hasFlag(cellFree) {
+				visit(id, current)
+			}
+			id += cellID(getCellBytes(current.getKeyLength()) / wordBytes)
+		}
+	}
+}

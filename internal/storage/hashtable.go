@@ -42,9 +42,11 @@ func (h *hashShard) putBucket(added bucket) {
 	h.buckets[position] = added
 }
 
-// getShard uses the bits above a bucket's 32. The top bits of hash are the key's slot,
+// getShardIndex uses the bits above a bucket's 32. The top bits of hash are the key's slot,
 // and a node holds only one arc of the slots.
-func (t *hashTable) getShard(hash uint64) *hashShard { return &t.shards[hash>>32%(1<<shardBits)] }
+func getShardIndex(hash uint64) int { return int(hash >> 32 % (1 << shardBits)) }
+
+func (t *hashTable) getShard(hash uint64) *hashShard { return &t.shards[getShardIndex(hash)] }
 
 // reserveKeys sizes the shards that do not exist yet for keyCount keys in all.
 func (t *hashTable) reserveKeys(keyCount int) { t.initialBuckets = keyCount >> shardBits * 3 / 2 }

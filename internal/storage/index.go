@@ -28,7 +28,8 @@ type index struct {
 	encodedBytes int64
 }
 
-// indexPhase says where new keys come from. Before phaseServing the ordered sets are empty.
+// indexPhase says where new keys come from. Before phaseServing the ordered sets are
+// empty, and in phaseCheckpoint, that of a checkpointPart, so is the hash table.
 type indexPhase uint8
 
 const (
@@ -168,7 +169,9 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 
 func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
 	id := x.cells.allocateCell(handle.key, handle.slot)
-	x.byHash.insertCell(id, handle.hash)
+	if x.phase != phaseCheckpoint {
+		x.byHash.insertCell(id, handle.hash)
+	}
 	switch x.phase {
 	case phaseReplay:
 		x.cells.getCell(id).set32(cellLength, cellReplayed)

@@ -48,6 +48,17 @@ func (t *ownerTable) retainOwner(writer record.Writer) uint32 {
 	return id
 }
 
+// addOwners adds the references of other, and returns the ID here of each ID there.
+func (t *ownerTable) addOwners(other *ownerTable) []uint32 {
+	ids := make([]uint32, 1, 1+len(other.owners))
+	for _, owner := range other.owners {
+		id := t.retainOwner(owner.writer)
+		t.owners[id-1].referenceCount += owner.referenceCount - 1
+		ids = append(ids, id)
+	}
+	return ids
+}
+
 func (t *ownerTable) releaseOwner(id uint32) {
 	if id == 0 {
 		return

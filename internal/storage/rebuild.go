@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
+	"sort"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -19,67 +19,87 @@ type sortItem struct {
 	id     cellID
 }
 
-// buildOrderedSets ends a recovery, which maintains no key order. The cells from
-// the checkpoint lie in key order in the arena, so only the others are sorted.
-func (x *index) buildOrderedSets() {
-	var items []sortItem
-	inOrder := make([]cellID, 0, x.keyCount)
-	var previousKey []byte
-	x.cells.scanCells(firstCellID, math.MaxInt, func(id cellID, current cell) {
-		if current.hasFlag(cellReplayed) || bytes.Compare(current.getKey(), previousKey) < 0 {
-			items = append(items, sortItem{id: id})
-		} else {
-			inOrder, previousKey = append(inOrder, id), current.getKey()
+// keyRange is the keys from lowerBound to that of the next range. Those that came from
+// the checkpoint lie in key order in the arena, from firstChunk to that of the next range.
+type keyRange struct {
+	lowerBound []byte
+	firstChunk int
+	// ids and slots describe the range's keys, in order.
+	ids   []cellID
+	slots []ring.Slot
+	// replayed holds, for each range, its keys from the log that lie in this range's chunks.
+	replayed [][]sortItem
+	ordered  orderedCells
+}
+
+// buildOrderedSets ends a recovery, which maintains no key order. Only the keys that the log created are sorted.
+func (x *index) buildOrderedSets(ranges []keyRange, runner taskRunner) {
+	if len(ranges) == 0 {
+		ranges = []keyRange{{}}
+	}
+	runner.runTasks(len(ranges), func(index int) { x.collectCells(ranges, index) })
+	runner.runTasks(len(ranges), func(index int) {
+		var items []sortItem
+		for source := range ranges {
+			items = append(items, ranges[source].replayed[index]...)
+		}
+		x.cells.sortByKey(items, 0)
+		ranges[index].mergeCells(&x.cells, items)
+	})
+	for index := range ranges {
+		leaves := ranges[index].ordered.leaves
+		if len(leaves) > 0 {
+			leaves[0].lowerBound = x.getKey(leaves[0].ids[0])
+		}
+		x.ordered.leaves = append(x.ordered.leaves, leaves...)
+	}
+	runner.runTasks(maxPartCount, func(remainder int) {
+		for index := range ranges {
+			for position, slot := range ranges[index].slots {
+				if int(slot%maxPartCount) == remainder {
+					x.slots.findSlot(slot).keys.appendCell(&x.cells, ranges[index].ids[position])
+				}
+			}
 		}
 	})
-	x.cells.sortByKey(items, 0)
-
-	// The merge runs backward, so that it can write into the array that it reads.
-	merged, slots := inOrder[:x.keyCount], make([]ring.Slot, x.keyCount)
-	for position := len(merged) - 1; position >= 0; position-- {
-		lastItem, lastInOrder := len(items)-1, len(inOrder)-1
-		if lastItem < 0 || (lastInOrder >= 0 && x.cells.compareKeys(inOrder[lastInOrder], items[lastItem].id) > 0) {
-			merged[position], inOrder = inOrder[lastInOrder], inOrder[:lastInOrder]
-		} else {
-			merged[position], items = items[lastItem].id, items[:lastItem]
-		}
-		slots[position] = x.cells.getCell(merged[position]).getSlot()
-	}
-	for _, id := range merged {
-		x.ordered.appendCell(&x.cells, id)
-	}
-	if len(merged) >= ring.SlotCount {
-		merged = sortBySlot(merged, slots)
-	}
-	for position, id := range merged {
-		x.slots.findSlot(slots[position]).keys.appendCell(&x.cells, id)
-	}
 	x.phase = phaseServing
 }
 
-// sortBySlot is a stable counting sort. It sorts slots in place and returns ids
-// in the same order, in which the slots' sets fill with no cache misses.
-func sortBySlot(ids []cellID, slots []ring.Slot) []cellID {
-	offsets := make([]uint32, ring.SlotCount+1)
-	for _, slot := range slots {
-		offsets[int(slot)+1]++
+// collectCells lists the cells in the chunks of ranges[index].
+func (x *index) collectCells(ranges []keyRange, index int) {
+	target, endChunk := &ranges[index], len(x.cells.chunks)
+	if index+1 < len(ranges) {
+		endChunk = ranges[index+1].firstChunk
 	}
-	for slot := range ring.SlotCount {
-		offsets[slot+1] += offsets[slot]
-	}
-	sorted := make([]cellID, len(ids))
-	for position, slot := range slots {
-		sorted[offsets[slot]] = ids[position]
-		offsets[slot]++
-	}
-	slot := 0
-	for position := range slots {
-		for offsets[slot] <= uint32(position) {
-			slot++
+	capacity := x.keyCount / len(ranges) * 9 / 8
+	ids, slots, replayed := make([]cellID, 0, capacity), make([]ring.Slot, 0, capacity), make([][]sortItem, len(ranges))
+	x.cells.scanChunks(target.firstChunk, endChunk, func(id cellID, current cell) {
+		if !current.hasFlag(cellReplayed) {
+			ids, slots = append(ids, id), append(slots, current.getSlot())
+			return
 		}
-		slots[position] = ring.Slot(slot)
+		holder := sort.Search(len(ranges)-1, func(index int) bool { return bytes.Compare(ranges[index+1].lowerBound, current.getKey()) > 0 })
+		replayed[holder] = append(replayed[holder], sortItem{id: id})
+	})
+	target.ids, target.slots, target.replayed = ids, slots, replayed
+}
+
+// mergeCells adds the sorted items to the range, and builds its ordered set.
+func (r *keyRange) mergeCells(cells *arena, items []sortItem) {
+	// The merge runs backward, so that it can write into the arrays that it reads.
+	last := len(r.ids) - 1
+	r.ids, r.slots = append(r.ids, make([]cellID, len(items))...), append(r.slots, make([]ring.Slot, len(items))...)
+	for position := len(r.ids) - 1; len(items) > 0; position-- {
+		if id := items[len(items)-1].id; last < 0 || cells.compareKeys(r.ids[last], id) < 0 {
+			r.ids[position], r.slots[position], items = id, cells.getCell(id).getSlot(), items[:len(items)-1]
+		} else {
+			r.ids[position], r.slots[position] = r.ids[last], r.slots[last]
+			last--
+		}
 	}
-	return sorted
+	for _, id := range r.ids {
+		r.ordered.appendCell(cells, id)
+	}
 }
 
 func (a *arena) compareKeys(left, right cellID) int {

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +16,9 @@ type recovery struct {
 	store       *Store
 	scanner     frameScanner
 	batchBuffer []operation
+	runner      taskRunner
+	// ranges describes the keys that came from the checkpoint.
+	ranges []keyRange
 	// nextSequence is the commit that must come next.
 	nextSequence  uint64
 	tail          logTail
@@ -32,14 +37,15 @@ type logTail struct {
 func (s *Store) recoverState() error {
 	// Replay supersedes values, which must not start maintenance before the state is complete.
 	s.segments.isMaintenanceScheduled = true
-	r := recovery{store: s, scanner: frameScanner{directory: s.directory}}
-	for _, step := range []func() error{r.openFiles, r.loadCheckpoint, r.replayLog} {
+	s.index.phase = phaseReplay
+	r := recovery{store: s, scanner: frameScanner{directory: s.directory}, batchBuffer: make([]operation, prefetchCount)}
+	for _, step := range []func() error{r.openFiles, r.findCheckpoint, r.loadCheckpoint, r.replayLog} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	r.removeKeysWithoutFiles()
-	s.index.buildOrderedSets()
+	s.index.buildOrderedSets(r.ranges, r.runner)
 	r.resumeLog()
 	// On a full disk, the reserve may consist of empty segments that still have their old names.
 	s.space.isFull = s.space.freeBytes < s.config.SegmentBytes && len(s.space.pool) < reserveFileCount
@@ -104,7 +110,7 @@ func (r *recovery) openFiles() (err error) {
 	return s.config.FS.SyncDirectory(s.config.Directory)
 }
 
-func (r *recovery) loadCheckpoint() error {
+func (r *recovery) findCheckpoint() error {
 	s, newest := r.store, root{firstSegment: firstLogSegment, firstSequence: 1}
 	for _, source := range s.checkpoints.files {
 		description, err := r.scanner.readRoot(source, 0)
@@ -117,35 +123,88 @@ func (r *recovery) loadCheckpoint() error {
 	}
 	s.checkpoints.committed, r.nextSequence = newest, newest.firstSequence
 	s.index.byHash.reserveKeys(int(newest.keyCount))
-	if newest.fileID == 0 {
+	r.runner.isConcurrent = newest.offset >= minConcurrentBytes
+	return nil
+}
+
+// loadCheckpoint loads the checkpoint's parts and the retained entries that precede it.
+func (r *recovery) loadCheckpoint() error {
+	s, description := r.store, r.store.checkpoints.committed
+	if description.fileID == 0 {
 		return nil
 	}
-	source, name := s.checkpoints.files[newest.fileID%checkpointFileCount], getCheckpointName(int(newest.fileID))
-	var frameCount uint64
-	if err := r.scanner.scanFrames(source, frameCheckpoint, newest.fileID, s.directory.getRootBytes(), newest.offset, func(frame *scannedFrame) {
-		if frame.isIntact {
-			frameCount++
-			r.applyOperations(frame.operations, nil)
+	source, start := s.checkpoints.files[description.fileID%checkpointFileCount], s.directory.getRootBytes()
+	parts := make([]*checkpointPart, min(1+description.offset/s.config.SegmentBytes, maxPartCount))
+	partBytes := alignUp(description.offset/int64(len(parts))+1, s.directory.blockBytes)
+	var err error
+	r.runner.runTasks(len(parts)+1, func(index int) {
+		if index == len(parts) {
+			err = r.loadRetainedLog()
+			return
 		}
-	}); err != nil {
+		partStart := start + int64(index)*partBytes
+		parts[index] = &checkpointPart{}
+		parts[index].loadFrames(source, description.fileID, partStart, min(partStart+partBytes, description.offset))
+	})
+	for _, part := range parts {
+		err = cmp.Or(err, part.readErr)
+	}
+	if err != nil {
 		return err
 	}
-	if frameCount != newest.frameCount {
-		r.reportDamage("%s has %d intact frames, expected %d", name, frameCount, newest.frameCount)
-	}
+	r.applyParts(parts, description)
 	s.checkpoints.replayCost = 0
 	return source.Sync()
 }
 
-func (r *recovery) getBatchBuffer() []operation {
-	if r.batchBuffer == nil {
-		r.batchBuffer = make([]operation, prefetchCount)
+func (r *recovery) applyParts(parts []*checkpointPart, description root) {
+	name := getCheckpointName(int(description.fileID))
+	var ordered []*checkpointPart
+	var frameCount uint64
+	for _, part := range parts {
+		if frameCount += part.frameCount; part.decodeErr != nil {
+			r.reportDamage("%s: %v", name, part.decodeErr)
+		}
+		switch {
+		case part.firstKey == nil:
+		case len(ordered) > 0 && bytes.Compare(part.firstKey, ordered[len(ordered)-1].lastKey) <= 0:
+			r.reportDamage("%s has key %q out of order", name, part.firstKey)
+		default:
+			ordered = append(ordered, part)
+		}
 	}
-	return r.batchBuffer
+	if frameCount != description.frameCount {
+		r.reportDamage("%s has %d intact frames, expected %d", name, frameCount, description.frameCount)
+	}
+	r.store.mergeParts(ordered, r.runner)
+	for _, part := range ordered {
+		r.ranges = append(r.ranges, keyRange{lowerBound: part.firstKey, firstChunk: part.firstChunk})
+	}
+	for _, part := range parts {
+		r.applyOperations(part.deferred, nil)
+	}
+}
+
+// listLogSegments returns the log segments from first to before end that have a file, in order.
+func (r *recovery) listLogSegments(first, end segmentID) []*segment {
+	// openFiles listed the segments in name order.
+	return slices.DeleteFunc(slices.Clone(r.store.segments.list), func(listed *segment) bool {
+		return !listed.id.isLog() || listed.file == nil || listed.id < first || listed.id >= end
+	})
+}
+
+func (r *recovery) loadRetainedLog() error {
+	end := r.store.checkpoints.committed.firstSegment
+	for _, source := range r.listLogSegments(r.store.getOldestRetainedSegment(end), end) {
+		if err := r.loadRetainedEntries(source); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *recovery) applyOperations(operations []byte, source *segment) {
-	if err := decodeOperations(operations, r.getBatchBuffer(), func(changes []operation) {
+	if err := decodeOperations(operations, r.batchBuffer, func(changes []operation) {
 		r.store.PrefetchKeys(len(changes), func(index int) string { return changes[index].name })
 		for index := range changes {
 			r.store.applyOperation(&changes[index], source)
@@ -157,20 +216,8 @@ func (r *recovery) applyOperations(operations []byte, source *segment) {
 
 func (r *recovery) replayLog() error {
 	s, checkpoint := r.store, r.store.checkpoints.committed
-	s.index.phase = phaseReplay
-	// openFiles listed the segments in name order.
-	logSegments := slices.DeleteFunc(slices.Clone(s.segments.list), func(listed *segment) bool {
-		return !listed.id.isLog() || listed.file == nil
-	})
-	oldestRetained := s.getOldestRetainedSegment(checkpoint.firstSegment)
-	for _, source := range logSegments {
-		var err error
-		if source.id >= checkpoint.firstSegment {
-			err = r.replaySegment(source)
-		} else if source.id >= oldestRetained {
-			err = r.loadRetainedEntries(source)
-		}
-		if err != nil {
+	for _, source := range r.listLogSegments(checkpoint.firstSegment, math.MaxUint32) {
+		if err := r.replaySegment(source); err != nil {
 			return err
 		}
 	}
@@ -207,7 +254,7 @@ func (r *recovery) scanCommits(source *segment, visit func(*scannedFrame)) error
 func (r *recovery) loadRetainedEntries(source *segment) error {
 	appendEntries := func(_ root, operations []byte) {
 		// An invalid operation leaves a gap in the entry numbers, which appendEntry handles.
-		_ = decodeOperations(operations, r.getBatchBuffer(), func(changes []operation) {
+		_ = decodeOperations(operations, r.batchBuffer, func(changes []operation) {
 			for index := range changes {
 				if change := &changes[index]; change.kind == operationEntry {
 					r.store.history.appendEntry(change, ring.HashKey(change.name))

@@ -40,6 +40,14 @@ func (s *SlotSummary) addState(keyHash uint64, state *record.State, sign int) {
 	}
 }
 
+func (s *SlotSummary) addSummary(other SlotSummary) {
+	s.LiveDigest += other.LiveDigest
+	s.StateDigest += other.StateDigest
+	s.KeyCount += other.KeyCount
+	s.PurgeableCount += other.PurgeableCount
+	s.LiveBytes += other.LiveBytes
+}
+
 type slotState struct {
 	summary SlotSummary
 	floor   uint64
