@@ -25,6 +25,8 @@ const (
 	// formatBytes is the size of one of the format file's two copies, each in its own block.
 	formatBytes     = 32
 	formatCopyCount = 2
+
+	maxIdleBufferBytes = 32 << 20
 )
 
 var errStopped = errors.New("store is closed")
@@ -47,7 +49,7 @@ type directory struct {
 
 	filesMutex sync.Mutex
 	files      map[*file]struct{}
-	buffers    sync.Pool
+	buffers    bufferStack
 
 	writtenBytes, readBytes atomic.Int64
 }
@@ -196,13 +198,35 @@ func (d *directory) growBuffer(buffer []byte, size int64) []byte {
 
 // withBuffer calls use with a pooled buffer of size bytes and unspecified contents.
 func (d *directory) withBuffer(size int64, use func([]byte) error) error {
-	buffer, isPooled := d.buffers.Get().(*[]byte)
-	if !isPooled {
-		buffer = new([]byte)
+	buffer := d.growBuffer(d.buffers.popBuffer(), size)
+	defer d.buffers.pushBuffer(buffer)
+	return use(buffer)
+}
+
+// bufferStack reuses the most recently used buffer, which is likely in the CPU cache.
+// A [sync.Pool] would grow a buffer for each processor that a worker runs on.
+type bufferStack struct {
+	mutex      sync.Mutex
+	buffers    [][]byte
+	totalBytes int
+}
+
+func (s *bufferStack) popBuffer() (buffer []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.buffers) - 1; last >= 0 {
+		buffer, s.buffers[last], s.buffers = s.buffers[last], nil, s.buffers[:last]
+		s.totalBytes -= cap(buffer)
 	}
-	defer d.buffers.Put(buffer)
-	*buffer = d.growBuffer(*buffer, size)
-	return use(*buffer)
+	return buffer
+}
+
+func (s *bufferStack) pushBuffer(buffer []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.totalBytes+cap(buffer) <= maxIdleBufferBytes {
+		s.buffers, s.totalBytes = append(s.buffers, buffer), s.totalBytes+cap(buffer)
+	}
 }
 
 func (d *directory) runUnlessStopped(work func() error) error {

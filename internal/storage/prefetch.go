@@ -10,8 +10,10 @@ import (
 
 const (
 	// prefetchCount is about the number of cache misses worth starting at once.
-	prefetchCount  = 32
-	cacheLineBytes = 64
+	prefetchCount = 32
+	// prefetchDistance is the number of cells by which a loop prefetches ahead.
+	prefetchDistance = 8
+	cacheLineBytes   = 64
 )
 
 // PrefetchKeys loads into the CPU cache what reading or changing count keys will

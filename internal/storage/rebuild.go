@@ -92,6 +92,9 @@ func (r *keyRange) mergeCells(cells *arena, items []sortItem) {
 	for position := len(r.ids) - 1; len(items) > 0; position-- {
 		if id := items[len(items)-1].id; last < 0 || cells.compareKeys(r.ids[last], id) < 0 {
 			r.ids[position], r.slots[position], items = id, cells.getCell(id).getSlot(), items[:len(items)-1]
+			if len(items) >= prefetchDistance {
+				cells.prefetchCell(items[len(items)-prefetchDistance].id)
+			}
 		} else {
 			r.ids[position], r.slots[position] = r.ids[last], r.slots[last]
 			last--
@@ -111,6 +114,9 @@ func (a *arena) sortByKey(items []sortItem, offset int) {
 	hasLongerKey := false
 	if len(items) >= minPrefixSortCells {
 		for index := range items {
+			if index+prefetchDistance < len(items) {
+				a.prefetchCell(items[index+prefetchDistance].id)
+			}
 			var prefix [8]byte
 			if key := a.getCell(items[index].id).getKey(); len(key) > offset {
 				copy(prefix[:], key[offset:])

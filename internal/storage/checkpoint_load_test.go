@@ -1,0 +1,78 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// describeIndex lists every key's state by key and by slot, and the store's totals.
+func describeIndex(s *Store) (lines []string) {
+	s.ScanKeys("", func(key string, _ ring.Slot, _ record.State) bool {
+		state, isPresent := s.Get(key)
+		s.ScanKeys(key, func(firstKey string, _ ring.Slot, _ record.State) bool {
+			lines = append(lines, fmt.Sprint(key, firstKey, state, isPresent, s.GetLastEntry(key)))
+			return false
+		})
+		return true
+	})
+	s.ScanSlotSummaries(allSlots, func(slot ring.Slot, summary SlotSummary, floor uint64) bool {
+		lines = append(lines, fmt.Sprint(slot, summary, floor))
+		s.ScanSlot(slot, "", func(key string, _ record.State) bool {
+			lines = append(lines, key)
+			return true
+		})
+		return true
+	})
+	stats := s.GetStats()
+	return append(lines, fmt.Sprint(stats.KeyCount, stats.UnsettledKeyCount, stats.LiveBytes, s.index.encodedBytes, len(s.index.owners.ids)))
+}
+
+func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
+	const keyCount = 40_000
+	h := startHarness(t, 1, Config{SegmentBytes: 128 << 10, LogRetentionBytes: 256 << 10})
+	writeKeys := func(first, end int, counter uint64) {
+		for index := first; index < end; index++ {
+			written := h.makeRecord(formatKey(index), record.Version{Generation: 1, Counter: counter}, 8)
+			written.Owner = record.Writer{Name: fmt.Sprint("writer-", index%37), Epoch: counter}
+			switch h.random.IntN(20) {
+			case 0:
+				h.store.AppendPending(written)
+			case 1:
+				h.store.Purge(written.Key)
+			default:
+				h.store.AppendSaved(written)
+			}
+		}
+	}
+	writeKeys(0, keyCount, 1)
+	h.store.checkpoints.isRequired = true
+	h.world.RunFor(10 * time.Second)
+	writeKeys(keyCount-2000, keyCount+2000, 2)
+	expected := describeIndex(h.store)
+	h.closeStore()
+
+	var arenas [2][][]byte
+	original := h.disk
+	for index := range arenas {
+		h.process.Kill()
+		h.disk = original.Clone()
+		require.NoError(t, h.openStore())
+		require.False(t, h.store.IsDamaged())
+		require.Greater(t, h.store.checkpoints.committed.offset, int64(minConcurrentBytes))
+		require.Equal(t, expected, describeIndex(h.store))
+		arenas[index] = h.store.index.cells.chunks
+	}
+	require.True(t, slices.EqualFunc(arenas[0], arenas[1], slices.Equal), "the arenas differ")
+	h.checkValues()
+	h.store.DropSpan(allSlots)
+	h.world.RunFor(10 * time.Second)
+	lines := describeIndex(h.store)
+	require.Equal(t, "0 0 0 0 0", lines[len(lines)-1], "totals")
+}
