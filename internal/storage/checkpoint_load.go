@@ -96,6 +96,7 @@ func (s *Store) mergeParts(parts []*checkpointPart, runner taskRunner) {
 		part.ownerIDs = x.owners.addOwners(&part.index.owners)
 		part.index.slots.scanSlots(allSlots, func(slot ring.Slot, state *slotState) bool {
 			x.slots.ensureSlot(slot).summary.addSummary(state.summary)
+			x.slots.liveBytes[slot/slotsPerPage] += state.summary.LiveBytes
 			return true
 		})
 		for _, holder := range part.segments.list {
