@@ -91,6 +91,8 @@ type Feed struct {
 	// changedClients have changes to send, and loadingStreams have loads to run.
 	changedClients []*client
 	loadingStreams []*stream
+	// subscribingStreams has one element for each request whose subscription is not yet applied.
+	subscribingStreams []*stream
 	// closedStreams still have entries in subscriptions.
 	closedStreams []*stream
 

@@ -236,3 +236,36 @@ func TestLoadCatchesUpAfterALongLoopIteration(t *testing.T) {
 	waitForMoreRecords()
 	require.GreaterOrEqual(t, node.Feed.GetStats().SentRecords, uint64(10*sliceKeys))
 }
+
+// discardingConnection lets a test pass several requests to a Feed within one batch.
+type discardingConnection struct{ eventloop.Connection }
+
+func (discardingConnection) Send(wire.Message)   {}
+func (discardingConnection) GetQueuedBytes() int { return 0 }
+
+func TestSubscriptionsDoNotWaitForOtherLoads(t *testing.T) {
+	const sliceKeys, streamCount = 4, 50
+	cluster := startCluster(feed.Config{SliceKeys: sliceKeys})
+	for index := range 100 {
+		cluster.Put(fmt.Sprint("listed/", index), nil)
+	}
+	cluster.World.RunFor(10 * time.Millisecond)
+	serving := cluster.Nodes[0].Feed
+	reconcilePrefixes := func(streamID uint64, prefixes ...string) {
+		serving.HandleMessage(discardingConnection{}, &wire.OpenStream{StreamID: streamID, Span: wholeRing})
+		for index, prefix := range prefixes {
+			serving.HandleMessage(discardingConnection{}, &wire.StreamRequest{
+				StreamID: streamID, RequestID: uint64(index + 1), Operation: wire.ReconcilePrefix, Prefix: prefix,
+			})
+		}
+	}
+	for streamID := range uint64(streamCount) {
+		reconcilePrefixes(streamID, "listed/")
+	}
+	require.True(t, cluster.World.RunUntil(time.Second, func() bool { return serving.GetStats().SentRecords > 0 }))
+
+	sentCount := serving.GetStats().SentRecords
+	reconcilePrefixes(streamCount, "a/", "b/", "c/")
+	require.True(t, cluster.World.RunUntil(time.Second, func() bool { return serving.GetStats().Subscriptions == streamCount+3 }))
+	require.LessOrEqual(t, serving.GetStats().SentRecords-sentCount, uint64(sliceKeys))
+}

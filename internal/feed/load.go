@@ -11,6 +11,7 @@ import (
 // load is the unfinished work of one request. Keys holds the keys not yet compared.
 type load struct {
 	*wire.StreamRequest
+	arrivalTime       time.Duration
 	isAwaitingBarrier bool
 	// nextKey is where the listing of a prefix continues, if hasMoreToList.
 	nextKey       string
@@ -22,11 +23,12 @@ func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.hasMoreToList }
 func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
 	added := &load{
 		StreamRequest:     request,
+		arrivalTime:       f.loop.Now(),
 		isAwaitingBarrier: request.Barrier != wire.BarrierNone,
 		hasMoreToList:     request.Operation == wire.WatchPrefix || request.Operation == wire.ReconcilePrefix,
 	}
-	s.loads = append(s.loads, added)
-	f.scheduleLoad(s)
+	s.loads, f.subscribingStreams = append(s.loads, added), append(f.subscribingStreams, s)
+	f.loadTask.Defer()
 	if !added.isAwaitingBarrier {
 		return
 	}
@@ -45,12 +47,9 @@ func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
 // getLoadCredit leaves half of a client's credit to changes.
 func (f *Feed) getLoadCredit(c *client) int { return c.getCredit((f.config.CreditBytes + 1) / 2) }
 
-// canLoad reports whether s has a subscription to apply, or a first load that waits for nothing.
+// canLoad reports whether s has a first load that waits for nothing.
 func (f *Feed) canLoad(s *stream) bool {
-	if s.subscribedCount < len(s.loads) {
-		return true
-	}
-	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier {
+	if s.subscribedCount == 0 || s.loads[0].isAwaitingBarrier {
 		return false
 	}
 	if s.loads[0].hasWork() {
@@ -87,6 +86,16 @@ func (f *Feed) runLoadSlice() {
 	}
 	f.loadYieldTime = 0
 	remainingKeys, sentBytes := sliceCount*f.config.SliceKeys, f.stats.SentBytes
+	// Subscriptions go first, so that a view that fails over gets changes while it waits for its loads.
+	for ; remainingKeys > 0 && len(f.subscribingStreams) > 0; f.subscribingStreams = f.subscribingStreams[1:] {
+		if s := f.subscribingStreams[0]; f.refreshBarrier(s) {
+			next := s.loads[s.subscribedCount]
+			s.subscribedCount++
+			remainingKeys -= max(len(next.Keys), 1)
+			f.applySubscription(s, next)
+			f.scheduleLoad(s)
+		}
+	}
 	for remainingKeys > 0 && f.stats.SentBytes-sentBytes < uint64(f.config.CreditBytes) && len(f.loadingStreams) > 0 {
 		s := f.loadingStreams[0]
 		f.loadingStreams = f.loadingStreams[1:]
@@ -100,22 +109,14 @@ func (f *Feed) runLoadSlice() {
 	if len(f.closedStreams) > 0 && f.subscriptions.removeSome(f.closedStreams[0], f.config.SliceKeys) {
 		f.closedStreams = slices.Delete(f.closedStreams, 0, 1)
 	}
-	if len(f.loadingStreams) > 0 || len(f.closedStreams) > 0 {
+	if len(f.subscribingStreams) > 0 || len(f.loadingStreams) > 0 || len(f.closedStreams) > 0 {
 		f.loadYieldTime = f.loop.Now()
 		f.loadTask.Yield()
 	}
 }
 
-// advanceLoad applies the next subscription of s, or else sends the next page of its
-// first load. It returns the cost in keys.
+// advanceLoad sends the next page of the first load of s. It returns the cost in keys.
 func (f *Feed) advanceLoad(s *stream) (cost int) {
-	if s.subscribedCount < len(s.loads) {
-		request := s.loads[s.subscribedCount].StreamRequest
-		s.subscribedCount++
-		cost = max(len(request.Keys), 1)
-		f.applySubscription(s, request)
-		return cost
-	}
 	current := s.loads[0]
 	s.startedRequest = current.RequestID
 	// A page is a fraction of the credit, so that the client applies one while the next is read.

@@ -183,7 +183,7 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 }
 
 // applySubscription changes what s watches, and queues the replay that request asks for.
-func (f *Feed) applySubscription(s *stream, request *wire.StreamRequest) {
+func (f *Feed) applySubscription(s *stream, request *load) {
 	switch request.Operation {
 	case wire.WatchKeys:
 		for _, held := range request.Keys {
@@ -201,7 +201,7 @@ func (f *Feed) applySubscription(s *stream, request *wire.StreamRequest) {
 	case wire.LoadKeys:
 	}
 	if request.ReplayAge > 0 {
-		f.history.visitSince(f.loop.Now()-request.ReplayAge, s.span, func(key string) {
+		f.history.visitSince(request.arrivalTime-request.ReplayAge, s.span, func(key string) {
 			// The replay is optional, so it must not overflow the stream.
 			if len(s.changes) < f.config.MaxChangedKeys/2 && f.subscriptions.isWatching(s, key) {
 				f.stats.ReplayedKeys++
