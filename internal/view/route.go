@@ -116,7 +116,7 @@ func (r *Reader) findRoute(slot ring.Slot) *route { return r.routes[r.findRouteI
 
 // updateRoutes follows current, and reports whether the spans have changed.
 func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
-	preferred := planSources(current, ring.Slot(r.placementSeed))
+	preferred := planSources(current, r.placementSeed)
 	routes := make([]*route, len(current.Ranges))
 	for index := range current.Ranges {
 		updated := &current.Ranges[index]
@@ -158,43 +158,42 @@ func (r *Reader) updateVoters(target *route, current *ring.Ring, ids []ring.Node
 		if candidate.id == preferred {
 			return 0
 		}
-		return xxh3.HashSeed(binary.LittleEndian.AppendUint32(nil, uint32(candidate.id)), r.placementSeed) | 1
+		return hashNode(candidate.id, r.placementSeed)
 	}
 	slices.SortFunc(voters, func(left, right *voter) int { return cmp.Compare(computeRank(left), computeRank(right)) })
 	target.voters = voters
 }
 
-// planSources covers the ring with few nodes, so that one message carries the
-// changes of several ranges. From the range of firstSlot on, it takes the node whose
-// arc reaches farthest. It plans for Target, which a brief failure does not change.
-func planSources(current *ring.Ring, firstSlot ring.Slot) []ring.NodeID {
-	rangeCount, firstIndex := len(current.Ranges), current.FindRangeIndex(firstSlot)
-	getCandidates := func(offset int) []ring.NodeID {
-		candidate := &current.Ranges[(firstIndex+offset)%rangeCount]
-		if len(candidate.Target) > 0 {
-			return candidate.Target
+// planSources covers the ring with few nodes, so that one message carries the changes of
+// several ranges. Where a source's arc ends, it takes a node whose arc starts there, so each
+// voter of a range gets a third of the clients. It plans for Target, which a brief failure does not change.
+func planSources(current *ring.Ring, seed uint64) []ring.NodeID {
+	sources := make([]ring.NodeID, len(current.Ranges))
+	firstIndex := current.FindRangeIndex(ring.Slot(seed))
+	var source ring.NodeID
+	var previous []ring.NodeID
+	for offset := range sources {
+		index := (firstIndex + offset) % len(sources)
+		candidates := current.Ranges[index].Target
+		if len(candidates) == 0 {
+			candidates = current.Ranges[index].Voters
 		}
-		return candidate.Voters
-	}
-	sources := make([]ring.NodeID, rangeCount)
-	for offset := 0; offset < rangeCount; {
-		var best ring.NodeID
-		bestEnd, candidates := offset, getCandidates(offset)
-		for index := range candidates {
-			id := candidates[(index+int(firstSlot))%len(candidates)]
-			end := offset + 1
-			for end < rangeCount && slices.Contains(getCandidates(end), id) {
-				end++
-			}
-			if end > bestEnd {
-				best, bestEnd = id, end
+		if !slices.Contains(candidates, source) {
+			source = 0
+			for _, id := range candidates {
+				if !slices.Contains(previous, id) && (source == 0 || hashNode(id, seed) < hashNode(source, seed)) {
+					source = id
+				}
 			}
 		}
-		for end := max(bestEnd, offset+1); offset < end; offset++ {
-			sources[(firstIndex+offset)%rangeCount] = best
-		}
+		sources[index], previous = source, candidates
 	}
 	return sources
+}
+
+// hashNode returns a positive rank of id that differs among clients.
+func hashNode(id ring.NodeID, seed uint64) uint64 {
+	return xxh3.HashSeed(binary.LittleEndian.AppendUint32(make([]byte, 0, 4), uint32(id)), seed) | 1
 }
 
 // The penalties that rank voters. Direct evidence outweighs a neighbor's hint.
