@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -50,14 +51,44 @@ func TestPlannedMovesKeepVotersInDistinctRacks(t *testing.T) {
 		}
 		for range 300 {
 			m.runStep(0.5)
-			for _, current := range m.current.Ring.Ranges {
-				racks := map[string]ring.NodeID{}
-				for _, id := range current.Voters {
-					racks[m.current.Ring.FindNode(id).Rack] = id
-				}
-				require.Len(t, racks, len(current.Voters), "seed %d, range %+v", seed, current)
-			}
+			m.requireDistinctRacks()
 		}
 		m.settle()
+	}
+}
+
+// A range with two voters in one rack stops when that rack fails. One with only
+// two voters, in distinct racks, goes on once a learner has copied the survivor.
+func TestReplacementsKeepVotersInDistinctRacks(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newPlacementModel(t, seed, 60, 6)
+		for step := range 150 {
+			if step%10 == 0 && step < 60 {
+				for _, node := range m.current.Ring.Nodes {
+					if node.Rack == fmt.Sprint("rack", step/10) && m.random.IntN(3) == 0 && m.keepsQuorumsWithout(node.ID) {
+						m.stopNode(node.ID, true)
+					}
+				}
+			}
+			m.runStep(0.5)
+			m.requireDistinctRacks()
+		}
+		m.settle()
+	}
+}
+
+func (m *placementModel) keepsQuorumsWithout(id ring.NodeID) bool {
+	return !slices.ContainsFunc(m.current.Ring.Ranges, func(current ring.Range) bool {
+		return len(m.listRunning(removeID(current.Voters, id))) < ring.QuorumSize
+	})
+}
+
+func (m *placementModel) requireDistinctRacks() {
+	for _, current := range m.current.Ring.Ranges {
+		racks := map[string]bool{}
+		for _, id := range current.Voters {
+			racks[m.current.Ring.FindNode(id).Rack] = true
+		}
+		require.Len(m.t, racks, len(current.Voters), "range %+v", current)
 	}
 }

@@ -71,6 +71,19 @@ func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
 	})
 }
 
+// awaitsOtherRack reports whether a Target node that shares no rack with voters can get a
+// copy of current. The range then takes no second voter from a rack, which would stop it
+// if that rack failed. Two voters in distinct racks recover from that through a learner.
+func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool {
+	return slices.ContainsFunc(d.listInOtherRacks(current.Target, voters), func(id ring.NodeID) bool {
+		if d.getHealth(id) != healthGood || current.HasVoter(id) {
+			return false
+		}
+		bytes, _ := d.estimateBytes(current.Span)
+		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumBytesByNode(listHolders)[id]+bytes)
+	})
+}
+
 // findReplaceableVoter returns a voter outside Target whose successor has caught up, or zero.
 // It prefers one whose replacement leaves no two voters in a rack.
 func (d *draft) findReplaceableVoter(current *ring.Range) (fallback ring.NodeID) {
@@ -84,7 +97,9 @@ func (d *draft) findReplaceableVoter(current *ring.Range) (fallback ring.NodeID)
 		if len(d.listInOtherRacks(successors, removeID(current.Voters, id))) > 0 {
 			return id
 		}
-		fallback = cmp.Or(fallback, id)
+		if !d.awaitsOtherRack(current, removeID(current.Voters, id)) {
+			fallback = cmp.Or(fallback, id)
+		}
 	}
 	return fallback
 }
@@ -144,11 +159,15 @@ func (d *draft) startAddition(current *ring.Range) {
 	candidates := filterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
 	// A removed voter returns only if its successor cannot join.
 	targeted := filterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
-	if len(targeted) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
-		if spread := d.listInOtherRacks(targeted, current.Voters); len(spread) > 0 {
-			targeted = spread
+	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
+		if len(targeted) > 0 {
+			candidates = targeted
 		}
-		candidates = targeted
+		spread := d.listInOtherRacks(candidates, current.Voters)
+		if len(spread) > 0 || d.awaitsOtherRack(current, current.Voters) {
+			candidates = spread
+		}
+		targeted = nil
 	}
 	for _, id := range slices.Concat(targeted, candidates) {
 		if d.isCaughtUp(id, current) {
