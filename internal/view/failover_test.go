@@ -216,13 +216,13 @@ func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.startView("key")
 	source := c.findSourceNode("key")
-	accuser := c.Nodes[int(source.ID)%len(c.Nodes)]
-	require.NotSame(t, source, accuser)
+	reporter := c.Nodes[int(source.ID)%len(c.Nodes)]
+	require.NotSame(t, source, reporter)
 	for index := range 200 {
 		c.Put("key", []byte(fmt.Sprint(index)))
 		c.World.RunFor(5 * time.Millisecond)
 		if index >= 20 {
-			accuser.SendHint(source.ID)
+			reporter.SendHint(source.ID)
 		}
 	}
 	require.True(t, c.reader.session.IsSuspected(source.ID))
