@@ -59,6 +59,7 @@ node and stop it.`,
 
 func runNode(ctx context.Context, config server.Config) error {
 	raiseProcessorCount()
+	adviseHugePages()
 	running, err := server.Start(config)
 	if err != nil {
 		return err

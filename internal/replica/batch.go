@@ -144,7 +144,7 @@ func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
 
 func (r *Replica) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.PeerReply) {
 	mergedCount, valueBytes := 0, 0
-	r.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
+	r.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {
 		if index < len(reply.States) && !r.store.IsFull() {
 			source := &reply.States[index]

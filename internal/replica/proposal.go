@@ -177,7 +177,7 @@ func (r *Replica) handleVotes(neighbor *peer, exchange *wire.Exchange) {
 		neighbor.link.usedCreditBytes -= exchange.CreditBytes
 		r.scheduleFlush()
 	}
-	r.store.PrefetchKeys(len(exchange.Votes), func(index int) string { return r.getProposalKey(exchange.Votes[index].ID) })
+	r.store.PrefetchKeysForChange(len(exchange.Votes), func(index int) string { return r.getProposalKey(exchange.Votes[index].ID) })
 	for _, vote := range exchange.Votes {
 		if sent := &neighbor.link.sentRecords; sent.Len() > 0 && sent.Front().id == vote.ID {
 			if p := sent.PopFront().proposal; vote.IsAccepted {

@@ -20,7 +20,7 @@ func (r *Replica) handleProposals(neighbor *peer, exchange *wire.Exchange) {
 	link := neighbor.link
 	if len(exchange.Proposals) > 0 {
 		isUsable := r.isUsable(neighbor)
-		r.store.PrefetchKeys(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
+		r.store.PrefetchKeysForChange(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
 		for index := range exchange.Proposals {
 			received := &exchange.Proposals[index]
 			link.unsyncedCreditBytes += getProposalBytes(received)
@@ -109,7 +109,7 @@ func (r *Replica) markAcceptedSaved(link *link) {
 	for savedCount < syncedCount && link.accepted.At(savedCount).proposalID <= link.originDurableID {
 		savedCount++
 	}
-	r.store.PrefetchKeys(savedCount, func(index int) string { return link.accepted.At(index).key })
+	r.store.PrefetchKeysForChange(savedCount, func(index int) string { return link.accepted.At(index).key })
 	for range savedCount {
 		accepted := link.accepted.PopFront()
 		slot := ring.HashKey(accepted.key)

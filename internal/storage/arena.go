@@ -97,7 +97,7 @@ func (a *arena) extend(size int) cellID {
 		a.chunks = append(a.chunks, make([]byte, firstCellID*wordBytes))
 	case len(a.chunks[count-1])+size <= chunkBytes:
 	case count == maxArenaChunks:
-		panic(fmt.Sprintf("storage: the index exceeds %d bytes", maxArenaChunks*chunkBytes))
+		panic(fmt.Sprintf("storage: the index exceeds %d bytes", int64(maxArenaChunks)*chunkBytes))
 	default:
 		a.chunks = append(a.chunks, make([]byte, 0, chunkBytes))
 	}

@@ -227,7 +227,7 @@ func BenchmarkVoterWrites(b *testing.B) {
 	runForBatch := func(step func(*record.Record)) {
 		node.loop.Call(func() {
 			start := time.Now()
-			store.PrefetchKeys(len(batch), func(index int) string { return batch[index].Key })
+			store.PrefetchKeysForChange(len(batch), func(index int) string { return batch[index].Key })
 			for index := range batch {
 				step(&batch[index])
 			}

@@ -292,7 +292,6 @@ func (s *Store) retireFrames() {
 		w.durableSequence, w.durableEntry = commit.header.sequence, commit.lastEntry
 		w.queuedBytes -= commit.getBodyBytes()
 		s.counters.CommitCount++
-		s.counters.CommitBytes += s.directory.getFrameBytes(commit.getBodyBytes())
 		clear(commit.values)
 		commit.values, commit.operations = commit.values[:0], nil
 		if len(w.spareFrames) <= maxFramesInFlight {

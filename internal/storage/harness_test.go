@@ -265,7 +265,7 @@ func (h *harness) checkContents() {
 	h.store.ScanUnsettled(func(key string) { actualUnsettled[key] = true })
 	require.Equal(h.t, expectedUnsettled, actualUnsettled)
 
-	lastEntry := h.store.GetTruncatedEntry()
+	lastEntry := h.store.history.truncated
 	h.store.ScanEntries(0, 1<<62, allSlots, func(entry uint64, key string) bool {
 		lastEntry++
 		return entry == lastEntry && key == m.entryKeys[entry-1]

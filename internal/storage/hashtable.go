@@ -9,6 +9,8 @@ const (
 // the cell. Each shard grows by itself, so a resize moves 1/256 of the keys.
 type hashTable struct {
 	shards [1 << shardBits]hashShard
+	// initialBuckets is the size of a new shard.
+	initialBuckets int
 }
 
 // hashShard uses linear probing, and is at most 80% full.
@@ -46,19 +48,8 @@ func getShardIndex(hash uint64) int { return int(hash >> 32 % (1 << shardBits)) 
 
 func (t *hashTable) getShard(hash uint64) *hashShard { return &t.shards[getShardIndex(hash)] }
 
-// reserveKeys sizes an empty table for keyCount keys and 30% more. The shards share
-// one array, which is large enough for huge pages, and is freed once all of them have grown.
-func (t *hashTable) reserveKeys(keyCount int) {
-	shardBuckets := keyCount >> shardBits * 13 / 8
-	if shardBuckets < minShardBuckets {
-		return
-	}
-	buckets := make([]bucket, shardBuckets*len(t.shards))
-	adviseHugePages(buckets)
-	for index := range t.shards {
-		t.shards[index].buckets = buckets[index*shardBuckets:][:shardBuckets]
-	}
-}
+// reserveKeys sizes the shards that are still empty for keyCount keys in all, and 30% more.
+func (t *hashTable) reserveKeys(keyCount int) { t.initialBuckets = keyCount >> shardBits * 13 / 8 }
 
 // findCandidate returns the first cell that may have the key of hash, or zero. It does not read that cell.
 func (t *hashTable) findCandidate(hash uint64) cellID {
@@ -90,7 +81,7 @@ func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
 func (t *hashTable) insertCell(id cellID, hash uint64) {
 	shard := t.getShard(hash)
 	if shard.buckets == nil {
-		shard.buckets = make([]bucket, minShardBuckets)
+		shard.buckets = make([]bucket, max(minShardBuckets, t.initialBuckets))
 	}
 	if shard.usedCount++; shard.usedCount*5 > len(shard.buckets)*4 {
 		oldBuckets := shard.buckets

@@ -112,9 +112,6 @@ func (s *Store) GetDurable() record.Position {
 	return record.Position{LogEpoch: s.GetHead().LogEpoch, Entry: s.log.durableEntry}
 }
 
-// GetTruncatedEntry returns the number of the last entry that is not retained, or 0.
-func (s *Store) GetTruncatedEntry() uint64 { return s.history.truncated }
-
 // CheckPosition returns [ErrUnknownPosition] if this log never reached position,
 // and otherwise [ErrTruncated] unless all entries after it are retained. The zero
 // Position is the start of the log.

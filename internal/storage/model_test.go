@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -128,7 +130,7 @@ func (m *model) getSummaries() map[ring.Slot]SlotSummary {
 		summary.KeyCount++
 		summary.StateDigest += HashState(key, state)
 		if state.Saved.IsLive() {
-			summary.LiveDigest += HashLive(key, state.Saved)
+			summary.LiveDigest += hashHeader(xxh3.HashString(key), &state.Saved)
 			summary.LiveBytes += int64(state.Saved.ValueLength)
 		}
 		if len(state.Pending) == 0 && (state.Saved.Version.IsZero() || (state.Saved.Deleted && state.Saved.Owner == record.Writer{})) {

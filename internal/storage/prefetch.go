@@ -16,10 +16,19 @@ const (
 	cacheLineBytes   = 64
 )
 
-// PrefetchKeys loads into the CPU cache what reading or changing count keys will
-// need, and changes nothing. A lookup is a chain of cache misses; here the chains of
-// all keys overlap. Call it before a loop over those keys. It skips empty keys.
+// PrefetchKeys loads into the CPU cache what looking up count keys will read, and changes
+// nothing. A lookup is a chain of cache misses; here the chains of all keys overlap.
+// Call it before a loop over those keys. It skips empty keys.
 func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
+	s.prefetchKeys(count, getKey, false)
+}
+
+// PrefetchKeysForChange is [Store.PrefetchKeys] with what a mutation of the keys will write.
+func (s *Store) PrefetchKeysForChange(count int, getKey func(index int) string) {
+	s.prefetchKeys(count, getKey, true)
+}
+
+func (s *Store) prefetchKeys(count int, getKey func(index int) string, isForChange bool) {
 	x := &s.index
 	var hashes [prefetchCount]uint64
 	var ids [prefetchCount]cellID
@@ -29,7 +38,9 @@ func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
 			if key := getKey(start + index); key != "" {
 				hash := xxh3.HashString(key)
 				x.byHash.prefetchBucket(hash)
-				x.slots.prefetchSlotPointer(guessSlot(hash))
+				if isForChange {
+					x.slots.prefetchSlotPointer(guessSlot(hash))
+				}
 				hashes[groupCount] = hash
 				groupCount++
 			}
@@ -38,10 +49,12 @@ func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
 			if ids[index] = x.byHash.findCandidate(hash); ids[index] != 0 {
 				x.cells.prefetchCell(ids[index])
 			}
-			x.slots.prefetchSlot(guessSlot(hash))
+			if isForChange {
+				x.slots.prefetchSlot(guessSlot(hash))
+			}
 		}
 		for _, id := range ids[:groupCount] {
-			if id != 0 {
+			if id != 0 && isForChange {
 				s.prefetchLinkedState(x.cells.getCell(id))
 			}
 		}

@@ -70,7 +70,6 @@ func (s *Store) lookUpValue(key string, version record.Version, read *valueRead)
 	read.key, read.header, read.location = key, *handle.state.getHeader(recordIndex), handle.state.getLocation(recordIndex)
 	if item := s.cache.findItem(handle.state.getValue(recordIndex), read.header.Checksum); item != nil {
 		item.isReferenced, read.value = true, item.value
-		s.counters.CacheHitCount++
 	}
 	return true
 }
@@ -183,7 +182,6 @@ func (s *Store) reportCorruptValues(reads []valueRead) (keys []string) {
 	for index := range reads {
 		if read := &reads[index]; read.err != nil && s.isStillHeld(read) {
 			keys = append(keys, read.key)
-			s.counters.CorruptValueCount++
 			s.config.Logger.Error("value is unreadable", "key", read.key, "version", read.header.Version, "error", read.err)
 			s.config.OnCorruptValue(read.key)
 		}

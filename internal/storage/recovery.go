@@ -205,7 +205,7 @@ func (r *recovery) loadRetainedLog() error {
 
 func (r *recovery) applyOperations(operations []byte, source *segment) {
 	if err := decodeOperations(operations, r.batchBuffer, func(changes []operation) {
-		r.store.PrefetchKeys(len(changes), func(index int) string { return changes[index].name })
+		r.store.PrefetchKeysForChange(len(changes), func(index int) string { return changes[index].name })
 		for index := range changes {
 			r.store.applyOperation(&changes[index], source)
 		}

@@ -77,6 +77,5 @@ func (c *scrubber) collectReads() (reads []valueRead, isLast bool) {
 			return true
 		})
 	})
-	s.counters.ScrubbedBytes += totalBytes
 	return reads, isLast
 }

@@ -11,7 +11,7 @@ var allSlots = ring.Span{First: 0, Last: ring.SlotCount - 1}
 
 // SlotSummary describes the keys of one slot.
 type SlotSummary struct {
-	// LiveDigest is the sum of [HashLive] over the live saved records.
+	// LiveDigest is the sum of a hash of the key and the header of each live saved record.
 	LiveDigest uint64
 	// StateDigest is the sum of [HashState] over all keys.
 	StateDigest uint64

@@ -127,11 +127,6 @@ func (k *keyState) withSaved(header record.Header, value valueReference) keyStat
 	return next
 }
 
-// HashLive returns the term that a live saved record adds to [SlotSummary.LiveDigest].
-func HashLive(key string, saved record.Header) uint64 {
-	return hashHeader(xxh3.HashString(key), &saved)
-}
-
 // HashState returns the term that a key adds to [SlotSummary.StateDigest].
 func HashState(key string, state record.State) uint64 {
 	return hashState(hashHeader(xxh3.HashString(key), &state.Saved), &state)

@@ -43,16 +43,14 @@ type Store struct {
 type Counters struct {
 	// WrittenBytes and ReadBytes count all file I/O.
 	WrittenBytes, ReadBytes int64
-	// CommitCount, CommitBytes and CommitLatency describe the group commits.
-	CommitCount, CommitBytes int64
-	CommitLatency            latency.Histogram
-	CheckpointCount          int64
+	// CommitCount and CommitLatency describe the group commits.
+	CommitCount     int64
+	CommitLatency   latency.Histogram
+	CheckpointCount int64
 	// MovedBytes counts the values that the cleaner copied.
-	MovedBytes                    int64
-	RecycledSegmentCount          int64
-	CacheHitCount, CacheMissCount int64
-	ScrubbedBytes                 int64
-	CorruptValueCount             int64
+	MovedBytes           int64
+	RecycledSegmentCount int64
+	CacheMissCount       int64
 }
 
 // Stats describes a [Store].
@@ -64,7 +62,6 @@ type Stats struct {
 	// DiskBytes is the size of the store's files. FreeBytes is the file system's
 	// free space when the store last created or removed a file.
 	DiskBytes, FreeBytes int64
-	SegmentCount         int
 	RetainedEntryCount   int
 	RetainedBytes        int64
 	CacheBytes           int64
@@ -130,7 +127,7 @@ func (s *Store) IsFull() bool { return s.space.isFull }
 func (s *Store) GetStats() Stats {
 	stats := Stats{
 		Counters: s.counters, KeyCount: s.index.keyCount, UnsettledKeyCount: len(s.index.unsettled),
-		LiveBytes: s.segments.liveBytes, FreeBytes: s.space.freeBytes, SegmentCount: len(s.segments.list),
+		LiveBytes: s.segments.liveBytes, FreeBytes: s.space.freeBytes,
 		RetainedEntryCount: int(s.history.head - s.history.truncated), RetainedBytes: s.history.retainedBytes,
 		CacheBytes: s.cache.usedBytes,
 		DiskBytes: int64(len(s.segments.list)+len(s.space.pool)+len(s.space.discarded))*s.config.SegmentBytes +
