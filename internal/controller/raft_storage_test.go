@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 func newEntries(term, firstIndex, lastIndex uint64) (entries []*raftpb.Entry) {
@@ -55,4 +57,16 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 		}
 		require.Equal(t, step.logs[len(step.logs)-1], terms)
 	}
+}
+
+// FuzzLoadRaftStorage checks that a record that does not decode is an error, not a panic.
+func FuzzLoadRaftStorage(f *testing.F) {
+	initial := newState(newInitialPlacement(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
+	f.Add(encodeJSON(raftHeader{LastIndex: 2}), encodeProto(buildSnapshot(initial, 1, 1)), encodeProto(&raftpb.Entry{Index: new(uint64(2))}))
+	f.Fuzz(func(_ *testing.T, header, snapshot, stored []byte) {
+		store := &testNode{disk: testDisk{metadata: map[string][]byte{raftHeaderName: header, raftSnapshotName: snapshot, getEntryName(2): stored}}}
+		if _, loaded, err := loadRaftStorage(store); err == nil && loaded != nil {
+			_ = new(raftReplica).restoreState(loaded)
+		}
+	})
 }

@@ -2,8 +2,10 @@ package security
 
 import (
 	"bytes"
+	"crypto/x509"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -151,4 +153,30 @@ func TestCheckListenAddress(t *testing.T) {
 		require.NoError(t, node.CheckListenAddress(address, false), address)
 	}
 	require.ErrorContains(t, none.CheckListenAddress("7000", false), "missing port")
+}
+
+// FuzzIdentityURI checks that a certificate grants exactly the names and prefixes that were issued.
+func FuzzIdentityURI(f *testing.F) {
+	f.Add("zone-*", "a&prefix=b;#\xff")
+	f.Fuzz(func(t *testing.T, writerName, keyPrefix string) {
+		issued := Identity{Role: RoleWriter, WriterNames: []string{writerName}, KeyPrefixes: []string{keyPrefix}}
+		uri, err := url.Parse(issued.encodeURI().String())
+		require.NoError(t, err)
+		parsed, err := parseIdentity(&x509.Certificate{URIs: []*url.URL{uri}})
+		require.NoError(t, err)
+		require.Equal(t, issued, parsed)
+	})
+}
+
+func FuzzParseKeyFile(f *testing.F) {
+	paths, err := GenerateCluster(f.TempDir(), ClusterOptions{})
+	require.NoError(f, err)
+	content, err := ReadPrivateFile(paths[len(paths)-1])
+	require.NoError(f, err)
+	f.Add(content)
+	f.Fuzz(func(_ *testing.T, content []byte) {
+		if keyPair, _, err := parseKeyFile(content); err == nil {
+			_, _ = parseIdentity(keyPair.Leaf)
+		}
+	})
 }
