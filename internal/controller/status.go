@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -177,6 +178,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 		return "did not answer with a confirmed disk"
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
+	case node.Lag > l.config.DemoteAfter:
+		return fmt.Sprintf("lags by %v: if it cannot reach its neighbors, repair the network or stop it", node.Lag.Round(time.Second))
 	default:
 		return ""
 	}

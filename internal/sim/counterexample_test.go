@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -403,5 +404,35 @@ func TestWipedVoterFormsNoQuorumWithStaleOne(t *testing.T) {
 		s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
 		require.NotEqual(s.t, wire.StatusOK, reply.Status)
 		s.requireFinalContent(saved.Content)
+	})
+}
+
+// The controller hears such a voter, and so does not demote it.
+func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
+	runDirected(t, 7, func(s *scenario) {
+		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
+		for slices.ContainsFunc(s.listVoters(s.key), isLeader) {
+			leader := s.listMachines(isLeader)[0]
+			s.stopNode(leader, killProcess)
+			s.requireThat("another leader", func() bool { return slices.ContainsFunc(s.listMachines((*machine).isRunning), isLeader) })
+			s.startNode(leader)
+			s.waitUntilHealthy()
+		}
+		cl := s.startWriter("zone")
+		cl.views[0].keys[s.key] = true
+		cl.views[0].Watch([]string{s.key}, func(error) {})
+		s.saveThroughClient(cl, history.Put, s.key)
+		s.Partition([]string{s.a.address}, []string{s.b.address, s.c.address})
+		s.advanceTime(3 * s.settings.node.Controller.DemoteAfter)
+		require.True(s.t, s.getRange().HasVoter(s.getID(s.a)))
+
+		saved := s.saveThroughClient(cl, history.Put, s.key)
+		item, _ := cl.views[0].Get(s.key)
+		require.Equal(s.t, saved.Content, getItemContent(item))
+		require.Less(s.t, item.Lag, history.MaxHealthyLag)
+		s.operator.awaitHealth(func() {})
+		s.requireThat("a status that names the voter", func() bool { return strings.Contains(s.operator.lastProblem, "node "+s.a.address+" lags") })
+		s.stopNode(s.a, killProcess)
+		s.awaitRemoval(s.a)
 	})
 }
