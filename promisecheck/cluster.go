@@ -81,7 +81,10 @@ func (c *cluster) addNode(address string) *process {
 		node.proxy = c.startProxy(node, listenAddress)
 	}
 	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", listenAddress, "--advertise", address,
-		"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
+		"--replace-after", c.replaceAfter.String()}
+	if !c.hasDefaultSettings {
+		node.arguments = append(node.arguments, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
+	}
 	if node.isPersistent {
 		node.arguments = append(node.arguments, "--http", c.allocateAddress())
 	}
@@ -135,7 +138,9 @@ func (c *cluster) startProcess(p *process, extraArguments ...string) {
 	defer logFile.Close()
 	command := exec.Command(c.binary, append(p.arguments, extraArguments...)...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	if !c.hasDefaultSettings {
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	}
 	// Setsid avoids the SIGHUP that an orphaned process group gets while a member is paused.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	requireNoError(command.Start())

@@ -30,7 +30,9 @@ type options struct {
 	nodeCount                        int
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
-	isSoak                           bool
+	// hasDefaultSettings leaves the nodes' cache, log retention and processor count at their defaults.
+	hasDefaultSettings bool
+	isSoak             bool
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -69,6 +71,10 @@ func main() {
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
+	var backlog backlogOptions
+	flag.IntVar(&backlog.keyCount, "backlog-keys", 0, "instead of the check, time the convergence of a node that missed this many keys")
+	flag.IntVar(&backlog.valueBytes, "backlog-value-bytes", 3000, "size of each value of the backlog")
+	flag.BoolVar(&backlog.isOverwrite, "backlog-overwrite", false, "the node holds an older value of each key of the backlog")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var exists bool
@@ -81,6 +87,12 @@ func main() {
 
 	c.history.eventLog, err = os.Create(filepath.Join(c.directory, "faults.txt"))
 	requireNoError(err)
+
+	if backlog.keyCount > 0 {
+		c.measureBacklog(backlog)
+		requireNoError(os.RemoveAll(c.directory))
+		return
+	}
 
 	records := createArchive(c.history, filepath.Join(c.directory, "history"))
 	stopArchiving := startTask(func(ctx context.Context) {
