@@ -15,16 +15,20 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
+func connectAgent(agent *process) *redis.Client {
+	return redis.NewClient(&redis.Options{Network: "unix", Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute, WriteTimeout: time.Minute})
+}
+
 // startAgent starts an agent, and Redis clients that each write and read their own keys until ctx ends.
 // Another reads the keys of other writers, which the agent sometimes has to evict.
 func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
-	agent := &process{address: l.allocateAddress(), logPath: filepath.Join(l.directory, "agent.log")}
-	l.startProcess(agent, "agent", "--listen", agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB", "--cluster", strings.Join(l.getAddresses(), ","))
+	agent := &process{address: filepath.Join(l.directory, "agent.socket"), logPath: filepath.Join(l.directory, "agent.log")}
+	l.startProcess(agent, "agent", "--listen", "unix:"+agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB", "--cluster", strings.Join(l.getAddresses(), ","))
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {
 		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)
 		l.writers.Go(func() {
-			client := redis.NewClient(&redis.Options{Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute})
+			client := connectAgent(agent)
 			defer client.Close()
 			for sleepUntilDone(ctx, 5*time.Millisecond) {
 				l.writeThroughAgent(client, workerRandom, l.pickKey(workerRandom, keys))
@@ -33,7 +37,7 @@ func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 	}
 	keys, readerRandom := slices.Concat(filterKeys(l.allKeys, "shared/"), filterKeys(l.allKeys, "zone-")), forkRandom(random)
 	l.writers.Go(func() {
-		client := redis.NewClient(&redis.Options{Addr: agent.address, MaxRetries: -1, ReadTimeout: time.Minute})
+		client := connectAgent(agent)
 		defer client.Close()
 		for sleepUntilDone(ctx, 5*time.Millisecond) {
 			l.readThroughAgent(client, l.pickKey(readerRandom, keys))

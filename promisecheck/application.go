@@ -58,9 +58,9 @@ func runApplication() {
 	l.onBeginWrite = func(w *write) { sendReport(applicationReport{BegunWrite: w}) }
 	l.lastValueID.Store(uint64(config.Epoch+1) << 32)
 	ctx, random := context.Background(), rand.New(rand.NewPCG(config.Seed, uint64(config.Epoch)))
-	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: config.Addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second})
+	client, err := ringkv.Connect(ctx, getClientConfig(config.Addresses))
 	for err != nil {
-		client, err = ringkv.Connect(ctx, ringkv.Config{Addresses: config.Addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second})
+		client, err = ringkv.Connect(ctx, getClientConfig(config.Addresses))
 	}
 	o := l.openOwner(ctx, client, session{applicationName, config.Epoch})
 	o.clientName = fmt.Sprintf("%s-%d", applicationName, config.Epoch)

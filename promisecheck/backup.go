@@ -30,15 +30,24 @@ func (c *cluster) runInterrupted(ctx context.Context, random *rand.Rand, argumen
 	}
 }
 
-// exportBackup exports during the faults, and at the latest 30 s after faultContext ends. It returns the export's interval.
-func (c *cluster) exportBackup(faultContext context.Context, random *rand.Rand) (interval, error) {
-	sleepUntilDone(faultContext, getRandomDuration(random, c.duration*3/4))
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	context.AfterFunc(faultContext, func() { time.AfterFunc(convergenceTimeout, cancel) })
-	start := c.history.getTime()
-	err := c.runInterrupted(ctx, random, "export", c.getBackupPath())
-	return interval{start, c.history.getTime()}, err
+// startExport exports during the faults, and at the latest 30 s after faultContext ends. wait returns the export's interval.
+func (c *cluster) startExport(faultContext context.Context, random *rand.Rand) (wait func() (interval, error)) {
+	var export interval
+	result := make(chan error)
+	go func() {
+		sleepUntilDone(faultContext, getRandomDuration(random, c.duration*3/4))
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		context.AfterFunc(faultContext, func() { time.AfterFunc(convergenceTimeout, cancel) })
+		export.Start = c.history.getTime()
+		err := c.runInterrupted(ctx, random, "export", c.getBackupPath())
+		export.End = c.history.getTime()
+		result <- err
+	}()
+	return func() (interval, error) {
+		err := <-result
+		return export, err
+	}
 }
 
 // checkBackup imports the backup into a new cluster while a node of it is killed, and records its contents as reads.
@@ -62,7 +71,7 @@ func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	}
 	// The scan must reflect the import, which another client wrote.
 	time.Sleep(time.Second)
-	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: destination.getAddresses()})
+	client, err := ringkv.Connect(ctx, getClientConfig(destination.getAddresses()))
 	requireNoError(err)
 	defer client.Close()
 	valueIDs := map[string]uint64{}

@@ -15,6 +15,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	tmpfsSize           = "4g"
+	credentialsVariable = "RINGKV_CREDENTIALS"
 )
 
 // process is a child process that can be started repeatedly. A fault holds mutex while it acts on it.
@@ -58,6 +66,27 @@ func (c *cluster) allocateAddress() string {
 	return address
 }
 
+// removeData deletes the data directories of the stopped nodes.
+func (c *cluster) removeData() {
+	for _, node := range c.nodes {
+		if c.hasFullDisks {
+			requireNoError(syscall.Unmount(filepath.Dir(node.directory), 0))
+		}
+	}
+	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
+}
+
+// generateCredentials secures every later node, command and client of this program and its child processes.
+func (c *cluster) generateCredentials() {
+	directory := filepath.Join(c.directory, "credentials")
+	requireNoError(exec.Command(c.binary, "credentials", "generate", directory).Run())
+	requireNoError(os.Setenv(credentialsVariable, filepath.Join(directory, "node.pem")))
+}
+
+func getClientConfig(addresses []string) ringkv.Config {
+	return ringkv.Config{Addresses: addresses, LocalAddress: clientAddress, Timeout: 3 * time.Second, CredentialsFile: os.Getenv(credentialsVariable)}
+}
+
 // startNodes starts the initial nodes and forms the cluster.
 func (c *cluster) startNodes() {
 	requireNoError(os.MkdirAll(c.directory, 0o700))
@@ -74,6 +103,11 @@ func (c *cluster) startNodes() {
 func (c *cluster) addNode(address string) *process {
 	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
 	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
+	if c.hasFullDisks {
+		requireNoError(os.MkdirAll(node.directory, 0o700))
+		requireNoError(syscall.Mount("tmpfs", node.directory, "tmpfs", 0, "size="+tmpfsSize))
+		node.directory = filepath.Join(node.directory, name)
+	}
 	node.isPersistent = c.isSoak && len(c.nodes) < 2
 	listenAddress := address
 	if c.hasNetworkFaults {

@@ -31,8 +31,9 @@ type options struct {
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
 	// hasDefaultSettings leaves the nodes' cache, log retention and processor count at their defaults.
-	hasDefaultSettings bool
-	isSoak             bool
+	hasDefaultSettings   bool
+	hasFullDisks, hasTLS bool
+	isSoak               bool
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -69,6 +70,8 @@ func main() {
 	flag.DurationVar(&c.faultGap, "fault-gap", 5*time.Second, "longest wait between two faults of a stream")
 	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also partition the network, and stall and reset connections, through a proxy for each node")
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
+	flag.BoolVar(&c.hasFullDisks, "full-disk", false, "mount a tmpfs for each node, and fill them; run under unshare --mount, as root")
+	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
 	var backlog backlogOptions
@@ -88,8 +91,12 @@ func main() {
 	c.history.eventLog, err = os.Create(filepath.Join(c.directory, "faults.txt"))
 	requireNoError(err)
 
+	if c.hasTLS {
+		c.generateCredentials()
+	}
 	if backlog.keyCount > 0 {
 		c.measureBacklog(backlog)
+		c.removeData()
 		requireNoError(os.RemoveAll(c.directory))
 		return
 	}
@@ -103,7 +110,7 @@ func main() {
 	summary := runScenario(c)
 	stopArchiving()
 	records.checkShards()
-	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
+	c.removeData()
 	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s violations=%d\n",
 		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
@@ -126,25 +133,15 @@ func runScenario(c *cluster) string {
 	load.startReaders(readContext, random)
 	h.waitInHealthyInterval(2 * time.Second)
 
-	faults := &injector{cluster: c, counts: map[string]int{}}
 	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
 	defer cancel()
+	waitForExport := c.startExport(faultContext, forkRandom(random))
+	faults := &injector{cluster: c, counts: map[string]int{}}
 	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}
 	stopSampling := startTask(sampler.sampleResources)
-	var export interval
-	exportErrors := make(chan error, 1)
-	go func(random *rand.Rand) {
-		var err error
-		export, err = c.exportBackup(faultContext, random)
-		exportErrors <- err
-	}(forkRandom(random))
 	faults.injectFaults(faultContext, agent, load.allKeys)
 	stopSampling()
-	for _, name := range slices.Sorted(maps.Keys(sampler.series)) {
-		if samples := sampler.series[name]; c.isSoak && len(samples) >= windowCount {
-			fmt.Printf("%-26s medians=%.0f maximum=%.0f\n", name, h.checkGrowth(name, samples), slices.Max(samples))
-		}
-	}
+	sampler.checkSeries()
 	stopWriters()
 	h.addEvent("faults healed and writes stopped")
 	healTime := time.Now()
@@ -152,7 +149,7 @@ func runScenario(c *cluster) string {
 	convergenceTime := time.Since(healTime)
 	stopReaders()
 	load.readers.Wait()
-	exportError := <-exportErrors
+	export, exportError := waitForExport()
 	if isConverged {
 		faults.checkDepartures()
 		load.checkFinalState()

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime/metrics"
@@ -84,6 +85,15 @@ func (s *resourceSampler) sampleResources(ctx context.Context) {
 		metrics.Read(samples)
 		record("clients live-heap-mib", float64(samples[0].Value.Uint64())/mebibyte, true)
 		record("clients goroutines", float64(samples[1].Value.Uint64()), true)
+	}
+}
+
+// checkSeries checks and prints every series of a soak.
+func (s *resourceSampler) checkSeries() {
+	for _, name := range slices.Sorted(maps.Keys(s.series)) {
+		if samples := s.series[name]; s.isSoak && len(samples) >= windowCount {
+			fmt.Printf("%-26s medians=%.0f maximum=%.0f\n", name, s.history.checkGrowth(name, samples), slices.Max(samples))
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ func (l *workload) createKeys(prefix string, count int) []string {
 func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
 
 func (l *workload) connectClient() *ringkv.Client {
-	client, err := ringkv.Connect(context.Background(), ringkv.Config{Addresses: l.getAddresses(), LocalAddress: clientAddress, Timeout: 3 * time.Second})
+	client, err := ringkv.Connect(context.Background(), getClientConfig(l.getAddresses()))
 	requireNoError(err)
 	l.clients = append(l.clients, client)
 	return client
@@ -242,6 +242,12 @@ func (o *owner) raceForKeys(ctx context.Context, random *rand.Rand, keys []strin
 	kinds := []writeKind{kindAcquire, kindAcquire, kindForce, kindPut, kindPut, kindPut, kindRelease, kindDelete}
 	for sleepUntilDone(ctx, getRandomDuration(random, 10*time.Millisecond)) {
 		key := o.pickKey(random, keys)
+		if random.IntN(4) == 0 {
+			// The client coalesces these writes, while other names take the key.
+			for range 2 + random.IntN(3) {
+				o.startWrite(o.pickKind(random, kindPut, kindPut, kindDelete), key, o.pickSize(random))
+			}
+		}
 		for count := 0; count < 4 && o.runWrite(random, o.pickKind(random, kinds...), key, o.pickSize(random)); count++ {
 		}
 	}

@@ -1,0 +1,235 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+func (f *injector) pickStructuralFault(random *rand.Rand) string {
+	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace", "maintenance"}[random.IntN(7)]
+	memberCount := len(f.getMembers())
+	switch {
+	case f.hasCorruption && random.IntN(2) == 0:
+		return "corrupt"
+	case f.hasFullDisks && random.IntN(2) == 0:
+		return "full-disk"
+	case (kind == "leave" || kind == "replace") && (memberCount <= 3 || f.isSoak && memberCount < f.nodeCount):
+		return "join"
+	case kind == "join" && f.isSoak && memberCount > f.nodeCount:
+		return "leave"
+	}
+	return kind
+}
+
+// injectStructuralFault injects one disk or membership fault. It returns false if the cluster failed to recover.
+func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
+	kind := f.pickStructuralFault(random)
+	if kind == "join" {
+		f.recordFault(kind, f.addNode(f.allocateAddress()))
+		return true
+	}
+	nodes := f.lockNodes(random, 1, true)
+	if len(nodes) == 0 {
+		return true
+	}
+	node := nodes[0]
+	if !node.hasJoined && (kind == "maintenance" || kind == "full-disk") {
+		node.mutex.Unlock()
+		return true
+	}
+	f.recordFault(kind, node)
+	var err error
+	switch kind {
+	case "leave", "replace":
+		// The node stays locked, so that no other fault restarts it.
+		err = f.retireNode(ctx, random, node, kind == "replace")
+	case "maintenance":
+		err = f.runMaintenance(ctx, random, node)
+		node.mutex.Unlock()
+	case "full-disk":
+		node.mutex.Unlock()
+		f.fillDisk(ctx, random, node)
+	default:
+		f.damageDirectory(ctx, random, node, kind)
+		node.mutex.Unlock()
+	}
+	if err != nil {
+		f.history.addViolation(kind, "", "%s at %v: %v", node.address, f.history.getTime(), err)
+		return false
+	}
+	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
+	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy()
+}
+
+// retireNode removes node for good. If isReplaced, it is first down for longer than --replace-after.
+func (f *injector) retireNode(ctx context.Context, random *rand.Rand, node *process, isReplaced bool) error {
+	if isReplaced {
+		f.stopNode(node, syscall.SIGKILL)
+		sleepUntilDone(ctx, f.replaceAfter+getRandomDuration(random, 3*time.Second))
+	}
+	node.isDeparted.Store(true)
+	if err := f.removeNode(node); err != nil {
+		return err
+	}
+	f.history.addEvent("left %s", node.address)
+	f.stopNode(node, syscall.SIGKILL)
+	requireNoError(os.RemoveAll(node.directory))
+	return nil
+}
+
+// damageDirectory wipes, restores or corrupts the data directory of node, which is locked.
+func (f *injector) damageDirectory(ctx context.Context, random *rand.Rand, node *process, kind string) {
+	snapshotDirectory := node.directory + ".snapshot"
+	f.stopNode(node, syscall.SIGKILL)
+	requireNoError(os.MkdirAll(node.directory, 0o700))
+	switch kind {
+	case "corrupt":
+		f.corruptFile(random, node.directory)
+	case "wipe":
+		requireNoError(os.RemoveAll(node.directory))
+	default:
+		requireNoError(exec.Command("cp", "-a", node.directory, snapshotDirectory).Run())
+		f.restartNode(node)
+		node.mutex.Unlock()
+		sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{time.Second, 13 * time.Second}[random.IntN(2)]))
+		node.mutex.Lock()
+		f.history.addEvent("roll back %s", node.address)
+		f.stopNode(node, syscall.SIGKILL)
+		requireNoError(errors.Join(os.RemoveAll(node.directory), os.Rename(snapshotDirectory, node.directory)))
+	}
+	sleepUntilDone(ctx, getRandomDuration(random, 2*time.Second))
+	f.restartNode(node)
+}
+
+// fillDisk shrinks the node's tmpfs to the space in use, for a while. Process faults go on.
+func (f *injector) fillDisk(ctx context.Context, random *rand.Rand, node *process) {
+	mountDirectory := filepath.Dir(node.directory)
+	resize := func(size string) error {
+		return syscall.Mount("", mountDirectory, "", syscall.MS_REMOUNT, "size="+size)
+	}
+	// The kernel refuses a size below the space in use, which keeps changing.
+	for {
+		var status syscall.Statfs_t
+		requireNoError(syscall.Statfs(mountDirectory, &status))
+		err := resize(strconv.FormatInt(int64(status.Blocks-status.Bfree+1)*status.Bsize, 10))
+		if !errors.Is(err, syscall.EINVAL) {
+			requireNoError(err)
+			break
+		}
+	}
+	sleepUntilDone(ctx, getRandomDuration(random, 20*time.Second))
+	f.history.addEvent("space returns %s", node.address)
+	requireNoError(resize(tmpfsSize))
+}
+
+// corruptFile inverts 64 bytes at a random offset of a random file under directory.
+func (f *injector) corruptFile(random *rand.Rand, directory string) {
+	var paths []string
+	requireNoError(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	for _, index := range random.Perm(len(paths)) {
+		content, err := os.ReadFile(paths[index])
+		requireNoError(err)
+		// Trailing zeros are preallocated space.
+		usedBytes := len(bytes.TrimRight(content, "\x00"))
+		if usedBytes == 0 {
+			continue
+		}
+		start := random.IntN(usedBytes)
+		for offset := start; offset < min(start+64, usedBytes); offset++ {
+			content[offset] ^= 0xff
+		}
+		requireNoError(os.WriteFile(paths[index], content, 0o600))
+		f.history.addEvent("corrupted %s at offset %d of %d", paths[index], start, usedBytes)
+		return
+	}
+}
+
+// waitUntilHealthy separates disk losses, since the promises cover one at a time.
+func (f *injector) waitUntilHealthy() bool {
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", "30s")
+	// The first verify may find a corrupt value, and start its repair.
+	if deadline := time.Now().Add(convergenceTimeout); err == nil && f.hasCorruption {
+		for err = f.runCommand(context.Background(), "verify"); err != nil && time.Now().Before(deadline); {
+			time.Sleep(200 * time.Millisecond)
+			err = f.runCommand(context.Background(), "verify")
+		}
+	}
+	if err != nil {
+		f.history.addViolation("recovery", "", "not healthy at %v, 30 s after all faults healed: %v", f.history.getTime(), err)
+	}
+	f.history.addEvent("healthy: %t", err == nil)
+	if err == nil {
+		f.history.waitInHealthyInterval(500 * time.Millisecond)
+		f.checkDepartures()
+	}
+	return err == nil
+}
+
+// checkDepartures checks that a healthy cluster lists no node whose leave has succeeded.
+func (f *injector) checkDepartures() {
+	addresses, err := f.getListedAddresses()
+	if err != nil {
+		f.history.addViolation("recovery", "", "at %v: %v", f.history.getTime(), err)
+	}
+	for _, address := range addresses {
+		if !slices.Contains(f.getAddresses(), address) {
+			f.history.addViolation("leave", "", "status lists %s after it left", address)
+		}
+	}
+}
+
+// runMaintenance restarts node between maintenance start, which faults may fail, and maintenance stop.
+func (f *injector) runMaintenance(ctx context.Context, random *rand.Rand, node *process) error {
+	if f.runCommand(context.Background(), "maintenance", "start", node.address, "--timeout", "5s") == nil {
+		f.stopNode(node, syscall.SIGTERM)
+		sleepUntilDone(ctx, getRandomDuration(random, 2*f.replaceAfter))
+		f.restartNode(node)
+	}
+	if f.runCommand(context.Background(), "maintenance", "stop", node.address, "--timeout", "5s") == nil {
+		return nil
+	}
+	return f.runWithoutFaults("maintenance", "stop", node.address)
+}
+
+// runWithoutFaults runs a command that must succeed within 30 s after faults have healed.
+func (f *injector) runWithoutFaults(arguments ...string) error {
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	f.recordFault(arguments[0] + "-retry")
+	// A restarted node needs a moment to listen, and a command fails at once if none does.
+	time.Sleep(time.Second)
+	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
+}
+
+// removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
+func (f *injector) removeNode(node *process) error {
+	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
+		return nil
+	}
+	err := f.runWithoutFaults("leave", node.address)
+	if err != nil && !node.hasJoined && strings.Contains(err.Error(), "no node of the cluster advertises") {
+		// The node was killed before it joined.
+		return nil
+	}
+	return err
+}
