@@ -3,8 +3,10 @@ package ringkv_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -52,6 +54,14 @@ func measureDiskRates(b *testing.B) (writeRate, copyRate float64) {
 	return measureRate(nil, first), measureRate(first, second)
 }
 
+// countDiskReadBytes returns the bytes that this process has read from disks, or 0 outside Linux.
+func countDiskReadBytes() (readBytes float64) {
+	counters, _ := os.ReadFile("/proc/self/io")
+	_, rest, _ := strings.Cut(string(counters), "read_bytes:")
+	_, _ = fmt.Sscan(rest, &readBytes)
+	return readBytes
+}
+
 // putShuffledKeys writes keys in random order, so that the log's order is not the index's.
 func (f *viewFixture) putShuffledKeys(b *testing.B, keyCount int, value []byte) []string {
 	keys, flushCount := make([]string, keyCount), min(5000, 1+(16<<20)/len(value))
@@ -84,6 +94,7 @@ func BenchmarkRangeCopy(b *testing.B) {
 				return len(current.Learners) > 0 || len(current.Voters) < ring.ReplicaCount
 			}
 
+			startBytes := countDiskReadBytes()
 			b.ResetTimer()
 			_, err = f.cluster.AddNode()
 			require.NoError(b, err)
@@ -94,6 +105,7 @@ func BenchmarkRangeCopy(b *testing.B) {
 				require.NoError(b, err)
 			}
 			b.StopTimer()
+			b.ReportMetric((countDiskReadBytes()-startBytes)/1e6, "read-MB")
 
 			copiedBytes := 0.0
 			for _, key := range keys {
