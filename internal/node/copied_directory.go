@@ -5,7 +5,7 @@ import "time"
 // A restarted node normally votes once the controller and the reachable neighbors know
 // of no write that its log lacks. That is wrong if the directory is an old copy and the
 // only witnesses of the lost writes are down. So a directory that is known to be a copy
-// waits for every neighbor, and until then the controller sees the node as down.
+// drains every neighbor first, and until then the controller sees the node as down.
 
 const (
 	witnessPollInterval = 50 * time.Millisecond
@@ -24,6 +24,7 @@ func (n *Node) waitForWitnesses(directoryStamp int64, elapsed time.Duration) {
 	if len(missingIDs) == 0 || n.config.IsCopyTrusted {
 		n.identity.DirectoryStamp = directoryStamp
 		n.putMetadata(identityMetadataName, n.identity)
+		n.replica.AcceptCopy()
 		n.controller.Resume()
 		return
 	}

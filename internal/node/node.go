@@ -119,10 +119,11 @@ func New(config Config) (*Node, error) {
 	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
 	controllerConfig.IsSuspended = directoryStamp != n.identity.DirectoryStamp
 	n.controller = controller.New(controllerConfig)
-	n.applyRing()
 	if controllerConfig.IsSuspended {
+		n.replica.DistrustCopy()
 		config.Loop.Defer(func() { n.waitForWitnesses(directoryStamp, 0) })
 	}
+	n.applyRing()
 	return n, nil
 }
 

@@ -34,6 +34,7 @@ type link struct {
 	// isOpen says that the neighbor's PeerHello has arrived.
 	isOpen bool
 	diskID uint64
+	isCopy bool
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
 	replyHandlers   map[uint64]func(*wire.PeerReply)
@@ -132,7 +133,7 @@ func (r *Replica) attach(neighbor *peer, connection eventloop.Connection) {
 	neighbor.liveness.waitingSince = r.loop.Now()
 	r.peersByConnection[connection] = neighbor
 	connection.Send(&wire.PeerHello{
-		ClusterID: r.ring.ClusterID, From: r.self, To: neighbor.id, DiskID: r.diskID, RingVersion: r.ring.Version,
+		ClusterID: r.ring.ClusterID, From: r.self, To: neighbor.id, DiskID: r.diskID, RingVersion: r.ring.Version, IsCopy: r.verification.isCopy,
 	})
 }
 
@@ -169,7 +170,7 @@ func (r *Replica) handlePeerHello(connection eventloop.Connection, hello *wire.P
 		r.disconnect(neighbor)
 		r.attach(neighbor, connection)
 	}
-	neighbor.link.isOpen, neighbor.link.diskID = true, hello.DiskID
+	neighbor.link.isOpen, neighbor.link.diskID, neighbor.link.isCopy = true, hello.DiskID, hello.IsCopy
 	r.recordArrival(neighbor)
 	// The ring goes first: a witness confirms a disk only under its own ring or a later one.
 	r.offerRing(neighbor, hello.RingVersion)

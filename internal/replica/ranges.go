@@ -260,6 +260,10 @@ func (r *Replica) findRange(slot ring.Slot) *rangeState {
 
 // canVote reports whether this node counts toward a quorum of state, which may be nil.
 func (r *Replica) canVote(state *rangeState) bool {
+	return r.isVerifiedVoter(state) && !r.verification.isCopy
+}
+
+func (r *Replica) isVerifiedVoter(state *rangeState) bool {
 	return state != nil && state.isVoter && !state.isClosed && r.verification.isVerified
 }
 

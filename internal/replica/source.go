@@ -17,7 +17,7 @@ func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMess
 	connection := neighbor.link.connection
 	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID, HasClientWrites: r.hasClientWrites()}
 	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
-	if !r.canVote(state) || !state.isFenced {
+	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isFenced {
 		reply.IsRefused = true
 		connection.Send(reply)
 		return

@@ -91,7 +91,7 @@ func (s *stream) needsPull() bool {
 // advanceStream starts whatever s can do now.
 func (r *Replica) advanceStream(s *stream) {
 	state := s.state
-	if !s.isCurrent() || !r.isUsable(s.peer) || state.isVoter && !r.canVote(state) {
+	if !s.isCurrent() || !r.isUsable(s.peer) || state.isVoter && !r.isVerifiedVoter(state) {
 		return
 	}
 	switch {
@@ -206,7 +206,7 @@ func (s *stream) endResyncIfDone() {
 // handleDrain starts a barrier, and reports the range as caught up once every stream is drained.
 func (r *Replica) handleDrain(drainedStream *stream) {
 	state := drainedStream.state
-	if state.isVoter {
+	if r.canVote(state) {
 		r.openBarrier(state, drainedStream.drained)
 	}
 	isDrained := func() bool {

@@ -18,6 +18,8 @@ import (
 type verification struct {
 	isVerified              bool
 	isConfirmedByController bool
+	// isCopy is set from DistrustCopy until AcceptCopy.
+	isCopy bool
 	// deadline ends the wait for neighbors that do not answer.
 	deadline time.Duration
 }
@@ -28,15 +30,35 @@ func (r *Replica) ConfirmDisk() {
 	r.checkVerification()
 }
 
-// ListMissingWitnesses returns the other voters of this node's ranges that have not
-// confirmed its log, each once.
+// DistrustCopy makes the node pull, but neither vote nor answer, until AcceptCopy. Witnesses
+// alone cannot clear a copied data directory: a power loss erases the last positions that they saw.
+// Copies answer each other's pulls, so that a whole cluster can be moved. It must precede SetRing.
+func (r *Replica) DistrustCopy() { r.verification.isCopy = true }
+
+// AcceptCopy ends DistrustCopy.
+func (r *Replica) AcceptCopy() {
+	r.verification.isCopy = false
+	r.restartPulls()
+}
+
+// ListMissingWitnesses returns, each once, the nodes that may hold a saved write that this
+// voter lacks: those that have not confirmed its log or, once all have, that it has not drained.
 func (r *Replica) ListMissingWitnesses() (ids []ring.NodeID) {
-	for _, neighbor := range r.peers {
-		if !neighbor.hasConfirmedDisk && slices.ContainsFunc(neighbor.streams, func(s *stream) bool { return s.state.isVoter }) {
-			ids = append(ids, neighbor.id)
+	for _, state := range r.ranges {
+		for _, s := range state.streams {
+			if state.isVoter && (!s.peer.hasConfirmedDisk || r.verification.isVerified && s.drained.time == 0) {
+				ids = append(ids, s.peer.id)
+			}
+		}
+		for _, id := range state.Previous {
+			// An unfinished removal relies on this node for the writes that it saved with id.
+			if state.isVoter && !state.HasVoter(id) {
+				ids = append(ids, id)
+			}
 		}
 	}
-	return ids
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 func (r *Replica) handleWitness(neighbor *peer, witness *wire.Witness) {

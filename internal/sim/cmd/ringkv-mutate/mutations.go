@@ -56,6 +56,7 @@ var mutations = []mutation{
 		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/raft_peers.go", "stamp.WriteCount > p.startWriteCount", "false"},
 	}},
+	skipStatement("restored-directory-skips-drain", "node/node.go", "n.replica.DistrustCopy()"),
 	newMutation("removal-commits-without-drain", "controller/voters.go",
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
 	newMutation("learner-joins-without-copy", "controller/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
