@@ -32,6 +32,29 @@ whose every witness is unreachable for that second.
 ring. Ring versions, range epochs, writer epochs and the incarnation jump to the next multiple of 2^32, past anything that the lost group
 issued. An old replica deletes its state when it sees such a ring. The command cannot tell a lost majority from a partition.
 
+## Removing a replica
+
+A removed replica used to delete its state as soon as the leader had applied the removal. `TestLeaderDiskIsLostAsReplicaRemovalCommits` then loses the
+leader's disk before the other two learn of the commit. They still count four voters, and need the deleted one. There were two causes:
+
+| version | failures in 20 runs |
+|---|---|
+| first | 20 |
+| the replica stays until an entry proposed after the removal has committed, which carries the commit index to a majority | 10 |
+| also, the leader does not tell the replica of its removal | 0 |
+
+I had not expected the second. A replica that knows of its removal cannot campaign, yet refuses its vote if its log is the longest.
+
+## Delayed commands
+
+Commands are hedged, forwarded and sent again to each new leader, so a duplicate can arrive at any time. The simulator saw `maintenance start` undo its `stop`.
+The same fault let a `leave` remove a later node at that address, a refused `leave` succeed later, and a `recover` discard data in a later outage.
+
+Random command IDs would catch duplicates, but not a first attempt that arrives after its successor, and need a table that expires. A deadline needs clocks.
+So the first attempt only gets a **token**, a new ring version, and each node keeps the lowest token that may still change it. That costs one commit for each
+command. A repeated `recover` now also returns what the first one lost. Without a leader, the token is the newest ring version, which a completed recovery raises.
+A duplicate can still restart the controller in a partition that has seen no ring since its own command began.
+
 ## Stale reports
 
 A heartbeat from a node's earlier process could restore an old disk ID or position. So the first heartbeat on a connection only gets
@@ -84,8 +107,10 @@ session numbers, which the position check makes redundant in every schedule that
 
 ## Limits
 
-- Only the leader's view counts. A voter that reaches the leader but not its neighbors is not demoted; `status` shows its lag.
+- Only the leader's view counts. A voter that reaches the leader but not its neighbors is not demoted, and `status` names it. The other two serve, so no promise
+  breaks (`sim.TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported`). I guessed that `leave` would remove it, but its ranges do not move until it is stopped.
+  Demoting by lag was rejected: it would also demote an overloaded voter, and the cut-off one could not copy as a learner either.
 - A new leader restarts the `--replace-after` timers.
 - A node with a full disk is demoted, but not replaced.
-- A command that got no answer may still take effect later. A delayed `maintenance start` can follow `maintenance stop`; `status` shows it.
+- A command that got no answer may still take effect later, though never after a later one for the same node.
 - Applying a delta copies and validates the whole ring, so the CPU cost of a change still grows with the cluster.

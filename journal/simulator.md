@@ -45,7 +45,7 @@ first catch of "learner keeps a purged key" from seed 1,257 to 326. That is one 
 
 ## Counterexamples
 
-None lost data or gave a wrong answer. Seed numbers are omitted, since they change with the code.
+The first five lost no data and gave no wrong answer. Seed numbers are omitted, since they change with the code.
 
 1. **Recovery livelock** (2 in 61,000 seeds). A record is pending on all three voters. Each starts a recovery, promises itself the same generation and
    refuses the other two, and all retry in phase. One run reached generation 1,684, and no barrier of the range completed. The random delay was drawn anew
@@ -63,17 +63,23 @@ None lost data or gave a wrong answer. Seed numbers are omitted, since they chan
 5. **No start on a full disk.** The space of a segment that `Open` had created was not synced, so a power loss took it back. *Fix: sync it.*
    `Open` also did not reuse empty segments, which it now does. The checkpoint files had no room for growing metadata, without which a full
    disk frees no segment; they now have a quarter of a segment. That gain is reasoned, not measured.
+6. **A delayed `maintenance start` follows its `stop`** (4 in 61,000). The simulated operator first repeated the stop, which would also have hidden a lost one.
+   *Fix: [tokens](controller.md).* The operator now sends delayed duplicates instead.
+7. **A coalesced put is acknowledged below a `Force` that missed it** (2 in 50,000, once the order of a writer's calls was checked). The batch ends in a delete and
+   is lost. Another owner takes the key and deletes it, and the writer takes that tombstone for a copy of its own. *Fix: it keeps its first versions only if no version
+   can lie between the two tombstones.* Test: `writer.TestCoalescedWriteFollowsAcquisitionThatMissedIt`.
+8. **A finished resync compares again** (4 in 5,000 large clusters, minutes after the change that caused it). The connection ends during the disk wait after the last fetch.
+   By reading, the next slot of the last range wraps to 0, and a learner would drop keys of its other ranges. *Fix: complete the resync.*
+9. **A restored directory answers with old data** (1 in 50,000). It waited for every neighbor to confirm its log, but a power loss had erased the last positions that they saw.
+   *Fix: it also drains every neighbor before it votes.* A new disk ID would be simpler, but would lose a cluster whose directories were all moved.
+   Test: `TestRestoredDirectoryDrainsEveryNeighborBeforeItVotes`.
 
 ## Known and not fixed
 
-- A delayed duplicate of `maintenance start` can be applied after `maintenance stop` has returned (4 in 61,000). The node stays in maintenance, and
-  `status` says so. The simulated operator repeats the stop. A fix needs an ID in each command.
 - A node whose reserve is used up cannot start until the disk has space, because a start commits a new log epoch. It exits with the cause.
   With segments of 4 to 32 KiB, the Raft log alone outgrows the checkpoint files and then fills the reserve (about 1 seed in 100,000). I first tolerated every
   such exit, then none, then those with 4 KiB segments, which was a wrong guess. Now a seed tolerates and counts it only if the log reached a new segment after the disk
-  became full, and the node must start when space returns.
-- By reasoning only: a removed Raft replica discards its state as soon as the leader has applied the removal. If the leader's disk is lost before any other
-  replica learns of that commit, the others may need a vote from the discarded replica. `recover` restarts the controller.
+  became full and no spare file is left, and the node must start when space returns.
 
 ## Wrong guesses
 
@@ -81,5 +87,5 @@ None lost data or gave a wrong answer. Seed numbers are omitted, since they chan
   earlier coalesced one stays queued, which `ErrOutcomeUnknown` allows. Such a write now has no end time.
 - The first "P8 violation" was a cancelled write that was still on the network when the replicas were compared. Convergence now waits for it.
 - I expected faults in the purge and promotion rules, as in the model. The real faults were all in liveness, and two of five in the controller, which the model lacked.
-- The checkers ignore the versions of coalesced writes, since no reader sees them. So the simulator missed a real fault that the check on real processes found:
-  after a recovery, a coalesced write was acknowledged with a higher version than one at which its successor had been read. That order is still not checked here.
+- The checkers first ignored the versions of coalesced writes, since no reader sees them. So the simulator missed a real fault that the check on real processes found:
+  after a recovery, a coalesced write was acknowledged with a higher version than one at which its successor had been read. Checking that order found counterexample 7.
