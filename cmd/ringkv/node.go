@@ -60,7 +60,9 @@ node and stop it.`,
 func runNode(ctx context.Context, config server.Config) error {
 	raiseProcessorCount()
 	adviseHugePages()
+	restoreGCPercent := collectEagerly()
 	running, err := server.Start(config)
+	restoreGCPercent()
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,16 @@ func setAgentProcessorCount() {
 	}
 }
 
+// collectEagerly lowers the garbage collector's target until restore is called, because
+// a recovery builds a large index faster than limitHeapGrowth reacts. Setting GOGC turns this off.
+func collectEagerly() (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previousPercent := debug.SetGCPercent(minGCPercent)
+	return func() { debug.SetGCPercent(previousPercent) }
+}
+
 // limitHeapGrowth lowers the garbage collector's target as the live heap grows,
 // until ctx ends. A large heap is mostly the index, which has no pointers, so a
 // collection costs little and the default of 100% would only double its memory.
