@@ -1,6 +1,7 @@
 package ringkv_test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,9 +77,39 @@ func (f *viewFixture) putShuffledKeys(b *testing.B, keyCount int, value []byte) 
 	return keys
 }
 
+// startTimedWrites starts a Put every millisecond. stop returns their p99 in milliseconds.
+func (f *viewFixture) startTimedWrites(b *testing.B) (stop func() float64) {
+	var group sync.WaitGroup
+	var latencies []*time.Duration
+	var isStopped atomic.Bool
+	value := makeRandomValue(1000)
+	group.Go(func() {
+		for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
+			latency, key, startTime := new(time.Duration), fmt.Sprint("player/", len(latencies)%200), time.Now()
+			latencies = append(latencies, latency)
+			group.Go(func() {
+				_, err := f.writer.Put(b.Context(), key, value)
+				*latency = time.Since(startTime)
+				assert.NoError(b, err)
+			})
+		}
+	})
+	return func() float64 {
+		isStopped.Store(true)
+		group.Wait()
+		slices.SortFunc(latencies, func(left, right *time.Duration) int { return cmp.Compare(*left, *right) })
+		return latencies[len(latencies)*99/100].Seconds() * 1000
+	}
+}
+
 // BenchmarkRangeCopy times a fourth node's join, from its start until the cluster is
 // healthy, with no client load. All nodes share one disk. Run it with -benchtime=1x.
-func BenchmarkRangeCopy(b *testing.B) {
+func BenchmarkRangeCopy(b *testing.B) { benchmarkJoin(b, false) }
+
+// BenchmarkPacedCopy is BenchmarkRangeCopy with about 1,000 client writes/s, which pace the copy.
+func BenchmarkPacedCopy(b *testing.B) { benchmarkJoin(b, true) }
+
+func benchmarkJoin(b *testing.B, hasClientWrites bool) {
 	for _, size := range []struct{ valueBytes, keyCount int }{{100, 1000}, {1000, 500_000}, {3000, 300_000}, {10_000, 120_000}, {32_000, 50_000}} {
 		b.Run(fmt.Sprintf("bytes=%d", size.valueBytes), func(b *testing.B) {
 			f := startViewFixture(b, ringkv.ViewConfig{})
@@ -94,6 +126,13 @@ func BenchmarkRangeCopy(b *testing.B) {
 				return len(current.Learners) > 0 || len(current.Voters) < ring.ReplicaCount
 			}
 
+			var healthyP99 float64
+			var stopWrites func() float64
+			if hasClientWrites {
+				stopWrites = f.startTimedWrites(b)
+				time.Sleep(3 * time.Second)
+				healthyP99, stopWrites = stopWrites(), f.startTimedWrites(b)
+			}
 			startBytes := countDiskReadBytes()
 			b.ResetTimer()
 			_, err = f.cluster.AddNode()
@@ -105,6 +144,10 @@ func BenchmarkRangeCopy(b *testing.B) {
 				require.NoError(b, err)
 			}
 			b.StopTimer()
+			if hasClientWrites {
+				b.ReportMetric(healthyP99, "save-p99-before-ms")
+				b.ReportMetric(stopWrites(), "save-p99-during-ms")
+			}
 			b.ReportMetric((countDiskReadBytes()-startBytes)/1e6, "read-MB")
 
 			copiedBytes := 0.0

@@ -5,6 +5,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/resync"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -17,7 +18,7 @@ func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMess
 	connection := neighbor.link.connection
 	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID, HasClientWrites: r.hasClientWrites()}
 	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
-	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isFenced {
+	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isFenced || !isWithinSpan(request, state.Span) {
 		reply.IsRefused = true
 		connection.Send(reply)
 		return
@@ -35,6 +36,19 @@ func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMess
 		return
 	}
 	connection.Send(reply)
+}
+
+// isWithinSpan reports whether span has every slot and key that request names.
+func isWithinSpan(request wire.PeerRequestMessage, span ring.Span) bool {
+	switch m := request.(type) {
+	case *wire.CompareSlots:
+		return span.Contains(m.Span.First) && span.Contains(m.Span.Last)
+	case *wire.ComparePages:
+		return !slices.ContainsFunc(m.Pages, func(page wire.Page) bool { return !span.Contains(page.Slot) })
+	case *wire.Fetch:
+		return !slices.ContainsFunc(m.Keys, func(held wire.HeldKey) bool { return !span.Contains(ring.HashKey(held.Key)) })
+	}
+	return true
 }
 
 func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull, reply *wire.PeerReply) {
