@@ -51,7 +51,7 @@ func (r *Replica) advanceBatch(s *stream) {
 		!r.store.IsFull() && !isOtherStreamFetching(s) {
 		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
 		if s.isFetchPaced() {
-			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, 1
+			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, s.countPacedSteps()
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
 			r.sendFetch(s, r.takeMissingValues(s, fetchBytes, keyCount, now))
@@ -83,6 +83,15 @@ func (r *Replica) updatePacing(s *stream, reply *wire.PeerReply) {
 
 // isFetchPaced exempts a voter, whose fetches delay barriers.
 func (s *stream) isFetchPaced() bool { return s.isResyncPaced && !s.state.isVoter }
+
+// pacedStepInterval is the network round trip that allows one more paced step at a time.
+const pacedStepInterval = 400 * time.Microsecond
+
+// countPacedSteps returns how many paced steps may be outstanding. With only one, a
+// longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
+func (s *stream) countPacedSteps() int {
+	return min(1+int(s.peer.link.shortestRoundTrip/pacedStepInterval), fullFetchCount)
+}
 
 // isOtherStreamFetching keeps two streams from fetching the same values at once.
 func isOtherStreamFetching(s *stream) bool {

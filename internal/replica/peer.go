@@ -38,6 +38,8 @@ type link struct {
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
 	replyHandlers   map[uint64]func(*wire.PeerReply)
+	// shortestRoundTrip is zero until the first reply.
+	shortestRoundTrip time.Duration
 
 	// outgoing collects the next Exchange, of about outgoingBytes.
 	outgoing      wire.Exchange
@@ -212,15 +214,18 @@ func (r *Replica) handlePeerMessage(neighbor *peer, message wire.Message) {
 // sendRequest sends request for the range of s, and passes the reply to handle
 // unless the connection or the range epoch ends first.
 func (r *Replica) sendRequest(s *stream, request wire.PeerRequestMessage, handle func(*wire.PeerReply)) {
-	id := r.takeSequence()
+	id, link, start := r.takeSequence(), s.peer.link, r.loop.Now()
 	*request.GetPeerRequest() = wire.PeerRequest{RequestID: id, RangeEpoch: s.state.Epoch}
-	s.peer.link.replyHandlers[id] = func(reply *wire.PeerReply) {
+	link.replyHandlers[id] = func(reply *wire.PeerReply) {
+		if roundTrip := r.loop.Now() - start; link.shortestRoundTrip == 0 || roundTrip < link.shortestRoundTrip {
+			link.shortestRoundTrip = roundTrip
+		}
 		if s.isCurrent() {
 			handle(reply)
 		}
 	}
 	r.expectAnswer(s.peer)
-	s.peer.link.connection.Send(request)
+	link.connection.Send(request)
 }
 
 // announceRing makes the neighbors fetch the ring if they lack it, and else retry their refused pulls.

@@ -177,7 +177,7 @@ func (s *stream) isBlockingBarriers() bool {
 func (r *Replica) sendComparison(s *stream) {
 	keyCount := r.config.BatchKeyCount
 	if s.isResyncPaced && !s.isBlockingBarriers() {
-		keyCount = min(keyCount, pacedKeyCount/2)
+		keyCount = min(keyCount, s.countPacedSteps()*pacedKeyCount/2)
 	}
 	request := s.resync.BuildRequest(keyCount)
 	r.startBatch(s, request, func(reply *wire.PeerReply, current *batch) {

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/view"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -228,4 +229,19 @@ func TestRingVersionsOfAJoinDoNotFloodTheCluster(t *testing.T) {
 	for _, m := range r.machines {
 		require.Len(t, m.node.GetRing().Nodes, 61)
 	}
+}
+
+func TestCopyUnderWritesIsNotBoundByTheRoundTrip(t *testing.T) {
+	t.Parallel()
+	r := startLatencyRun(t, latencySettings{
+		nodeCount: 3, clientCount: 2, keysPerClient: 10_000, valueBytes: 100, writesPerSecond: 100,
+		networkDelay: simnet.Delay{Minimum: 2 * millisecond, Maximum: 3 * millisecond},
+	})
+	r.replaceDisk(r.machines[2], vfs.NewMemory())
+	r.startNode(r.machines[2])
+	r.waitUntil("a learner", func() bool { return len(r.machines[2].node.GetReplica().GetRangeStatuses()) > 0 })
+	start := r.Now()
+	r.waitUntil("a copy", func() bool { return r.machines[2].node.GetStore().GetStats().KeyCount == len(r.keys) })
+	require.NoError(t, r.err)
+	require.Less(t, r.Now()-start, time.Second)
 }
