@@ -88,6 +88,7 @@ func newPutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "put --writer NAME KEY VALUE",
 		Short: "Save a value and print its version",
+		Long:  "Save a value and print its version. Put -- before a KEY or VALUE that starts with -.",
 		Args:  requireArguments(1, 2),
 	}
 	write := newWriteFlags(command)

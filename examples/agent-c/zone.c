@@ -9,7 +9,7 @@
 
 enum { TICK_COUNT = 20, TICK_NANOSECONDS = 50 * 1000 * 1000 };
 
-static const char *const player_key = "player/42";
+static const char *const player_key = "player/7";
 
 // Returns the next reply, which the caller frees. Exits on any error.
 static redisReply *read_reply(redisContext *agent) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/monitor"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/statuspage"
 )
 
@@ -40,6 +41,8 @@ func (s *Server) checkReady(ctx context.Context) error {
 			return errors.New("the node is draining")
 		case s.node.GetRing() == nil:
 			return errors.New("the node has not joined a cluster")
+		case s.isInMaintenance():
+			return errors.New("the node is in maintenance")
 		case !s.node.IsReady():
 			return errors.New("the node is catching up or cannot reach its neighbors")
 		default:
@@ -47,4 +50,10 @@ func (s *Server) checkReady(ctx context.Context) error {
 		}
 	})
 	return errors.Join(cause, err)
+}
+
+// isInMaintenance must run on the loop, once the node has a ring.
+func (s *Server) isInMaintenance() bool {
+	member := s.node.GetRing().FindNodeByAddress(s.config.AdvertiseAddress)
+	return member != nil && member.State == ring.NodeMaintenance
 }
