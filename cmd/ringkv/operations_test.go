@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"sync"
 	"sync/atomic"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +52,7 @@ func TestPausedQuorumRefusesWritesAndViewsReportLag(t *testing.T) {
 	require.Equal(t, "saved\n", read.requireSuccess())
 	require.Contains(t, read.stderr.String(), "lag ", "a script must learn that the value is stale")
 	require.Contains(t, status.requireSuccess(), "NOT HEALTHY")
+	require.Equal(t, 2, strings.Count(cluster.run("status").requireSuccess(), "no answer"), "only the paused nodes are silent")
 	require.Equal(t, exitNegative, verification.waitForExit())
 	require.False(t, decodeJSON[admin.Verification](t, verification.stdout.String()).IsIdentical)
 

@@ -39,6 +39,9 @@ voter and controller replica answered after this request began, intact and caugh
 			if err != nil {
 				return err
 			}
+			if status.Leader == "" {
+				client.ProbeNodes(ctx, status)
+			}
 			if *isJSON {
 				return printJSON(status)
 			}
@@ -88,7 +91,7 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 
 func formatNodeRow(member wire.NodeStatus, leader string) string {
 	report := "-\t-\t-"
-	if member.HasAnswered {
+	if member.HasAnswered && leader != "" {
 		report = fmt.Sprintf("%s\t%s\t%v", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes), member.Lag.Round(time.Millisecond))
 	}
 	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", quoteUnprintable(member.Address), admin.DescribeNodeState(member), quoteUnprintable(member.Rack),

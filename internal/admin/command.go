@@ -17,6 +17,7 @@ const (
 	// commandHedgeDelay is the wait for a node before a command goes to the next one too.
 	commandHedgeDelay      = 700 * time.Millisecond
 	maxDiscoveredAddresses = 8
+	probeTimeout           = time.Second
 )
 
 // ProgressFunc receives what an unfinished command waits for. remainingSlots is zero if unknown.
@@ -120,6 +121,23 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 		return nil, fmt.Errorf("the reply has no status: %s", reply.Message)
 	}
 	return reply.Cluster, nil
+}
+
+// ProbeNodes sets HasAnswered for the running nodes of a status that no leader has
+// completed, so that the operator sees which nodes to start.
+func (c *Client) ProbeNodes(ctx context.Context, status *wire.ClusterStatus) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	addresses := make([]string, len(status.Nodes))
+	for index, member := range status.Nodes {
+		addresses[index] = member.Address
+	}
+	replies, _ := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.RingUpdate, error) {
+		return callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{RingVersion: status.RingVersion})
+	})
+	for index, reply := range replies {
+		status.Nodes[index].HasAnswered = reply != nil
+	}
 }
 
 // GetHealthyStatus waits for a healthy status. When ctx ends, its error lists the problems.
