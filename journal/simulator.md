@@ -86,6 +86,8 @@ The first five lost no data and gave no wrong answer. Seed numbers are omitted, 
 - The first "P4 violation" was the checker's. It assumed that a write is not sent after its call has returned, but a cancelled write that carries an
   earlier coalesced one stays queued, which `ErrOutcomeUnknown` allows. Such a write now has no end time.
 - The first "P8 violation" was a cancelled write that was still on the network when the replicas were compared. Convergence now waits for it.
+- One seed in 60,000 lost an acknowledged `maintenance stop` together with two of three controller disks. That is part of the loss that `recover` accepts,
+  so the simulated operator repeats the stop, but only after the controller was restarted.
 - I expected faults in the purge and promotion rules, as in the model. The real faults were all in liveness, and two of five in the controller, which the model lacked.
 - The checkers first ignored the versions of coalesced writes, since no reader sees them. So the simulator missed a real fault that the check on real processes found:
   after a recovery, a coalesced write was acknowledged with a higher version than one at which its successor had been read. Checking that order found counterexample 7.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -81,10 +82,22 @@ func (f *injector) loseQuorum() {
 			f.commandCount++
 			f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) {
 				f.commandCount--
+				f.repeatLostMaintenanceStop()
 				f.After(8*f.settings.faultDuration, runRecover)
 			})
 		}
 	}
 	f.After(f.settings.faultDuration, runRecover)
 	f.waitUntil("a healthy status after recover", func() bool { return isHealthy })
+}
+
+// repeatLostMaintenanceStop follows a restart of the controller, which sets the high bits of
+// the ring version and may lose the last commands. Otherwise an acknowledged stop must hold.
+func (f *injector) repeatLostMaintenanceStop() {
+	for _, member := range f.ring.Nodes {
+		if member.State == ring.NodeMaintenance && f.ring.Version>>32 > 0 {
+			f.commandCount++
+			f.stopMaintenance(member.Address)
+		}
+	}
 }
