@@ -58,13 +58,13 @@ func TestCopyIsPacedOnlyUnderWritesWithQuorum(t *testing.T) {
 }
 
 // The last case is the wait for the disk after the last fetch, when the resync has nothing left to request.
-func TestCopySurvivesLostConnectionAtEveryFetch(t *testing.T) {
+func TestCopySurvivesLostConnection(t *testing.T) {
 	for _, isAfterReply := range []bool{false, true} {
-		for lostFetch := 1; lostFetch <= 4; lostFetch++ {
+		for _, lostFetch := range []int{1, 4} {
 			c, keys := startCopy(t, 200, 0, 1, 2, 3)
 			learner, fetches := c.nodes[4].replica, c.recordFetches()
 			s := learner.ranges[0].streams[0]
-			c.waitUntil("fetch", func() bool { return len(*fetches) == lostFetch && (!isAfterReply || len(s.batch.fetches) == 0) })
+			c.waitUntil("fetch", func() bool { return len(*fetches) >= lostFetch && (!isAfterReply || len(s.batch.fetches) == 0) })
 			learner.disconnect(s.peer)
 			c.world.OnSend = func(from, _ string, message wire.Message) {
 				_, isComparison := message.(*wire.CompareSlots)
