@@ -156,7 +156,7 @@ merged in order, so the arena is the same in every run; a test compares it byte 
 We expected huge pages to speed up the restart. They did not: 5.7, 6.4, 6.5 s against 4.6, 4.4, 5.5 s without, and in the final runs
 4.2, 4.3, 5.0 against 4.6, 4.9, 5.0. The likely cause is the host, which must first back each free huge page of the VM.
 
-The real process peaked at up to 1.51 GB, because it lowered `GOGC` only after the recovery. With 25 from the start, it peaks at 1.24 to 1.30 GB.
+The real process peaked at up to 1.51 GB before these steps and 1.43 GB after them, because it lowered `GOGC` only after the recovery. With 25 from the start, it peaks at 1.24 to 1.30 GB.
 
 The aim of 3 s is missed. Of 3.7 s, decoding took 0.8, hash insertion 0.2, the ordered sets 0.5, and the replay 2.2 on one core.
 Twice as many checkpoints would halve the replay, for about 370 more bytes on the disk with each write (an estimate); we did not make that trade.

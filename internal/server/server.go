@@ -43,6 +43,8 @@ type Config struct {
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
 	CacheBytes        int64
+	// SegmentBytes has no flag. It keeps the data directories of test fixtures small.
+	SegmentBytes int64
 
 	// Credentials is nil for plaintext.
 	Credentials *security.Credentials
@@ -108,7 +110,7 @@ func (s *Server) openNode() error {
 		IsCopyTrusted: s.config.IsCopyTrusted,
 		Logger:        s.config.Logger,
 		OnFailure:     s.reportFailure,
-		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes},
+		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes},
 		Controller:    controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
 	if err != nil {

@@ -185,6 +185,14 @@ func getSampleOperations() (encoded []byte) {
 	return encoded
 }
 
+// The fixtures of internal/compatibility lack pending records and some kinds of operation.
+func TestOperationEncodingIsThatOfFormatVersion1(t *testing.T) {
+	const expected = "01036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000000003" +
+		"00000002036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000" +
+		"00000300000003036b65790104000005000106036b65790576616c756507036b6579080100090100"
+	require.Equal(t, expected, fmt.Sprintf("%x", getSampleOperations()))
+}
+
 func FuzzDecodeOperations(f *testing.F) {
 	f.Add(getSampleOperations())
 	f.Fuzz(func(t *testing.T, data []byte) {
