@@ -36,7 +36,7 @@ A view now leaves a stale source only for a voter that has answered a read after
 busier machine. Loads now get one more slice for each 500 µs that other work took. A loop with shorter iterations behaves as before.
 
 The four builds ran in turn, with 6 restarts in 32 s, in a tmpfs, at a load average of 45 to 83 on 32 vCPUs. The other jobs' load dominates, so each
-cell lists the runs in the same order, beside the worst second's save p99 as a measure of that load. No completed run failed a write.
+cell lists the runs in the same order, beside the worst second's save p99 as a measure of that load. No completed run failed a write. An earlier, shorter run with neither change had a lag of 9.3 s and 3,749 aborts.
 
 | build | worst save p99, ms | highest lag, ms | median reconcile, ms | aborted reconciles |
 |---|---|---|---|---|
