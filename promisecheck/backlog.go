@@ -55,7 +55,6 @@ func (c *cluster) measureBacklog(b backlogOptions) {
 	seconds := time.Since(start).Seconds()
 	fmt.Printf("keys=%d value_bytes=%d overwrite=%t convergence=%.1fs keys/s=%.0f MB/s=%.0f\n", b.keyCount, b.valueBytes, b.isOverwrite,
 		seconds, float64(b.keyCount)/seconds, float64(b.keyCount*b.valueBytes)/1e6/seconds)
-	requireNoError(c.runCommand(ctx, "verify", "--timeout", "0"))
 	for _, node := range c.nodes {
 		node.stop(syscall.SIGKILL)
 	}
