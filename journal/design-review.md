@@ -49,6 +49,7 @@ The cost is below the noise.
 | The largest files of the root package, `writer`, `view` and `wire` had three or four jobs each. | Split by job. |
 | The public client had two helpers that wait for the loop, with different cancellation. | One, `callLoop`. |
 | Jitter was written four times, the test for a running node four times, and the blocks of message kinds in two other packages. | Once each, in `eventloop`, `ring` and `wire`. |
+| `/ready` and the metric `ringkv_ready` each had their own test, and came to differ for a node in maintenance. | One function. |
 | Nothing enforced that state machines do no I/O. | A `depguard` rule. |
 | Two session methods were never called. `deadcode` missed them, because it counts every method that reflection could reach. | Deleted. |
 | `go.mod` marked every requirement as indirect. | Tidied. |

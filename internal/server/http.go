@@ -33,27 +33,26 @@ func (s *Server) checkHealth(ctx context.Context) error {
 	return err
 }
 
-// checkReady succeeds while the node is a member that has caught up and is not draining.
 func (s *Server) checkReady(ctx context.Context) error {
-	cause, err := readNode(ctx, s, func() error {
-		switch {
-		case s.handler.isDraining:
-			return errors.New("the node is draining")
-		case s.node.GetRing() == nil:
-			return errors.New("the node has not joined a cluster")
-		case s.isInMaintenance():
-			return errors.New("the node is in maintenance")
-		case !s.node.IsReady():
-			return errors.New("the node is catching up or cannot reach its neighbors")
-		default:
-			return nil
-		}
-	})
+	cause, err := readNode(ctx, s, s.findReadinessProblem)
 	return errors.Join(cause, err)
 }
 
-// isInMaintenance must run on the loop, once the node has a ring.
-func (s *Server) isInMaintenance() bool {
-	member := s.node.GetRing().FindNodeByAddress(s.config.AdvertiseAddress)
-	return member != nil && member.State == ring.NodeMaintenance
+// findReadinessProblem returns nil while the node is a member that has caught up, and is
+// neither draining nor in maintenance. It runs on the loop.
+func (s *Server) findReadinessProblem() error {
+	current := s.node.GetRing()
+	if s.handler.isDraining {
+		return errors.New("the node is draining")
+	}
+	if current == nil {
+		return errors.New("the node has not joined a cluster")
+	}
+	if member := current.FindNodeByAddress(s.config.AdvertiseAddress); member != nil && member.State == ring.NodeMaintenance {
+		return errors.New("the node is in maintenance")
+	}
+	if !s.node.IsReady() {
+		return errors.New("the node is catching up or cannot reach its neighbors")
+	}
+	return nil
 }

@@ -53,7 +53,7 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 		storage:    s.node.GetStore().GetStats(),
 		feed:       s.node.GetFeed().GetStats(),
 		network:    s.network.GetStats(),
-		isReady:    s.node.IsReady() && !s.handler.isDraining,
+		isReady:    s.findReadinessProblem() == nil,
 		isDiskFull: s.node.GetStore().IsFull(),
 	}
 	for _, status := range s.node.GetReplica().GetRangeStatuses() {

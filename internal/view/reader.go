@@ -56,9 +56,9 @@ type Stats struct {
 	SourceChanges uint64
 	// Reconciles counts the streams that were opened for keys already loaded.
 	Reconciles uint64
-	// SilentSources counts missed heartbeats, and FalseAlarms those that came late.
-	SilentSources, FalseAlarms uint64
-	HedgedReads                uint64
+	// FalseAlarms counts the sources that were left for silence, and then sent a batch.
+	FalseAlarms uint64
+	HedgedReads uint64
 	// Refreshes counts the own writes that waited for a barrier.
 	Refreshes uint64
 }

@@ -200,7 +200,6 @@ func (r *Reader) checkSilence(candidate *source, now time.Duration) {
 		candidate.confirmationTime = now + silenceConfirmationDelay
 		r.monitorTask.RunAt(candidate.confirmationTime)
 	default:
-		r.stats.SilentSources++
 		candidate.wasSilent = true
 		r.session.Probe(candidate.id)
 		r.leaveSource(candidate)
