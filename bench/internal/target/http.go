@@ -28,8 +28,8 @@ func FetchURL(ctx context.Context, client *http.Client, url string) ([]byte, err
 	return io.ReadAll(response.Body)
 }
 
-// FetchCounters returns the Prometheus counters at url whose names start with
-// prefix, summed over their labels, without prefix and the _total suffix.
+// FetchCounters returns the Prometheus counters and histogram sums at url whose names
+// start with prefix, summed over their labels, without prefix and the _total or _sum suffix.
 func FetchCounters(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
 	body, err := FetchURL(ctx, client, url)
 	if err != nil {
@@ -43,7 +43,8 @@ func FetchCounters(ctx context.Context, client *http.Client, url, prefix string)
 		}
 		name, _, _ := strings.Cut(fields[0][len(prefix):], "{")
 		name, isCounter := strings.CutSuffix(name, "_total")
-		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); isCounter && err == nil {
+		name, isSum := strings.CutSuffix(name, "_sum")
+		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); (isCounter || isSum) && err == nil {
 			counters[name] += value
 		}
 	}
