@@ -24,8 +24,8 @@ type Loop struct {
 	poller poller
 	done   chan struct{}
 	// goroutines counts the goroutines that Close waits for.
-	goroutines               sync.WaitGroup
-	busyPollTime, flushCount atomic.Int64
+	goroutines   sync.WaitGroup
+	busyPollTime atomic.Int64
 
 	postMutex sync.Mutex
 	posted    []func()
@@ -172,7 +172,6 @@ func (l *Loop) finishBatch() {
 			connection.isUnflushed = false
 			connection.flush()
 		}
-		l.flushCount.Add(int64(len(l.unflushed)))
 		clear(l.unflushed)
 		l.unflushed = l.unflushed[:0]
 		if len(l.deferred) == 0 {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"github.com/helmsgate/ringkv/internal/experiment"
 	"io"
 	"net"
 	"os"
@@ -52,8 +51,6 @@ const (
 	activityWindow = 50 * time.Millisecond
 	busyWaitCount  = 50
 )
-
-var delayPerWrite = time.Duration(experiment.GetSetting("WRITE_DELAY", 0)) * time.Microsecond
 
 var blockingPollerCount atomic.Int64
 
@@ -120,9 +117,6 @@ func (p *epollPoller) run() {
 	waitCount, isBlocking := 0, false
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
 		p.eventCount = 0
-		if delay := time.Duration(p.loop.flushCount.Swap(0)) * delayPerWrite; delay >= 100*time.Microsecond {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(delay, 3*time.Millisecond)))), nil)
-		}
 		now := readClock()
 		if waitCount++; now > windowEnd {
 			isBusy := !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow
