@@ -47,7 +47,7 @@ GOMAXPROCS 8, blocking epoll.
 |---|---|---|---|
 | Yield every 4 ms, so that the runtime's monitor thread does not preempt the poller and then poll (no commit, 5 runs) | 63 (61-66) µs CPU | 58 (55-60) | yes |
 | Poll for 20 µs before sleeping (no commit, 5 runs) | 58 µs CPU, p50 236 (205-373) µs | 63, p50 270 (191-314) | no |
-| Poll for 1 ms before sleeping (no commit, 5 runs) | the same | 144, p50 111 (95-133) | as `SetBusyPollTime`, off |
+| Poll for 1 ms before sleeping (no commit, 5 runs) | the same | 144, p50 111 (95-133) | no; it gains nothing once commits are in the chain (last in commit d02df24) |
 | The same with the commit (5 runs) | 72 µs CPU, p50 958 (874-1,326) | 161, p50 941 (860-965) | |
 | Start the next commit on another thread when the batch has over 3 writes to make (6 runs) | 73 (69-77) µs CPU, p50 922 | 81 (77-82), p50 950 | no |
 | A worker that finds the loop busy queues its completion instead of waiting for the lock (`BenchmarkCompletionOnBusyLoop`, 3 runs) | p50 823-887 µs, p99 2.5-3.5 ms | p50 33-36 µs, p99 68-78 µs | yes |

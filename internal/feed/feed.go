@@ -70,7 +70,6 @@ type Stats struct {
 	Reads, Barriers        uint64
 	SentBatches            uint64
 	SentRecords, SentBytes uint64
-	ReplayedKeys           uint64
 	DiskReads, Overflows   uint64
 }
 

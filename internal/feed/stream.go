@@ -204,7 +204,6 @@ func (f *Feed) applySubscription(s *stream, request *load) {
 		f.history.visitSince(request.arrivalTime-request.ReplayAge, s.span, func(key string) {
 			// The replay is optional, so it must not overflow the stream.
 			if len(s.changes) < f.config.MaxChangedKeys/2 && f.subscriptions.isWatching(s, key) {
-				f.stats.ReplayedKeys++
 				f.markChanged(s, key)
 			}
 		})

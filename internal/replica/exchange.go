@@ -36,13 +36,11 @@ func (r *Replica) flush() {
 	}
 }
 
-// sendProposals answers the neighbor's standing pull, as far as its credit goes.
+// sendProposals answers the neighbor's standing pull, as far as its credit goes. A
+// proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
 func (r *Replica) sendProposals(s *stream) {
 	link := s.peer.link
 	for s.isPulledByPeer && s.unsentProposals.Len() > 0 && link.usedCreditBytes < r.config.CreditBytes {
-		if r.config.SyncBeforeSend && s.unsentProposals.Front().ID > r.durableID {
-			return
-		}
 		p := s.unsentProposals.PopFront()
 		size := getProposalBytes(&p.Proposal)
 		link.outgoing.Proposals = append(link.outgoing.Proposals, p.Proposal)

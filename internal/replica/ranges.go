@@ -19,9 +19,9 @@ type rangeState struct {
 	isVoter bool
 	// isClosed marks a state that a later ring has replaced.
 	isClosed bool
-	// isFenced says that the ring with this epoch is durable, so that the node can
+	// isEpochDurable says that the ring with this epoch is durable, so that the node can
 	// never again accept a proposal in an earlier one.
-	isFenced bool
+	isEpochDurable bool
 	// streams has one element for each other voter or, on a learner, for its source.
 	streams []*stream
 	// isCaughtUp says that every stream was drained in this epoch, durably.
@@ -69,7 +69,7 @@ func (r *Replica) GetRangeStatuses() []RangeStatus {
 		statuses[index] = RangeStatus{
 			Range: state.Range, IsVoter: state.isVoter, IsCaughtUp: state.isCaughtUp,
 			IsServing: state.isVoter && start != 0, CopiedBytes: state.copiedBytes,
-			Lag: r.loop.Now() - max(start, r.verification.deadline-r.config.RequestTimeout/2),
+			Lag: r.loop.Now() - max(start, r.startTime),
 		}
 	}
 	return statuses
@@ -136,7 +136,7 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	}
 	r.store.Sync(func() {
 		for _, state := range created {
-			state.isFenced = true
+			state.isEpochDurable = true
 		}
 		if hasOwnChange || len(created) > 0 {
 			r.announceRing()

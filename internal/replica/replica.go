@@ -66,12 +66,6 @@ type Config struct {
 	BatchKeyCount int
 	// CreditBytes limits the proposals that a neighbor has not stored yet.
 	CreditBytes int
-
-	// SyncBeforeSend holds a proposal back until the origin's fsync. It saves one
-	// message to each neighbor for each group commit, and is off because it puts
-	// two fsyncs in series. Turn it on only where CPU matters more than latency.
-	// See journal/write-path.md.
-	SyncBeforeSend bool
 }
 
 func (c *Config) applyDefaults() {
@@ -123,6 +117,8 @@ type Replica struct {
 	store  *storage.Store
 	host   Host
 	stats  Stats
+	// startTime is the loop time of New.
+	startTime time.Duration
 
 	ring   *ring.Ring
 	self   ring.NodeID
@@ -174,10 +170,10 @@ func New(config Config) *Replica {
 		peersByConnection: map[eventloop.Connection]*peer{},
 		recoveringKeys:    map[string]bool{},
 		firstProposalID:   1,
+		startTime:         config.Loop.Now(),
 		lastTick:          config.Loop.Now(),
 	}
 	r.flushCallback = r.flush
-	r.verification.deadline = r.loop.Now() + config.RequestTimeout/2
 	r.loadWriterEpochs()
 	r.timer = r.loop.After(config.IdlePullInterval, r.tick)
 	return r

@@ -16,19 +16,17 @@ import (
 var testValue = bytes.Repeat([]byte("v"), 3000)
 
 func TestAcknowledgedWriteSurvivesPowerLossOfAllNodes(t *testing.T) {
-	for _, syncBeforeSend := range []bool{false, true} {
-		c := startCluster(t, Config{SyncBeforeSend: syncBeforeSend})
-		c.put(1, "key", testValue)
-		c.cutPower(1)
-		for _, id := range []ring.NodeID{2, 3} {
-			c.startNode(id, c.cutPower(id))
-			c.nodes[id].replica.ConfirmDisk()
-		}
-		c.world.RunFor(time.Second)
-		for _, id := range []ring.NodeID{2, 3} {
-			require.True(t, c.runBarrier(id))
-			require.Equal(t, record.ComputeChecksum(testValue), c.getSaved(id, "key").Checksum)
-		}
+	c := startCluster(t, Config{})
+	c.put(1, "key", testValue)
+	c.cutPower(1)
+	for _, id := range []ring.NodeID{2, 3} {
+		c.startNode(id, c.cutPower(id))
+		c.nodes[id].replica.ConfirmDisk()
+	}
+	c.world.RunFor(time.Second)
+	for _, id := range []ring.NodeID{2, 3} {
+		require.True(t, c.runBarrier(id))
+		require.Equal(t, record.ComputeChecksum(testValue), c.getSaved(id, "key").Checksum)
 	}
 }
 

@@ -18,7 +18,7 @@ func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMess
 	connection := neighbor.link.connection
 	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID, HasClientWrites: r.hasClientWrites()}
 	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
-	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isFenced || !isWithinSpan(request, state.Span) {
+	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isEpochDurable || !isWithinSpan(request, state.Span) {
 		reply.IsRefused = true
 		connection.Send(reply)
 		return

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -20,8 +19,6 @@ type verification struct {
 	isConfirmedByController bool
 	// isCopy is set from DistrustCopy until AcceptCopy.
 	isCopy bool
-	// deadline ends the wait for neighbors that do not answer.
-	deadline time.Duration
 }
 
 // ConfirmDisk records that the controller knows no position that the log lacks.
@@ -74,7 +71,7 @@ func (r *Replica) handleWitness(neighbor *peer, witness *wire.Witness) {
 }
 
 // checkVerification accepts the word of all other voters, or of the controller
-// and the voters that answered before the deadline.
+// and the voters that answered within half a RequestTimeout of the start.
 func (r *Replica) checkVerification() {
 	if r.verification.isVerified || r.ring == nil {
 		return
@@ -90,7 +87,7 @@ func (r *Replica) checkVerification() {
 		}
 	}
 	if r.verification.isConfirmedByController {
-		r.verification.isVerified = missingCount == 0 || r.loop.Now() >= r.verification.deadline
+		r.verification.isVerified = missingCount == 0 || r.loop.Now() >= r.startTime+r.config.RequestTimeout/2
 	} else {
 		r.verification.isVerified = missingCount == 0 && witnessCount > 0
 	}

@@ -24,8 +24,7 @@ type Loop struct {
 	poller poller
 	done   chan struct{}
 	// goroutines counts the goroutines that Close waits for.
-	goroutines   sync.WaitGroup
-	busyPollTime atomic.Int64
+	goroutines sync.WaitGroup
 
 	postMutex sync.Mutex
 	posted    []func()
@@ -71,12 +70,6 @@ func (*Loop) Now() time.Duration { return readClock() }
 // GetTimeUpperBound returns a time from Now to Now plus [MaxClockOvershoot]. It is
 // cheaper than Now, and suits an age that must not be understated.
 func (*Loop) GetTimeUpperBound() time.Duration { return readClockUpperBound() }
-
-// SetBusyPollTime makes the loop poll for duration after each batch before it
-// sleeps, on Linux. The default is zero: 1 ms halves the median network latency of
-// a chain of nodes but takes a whole core under load, so set it only where the
-// process has a core to itself. See journal/transport.md.
-func (l *Loop) SetBusyPollTime(duration time.Duration) { l.busyPollTime.Store(int64(duration)) }
 
 // Random implements [eventloop.Loop].
 func (l *Loop) Random() *rand.Rand { return l.random }

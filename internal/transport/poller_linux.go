@@ -129,7 +129,7 @@ func (p *epollPoller) run() {
 			nextYieldTime = now + yieldInterval
 			runtime.Gosched()
 		}
-		if p.busyPoll(now) || !isBlocking && raw.Read(pollEvents) == nil {
+		if !isBlocking && raw.Read(pollEvents) == nil {
 			continue
 		}
 		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
@@ -150,16 +150,6 @@ func (p *epollPoller) pollEvents() bool {
 		p.eventCount = int(count)
 	}
 	return count != 0
-}
-
-// busyPoll reports whether events arrived within the loop's busy poll time.
-func (p *epollPoller) busyPoll(now time.Duration) bool {
-	for deadline := now + time.Duration(p.loop.busyPollTime.Load()); now < deadline; now = readClock() {
-		if p.pollEvents() {
-			return true
-		}
-	}
-	return false
 }
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.
