@@ -35,6 +35,8 @@ type link struct {
 	isOpen bool
 	diskID uint64
 	isCopy bool
+	// pullPages holds, by range epoch, the last page of each range that the neighbor has not drained.
+	pullPages map[uint64]pullPage
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
 	replyHandlers   map[uint64]func(*wire.PeerReply)
@@ -131,7 +133,10 @@ func (r *Replica) dialIfDue(neighbor *peer) {
 
 // attach makes connection the neighbor's only one, and sends the PeerHello.
 func (r *Replica) attach(neighbor *peer, connection eventloop.Connection) {
-	neighbor.link = &link{connection: connection, peerID: neighbor.id, replyHandlers: map[uint64]func(*wire.PeerReply){}}
+	neighbor.link = &link{
+		connection: connection, peerID: neighbor.id,
+		replyHandlers: map[uint64]func(*wire.PeerReply){}, pullPages: map[uint64]pullPage{},
+	}
 	neighbor.liveness.waitingSince = r.loop.Now()
 	r.peersByConnection[connection] = neighbor
 	connection.Send(&wire.PeerHello{

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -217,4 +218,22 @@ func TestMergedRangeTakesLowestCursor(t *testing.T) {
 		cursor, _ := stored.findCursor(span, 2)
 		require.Equal(t, expected, cursor.Entry, "span %v", span)
 	}
+}
+
+// One page for each round trip carries 400 keys a second here, and 1,000 change.
+func TestVoterCatchesUpWhenWritesOutrunOnePageForEachRoundTrip(t *testing.T) {
+	c := startCluster(t, Config{BatchKeyCount: 8, SuspicionTimeout: 200 * time.Millisecond})
+	c.world.Config.NetworkDelay = simnet.Delay{Minimum: 10 * time.Millisecond, Maximum: 10 * time.Millisecond}
+	var writeNextKey func()
+	writeNextKey = func() {
+		c.client.Dial(getAddress(1), c).Send(c.buildWrite(fmt.Sprint("key", c.lastID), 1, 1, []byte("v")))
+		c.world.After(time.Millisecond, writeNextKey)
+	}
+	writeNextKey()
+	c.world.RunFor(time.Second)
+	disk := c.cutPower(3)
+	c.world.RunFor(300 * time.Millisecond)
+	c.startNode(3, disk)
+	require.True(t, c.world.RunUntil(3*time.Second, func() bool { return c.nodes[3].replica.ranges[0].isCaughtUp }))
+	require.Zero(t, c.nodes[3].replica.GetStats().Resyncs)
 }

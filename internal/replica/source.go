@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -51,6 +52,25 @@ func isWithinSpan(request wire.PeerRequestMessage, span ring.Span) bool {
 	return true
 }
 
+// maxPullPageDoublings keeps a reply with keys of the largest size under wire.MaxMessageBytes.
+const maxPullPageDoublings = 3
+
+// pullPage sizes the replies to a neighbor that has not drained the log. They stay
+// small, which keeps the loop responsive, unless the neighbor falls further behind.
+type pullPage struct {
+	backlogEntries uint64
+	doublingCount  int
+}
+
+// grow returns the page for the next pull, which starts backlogEntries before the end of the log.
+func (p pullPage) grow(backlogEntries uint64) pullPage {
+	if p.backlogEntries != 0 && backlogEntries >= p.backlogEntries {
+		p.doublingCount = min(p.doublingCount+1, maxPullPageDoublings)
+	}
+	p.backlogEntries = backlogEntries
+	return p
+}
+
 func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull, reply *wire.PeerReply) {
 	reverse := state.findStream(neighbor)
 	if reverse != nil && r.isUsable(neighbor) {
@@ -69,22 +89,30 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 		return
 	}
 	reply.IsDrained = true
+	page := neighbor.link.pullPages[state.Epoch].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
+	keyLimit := r.config.BatchKeyCount << page.doublingCount
 	var listedKeys map[string]bool
 	r.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
 		if reverse != nil && r.holders.isHeldBy(entry, neighbor.id) || listedKeys[key] {
 			return true
 		}
-		if len(reply.States) == r.config.BatchKeyCount {
+		if len(reply.States) == keyLimit {
 			reply.IsDrained, reply.Cursor.Entry = false, entry-1
 			return false
 		}
 		if listedKeys == nil {
-			listedKeys = make(map[string]bool, min(uint64(r.config.BatchKeyCount), (reply.Cursor.Entry-entry)/4))
+			listedKeys = make(map[string]bool, min(uint64(keyLimit), (reply.Cursor.Entry-entry)/4))
 		}
 		listedKeys[key] = true
 		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
+	maps.DeleteFunc(neighbor.link.pullPages, func(epoch uint64, _ pullPage) bool {
+		return epoch == state.Epoch || findEpoch(r.ranges, epoch) == nil
+	})
+	if !reply.IsDrained {
+		neighbor.link.pullPages[state.Epoch] = page
+	}
 	r.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index := range reply.States {
 		key := reply.States[index].Key
