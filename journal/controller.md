@@ -26,7 +26,9 @@ would come back as the same voter with an empty log.
 every message carries the highest count that the sender knows of each replica. A restarted replica takes no part until all other
 voters have shown their counts or, after 1 s, a majority or a leader has. Waiting for all would be safer, but one dead node would
 then stop a restarted cluster, whose data path waits for the controller to confirm its disks. What remains undetectable is a rollback
-whose every witness is unreachable for that second.
+whose every witness is unreachable for that second. A simulator seed did that, and two leaders committed different entries. The witness then rejected
+the new leader's appends, which were repeated without delay for ever, and `recover` could not run. The witness now logs the conflict and discards its
+replica (`TestControllerRecoversFromUnnoticedRollback`). The entries stay lost, and the group may need `recover`.
 
 **Majority lost.** `recover --accept-data-loss` forms a new group, as `init` does, from the best surviving replica and the newest
 ring. Ring versions, range epochs, writer epochs and the incarnation jump to the next multiple of 2^32, past anything that the lost group

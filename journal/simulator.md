@@ -80,9 +80,13 @@ The first five lost no data and gave no wrong answer. Seed numbers are omitted, 
   With segments of 4 to 32 KiB, the Raft log alone outgrows the checkpoint files and then fills the reserve (about 1 seed in 100,000). I first tolerated every
   such exit, then none, then those with 4 KiB segments, which was a wrong guess. Now a seed tolerates and counts it only if the log reached a new segment after the disk
   became full and no spare file is left, and the node must start when space returns.
+- The restore of an old backup may coincide with other faults, because the controller has recorded a later state. If only one other replica shares that
+  record and is cut off, the rollback goes [unnoticed](controller.md) and the seed fails. It was seen once, in a run with an unrelated deliberate bug.
 
 ## Wrong guesses
 
+- I took "no progress" under a deliberate bug for its effect. It was the fault above, so a catch by timeout is weak evidence.
+- One seed wiped the last disk that had a ring, and expected `recover` to work. The run now keeps one.
 - The first "P4 violation" was the checker's. It assumed that a write is not sent after its call has returned, but a cancelled write that carries an
   earlier coalesced one stays queued, which `ErrOutcomeUnknown` allows. Such a write now has no end time.
 - The first "P8 violation" was a cancelled write that was still on the network when the replicas were compared. Convergence now waits for it.

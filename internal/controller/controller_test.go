@@ -332,6 +332,36 @@ func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
 	})
 }
 
+// The only witness of a rollback is cut off for longer than the restarted replica waits.
+func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		leader, followers := c.getLeader(), c.listFollowers()
+		rolledBack, other := followers[0], followers[1]
+		c.world.RunFor(3 * time.Second)
+		c.world.Partition([]string{leader.address}, []string{other.address})
+		backup := rolledBack.disk.clone()
+		for range 3 {
+			require.Positive(t, c.sendCommand(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch)
+		}
+		c.world.Partition([]string{leader.address}, []string{rolledBack.address})
+		for _, node := range followers {
+			node.process.PowerOff()
+		}
+		leader.process.ResetConnections("")
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		other.start()
+		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return other.controller.GetStats().IsLeader || rolledBack.controller.GetStats().IsLeader }))
+		replicaID := leader.controller.replicaID
+		c.world.Heal()
+		require.True(t, c.world.RunUntil(2*time.Second, func() bool { return leader.controller.replicaID != replicaID || rolledBack.invalidationCount > 0 }))
+		c.world.RunFor(10 * time.Second)
+		c.repeatUntilDone(wire.Command{Action: wire.ActionRecover})
+		c.waitUntilHealthy(15 * time.Second)
+	})
+}
+
 // The leader and the removed replica are the only ones to learn that a removal has committed.
 func TestLeaderDiskIsLostAsReplicaRemovalCommits(t *testing.T) {
 	for _, removedHasLongerLog := range []bool{false, true} {

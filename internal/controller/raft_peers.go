@@ -123,6 +123,14 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 		return fmt.Errorf("controller leader at %s knows that this node stored Raft entry %d, but its log ends at %d",
 			envelope.FromAddress, message.GetCommit(), lastIndex)
 	}
+	if message.GetTerm() >= p.replica.node.BasicStatus().GetTerm() && p.replica.storage.conflictsWithCommitted(message) {
+		// Raft would reject this leader's appends for ever, and the leader would repeat them without delay.
+		p.replica.config.Logger.Error("discarding the controller replica: the leader lacks a committed entry, "+
+			"so another replica's disk was rolled back unnoticed", "leader", envelope.FromAddress)
+		p.replica.controller.discardReplica()
+		p.replica.controller.ReportNow()
+		return nil
+	}
 	p.replica.stepMessage(message)
 	return nil
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -138,6 +139,16 @@ func (s *raftStorage) saveReady(ready *raft.Ready) (needsSync bool) {
 		s.writeHeader()
 	}
 	return needsSync
+}
+
+// conflictsWithCommitted reports whether message is an append that gives a committed entry another term.
+func (s *raftStorage) conflictsWithCommitted(message *raftpb.Message) bool {
+	hasOtherTerm := func(index, term uint64) bool {
+		ownTerm, err := s.Term(index)
+		return index <= s.header.Commit && err == nil && ownTerm != term
+	}
+	return message.GetType() == raftpb.MsgApp && (hasOtherTerm(message.GetIndex(), message.GetLogTerm()) ||
+		slices.ContainsFunc(message.GetEntries(), func(appended *raftpb.Entry) bool { return hasOtherTerm(appended.GetIndex(), appended.GetTerm()) }))
 }
 
 // compactLog stores the applied state and drops the entries in it. Memory keeps

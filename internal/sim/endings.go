@@ -66,9 +66,13 @@ func (f *injector) loseQuorum() {
 	if f.losses.count > 0 || f.losses.hasCorruption || f.commandCount > 0 || len(machines) != len(f.ring.Nodes) {
 		return
 	}
+	f.random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
+	// The last machine keeps its disk. If that is empty too, only init can form a cluster.
+	if machines[len(machines)-1].node.GetRing() == nil {
+		return
+	}
 	f.counts[AcceptedLosses]++
 	f.hasAcceptedLoss = true
-	f.random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
 	for _, target := range machines[:2+f.random.IntN(len(machines)-2)] {
 		f.replaceDisk(target, vfs.NewMemory())
 		f.startNode(target)
