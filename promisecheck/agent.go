@@ -23,7 +23,8 @@ func connectAgent(agent *process) *redis.Client {
 // Another reads the keys of other writers, which the agent sometimes has to evict.
 func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 	agent := &process{address: filepath.Join(l.directory, "agent.socket"), logPath: filepath.Join(l.directory, "agent.log")}
-	l.startProcess(agent, "agent", "--listen", "unix:"+agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB", "--cluster", strings.Join(l.getAddresses(), ","))
+	l.startProcess(agent, "agent", "--listen", "unix:"+agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB",
+		"--http", l.allocateAddress(), "--cluster", strings.Join(l.getAddresses(), ","))
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {
 		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)

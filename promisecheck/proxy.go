@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 // proxy forwards the connections that others dial to one node. The node's own dials bypass it,
 // so a stall is an asymmetric partition. A symmetric one involves every proxy.
 type proxy struct {
+	listener  net.Listener
 	node      *process
 	partition *atomic.Pointer[partition]
 	// stall is held exclusively to stop forwarding.
@@ -19,14 +21,17 @@ type proxy struct {
 	resetCount atomic.Int64
 }
 
-// startProxy serves until the program ends.
+// startProxy serves until its listener is closed.
 func (c *cluster) startProxy(node *process, targetAddress string) *proxy {
 	listener, err := net.Listen("tcp", node.address)
 	requireNoError(err)
-	p := &proxy{node: node, partition: &c.partition}
+	p := &proxy{listener: listener, node: node, partition: &c.partition}
 	go func() {
 		for {
 			accepted, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
 			requireNoError(err)
 			go func() {
 				target, err := net.Dial("tcp", targetAddress)

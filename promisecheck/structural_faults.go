@@ -87,6 +87,9 @@ func (f *injector) retireNode(ctx context.Context, random *rand.Rand, node *proc
 	f.history.addEvent("left %s", node.address)
 	f.stopNode(node, syscall.SIGKILL)
 	requireNoError(os.RemoveAll(node.directory))
+	if node.proxy != nil {
+		return node.proxy.listener.Close()
+	}
 	return nil
 }
 
