@@ -33,6 +33,8 @@ replica (`TestControllerRecoversFromUnnoticedRollback`). The entries stay lost, 
 **Majority lost.** `recover --accept-data-loss` forms a new group, as `init` does, from the best surviving replica and the newest
 ring. Ring versions, range epochs, writer epochs and the incarnation jump to the next multiple of 2^32, past anything that the lost group
 issued. An old replica deletes its state when it sees such a ring. The command cannot tell a lost majority from a partition.
+Two overlapping attempts once formed two groups (1 seed in about 400,000): the first member's log restarts at index 1, so until its election another replica
+looked better. It now counts as a leader from the moment it forms the group.
 
 ## Removing a replica
 

@@ -106,3 +106,28 @@ func TestDelayedRecoverDiscardsNoDataInLaterOutage(t *testing.T) {
 		})
 	}
 }
+
+// The second attempt may inspect the first member after it has formed the group, and before it leads.
+func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
+	for delay := range 40 {
+		c := startHealthyCluster(t, 1, 6)
+		for _, node := range append(c.listFollowers()[:2], c.getLeader()) {
+			node.process.Kill()
+		}
+		c.world.RunFor(10 * time.Second)
+		command := wire.Command{Action: wire.ActionRecover}
+		command.Token = c.sendAttempt(c.chooseRunningNode(), command).Token
+		c.startCommand(c.chooseRunningNode(), command, func(wire.CommandReply) {})
+		c.world.After(time.Duration(delay)*200*time.Microsecond, func() { c.startCommand(c.chooseRunningNode(), command, func(wire.CommandReply) {}) })
+		formedIDs := map[uint64]bool{}
+		c.world.RunUntil(10*time.Second, func() bool {
+			for _, node := range c.listNodes((*testNode).isRunning) {
+				if own := node.controller.replica; own != nil && own.storage.header.Group > 0 && own.state != nil && len(own.state.Replicas) == 1 {
+					formedIDs[own.id] = true
+				}
+			}
+			return false
+		})
+		require.Len(t, formedIDs, 1, "second attempt after %d steps", delay)
+	}
+}

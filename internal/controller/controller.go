@@ -263,7 +263,8 @@ func (c *Controller) sendRedirect(connection eventloop.Connection) {
 func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
 	reply := &wire.InspectReply{
 		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID,
-		HasLeader: c.client.getLeaderAddress() != "",
+		// A new group counts before its election, or a second recover would form another.
+		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
 	}
 	if c.replica != nil && c.replica.isVoter() {
 		reply.AppliedIndex = c.replica.appliedIndex

@@ -198,9 +198,13 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 	})
 }
 
+// hasNewGroup reports whether this node has restarted the Raft group, and adopted no ring of it yet.
+func (c *Controller) hasNewGroup() bool {
+	return c.replica != nil && c.replica.storage.header.Group > getGroup(c.getRingVersion())
+}
+
 func (c *Controller) hasLostLeader() bool {
-	isNewlyFormed := c.replica != nil && c.replica.storage.header.Group > getGroup(c.getRingVersion())
-	return !isNewlyFormed && c.config.Loop.Now()-c.client.leaderHeardAt > 2*c.config.DemoteAfter
+	return !c.hasNewGroup() && c.config.Loop.Now()-c.client.leaderHeardAt > 2*c.config.DemoteAfter
 }
 
 // restartGroup forms a group from this node's replica, if it has one, and the newest
