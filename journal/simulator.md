@@ -73,6 +73,8 @@ The first five lost no data and gave no wrong answer. Seed numbers are omitted, 
 9. **A restored directory answers with old data** (1 in 50,000). It waited for every neighbor to confirm its log, but a power loss had erased the last positions that they saw.
    *Fix: it also drains every neighbor before it votes.* A new disk ID would be simpler, but would lose a cluster whose directories were all moved.
    Test: `TestRestoredDirectoryDrainsEveryNeighborBeforeItVotes`.
+10. **No start on a full disk, with spare files left** (1 in about 650,000; a looser tolerance had hidden it). A log segment had been created with no space, and
+    `Open` kept it. *Fix: `Open` removes empty segment files.* Test: `storage.TestEmptySegmentFileIsReplacedBySpareFile`.
 
 ## Known and not fixed
 

@@ -86,9 +86,15 @@ func (r *recovery) openFiles() (err error) {
 		if err != nil {
 			return err
 		}
-		if isSegment {
+		switch {
+		case isSegment && size == 0:
+			// A full disk gave it no space. A spare file can take its place.
+			if err := s.directory.removeFile(name, opened); err != nil {
+				return err
+			}
+		case isSegment:
 			s.attachFile(s.segments.ensureSegment(id), opened, size)
-		} else {
+		default:
 			s.space.nextFileNumber = max(s.space.nextFileNumber, number)
 			s.addToPool(&poolFile{name: name, file: opened, fileBytes: size})
 		}

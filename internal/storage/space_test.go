@@ -197,3 +197,22 @@ func TestFailedSyncOfNewFileLeavesNoFile(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, strings.Count(strings.Join(names, " "), "free-"), 1)
 }
+
+// A Close on a full disk can leave a log segment without any space, beside spare files.
+func TestEmptySegmentFileIsReplacedBySpareFile(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 8192, LogRetentionBytes: 1 << 20, RetryDelay: 50 * time.Millisecond})
+	h.world.RunFor(time.Second)
+	emptyID := h.store.space.requestedThrough + segmentIDStep
+	emptyPath := h.store.directory.getPath(emptyID.getName())
+	h.closeStore()
+	empty, err := h.disk.Open(emptyPath)
+	require.NoError(t, err)
+	require.NoError(t, empty.Close())
+	h.disk.SetCapacity(h.disk.GetUsedBytes())
+	h.recoverStore()
+	for index := 0; h.store.log.active.id < emptyID; index++ {
+		h.putValue(fmt.Sprint("key/", index), 1000)
+		h.waitUntilDurable()
+	}
+	h.checkContents()
+}
