@@ -8,11 +8,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Under client writes, a node's copies share pacedFetchCount small fetches, and each
-// waits for a commit, so they slow down as the commits do. With no writes, each copy
-// keeps several large fetches outstanding. journal/secondary-paths.md has the trade-off.
+// A copy yields to client writes by keeping one small fetch outstanding (journal/secondary-paths.md), and
+// waiting for the disk after it. With no writes it keeps several large ones.
 const (
-	pacedFetchCount  = 3
 	pacedFetchBytes  = 256 << 10
 	pacedKeyCount    = 256
 	fullFetchBytes   = 1 << 20
@@ -53,7 +51,7 @@ func (r *Replica) advanceBatch(s *stream) {
 		!r.store.IsFull() && !isOtherStreamFetching(s) {
 		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
 		if s.isFetchPaced() {
-			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, max(s.countPacedSteps(), pacedFetchCount/max(1, r.countCopies()))
+			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, s.countPacedSteps()
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
 			r.sendFetch(s, r.takeMissingValues(s, fetchBytes, keyCount, now))
@@ -81,16 +79,6 @@ func (r *Replica) hasClientWrites() bool {
 // updatePacing lets a range with no quorum copy at full speed, since its writes wait for that copy.
 func (r *Replica) updatePacing(s *stream, reply *wire.PeerReply) {
 	s.isResyncPaced = (reply.HasClientWrites || r.hasClientWrites()) && !reply.LacksQuorum
-}
-
-// countCopies returns the number of learner ranges whose resync is under way.
-func (r *Replica) countCopies() (count int) {
-	for _, state := range r.ranges {
-		if !state.isVoter && len(state.streams) > 0 && state.streams[0].resync != nil {
-			count++
-		}
-	}
-	return count
 }
 
 // isFetchPaced exempts a voter, whose fetches delay barriers.
