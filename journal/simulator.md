@@ -76,6 +76,14 @@ The first five lost no data and gave no wrong answer. Seed numbers are omitted, 
 10. **No start on a full disk, with spare files left** (1 in about 650,000; a looser tolerance had hidden it). A log segment had been created with no space, and
     `Open` kept it. *Fix: `Open` removes empty segment files.* Test: `storage.TestEmptySegmentFileIsReplacedBySpareFile`.
 
+## Long runs
+
+| commit | seeds | failures |
+|---|---|---|
+| `ad86a56` | 829,214 | 1: a delayed duplicate of `maintenance start` |
+| `bd77a8b` | stopped at about 950,000 (estimated from its CPU time) | 4: two Raft groups after overlapping `recover` attempts, the start on a full disk, and two runs that wiped the last disk with a ring |
+| `18fdc89` | 1,000,000 | 0 |
+
 ## Known and not fixed
 
 - A node whose reserve is used up cannot start until the disk has space, because a start commits a new log epoch. It exits with the cause.
