@@ -85,7 +85,7 @@ subscribe, and its replay then counted back from that late moment, so it missed 
 
 Loads now get slices in proportion to the iteration's length ([drain.md](drain.md)). Subscriptions go ahead of all loads, and a replay counts from the request's arrival.
 In `TestSubscriptionsDoNotWaitForOtherLoads`, the records sent to others before a new stream is subscribed fell from 604 to at most 4. With both changes the partition
-gave 861 ms, on machines whose healthy seconds reached 609 ms. Their separate gains were not measured there. Digests were not built.
+gave 861 ms on machines whose healthy seconds reached 609 ms, and 512 ms beside 431 in a second run. Their separate gains were not measured there. Digests were not built.
 
 ## 7. A slow disk looked healthy to its views
 
@@ -96,11 +96,12 @@ A node now reports itself as suspected while a commit is 200 ms overdue. Its vie
 
 | slowest node's p99 | before | after |
 |---|---|---|
+| 18 machines | 724 ms | not run |
 | Simulator, 50 KB values, 0.3 ms round trip | 691 ms | 32 ms |
 | The same with 4 to 12 ms | 752 ms | 170 ms |
-| 60 machines, with the changes of section 6 | 2,900 ms | 1,024 ms |
+| 60 machines, with the changes of section 6 | 2,900 ms | 1,024 and 362 ms |
 
-In the last run, one load machine had 65% of all samples of a lag over 500 ms, from all its sources at once. Rejected on paper: reporting such a node as stale, which moves
+In the run with 1,024 ms, one load machine had 65% of all samples of a lag over 500 ms, from all its sources at once. Rejected on paper: reporting such a node as stale, which moves
 every view at once, also when all disks pause together.
 
 ## 8. Every ring version flooded the cluster
@@ -123,7 +124,7 @@ decisions, so that a version holds more steps. Each column below depends mostly 
 | Visible p99 while 50 nodes join | 1 to 12 s, with a rack's loss 8 s later | 267 ms |
 | Longest delay of the hot key, or of any other | 19 s | 3.0 s |
 
-The second run also had section 6's changes, and a faster repartition of views ([secondary-paths.md](secondary-paths.md)). Wrong guess: the planner. It takes 35 to 70 ms at 1,000 nodes, off the loop.
+The second run also had section 6's changes, and a faster repartition of views. Wrong guess: the planner. It takes 35 to 70 ms at 1,000 nodes, off the loop.
 
 ## 9. Clients agreed on their sources
 
@@ -139,8 +140,10 @@ Under writes, a copy compared 128 keys, or fetched 256 KiB, in each round trip. 
 | | one step | up to 8 |
 |---|---|---|
 | Simulator, 20,000 keys, 5 ms round trip | 1.9 s | 0.25 s |
-| Real machines, fetches of 10 KB values | 25 to 55 MB/s | 55 to 80 MB/s |
+| Real machines, fetches of 10 KB values | 25 to 55 MB/s | 55 to 80 MB/s; 25 to 90 on other machines |
 | Real machines, comparison of 2.5 million keys | over 90 s | 22 s |
+
+The gain for large values is within the spread between machines, so the tunnels probably bound them too.
 
 A run with 10 million keys was spoiled: the bulk load had made one voter silent for 5 s, and it was still being copied when the test wiped another. The range had one voter, and no writes,
 for 50 s. No write failed and the final read was correct. The copy took 296 s, with three comparisons.
@@ -149,6 +152,7 @@ for 50 s. No write failed and the final read was correct. The copy took 296 s, w
 
 - A learner starts its comparison again when its source or the range's epoch changes. That cost 60 to 95 s each time with 10 million keys under writes.
 - A bulk load of 10 million keys into 3 nodes made one of them silent for 5 s. I did not find why.
-- `verify` took 70 s for 4.5 GB on each node, and 120 s for 2.5 million keys.
+- `verify` took 70 s for 4.5 GB on each node, 120 s for 2.5 million keys, and over 8 minutes for 10 million.
 - Replacing a whole rack of 100 nodes changes 800 of 1,000 arcs, and each split or merge reopens its streams. Visible p99 was up to 1.3 s for 7 s.
+- With 60 nodes, lag passed 1 s in 31 of 690 seconds, only 6 of them during its two handoffs. That run had no trace. In a traced one, a single slow load machine had most such samples.
 - The controller's leader dials every replaced node each 3 s. With 150 of them that was 40% of its CPU time.
