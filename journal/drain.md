@@ -51,8 +51,9 @@ lag from the noise. Each has a deterministic test: `TestViewStaysWhileEveryVoter
 At commit `fc19599`, which also has the feed changes of [scale.md](scale.md), four runs of the whole workload on the disk failed no write. Their highest lags were 0.86, 0.73, 0.99 and
 1.76 s, as the load average rose from 45 to 85. The first run of that workload, before the changes, had 3.07 s.
 
-## Not fixed
+## Pulls that never drained
 
 Eight runs with only one or neither change ended before their restarts had, at load averages of 46 to 157; two of them were pinned to 8 cores. In two, the first restarted node was
-never ready again. In the traced one, above, no view's barrier completed for 35 s, and cursors fell out of the retained log. My guess is that a pull, which
-carries 1,024 keys, never drains once its round takes a few hundred milliseconds, and nothing slows the writers. Both had the old view and the new node, so the larger slices may have added to the load.
+never ready again. In the traced one, above, no view's barrier completed for 35 s, and cursors fell out of the retained log. My guess was that a pull of
+1,024 keys never drains once its round takes a few hundred milliseconds. Both had the old view and the new node, so the larger slices may have added to the load.
+A directed test then reproduced that ceiling, and the page now grows; see [write-path.md](write-path.md). The overloaded runs were not repeated.
