@@ -41,3 +41,42 @@ member for 73 s, and left 15 s after the last restart. The delay is deliberate a
 2. It required `leave` to succeed during faults, even with every node killed, which nothing promises. A failed `leave` is now repeated
    once faults have healed, and must succeed within 30 s. The failure of seed 402 is no violation under this rule.
 3. It required `leave` to succeed for a node that was killed 10 ms after its start and had never joined. That refusal is now accepted.
+
+## Second check
+
+Another model that wrote none of the system listed the promises again and extended the checker. The
+[README](../promisecheck/README.md) has the results.
+
+| gap | added | deliberate bug that it caught |
+|---|---|---|
+| No application was ever paused or killed | Child processes, which report each write before they send it | Lag capped at 2 s: 382 stale reads in a run with no node paused; those printed were a resumed process's |
+| P1 was checked only with processes dead | Symmetric partitions. A proxy finds the dialing process with `sock_diag` | An origin that acknowledges alone: 24 `quorum` violations in one run, and none in another, which other checks failed |
+| Backups | Export and import, each killed and resumed | An export that omits some keys: 28 stale reads |
+| Racing owners used only blocking calls | Coalesced bursts | Not tried. Added after the simulator had found such a fault, which this checker had missed |
+| Lag under 1 s was checked only before the first fault | A healthy interval after each recovery | Not tried |
+| TLS, a full disk, maintenance, agent evictions | A flag or a fault for each | Not tried |
+
+**Bounding the history.** I rejected pruning: a paused view may rightly return a value of any age, so every horizon either weakens a
+check or gives false alarms. The history goes to 64 compressed files by key, at about 17 MB a minute, and the unchanged checks run on one file at
+a time. The cost is that most violations appear only at the end.
+
+**Growth that I took for leaks.**
+
+- The clients' goroutines and files rose by about 60 in the first soak. The checker kept the proxy of each of 76 departed nodes. It now closes them.
+- A node's key count and checkpoint files seemed to rise. Sampled every 5 s, the count swung between 3,000 and 41,000: faults suspend purges. The files keep their largest size.
+- The agent's RSS rises by about 4 MiB an hour. In heap profiles the largest part of the growth is the writer's record of failed writes, which holds at most 4,096, without values.
+- By reading only: a client keeps about 100 bytes for every node that it ever wrote to (`origins` in `internal/writer`). Not fixed.
+
+**Backlog.** At `ebb2694` and a load average near 100, 300,000 keys of 300 bytes took 8.4 s, and 100,000 of 3,000 bytes 7.3 s. The README's
+figures are about 4 to 6 times better, after the work on the copy path and at half that load; I did not separate the two. A full `verify` after the first three of
+those runs passed, and took far longer than the copy, so the measurement now compares digests only.
+
+### Review of relaxed checks
+
+| check | as strict as the promise needs? | outcome |
+|---|---|---|
+| `hasExhaustedReserve` in the simulator | It weakened none of P1 to P8, but accepted a lack of space for any new file, even with spare files left or the disk not full. Two mutations of the start path never reached it in 17,000 seeds; a storage test caught one | It now requires a full disk and no spare file |
+| The simulated operator repeated `maintenance stop` | No. It also hid a stop that was acknowledged and lost | Removed, with the fault fixed, in `17f9520` |
+| The same repeat, only after `recover` restarted the controller (`fc19599`) | Yes. The controller's majority lost its disks | Kept |
+| The simulator skips a loss of quorum that would leave no disk with a ring | Yes. Nothing promises to recover from the loss of every disk | Kept |
+| `removeNode` here (`bf72a87`) | No. It accepted "no node advertises" for any node, although a repeated `leave` succeeds, and never checked that the node was gone | Accepted only for a node that `status` never listed in a healthy cluster. A departed node must not be listed |
