@@ -31,8 +31,11 @@ on 32 cores.
 | all nodes' CPU for each write, µs | 807, 804, 733 | 862, 789, 783 |
 | save p99, ms | 3.8, 4.6, 6.7 | 4.3, 3.3, 6.6 |
 
+With subscribers, on an idle machine ([figures](../docs/performance.md#options)), compression saved 2% of the nodes' CPU and 37% of the disk bytes, and the
+clients' CPU, decompression included, did not change measurably.
+
 ## Decision
 
 S2 is on. It removes 42% of the bytes for 7-19 µs of the writer's time, and an incompressible value costs little more than
 its copy. The expected gain in node CPU and latency did not show: at this rate, wakeups and system calls dominate both. The
-gain is in network and disk capacity. Each view that receives a value pays to decompress it, which these runs do not include.
+gain is in network and disk capacity.

@@ -88,6 +88,11 @@ On a machine at a load average above 80, a restarted node never became ready. A 
 round made the cursor fall behind for good, and no barrier completed. `TestVoterCatchesUpWhenWritesOutrunOnePageForEachRoundTrip` reproduces that with a
 slow network. The page now doubles, up to 8 times its size, while the backlog grows. A larger fixed page would stall the source's loop in every catch-up.
 
+## Writes for each core
+
+Halfway through, I believed that the 2 times target was within reach: 68 µs at load 6.5, against 132 µs for Valkey at load 1.3, where one run had passed 50 ms.
+That run was a stall, not its limit. With `WAITAOF` alone Valkey carries load 2 at 84 µs, and saturates near 63 µs, as ringkv does. The target is missed.
+
 ## Not built
 
 - Using a client's view sources as its origins would put its writes, replies and deliveries on a third of the connections. I estimate 6% of CPU at capacity, and a less even load.
