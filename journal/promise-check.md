@@ -57,7 +57,7 @@ Another model that wrote none of the system listed the promises again and extend
 | TLS, a full disk, maintenance, agent evictions | A flag or a fault for each | Not tried |
 
 **Bounding the history.** I rejected pruning: a paused view may rightly return a value of any age, so every horizon either weakens a
-check or gives false alarms. The history goes to 64 compressed files by key, at about 17 MB a minute, and the unchanged checks run on one file at
+check or gives false alarms. The history goes to 64 compressed files by key, at about 16 MB a minute, and the unchanged checks run on one file at
 a time. The cost is that most violations appear only at the end.
 
 **Growth that I took for leaks.**
@@ -75,7 +75,7 @@ those runs passed, and took far longer than the copy, so the measurement now com
 
 | check | as strict as the promise needs? | outcome |
 |---|---|---|
-| `hasExhaustedReserve` in the simulator | It weakened none of P1 to P8, but accepted a lack of space for any new file, even with spare files left or the disk not full. Two mutations of the start path never reached it in 17,000 seeds; a storage test caught one | It now requires a full disk and no spare file |
+| `hasExhaustedReserve` in the simulator | It weakened none of P1 to P8, but accepted a lack of space for any new file, even with spare files left or the disk not full. Two mutations of the start path never reached it in 12,000 and 1,500 seeds; a storage test caught one | It now requires a full disk and no spare file |
 | The simulated operator repeated `maintenance stop` | No. It also hid a stop that was acknowledged and lost | Removed, with the fault fixed, in `17f9520` |
 | The same repeat, only after `recover` restarted the controller (`fc19599`) | Yes. The controller's majority lost its disks | Kept |
 | The simulator skips a loss of quorum that would leave no disk with a ring | Yes. Nothing promises to recover from the loss of every disk | Kept |
