@@ -65,6 +65,7 @@ a time. The cost is that most violations appear only at the end.
 - The clients' goroutines and files rose by about 60 in the first soak. The checker kept the proxy of each of 76 departed nodes. It now closes them.
 - A node's key count and checkpoint files seemed to rise. Sampled every 5 s, the count swung between 3,000 and 41,000: faults suspend purges. The files keep their largest size.
 - The agent's RSS rises by about 4 MiB an hour. In heap profiles the largest part of the growth is the writer's record of failed writes, which holds at most 4,096, without values.
+- A trial soak of 65 s failed `resource-growth` on the nodes' RSS, which takes about 20 minutes to level off. The limit was not changed.
 - By reading only: a client keeps about 100 bytes for every node that it ever wrote to (`origins` in `internal/writer`). Not fixed.
 
 **Backlog.** At `ebb2694` and a load average near 100, 300,000 keys of 300 bytes took 8.4 s, and 100,000 of 3,000 bytes 7.3 s. The README's
