@@ -47,7 +47,7 @@ The cost is below the noise.
 | A `Flush` that timed out stayed in the writer's list until its writes completed, so an outage grew the list without bound. | It is cancelled. |
 | Steps 2 and 4 of a write were in the copy path's file. | `replica/append.go`. The architecture page names each step's functions. |
 | The largest files of the root package, `writer`, `view` and `wire` had three or four jobs each. | Split by job. |
-| The public client had two helpers that wait for the loop, with different cancellation. | One, `callLoop`. |
+| The public client had two functions that wait for the loop, with different cancellation. | One, `callLoop`. |
 | Jitter was written four times, the test for a running node four times, and the blocks of message kinds in two other packages. | Once each, in `eventloop`, `ring` and `wire`. |
 | `/ready` and the metric `ringkv_ready` each had their own test, and came to differ for a node in maintenance. | One function. |
 | Nothing enforced that state machines do no I/O. | A `depguard` rule. |
@@ -63,7 +63,7 @@ message definitions and metric lists. Every name, flag and JSON field of the spe
 - A key that a writer released, and that its next owner deleted, is created by that writer's next `Put`. Refusing would need memory for
   every key ever released, and would break a mailbox that is filled with `Release`. The client guide says so.
 - A writer keeps the hash of a key that another owner took by force until it closes.
-- `internal/admin` has its own short helper that waits for the loop, and three packages each sync a directory under different error rules.
+- `internal/admin` has its own short function that waits for the loop, and three packages each sync a directory under different error rules.
 - The lists of the writer, the view's table, the storage index and the codec are written by hand, to avoid allocations and locks. The agent
   reads RESP arrays itself, because redcon buffers a command of any declared length.
 - The server and the metrics packages have no tests of their own; those of `cmd/ringkv` run them as processes.

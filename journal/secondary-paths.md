@@ -149,3 +149,8 @@ Not a speed matter, but fixed in the same work. When a recovery rewrote a batch'
 acknowledged its older, coalesced write as `3.1`. The obvious fix, always using the batch's first versions, has the mirror
 fault: if the recovery rewrote the *preceding* value, that older value would be above the coalesced write. The writer now keeps the first versions
 only if phase 1 finds the batch's own contents. `TestCoalescedVersionIsOrderedWithRewrittenRecords` has both cases.
+
+## Handoff on an idle machine
+
+The worst second's visible p99 over the healthy one, in `join-leave` with 1% of its inactive keys: 1.7, 1.8 and 2.3 with three shared fetches (`bd77a8b`), and
+1.7, 1.6 and 2.1 with one for each copy (`18fdc89`), on different machines. On a busy machine the latter gave 1.8, 2.0, 1.8 and 2.1.
