@@ -307,14 +307,19 @@ func TestRolledBackReplicaDoesNotVote(t *testing.T) {
 	})
 }
 
+// partitionLeaderFromOneFollower leaves only leader and connected to store the next commits of 3 replicas.
+func (c *testCluster) partitionLeaderFromOneFollower() (leader, connected, partitioned *testNode) {
+	leader, followers := c.getLeader(), c.listFollowers()
+	c.world.RunFor(3 * time.Second)
+	c.world.Partition([]string{leader.address}, []string{followers[1].address})
+	return leader, followers[0], followers[1]
+}
+
 // Only the old leader knows of the rollback, and its answer comes last.
 func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
-		leader, followers := c.getLeader(), c.listFollowers()
-		rolledBack, other := followers[0], followers[1]
-		c.world.RunFor(3 * time.Second)
-		c.world.Partition([]string{leader.address}, []string{other.address})
+		leader, rolledBack, other := c.partitionLeaderFromOneFollower()
 		backup := rolledBack.disk.clone()
 		epoch := c.sendCommand(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
 		require.Positive(t, epoch)
@@ -336,16 +341,13 @@ func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
 func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
-		leader, followers := c.getLeader(), c.listFollowers()
-		rolledBack, other := followers[0], followers[1]
-		c.world.RunFor(3 * time.Second)
-		c.world.Partition([]string{leader.address}, []string{other.address})
+		leader, rolledBack, other := c.partitionLeaderFromOneFollower()
 		backup := rolledBack.disk.clone()
 		for range 3 {
 			require.Positive(t, c.sendCommand(leader, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch)
 		}
 		c.world.Partition([]string{leader.address}, []string{rolledBack.address})
-		for _, node := range followers {
+		for _, node := range []*testNode{rolledBack, other} {
 			node.process.PowerOff()
 		}
 		leader.process.ResetConnections("")
