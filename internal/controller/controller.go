@@ -15,10 +15,10 @@ const identityName = "controller/identity"
 
 // identity is the last admission of this data directory to a cluster.
 type identity struct {
-	ClusterID uint64
-	Node      ring.NodeID
-	Address   string
-	DiskID    uint64
+	ClusterID uint64      `json:"ClusterID"`
+	Node      ring.NodeID `json:"Node"`
+	Address   string      `json:"Address"`
+	DiskID    uint64      `json:"DiskID"`
 }
 
 // Controller is one node's part of the control plane.

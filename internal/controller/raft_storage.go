@@ -22,11 +22,17 @@ const (
 // raftHeader is written last, and makes the writes before it count: entries after
 // LastIndex are ignored, and without a header there is no replica.
 type raftHeader struct {
-	ReplicaID, ClusterID, DiskID, Group uint64
-	Term, Vote, Commit, LastIndex       uint64
+	ReplicaID uint64 `json:"ReplicaID"`
+	ClusterID uint64 `json:"ClusterID"`
+	DiskID    uint64 `json:"DiskID"`
+	Group     uint64 `json:"Group"`
+	Term      uint64 `json:"Term"`
+	Vote      uint64 `json:"Vote"`
+	Commit    uint64 `json:"Commit"`
+	LastIndex uint64 `json:"LastIndex"`
 	// WriteCount counts the writes that other replicas may rely on.
-	WriteCount uint64
-	Stamps     []wire.WriteStamp
+	WriteCount uint64            `json:"WriteCount"`
+	Stamps     []wire.WriteStamp `json:"Stamps"`
 }
 
 // raftStorage keeps the Raft log in memory and in the store's metadata.

@@ -24,80 +24,83 @@ const (
 
 // state is what Raft replicates.
 type state struct {
-	Placement *placement
-	Replicas  []replicaMember
+	Placement *placement      `json:"Placement"`
+	Replicas  []replicaMember `json:"Replicas"`
 	// Positions holds the last durable log position that each node reported.
-	Positions       map[ring.NodeID]diskPosition
-	LastWriterEpoch uint64
+	Positions       map[ring.NodeID]diskPosition `json:"Positions"`
+	LastWriterEpoch uint64                       `json:"LastWriterEpoch"`
 	// Writers is for listing and retirement. Epochs do not depend on it.
-	Writers     map[string]writerEntry
-	WriterBytes int
+	Writers     map[string]writerEntry `json:"Writers"`
+	WriterBytes int                    `json:"WriterBytes"`
 }
 
 // placement is the ring and what the controller needs to change it. It is immutable.
 type placement struct {
-	Ring *ring.Ring
+	Ring *ring.Ring `json:"Ring"`
 	// Members may omit a node whose member is zero.
-	Members          map[ring.NodeID]member
-	LastNodeID       ring.NodeID
-	LastRangeEpoch   uint64
-	RemovedAddresses []string
-	LastRecovery     recovery
+	Members          map[ring.NodeID]member `json:"Members"`
+	LastNodeID       ring.NodeID            `json:"LastNodeID"`
+	LastRangeEpoch   uint64                 `json:"LastRangeEpoch"`
+	RemovedAddresses []string               `json:"RemovedAddresses"`
+	LastRecovery     recovery               `json:"LastRecovery"`
 }
 
 // recovery is a recover command that took effect. A duplicate gets the same Ranges.
 type recovery struct {
-	TokenVersion uint64
-	Ranges       []wire.RecoveredRange
+	TokenVersion uint64                `json:"TokenVersion"`
+	Ranges       []wire.RecoveredRange `json:"Ranges"`
 }
 
 // member holds the independent flags that ring.NodeState summarizes.
 type member struct {
-	IsDown, IsLeaving, IsInMaintenance, IsReplaced bool
+	IsDown          bool `json:"IsDown"`
+	IsLeaving       bool `json:"IsLeaving"`
+	IsInMaintenance bool `json:"IsInMaintenance"`
+	IsReplaced      bool `json:"IsReplaced"`
 	// PreviousArc is what a replaced node takes back if it returns.
-	PreviousArc ring.Arc
+	PreviousArc ring.Arc `json:"PreviousArc"`
 	// MinTokenVersion is the lowest token with which a command may still change the node.
-	MinTokenVersion uint64 `json:",omitempty"`
+	MinTokenVersion uint64 `json:"MinTokenVersion,omitempty"`
 }
 
 // replicaMember is a member of the Raft group. Its ID is random, and is lost
 // together with the replica's state.
 type replicaMember struct {
-	ID        uint64
-	Node      ring.NodeID
-	IsLearner bool
+	ID        uint64      `json:"ID"`
+	Node      ring.NodeID `json:"Node"`
+	IsLearner bool        `json:"IsLearner"`
 }
 
 type diskPosition struct {
-	DiskID   uint64
-	Position record.Position
+	DiskID   uint64          `json:"DiskID"`
+	Position record.Position `json:"Position"`
 }
 
 type writerEntry struct {
-	Epoch     uint64
-	IsRetired bool
+	Epoch     uint64 `json:"Epoch"`
+	IsRetired bool   `json:"IsRetired"`
 }
 
 // entry is the data of a Raft entry. One with only an ID proves leadership.
 type entry struct {
 	// ID is unique within the entry's term.
-	ID        uint64
-	Placement *placementChange             `json:",omitempty"`
-	Positions map[ring.NodeID]diskPosition `json:",omitempty"`
-	Writer    *writerChange                `json:",omitempty"`
+	ID        uint64                       `json:"ID"`
+	Placement *placementChange             `json:"Placement,omitempty"`
+	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
+	Writer    *writerChange                `json:"Writer,omitempty"`
 }
 
 type placementChange struct {
-	Delta          ring.Delta
-	Members        map[ring.NodeID]member `json:",omitempty"`
-	LastNodeID     ring.NodeID
-	LastRangeEpoch uint64
-	Recovery       *recovery `json:",omitempty"`
+	Delta          ring.Delta             `json:"Delta"`
+	Members        map[ring.NodeID]member `json:"Members,omitempty"`
+	LastNodeID     ring.NodeID            `json:"LastNodeID"`
+	LastRangeEpoch uint64                 `json:"LastRangeEpoch"`
+	Recovery       *recovery              `json:"Recovery,omitempty"`
 }
 
 type writerChange struct {
-	Name         string
-	IsRetirement bool
+	Name         string `json:"Name"`
+	IsRetirement bool   `json:"IsRetirement"`
 }
 
 func newState(initial *placement) *state {

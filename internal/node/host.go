@@ -19,7 +19,7 @@ func (h host) AdoptRing(next *ring.Ring) {
 	}
 	previous := h.ring
 	h.ring = next
-	h.store.PutMetadata(ringMetadataName, new(wire.Codec).Encode(nil, &wire.RingUpdate{Version: next.Version, Ring: next}))
+	h.store.PutMetadata(ringMetadataName, next.EncodeStored())
 	h.applyRing()
 	h.announceRing(previous)
 	h.controller.HandleRing(next)

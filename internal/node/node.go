@@ -52,9 +52,9 @@ type Config struct {
 // identity is stored with the data that it names.
 type identity struct {
 	// DiskID is random, and changes whenever the data directory has lost data.
-	DiskID uint64
+	DiskID uint64 `json:"DiskID"`
 	// DirectoryStamp is that of the store when the directory was created or last accepted.
-	DirectoryStamp int64
+	DirectoryStamp int64 `json:"DirectoryStamp"`
 }
 
 // Node is a storage node. It handles the connections that its server accepts.
@@ -138,11 +138,8 @@ func (n *Node) loadMetadata() error {
 	if stored == nil {
 		return nil
 	}
-	decoded, err := new(wire.Codec).Decode(stored)
-	if update, isUpdate := decoded.(*wire.RingUpdate); isUpdate {
-		n.ring = update.Ring
-	}
-	if err = cmp.Or(err, n.ring.Validate()); err != nil {
+	var err error
+	if n.ring, err = ring.DecodeStored(stored); err != nil {
 		return fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
 	}
 	for _, member := range n.ring.Nodes {

@@ -94,8 +94,8 @@ func (s State) GetNewest() Header {
 // Position identifies an entry of one node's change log. Entry numbers start at
 // 1 and continue across log epochs. The zero Position means none.
 type Position struct {
-	LogEpoch uint64
-	Entry    uint64
+	LogEpoch uint64 `json:"LogEpoch"`
+	Entry    uint64 `json:"Entry"`
 }
 
 // AcquireMode says from whom a writer may take a key.

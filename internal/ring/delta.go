@@ -12,13 +12,15 @@ const maxRecentDeltaCount = 256
 // Delta is the difference between two versions of a ring. Its size does not
 // depend on the size of the cluster.
 type Delta struct {
-	BaseVersion, Version, Incarnation uint64
+	BaseVersion uint64 `json:"BaseVersion"`
+	Version     uint64 `json:"Version"`
+	Incarnation uint64 `json:"Incarnation"`
 	// Nodes holds the added and changed nodes.
-	Nodes        []Node   `json:",omitempty"`
-	RemovedNodes []NodeID `json:",omitempty"`
+	Nodes        []Node   `json:"Nodes,omitempty"`
+	RemovedNodes []NodeID `json:"RemovedNodes,omitempty"`
 	// Ranges is sorted, and replaces the ranges that it overlaps.
-	Ranges      []Range `json:",omitempty"`
-	Controllers []NodeID
+	Ranges      []Range  `json:"Ranges,omitempty"`
+	Controllers []NodeID `json:"Controllers"`
 }
 
 // Equal reports whether r and other have the same fields.

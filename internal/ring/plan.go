@@ -11,8 +11,8 @@ const ShareTolerance = 0.15
 
 // Arc is Length consecutive slots from Start. It may wrap. The zero Arc is empty.
 type Arc struct {
-	Start  Slot
-	Length int
+	Start  Slot `json:"Start"`
+	Length int  `json:"Length"`
 }
 
 // Contains reports whether slot is in a.

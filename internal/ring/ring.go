@@ -53,18 +53,19 @@ func (s NodeState) IsRunning() bool { return s != NodeDown && s != NodeReplaced 
 
 // Node is a member of the cluster.
 type Node struct {
-	ID      NodeID
-	Address string
-	Rack    string
-	State   NodeState
+	ID      NodeID    `json:"ID"`
+	Address string    `json:"Address"`
+	Rack    string    `json:"Rack"`
+	State   NodeState `json:"State"`
 	// DiskID names the contents that the controller admitted. A node whose own
 	// disk ID differs has lost data, and has no role in any range.
-	DiskID uint64
+	DiskID uint64 `json:"DiskID"`
 }
 
 // Span is the slots from First to Last inclusive. It does not wrap.
 type Span struct {
-	First, Last Slot
+	First Slot `json:"First"`
+	Last  Slot `json:"Last"`
 }
 
 // Contains reports whether slot is in s.
@@ -78,17 +79,17 @@ type Range struct {
 	Span
 	// Epoch is unique in the cluster's history, so it also identifies the range.
 	// It changes with Span, Voters or Joining, and when Previous becomes non-empty.
-	Epoch  uint64
-	Voters []NodeID
+	Epoch  uint64   `json:"Epoch"`
+	Voters []NodeID `json:"Voters"`
 	// Previous holds the intact voters from before a removal, until the two
 	// remaining voters have drained each other. Its members keep their data.
-	Previous []NodeID
+	Previous []NodeID `json:"Previous"`
 	// Learners copy the range from one voter, and neither vote nor serve.
-	Learners []NodeID
+	Learners []NodeID `json:"Learners"`
 	// Joining is the learner that is about to become a voter, or zero.
-	Joining NodeID
+	Joining NodeID `json:"Joining"`
 	// Target is the voter set that the planner expects in the end.
-	Target []NodeID
+	Target []NodeID `json:"Target"`
 }
 
 // HasVoter reports whether id votes in r.
@@ -99,17 +100,17 @@ func (r *Range) IsChanging() bool { return len(r.Previous) > 0 || r.Joining != 0
 
 // Ring is one immutable version of the cluster's placement.
 type Ring struct {
-	ClusterID uint64
+	ClusterID uint64 `json:"ClusterID"`
 	// Version increases with every change.
-	Version uint64
+	Version uint64 `json:"Version"`
 	// Incarnation increases when versions of keys may have gone back.
-	Incarnation uint64
+	Incarnation uint64 `json:"Incarnation"`
 	// Nodes is sorted by ID.
-	Nodes []Node
+	Nodes []Node `json:"Nodes"`
 	// Ranges is sorted by First and covers every slot once.
-	Ranges []Range
+	Ranges []Range `json:"Ranges"`
 	// Controllers lists the nodes that run a controller replica.
-	Controllers []NodeID
+	Controllers []NodeID `json:"Controllers"`
 
 	// recentDeltas is a gapless chain of the last deltas that ApplyDeltas applied. It is not encoded.
 	recentDeltas []Delta

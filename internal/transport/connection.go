@@ -35,6 +35,8 @@ type Connection struct {
 	socket socket
 	// cipher is nil without TLS.
 	cipher *cipherStream
+	// formatVersion is zero before the handshake ends.
+	formatVersion uint8
 	// timer ends the connection when the peer's certificate expires, or its linger.
 	timer eventloop.Timer
 
@@ -64,6 +66,10 @@ func (c *Connection) GetPeerCertificate() *x509.Certificate {
 	}
 	return c.cipher.peerCertificate
 }
+
+// GetFormatVersion returns the negotiated version of the wire format. The connection may carry only the
+// message kinds of that version. Before the handshake ends, those are the kinds of [wire.MinFormatVersion].
+func (c *Connection) GetFormatVersion() uint8 { return max(c.formatVersion, wire.MinFormatVersion) }
 
 // GetQueuedBytes implements [eventloop.Connection].
 func (c *Connection) GetQueuedBytes() int { return c.queuedBytes }
@@ -193,7 +199,7 @@ func (c *Connection) establish(result handshakeResult) {
 		c.fail(err)
 		return
 	}
-	c.socket, c.cipher = attached, result.cipher
+	c.socket, c.cipher, c.formatVersion = attached, result.cipher, result.formatVersion
 	c.network.stats.ConnectionCount++
 	c.scheduleFlush()
 	if certificate := c.GetPeerCertificate(); certificate != nil && !c.isClosed {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,7 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Each side first sends a preamble: the magic, the format version and a mode.
+// Each side first sends a preamble: the magic, its newest format version, and one byte
+// with the count of older versions that it also speaks (high 4 bits) and a mode (low 4 bits).
 // This layout is the same in every format version.
 const (
 	preambleMagic = "ringkv"
@@ -24,11 +26,37 @@ const (
 	modeFull byte = 2
 )
 
-func encodePreamble(mode byte) []byte { return append([]byte(preambleMagic), wire.FormatVersion, mode) }
+func encodePreamble(mode byte) []byte {
+	return append([]byte(preambleMagic), wire.FormatVersion, (wire.FormatVersion-wire.MinFormatVersion)<<4|mode)
+}
+
+// versionRange is the format versions that a process speaks, both ends included.
+type versionRange struct{ oldest, newest uint8 }
+
+func (r versionRange) String() string {
+	if r.oldest == r.newest {
+		return fmt.Sprint(r.newest)
+	}
+	return fmt.Sprintf("%d to %d", r.oldest, r.newest)
+}
+
+// negotiateVersion returns the newest version in both r and peer.
+func (r versionRange) negotiateVersion(peer versionRange) (uint8, error) {
+	version := min(r.newest, peer.newest)
+	if version >= max(r.oldest, peer.oldest) {
+		return version, nil
+	}
+	outdated := "this process"
+	if peer.newest < r.newest {
+		outdated = "the peer"
+	}
+	return 0, fmt.Errorf("%w: the peer uses wire format %v, this process uses %v; upgrade %s as CHANGELOG.md describes", ErrIncompatible, peer, r, outdated)
+}
 
 type handshakeResult struct {
-	stream *net.TCPConn
-	cipher *cipherStream
+	stream        *net.TCPConn
+	cipher        *cipherStream
+	formatVersion uint8
 }
 
 // runHandshake blocks until stream is ready for frames or ctx ends. tlsConfig is
@@ -40,7 +68,7 @@ func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, tlsConf
 	result := handshakeResult{stream: stream}
 	err := n.configureStream(stream)
 	if err == nil {
-		err = exchangePreambles(stream, tlsConfig != nil)
+		result.formatVersion, err = exchangePreambles(stream, tlsConfig != nil)
 	}
 	if err == nil && tlsConfig != nil {
 		result.cipher, err = startTLS(ctx, stream, tlsConfig, wrapTLS)
@@ -69,7 +97,8 @@ func (n *Network) configureStream(stream *net.TCPConn) error {
 	return setUserTimeout(raw, timeout)
 }
 
-func exchangePreambles(stream net.Conn, usesTLS bool) error {
+// exchangePreambles returns the format version of the connection.
+func exchangePreambles(stream net.Conn, usesTLS bool) (uint8, error) {
 	mode := modePlaintext
 	if usesTLS {
 		mode = modeTLS
@@ -77,20 +106,25 @@ func exchangePreambles(stream net.Conn, usesTLS bool) error {
 	_, writeErr := stream.Write(encodePreamble(mode))
 	var preamble [preambleBytes]byte
 	if _, err := io.ReadFull(stream, preamble[:]); err != nil {
-		return errors.Join(writeErr, err)
+		return 0, errors.Join(writeErr, err)
 	}
-	switch peerVersion, peerMode := preamble[preambleBytes-2], preamble[preambleBytes-1]; {
-	case string(preamble[:len(preambleMagic)]) != preambleMagic:
-		return fmt.Errorf("%w: the peer is not ringkv: it sent %q", ErrIncompatible, preamble[:])
-	case peerVersion != wire.FormatVersion:
-		return fmt.Errorf("%w: the peer uses wire format %d, this process uses %d", ErrIncompatible, peerVersion, wire.FormatVersion)
-	case peerMode == mode:
-		return writeErr
-	case peerMode == modeFull:
+	if string(preamble[:len(preambleMagic)]) != preambleMagic {
+		return 0, fmt.Errorf("%w: the peer is not ringkv: it sent %q", ErrIncompatible, preamble[:])
+	}
+	peerNewest, olderCount, peerMode := preamble[preambleBytes-2], preamble[preambleBytes-1]>>4, preamble[preambleBytes-1]&0x0f
+	version, err := versionRange{wire.MinFormatVersion, wire.FormatVersion}.negotiateVersion(versionRange{peerNewest - olderCount, peerNewest})
+	return version, cmp.Or(err, checkPeerMode(mode, peerMode), writeErr)
+}
+
+func checkPeerMode(mode, peerMode byte) error {
+	switch peerMode {
+	case mode:
+		return nil
+	case modeFull:
 		return fmt.Errorf("%w: it is at its connection limit", ErrRefused)
-	case peerMode == modeTLS:
+	case modeTLS:
 		return fmt.Errorf("%w: the peer requires credentials, and this process has none", ErrCredentials)
-	case peerMode == modePlaintext:
+	case modePlaintext:
 		return fmt.Errorf("%w: this process has credentials, and the peer has none", ErrCredentials)
 	default:
 		return fmt.Errorf("%w: unknown preamble mode %d", ErrIncompatible, peerMode)

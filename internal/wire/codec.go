@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the wire format.
-	FormatVersion = 1
+	// FormatVersion is the newest version of the wire format that this build speaks.
+	FormatVersion = 2
+	// MinFormatVersion is the oldest. A connection uses the newest that both ends speak.
+	MinFormatVersion = 2
 	// MaxMessageBytes is the limit on one encoded message.
 	MaxMessageBytes = 16 << 20
 	// MaxListLength is the limit on the elements of one list in a message.

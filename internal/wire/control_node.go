@@ -203,10 +203,10 @@ func (m *ForwardedReply) Transcode(c *Codec) { c.JSON(m) }
 
 // WriteStamp says how many Raft writes a controller replica has made durable.
 type WriteStamp struct {
-	ReplicaID uint64
+	ReplicaID uint64 `json:"ReplicaID"`
 	// ProcessID is random for each start of the replica.
-	ProcessID  uint64
-	WriteCount uint64
+	ProcessID  uint64 `json:"ProcessID"`
+	WriteCount uint64 `json:"WriteCount"`
 }
 
 // RaftEnvelope goes from one controller replica to another.

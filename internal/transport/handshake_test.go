@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPeersAgreeOnTheirHighestCommonVersion(t *testing.T) {
+	for _, testCase := range []struct {
+		first, second versionRange
+		expected      uint8
+	}{
+		{versionRange{2, 2}, versionRange{2, 2}, 2},
+		{versionRange{2, 2}, versionRange{2, 3}, 2},
+		{versionRange{2, 4}, versionRange{3, 6}, 4},
+		{versionRange{2, 2}, versionRange{3, 4}, 0},
+		{versionRange{2, 2}, versionRange{1, 1}, 0},
+	} {
+		for _, pair := range [][2]versionRange{{testCase.first, testCase.second}, {testCase.second, testCase.first}} {
+			version, err := pair[0].negotiateVersion(pair[1])
+			require.Equal(t, testCase.expected, version, "%v", pair)
+			require.Equal(t, testCase.expected == 0, err != nil, "%v", pair)
+		}
+	}
+}
+
+func TestPreambleOfAnotherRelease(t *testing.T) {
+	loop := NewLoop()
+	defer loop.Close()
+	client := newRecordingHandler()
+	dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte("ringkv\x01\x00")), client)
+	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2; upgrade the peer")
+
+	// A later release that still speaks version 2.
+	network := NewNetwork(loop, Config{})
+	connection := dialAndSend(network, startRawServer(t, []byte("ringkv\x04\x20")), newRecordingHandler())
+	require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)
+	loop.Call(func() { require.EqualValues(t, 2, connection.(*Connection).GetFormatVersion()) })
+}
