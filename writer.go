@@ -39,6 +39,9 @@ func Force() AcquireOption {
 // Name returns the name that the writer was opened with.
 func (w *Writer) Name() string { return w.core.GetIdentity().Name }
 
+// Epoch returns the number of this opening of the name. A later opening has a higher one.
+func (w *Writer) Epoch() uint64 { return w.core.GetIdentity().Epoch }
+
 // Acquire takes ownership of key and returns its newest value, which reflects every
 // write that a previous owner is ever told is saved. The key may be absent, released
 // or owned by this name; otherwise Acquire fails with ErrNotOwner, unless given [Force].

@@ -36,6 +36,16 @@ func WithMaxCachedKeys(keyCount int) WriterOption {
 	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
 }
 
+// IfEpoch makes OpenWriter fail with ErrFenced, and fence nobody, if the name has been
+// opened since the Writer whose [Writer.Epoch] was epoch. Of several calls with one epoch,
+// at most one succeeds. After ErrUnavailable, repeat the call on the same Client.
+//
+// The controller remembers at least the 6,000 names that were opened last. Any other
+// name is at epoch zero.
+func IfEpoch(epoch uint64) WriterOption {
+	return func(options *writerOptions) { options.IsConditional, options.ExpectedEpoch = true, epoch }
+}
+
 // OpenWriter opens name, and fences any earlier Writer of that name in any process.
 // It needs a majority of the controller replicas.
 func (c *Client) OpenWriter(ctx context.Context, name string, options ...WriterOption) (*Writer, error) {

@@ -44,6 +44,7 @@ func TestWriter(t *testing.T) {
 		"limits":                   testWriteLimits,
 		"release and acquire":      testReleaseAndAcquire,
 		"restarted owner":          testRestartedOwner,
+		"conditional open":         testConditionalOpen,
 		"asynchronous order":       testAsynchronousOrder,
 		"asynchronous errors":      testAsynchronousErrors,
 		"close":                    testCloseFlushes,
@@ -275,4 +276,32 @@ func TestConnectErrors(t *testing.T) {
 	_, err = ringkv.Connect(t.Context(), ringkv.Config{Addresses: []string{silent.Addr().String()}, Timeout: 100 * time.Millisecond})
 	require.ErrorIs(t, err, ringkv.ErrUnavailable)
 	require.ErrorContains(t, err, silent.Addr().String())
+}
+
+func testConditionalOpen(t *testing.T, config ringkv.Config) {
+	client, first := startWriter(t, config, "conditional", ringkv.IfEpoch(0))
+	var (
+		group   sync.WaitGroup
+		winners = make(chan *ringkv.Writer, 8)
+	)
+	for range cap(winners) {
+		group.Go(func() {
+			if opened, err := client.OpenWriter(t.Context(), "conditional", ringkv.IfEpoch(first.Epoch())); err == nil {
+				winners <- opened
+			} else {
+				assert.ErrorIs(t, err, ringkv.ErrFenced)
+			}
+		})
+	}
+	group.Wait()
+	require.Len(t, winners, 1)
+	winner := <-winners
+	require.Greater(t, winner.Epoch(), first.Epoch())
+	for _, staleEpoch := range []uint64{0, first.Epoch(), winner.Epoch() + 1} {
+		_, err := client.OpenWriter(t.Context(), "conditional", ringkv.IfEpoch(staleEpoch))
+		require.ErrorIs(t, err, ringkv.ErrFenced)
+	}
+	requirePut(t, winner, "conditional/key", "a refused open fences nobody")
+	_, err := first.Put(t.Context(), "conditional/key", nil)
+	require.ErrorIs(t, err, ringkv.ErrFenced)
 }

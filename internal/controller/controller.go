@@ -187,7 +187,7 @@ func (c *Controller) dispatchMessage(connection eventloop.Connection, message wi
 			connection.Send(&reply)
 		})
 	case *wire.OpenWriter:
-		c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: message.Name}, func(reply wire.CommandReply) {
+		c.runCommand(message.GetCommand(), func(reply wire.CommandReply) {
 			connection.Send(&wire.OpenWriterReply{RequestID: message.RequestID, Status: reply.Status, Epoch: reply.Epoch})
 		})
 	}

@@ -19,7 +19,9 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	}
 	switch command.Action {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
-		l.propose(entry{Writer: &writerChange{Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter}}, done)
+		l.propose(entry{Writer: &writerChange{
+			Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
+		}}, done)
 	case wire.ActionInit, wire.ActionListWriters:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {

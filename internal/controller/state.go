@@ -29,9 +29,11 @@ type state struct {
 	// Positions holds the last durable log position that each node reported.
 	Positions       map[ring.NodeID]diskPosition `json:"Positions"`
 	LastWriterEpoch uint64                       `json:"LastWriterEpoch"`
-	// Writers is for listing and retirement. Epochs do not depend on it.
+	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
 	Writers     map[string]writerEntry `json:"Writers"`
 	WriterBytes int                    `json:"WriterBytes"`
+	// RecentOpens holds the last opens that got an epoch, oldest first.
+	RecentOpens []writerOpen `json:"RecentOpens,omitempty"`
 }
 
 // placement is the ring and what the controller needs to change it. It is immutable.
@@ -101,6 +103,9 @@ type placementChange struct {
 type writerChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
+	// OpenID and ExpectedEpoch are those of wire.Command.
+	OpenID        uint64  `json:"OpenID,omitempty"`
+	ExpectedEpoch *uint64 `json:"ExpectedEpoch,omitempty"`
 }
 
 func newState(initial *placement) *state {
@@ -137,7 +142,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	if change.Writer != nil {
-		return s.applyWriterChange(change.Writer), nil
+		return s.applyWriterOpen(change.Writer), nil
 	}
 	return wire.CommandReply{IsDone: true}, nil
 }

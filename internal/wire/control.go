@@ -14,10 +14,15 @@ func init() {
 }
 
 // OpenWriter asks any node for a new epoch of a writer name. It needs no Hello.
-// A retry is harmless: an epoch fences nothing until a writer uses it.
 type OpenWriter struct {
 	RequestID uint64
 	Name      string
+	// OpenID is random, and the same in every attempt of one open. Unless it is zero,
+	// all attempts get one epoch, or StatusFenced once the name has a later one.
+	OpenID uint64
+	// If IsConditional, the name must be at ExpectedEpoch. An unknown name is at zero.
+	ExpectedEpoch uint64
+	IsConditional bool
 }
 
 // Kind implements Message.
@@ -27,15 +32,28 @@ func (*OpenWriter) Kind() Kind { return 30 }
 func (m *OpenWriter) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	c.String(&m.Name)
+	Integer(c, &m.OpenID)
+	Integer(c, &m.ExpectedEpoch)
+	c.Flags(&m.IsConditional)
+}
+
+// GetCommand returns the equivalent Command.
+func (m *OpenWriter) GetCommand() Command {
+	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID}
+	if m.IsConditional {
+		command.ExpectedEpoch = &m.ExpectedEpoch
+	}
+	return command
 }
 
 // OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
-// for a retry, StatusFenced means that the name is retired, and StatusInvalid
-// that it is empty, too long or not UTF-8.
+// for a retry, StatusFenced means that the name is retired or at another epoch, and
+// StatusInvalid that it is empty, too long or not UTF-8.
 type OpenWriterReply struct {
 	RequestID uint64
 	Status    Status
-	// Epoch is higher than every epoch issued before the request, for any name.
+	// Epoch is higher than every epoch issued before the open's first attempt, for any
+	// name. With StatusFenced it is the name's epoch, if that is the cause.
 	Epoch uint64
 }
 
@@ -91,6 +109,9 @@ type Command struct {
 	ClusterID uint64 `json:",omitempty"`
 	// Name is the writer name to act on.
 	Name string `json:",omitempty"`
+	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
+	OpenID        uint64  `json:",omitempty"`
+	ExpectedEpoch *uint64 `json:",omitempty"`
 	// IsDryRun makes ActionRecover list the ranges and change nothing.
 	IsDryRun bool `json:",omitempty"`
 	// Token repeats the last CommandReply.Token that was not zero.

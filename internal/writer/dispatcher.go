@@ -79,6 +79,8 @@ type Dispatcher struct {
 	checkTimer eventloop.Timer
 	// unannouncedNodes have lost the connection that told them of the open writers.
 	unannouncedNodes []ring.NodeID
+	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
+	interruptedOpens []wire.OpenWriter
 	stats            Stats
 	isClosed         bool
 

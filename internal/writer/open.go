@@ -15,6 +15,8 @@ import (
 const (
 	// openHedgeDelay is the wait for an epoch before another node is asked too.
 	openHedgeDelay = 250 * time.Millisecond
+	// maxInterruptedOpens bounds Dispatcher.interruptedOpens.
+	maxInterruptedOpens = 256
 	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
 	controlRetryDelay = 50 * time.Millisecond
 )
@@ -22,8 +24,9 @@ const (
 // opening gets an epoch for a name, and then fences the lower epochs.
 type opening struct {
 	dispatcher *Dispatcher
-	name       string
-	options    Options
+	// request is sent in every attempt, under a new RequestID.
+	request wire.OpenWriter
+	options Options
 	// done is nil once it has been called.
 	done  func(*Writer, error)
 	timer eventloop.Timer
@@ -48,7 +51,7 @@ const (
 // it calls done, never before it returns. cancel fails it with cause, unless it has
 // completed. The Session must have a ring.
 func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
-	o := &opening{dispatcher: d, name: name, options: options, done: done}
+	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
 	if options.Epoch == 0 {
 		o.requestEpoch()
 	} else {
@@ -57,7 +60,22 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 	return o.cancel
 }
 
+// newOpenRequest continues an interrupted open with the same condition. That one may have
+// advanced the name to an epoch that no Writer has used, which must not fail its own retry.
+func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWriter {
+	for index, interrupted := range d.interruptedOpens {
+		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch {
+			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
+			return interrupted
+		}
+	}
+	return wire.OpenWriter{Name: name, OpenID: d.loop.Random().Uint64() | 1, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch}
+}
+
 func (o *opening) cancel(cause error) {
+	if d := o.dispatcher; o.done != nil && o.request.IsConditional {
+		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
+	}
 	if o.done != nil && o.writer != nil {
 		o.writer.Close()
 	}
@@ -82,7 +100,7 @@ func (o *opening) needsEpoch() bool {
 	return o.done != nil && o.writer == nil && !o.dispatcher.isClosed
 }
 
-// requestEpoch asks a random node. A duplicate request only wastes an epoch.
+// requestEpoch asks a random node. A duplicate request gets the same epoch.
 func (o *opening) requestEpoch() {
 	if !o.needsEpoch() {
 		return
@@ -97,7 +115,9 @@ func (o *opening) requestEpoch() {
 	}
 	id := candidates[d.loop.Random().IntN(len(candidates))].ID
 	d.sendRequest(id, func(requestID uint64) wire.Message {
-		return &wire.OpenWriter{RequestID: requestID, Name: o.name}
+		request := o.request
+		request.RequestID = requestID
+		return &request
 	}, o.handleEpoch)
 	o.setTimer(openHedgeDelay, o.requestEpoch)
 }
@@ -112,18 +132,30 @@ func (o *opening) handleEpoch(message wire.Message) {
 	}
 	switch d := o.dispatcher; reply.Status {
 	case wire.StatusOK:
-		o.writer = newWriter(d, record.Writer{Name: o.name, Epoch: reply.Epoch}, o.options)
+		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
 	case wire.StatusFenced:
-		o.finish(nil, fmt.Errorf("%w: the name is retired", ErrFenced))
+		o.finish(nil, o.newFencedError(reply.Epoch))
 	case wire.StatusDenied:
 		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
 	case wire.StatusInvalid:
-		o.finish(nil, fmt.Errorf("the controller rejected the name %q as invalid", o.name))
+		o.finish(nil, fmt.Errorf("the controller rejected the name %q as invalid", o.request.Name))
 	default:
 		o.setTimer(controlRetryDelay, o.requestEpoch)
+	}
+}
+
+// newFencedError describes the controller's refusal of a name that is at currentEpoch.
+func (o *opening) newFencedError(currentEpoch uint64) error {
+	switch {
+	case currentEpoch != 0:
+		return fmt.Errorf("%w: the name was opened again or retired, and is at epoch %d", ErrFenced, currentEpoch)
+	case o.request.ExpectedEpoch != 0:
+		return fmt.Errorf("%w: the name is retired, or the controller has no record of its epoch %d", ErrFenced, o.request.ExpectedEpoch)
+	default:
+		return fmt.Errorf("%w: the name is retired", ErrFenced)
 	}
 }
 

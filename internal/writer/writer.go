@@ -21,6 +21,9 @@ type Options struct {
 	MaxCachedKeys int
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
 	Epoch uint64
+	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
+	IsConditional bool
+	ExpectedEpoch uint64
 }
 
 // Writer writes under one name and epoch.
