@@ -95,16 +95,15 @@ func (v *View) UnwatchPrefix(prefix string) {
 }
 
 // Get returns the state of key from memory. ok is false if key is not watched, or
-// not yet loaded. For a watched key that is absent or deleted, ok is true and Found
-// is false. Get takes no lock and allocates nothing. The value is read-only, and
-// stays valid after the key changes.
+// not yet loaded; Lag is then [UnwatchedLag]. For a watched key that is absent or
+// deleted, ok is true and Found is false. Get takes no lock and allocates nothing.
+// The value is read-only, and stays valid after the key changes.
 func (v *View) Get(key string) (item Item, ok bool) {
 	ok = v.core.ReadItem(key, v.client.loop.GetTimeUpperBound(), (*view.Item)(&item))
 	return item, ok
 }
 
-// UnwatchedLag, the largest duration, is the Lag that [View.AppendItems] reports
-// for a key that is not watched.
+// UnwatchedLag, the largest duration, is the Lag of a key that is not watched.
 const UnwatchedLag = view.UnwatchedLag
 
 // AppendItems appends the item of each key to items. It is faster than a Get for

@@ -29,7 +29,7 @@ Sources: `clock_gettime(2)` and the kernel's behavior as remembered, and `chrony
 | Lag counts a suspend, `SIGSTOP` or a frozen cgroup | Holds: `CLOCK_BOOTTIME`, read again after each millisecond of running time |
 | The TSC window never returns an early time | Holds. A counter that jumps either way leaves the window. A wrong hit needs a jump back into the same 20 µs |
 | A stopped clock hides only the pause itself | **Wrong.** The source goes on extrapolating the client's clock, so after a VM pause of 5 s the view held a watermark 5 s ahead, and reported no lag 3 s into a partition. Fixed: a watermark is capped at its arrival. `view.TestLagGrowsAgainAfterClientClockWasStopped` |
-| Clock rates differ by under 0.1% | **Wrong while chrony corrects an offset**: its default `maxslewrate` is 8.3%, and slews both kernel clocks. Not fixed |
+| Clock rates differ by under 0.1% | **Wrong while chrony corrects an offset**: its default `maxslewrate` is 8.3%, and slews both kernel clocks. Fixed later: [clock.md](clock.md) |
 
 A slew can understate lag by the corrected offset, and by at most about 80 ms in each second, which is how long a source uses one reading of the client's clock.
 Two fixes were rejected by reasoning. An allowance of 10% would add up to 100 ms to every healthy lag, and to the failover delay derived from it.

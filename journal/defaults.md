@@ -46,7 +46,7 @@ no rule can serve one and refuse the other. Tolerating a rollback and a crash at
 
 | caveat | verdict |
 |---|---|
-| Lag can be too low while chrony slews faster than 0.1%, or after a hypervisor stops the clock | A wrong figure under another program's defaults. The manual gives the setting; see [assumptions.md](assumptions.md) |
+| Lag can be too low while chrony slews faster than 0.1% (since fixed: [clock.md](clock.md)), or after a hypervisor stops the clock | A wrong figure under another program's defaults. The manual gives the setting; see [assumptions.md](assumptions.md) |
 | A writer that is cut off from every node is not seen as live | It cannot be told from a dead one, and fencing it loses no saved write |
 
 ## Not bugs

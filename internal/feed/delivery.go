@@ -235,7 +235,7 @@ func (f *Feed) sendBatch(c *client) {
 		return
 	}
 	now := f.loop.Now()
-	f.batch.SentBytes, f.batch.NextBatchDelay = c.sentBytes, c.heartbeatInterval
+	f.batch.SentBytes, f.batch.NextBatchDelay, f.batch.SentTime = c.sentBytes, c.heartbeatInterval, c.convertTime(now)
 	f.batch.NeedsPull = c.sentBytes-c.requestedBytes > uint64(f.config.CreditBytes/8) ||
 		now-max(c.pullTime, c.pullRequestTime) > pullInterval
 	if f.batch.NeedsPull {

@@ -3,6 +3,7 @@ package feed
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -84,10 +85,9 @@ func (c *client) getCredit(limit int) int {
 }
 
 // convertTime returns a time on the client's clock that is no later than loopTime.
-// It allows for clock rates that differ by 0.1%.
 func (c *client) convertTime(loopTime time.Duration) time.Duration {
 	offset := loopTime - c.pullTime
-	return c.clientTime + offset - offset.Abs()/1000
+	return c.clientTime + offset - clock.GetDurationError(offset)
 }
 
 // getWatermark returns the start of the last barrier whose changes have all been sent.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -117,7 +118,7 @@ func (c *cluster) sampleReplicas(key string) {
 			state, _ := m.node.GetStore().Get(key)
 			c.history.Reads = append(c.history.Reads, history.Read{
 				Observer: m.address, Key: key, Content: c.getContent(state.Saved), Version: state.Saved.Version,
-				Start: c.Now(), End: c.Now(), Lag: m.process.Now() - start, IsHealthy: c.isFaultFree,
+				Start: c.Now(), End: c.Now(), Lag: clock.ComputeAge(start, m.process.Now()), IsHealthy: c.isFaultFree,
 			})
 		}
 	}

@@ -69,6 +69,7 @@ func drawSettings(seed uint64) settings {
 			BatchDelay:        simnet.Delay{Maximum: pickElement(random, 5*microsecond, 300*microsecond)},
 			DeadPeerTimeout:   pickElement(random, 150*millisecond, time.Second),
 			SocketBufferBytes: pickElement(random, 64, 1<<16),
+			HasClockDrift:     seed/10%2 == 1,
 		},
 		rackCount:         pickElement(random, 0, 0, 0, 3),
 		clientCount:       pickElement(random, 2, 2, 3),

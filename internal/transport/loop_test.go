@@ -149,22 +149,6 @@ func TestCloseRunsPostedCallbacksAndWaitsForWork(t *testing.T) {
 	})
 }
 
-func TestClockCountsSuspend(t *testing.T) {
-	var sleptTime, lastReading time.Duration
-	var testClock clock
-	testClock.start(func() time.Duration { return time.Since(testClock.origin) + time.Hour + sleptTime })
-	for start := time.Now(); time.Since(start) < 5*suspendCheckInterval; {
-		reading := testClock.read()
-		require.Positive(t, reading)
-		require.GreaterOrEqual(t, reading, lastReading)
-		lastReading = reading
-	}
-	require.LessOrEqual(t, testClock.read(), time.Since(testClock.origin))
-	sleptTime = 24 * time.Hour
-	time.Sleep(suspendCheckInterval)
-	require.InDelta(t, sleptTime, testClock.read()-lastReading, float64(testTimeout))
-}
-
 func TestTimeUpperBoundIsNeverEarly(t *testing.T) {
 	loop := NewLoop()
 	defer loop.Close()

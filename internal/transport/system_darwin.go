@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// readUnslewedClock returns Go's monotonic time, which macOS does not slew.
+func readUnslewedClock() time.Duration { return readMonotonicClock() }
+
 func readSuspendClock() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now) // fails only for an invalid clock

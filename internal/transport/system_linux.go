@@ -7,9 +7,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readSuspendClock() time.Duration {
+func readUnslewedClock() time.Duration { return readSystemClock(unix.CLOCK_MONOTONIC_RAW) }
+
+func readSuspendClock() time.Duration { return readSystemClock(unix.CLOCK_BOOTTIME) }
+
+func readSystemClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // fails only for an invalid clock
+	_ = unix.ClockGettime(clockID, &now) // fails only for an invalid clock
 	return time.Duration(now.Nano())
 }
 

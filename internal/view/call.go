@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -177,7 +178,7 @@ func (r *Reader) handleReadReply(id ring.NodeID, reply *wire.ReadReply) {
 		// Without a stream there are no heartbeats, so this is the only sign of silence.
 		r.session.Probe(overtaken)
 	}
-	c.onReply(reply, answered.sentTime-reply.Lag-reply.Lag/1000)
+	c.onReply(reply, answered.sentTime-reply.Lag-clock.GetDurationError(reply.Lag))
 }
 
 func (c *call) checkReply(id ring.NodeID, reply *wire.ReadReply) error {

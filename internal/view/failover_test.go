@@ -130,6 +130,26 @@ func TestLagGrowsAgainAfterClientClockWasStopped(t *testing.T) {
 	require.GreaterOrEqual(t, v.GetLag(), 2900*time.Millisecond)
 }
 
+func TestLagHoldsWithAFaultyOscillator(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView("key")
+	loop := c.reader.loop.(*advancingLoop)
+	for range 2000 {
+		c.World.RunFor(time.Millisecond)
+		loop.lostTime += 80 * time.Microsecond
+		source := c.findSourceNode("key")
+		barrierStart, _ := source.GetBarrierStart(ring.HashKey("key"))
+		trueLag := source.Process.Now() - barrierStart
+		require.GreaterOrEqual(t, v.GetLag(), trueLag*91/100-time.Millisecond)
+	}
+}
+
+func TestUnwatchedKeyHasTheLargestLag(t *testing.T) {
+	item, ok := startDefaultClient(t, feed.Config{}).startView("watched").Get("other")
+	require.False(t, ok)
+	require.Equal(t, Item{Key: "other", Lag: UnwatchedLag}, item)
+}
+
 func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 	const nodeCount, clientCount = 6, 120
 	cluster := feedtest.NewCluster(1, nodeCount, feed.Config{})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -81,7 +82,7 @@ func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) 
 func (r *Reader) setLags(items []Item) {
 	now := r.loop.Now()
 	for index := range items {
-		items[index].Lag = max(now-items[index].Lag, 0)
+		items[index].Lag = clock.ComputeAge(items[index].Lag, now)
 	}
 }
 

@@ -123,10 +123,12 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		return
 	}
 	now := r.loop.Now()
+	// The source extrapolates this clock, even while a hypervisor has stopped it or
+	// either oscillator is faulty. The error is then at most the batch's transit time.
+	extrapolationError := max(batch.SentTime-now, 0)
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
-		// The source extrapolates this clock, even while a hypervisor has stopped it.
-		update.Watermark = min(update.Watermark, now)
+		update.Watermark -= extrapolationError
 		if p := r.partitionsByStream[update.StreamID]; p != nil && p.source == sender {
 			r.handleStreamUpdate(p, update)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -117,13 +118,13 @@ func (v *View) ReadItem(key string, now time.Duration, item *Item) bool {
 	found, _, watermark := v.table.Load().find(key)
 	if !found.isVisible() || watermark == noWatermark {
 		if found, watermark = v.findUnderPrefix(key); watermark == noWatermark {
-			*item = Item{Key: key}
+			*item = Item{Key: key, Lag: UnwatchedLag}
 			return false
 		}
 	}
 	item.Key, item.Value, item.Found = key, found.getValue(), found.isFound()
 	item.Version, item.Owner = found.version, found.getOwner()
-	item.Lag = max(now-time.Duration(watermark), 0)
+	item.Lag = clock.ComputeAge(time.Duration(watermark), now)
 	return true
 }
 
@@ -136,9 +137,7 @@ func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index in
 		if index%prefetchCount == 0 {
 			v.table.Load().prefetch(keys[index:min(index+prefetchCount, len(keys))])
 		}
-		if item := getItem(index); !v.ReadItem(key, now, item) {
-			item.Lag = UnwatchedLag
-		}
+		v.ReadItem(key, now, getItem(index))
 	}
 }
 
@@ -200,7 +199,10 @@ func (v *View) GetLag() time.Duration {
 	for index := range watermarks {
 		oldest = min(oldest, watermarks[index].Load())
 	}
-	return max(now-time.Duration(oldest), 0)
+	if oldest == noWatermark {
+		return 0
+	}
+	return clock.ComputeAge(time.Duration(oldest), now)
 }
 
 // GetBytes returns the memory that counts against Options.MaxBytes.

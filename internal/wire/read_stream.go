@@ -154,6 +154,8 @@ type FeedBatch struct {
 	NeedsPull bool
 	// NextBatchDelay is the longest time until the node sends another FeedBatch.
 	NextBatchDelay time.Duration
+	// SentTime is the node's lower bound on the client's clock, by which it computed the watermarks.
+	SentTime time.Duration
 }
 
 // Kind implements Message.
@@ -173,4 +175,5 @@ func (m *FeedBatch) Transcode(c *Codec) {
 	Integer(c, &m.SentBytes)
 	c.Flags(&m.NeedsPull)
 	Integer(c, &m.NextBatchDelay)
+	Integer(c, &m.SentTime)
 }

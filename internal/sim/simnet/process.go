@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 )
 
@@ -19,10 +20,12 @@ type Process struct {
 	address     string
 	random      *rand.Rand
 	clockOffset time.Duration
-	listener    eventloop.Handler
-	endpoints   []*endpoint
-	deferred    []func()
-	batchEnd    event
+	// driftingClock is nil unless Config.HasClockDrift.
+	driftingClock *clock.Clock
+	listener      eventloop.Handler
+	endpoints     []*endpoint
+	deferred      []func()
+	batchEnd      event
 	// backlog holds the events that fell due while the process was paused.
 	backlog             []*event
 	isPaused, isCrashed bool
@@ -39,6 +42,9 @@ func (w *World) StartProcess(address string) *Process {
 		random:      rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64())),
 		clockOffset: 1 + time.Duration(w.random.Int64N(1<<(20+w.random.IntN(28)))) - w.now,
 	}
+	if w.Config.HasClockDrift {
+		process.driftingClock = newDriftingClock(w, process.clockOffset)
+	}
 	process.batchEnd = event{process: process, callback: process.runDeferred}
 	w.processes[address] = process
 	w.retryStalled()
@@ -54,7 +60,12 @@ func (p *Process) GetAddress() string { return p.address }
 func (p *Process) Listen(handler eventloop.Handler) { p.listener = handler }
 
 // Now implements eventloop.Loop. Each process has its own random origin.
-func (p *Process) Now() time.Duration { return p.world.now + p.clockOffset }
+func (p *Process) Now() time.Duration {
+	if p.driftingClock != nil {
+		return p.driftingClock.Read()
+	}
+	return p.world.now + p.clockOffset
+}
 
 // Random implements eventloop.Loop.
 func (p *Process) Random() *rand.Rand { return p.random }
@@ -62,6 +73,9 @@ func (p *Process) Random() *rand.Rand { return p.random }
 // After implements eventloop.Loop.
 func (p *Process) After(delay time.Duration, callback func()) eventloop.Timer {
 	timer := &event{process: p, callback: callback}
+	if p.driftingClock != nil {
+		p.delayUntilClockDeadline(delay, timer)
+	}
 	p.world.schedule(delay, timer)
 	return timer
 }

@@ -58,6 +58,8 @@ type Config struct {
 	SocketBufferBytes int
 	// MaxQueuedBytes is the send queue limit of a connection. Default: 64 MiB.
 	MaxQueuedBytes int
+	// HasClockDrift gives each process an oscillator of its own rate, and an NTP daemon that slews its clock.
+	HasClockDrift bool
 }
 
 // World owns the virtual clock, the processes and the network between them.

@@ -70,5 +70,6 @@ var mutations = []mutation{
 	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),
 	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
 	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
+	newMutation("clock-follows-slew", "clock/clock.go", "c.slew + c.suspend - c.initialDifference", "c.suspend - c.suspend"),
 	skipStatement("view-keeps-purged-key", "view/partition.go", "p.removeUnlisted(completed)"),
 }
