@@ -8,10 +8,11 @@ import (
 // A failed write matches, under [errors.Is], exactly one of these errors. All but
 // ErrOutcomeUnknown mean that the write was not applied and never will be.
 var (
-	// ErrUnavailable means that too few nodes could be reached.
+	// ErrUnavailable means that too few nodes could be reached, or that the
+	// context ended before any had taken the write. A retry may succeed.
 	ErrUnavailable = session.ErrUnavailable
 	// ErrNotOwner means that the key belongs to another writer name, or that it was
-	// released or lost and has not been acquired again.
+	// released or lost and has not been acquired again. See [NotOwnerError].
 	ErrNotOwner = writer.ErrNotOwner
 	// ErrFenced means that a later process opened the writer's name, or that the name
 	// is retired. Every later call on the writer fails too.
@@ -20,15 +21,30 @@ var (
 	ErrOverloaded = session.ErrOverloaded
 	// ErrTooLarge means that a key, value or name exceeds its limit.
 	ErrTooLarge = session.ErrTooLarge
+	// ErrClosed means that the client, writer or view was closed.
+	ErrClosed = session.ErrClosed
 	// ErrOutcomeUnknown means that the write may have been applied, or may still be.
 	// A later successful write or Acquire of the key settles it.
 	ErrOutcomeUnknown = writer.ErrOutcomeUnknown
 )
 
-// These errors give a cause. A failed write also matches one of the errors above.
-var (
-	// ErrClosed means that the client, writer or view was closed.
-	ErrClosed = session.ErrClosed
-	// ErrDenied means that the client's credential does not allow the call.
-	ErrDenied = session.ErrDenied
-)
+// ErrDenied means that the client's credential does not allow the call. A write that
+// fails with it also matches ErrNotOwner.
+var ErrDenied = session.ErrDenied
+
+// NotOwnerError is the ErrNotOwner of a key that is not the writer's. Get it with [errors.As].
+type NotOwnerError struct {
+	Key string
+	// Owner is the name that owned the key when the call was refused. It is empty for a
+	// released or deleted key, which Acquire can take.
+	Owner string
+	// Found reports whether the key had a value.
+	Found bool
+}
+
+func (e *NotOwnerError) Error() string {
+	return (&writer.NotOwnerError{Owner: e.Owner, IsLive: e.Found}).Error()
+}
+
+// Unwrap returns ErrNotOwner.
+func (*NotOwnerError) Unwrap() error { return ErrNotOwner }

@@ -2,6 +2,7 @@ package ringkv
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -62,6 +63,16 @@ func (f *Future) Wait(ctx context.Context) (Version, error) {
 	return f.result.Version, f.result.Err
 }
 
+// WaitItem is Wait for a future of [Writer.AcquireAsync], and returns the acquired item.
+// For any other write the item has only its Key and Version.
+func (f *Future) WaitItem(ctx context.Context) (Item, error) {
+	version, err := f.Wait(ctx)
+	if err != nil || f.result.Acquired == nil {
+		return Item{Key: f.operation.Key, Version: version}, err
+	}
+	return newAcquiredItem(f.result)
+}
+
 // OnDone has callback called once with the outcome, at once if the write is complete.
 // It replaces any earlier callback. It may run on the client's event loop, so it must
 // return quickly and call nothing of the client that blocks.
@@ -98,7 +109,7 @@ func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
 		case <-done:
 			return f.result
 		case <-ctx.Done():
-			f.cancel(newContextError(ctx))
+			f.cancel(writer.InterruptedError{Cause: ctx.Err()})
 			<-done
 			return f.result
 		case <-timer.C:
@@ -122,6 +133,9 @@ func (f *Future) describeError(cause error) error {
 
 func (f *Future) complete(result writer.Result) {
 	if result.Err != nil {
+		if cause, isNotOwner := errors.AsType[*writer.NotOwnerError](result.Err); isNotOwner {
+			result.Err = &NotOwnerError{Key: f.operation.Key, Owner: cause.Owner, Found: cause.IsLive}
+		}
 		result.Err = f.describeError(result.Err)
 	}
 	f.result = result

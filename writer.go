@@ -11,7 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-var errWriterClosed = fmt.Errorf("%w: the writer is %w", ErrUnavailable, ErrClosed)
+var errWriterClosed = fmt.Errorf("the writer is %w", ErrClosed)
 
 // Writer writes the keys that its name owns. Writes to one key apply in call order.
 type Writer struct {
@@ -46,11 +46,22 @@ func (w *Writer) Epoch() uint64 { return w.core.GetIdentity().Epoch }
 // write that a previous owner is ever told is saved. The key may be absent, released
 // or owned by this name; otherwise Acquire fails with ErrNotOwner, unless given [Force].
 func (w *Writer) Acquire(ctx context.Context, key string, options ...AcquireOption) (Item, error) {
+	return newAcquiredItem(w.write(ctx, newAcquisition(key, options)))
+}
+
+// AcquireAsync starts an Acquire and never blocks. [Future.WaitItem] returns the item.
+func (w *Writer) AcquireAsync(key string, options ...AcquireOption) *Future {
+	operation := newAcquisition(key, options)
+	operation.IsAsync = true
+	return w.submit(operation)
+}
+
+func newAcquisition(key string, options []AcquireOption) writer.Operation {
 	mode := record.AcquireExplicit
 	for _, option := range options {
 		option(&mode)
 	}
-	return newAcquiredItem(w.write(ctx, writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: mode}))
+	return writer.Operation{Kind: writer.KindAcquire, Key: key, Mode: mode}
 }
 
 // Put writes value and returns once it is saved. It acquires a key that this name owns
@@ -68,8 +79,13 @@ func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
 }
 
 // Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
+// A nil finalValue keeps the key's value, or its absence. An empty one that is not nil is written.
 func (w *Writer) Release(ctx context.Context, key string, finalValue []byte) (Version, error) {
-	result := w.write(ctx, writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue})
+	kind := writer.KindRelease
+	if finalValue == nil {
+		kind = writer.KindDisown
+	}
+	result := w.write(ctx, writer.Operation{Kind: kind, Key: key, Value: finalValue})
 	return result.Version, result.Err
 }
 
@@ -143,7 +159,7 @@ func (w *Writer) Close() error {
 // write runs operation as a blocking call.
 func (w *Writer) write(ctx context.Context, operation writer.Operation) writer.Result {
 	if ctx.Err() != nil {
-		return writer.Result{Err: fmt.Errorf("%v %.64q: %w", operation.Kind, operation.Key, newContextError(ctx))}
+		return writer.Result{Err: fmt.Errorf("%v %.64q: %w", operation.Kind, operation.Key, writer.InterruptedError{Cause: ctx.Err()})}
 	}
 	return w.submit(operation).waitOrCancel(ctx)
 }

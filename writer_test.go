@@ -44,6 +44,7 @@ func TestWriter(t *testing.T) {
 		"limits":                   testWriteLimits,
 		"release and acquire":      testReleaseAndAcquire,
 		"restarted owner":          testRestartedOwner,
+		"release without a value":  testReleaseWithoutValue,
 		"conditional open":         testConditionalOpen,
 		"asynchronous order":       testAsynchronousOrder,
 		"asynchronous errors":      testAsynchronousErrors,
@@ -187,6 +188,7 @@ func testCloseFlushes(t *testing.T, config ringkv.Config) {
 	require.NoError(t, err)
 	_, err = writer.Put(t.Context(), "closing", nil)
 	require.ErrorIs(t, err, ringkv.ErrClosed)
+	require.NotErrorIs(t, err, ringkv.ErrUnavailable)
 	_, err = client.OpenWriter(t.Context(), "closing")
 	require.ErrorIs(t, err, ringkv.ErrClosed)
 	require.NoError(t, writer.Flush(t.Context()))
@@ -229,7 +231,8 @@ func testExpiredContext(t *testing.T, config ringkv.Config) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := writer.Put(ctx, "expired", nil)
-	require.ErrorIs(t, err, ringkv.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, ringkv.ErrUnavailable)
+	require.NotErrorIs(t, err, ringkv.ErrOutcomeUnknown)
 	require.ErrorIs(t, err, context.Canceled)
 	item, err := writer.Acquire(t.Context(), "expired")
 	require.NoError(t, err)
@@ -246,6 +249,11 @@ func TestWritesWithoutAQuorum(t *testing.T) {
 
 	_, err := writer.Put(t.Context(), "refused", nil)
 	require.ErrorIs(t, err, ringkv.ErrUnavailable)
+	shortContext, cancelShort := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancelShort()
+	_, err = writer.Put(shortContext, "refused", nil)
+	require.ErrorIs(t, err, ringkv.ErrUnavailable)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
 	retried := writer.PutAsync("retried", []byte(strings.Repeat("v", 200)))
 	writer.PutAsync("retried too", nil)
 	_, err = writer.PutAsync("overloaded", []byte(strings.Repeat("v", 200))).Wait(t.Context())
@@ -304,4 +312,35 @@ func testConditionalOpen(t *testing.T, config ringkv.Config) {
 	requirePut(t, winner, "conditional/key", "a refused open fences nobody")
 	_, err := first.Put(t.Context(), "conditional/key", nil)
 	require.ErrorIs(t, err, ringkv.ErrFenced)
+}
+
+func testReleaseWithoutValue(t *testing.T, config ringkv.Config) {
+	_, first := startWriter(t, config, "first holder")
+	_, second := startWriter(t, config, "second holder")
+	inventory := strings.Repeat("sword,", 500)
+	first.PutAsync("inventory", []byte(inventory))
+	require.NoError(t, first.Flush(t.Context()))
+	_, err := second.Release(t.Context(), "inventory", nil)
+	notOwner, isNotOwner := errors.AsType[*ringkv.NotOwnerError](err)
+	require.True(t, isNotOwner, "error is %v", err)
+	require.Equal(t, ringkv.NotOwnerError{Key: "inventory", Owner: "first holder", Found: true}, *notOwner)
+
+	_, err = first.Release(t.Context(), "inventory", nil)
+	require.NoError(t, err)
+	item, err := second.AcquireAsync("inventory").WaitItem(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, inventory, string(item.Value))
+
+	_, err = second.Release(t.Context(), "inventory", []byte{})
+	require.NoError(t, err)
+	item, err = first.Acquire(t.Context(), "inventory")
+	require.NoError(t, err)
+	require.True(t, item.Found)
+	require.Empty(t, item.Value)
+
+	_, err = first.Release(t.Context(), "never written", nil)
+	require.NoError(t, err)
+	item, err = second.Acquire(t.Context(), "never written")
+	require.NoError(t, err)
+	require.False(t, item.Found)
 }

@@ -42,3 +42,29 @@ A randomized model (one key, 4 nodes, 2 writers) and review broke the first draf
   would get a promise above its source's, the digests would never match, and after promotion every owner would be preempted. A saved
   record proves its own generation legitimate, so only promises and pending records inherit.
 - **Writer epochs are one table for each node,** sent at the start of each connection, instead of state for each range.
+
+## A sole owner lost its own key
+
+With 150 ms commits and a flapping link, one writer that deleted and created 2,000 keys got `ErrNotOwner` for up to 152 of them. Its create
+had an unknown outcome, and the next phase 1 found a tombstone with a higher version. That was a recovery's copy of the writer's own
+earlier delete. It looked the same as "the create was saved, and another owner took and deleted the key", where a retry revives the key.
+
+| option | why not, or why |
+|---|---|
+| Retry anyway | Revives a key. This is the planted bug `retry-creates-absent-key`. |
+| Fail as unknown, but do not mark the key as lost | An asynchronous write of the only writer still fails, and a key that was really lost is created again. |
+| Name the deleter in the tombstone | Changes the stored header, and one deleter can delete a key twice. |
+| The copy's counter holds the original generation | Chosen. A recovery may use any counter, so nothing stored changes. |
+
+A copy of a tombstone from before the create proves that the create was not saved, since the recovery's phase 1 would have found it. The cost
+is a long counter, 10^18 plus the generation, in the version of a recovered tombstone.
+
+One case stays unknown: the create's only copy is lost, and a purge raises its slot's floor meanwhile. The key stays writable then.
+The age of the write would decide it, because a purge takes 10 s, but that would make safety depend on a clock.
+
+## A conditional open under retries
+
+`IfEpoch` is a compare-and-set on the name's epoch in the controller. The client hedges an open, and a node repeats it to each new leader.
+A duplicate used to waste an epoch harmlessly. With a condition it would refuse its own caller, and a duplicate of an earlier plain open would
+move the name past its live writer. Each open therefore has a random ID, and the controller keeps the epochs of the last 4,096 IDs. One ID
+for each name was not enough: a late duplicate of the predecessor's open would still have advanced the name.

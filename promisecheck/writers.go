@@ -98,7 +98,7 @@ func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	} else {
 		w.Error, w.Outcome = err.Error(), outcomeUnknown
 		matchCount := 0
-		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge} {
+		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrClosed} {
 			if errors.Is(err, refusal) {
 				matchCount++
 				w.Outcome = outcomeRefused

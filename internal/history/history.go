@@ -30,10 +30,12 @@ const (
 	Acquire Kind = "acquire"
 	Force   Kind = "force"
 	Resume  Kind = "resume"
+	// Disown is a release that keeps the value, and so reads it as an acquisition does.
+	Disown Kind = "disown"
 )
 
-func (k Kind) isAcquisition() bool { return k == Acquire || k == Force || k == Resume }
-func (k Kind) clearsOwner() bool   { return k == Delete || k == Release }
+func (k Kind) isAcquisition() bool { return k == Acquire || k == Force || k == Resume || k == Disown }
+func (k Kind) clearsOwner() bool   { return k == Delete || k == Release || k == Disown }
 
 // Outcome is what the client was told about a Write.
 type Outcome string

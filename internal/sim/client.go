@@ -96,7 +96,7 @@ func (cl *client) openWriter(name string, options writer.Options, onOpen func())
 
 var operationKinds = map[history.Kind]writer.Kind{
 	history.Put: writer.KindPut, history.Delete: writer.KindDelete, history.Release: writer.KindRelease,
-	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume,
+	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume, history.Disown: writer.KindDisown,
 }
 
 // recordWrite adds a write that starts now to the history, with a new value if it needs one.
@@ -153,7 +153,7 @@ func (cl *client) finishWrite(write *history.Write, result writer.Result) {
 		if acquired := result.Acquired; acquired != nil {
 			write.Content = history.Content{Found: acquired.IsLive(), Value: string(acquired.Value)}
 		}
-		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete
+		cl.ownedKeys[write.Key] = write.Kind != history.Release && write.Kind != history.Delete && write.Kind != history.Disown
 	case !errors.Is(result.Err, writer.ErrOutcomeUnknown):
 		write.Outcome = history.Refused
 		cl.ownedKeys[write.Key] = false

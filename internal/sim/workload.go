@@ -83,6 +83,7 @@ var writeActions = []weighted[clientAction]{
 	{6, newWriteAction(history.Put)},
 	{4, newWriteAction(history.Delete)},
 	{2, newWriteAction(history.Release)},
+	{1, newWriteAction(history.Disown)},
 	{2, newWriteAction(history.Acquire)},
 	{1, newWriteAction(history.Force)},
 	{1, scanOwnedKeys},

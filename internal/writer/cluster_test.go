@@ -120,6 +120,13 @@ func (c *scriptedCluster) overwrite(key, value string, owner record.Writer) {
 	}}
 }
 
+// recoverRecord rewrites the newest record of key under a new generation.
+func (c *scriptedCluster) recoverRecord(key string) {
+	state := c.getRegister(key)
+	state.promise++
+	state.newest.Version = state.newest.GetRecoveredVersion(state.promise)
+}
+
 // deleteAndPurge has another writer delete key, and the nodes purge its tombstone.
 func (c *scriptedCluster) deleteAndPurge(key string) {
 	c.overwrite(key, "", record.Writer{})
@@ -243,7 +250,7 @@ type call struct {
 
 // submit starts an asynchronous operation, written as "kind key [value]".
 func (c *scriptedCluster) submit(target *writer.Writer, text string) *call {
-	kinds := map[string]writer.Kind{"put": writer.KindPut, "delete": writer.KindDelete, "release": writer.KindRelease, "acquire": writer.KindAcquire, "resume": writer.KindResume}
+	kinds := map[string]writer.Kind{"put": writer.KindPut, "delete": writer.KindDelete, "release": writer.KindRelease, "acquire": writer.KindAcquire, "resume": writer.KindResume, "disown": writer.KindDisown}
 	words, startTime := strings.Fields(text), c.world.Now()
 	started := &call{operation: writer.Operation{Kind: kinds[words[0]], Key: words[1], IsAsync: true}}
 	if len(words) > 2 {

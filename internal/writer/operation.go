@@ -1,17 +1,9 @@
 package writer
 
 import (
-	"errors"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
-)
-
-// Errors of the write side. The root package documents and exports them.
-var (
-	ErrNotOwner       = errors.New("writer does not own the key")
-	ErrFenced         = errors.New("writer is fenced")
-	ErrOutcomeUnknown = errors.New("write outcome unknown")
 )
 
 // Kind selects what an Operation does.
@@ -28,16 +20,18 @@ const (
 	KindAcquire
 	// KindResume is KindAcquire for a key that the writer's name owns already.
 	KindResume
+	// KindDisown is KindRelease with the newest record's value.
+	KindDisown
 )
 
 // String returns the name of the operation in error messages.
 func (k Kind) String() string {
-	return [...]string{"put", "delete", "release", "acquire", "resume"}[k]
+	return [...]string{"put", "delete", "release", "acquire", "resume", "release"}[k]
 }
 
-func (k Kind) isCoalescible() bool { return k == KindPut || k == KindDelete }
-func (k Kind) isAcquisition() bool { return k == KindAcquire || k == KindResume }
-func (k Kind) clearsOwner() bool   { return k == KindDelete || k == KindRelease }
+func (k Kind) isCoalescible() bool  { return k == KindPut || k == KindDelete }
+func (k Kind) rewritesNewest() bool { return k == KindAcquire || k == KindResume || k == KindDisown }
+func (k Kind) clearsOwner() bool    { return k == KindDelete || k == KindRelease || k == KindDisown }
 
 // Result is the outcome of an Operation.
 type Result struct {
@@ -47,7 +41,7 @@ type Result struct {
 	Version record.Version
 	// WasLive reports whether the key had a value before the operation.
 	WasLive bool
-	// Acquired is the record that an acquisition saved.
+	// Acquired is the record that an acquisition or KindDisown saved.
 	Acquired *record.Record
 }
 

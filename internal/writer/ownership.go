@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -21,9 +20,9 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		Key:         q.key.name,
 		Writer:      q.writer.identity,
 		Mode:        q.head.getMode(),
-		NeedsValue:  q.head.Kind.isAcquisition(),
+		NeedsValue:  q.head.Kind.rewritesNewest(),
 	}
-	if q.head.Kind == KindRelease && q.uncertainCount > 0 {
+	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
 		prepare.Mode, prepare.NeedsValue = record.AcquireExplicit, true
 	}
@@ -47,14 +46,14 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		}
 		// An uncertain write may have made the writer an owner that has now lost the key.
 		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
-		q.failBatch(newNotOwnerError(newest))
+		q.failBatch(&NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive()})
 		return false
 	}
 	if q.uncertainCount == 0 {
 		q.key.isLive = newest.IsLive()
 	}
 	q.key.version = record.Version{Generation: reply.Generation}
-	if q.head.Kind.isAcquisition() {
+	if q.head.Kind.rewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
 			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
 			return false
@@ -78,7 +77,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 func (q *keyQueue) isCopyOfRecord(newest record.Header) bool {
 	if sent := q.record.Version; q.record.Deleted {
 		// A tombstone names no writer. A later one may be that of an owner that acquired the preceding value.
-		return !newest.IsLive() && (newest.Version == sent || newest.Version == record.Version{Generation: sent.Generation + 1, Counter: 1})
+		return !newest.IsLive() && (newest.Version == sent || newest.Version == q.record.GetRecoveredVersion(newest.Version.Generation))
 	}
 	return newest.IsLive() && newest.ValueLength == q.record.ValueLength && newest.Checksum == q.record.Checksum
 }
@@ -105,7 +104,9 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.
 func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 	if !reply.Newest.Version.IsZero() {
-		return reply.Newest.Version.Compare(q.firstVersion) < 0
+		// A recovery copies the newest record of a quorum. It would not have copied an
+		// earlier tombstone if the batch had been saved.
+		return reply.Newest.Version.Compare(q.firstVersion) < 0 || reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation
 	}
 	// An absent key may have been written, deleted and purged. That takes a generation
 	// for the other owner, and raises the floor above it.
@@ -122,36 +123,4 @@ func (q *keyQueue) isRecordRewritten(newest record.Header, value []byte) bool {
 		return !newest.IsLive()
 	}
 	return newest.IsLive() && newest.Compressed == q.record.Compressed && bytes.Equal(value, q.record.Value)
-}
-
-func newNotOwnerError(newest record.Header) error {
-	switch {
-	case newest.Owner.Name != "":
-		return fmt.Errorf("%w: its owner is %q", ErrNotOwner, newest.Owner.Name)
-	case newest.IsLive():
-		return fmt.Errorf("%w: it was released, and must be acquired first", ErrNotOwner)
-	default:
-		return fmt.Errorf("%w: another owner may have deleted it, so it must be acquired first", ErrNotOwner)
-	}
-}
-
-// deniedError also matches ErrNotOwner, which says that the write was not applied.
-type deniedError struct{}
-
-func (deniedError) Error() string {
-	return "permission denied: the credential does not cover this writer name or key"
-}
-
-func (deniedError) Unwrap() []error { return []error{session.ErrDenied, ErrNotOwner} }
-
-// newStatusError describes a refusal by node id that no retry can fix.
-func newStatusError(id ring.NodeID, status wire.Status) error {
-	switch status {
-	case wire.StatusNotOwner:
-		return ErrNotOwner
-	case wire.StatusDenied:
-		return deniedError{}
-	default:
-		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
-	}
 }

@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -31,11 +33,7 @@ func TestOnlyTheFirstWriteRunsPhaseOne(t *testing.T) {
 
 func TestLostReplyIsResolvedByPhaseOne(t *testing.T) {
 	preempt := func(c *scriptedCluster) { c.getRegister("k").promise++ }
-	recoverRecord := func(c *scriptedCluster) {
-		newest := c.getRegister("k").newest
-		c.overwrite("k", string(newest.Value), newest.Owner)
-		c.getRegister("k").newest.Deleted = newest.Deleted
-	}
+	recoverRecord := func(c *scriptedCluster) { c.recoverRecord("k") }
 	takeOver := func(c *scriptedCluster) { c.overwrite("k", "theirs", otherWriter) }
 	takeOverAndRelease := func(c *scriptedCluster) { c.overwrite("k", "theirs", record.Writer{}) }
 	purge := func(c *scriptedCluster) { c.deleteAndPurge("k") }
@@ -56,6 +54,10 @@ func TestLostReplyIsResolvedByPhaseOne(t *testing.T) {
 		"release, acquired by a successor": {false, true, "release k final", takeOver, writer.ErrOutcomeUnknown, "theirs"},
 		"release, released again":          {false, true, "release k final", takeOverAndRelease, writer.ErrOutcomeUnknown, "theirs"},
 		"release, deleted and purged":      {false, true, "release k final", purge, writer.ErrOutcomeUnknown, ""},
+		"disown, preempted":                {false, false, "disown k", preempt, nil, "old"},
+		"disown, recovered":                {false, true, "disown k", recoverRecord, nil, "old"},
+		"disown, released again":           {false, true, "disown k", takeOverAndRelease, writer.ErrOutcomeUnknown, "theirs"},
+		"disown, deleted and purged":       {false, true, "disown k", purge, writer.ErrOutcomeUnknown, ""},
 		"delete, recovered":                {false, true, "delete k", recoverRecord, nil, ""},
 		"delete, created again":            {false, true, "delete k", takeOver, writer.ErrOutcomeUnknown, "theirs"},
 		"acquire, recovered":               {false, true, "acquire k", recoverRecord, nil, "old"},
@@ -240,4 +242,38 @@ func TestCreateWaitsForItsRecordPendingOutsideTheQuorum(t *testing.T) {
 	c.overwrite("k", "a", c.writes[0].Owner)
 	c.waitFor(put)
 	require.NoError(t, put.Err)
+}
+
+func TestCreateIsRepeatedOverARecoveredEarlierTombstoneOnly(t *testing.T) {
+	for _, isDeletedByAnother := range []bool{false, true} {
+		c, w := startWriter(t)
+		require.NoError(t, c.run(w, "delete k").Err)
+		c.loseNextReply(isDeletedByAnother, func() {
+			if isDeletedByAnother {
+				c.overwrite("k", "", record.Writer{})
+				c.getRegister("k").newest.Deleted = true
+			}
+			c.recoverRecord("k")
+			c.recoverRecord("k")
+		})
+		if err := c.run(w, "put k a").Err; isDeletedByAnother {
+			requireOnly(t, err, writer.ErrOutcomeUnknown)
+			require.Empty(t, c.getValue("k"))
+		} else {
+			require.NoError(t, err)
+			require.Equal(t, "a", c.getValue("k"))
+		}
+	}
+}
+
+func TestInterruptedWriteKeepsItsCause(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	sent, queued := c.submit(w, "put k b"), c.submit(w, "put k c")
+	for _, cancelled := range []*call{queued, sent} {
+		w.Cancel(&cancelled.operation, writer.InterruptedError{Cause: context.Canceled})
+		require.ErrorIs(t, cancelled.Err, context.Canceled)
+	}
+	requireOnly(t, queued.Err, session.ErrUnavailable)
+	requireOnly(t, sent.Err, writer.ErrOutcomeUnknown)
 }

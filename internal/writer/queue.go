@@ -103,7 +103,7 @@ func (q *keyQueue) formBatch() {
 	for operation := q.head; operation != last; operation = operation.next {
 		q.batchSize++
 	}
-	if !last.Kind.isAcquisition() {
+	if !last.Kind.rewritesNewest() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 	}
 	q.assignVersion()
@@ -133,9 +133,9 @@ func (q *keyQueue) clearBatch() {
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
-// saved write that the writer owns, and an acquisition always reads the newest record.
+// saved write that the writer owns, and a rewrite always reads the newest record.
 func (q *keyQueue) startNextBatch(keepsGeneration bool) {
-	if !keepsGeneration || q.head != nil && q.head.Kind.isAcquisition() {
+	if !keepsGeneration || q.head != nil && q.head.Kind.rewritesNewest() {
 		q.key.version = record.Version{}
 	}
 	q.clearBatch()
@@ -150,7 +150,7 @@ func (q *keyQueue) completeBatch() {
 	saved.writer, saved.result = q.writer, Result{Version: q.orderingVersion, WasLive: key.isLive}
 	saved.result.Version.Counter -= q.batchSize - 1
 	saved.lastVersion = q.record.Version
-	if last.Kind.isAcquisition() {
+	if last.Kind.rewritesNewest() {
 		acquired := q.record
 		saved.result.Acquired = &acquired
 	}

@@ -151,10 +151,8 @@ func TestCoalescedVersionIsOrderedWithRewrittenRecords(t *testing.T) {
 			c.waitFor(preceding)
 			var rewrittenVersion record.Version
 			c.loseNextReply(test.isApplied, func() {
-				state := c.getRegister("k")
-				state.promise++
-				rewrittenVersion = record.Version{Generation: state.promise, Counter: 1}
-				state.newest.Version = rewrittenVersion
+				c.recoverRecord("k")
+				rewrittenVersion = c.getRegister("k").newest.Version
 			})
 			c.waitFor(coalesced, last)
 			require.NoError(t, coalesced.Err)

@@ -2,7 +2,6 @@ package writer
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -116,7 +115,7 @@ func (w *Writer) Close() {
 		return
 	}
 	d.writers = slices.Delete(d.writers, index, index+1)
-	w.stopCause = fmt.Errorf("%w: writer %q is %w", session.ErrUnavailable, w.identity.Name, session.ErrClosed)
+	w.stopCause = fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed)
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
@@ -163,13 +162,4 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.Handler.HandleResult(result)
 	w.advanceFlushes(operation.sequence)
-}
-
-// newUnknownError reports that cause ended a write that may have been appended. The
-// result does not match cause, which would promise that the write was not applied.
-func newUnknownError(cause error) error {
-	if errors.Is(cause, ErrOutcomeUnknown) {
-		return cause
-	}
-	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
 }

@@ -1,0 +1,23 @@
+package record
+
+// recoveredCounterBase is above every counter that a writer assigns.
+const recoveredCounterBase = 1_000_000_000_000_000_000
+
+// GetRecoveredVersion returns the version under which a recovery in generation rewrites h.
+// A tombstone names no writer, so the counter of its copy records the original's
+// generation. See journal/ownership.md.
+func (h Header) GetRecoveredVersion(generation uint64) Version {
+	if !h.Deleted {
+		return Version{Generation: generation, Counter: 1}
+	}
+	return Version{Generation: generation, Counter: recoveredCounterBase + h.GetOriginalGeneration()}
+}
+
+// GetOriginalGeneration returns the generation of the delete that a recovered tombstone
+// is a copy of. For any other record it returns that of h.Version.
+func (h Header) GetOriginalGeneration() uint64 {
+	if h.Version.Counter > recoveredCounterBase {
+		return h.Version.Counter - recoveredCounterBase
+	}
+	return h.Version.Generation
+}

@@ -1,0 +1,81 @@
+package writer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Errors of the write side. The root package documents and exports them.
+var (
+	ErrNotOwner       = errors.New("writer does not own the key")
+	ErrFenced         = errors.New("writer is fenced")
+	ErrOutcomeUnknown = errors.New("write outcome unknown")
+)
+
+// NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
+type NotOwnerError struct {
+	// Owner is the name that owns the key, or empty.
+	Owner string
+	// IsLive reports whether the key has a value.
+	IsLive bool
+}
+
+func (e *NotOwnerError) Error() string {
+	switch {
+	case e.Owner != "":
+		return fmt.Sprintf("%v: its owner is %q", ErrNotOwner, e.Owner)
+	case e.IsLive:
+		return fmt.Sprintf("%v: it was released, and must be acquired first", ErrNotOwner)
+	default:
+		return fmt.Sprintf("%v: another owner may have deleted it, so it must be acquired first", ErrNotOwner)
+	}
+}
+
+func (*NotOwnerError) Unwrap() error { return ErrNotOwner }
+
+// InterruptedError is an ErrUnavailable for a call that its caller ended. An operation
+// that is cancelled with it matches Cause even if its outcome is unknown.
+type InterruptedError struct{ Cause error }
+
+func (e InterruptedError) Error() string {
+	return fmt.Sprintf("%v: %v", session.ErrUnavailable, e.Cause)
+}
+
+func (e InterruptedError) Unwrap() []error { return []error{session.ErrUnavailable, e.Cause} }
+
+// newUnknownError reports that cause ended a write that may have been appended. The
+// result does not match cause, which would promise that the write was not applied.
+func newUnknownError(cause error) error {
+	if interrupted, isInterrupted := errors.AsType[InterruptedError](cause); isInterrupted {
+		return fmt.Errorf("%w, after it was sent: %w", ErrOutcomeUnknown, interrupted.Cause)
+	}
+	if errors.Is(cause, ErrOutcomeUnknown) {
+		return cause
+	}
+	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
+}
+
+// deniedError also matches ErrNotOwner, which says that the write was not applied.
+type deniedError struct{}
+
+func (deniedError) Error() string {
+	return "permission denied: the credential does not cover this writer name or key"
+}
+
+func (deniedError) Unwrap() []error { return []error{session.ErrDenied, ErrNotOwner} }
+
+// newStatusError describes a refusal by node id that no retry can fix.
+func newStatusError(id ring.NodeID, status wire.Status) error {
+	switch status {
+	case wire.StatusNotOwner:
+		return ErrNotOwner
+	case wire.StatusDenied:
+		return deniedError{}
+	default:
+		return fmt.Errorf("%w: node %d rejected the request as invalid", session.ErrUnavailable, id)
+	}
+}
