@@ -24,7 +24,7 @@ func connectAgent(agent *process) *redis.Client {
 func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 	agent := &process{address: filepath.Join(l.directory, "agent.socket"), logPath: filepath.Join(l.directory, "agent.log")}
 	l.startProcess(agent, "agent", "--listen", "unix:"+agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB",
-		"--http", l.allocateAddress(), "--cluster", strings.Join(l.getAddresses(), ","))
+		"--state-dir", filepath.Join(l.directory, "agent"), "--http", l.allocateAddress(), "--cluster", strings.Join(l.getAddresses(), ","))
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {
 		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -24,7 +26,9 @@ func newAgentCommand() *cobra.Command {
 	}
 	cluster, flags := newClusterFlags(command, defaultRequestTimeout, "waiting for an unavailable cluster, at the start and in reads"), command.Flags()
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
-	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` for connections that send no RKV.OPEN; it fences an earlier process")
+	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection; its first start fences an earlier process")
+	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")
+	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer back from a process that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
 	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for the watched keys and values")
 	flags.IntVar(&config.MaxConnections, "max-connections", agent.DefaultMaxConnections, "limit on client connections")
@@ -39,6 +43,9 @@ func newAgentCommand() *cobra.Command {
 		if config.Client, err = cluster.getClientConfig(); err != nil {
 			return err
 		}
+		if config.ShouldTakeOver && config.WriterName == "" {
+			return errors.New("--take-over needs --writer")
+		}
 		trimPadding(&config.ListenAddress, httpAddress)
 		setAgentProcessorCount()
 		if *httpAddress == "" {
@@ -49,12 +56,24 @@ func newAgentCommand() *cobra.Command {
 	return command
 }
 
+// getDefaultStateDirectory follows the XDG Base Directory Specification. Without a home
+// directory, as in the container image, it returns the system's directory.
+func getDefaultStateDirectory() string {
+	if base := os.Getenv("XDG_STATE_HOME"); base != "" {
+		return filepath.Join(base, "ringkv")
+	}
+	if home := os.Getenv("HOME"); home != "" && home != "/" {
+		return filepath.Join(home, ".local", "state", "ringkv")
+	}
+	return "/var/lib/ringkv"
+}
+
 func runMonitoredAgent(ctx context.Context, config agent.Config, httpAddress string) error {
 	credentials, err := security.Load(config.Client.CredentialsFile, config.Logger)
 	if err != nil {
 		return err
 	}
-	var isReady atomic.Bool
+	var checkReady atomic.Pointer[func() error]
 	running, err := monitor.Start(monitor.Config{
 		Address:     httpAddress,
 		Credentials: credentials,
@@ -62,10 +81,11 @@ func runMonitoredAgent(ctx context.Context, config agent.Config, httpAddress str
 		Logger:      config.Logger,
 		CheckHealth: func(context.Context) error { return nil },
 		CheckReady: func(context.Context) error {
-			if !isReady.Load() || ctx.Err() != nil {
+			check := checkReady.Load()
+			if check == nil || ctx.Err() != nil {
 				return errors.New("the agent is starting or stopping")
 			}
-			return nil
+			return (*check)()
 		},
 	})
 	if err != nil {
@@ -74,7 +94,7 @@ func runMonitoredAgent(ctx context.Context, config agent.Config, httpAddress str
 	config.OnConnect = func(client *ringkv.Client, view *ringkv.View) {
 		running.Registry.MustRegister(ringkvmetrics.NewCollector(client, view))
 	}
-	config.OnReady = func(string) { isReady.Store(true) }
+	config.OnReady = func(_ string, check func() error) { checkReady.Store(&check) }
 	err = agent.Run(ctx, config)
 	return errors.Join(err, running.Close())
 }

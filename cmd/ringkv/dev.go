@@ -108,7 +108,7 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return formCluster(ctx, nodes) }); err != nil {
 		return err
 	}
-	if err := children.start("agent", agent, "agent", "--cluster", cluster, "--writer", devWriterName); err != nil {
+	if err := children.start("agent", agent, "agent", "--cluster", cluster, "--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
 		return err
 	}
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, agent) }); err != nil {

@@ -93,6 +93,9 @@ func (c *connection) checkWriterName(name string) error {
 
 // getWriter returns the connection's writer, if the connection may write keys with it.
 func (c *connection) getWriter(keys ...string) (*ringkv.Writer, error) {
+	if c.server.isFenced.Load() {
+		return nil, c.server.newFencedError()
+	}
 	if c.writer == nil {
 		return nil, errNoWriter
 	}

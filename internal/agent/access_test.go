@@ -79,17 +79,19 @@ func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 	cluster.CredentialsFile = filepath.Join(foreignDirectory, "writer.pem")
 	require.ErrorIs(t, agent.Run(t.Context(), agent.Config{Client: cluster, ListenAddress: "127.0.0.1:0"}), ringkv.ErrDenied)
 	cluster.CredentialsFile = filepath.Join(directory, "agent.pem")
-	address := startAgent(t, agent.Config{Client: cluster, WriterName: "agent"})
+	address := startAgent(t, agent.Config{Client: cluster})
+	sharedAddress := startAgent(t, agent.Config{Client: cluster, WriterName: "agent"})
 
 	roots := x509.NewCertPool()
 	rootPEM, err := os.ReadFile(filepath.Join(directory, security.AuthorityCertificateFileName))
 	require.NoError(t, err)
 	require.True(t, roots.AppendCertsFromPEM(rootPEM))
-	connectAs := func(path string) *redis.Client {
+	connectTo := func(address, path string) *redis.Client {
 		certificate, err := tls.LoadX509KeyPair(path, path)
 		require.NoError(t, err)
 		return connectRedis(t, redis.Options{Addr: address, TLSConfig: &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{certificate}}})
 	}
+	connectAs := func(path string) *redis.Client { return connectTo(address, path) }
 	for _, refused := range []*redis.Client{
 		connectRedis(t, redis.Options{Addr: address}),
 		connectRedis(t, redis.Options{Addr: address, TLSConfig: &tls.Config{RootCAs: roots}}),
@@ -110,9 +112,9 @@ func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 	requireDenied := func(client *redis.Client, command ...any) {
 		require.ErrorContains(t, client.Do(t.Context(), command...).Err(), "permission denied", command)
 	}
-	requireDenied(reader, "SET", "guild/1", "refused")
+	requireDenied(connectTo(sharedAddress, filepath.Join(directory, "read-only.pem")), "SET", "guild/1", "refused")
 	requireDenied(reader, "RKV.OPEN", "zone-1")
-	requireDenied(zone, "SET", "player/1", "under the agent's writer name")
+	requireDenied(connectTo(sharedAddress, filepath.Join(directory, "zone.pem")), "SET", "player/1", "under the agent's writer name")
 	requireDenied(zone, "RKV.OPEN", "zone-2")
 	requireReply(t, zone, "OK", "RKV.OPEN", "zone-1")
 	requireReply(t, zone, "OK", "SET", "player/1", "saved")

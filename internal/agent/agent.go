@@ -43,8 +43,12 @@ type Config struct {
 	Client ringkv.Config
 	// ListenAddress is HOST:PORT or unix:PATH.
 	ListenAddress string
-	// WriterName, if set, is opened as the writer of connections that send no RKV.OPEN.
-	WriterName string
+	// WriterName, if set, is the writer of every connection. StateDirectory then holds its
+	// epoch, and a later start reopens the name only if no other process has opened it since.
+	WriterName     string
+	StateDirectory string
+	// ShouldTakeOver opens WriterName whatever the stored epoch.
+	ShouldTakeOver bool
 	// WriteTimeout bounds each command's wait for the cluster.
 	WriteTimeout time.Duration
 	// MaxBytes limits the agent's view.
@@ -58,21 +62,27 @@ type Config struct {
 	// OnConnect, if set, is given the agent's client and view, for metrics.
 	OnConnect func(*ringkv.Client, *ringkv.View)
 	// OnReady, if set, is called with the bound address once commands are served.
-	OnReady func(address string)
+	// checkReady returns an error while the agent is fenced or cut off from the cluster.
+	OnReady func(address string, checkReady func() error)
 }
 
 // server is the state that all connections share.
 type server struct {
 	config Config
 	client *ringkv.Client
-	// writer is nil without Config.WriterName.
-	writer  *ringkv.Writer
-	cache   *cache
-	changes *changeFeed
-	cursors cursorTable
+	// writer is nil without Config.WriterName, and if the agent started fenced.
+	writer     *ringkv.Writer
+	writeOrder writeOrder
+	cache      *cache
+	changes    *changeFeed
+	cursors    cursorTable
 	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
 	tlsConfig    *tls.Config
 	passwordHash []byte
+
+	isFenced atomic.Bool
+	// cutOffCause is nil while the probes reach the cluster.
+	cutOffCause atomic.Pointer[error]
 
 	startedAt        time.Time
 	connectionCount  atomic.Int64
@@ -120,7 +130,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	config.Logger.Info("agent is ready", "address", address, "writer", config.WriterName, "tls", s.tlsConfig != nil)
 	if config.OnReady != nil {
-		config.OnReady(address)
+		config.OnReady(address, s.checkReady)
 	}
 	context.AfterFunc(ctx, closeListener)
 	s.acceptConnections(ctx, listener)
@@ -137,32 +147,26 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 	if s.config.OnConnect != nil {
 		s.config.OnConnect(s.client, view)
 	}
-	if s.config.WriterName != "" {
-		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName)
+	if s.config.WriterName == "" {
+		return nil
 	}
-	return err
+	return s.openSharedWriter(ctx)
 }
 
 // runMaintenance bounds the memory that grows without any command: values that other
 // processes write, and changes that no client collects.
 func (s *server) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			s.cache.evictEntries(s.cache.targetBytes)
-			s.changes.drainView()
-		case <-ctx.Done():
-			return
-		}
-	}
+	runPeriodically(ctx, maintenanceInterval, func() {
+		s.cache.evictEntries(s.cache.targetBytes)
+		s.changes.drainView()
+	})
 }
 
 // acceptConnections returns when ctx has ended and so has every connection.
 func (s *server) acceptConnections(ctx context.Context, listener net.Listener) {
 	var group sync.WaitGroup
 	group.Go(func() { s.runMaintenance(ctx) })
+	group.Go(func() { s.runProbes(ctx) })
 	for ctx.Err() == nil {
 		socket, err := listener.Accept()
 		if err != nil {

@@ -19,21 +19,25 @@ import (
 func TestAgent(t *testing.T) {
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	for name, test := range map[string]func(*testing.T, agent.Config){
-		"data commands":         testDataCommands,
-		"pipeline order":        testPipelineOrder,
-		"long pipeline":         testLongPipeline,
-		"ownership":             testOwnership,
-		"changes":               testChanges,
-		"scan":                  testScan,
-		"eviction":              testEviction,
-		"unsupported commands":  testUnsupportedCommands,
-		"oversized arguments":   testOversizedArguments,
-		"stream endings":        testStreamEndings,
-		"StackExchange":         testStackExchangeHandshake,
-		"password":              testPassword,
-		"Unix socket":           testUnixSocket,
-		"limit on connections":  testConnectionLimit,
-		"address is not public": testPublicAddressIsRefused,
+		"data commands":           testDataCommands,
+		"pipeline order":          testPipelineOrder,
+		"long pipeline":           testLongPipeline,
+		"ownership":               testOwnership,
+		"restart after successor": testRestartAfterSuccessor,
+		"unusable state":          testUnusableStateFencesNobody,
+		"conditional open":        testConditionalOpen,
+		"half-closed connection":  testHalfClosedConnectionFinishesWrites,
+		"changes":                 testChanges,
+		"scan":                    testScan,
+		"eviction":                testEviction,
+		"unsupported commands":    testUnsupportedCommands,
+		"oversized arguments":     testOversizedArguments,
+		"stream endings":          testStreamEndings,
+		"StackExchange":           testStackExchangeHandshake,
+		"password":                testPassword,
+		"Unix socket":             testUnixSocket,
+		"limit on connections":    testConnectionLimit,
+		"address is not public":   testPublicAddressIsRefused,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, agent.Config{Client: cluster, WriterName: "agent"}) })
 	}
@@ -149,11 +153,7 @@ func testChanges(t *testing.T, config agent.Config) {
 		waitForChanges(client, map[any]any{"market/1": nil, "market/2": "new"})
 		requireReply(t, client, "OK", "RKV.UNWATCH", "market/")
 	}
-	// A connection with no prefix gets the changes of every watched key.
-	unfiltered := connectRedis(t, options)
-	require.NoError(t, unfiltered.Do(t.Context(), "RKV.CHANGES").Err())
-	writer.PutAsync("guild/1", []byte("again"))
-	waitForChanges(unfiltered, map[any]any{"guild/1": "again"})
+	requireErrorCode(t, connectRedis(t, options), "ERR", "RKV.CHANGES")
 }
 
 func testScan(t *testing.T, config agent.Config) {
@@ -267,14 +267,13 @@ func testConnectionLimit(t *testing.T, config agent.Config) {
 }
 
 func TestAgentWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{})
 	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "agent", WriteTimeout: 2 * time.Second})
 	client := connectRedis(t, redis.Options{Addr: address})
 	requireReply(t, client, "OK", "SET", "watched", "saved")
 	requireReply(t, client, "saved", "GET", "watched")
-	for index := range cluster.GetAddresses() {
-		require.NoError(t, cluster.StopNode(index))
-	}
+	stopNodes(t, cluster)
 	requireErrorCode(t, client, "UNAVAILABLE", "GET", "unwatched")
 	requireErrorCode(t, client, "UNAVAILABLE", "SET", "watched", "refused")
 	item, err := client.Do(t.Context(), "RKV.GET", "watched").Slice()
@@ -283,13 +282,11 @@ func TestAgentWithoutAQuorum(t *testing.T) {
 	require.Greater(t, item[2], (4 * time.Second).Microseconds())
 
 	closing := connectRaw(t, address)
-	closing.send("SET watched discarded\r\nGET watched\r\nSET watched queued\r\n")
+	closing.send("SET watched refused\r\nGET watched\r\nSET watched queued\r\n")
 	require.NoError(t, closing.CloseWrite())
+	closing.requireLines("-UNAVAILABLE", "$5", "saved", "-UNAVAILABLE")
 	closing.requireClosed()
-	for index := range cluster.GetAddresses() {
-		require.NoError(t, cluster.StartNode(index))
-	}
-	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
+	startNodes(t, cluster)
 	item, err = client.Do(t.Context(), "RKV.ACQUIRE", "watched").Slice()
 	require.NoError(t, err)
 	require.Equal(t, "saved", item[0])

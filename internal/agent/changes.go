@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,14 +23,14 @@ const (
 
 var errChangesLost = fmt.Errorf("%w: over %d changed keys were not collected: read the keys again", ringkv.ErrOverloaded, maxChangedKeys)
 
+var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or reconnected one must send it before RKV.CHANGES")
+
 // changeFeed gives each subscription its own copy of the view's changes.
 type changeFeed struct {
 	view *ringkv.View
 
 	mutex         sync.Mutex
 	subscriptions map[*subscription]struct{}
-	// shared serves the connections that watch no prefix. It is nil until one asks.
-	shared *subscription
 	// isTracking is set by the first call of View.Changes, from which the view remembers changes.
 	isTracking bool
 }
@@ -104,18 +105,11 @@ func (f *changeFeed) removePrefix(target *subscription, prefix string) {
 	}
 }
 
-// takeChanges returns the current items of some changed keys of target, or of the whole
-// view if target is nil. The rest remain for the next call.
+// takeChanges returns the current items of some changed keys of target.
+// The rest remain for the next call.
 func (f *changeFeed) takeChanges(target *subscription) ([]ringkv.Item, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if target == nil {
-		if f.shared == nil {
-			f.shared = &subscription{prefixes: []string{""}}
-			f.subscriptions[f.shared] = struct{}{}
-		}
-		target = f.shared
-	}
 	f.distributeChanges()
 	if target.hasOverflowed {
 		target.hasOverflowed = false
@@ -179,6 +173,9 @@ func (c *connection) closeSubscription() {
 
 // runChanges replies with [key, value or nil, version, lag] for each change, in key order.
 func (c *connection) runChanges([][]byte) error {
+	if c.subscription == nil {
+		return errNoWatch
+	}
 	items, err := c.server.changes.takeChanges(c.subscription)
 	if err != nil {
 		return err

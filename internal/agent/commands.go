@@ -27,8 +27,6 @@ type commandFlags uint8
 const (
 	// flagPublic allows a command before AUTH.
 	flagPublic commandFlags = 1 << iota
-	// flagWrite discards a command whose connection has closed.
-	flagWrite
 	// flagAsync lets a command start while earlier asynchronous writes of its keys are incomplete.
 	flagAsync
 	// flagBarrier starts a command after all earlier ones are complete.
@@ -47,13 +45,14 @@ var commands = map[string]command{
 	"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
 	"RKV.CHANGES": {0, 0, 0, flagBarrier, (*connection).runChanges},
 
-	"SET":          {2, unlimited, 1, flagWrite | flagAsync, (*connection).runSet},
-	"DEL":          {1, unlimited, unlimited, flagWrite | flagAsync, (*connection).runDelete},
-	"UNLINK":       {1, unlimited, unlimited, flagWrite | flagAsync, (*connection).runDelete},
-	"RKV.SETASYNC": {2, 2, 1, flagWrite | flagAsync, (*connection).runSetAsync},
-	"RKV.ACQUIRE":  {1, 2, 1, flagWrite, (*connection).runAcquire},
-	"RKV.RELEASE":  {2, 2, 1, flagWrite, (*connection).runRelease},
-	"RKV.OPEN":     {1, 1, 0, flagWrite | flagBarrier, (*connection).runOpen},
+	"SET":          {2, unlimited, 1, flagAsync, (*connection).runSet},
+	"DEL":          {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
+	"UNLINK":       {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
+	"RKV.SETASYNC": {2, 2, 1, flagAsync, (*connection).runSetAsync},
+	"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
+	"RKV.RELEASE":  {2, 2, 1, 0, (*connection).runRelease},
+	"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
+	"RKV.OPEN":     {1, 3, 0, flagBarrier, (*connection).runOpen},
 	"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
 
 	"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
@@ -101,10 +100,6 @@ func (c *connection) dispatchCommand(next request) error {
 		c.finishPendingReplies()
 	}
 	c.waitForKeys(c.keys, found.flags&flagAsync != 0)
-	if found.flags&flagWrite != 0 && c.hasInputEnded() {
-		c.flushOutput()
-		c.cancel()
-	}
 	if isClosed(c.ctx.Done()) {
 		return nil
 	}

@@ -62,7 +62,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
-	c.input = newInput(secured)
+	c.input = newInput(secured, func() { s.writeOrder.addDraining(c.id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
 	}
@@ -71,6 +71,8 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	cancel()
 	c.cancelPendingReplies()
 	c.calls.Wait()
+	c.input.stopReporting()
+	s.writeOrder.removeDraining(c.id)
 	c.closeSubscription()
 	c.closeWriter()
 }
@@ -124,9 +126,8 @@ func (c *connection) executeRequest(next request) {
 		c.reply.writeError(err)
 	}
 	c.queueReply()
+	c.waitWhile(c.pipeline.isFull)
 }
-
-func (c *connection) hasInputEnded() bool { return isClosed(c.input.ended) }
 
 // prepareToBlock precedes a call to the cluster on the connection's own goroutine.
 func (c *connection) prepareToBlock() {
@@ -152,14 +153,4 @@ func (c *connection) flushOutput() {
 // newCallContext bounds one call to the cluster.
 func (c *connection) newCallContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(c.ctx, c.server.config.WriteTimeout)
-}
-
-// closeWriter closes the writer that RKV.OPEN opened, if any.
-func (c *connection) closeWriter() {
-	if c.writer != c.server.writer {
-		if err := c.writer.Close(); err != nil {
-			c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
-		}
-		c.writer = c.server.writer
-	}
 }

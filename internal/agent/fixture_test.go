@@ -6,6 +6,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 const (
@@ -22,26 +24,57 @@ const (
 	pollInterval = 5 * time.Millisecond
 )
 
-// startAgent runs an agent until the end of the test, and returns its address.
-func startAgent(t *testing.T, config agent.Config) string {
+type runningAgent struct {
+	address    string
+	checkReady func() error
+	stop       func()
+}
+
+// launchAgent runs an agent until its stop is called or the test ends.
+func launchAgent(t *testing.T, config agent.Config) *runningAgent {
 	t.Helper()
-	addresses, result := make(chan string, 1), make(chan error, 1)
+	started, result := make(chan *runningAgent, 1), make(chan error, 1)
 	config.ListenAddress = cmp.Or(config.ListenAddress, "127.0.0.1:0")
-	config.OnReady = func(address string) { addresses <- address }
+	config.StateDirectory = cmp.Or(config.StateDirectory, t.TempDir())
+	config.OnReady = func(address string, checkReady func() error) {
+		started <- &runningAgent{address: address, checkReady: checkReady}
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { result <- agent.Run(ctx, config) }()
 	select {
 	case err := <-result:
 		cancel()
 		t.Fatalf("agent did not start: %v", err)
-		return ""
-	case address := <-addresses:
-		t.Cleanup(func() {
+		return nil
+	case running := <-started:
+		running.stop = sync.OnceFunc(func() {
 			cancel()
 			assert.NoError(t, <-result)
 		})
-		return address
+		t.Cleanup(running.stop)
+		return running
 	}
+}
+
+// startAgent runs an agent until the end of the test, and returns its address.
+func startAgent(t *testing.T, config agent.Config) string {
+	t.Helper()
+	return launchAgent(t, config).address
+}
+
+func stopNodes(t *testing.T, cluster *ringkvtest.Cluster) {
+	t.Helper()
+	for index := range cluster.GetAddresses() {
+		require.NoError(t, cluster.StopNode(index))
+	}
+}
+
+func startNodes(t *testing.T, cluster *ringkvtest.Cluster) {
+	t.Helper()
+	for index := range cluster.GetAddresses() {
+		require.NoError(t, cluster.StartNode(index))
+	}
+	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
 }
 
 // connectRedis returns a go-redis client with one connection and no retries.

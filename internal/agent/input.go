@@ -20,14 +20,16 @@ const (
 // pipeline before it reads any reply. See journal/agent.md.
 type input struct {
 	socket io.Reader
-	// ready signals that buffered has grown. ended is closed when reading ahead meets err.
-	ready, ended chan struct{}
+	// ready signals that buffered has grown, or that err is set.
+	ready chan struct{}
 	// chunk is the buffer of the goroutine that reads ahead.
 	chunk []byte
 
 	mutex    sync.Mutex
 	buffered bytes.Buffer
 	err      error
+	// onEnded is called, with the mutex held, when reading ahead meets err.
+	onEnded func()
 	// isWaiting is set while the connection's goroutine does not take input.
 	isWaiting bool
 	// isReadingAhead is set while the other goroutine runs.
@@ -38,8 +40,15 @@ type input struct {
 	maxBytes int
 }
 
-func newInput(socket io.Reader) *input {
-	return &input{socket: socket, ready: make(chan struct{}, 1), ended: make(chan struct{}), maxBytes: readBufferBytes}
+func newInput(socket io.Reader, onEnded func()) *input {
+	return &input{socket: socket, ready: make(chan struct{}, 1), onEnded: onEnded, maxBytes: readBufferBytes}
+}
+
+// stopReporting prevents any later call of onEnded.
+func (i *input) stopReporting() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.onEnded = func() {}
 }
 
 // raiseLimit allows maxReadAheadBytes, which a client gets once it is authenticated.
@@ -112,7 +121,7 @@ func (i *input) fillBuffer() {
 		i.mutex.Lock()
 		i.buffered.Write(i.chunk[:byteCount])
 		if i.err = err; err != nil {
-			close(i.ended)
+			i.onEnded()
 		}
 		isReading = i.shouldReadAhead()
 		i.isReadingAhead = isReading

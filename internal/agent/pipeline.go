@@ -31,10 +31,8 @@ type keyUse struct {
 // pendingReply is a finished reply, a call, or a list of writes.
 type pendingReply struct {
 	// reply is complete when done is closed, or done is nil.
-	reply replyBuffer
-	done  chan struct{}
-	// isWrite marks a call or writes that the end of the connection's input cancels.
-	isWrite   bool
+	reply     replyBuffer
+	done      chan struct{}
 	keys      []string
 	byteCount int
 
@@ -92,9 +90,10 @@ func (p *pipeline) countKeyUses(pending *pendingReply, delta int) {
 func (c *connection) pushPendingReply(pending *pendingReply) {
 	c.pipeline.replies = append(c.pipeline.replies, pending)
 	c.pipeline.countKeyUses(pending, 1)
-	c.waitWhile(func() bool {
-		return len(c.pipeline.replies) >= maxPendingReplies || c.pipeline.byteCount >= maxPendingBytes
-	})
+}
+
+func (p *pipeline) isFull() bool {
+	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes
 }
 
 // queueReply moves the reply to the current command, if it has one yet, behind the earlier ones.
@@ -118,7 +117,6 @@ func (c *connection) writeOutput(reply []byte) {
 // startWrites makes the current command's reply wait for futures, which write keys.
 func (c *connection) startWrites(keys []string, byteCount int, futures []*ringkv.Future, writeReply func(*replyBuffer, []*ringkv.Future)) {
 	c.pushPendingReply(&pendingReply{
-		isWrite:    true,
 		keys:       slices.Clone(keys),
 		byteCount:  byteCount,
 		futures:    futures,
@@ -190,21 +188,12 @@ func (c *connection) waitForProgress(wake <-chan struct{}) {
 			expired = timer.C
 		}
 	}
-	// A client that has only stopped sending still gets the replies to its reads.
-	ended := c.input.ended
-	if first != nil && !first.isWrite && c.hasInputEnded() {
-		ended = nil
-	}
 	select {
 	case <-wake:
 	case <-done:
 	case <-c.ctx.Done():
 	case <-expired:
 		first.cancelWrites()
-	case <-ended:
-		if slices.ContainsFunc(c.pipeline.replies, func(pending *pendingReply) bool { return pending.isWrite }) {
-			c.cancel()
-		}
 	}
 }
 

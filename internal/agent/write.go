@@ -8,32 +8,35 @@ import (
 	"github.com/helmsgate/ringkv"
 )
 
+// submitWrite calls submit, which must not block, if the connection may write its keys.
+func (c *connection) submitWrite(submit func(*ringkv.Writer)) error {
+	writer, err := c.getWriter(c.keys...)
+	if err != nil {
+		return err
+	}
+	return c.orderWrite(targetKey, c.keys, func() { submit(writer) })
+}
+
 func (c *connection) runSet(arguments [][]byte) error {
 	if len(arguments) > 2 {
 		return fmt.Errorf("SET option %.16q is not supported: ringkv has no expiry and no conditional writes", arguments[2])
 	}
-	writer, err := c.getWriter(c.keys...)
-	if err != nil {
-		return err
-	}
-	futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1])}
-	c.startWrites(c.keys, len(arguments[1]), futures, func(reply *replyBuffer, _ []*ringkv.Future) { reply.writeOK() })
-	return nil
+	return c.submitWrite(func(writer *ringkv.Writer) {
+		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1])}
+		c.startWrites(c.keys, len(arguments[1]), futures, func(reply *replyBuffer, _ []*ringkv.Future) { reply.writeOK() })
+	})
 }
 
 func (c *connection) runDelete([][]byte) error {
-	writer, err := c.getWriter(c.keys...)
-	if err != nil {
-		return err
-	}
-	futures := make([]*ringkv.Future, len(c.keys))
-	byteCount := 0
-	for index, key := range c.keys {
-		futures[index] = writer.DeleteAsync(key)
-		byteCount += len(key)
-	}
-	c.startWrites(c.keys, byteCount, futures, writeDeletedCount)
-	return nil
+	return c.submitWrite(func(writer *ringkv.Writer) {
+		futures := make([]*ringkv.Future, len(c.keys))
+		byteCount := 0
+		for index, key := range c.keys {
+			futures[index] = writer.DeleteAsync(key)
+			byteCount += len(key)
+		}
+		c.startWrites(c.keys, byteCount, futures, writeDeletedCount)
+	})
 }
 
 func writeDeletedCount(reply *replyBuffer, futures []*ringkv.Future) {
@@ -66,11 +69,11 @@ func joinWriteErrors(futures []*ringkv.Future) error {
 
 // runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
 func (c *connection) runSetAsync(arguments [][]byte) error {
-	writer, err := c.getWriter(c.keys...)
-	if err != nil {
+	var future *ringkv.Future
+	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1]) }); err != nil {
 		return err
 	}
-	if future := writer.PutAsync(c.keys[0], arguments[1]); isClosed(future.Done()) {
+	if isClosed(future.Done()) {
 		if _, err := future.Wait(c.ctx); err != nil {
 			return err
 		}
@@ -87,59 +90,29 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 		}
 		options = append(options, ringkv.Force())
 	}
-	writer, err := c.getWriter(c.keys...)
-	if err != nil {
-		return err
-	}
 	key := c.keys[0]
-	c.startCall(&pendingReply{isWrite: true, keys: c.keys}, func(ctx context.Context, reply *replyBuffer) error {
-		item, err := writer.Acquire(ctx, key, options...)
-		if err == nil {
-			reply.writeItem(item)
-		}
-		return err
+	return c.submitWrite(func(writer *ringkv.Writer) {
+		c.startCall(&pendingReply{keys: c.keys}, func(ctx context.Context, reply *replyBuffer) error {
+			item, err := writer.Acquire(ctx, key, options...)
+			if err == nil {
+				reply.writeItem(item)
+			}
+			return err
+		})
 	})
-	return nil
 }
 
 func (c *connection) runRelease(arguments [][]byte) error {
-	writer, err := c.getWriter(c.keys...)
-	if err != nil {
-		return err
-	}
 	key, value := c.keys[0], arguments[1]
-	c.startCall(&pendingReply{isWrite: true, keys: c.keys, byteCount: len(value)}, func(ctx context.Context, reply *replyBuffer) error {
-		_, err := writer.Release(ctx, key, value)
-		if err == nil {
-			reply.writeOK()
-		}
-		return err
-	})
-	return nil
-}
-
-// runOpen flushes the connection's previous writer first, since the name may be the same.
-func (c *connection) runOpen(arguments [][]byte) error {
-	name := string(arguments[0])
-	if err := c.checkWriterName(name); err != nil {
-		return err
-	}
-	c.prepareToBlock()
-	if c.writer != nil && c.writer != c.server.writer {
-		if err := c.flushWriter(c.writer); err != nil {
+	return c.submitWrite(func(writer *ringkv.Writer) {
+		c.startCall(&pendingReply{keys: c.keys, byteCount: len(value)}, func(ctx context.Context, reply *replyBuffer) error {
+			_, err := writer.Release(ctx, key, value)
+			if err == nil {
+				reply.writeOK()
+			}
 			return err
-		}
-	}
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	opened, err := c.server.client.OpenWriter(ctx, name)
-	if err != nil {
-		return err
-	}
-	c.closeWriter()
-	c.writer = opened
-	c.reply.writeOK()
-	return nil
+		})
+	})
 }
 
 func (c *connection) runFlush([][]byte) error {

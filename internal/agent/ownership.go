@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// openSharedWriter opens Config.WriterName, and stores its epoch before any write uses it.
+// If the name has moved past the stored epoch, it leaves server.writer nil.
+func (s *server) openSharedWriter(ctx context.Context) error {
+	file, err := newEpochFile(s.config, s.client.ClusterID())
+	if err != nil {
+		return fmt.Errorf("--writer needs a writable --state-dir, got %q: %w", s.config.StateDirectory, err)
+	}
+	var options []ringkv.WriterOption
+	if !s.config.ShouldTakeOver {
+		storedEpoch, err := file.loadEpoch()
+		if err != nil {
+			return err
+		}
+		if storedEpoch != 0 {
+			options = append(options, ringkv.IfEpoch(storedEpoch))
+		}
+	}
+	s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName, options...)
+	if errors.Is(err, ringkv.ErrFenced) && len(options) > 0 {
+		s.markFenced()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := file.storeEpoch(s.writer.Epoch()); err != nil {
+		return fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err)
+	}
+	return nil
+}
+
+// markFenced records that Config.WriterName has moved on, which lasts until the agent stops.
+func (s *server) markFenced() {
+	if !s.isFenced.Swap(true) {
+		s.config.Logger.Error("the agent serves only reads", "error", s.newFencedError())
+	}
+}
+
+func (s *server) newFencedError() error {
+	return fmt.Errorf("%w: another process opened or retired the name %q: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
+}
+
+// runOpen implements RKV.OPEN name [IFEPOCH epoch]. It flushes the connection's previous
+// writer first, since the name may be the same.
+func (c *connection) runOpen(arguments [][]byte) error {
+	if shared := c.server.config.WriterName; shared != "" {
+		return fmt.Errorf("RKV.OPEN is not allowed under --writer %q, because a reconnected client would silently write under that name", shared)
+	}
+	var options []ringkv.WriterOption
+	if len(arguments) > 1 {
+		epoch, err := strconv.ParseUint(string(arguments[len(arguments)-1]), 10, 64)
+		if len(arguments) != 3 || parseKeyword(arguments[1]) != "IFEPOCH" || err != nil || epoch == 0 {
+			return fmt.Errorf("%w, expected RKV.OPEN name [IFEPOCH epoch] with a positive epoch", errSyntax)
+		}
+		options = append(options, ringkv.IfEpoch(epoch))
+	}
+	name := string(arguments[0])
+	if err := c.checkWriterName(name); err != nil {
+		return err
+	}
+	c.prepareToBlock()
+	if c.writer != nil {
+		if err := c.flushWriter(c.writer); err != nil {
+			return err
+		}
+	}
+	if err := c.orderWrite(targetWriterName, []string{name}, func() {}); err != nil {
+		return err
+	}
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	opened, err := c.server.client.OpenWriter(ctx, name, options...)
+	if err != nil {
+		return err
+	}
+	c.closeWriter()
+	c.writer = opened
+	c.reply.writeOK()
+	return nil
+}
+
+// runWriter replies with the name and epoch of the connection's writer.
+func (c *connection) runWriter([][]byte) error {
+	writer, err := c.getWriter()
+	if err != nil {
+		return err
+	}
+	c.reply.writeArray(2)
+	c.reply.writeString(writer.Name())
+	c.reply.writeInteger(int64(min(writer.Epoch(), math.MaxInt64)))
+	return nil
+}
+
+// closeWriter closes the writer that RKV.OPEN opened, if any.
+func (c *connection) closeWriter() {
+	if c.writer != c.server.writer {
+		if err := c.writer.Close(); err != nil {
+			c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
+		}
+		c.writer = c.server.writer
+	}
+}

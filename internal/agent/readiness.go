@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	// probeInterval is the period of the agent's probes, and probeTimeout bounds each.
+	probeInterval = time.Second
+	probeTimeout  = time.Second
+	// maxFailedProbes is the number of consecutive failures at which the agent is cut off.
+	maxFailedProbes = 3
+)
+
+// checkReady returns why the agent should get no traffic, or nil.
+func (s *server) checkReady() error {
+	if s.isFenced.Load() {
+		return s.newFencedError()
+	}
+	if cause := s.cutOffCause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// runProbes lets an idle agent notice that it is fenced or cut off, until ctx ends.
+func (s *server) runProbes(ctx context.Context) {
+	failureCount := 0
+	runPeriodically(ctx, probeInterval, func() {
+		err := s.probeCluster(ctx)
+		if err == nil {
+			failureCount = 0
+			if s.cutOffCause.Swap(nil) != nil {
+				s.config.Logger.Info("the agent reaches the cluster again")
+			}
+		} else if failureCount++; failureCount >= maxFailedProbes && ctx.Err() == nil {
+			cause := fmt.Errorf("the agent is cut off from the cluster: %w", err)
+			if s.cutOffCause.Swap(&cause) == nil {
+				s.config.Logger.Error("the agent is not ready", "error", cause)
+			}
+		}
+	})
+}
+
+// probeCluster reads a random key, so that one unavailable range fails few probes.
+func (s *server) probeCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := s.client.Get(ctx, rand.Text()); err != nil {
+		return err
+	}
+	if s.writer != nil && errors.Is(s.writer.CheckEpoch(ctx), ringkv.ErrFenced) {
+		s.markFenced()
+	}
+	return nil
+}
+
+// runPeriodically calls task once in each interval, until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			task()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
