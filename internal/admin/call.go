@@ -34,7 +34,12 @@ type callResult struct {
 // HandleMessage implements eventloop.Handler.
 func (l *link) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
-		l.close(fmt.Errorf("%w: %s", ErrRefused, refusal.Reason))
+		if refusal.Cause == wire.RefusalOther {
+			l.close(fmt.Errorf("%w: %s", ErrRefused, refusal.Reason))
+		} else {
+			// A retry resolves the address again.
+			l.close(errors.New(refusal.Reason))
+		}
 		return
 	}
 	if l.results == nil || !l.isReply(message) {
@@ -74,6 +79,28 @@ func (c *Client) takeLink(address string) *link {
 	return created
 }
 
+// newIdentityCheck returns the Hello that keeps request from reaching another node than the
+// one that has address in the last ring, or nil if nothing is expected of the receiver.
+func (c *Client) newIdentityCheck(address string, request wire.Message) *wire.Hello {
+	check, known := &wire.Hello{ClusterID: c.pinnedClusterID, IsCheckOnly: true}, c.lastRing.Load()
+	switch request.(type) {
+	case *wire.Hello:
+		return nil
+	case *wire.Command: // Any node forwards it.
+	default:
+		if known != nil && known.FindNodeByAddress(address) != nil {
+			check.Node = known.FindNodeByAddress(address).ID
+		}
+	}
+	if known != nil {
+		check.ClusterID = known.ClusterID
+	}
+	if check.ClusterID == 0 {
+		return nil
+	}
+	return check
+}
+
 // callNode sends request to the node at address and returns its first message of type Reply.
 func callNode[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
 	results := make(chan callResult, 1)
@@ -84,6 +111,9 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 		used.isReply = func(message wire.Message) bool {
 			_, isReply := message.(Reply)
 			return isReply
+		}
+		if check := client.newIdentityCheck(address, request); check != nil {
+			used.connection.Send(check)
 		}
 		used.connection.Send(request)
 	})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,10 @@ const (
 // Client sends operator requests. It is safe for concurrent use.
 type Client struct {
 	addresses []string
+	// pinnedClusterID is zero unless PinCluster has set it.
+	pinnedClusterID uint64
+	// lastRing is the last result of GetRing. It says which node and cluster each address must lead to.
+	lastRing atomic.Pointer[ring.Ring]
 	// preferredIndex is the index of the address that answered the last command.
 	preferredIndex atomic.Int64
 	loop           *transport.Loop
@@ -49,6 +54,9 @@ func NewClient(addresses []string, credentials *security.Credentials) *Client {
 	}
 }
 
+// PinCluster makes the client use only nodes of cluster clusterID. It must precede every other call.
+func (c *Client) PinCluster(clusterID uint64) { c.pinnedClusterID = clusterID }
+
 // Close ends all connections. A call that is under way returns when its context ends.
 func (c *Client) Close() { c.loop.Close() }
 
@@ -64,12 +72,13 @@ func CheckAddresses(addresses []string) error {
 }
 
 // GetRing returns the newest ring that the client's addresses know. It needs no controller.
+// It fails if they belong to several clusters.
 func (c *Client) GetRing(ctx context.Context) (*ring.Ring, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
 	var newest *ring.Ring
-	_, err := callEach(ctx, c.addresses, func(ctx context.Context, address string) (*ring.Ring, error) {
+	rings, err := callEach(ctx, c.addresses, func(ctx context.Context, address string) (*ring.Ring, error) {
 		received, err := c.getRingFrom(ctx, address)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -82,13 +91,20 @@ func (c *Client) GetRing(ctx context.Context) (*ring.Ring, error) {
 	if newest == nil {
 		return nil, err
 	}
+	for index, received := range rings {
+		if received != nil && received.ClusterID != newest.ClusterID {
+			return nil, fmt.Errorf("node %s belongs to cluster %d, and node %s to cluster %d; check --cluster, or set --cluster-id",
+				c.addresses[index], received.ClusterID, c.addresses[slices.Index(rings, newest)], newest.ClusterID)
+		}
+	}
+	c.lastRing.Store(newest)
 	return newest, nil
 }
 
 func (c *Client) getRingFrom(ctx context.Context, address string) (*ring.Ring, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	update, err := callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{})
+	update, err := callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{ClusterID: c.pinnedClusterID})
 	if errors.Is(err, context.DeadlineExceeded) || err == nil && update.Ring == nil {
 		return nil, fmt.Errorf("node %s sent no ring: it is unresponsive, or has not joined a cluster (see ringkv init)", address)
 	}

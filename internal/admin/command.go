@@ -133,7 +133,9 @@ func (c *Client) ProbeNodes(ctx context.Context, status *wire.ClusterStatus) {
 		addresses[index] = member.Address
 	}
 	replies, _ := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.RingUpdate, error) {
-		return callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{RingVersion: status.RingVersion})
+		return callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{
+			ClusterID: status.ClusterID, Node: status.Nodes[slices.Index(addresses, address)].ID, RingVersion: status.RingVersion,
+		})
 	})
 	for index, reply := range replies {
 		status.Nodes[index].HasAnswered = reply != nil

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -47,8 +46,15 @@ func (s *clientSet) broadcast(message wire.Message) {
 }
 
 func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
-	if n.ring != nil && hello.ClusterID != 0 && hello.ClusterID != n.ring.ClusterID {
-		n.refuse(connection, fmt.Sprintf("node %s belongs to cluster %x, not %x", n.config.Address, n.ring.ClusterID, hello.ClusterID))
+	var clusterID uint64
+	if n.ring != nil {
+		clusterID = n.ring.ClusterID
+	}
+	if refusal := wire.CheckReceiver(n.config.Address, clusterID, n.id, hello.ClusterID, hello.Node); refusal != nil {
+		n.refuse(connection, refusal)
+		return
+	}
+	if hello.IsCheckOnly {
 		return
 	}
 	n.clients.add(connection)
@@ -87,13 +93,12 @@ func (n *Node) broadcastRingVersion() {
 
 // hasChangedRange reports whether a range in which the node votes, or voted in previous, differs between the two rings.
 func (n *Node) hasChangedRange(previous *ring.Ring) bool {
-	member := n.ring.FindNodeByAddress(n.config.Address)
-	if member == nil || previous.Incarnation != n.ring.Incarnation {
+	if n.id == 0 || previous.Incarnation != n.ring.Incarnation {
 		return true
 	}
 	hasOwnRangeNotIn := func(source, other *ring.Ring) bool {
 		return slices.ContainsFunc(source.Ranges, func(current ring.Range) bool {
-			return current.HasVoter(member.ID) && !current.Equal(other.FindRange(current.First))
+			return current.HasVoter(n.id) && !current.Equal(other.FindRange(current.First))
 		})
 	}
 	return hasOwnRangeNotIn(previous, n.ring) || hasOwnRangeNotIn(n.ring, previous)

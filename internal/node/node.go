@@ -69,7 +69,9 @@ type Node struct {
 	// durableDiskID is the disk ID that reports may carry, or zero until it is durable.
 	durableDiskID uint64
 	ring          *ring.Ring
-	clients       clientSet
+	// id is the node's ID in ring, or zero.
+	id      ring.NodeID
+	clients clientSet
 	// announcementTimer is set while the clients have not been told of the newest ring.
 	announcementTimer eventloop.Timer
 	isStopped         bool
@@ -177,11 +179,11 @@ func (n *Node) applyRing() {
 	if n.ring == nil {
 		return
 	}
-	var self ring.NodeID
+	n.id = 0
 	if member := n.ring.FindNodeByAddress(n.config.Address); member != nil {
-		self = member.ID
+		n.id = member.ID
 	}
-	n.replica.SetRing(n.ring, self, n.identity.DiskID)
+	n.replica.SetRing(n.ring, n.id, n.identity.DiskID)
 	n.feed.HandleRing()
 }
 
@@ -199,7 +201,7 @@ func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Messa
 		n.controller.HandleMessage(connection, message) {
 		return
 	}
-	n.refuse(connection, fmt.Sprintf("a node does not accept a message of kind %d on this connection", message.Kind()))
+	n.refuse(connection, &wire.Refusal{Reason: fmt.Sprintf("a node does not accept a message of kind %d on this connection", message.Kind())})
 }
 
 // HandleClose implements eventloop.Handler.
@@ -213,8 +215,8 @@ func (n *Node) HandleClose(connection eventloop.Connection, _ error) {
 	n.controller.HandleClose(connection)
 }
 
-func (n *Node) refuse(connection eventloop.Connection, reason string) {
-	connection.Send(&wire.Refusal{Reason: reason})
+func (n *Node) refuse(connection eventloop.Connection, refusal *wire.Refusal) {
+	connection.Send(refusal)
 	connection.Close()
 	n.HandleClose(connection, nil)
 }
@@ -235,6 +237,9 @@ func (n *Node) Close() error {
 
 // GetRing returns the adopted ring, or nil before the node has joined.
 func (n *Node) GetRing() *ring.Ring { return n.ring }
+
+// GetID returns the node's ID in the ring of [Node.GetRing], or zero if it has none.
+func (n *Node) GetID() ring.NodeID { return n.id }
 
 // GetStore returns the node's store.
 func (n *Node) GetStore() *storage.Store { return n.store }
@@ -270,7 +275,7 @@ func (n *Node) IsReady() bool {
 	if n.ring == nil || n.isStopped {
 		return false
 	}
-	member := n.ring.FindNodeByAddress(n.config.Address)
+	member := n.ring.FindNode(n.id)
 	if member == nil || member.DiskID != n.identity.DiskID {
 		return false
 	}

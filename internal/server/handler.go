@@ -9,17 +9,15 @@ import (
 // handler adds the operator requests and draining to a node. It belongs to the loop.
 type handler struct {
 	node       *node.Node
-	address    string
 	inspector  inspector
 	writers    connectedWriters
 	isDraining bool
 }
 
-func newHandler(served *node.Node, address string) *handler {
+func newHandler(served *node.Node) *handler {
 	return &handler{
 		node:      served,
-		address:   address,
-		inspector: inspector{node: served, address: address},
+		inspector: inspector{node: served},
 		writers:   newConnectedWriters(),
 	}
 }
@@ -43,10 +41,8 @@ func (h *handler) HandleClose(connection eventloop.Connection, cause error) {
 // redirectClient tells the sender of a client message to use other voters. It answers
 // a message that would start a proposal as not appended, and reports whether it did.
 func (h *handler) redirectClient(connection eventloop.Connection, message wire.Message) bool {
-	if current := h.node.GetRing(); current != nil && message.Kind().IsClient() {
-		if self := current.FindNodeByAddress(h.address); self != nil {
-			connection.Send(&wire.Suspicion{Node: self.ID})
-		}
+	if id := h.node.GetID(); id != 0 && message.Kind().IsClient() {
+		connection.Send(&wire.Suspicion{Node: id})
 	}
 	switch request := message.(type) {
 	case *wire.Write:

@@ -48,7 +48,7 @@ func (s *Server) findReadinessProblem() error {
 	if current == nil {
 		return errors.New("the node has not joined a cluster")
 	}
-	if member := current.FindNodeByAddress(s.config.AdvertiseAddress); member != nil && member.State == ring.NodeMaintenance {
+	if member := current.FindNode(s.node.GetID()); member != nil && member.State == ring.NodeMaintenance {
 		return errors.New("the node is in maintenance")
 	}
 	if !s.node.IsReady() {

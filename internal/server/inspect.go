@@ -21,7 +21,6 @@ const (
 // inspector answers the requests of verify and export. It belongs to the loop.
 type inspector struct {
 	node      *node.Node
-	address   string
 	openCount int
 }
 
@@ -64,9 +63,8 @@ func (i *inspector) findVotedRange(epoch uint64) *ring.Range {
 	if current == nil {
 		return nil
 	}
-	self := current.FindNodeByAddress(i.address)
 	for index := range current.Ranges {
-		if candidate := &current.Ranges[index]; candidate.Epoch == epoch && self != nil && candidate.HasVoter(self.ID) {
+		if candidate := &current.Ranges[index]; candidate.Epoch == epoch && candidate.HasVoter(i.node.GetID()) {
 			return candidate
 		}
 	}

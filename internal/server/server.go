@@ -31,7 +31,7 @@ const (
 type Config struct {
 	DataDirectory string
 	ListenAddress string
-	// AdvertiseAddress identifies the node in its cluster. Default: ListenAddress.
+	// AdvertiseAddress is the address that others dial. Default: ListenAddress.
 	AdvertiseAddress string
 	// HTTPAddress serves metrics, health checks and the status page, unless it is empty.
 	HTTPAddress   string
@@ -116,7 +116,7 @@ func (s *Server) openNode() error {
 	if err != nil {
 		return err
 	}
-	s.handler = newHandler(opened, s.config.AdvertiseAddress)
+	s.handler = newHandler(opened)
 	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(s.handler, s.config.Logger)); err != nil {
 		return errors.Join(err, opened.Close())
 	}

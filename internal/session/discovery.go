@@ -18,6 +18,8 @@ type discovery struct {
 	nextIndex int
 	dialCount int
 	dials     []*discoveryDial
+	// failure is that of the last dial since the start.
+	failure connectionFailure
 }
 
 // discoveryDial is one connection that asks an address for its ring.
@@ -36,7 +38,7 @@ func (d *discovery) start() {
 
 func (d *discovery) stop() {
 	stopTimer(&d.timer)
-	d.dialCount = 0
+	d.dialCount, d.failure.cause, d.failure.isRefusal = 0, nil, false
 	for len(d.dials) > 0 {
 		d.dials[0].close()
 	}
@@ -60,7 +62,7 @@ func (d *discovery) dialNextAddress() {
 	}
 	dial := &discoveryDial{discovery: d, address: addresses[d.nextIndex%len(addresses)]}
 	dial.connection = s.config.Network.Dial(dial.address, dial)
-	dial.connection.Send(s.newHello())
+	dial.connection.Send(s.newHello(0))
 	dial.timer = s.loop.After(s.config.ProbeTimeout, func() {
 		dial.fail(fmt.Errorf("no ring within %v: the node is unreachable or has not joined a cluster", s.config.ProbeTimeout))
 	})
@@ -80,6 +82,7 @@ func (d *discoveryDial) close() {
 
 func (d *discoveryDial) fail(cause error) {
 	d.close()
+	d.discovery.session.recordFailure(&d.discovery.failure, d.address, cause)
 	if report := d.discovery.session.config.OnDiscoveryError; report != nil {
 		report(d.address, cause)
 	}
@@ -89,7 +92,7 @@ func (d *discoveryDial) fail(cause error) {
 func (d *discoveryDial) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Refusal:
-		d.fail(fmt.Errorf("connection refused by the node: %s", message.Reason))
+		d.fail(refusalError{message})
 	case *wire.RingUpdate:
 		d.handleRing(message)
 	}

@@ -4,9 +4,10 @@ import "errors"
 
 // Errors that the read and write sides share. The root package documents and exports them.
 var (
-	ErrUnavailable = errors.New("cluster unavailable")
-	ErrOverloaded  = errors.New("overloaded")
-	ErrTooLarge    = errors.New("too large")
-	ErrDenied      = errors.New("permission denied")
-	ErrClosed      = errors.New("closed")
+	ErrUnavailable  = errors.New("cluster unavailable")
+	ErrOverloaded   = errors.New("overloaded")
+	ErrTooLarge     = errors.New("too large")
+	ErrDenied       = errors.New("permission denied")
+	ErrWrongCluster = errors.New("wrong cluster")
+	ErrClosed       = errors.New("closed")
 )

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -13,6 +14,10 @@ type peer struct {
 	session    *Session
 	id         ring.NodeID
 	connection eventloop.Connection
+	// address is the one dialed last.
+	address string
+	// failure is set from a disconnect until the next connection is established.
+	failure connectionFailure
 	// isEstablished is set once the node has answered the connection's Hello.
 	isEstablished bool
 	// announcedVersion is the ring version that the node last reported.
@@ -56,7 +61,7 @@ func (p *peer) connect() {
 		p.startBackoff()
 		return
 	}
-	p.connection = p.session.config.Network.Dial(node.Address, p)
+	p.address, p.connection = node.Address, p.session.config.Network.Dial(node.Address, p)
 	p.probe()
 }
 
@@ -66,11 +71,13 @@ func (p *peer) probe() {
 		return
 	}
 	s := p.session
-	p.connection.Send(s.newHello())
+	p.connection.Send(s.newHello(p.id))
 	p.probeTimer = s.loop.After(s.config.SuspectAfter, func() {
 		p.announceSuspicion()
 		p.isSilent = true
-		p.probeTimer = s.loop.After(s.config.ProbeTimeout-s.config.SuspectAfter, p.disconnect)
+		p.probeTimer = s.loop.After(s.config.ProbeTimeout-s.config.SuspectAfter, func() {
+			p.disconnect(fmt.Errorf("no answer within %v", s.config.ProbeTimeout))
+		})
 		s.discovery.start()
 	})
 }
@@ -116,7 +123,7 @@ func (p *peer) HandleMessage(_ eventloop.Connection, message wire.Message) {
 	p.isSilent = false
 	switch message := message.(type) {
 	case *wire.Refusal:
-		p.disconnect()
+		p.disconnect(refusalError{message})
 	case *wire.RingUpdate:
 		p.handleRingUpdate(message)
 	case *wire.Suspicion:
@@ -136,10 +143,11 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 	s := p.session
 	received, err := s.resolveRing(update)
 	if err != nil {
-		p.disconnect()
+		p.disconnect(err)
 		return
 	}
 	p.isEstablished, p.failureCount, p.announcedVersion = true, 0, update.Version
+	p.failure.cause, p.failure.isRefusal = nil, false
 	s.discovery.stop()
 	s.adoptRing(received)
 	if update.Version > s.ring.Version {
@@ -148,9 +156,9 @@ func (p *peer) handleRingUpdate(update *wire.RingUpdate) {
 }
 
 // HandleClose implements eventloop.Handler.
-func (p *peer) HandleClose(eventloop.Connection, error) {
+func (p *peer) HandleClose(_ eventloop.Connection, cause error) {
 	p.connection = nil
-	p.disconnect()
+	p.disconnect(cause)
 }
 
 func (p *peer) close() {
@@ -162,7 +170,8 @@ func (p *peer) close() {
 	stopTimer(&p.backoffTimer)
 }
 
-func (p *peer) disconnect() {
+func (p *peer) disconnect(cause error) {
+	p.session.recordFailure(&p.failure, p.address, cause)
 	p.close()
 	p.isSilent = true
 	p.session.disconnectCount++

@@ -9,11 +9,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-func (s *Session) newHello() *wire.Hello {
-	if s.ring == nil {
-		return &wire.Hello{}
+// newHello returns the Hello that only node id accepts, or any node of the cluster if id is zero.
+func (s *Session) newHello(id ring.NodeID) *wire.Hello {
+	hello := &wire.Hello{ClusterID: s.config.ClusterID, Node: id}
+	if s.ring != nil {
+		hello.RingVersion = s.ring.Version
 	}
-	return &wire.Hello{ClusterID: s.ring.ClusterID, RingVersion: s.ring.Version}
+	return hello
 }
 
 // listPeers returns the peers in the order of their IDs.
@@ -50,8 +52,8 @@ func (s *Session) resolveRing(update *wire.RingUpdate) (*ring.Ring, error) {
 	if candidate == nil {
 		return update.ResolveRing(s.ring)
 	}
-	if s.ring != nil && candidate.ClusterID != s.ring.ClusterID {
-		return nil, fmt.Errorf("ring is of cluster %x, expected %x", candidate.ClusterID, s.ring.ClusterID)
+	if s.config.ClusterID != 0 && candidate.ClusterID != s.config.ClusterID {
+		return nil, fmt.Errorf("%w: the node belongs to cluster %d, not %d", ErrWrongCluster, candidate.ClusterID, s.config.ClusterID)
 	}
 	return candidate, candidate.Validate()
 }
@@ -62,15 +64,18 @@ func (s *Session) adoptRing(current *ring.Ring) {
 	if current == nil || previous != nil && current.Version <= previous.Version {
 		return
 	}
-	s.ring = current
+	s.ring, s.config.ClusterID = current, current.ClusterID
 	stopTimer(&s.refreshTimer)
 	for _, listener := range s.listeners {
 		listener.HandleRing(previous, current)
 	}
 	for _, target := range s.listPeers() {
-		if target.findNode() == nil {
+		switch node := target.findNode(); {
+		case node == nil:
 			s.removePeer(target)
-		} else if target.isSilent {
+		case target.connection != nil && target.address != node.Address && (target.isSilent || !target.isEstablished):
+			target.disconnect(fmt.Errorf("node %d has moved to %s", node.ID, node.Address))
+		case target.isSilent:
 			target.redial()
 		}
 	}

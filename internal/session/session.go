@@ -7,6 +7,7 @@ package session
 
 import (
 	"cmp"
+	"log/slog"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -20,6 +21,10 @@ type Config struct {
 	Network eventloop.Network
 	// Addresses lists at least one node to get the first ring from.
 	Addresses []string
+	// ClusterID, unless zero, is the only cluster whose ring is accepted. Otherwise the first ring decides.
+	ClusterID uint64
+	// Logger, if set, receives the failures of connections.
+	Logger *slog.Logger
 	// OnDiscoveryError, if set, receives each failure to get a ring from an address.
 	OnDiscoveryError func(address string, cause error)
 
@@ -69,6 +74,7 @@ type Session struct {
 
 // New returns a Session that has started to look for the ring.
 func New(config Config) *Session {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.MinBackoff = cmp.Or(config.MinBackoff, 20*time.Millisecond)
 	config.MaxBackoff = cmp.Or(config.MaxBackoff, 500*time.Millisecond)
 	config.SuspectAfter = cmp.Or(config.SuspectAfter, 200*time.Millisecond)

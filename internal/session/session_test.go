@@ -32,6 +32,7 @@ type fixture struct {
 type fakeNode struct {
 	*simnet.Process
 	fixture *fixture
+	id      ring.NodeID
 	// client is the connection of the last Hello.
 	client eventloop.Connection
 }
@@ -69,7 +70,7 @@ func newConnectedFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) startNode(id ring.NodeID) {
-	f.nodes[id] = &fakeNode{Process: f.world.StartProcess(getAddress(id)), fixture: f}
+	f.nodes[id] = &fakeNode{Process: f.world.StartProcess(getAddress(id)), fixture: f, id: id}
 	f.nodes[id].Listen(f.nodes[id])
 }
 
@@ -99,6 +100,11 @@ func (*fakeNode) HandleClose(eventloop.Connection, error) {}
 
 func (n *fakeNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if hello, isHello := message.(*wire.Hello); isHello {
+		if refusal := wire.CheckReceiver(n.GetAddress(), n.fixture.ring.ClusterID, n.id, hello.ClusterID, hello.Node); refusal != nil {
+			connection.Send(refusal)
+			connection.Close()
+			return
+		}
 		update := &wire.RingUpdate{Version: n.fixture.ring.Version}
 		if hello.RingVersion < update.Version {
 			update.Ring = &n.fixture.ring
@@ -135,6 +141,7 @@ func TestRingOfAnotherClusterIsNotAdopted(t *testing.T) {
 	f.world.RunFor(5 * time.Second)
 	require.EqualValues(t, 1, f.GetRing().Version)
 	require.NotEmpty(t, f.disconnects)
+	require.ErrorIs(t, f.Explain(session.ErrUnavailable), session.ErrWrongCluster)
 }
 
 func TestRefreshAsksOneNode(t *testing.T) {
@@ -224,4 +231,32 @@ func TestIdleAndClosedSessionsRunNoTimers(t *testing.T) {
 	f.world.RunFor(time.Second)
 	f.Close()
 	requireIdle()
+}
+
+func TestAddressThatLeadsToAnotherNodeIsNotUsed(t *testing.T) {
+	f := newFixture(t, getAddress(1))
+	f.runUntil(func() bool { return f.IsConnected(1) })
+	f.nodes[2].id = 3
+	f.Connect(2)
+	f.world.RunFor(time.Second)
+	require.False(t, f.IsConnected(2))
+	require.ErrorContains(t, f.Explain(session.ErrUnavailable), "reached node 3 at node2:7000; expected node 2")
+	require.NotErrorIs(t, f.Explain(session.ErrUnavailable), session.ErrWrongCluster)
+
+	f.nodes[2].id = 2
+	f.runUntil(func() bool { return f.IsConnected(2) })
+	require.Equal(t, session.ErrUnavailable, f.Explain(session.ErrUnavailable))
+}
+
+func TestSilentNodeIsDialedAtItsNewAddress(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.nodes[2].Pause()
+	f.Probe(2)
+	f.runUntil(func() bool { return f.IsSuspected(2) })
+	moved := &fakeNode{Process: f.world.StartProcess("moved:7000"), fixture: f, id: 2}
+	moved.Listen(moved)
+	f.ring.Nodes[1].Address = moved.GetAddress()
+	f.ring.Version++
+	f.nodes[1].client.Send(&wire.RingUpdate{Version: f.ring.Version})
+	require.True(t, f.world.RunUntil(100*time.Millisecond, func() bool { return moved.client != nil }))
 }

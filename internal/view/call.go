@@ -91,6 +91,8 @@ func (c *call) sendAttempt() {
 			c.route.span.First, c.route.span.Last, r.config.ReadTimeout)
 		if c.lastError != nil {
 			err = fmt.Errorf("%w (%w)", err, c.lastError)
+		} else {
+			err = r.session.Explain(err)
 		}
 		c.fail(err)
 		return

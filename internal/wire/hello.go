@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"fmt"
+
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -13,9 +15,15 @@ func init() {
 
 // Hello opens a client's connection. The node answers with a RingUpdate, at once
 // or when it has joined a cluster, and sends another whenever its ring changes.
+// A node other than the expected one sends a Refusal, and reads no later message.
 type Hello struct {
-	// ClusterID and RingVersion are zero if the client has no ring.
-	ClusterID, RingVersion uint64
+	// ClusterID and Node name the expected receiver. Zero accepts any.
+	ClusterID uint64
+	Node      ring.NodeID
+	// RingVersion is zero if the client has no ring.
+	RingVersion uint64
+	// IsCheckOnly asks for no RingUpdate.
+	IsCheckOnly bool
 }
 
 // Kind implements Message.
@@ -24,7 +32,9 @@ func (*Hello) Kind() Kind { return 1 }
 // Transcode implements Message.
 func (m *Hello) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
+	Integer(c, &m.Node)
 	Integer(c, &m.RingVersion)
+	c.Flags(&m.IsCheckOnly)
 }
 
 // RingUpdate announces the sender's ring. A client that lacks Version and did
@@ -66,16 +76,46 @@ func (m *RingUpdate) Transcode(c *Codec) {
 	List(c, &m.Deltas, transcodeDelta)
 }
 
+// RefusalCause classifies a Refusal.
+type RefusalCause uint8
+
+// The causes of a Refusal. The last two may end when the dialed name resolves to another IP address.
+const (
+	RefusalOther RefusalCause = iota
+	RefusalWrongNode
+	RefusalWrongCluster
+)
+
 // Refusal says why the sender closes the connection.
 type Refusal struct {
 	Reason string
+	Cause  RefusalCause
 }
 
 // Kind implements Message.
 func (*Refusal) Kind() Kind { return 3 }
 
 // Transcode implements Message.
-func (m *Refusal) Transcode(c *Codec) { c.String(&m.Reason) }
+func (m *Refusal) Transcode(c *Codec) {
+	c.String(&m.Reason)
+	Integer(c, &m.Cause)
+}
+
+// CheckReceiver returns the Refusal for a connection that expects node expectedID of cluster
+// expectedClusterID and has reached node id of clusterID at address, or nil if they match.
+// An expected value of zero accepts any. A process that is in no cluster has zero for both.
+func CheckReceiver(address string, clusterID uint64, id ring.NodeID, expectedClusterID uint64, expectedID ring.NodeID) *Refusal {
+	switch {
+	case expectedClusterID != 0 && clusterID != 0 && clusterID != expectedClusterID:
+		return &Refusal{Cause: RefusalWrongCluster, Reason: fmt.Sprintf("node %s belongs to cluster %d, not %d", address, clusterID, expectedClusterID)}
+	case expectedID != 0 && id == 0:
+		return &Refusal{Cause: RefusalWrongNode, Reason: fmt.Sprintf("node %s has not joined a cluster with its data directory; expected node %d", address, expectedID)}
+	case expectedID != 0 && id != expectedID:
+		return &Refusal{Cause: RefusalWrongNode, Reason: fmt.Sprintf("the connection reached node %d at %s; expected node %d", id, address, expectedID)}
+	default:
+		return nil
+	}
+}
 
 // Suspicion tells a client that a neighbor of the sender has stopped answering.
 // It is a hint, repeated about every 200 ms while it holds.

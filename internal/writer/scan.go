@@ -94,7 +94,8 @@ func (l *listing) requestMissingPages() {
 		l.finish(l.writer.stopCause)
 		return
 	case d.loop.Now()-l.progressAt > l.timeout:
-		l.finish(fmt.Errorf("%w: no quorum listed slots %d-%d within %v", session.ErrUnavailable, l.ranges[0].First, l.ranges[0].Last, l.timeout))
+		err := fmt.Errorf("%w: no quorum listed slots %d-%d within %v", session.ErrUnavailable, l.ranges[0].First, l.ranges[0].Last, l.timeout)
+		l.finish(l.writer.dispatcher.session.Explain(err))
 		return
 	}
 	for _, listed := range slices.Clone(l.ranges) {
