@@ -12,7 +12,8 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{controller,feed,node,replica,resync,session,storage,view,writer}/*.go"
+            - "**/internal/{controller,feed,node,replica,session,storage,view,writer}/*.go"
+            - "**/internal/{controller,replica,storage}/**/*.go"
             - "!**/bench/**"
             - "!$test"
           deny:

@@ -60,6 +60,9 @@ type Header struct {
 // IsLive reports whether h describes a value, not a tombstone or no record.
 func (h Header) IsLive() bool { return !h.Version.IsZero() && !h.Deleted }
 
+// Describes reports whether value has the length in h, and so was not omitted from a message.
+func (h Header) Describes(value []byte) bool { return len(value) == int(h.ValueLength) }
+
 // Record is one version of a key. Value is immutable and may be shared.
 type Record struct {
 	Key string

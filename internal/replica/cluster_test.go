@@ -42,6 +42,7 @@ type testNode struct {
 	process     *simnet.Process
 	store       *storage.Store
 	replica     *Replica
+	router      eventloop.Router
 	suspects    []ring.NodeID
 	invalidated error
 }
@@ -51,6 +52,16 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 		n.replica.SetRing(next, n.id, uint64(n.id))
 	}
 }
+
+func (n *testNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	n.router.Dispatch(connection, message)
+}
+
+func (n *testNode) HandleClose(connection eventloop.Connection, _ error) {
+	n.replica.HandleClose(connection)
+}
+
+func (n *testNode) isCaughtUp() bool { return n.replica.GetRangeStatuses()[0].IsCaughtUp }
 
 func (n *testNode) InvalidateDisk(cause error)                 { n.invalidated = cause }
 func (n *testNode) HandleSaved(ring.Slot, string)              {}
@@ -103,7 +114,8 @@ func (c *testCluster) startNode(id ring.NodeID, disk *vfs.Memory) {
 	config := c.config
 	config.Loop, config.Network, config.Store, config.Host, config.Logger = n.process, n.process, n.store, n, logger
 	n.replica = New(config)
-	n.process.Listen(peerHandler{n.replica})
+	n.replica.AddRoutes(&n.router)
+	n.process.Listen(n)
 	n.AdoptRing(c.ring)
 	c.nodes[id] = n
 }
@@ -135,7 +147,7 @@ func (c *testCluster) waitUntil(description string, isDone func() bool) {
 func (c *testCluster) waitUntilCaughtUp(ids ...ring.NodeID) {
 	c.t.Helper()
 	c.waitUntil(fmt.Sprintf("nodes %v catch up", ids), func() bool {
-		return !slices.ContainsFunc(ids, func(id ring.NodeID) bool { return !c.nodes[id].replica.ranges[0].isCaughtUp })
+		return !slices.ContainsFunc(ids, func(id ring.NodeID) bool { return !c.nodes[id].isCaughtUp() })
 	})
 }
 

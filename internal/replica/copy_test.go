@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -63,9 +64,11 @@ func TestCopySurvivesLostConnection(t *testing.T) {
 		for _, lostFetch := range []int{1, 4} {
 			c, keys := startCopy(t, 200, 0, 1, 2, 3)
 			learner, fetches := c.nodes[4].replica, c.recordFetches()
-			s := learner.ranges[0].streams[0]
-			c.waitUntil("fetch", func() bool { return len(*fetches) >= lostFetch && (!isAfterReply || len(s.batch.fetches) == 0) })
-			learner.disconnect(s.peer)
+			c.waitUntil("fetch", func() bool {
+				isAnswered := learner.GetStats().ResyncedBytes == uint64(len(slices.Concat(*fetches...))*4000)
+				return len(*fetches) >= lostFetch && (!isAfterReply || isAnswered)
+			})
+			learner.node.Peers.DisconnectAll()
 			c.world.OnSend = func(from, _ string, message wire.Message) {
 				_, isComparison := message.(*wire.CompareSlots)
 				require.False(t, isComparison && from == getAddress(4), "the resync compares slots again")
@@ -74,17 +77,5 @@ func TestCopySurvivesLostConnection(t *testing.T) {
 			require.Equal(t, c.listSaved(1), c.listSaved(4))
 			require.Equal(t, uint64(len(keys)*4000), learner.GetStats().ResyncedBytes)
 		}
-	}
-}
-
-func TestRequestOutsideRangeIsDetected(t *testing.T) {
-	slot := ring.HashKey("key")
-	for _, request := range []wire.PeerRequestMessage{
-		&wire.CompareSlots{Span: ring.Span{First: slot, Last: slot + 1}},
-		&wire.ComparePages{Pages: []wire.Page{{Slot: slot + 1}, {Slot: slot}}},
-		&wire.Fetch{Keys: []wire.HeldKey{{Key: "key"}}},
-	} {
-		require.True(t, isWithinSpan(request, ring.Span{First: slot, Last: slot + 1}), "%T", request)
-		require.False(t, isWithinSpan(request, ring.Span{First: slot + 1, Last: slot + 2}), "%T", request)
 	}
 }

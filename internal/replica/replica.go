@@ -1,14 +1,12 @@
-// Package replica keeps a node's ranges identical to its neighbors' copies.
+// Package replica is a node's part in the ranges of the ring. It adopts rings (ranges.go),
+// decides whether the disk may vote (verification.go), and joins four parts:
 //
-// Each key is a Paxos register whose leader is the key's owner. A write enters at
-// an origin (writer_requests.go, proposal.go), is sent (exchange.go) to a second
-// voter (vote.go), and is saved (append.go) once both hold it durably.
+//   - paxos saves writes on a quorum.
+//   - antientropy pulls the neighbors' change logs, which repairs whatever paxos missed.
+//   - barrier tells reads how recent the exposed records are.
+//   - peer holds the connections to the neighbors.
 //
-// Independently, each replica pulls its neighbors' change logs (stream.go,
-// source.go, merge.go), which repairs whatever the write path missed and gives the
-// barriers (barrier.go) that reads rely on.
-//
-// A Replica is a deterministic state machine; all calls run on its loop.
+// They share the state in package role. A Replica is a deterministic state machine; all calls run on its loop.
 package replica
 
 import (
@@ -16,11 +14,12 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/latency"
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/antientropy"
+	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/paxos"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -81,230 +80,131 @@ func (c *Config) applyDefaults() {
 	c.CreditBytes = cmp.Or(c.CreditBytes, 8<<20)
 }
 
-// Stats holds counters since the start of the process, and two gauges.
+type (
+	writeStats       = paxos.Stats
+	antiEntropyStats = antientropy.Stats
+)
+
+// Stats holds the counters and gauges of a replica's parts.
 type Stats struct {
-	// WritesSaved and Prepares count the proposals that this node originated and completed.
-	WritesSaved, Prepares uint64
-	// SaveLatency holds the time from append to saved of WritesSaved.
-	SaveLatency latency.Histogram
-	// WritesRefused counts the writes that this node did not append.
-	WritesRefused uint64
-	// Recoveries counts the pending records that this node began to settle.
-	Recoveries uint64
-	// Resyncs counts the resyncs begun because a cursor was missing or lost.
-	Resyncs uint64
-	// ResyncedBytes and FetchedBytes count the value bytes fetched by resyncs and after pulls.
-	ResyncedBytes, FetchedBytes uint64
-	// DroppedKeys counts the keys that one-way resyncs removed.
-	DroppedKeys uint64
-	Purges      uint64
-	// RepairedValues counts the corrupt values replaced from a neighbor.
-	RepairedValues uint64
-	// TranslatedCursors counts the cursors adopted from a copy's source.
-	TranslatedCursors uint64
-	// Suspicions counts the times that a neighbor fell silent.
+	writeStats
+	antiEntropyStats
+	// Suspicions counts the times that a neighbor stopped answering.
 	Suspicions uint64
-	// OpenProposals is the number of proposals that wait for a quorum.
-	OpenProposals int
-	// MaxCursorDistance is the most entries by which a cursor trails a neighbor's log.
-	MaxCursorDistance uint64
 }
 
 // Replica is the replication state of one node.
 type Replica struct {
 	config Config
-	loop   eventloop.Loop
-	store  *storage.Store
-	host   Host
-	stats  Stats
+	node   role.Node
+	voter  *paxos.Voter
+	engine *antientropy.Engine
 	// startTime is the loop time of New.
 	startTime time.Duration
-
-	ring   *ring.Ring
-	self   ring.NodeID
-	diskID uint64
-	// ranges holds the ranges in which this node votes or learns, in slot order.
-	ranges []*rangeState
+	diskID    uint64
 	// retainedSpans covers every slot of which the store may hold keys.
 	retainedSpans []ring.Span
-
-	peers             []*peer
-	peersByConnection map[eventloop.Connection]*peer
-	verification      verification
-	diskWait          diskWait
-	writerEpochs      map[string]uint64
-
-	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
-	// once that proposal has ended.
-	proposals       deque.Deque[*proposal]
-	firstProposalID uint64
-	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
-	syncingID, durableID uint64
-	openProposalBytes    int
-	isFlushScheduled     bool
-	flushCallback        func()
-	holders              holderTable
-	recoveringKeys       map[string]bool
-	corruptValues        []corruptValue
-
-	// sequence is a logical clock that orders events of equal time, and numbers requests.
-	sequence uint64
-	// savedProgress is the encoding last stored by saveProgress.
-	savedProgress []byte
-
-	timer eventloop.Timer
-	// isTickFast says that timer runs at TickInterval, until activeUntil.
-	isTickFast                                     bool
-	activeUntil, lastTick, nextPull, nextSlowCheck time.Duration
-	// lastClientWrite is the time of the tick before the last write that this node saved, or zero.
-	lastClientWrite time.Duration
-	lastHead        record.Position
+	verification  verification
+	ticker        ticker
+	router        eventloop.Router
 }
 
 // New returns a replica with no ring.
 func New(config Config) *Replica {
 	config.applyDefaults()
-	r := &Replica{
-		config: config, loop: config.Loop, store: config.Store, host: config.Host,
-		retainedSpans:     []ring.Span{allSlots},
-		peersByConnection: map[eventloop.Connection]*peer{},
-		recoveringKeys:    map[string]bool{},
-		firstProposalID:   1,
-		startTime:         config.Loop.Now(),
-		lastTick:          config.Loop.Now(),
+	r := &Replica{config: config, retainedSpans: []ring.Span{allSlots}, startTime: config.Loop.Now()}
+	r.node = role.Node{
+		Loop: config.Loop, Store: config.Store, Clock: barrier.Clock{Loop: config.Loop},
+		OnSaved: config.Host.HandleSaved, MarkActive: r.markActive,
+		Peers: peer.NewSet(peer.Config{
+			Loop: config.Loop, Network: config.Network, Logger: config.Logger, Handler: peerHandler{r},
+			SuspicionTimeout: config.SuspicionTimeout, RequestTimeout: config.RequestTimeout, RetryInterval: config.IdlePullInterval,
+		}),
 	}
-	r.flushCallback = r.flush
-	r.loadWriterEpochs()
-	r.timer = r.loop.After(config.IdlePullInterval, r.tick)
+	r.voter = paxos.New(paxos.Config{
+		Node: &r.node, RunBarrier: r.RunBarrier, RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
+		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes,
+	})
+	r.engine = antientropy.New(antientropy.Config{
+		Node: &r.node, WritePath: r.voter, Logger: config.Logger, OnCaughtUp: config.Host.HandleProgress, OnSourceChange: r.updateRelations,
+		TickInterval: config.TickInterval, ActivePullInterval: config.ActivePullInterval, IdlePullInterval: config.IdlePullInterval,
+		RequestTimeout: config.RequestTimeout, PurgeDelay: config.PurgeDelay, ComparisonInterval: config.ComparisonInterval,
+		BatchKeyCount: config.BatchKeyCount,
+	})
+	r.AddRoutes(&r.router)
+	r.startTicker()
 	return r
 }
 
 // Close ends all activity.
 func (r *Replica) Close() {
-	r.timer.Stop()
-	r.isTickFast = true // No later event restarts the timer.
-	for _, state := range r.ranges {
-		state.isClosed = true
+	r.stopTicker()
+	for _, state := range r.node.Ranges {
+		state.IsClosed = true
+		state.Barriers.TakeWaiters()
 	}
-	r.ranges = nil
-	for _, neighbor := range r.peers {
-		r.disconnect(neighbor)
-	}
-	r.peers = nil
+	r.node.Ranges = nil
+	r.node.Peers.SetRelations(func(*peer.Peer) peer.Relation { return peer.RelationNone })
 }
 
 // GetRing returns the adopted ring, or nil.
-func (r *Replica) GetRing() *ring.Ring { return r.ring }
+func (r *Replica) GetRing() *ring.Ring { return r.node.Ring }
 
 // GetStats returns the current counters.
 func (r *Replica) GetStats() Stats {
-	stats := r.stats
-	for _, state := range r.ranges {
-		for _, s := range state.streams {
-			if head := s.peer.witness.Position.Entry; head > s.cursor.Entry {
-				stats.MaxCursorDistance = max(stats.MaxCursorDistance, head-s.cursor.Entry)
-			}
-		}
-	}
-	return stats
+	return Stats{r.voter.GetStats(), r.engine.GetStats(), r.node.Peers.GetSuspicionCount()}
 }
 
-// HandleMessage handles a message from a neighbor, or a writer's request. It
-// reports whether the message was one of those.
+// AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
+func (r *Replica) AddRoutes(router *eventloop.Router) {
+	eventloop.AddRoute(router, r.voter.HandleWrite)
+	eventloop.AddRoute(router, r.voter.HandlePrepare)
+	eventloop.AddRoute(router, r.voter.HandleFence)
+	eventloop.AddRoute(router, r.voter.HandleListOwned)
+	router.AddRoutes(func(kind wire.Kind) bool {
+		return kind.IsReplication() || kind == new(wire.RingUpdate).Kind() || kind == new(wire.Refusal).Kind()
+	}, r.node.Peers.HandleMessage)
+}
+
+// HandleMessage reports whether message has a route to the replica.
 func (r *Replica) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch m := message.(type) {
-	case *wire.Write:
-		r.handleWrite(connection, m)
-	case *wire.Prepare:
-		r.handlePrepare(connection, m)
-	case *wire.Fence:
-		r.handleFence(connection, m)
-	case *wire.ListOwned:
-		r.handleListOwned(connection, m)
-	case *wire.PeerHello:
-		r.handlePeerHello(connection, m)
-	default:
-		neighbor := r.peersByConnection[connection]
-		if neighbor == nil {
-			return false
-		}
-		r.handlePeerMessage(neighbor, message)
-	}
-	return true
+	return r.router.Dispatch(connection, message)
 }
 
 // HandleClose handles the end of any connection.
 func (r *Replica) HandleClose(connection eventloop.Connection) {
-	if neighbor := r.peersByConnection[connection]; neighbor != nil {
-		r.disconnect(neighbor)
-		r.markActive()
-	}
+	r.node.Peers.HandleClose(connection, nil)
 }
 
-func (r *Replica) takeSequence() uint64 {
-	r.sequence++
-	return r.sequence
+// HandleCorruptValue replaces the stored values of key with a neighbor's.
+func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(key) }
+
+// StartRepair compares the ranges that overlap span with their other voters, and merges what differs.
+func (r *Replica) StartRepair(span ring.Span) { r.engine.StartRepair(span) }
+
+// GetBarrierStart returns the loop time before which every saved write of slot is
+// exposed. isServing is false if this node must not answer reads of slot.
+func (r *Replica) GetBarrierStart(slot ring.Slot) (start time.Duration, isServing bool) {
+	state := role.FindSlot(r.node.Ranges, slot)
+	if state == nil || !state.CanVote() {
+		return 0, false
+	}
+	start = state.Barriers.GetStart().Time
+	return start, start != 0
 }
 
-// drawDuration returns a random duration from low up to high.
-func (r *Replica) drawDuration(low, high time.Duration) time.Duration {
-	return eventloop.DrawDuration(r.loop, low, high)
+// RunBarrier calls done(true) once this node exposes every write to slot that was
+// saved before the call, or done(false) if it is no voter or has no quorum.
+func (r *Replica) RunBarrier(slot ring.Slot, done func(isCompleted bool)) {
+	r.addWaiter(barrier.Waiter{Slot: slot, Deadline: r.node.Loop.Now() + r.config.RequestTimeout, Done: done})
 }
 
-// markActive switches to the fast tick, which an idle node does without.
-func (r *Replica) markActive() {
-	now := r.loop.Now()
-	r.activeUntil = now + 2*r.config.IdlePullInterval
-	if !r.isTickFast {
-		r.isTickFast, r.lastTick = true, now
-		r.nextPull = min(r.nextPull, now+r.config.ActivePullInterval)
-		r.timer.Stop()
-		r.timer = r.loop.After(r.config.TickInterval, r.tick)
-	}
-}
-
-// tick runs every timeout.
-func (r *Replica) tick() {
-	now := r.loop.Now()
-	expectedInterval := r.config.IdlePullInterval
-	if r.isTickFast {
-		expectedInterval = r.config.TickInterval
-	}
-	lateness := max(0, now-r.lastTick-expectedInterval)
-	if head := r.store.GetHead(); head != r.lastHead {
-		r.lastHead, r.activeUntil = head, now+2*r.config.IdlePullInterval
-	}
-	tickInterval, pullInterval := r.config.IdlePullInterval, r.config.IdlePullInterval
-	if r.isTickFast = now < r.activeUntil; r.isTickFast {
-		tickInterval, pullInterval = r.config.TickInterval, r.config.ActivePullInterval
-	}
-	r.lastTick, r.timer = now, r.loop.After(tickInterval, r.tick)
-	if r.ring == nil {
+func (r *Replica) addWaiter(waiter barrier.Waiter) {
+	state := role.FindSlot(r.node.Ranges, waiter.Slot)
+	if state == nil || !state.IsVoter || !state.Barriers.AddWaiter(waiter) {
+		r.node.Loop.Defer(func() { waiter.Done(false) })
 		return
 	}
-
-	r.checkPeers(now, lateness)
-	r.checkDisk(now, lateness)
-	r.checkVerification()
-	r.expireProposals(now)
-	isPullDue := now >= r.nextPull
-	if isPullDue {
-		r.nextPull = now + pullInterval - r.config.TickInterval/2
-	}
-	for _, state := range r.ranges {
-		r.replaceSilentSource(state, now)
-		for _, s := range state.streams {
-			s.isPullDue = s.isPullDue || isPullDue
-			r.advanceStream(s)
-		}
-		r.advanceBarriers(state)
-		r.recoverRecords(state, now)
-		r.purgeTombstones(state, now)
-	}
-	if now >= r.nextSlowCheck {
-		r.nextSlowCheck = now + r.config.IdlePullInterval - r.config.TickInterval/2
-		r.saveProgress()
-		r.repairValues()
-		r.startDueComparisons(now)
-	}
+	r.markActive()
+	r.node.Loop.Defer(func() { r.engine.HandleWaiter(state) })
 }

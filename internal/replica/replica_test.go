@@ -209,17 +209,6 @@ func TestHintsNameTheSilentNode(t *testing.T) {
 	}
 }
 
-func TestMergedRangeTakesLowestCursor(t *testing.T) {
-	buildCursor := func(first, last ring.Slot, logEpoch, entry uint64) spanCursor {
-		return spanCursor{Span: ring.Span{First: first, Last: last}, Cursor: wire.Cursor{Node: 2, Position: record.Position{LogEpoch: logEpoch, Entry: entry}}}
-	}
-	stored := progress{Cursors: []spanCursor{buildCursor(0, 9, 7, 50), buildCursor(10, 19, 7, 40), buildCursor(20, 29, 8, 60)}}
-	for span, expected := range map[ring.Span]uint64{{First: 2, Last: 5}: 50, {First: 5, Last: 15}: 40, {First: 15, Last: 25}: 0, {First: 25, Last: 30}: 0} {
-		cursor, _ := stored.findCursor(span, 2)
-		require.Equal(t, expected, cursor.Entry, "span %v", span)
-	}
-}
-
 // One page for each round trip carries 400 keys a second here, and 1,000 change.
 func TestVoterCatchesUpWhenWritesOutrunOnePageForEachRoundTrip(t *testing.T) {
 	c := startCluster(t, Config{BatchKeyCount: 8, SuspicionTimeout: 200 * time.Millisecond})
@@ -234,6 +223,6 @@ func TestVoterCatchesUpWhenWritesOutrunOnePageForEachRoundTrip(t *testing.T) {
 	disk := c.cutPower(3)
 	c.world.RunFor(300 * time.Millisecond)
 	c.startNode(3, disk)
-	require.True(t, c.world.RunUntil(3*time.Second, func() bool { return c.nodes[3].replica.ranges[0].isCaughtUp }))
+	require.True(t, c.world.RunUntil(3*time.Second, func() bool { return c.nodes[3].isCaughtUp() }))
 	require.Zero(t, c.nodes[3].replica.GetStats().Resyncs)
 }

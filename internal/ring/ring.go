@@ -74,6 +74,11 @@ func (s Span) Contains(slot Slot) bool { return s.First <= slot && slot <= s.Las
 // Overlaps reports whether s and other share a slot.
 func (s Span) Overlaps(other Span) bool { return s.First <= other.Last && other.First <= s.Last }
 
+// CountSharedSlots returns the number of slots that are in both s and other.
+func (s Span) CountSharedSlots(other Span) int {
+	return max(0, int(min(s.Last, other.Last))-int(max(s.First, other.First))+1)
+}
+
 // Range is a run of slots with one replica set.
 type Range struct {
 	Span
@@ -131,6 +136,12 @@ func (r *Ring) FindNode(id NodeID) *Node {
 		return nil
 	}
 	return &r.Nodes[index]
+}
+
+// IsAdmitted reports whether r gives roles to the disk diskID of node id.
+func (r *Ring) IsAdmitted(id NodeID, diskID uint64) bool {
+	node := r.FindNode(id)
+	return node != nil && node.DiskID == diskID
 }
 
 // FindNodeByAddress returns the node that advertises address, or nil.

@@ -302,8 +302,16 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 		s.a.node.GetReplica().StartRepair(s.getRange().Span)
 		s.Heal()
 		s.HoldMessages(func(from, to string, message wire.Message) bool {
-			reply, isReply := message.(*wire.PeerReply)
-			hasValue := from == s.b.address && to == s.a.address && isReply && len(reply.States) > 0
+			var states []wire.KeyState
+			switch reply := message.(type) {
+			case *wire.PullReply:
+				states = reply.States
+			case *wire.FetchReply:
+				states = reply.States
+			case *wire.ComparePagesReply:
+				states = reply.States
+			}
+			hasValue := from == s.b.address && to == s.a.address && len(states) > 0
 			isHeld = isHeld || hasValue
 			return hasValue
 		})
@@ -452,7 +460,7 @@ func TestRestoredDirectoryDrainsEveryNeighborBeforeItVotes(t *testing.T) {
 		s.a.disk.copyCount++
 		s.Heal()
 		s.HoldMessages(func(from, _ string, message wire.Message) bool {
-			_, isReply := message.(*wire.PeerReply)
+			_, isReply := message.(wire.PeerReplyMessage)
 			return isReply && from == s.b.address
 		})
 		for _, m := range s.machines {

@@ -13,9 +13,7 @@ import (
 
 type messageFilter func(from, to string, message wire.Message) bool
 
-func isReplicationMessage(message wire.Message) bool {
-	return (*wire.PeerHello).Kind(nil) <= message.Kind() && message.Kind() <= (*wire.PeerReply).Kind(nil)
-}
+func isReplicationMessage(message wire.Message) bool { return message.Kind().IsReplication() }
 
 // addHold stalls each connection at its first message that filter accepts.
 func (f *injector) addHold(name string, duration time.Duration, filter messageFilter) {

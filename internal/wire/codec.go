@@ -39,6 +39,9 @@ func (k Kind) IsClient() bool { return k <= 39 }
 // IsPeer reports whether k is in the block of nodes.
 func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
 
+// IsReplication reports whether k is exchanged between the replicas of a range.
+func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 }
+
 // IsOperator reports whether k is in the block of operators.
 func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
 

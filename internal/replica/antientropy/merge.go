@@ -1,4 +1,4 @@
-package replica
+package antientropy
 
 import (
 	"slices"
@@ -8,43 +8,39 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// hasValue reports whether value is the one that header describes, and not omitted.
-func hasValue(header record.Header, value []byte) bool { return len(value) == int(header.ValueLength) }
-
 // mergeState applies a neighbor's state for one key. It reports whether the store
 // now holds all of it; otherwise a value must be fetched.
-func (r *Replica) mergeState(state *rangeState, source *wire.KeyState) bool {
+func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 	key := source.Key
-	held, exists := r.store.Get(key)
-	if !state.isVoter && exists && divergesFrom(held, source) {
-		r.store.Drop(key)
-		r.stats.DroppedKeys++
+	held, exists := e.store.Get(key)
+	if !state.IsVoter && exists && divergesFrom(held, source) {
+		e.store.Drop(key)
+		e.stats.DroppedKeys++
 		held, exists = record.State{}, false
 	}
 	if source.IsAbsent {
-		if !state.isVoter {
-			r.store.RaiseFloor(ring.HashKey(key), source.Promise)
+		if !state.IsVoter {
+			e.store.RaiseFloor(ring.HashKey(key), source.Promise)
 		}
 		return true
 	}
 	if source.Saved.Version.Compare(held.Saved.Version) > 0 {
 		slot := ring.HashKey(key)
-		if !r.markSaved(state, slot, key, source.Saved.Version) {
-			if !hasValue(source.Saved, source.SavedValue) {
+		if !state.MarkSaved(slot, key, source.Saved.Version) {
+			if !source.Saved.Describes(source.SavedValue) {
 				return false
 			}
-			r.store.AppendSaved(record.Record{Key: key, Header: source.Saved, Value: source.SavedValue})
-			r.publishSaved(state, slot, key)
+			state.AppendSaved(slot, record.Record{Key: key, Header: source.Saved, Value: source.SavedValue})
 		}
 	}
 	if source.Pending.Version.Compare(held.GetNewest().Version) > 0 {
-		if !hasValue(source.Pending, source.PendingValue) {
+		if !source.Pending.Describes(source.PendingValue) {
 			return false
 		}
-		r.appendPending(state, record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
+		state.AppendPending(record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
 	}
 	if !exists || source.Promise > held.Promise {
-		r.store.AppendPromise(key, source.Promise)
+		e.store.AppendPromise(key, source.Promise)
 	}
 	return true
 }

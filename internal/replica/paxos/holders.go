@@ -1,4 +1,4 @@
-package replica
+package paxos
 
 import "github.com/helmsgate/ringkv/internal/ring"
 
@@ -39,7 +39,9 @@ func (t *holderTable) addHolder(appended *appendedRecord, holder ring.NodeID) {
 	}
 }
 
-func (t *holderTable) isHeldBy(entry uint64, holder ring.NodeID) bool {
+// IsHeldBy reports whether the write path knows that holder has the record of a log entry durably.
+func (v *Voter) IsHeldBy(entry uint64, holder ring.NodeID) bool {
+	t := &v.holders
 	index := int(entry % holderTableLength)
 	return index < len(t.elements) && t.elements[index].entry == entry &&
 		(t.elements[index].holders[0] == holder || t.elements[index].holders[1] == holder)

@@ -1,11 +1,12 @@
-package replica
+package antientropy
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/resync"
+	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -13,30 +14,31 @@ import (
 // maxFetchReplyBytes is the size past which a reply takes no further key.
 const maxFetchReplyBytes = 2 << 20
 
-// handlePeerRequest serves a neighbor that follows this node. A reply always has
+// HandleRequest serves a neighbor that follows this node. A reply always has
 // the current state of a key, never the content of an old log entry.
-func (r *Replica) handlePeerRequest(neighbor *peer, request wire.PeerRequestMessage) {
-	connection := neighbor.link.connection
-	reply := &wire.PeerReply{RequestID: request.GetPeerRequest().RequestID, HasClientWrites: r.hasClientWrites()}
-	state := findEpoch(r.ranges, request.GetPeerRequest().RangeEpoch)
-	if !r.isVerifiedVoter(state) || r.verification.isCopy && !neighbor.link.isCopy || !state.isEpochDurable || !isWithinSpan(request, state.Span) {
-		reply.IsRefused = true
-		connection.Send(reply)
+func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMessage) {
+	link, reply := neighbor.Link, request.NewReply()
+	header := reply.GetPeerReply()
+	header.RequestID, header.HasClientWrites = request.GetPeerRequest().RequestID, e.config.WritePath.HasClientWrites()
+	state := role.FindEpoch(e.ranges, request.GetPeerRequest().RangeEpoch)
+	if state == nil || !state.IsVerifiedVoter() || e.node.IsCopy && !link.Hello.IsCopy || !state.IsEpochDurable || !isWithinSpan(request, state.Span) {
+		header.IsRefused = true
+		link.Send(reply)
 		return
 	}
-	reply.LacksQuorum = !slices.ContainsFunc(state.streams, func(s *stream) bool { return r.isReachable(s.peer) })
+	header.LacksQuorum = !state.HasReachableQuorum()
 	switch m := request.(type) {
 	case *wire.Pull:
-		r.answerPull(neighbor, state, m, reply)
+		e.answerPull(neighbor, state, m, reply.(*wire.PullReply))
 	case *wire.CompareSlots:
-		resync.AnswerSlots(r.store, m, reply)
+		resync.AnswerSlots(e.store, m, reply.(*wire.CompareSlotsReply))
 	case *wire.ComparePages:
-		resync.AnswerPages(r.store, m, reply, r.config.BatchKeyCount)
+		resync.AnswerPages(e.store, m, reply.(*wire.ComparePagesReply), e.config.BatchKeyCount)
 	case *wire.Fetch:
-		r.answerFetch(m, reply, func() { connection.Send(reply) })
+		e.answerFetch(m, reply.(*wire.FetchReply), func() { link.Send(reply) })
 		return
 	}
-	connection.Send(reply)
+	link.Send(reply)
 }
 
 // isWithinSpan reports whether span has every slot and key that request names.
@@ -71,29 +73,26 @@ func (p pullPage) grow(backlogEntries uint64) pullPage {
 	return p
 }
 
-func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull, reply *wire.PeerReply) {
+func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.Pull, reply *wire.PullReply) {
 	reverse := state.findStream(neighbor)
-	if reverse != nil && r.isUsable(neighbor) {
-		if !reverse.isPulledByPeer {
-			reverse.isPulledByPeer = true
-			r.scheduleFlush()
-		}
-		if pull.Held != (record.Position{}) && r.store.CheckPosition(pull.Held) == nil {
+	if reverse != nil && neighbor.IsUsable() {
+		e.config.WritePath.Subscribe(state.Range, neighbor)
+		if pull.Held != (record.Position{}) && e.store.CheckPosition(pull.Held) == nil {
 			reverse.peerHeldEntry = pull.Held.Entry
 		}
 	}
 	// A cursor never passes an entry that a crash could still remove.
-	reply.Cursor = r.store.GetDurable()
-	if pull.After == (record.Position{}) || r.store.CheckPosition(pull.After) != nil {
+	reply.Cursor = e.store.GetDurable()
+	if pull.After == (record.Position{}) || e.store.CheckPosition(pull.After) != nil {
 		reply.IsCursorLost = true
 		return
 	}
 	reply.IsDrained = true
-	page := neighbor.link.pullPages[state.Epoch].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
-	keyLimit := r.config.BatchKeyCount << page.doublingCount
+	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
+	keyLimit := e.config.BatchKeyCount << page.doublingCount
 	var listedKeys map[string]bool
-	r.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
-		if reverse != nil && r.holders.isHeldBy(entry, neighbor.id) || listedKeys[key] {
+	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
+		if reverse != nil && e.config.WritePath.IsHeldBy(entry, neighbor.ID) || listedKeys[key] {
 			return true
 		}
 		if len(reply.States) == keyLimit {
@@ -107,22 +106,20 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
-	maps.DeleteFunc(neighbor.link.pullPages, func(epoch uint64, _ pullPage) bool {
-		return epoch == state.Epoch || findEpoch(r.ranges, epoch) == nil
-	})
+	delete(state.pullPages, neighbor.ID)
 	if !reply.IsDrained {
-		neighbor.link.pullPages[state.Epoch] = page
+		state.pullPages[neighbor.ID] = page
 	}
-	r.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
+	e.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index := range reply.States {
 		key := reply.States[index].Key
-		held, exists := r.store.Get(key)
+		held, exists := e.store.Get(key)
 		reply.States[index] = wire.NewKeyState(key, held, exists)
 	}
 	if reverse == nil && reply.IsDrained {
 		for _, s := range state.streams {
 			if s.heldCursor != (record.Position{}) {
-				reply.SourceCursors = append(reply.SourceCursors, wire.Cursor{Node: s.peer.id, Position: s.heldCursor})
+				reply.SourceCursors = append(reply.SourceCursors, wire.Cursor{Node: s.peer.ID, Position: s.heldCursor})
 			}
 		}
 	}
@@ -130,16 +127,16 @@ func (r *Replica) answerPull(neighbor *peer, state *rangeState, pull *wire.Pull,
 
 // answerFetch omits a value that it cannot read; the store has then reported it for repair.
 // The values of reply are valid only until done returns.
-func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done func()) {
+func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done func()) {
 	records, destinations := make([]record.Record, 0, len(fetch.Keys)), make([]*[]byte, 0, len(fetch.Keys))
 	replyBytes := 0
 	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
-	r.store.PrefetchKeys(len(fetch.Keys), func(index int) string { return fetch.Keys[index].Key })
+	e.store.PrefetchKeys(len(fetch.Keys), func(index int) string { return fetch.Keys[index].Key })
 	for _, requested := range fetch.Keys {
 		if replyBytes >= maxFetchReplyBytes {
 			break
 		}
-		held, exists := r.store.Get(requested.Key)
+		held, exists := e.store.Get(requested.Key)
 		reply.States = append(reply.States, wire.NewKeyState(requested.Key, held, exists))
 		state := &reply.States[len(reply.States)-1]
 		addValue := func(header record.Header, destination *[]byte) {
@@ -153,7 +150,7 @@ func (r *Replica) answerFetch(fetch *wire.Fetch, reply *wire.PeerReply, done fun
 		addValue(state.Pending, &state.PendingValue)
 		replyBytes += len(requested.Key)
 	}
-	r.store.BorrowValues(records, func(errs []error) {
+	e.store.BorrowValues(records, func(errs []error) {
 		for index, destination := range destinations {
 			if errs == nil || errs[index] == nil {
 				*destination = records[index].Value

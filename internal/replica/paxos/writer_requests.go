@@ -1,10 +1,9 @@
-package replica
+package paxos
 
 import (
-	"slices"
-
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -14,30 +13,28 @@ const (
 	maxOpenProposals     = 1 << 16
 	maxOpenProposalBytes = 64 << 20
 	maxUnsyncedBytes     = 64 << 20
-	maxBarrierWaiters    = 1 << 16
 )
 
 // checkOrigin returns StatusOK if this node may originate a proposal in state, which may be nil.
-func (r *Replica) checkOrigin(state *rangeState, valueBytes int) wire.Status {
+func (v *Voter) checkOrigin(state *rangeState, valueBytes int) wire.Status {
 	switch {
-	case state == nil || !state.isVoter:
+	case state == nil || !state.IsVoter:
 		return wire.StatusWrongNode
-	case !r.canVote(state) || valueBytes > 0 && r.store.IsFull() ||
-		!slices.ContainsFunc(state.streams, func(s *stream) bool { return r.isReachable(s.peer) }):
+	case !state.canVote() || valueBytes > 0 && v.store.IsFull() || !state.HasReachableQuorum():
 		return wire.StatusUnavailable
-	case r.stats.OpenProposals >= maxOpenProposals || r.openProposalBytes >= maxOpenProposalBytes ||
-		r.store.GetUnsyncedBytes() >= maxUnsyncedBytes:
+	case v.stats.OpenProposals >= maxOpenProposals || v.openProposalBytes >= maxOpenProposalBytes ||
+		v.store.GetUnsyncedBytes() >= maxUnsyncedBytes:
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
 }
 
 // findWriterRange returns the range of slot for a writer that knows incarnation, or nil.
-func (r *Replica) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState {
-	if r.ring == nil || r.ring.Incarnation != incarnation {
+func (v *Voter) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState {
+	if v.node.Ring == nil || v.node.Ring.Incarnation != incarnation {
 		return nil
 	}
-	return r.findRange(slot)
+	return role.FindSlot(v.ranges, slot)
 }
 
 func isValidWrite(request *wire.Write) bool {
@@ -45,34 +42,35 @@ func isValidWrite(request *wire.Write) bool {
 	return written.Version.Generation > 0 && written.Version.Counter > 0 &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
 		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
-		hasValue(written.Header, written.Value) && written.Checksum == record.ComputeChecksum(written.Value)
+		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value)
 }
 
-func (r *Replica) handleWrite(connection eventloop.Connection, request *wire.Write) {
+// HandleWrite runs phase 2 for a writer.
+func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write) {
 	slot := ring.HashKey(request.Record.Key)
-	state := r.findWriterRange(slot, request.Incarnation)
-	held, _ := r.store.Get(request.Record.Key)
+	state := v.findWriterRange(slot, request.Incarnation)
+	held, _ := v.store.Get(request.Record.Key)
 	var status wire.Status
 	switch {
 	case !isValidWrite(request):
 		status = wire.StatusInvalid
-	case r.canVote(state) && held.Saved.Version == request.Record.Version:
+	case state.canVote() && held.Saved.Version == request.Record.Version:
 		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusOK})
 		return
 	default:
-		if status = r.admitWriter(request.Writer); status == wire.StatusOK {
-			status = r.checkOrigin(state, len(request.Record.Value))
+		if status = v.admitWriter(request.Writer); status == wire.StatusOK {
+			status = v.checkOrigin(state, len(request.Record.Value))
 		}
 	}
 	if status == wire.StatusOK && isSuperseded(held, request.Record.Version) {
 		status = wire.StatusPreempted
 	}
 	if status != wire.StatusOK {
-		r.stats.WritesRefused++
+		v.stats.WritesRefused++
 		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status})
 		return
 	}
-	r.proposeRecord(state, &proposal{
+	v.proposeRecord(state, &proposal{
 		Proposal: wire.Proposal{Proposer: request.Writer, Record: request.Record},
 		slot:     slot, client: connection, requestID: request.RequestID,
 	})
@@ -83,25 +81,26 @@ func isSuperseded(held record.State, version record.Version) bool {
 	return version.Generation < held.Promise || version.Compare(held.Saved.Version) <= 0
 }
 
-func (r *Replica) handlePrepare(connection eventloop.Connection, request *wire.Prepare) {
+// HandlePrepare runs phase 1 for a writer.
+func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
 	slot := ring.HashKey(request.Key)
 	reply := &wire.PrepareReply{RequestID: request.RequestID}
 	// prepare runs phase 1, or reports that it would disturb another owner.
 	prepare := func() (isRefused bool) {
-		state := r.findWriterRange(slot, request.Incarnation)
-		if reply.Status = r.admitWriter(request.Writer); reply.Status == wire.StatusOK {
-			reply.Status = r.checkOrigin(state, 0)
+		state := v.findWriterRange(slot, request.Incarnation)
+		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
+			reply.Status = v.checkOrigin(state, 0)
 		}
 		if reply.Status != wire.StatusOK {
 			connection.Send(reply)
 			return false
 		}
-		if held, _ := r.store.Get(request.Key); !request.Writer.CanAcquire(held.Saved, request.Mode) &&
+		if held, _ := v.store.Get(request.Key); !request.Writer.CanAcquire(held.Saved, request.Mode) &&
 			!request.Writer.CanAcquire(held.GetNewest(), request.Mode) {
 			reply.Newest = held.Saved
 			return true
 		}
-		r.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
+		v.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
 			connection.Send(reply)
@@ -112,7 +111,7 @@ func (r *Replica) handlePrepare(connection eventloop.Connection, request *wire.P
 		return
 	}
 	// This replica may only be behind, so it refuses after a barrier.
-	r.RunBarrier(slot, func(ok bool) {
+	v.config.RunBarrier(slot, func(ok bool) {
 		switch {
 		case !ok:
 			reply.Status = wire.StatusUnavailable

@@ -1,10 +1,10 @@
-package replica
+package antientropy
 
 import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/resync"
+	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -39,29 +39,29 @@ type batch struct {
 }
 
 // advanceBatch merges what it can, fetches missing values, and completes the batch.
-func (r *Replica) advanceBatch(s *stream) {
-	current, state, now := s.batch, s.state, r.loop.Now()
+func (e *Engine) advanceBatch(s *stream) {
+	current, state, now := s.batch, s.state, e.loop.Now()
 	if !current.isChecked && len(current.states) > 0 {
-		r.store.PrefetchKeys(len(current.states), func(index int) string { return current.states[index].Key })
-		current.states = slices.DeleteFunc(current.states, func(source wire.KeyState) bool { return r.mergeState(state, &source) })
+		e.store.PrefetchKeys(len(current.states), func(index int) string { return current.states[index].Key })
+		current.states = slices.DeleteFunc(current.states, func(source wire.KeyState) bool { return e.mergeState(state, &source) })
 		current.isChecked = true
 	}
-	isUrgent := len(state.waiters) > 0 || state.hasSuspectedVoter()
-	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+r.config.ActivePullInterval) &&
-		!r.store.IsFull() && !isOtherStreamFetching(s) {
+	isUrgent := state.Barriers.HasWaiters() || slices.ContainsFunc(state.streams, func(other *stream) bool { return other.peer.IsSuspected() })
+	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+e.config.ActivePullInterval) &&
+		!e.store.IsFull() && !isOtherStreamFetching(s) {
 		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
 		if s.isFetchPaced() {
 			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, s.countPacedSteps()
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
-			r.sendFetch(s, r.takeMissingValues(s, fetchBytes, keyCount, now))
+			e.sendFetch(s, e.takeMissingValues(s, fetchBytes, keyCount, now))
 		}
 	}
 	if !s.hasUnrequestedValue(now) && current.requestCount == 0 {
 		s.batch = nil
 		current.onComplete()
 		for _, other := range state.streams {
-			r.advanceStream(other)
+			e.advanceStream(other)
 		}
 	}
 }
@@ -72,17 +72,13 @@ func (s *stream) hasUnrequestedValue(now time.Duration) bool {
 		current.isResync && s.resync.HasMissingValue() && (now < current.earliestEnd || !s.needsPull())
 }
 
-func (r *Replica) hasClientWrites() bool {
-	return r.lastClientWrite != 0 && r.loop.Now()-r.lastClientWrite < r.config.RequestTimeout
-}
-
 // updatePacing lets a range with no quorum copy at full speed, since its writes wait for that copy.
-func (r *Replica) updatePacing(s *stream, reply *wire.PeerReply) {
-	s.isResyncPaced = (reply.HasClientWrites || r.hasClientWrites()) && !reply.LacksQuorum
+func (e *Engine) updatePacing(s *stream, reply *wire.PeerReply) {
+	s.isResyncPaced = (reply.HasClientWrites || e.config.WritePath.HasClientWrites()) && !reply.LacksQuorum
 }
 
 // isFetchPaced exempts a voter, whose fetches delay barriers.
-func (s *stream) isFetchPaced() bool { return s.isResyncPaced && !s.state.isVoter }
+func (s *stream) isFetchPaced() bool { return s.isResyncPaced && !s.state.IsVoter }
 
 // pacedStepInterval is the network round trip that allows one more paced step at a time.
 const pacedStepInterval = 400 * time.Microsecond
@@ -90,18 +86,18 @@ const pacedStepInterval = 400 * time.Microsecond
 // countPacedSteps returns how many paced steps may be outstanding. With only one, a
 // longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
 func (s *stream) countPacedSteps() int {
-	return min(1+int(s.peer.link.shortestRoundTrip/pacedStepInterval), fullFetchCount)
+	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), fullFetchCount)
 }
 
 // isOtherStreamFetching keeps two streams from fetching the same values at once.
 func isOtherStreamFetching(s *stream) bool {
 	return slices.ContainsFunc(s.state.streams, func(other *stream) bool {
-		return other != s && other.batch != nil && other.batch.isChecked && other.batch.requestCount > 0 && !other.peer.liveness.isSuspected
+		return other != s && other.batch != nil && other.batch.isChecked && other.batch.requestCount > 0 && !other.peer.IsSuspected()
 	})
 }
 
 // takeMissingValues removes the next values from the batch: up to keyCount, and up to about fetchBytes.
-func (r *Replica) takeMissingValues(s *stream, fetchBytes, keyCount int, now time.Duration) []resync.MissingValue {
+func (e *Engine) takeMissingValues(s *stream, fetchBytes, keyCount int, now time.Duration) []resync.MissingValue {
 	current := s.batch
 	var values []resync.MissingValue
 	for fetchBytes > 0 && len(values) < keyCount && s.hasUnrequestedValue(now) {
@@ -111,7 +107,7 @@ func (r *Replica) takeMissingValues(s *stream, fetchBytes, keyCount int, now tim
 			value, current.retries = current.retries[0], current.retries[1:]
 		case len(current.states) > 0:
 			source := &current.states[0]
-			if current.states = current.states[1:]; r.mergeState(s.state, source) {
+			if current.states = current.states[1:]; e.mergeState(s.state, source) {
 				continue
 			}
 			value = resync.NewMissingValue(source)
@@ -124,58 +120,58 @@ func (r *Replica) takeMissingValues(s *stream, fetchBytes, keyCount int, now tim
 	return values
 }
 
-func (r *Replica) sendFetch(s *stream, values []resync.MissingValue) {
+func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 	if len(values) == 0 {
 		return
 	}
 	current, request := s.batch, &wire.Fetch{Keys: make([]wire.HeldKey, len(values))}
-	r.store.PrefetchKeys(len(values), func(index int) string { return values[index].Key })
+	e.store.PrefetchKeys(len(values), func(index int) string { return values[index].Key })
 	for index, value := range values {
-		held, _ := r.store.Get(value.Key)
+		held, _ := e.store.Get(value.Key)
 		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
 	}
 	current.requestCount++
 	current.fetches = append(current.fetches, values)
-	r.sendRequest(s, request, func(reply *wire.PeerReply) {
+	sendRequest(s, request, func(reply *wire.FetchReply) {
 		current.fetches = slices.DeleteFunc(current.fetches, func(other []resync.MissingValue) bool { return &other[0] == &values[0] })
-		r.handleFetchReply(s, current, values, reply)
+		e.handleFetchReply(s, current, values, reply)
 		resume := func() {
 			current.requestCount--
-			r.advanceStream(s)
+			e.advanceStream(s)
 		}
-		if r.store.GetUnsyncedBytes() > maxCopyDiskBytes || s.isFetchPaced() {
-			r.store.Sync(resume)
+		if e.store.GetUnsyncedBytes() > maxCopyDiskBytes || s.isFetchPaced() {
+			e.store.Sync(resume)
 		} else {
 			resume()
 		}
 	})
 }
 
-func (r *Replica) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.PeerReply) {
+func (e *Engine) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.FetchReply) {
 	mergedCount, valueBytes := 0, 0
-	r.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
+	e.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {
-		if index < len(reply.States) && !r.store.IsFull() {
+		if index < len(reply.States) && !e.store.IsFull() {
 			source := &reply.States[index]
 			valueBytes += len(source.SavedValue) + len(source.PendingValue)
-			if r.mergeState(s.state, source) {
+			if e.mergeState(s.state, source) {
 				mergedCount++
 				continue
 			}
 		}
 		current.retries = append(current.retries, value)
 	}
-	r.updatePacing(s, reply)
+	e.updatePacing(s, &reply.PeerReply)
 	if mergedCount > 0 {
-		s.lastAnswer = r.loop.Now()
+		s.lastAnswer = e.loop.Now()
 	} else {
 		// The source refused, or cannot read a value until it has repaired it.
-		current.fetchTime = r.loop.Now() + r.config.IdlePullInterval
+		current.fetchTime = e.loop.Now() + e.config.IdlePullInterval
 	}
 	s.state.copiedBytes += int64(valueBytes)
 	if current.isResync {
-		r.stats.ResyncedBytes += uint64(valueBytes)
+		e.stats.ResyncedBytes += uint64(valueBytes)
 	} else {
-		r.stats.FetchedBytes += uint64(valueBytes)
+		e.stats.FetchedBytes += uint64(valueBytes)
 	}
 }

@@ -103,14 +103,20 @@ func (f *Follower) buildSlotRequest(keyCount int) *wire.CompareSlots {
 // HandleReply advances past request. It passes each differing state to merge, and
 // queues those for which merge returns false. In a one-way resync the states include
 // an absent one for each key that the source lacks.
-func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.PeerReply, merge func(*wire.KeyState) bool) {
-	states := f.advancePages(request, reply)
+func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply wire.PeerReplyMessage, merge func(*wire.KeyState) bool) {
+	var states []wire.KeyState
+	var locations []uint64
+	if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots {
+		f.advanceSlots(request.(*wire.CompareSlots), slots)
+	} else if pages, isPages := reply.(*wire.ComparePagesReply); isPages {
+		states, locations = f.advancePages(request.(*wire.ComparePages), pages), pages.Locations
+	}
 	f.store.PrefetchKeys(len(states), func(index int) string { return states[index].Key })
 	for index := range states {
 		if state := &states[index]; !merge(state) {
 			missing := NewMissingValue(state)
-			if index < len(reply.Locations) {
-				missing.Location = reply.Locations[index]
+			if index < len(locations) {
+				missing.Location = locations[index]
 			}
 			f.queue.addValue(missing)
 		}
@@ -120,20 +126,20 @@ func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply *wire.Peer
 	}
 }
 
-// advancePages moves past the slots or pages that reply covers, and returns the differing states.
-func (f *Follower) advancePages(request wire.PeerRequestMessage, reply *wire.PeerReply) []wire.KeyState {
-	if slots, isSlots := request.(*wire.CompareSlots); isSlots {
-		if f.isOneWay {
-			for _, floor := range reply.Floors {
-				f.store.RaiseFloor(floor.Slot, floor.Value)
-			}
+func (f *Follower) advanceSlots(request *wire.CompareSlots, reply *wire.CompareSlotsReply) {
+	if f.isOneWay {
+		for _, floor := range reply.Floors {
+			f.store.RaiseFloor(floor.Slot, floor.Value)
 		}
-		f.differingSlots, f.nextSlot = reply.DifferingSlots, int(slots.Span.Last)+1
-		return nil
 	}
+	f.differingSlots, f.nextSlot = reply.DifferingSlots, int(request.Span.Last)+1
+}
+
+// advancePages moves past the pages that reply covers, and returns the differing states.
+func (f *Follower) advancePages(request *wire.ComparePages, reply *wire.ComparePagesReply) []wire.KeyState {
 	states := reply.States
 	var listedKeys map[string]bool
-	requestedPages := request.(*wire.ComparePages).Pages
+	requestedPages := request.Pages
 	for index, page := range reply.Pages[:min(len(reply.Pages), len(requestedPages))] {
 		if f.startKey = page.EndKey; page.EndKey == "" {
 			f.differingSlots = f.differingSlots[1:]
@@ -159,7 +165,7 @@ func (f *Follower) advancePages(request wire.PeerRequestMessage, reply *wire.Pee
 }
 
 // AnswerSlots fills reply with the source's side of request.
-func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.PeerReply) {
+func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.CompareSlotsReply) {
 	remaining := request.Digests
 	store.ScanSlotSummaries(request.Span, func(slot ring.Slot, summary storage.SlotSummary, floor uint64) bool {
 		var digest uint64
@@ -184,7 +190,7 @@ func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.P
 }
 
 // AnswerPages fills reply with the source's side of request. It scans at most twice pageKeyCount keys.
-func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.PeerReply, pageKeyCount int) {
+func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.ComparePagesReply, pageKeyCount int) {
 	budget := max(1, min(request.MaxKeyCount, 2*pageKeyCount))
 	for _, requested := range request.Pages {
 		page := wire.Page{Slot: requested.Slot, StartKey: requested.StartKey, EndKey: requested.EndKey}

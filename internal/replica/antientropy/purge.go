@@ -1,4 +1,4 @@
-package replica
+package antientropy
 
 import (
 	"time"
@@ -19,9 +19,9 @@ type purgeSweep struct {
 }
 
 // findPurgeableSlot returns the first slot of span that has a purgeable key, or else its last slot.
-func (r *Replica) findPurgeableSlot(span ring.Span) ring.Slot {
+func (e *Engine) findPurgeableSlot(span ring.Span) ring.Slot {
 	found := span.Last
-	r.store.ScanSlotSummaries(span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+	e.store.ScanSlotSummaries(span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
 		if summary.PurgeableCount > 0 {
 			found = slot
 		}
@@ -36,9 +36,9 @@ func (r *Replica) findPurgeableSlot(span ring.Span) ring.Slot {
 // been drained since, so that no older record of it is stored or in flight. The
 // slot's floor then refuses a delayed write. A voter change suspends purges,
 // because its learner must see every tombstone before it may merge.
-func (r *Replica) purgeTombstones(state *rangeState, now time.Duration) {
+func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 	sweep := &state.purge
-	if !r.canVote(state) || state.IsChanging() || len(state.streams) == 0 {
+	if !state.CanVote() || state.IsChanging() || len(state.streams) == 0 {
 		return
 	}
 	if !sweep.isRunning {
@@ -46,25 +46,25 @@ func (r *Replica) purgeTombstones(state *rangeState, now time.Duration) {
 			return
 		}
 		*sweep = purgeSweep{
-			isRunning: true, nextSlot: int(state.First), nextStart: now + r.config.PurgeDelay,
-			agedEntry: sweep.nextAgedEntry, nextAgedEntry: r.store.GetHead().Entry,
+			isRunning: true, nextSlot: int(state.First), nextStart: now + e.config.PurgeDelay,
+			agedEntry: sweep.nextAgedEntry, nextAgedEntry: e.store.GetHead().Entry,
 		}
 	}
 	lastEntry := sweep.agedEntry
 	for _, s := range state.streams {
-		if !s.isComplete {
+		if !s.isComplete() {
 			return
 		}
 		lastEntry = min(lastEntry, s.confirmedEntry)
 	}
 	var keys []string
-	for budget := r.config.BatchKeyCount; budget > 0 && sweep.nextSlot <= int(state.Last) && lastEntry > 0; {
-		slot, startKey := r.findPurgeableSlot(ring.Span{First: ring.Slot(sweep.nextSlot), Last: state.Last}), sweep.nextKey
+	for budget := e.config.BatchKeyCount; budget > 0 && sweep.nextSlot <= int(state.Last) && lastEntry > 0; {
+		slot, startKey := e.findPurgeableSlot(ring.Span{First: ring.Slot(sweep.nextSlot), Last: state.Last}), sweep.nextKey
 		if int(slot) != sweep.nextSlot {
 			startKey = ""
 		}
 		sweep.nextSlot, sweep.nextKey = int(slot)+1, ""
-		r.store.ScanSlot(slot, startKey, func(key string, held record.State) bool {
+		e.store.ScanSlot(slot, startKey, func(key string, held record.State) bool {
 			if budget--; budget < 0 {
 				sweep.nextSlot, sweep.nextKey = int(slot), key
 				return false
@@ -77,10 +77,10 @@ func (r *Replica) purgeTombstones(state *rangeState, now time.Duration) {
 	}
 	sweep.isRunning = sweep.nextSlot <= int(state.Last) && lastEntry > 0
 	for _, key := range keys {
-		if r.store.GetLastEntry(key) <= lastEntry {
-			r.store.Purge(key)
-			r.stats.Purges++
-			r.markActive()
+		if e.store.GetLastEntry(key) <= lastEntry {
+			e.store.Purge(key)
+			e.stats.Purges++
+			e.node.MarkActive()
 		}
 	}
 }

@@ -1,0 +1,248 @@
+// Package antientropy keeps a node's ranges identical to its neighbors' copies.
+//
+// The node pulls each neighbor's change log from a cursor (stream.go), fetches the values
+// that it lacks (batch.go) and merges them (merge.go), and serves the same to its
+// neighbors (source.go). This repairs whatever the write path missed, copies ranges to
+// learners, and gives the drains that barriers and purges rely on.
+package antientropy
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// WritePath is what an Engine needs of paxos.Voter.
+type WritePath interface {
+	Subscribe(pulled *role.Range, neighbor *peer.Peer)
+	IsHeldBy(entry uint64, holder ring.NodeID) bool
+	HasClientWrites() bool
+}
+
+// Config holds an Engine's environment and tuning. See replica.Config.
+type Config struct {
+	Node      *role.Node
+	WritePath WritePath
+	Logger    *slog.Logger
+	// OnCaughtUp reports that a range has caught up in its epoch.
+	OnCaughtUp func()
+	// OnSourceChange reports that a learner follows another neighbor.
+	OnSourceChange func()
+
+	TickInterval, ActivePullInterval, IdlePullInterval time.Duration
+	RequestTimeout, PurgeDelay, ComparisonInterval     time.Duration
+	BatchKeyCount                                      int
+}
+
+// Stats holds counters since the start of the process, and one gauge.
+type Stats struct {
+	// Resyncs counts the resyncs begun because a cursor was missing or lost.
+	Resyncs uint64
+	// ResyncedBytes and FetchedBytes count the value bytes fetched by resyncs and after pulls.
+	ResyncedBytes, FetchedBytes uint64
+	// DroppedKeys counts the keys that one-way resyncs removed.
+	DroppedKeys uint64
+	Purges      uint64
+	// RepairedValues counts the corrupt values replaced from a neighbor.
+	RepairedValues uint64
+	// TranslatedCursors counts the cursors adopted from a copy's source.
+	TranslatedCursors uint64
+	// MaxCursorDistance is the most entries by which a cursor trails a neighbor's log.
+	MaxCursorDistance uint64
+}
+
+// Engine follows and serves change logs, for all ranges of a node.
+type Engine struct {
+	config Config
+	node   *role.Node
+	loop   eventloop.Loop
+	store  *storage.Store
+	stats  Stats
+
+	ranges []*rangeState
+	// incarnation is that of the last ring, if hasRing.
+	incarnation   uint64
+	hasRing       bool
+	corruptValues []corruptValue
+	// savedProgress is the encoding last stored by SaveProgress.
+	savedProgress           []byte
+	nextPull, nextSlowCheck time.Duration
+}
+
+// rangeState is the state of anti-entropy for one range epoch.
+type rangeState struct {
+	*role.Range
+	// streams has one element for each other voter or, on a learner, for its source.
+	streams []*stream
+	// isCaughtUp says that every stream was drained in this epoch, durably.
+	isCaughtUp  bool
+	resyncCount int
+	copiedBytes int64
+	// translatedCursors holds a learner's source's cursors, as of its last drain.
+	translatedCursors []wire.Cursor
+	// pullPages holds the last page sent to each neighbor that has not drained this node's log.
+	pullPages map[ring.NodeID]pullPage
+
+	purge          purgeSweep
+	nextComparison time.Duration
+}
+
+// RangeProgress describes how far a range has followed its sources.
+type RangeProgress struct {
+	// IsCaughtUp says that every source was drained in this epoch, durably.
+	IsCaughtUp bool
+	// LastDrain is the start of the last drain of any source, or zero.
+	LastDrain   time.Duration
+	CopiedBytes int64
+}
+
+// New returns an Engine with no range.
+func New(config Config) *Engine {
+	return &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store}
+}
+
+// GetStats returns the current counters.
+func (e *Engine) GetStats() Stats {
+	stats := e.stats
+	for _, state := range e.ranges {
+		for _, s := range state.streams {
+			if head := s.peer.Witness.Position.Entry; head > s.cursor.Entry {
+				stats.MaxCursorDistance = max(stats.MaxCursorDistance, head-s.cursor.Entry)
+			}
+		}
+	}
+	return stats
+}
+
+// GetProgress returns the progress of one of the node's ranges.
+func (e *Engine) GetProgress(current *role.Range) RangeProgress {
+	state := role.FindEpoch(e.ranges, current.Epoch)
+	result := RangeProgress{IsCaughtUp: state.isCaughtUp, CopiedBytes: state.copiedBytes}
+	for _, s := range state.streams {
+		result.LastDrain = max(result.LastDrain, s.drained.Time)
+	}
+	return result
+}
+
+// HasDrained reports whether the node has drained source in the epoch of one of its ranges.
+func (e *Engine) HasDrained(current *role.Range, source *peer.Peer) bool {
+	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
+	return s != nil && s.drained.Time != 0
+}
+
+// IsFollowing reports whether the node follows the log of neighbor, in any range.
+func (e *Engine) IsFollowing(neighbor *peer.Peer) bool {
+	return slices.ContainsFunc(e.ranges, func(state *rangeState) bool { return state.findStream(neighbor) != nil })
+}
+
+// HandleRanges adopts the ranges of the node. The caller must then call SaveProgress.
+func (e *Engine) HandleRanges() {
+	stored, previous := progress{}, e.ranges
+	if !e.hasRing {
+		stored = e.loadProgress()
+	} else if e.incarnation == e.node.Ring.Incarnation {
+		stored = describeProgress(previous, nil)
+	}
+	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
+	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
+	for _, witness := range stored.Witnesses {
+		if neighbor := e.node.Peers.Find(witness.Node); neighbor != nil {
+			neighbor.Witness = wire.Witness{DiskID: witness.DiskID, Position: record.Position(witness.Position)}
+		}
+	}
+}
+
+func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
+	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}}
+	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
+	if !current.IsVoter && len(current.Voters) > 0 {
+		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Voters, previousRanges), record.Position{})}
+	}
+	for _, neighbor := range current.OtherVoters {
+		cursor, isTranslated := stored.findCursor(current.Span, neighbor.ID)
+		if isTranslated {
+			e.stats.TranslatedCursors++
+		}
+		state.streams = append(state.streams, e.createStream(state, neighbor.ID, cursor))
+	}
+	return state
+}
+
+// chooseSource returns a random one of the voters from which this node copies the fewest ranges.
+func (e *Engine) chooseSource(voters []ring.NodeID, previousRanges []*rangeState) ring.NodeID {
+	ranges := slices.Concat(e.ranges, previousRanges)
+	countCopies := func(id ring.NodeID) (count int) {
+		for index, state := range ranges {
+			if !state.IsVoter && !state.isCaughtUp && slices.Index(ranges, state) == index && state.findStream(e.node.Peers.Find(id)) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	first := e.loop.Random().IntN(len(voters))
+	return slices.MinFunc(slices.Concat(voters[first:], voters[:first]), func(a, b ring.NodeID) int { return countCopies(a) - countCopies(b) })
+}
+
+// HandleDisconnect ends the batches that waited for neighbor.
+func (e *Engine) HandleDisconnect(neighbor *peer.Peer) {
+	for _, state := range e.ranges {
+		delete(state.pullPages, neighbor.ID)
+		if s := state.findStream(neighbor); s != nil {
+			s.resetConnectionState()
+		}
+	}
+}
+
+// HandleActivity shortens the wait for the next pull of a node that was idle.
+func (e *Engine) HandleActivity(now time.Duration) {
+	e.nextPull = min(e.nextPull, now+e.config.ActivePullInterval)
+}
+
+// HandleWaiter starts the pulls that a new barrier request of current needs.
+func (e *Engine) HandleWaiter(current *role.Range) {
+	if state := role.FindEpoch(e.ranges, current.Epoch); state != nil {
+		for _, s := range state.streams {
+			e.advanceStream(s)
+		}
+	}
+}
+
+// HandleTick starts the work that is due. The next pulls follow after pullInterval.
+func (e *Engine) HandleTick(now, pullInterval time.Duration) {
+	isPullDue := now >= e.nextPull
+	if isPullDue {
+		e.nextPull = now + pullInterval - e.config.TickInterval/2
+	}
+	for _, state := range e.ranges {
+		e.replaceSilentSource(state, now)
+		for _, s := range state.streams {
+			s.isPullDue = s.isPullDue || isPullDue
+			e.advanceStream(s)
+		}
+		e.purgeTombstones(state, now)
+	}
+	if now >= e.nextSlowCheck {
+		e.nextSlowCheck = now + e.config.IdlePullInterval - e.config.TickInterval/2
+		e.SaveProgress()
+		e.repairValues()
+		e.startDueComparisons(now)
+	}
+}
+
+// findStream returns the stream from neighbor, or nil.
+func (state *rangeState) findStream(neighbor *peer.Peer) *stream {
+	for _, s := range state.streams {
+		if s.peer == neighbor {
+			return s
+		}
+	}
+	return nil
+}

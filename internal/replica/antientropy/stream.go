@@ -1,0 +1,289 @@
+package antientropy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
+	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// streamPhase says how much of its source's log a stream has stored.
+type streamPhase uint8
+
+const (
+	// phaseProbing has no cursor. The next pull returns the end of the source's log.
+	phaseProbing streamPhase = iota
+	// phaseResyncing may lack changes before its cursor, which its resync finds.
+	phaseResyncing
+	// phaseFollowing has stored every change up to its cursor.
+	phaseFollowing
+	// phaseComparing is phaseFollowing with a background comparison of digests, which its resync runs.
+	phaseComparing
+)
+
+// stream follows one neighbor's log for one range epoch.
+//
+// It works on one batch at a time: a pull or a resync step, then the fetches of
+// the values that the batch lacks. So a state read before a drain is never
+// applied after it, which is what makes a purge safe.
+type stream struct {
+	state *rangeState
+	peer  *peer.Peer
+
+	phase  streamPhase
+	cursor record.Position
+	// heldCursor is a past complete cursor whose changes are durable here.
+	heldCursor record.Position
+	// resync is set in phaseResyncing and phaseComparing.
+	resync *resync.Follower
+
+	isPullDue bool
+	// isRefused pauses the stream until the next pull is due.
+	isRefused bool
+	// batch is the work in progress, or nil.
+	batch *batch
+	// drained is the start of the last pull that reached the end of the log.
+	drained barrier.Timestamp
+	// unfetched holds the values taken from resync whose fetches a lost connection ended.
+	unfetched []resync.MissingValue
+	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
+	isResyncPaced bool
+	// lastAnswer is the time of the last reply that was not a refusal.
+	lastAnswer time.Duration
+
+	// peerHeldEntry is how far the neighbor holds this node's log, and
+	// confirmedEntry is its value at the start of the last drain.
+	peerHeldEntry, confirmedEntry uint64
+}
+
+func (e *Engine) createStream(state *rangeState, source ring.NodeID, cursor record.Position) *stream {
+	s := &stream{state: state, peer: e.node.Peers.FindOrCreate(source), cursor: cursor, isPullDue: true, lastAnswer: e.loop.Now()}
+	if cursor != (record.Position{}) {
+		s.phase = phaseFollowing
+	}
+	return s
+}
+
+// isComplete reports whether this node holds every change up to the cursor.
+func (s *stream) isComplete() bool { return s.phase == phaseFollowing || s.phase == phaseComparing }
+
+// sendRequest sends request for the range of s, and passes the reply to handle
+// unless the connection or the range epoch ends first.
+func sendRequest[Reply wire.PeerReplyMessage](s *stream, request wire.PeerRequestMessage, handle func(Reply)) {
+	peer.SendRequest(s.peer, s.state.Epoch, request, func(reply Reply) {
+		if s.isCurrent() {
+			handle(reply)
+		}
+	})
+}
+
+func (s *stream) isCurrent() bool { return !s.state.IsClosed && slices.Contains(s.state.streams, s) }
+
+func (s *stream) resetConnectionState() {
+	if s.batch != nil && s.batch.isResync {
+		s.unfetched = slices.Concat(s.unfetched, s.batch.retries, slices.Concat(s.batch.fetches...))
+	}
+	s.batch, s.isPullDue = nil, true
+}
+
+// RestartPulls retries at once the streams that a neighbor or this node was not ready for.
+func (e *Engine) RestartPulls() {
+	for _, state := range e.ranges {
+		for _, s := range state.streams {
+			s.isPullDue = s.isPullDue || s.isRefused
+			e.advanceStream(s)
+		}
+	}
+}
+
+// needsPull reports whether a pull is due, or a barrier waits for one.
+func (s *stream) needsPull() bool {
+	return s.isPullDue || s.isComplete() && s.state.Barriers.HasWaiterAfter(s.drained)
+}
+
+// advanceStream starts whatever s can do now.
+func (e *Engine) advanceStream(s *stream) {
+	state := s.state
+	if !s.isCurrent() || !s.peer.IsUsable() || state.IsVoter && !state.IsVerifiedVoter() {
+		return
+	}
+	switch {
+	case s.batch != nil:
+		e.advanceBatch(s)
+	case s.isRefused && !s.isPullDue:
+	case s.needsPull():
+		e.sendPull(s)
+	// A connection may end after the last fetch has returned, which leaves an empty batch to complete.
+	case s.resync != nil && (s.resync.HasMissingValue() || s.resync.IsDone() || len(s.unfetched) > 0):
+		e.startResyncFetches(s)
+	case s.resync != nil:
+		e.sendComparison(s)
+	}
+}
+
+// startBatch sends request, and merges the states that handle extracts from the reply.
+func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, request wire.PeerRequestMessage, handle func(Reply, *batch)) {
+	invariant.Check(s.batch == nil, "stream from node %d starts a batch during another", s.peer.ID)
+	started := &batch{requestCount: 1}
+	s.batch = started
+	sendRequest(s, request, func(reply Reply) {
+		started.requestCount--
+		s.isRefused = reply.GetPeerReply().IsRefused
+		if s.isRefused {
+			s.batch = nil
+		} else {
+			s.lastAnswer = e.loop.Now()
+			e.updatePacing(s, reply.GetPeerReply())
+			handle(reply, started)
+		}
+		e.advanceStream(s)
+	})
+}
+
+func (e *Engine) sendPull(s *stream) {
+	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
+	s.isPullDue = false
+	startBatch(e, s, &wire.Pull{After: s.cursor, Held: s.heldCursor}, func(reply *wire.PullReply, current *batch) {
+		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsDrained || reply.IsCursorLost {
+			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
+		}
+		if reply.IsCursorLost {
+			current.onComplete = func() { e.startResync(s, reply.Cursor) }
+			return
+		}
+		current.states = reply.States
+		if len(reply.States) > 0 && s.state.IsVoter && reply.IsDrained {
+			// A missing value is probably on its way from its origin.
+			current.fetchTime = e.loop.Now() + e.config.ActivePullInterval/2
+		}
+		current.onComplete = func() {
+			s.cursor = reply.Cursor
+			s.isPullDue = !reply.IsDrained || s.isPullDue && s.resync == nil
+			if reply.IsDrained && s.isComplete() {
+				s.drained, s.confirmedEntry = start, peerHeldEntry
+				s.state.translatedCursors = reply.SourceCursors
+				e.handleDrain(s)
+			}
+		}
+	})
+}
+
+// startResync compares all keys with the source, while following its log from cursor.
+func (e *Engine) startResync(s *stream, cursor record.Position) {
+	if s.phase != phaseProbing {
+		e.config.Logger.Warn("cursor is outside the neighbor's retained log; starting a resync",
+			"node", s.peer.ID, "first_slot", s.state.First, "last_slot", s.state.Last, "entry", s.cursor.Entry)
+	}
+	e.stats.Resyncs++
+	s.state.resyncCount++
+	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
+	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil
+	if !s.state.IsVoter {
+		s.state.isCaughtUp, s.state.translatedCursors, s.drained = false, nil, barrier.Timestamp{}
+	}
+}
+
+// isBlockingBarriers reports whether the range can complete no barrier until the resync of s ends.
+func (s *stream) isBlockingBarriers() bool {
+	return s.state.IsVoter && !slices.ContainsFunc(s.state.streams, func(other *stream) bool {
+		return other.isComplete() && !other.peer.IsSuspected()
+	})
+}
+
+// sendComparison takes smaller steps under client writes, since each one occupies the loops of both ends.
+func (e *Engine) sendComparison(s *stream) {
+	keyCount := e.config.BatchKeyCount
+	if s.isResyncPaced && !s.isBlockingBarriers() {
+		keyCount = min(keyCount, s.countPacedSteps()*pacedKeyCount/2)
+	}
+	request := s.resync.BuildRequest(keyCount)
+	startBatch(e, s, request, func(reply wire.PeerReplyMessage, current *batch) {
+		s.resync.HandleReply(request, reply, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) })
+		s.endResyncIfDone()
+		current.onComplete = func() {}
+	})
+}
+
+// startResyncFetches starts a batch that fetches the resync's missing values until a pull is due.
+// A learner's pulls serve no barrier, so it lets them wait, which keeps its fetches in flight.
+func (e *Engine) startResyncFetches(s *stream) {
+	s.batch = &batch{isResync: true, isChecked: true, retries: s.unfetched, onComplete: s.endResyncIfDone}
+	s.unfetched = nil
+	if !s.state.IsVoter {
+		s.batch.earliestEnd = e.loop.Now() + e.config.IdlePullInterval
+	}
+	e.advanceBatch(s)
+}
+
+func (s *stream) endResyncIfDone() {
+	if s.resync.IsDone() {
+		s.phase, s.resync, s.isPullDue = phaseFollowing, nil, true
+	}
+}
+
+// handleDrain starts a barrier, and reports the range as caught up once every stream is drained.
+func (e *Engine) handleDrain(drainedStream *stream) {
+	state := drainedStream.state
+	if state.CanVote() {
+		state.Barriers.HandleDrain(drainedStream.drained)
+	}
+	isDrained := func() bool {
+		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.drained.Time == 0 })
+	}
+	if !state.isCaughtUp && isDrained() {
+		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
+		e.store.Sync(func() {
+			if !state.isCaughtUp && isDrained() && drainedStream.isCurrent() && state.resyncCount == resyncCount {
+				state.isCaughtUp = true
+				e.config.OnCaughtUp()
+			}
+		})
+	}
+}
+
+// replaceSilentSource moves a learner to the next voter if its source does not answer.
+func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
+	if state.IsVoter || len(state.Voters) < 2 {
+		return
+	}
+	current, timeout := state.streams[0], e.config.RequestTimeout
+	if current.peer.Link == nil {
+		timeout = min(timeout, e.config.IdlePullInterval)
+	}
+	if now-current.lastAnswer < timeout || e.store.IsFull() {
+		return
+	}
+	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]
+	state.streams = []*stream{e.createStream(state, next, record.Position{})}
+	state.isCaughtUp, state.translatedCursors = false, nil
+	e.config.OnSourceChange()
+}
+
+// StartRepair compares the ranges that overlap span with their other voters, and merges what differs.
+func (e *Engine) StartRepair(span ring.Span) {
+	for _, state := range e.ranges {
+		for _, s := range state.streams {
+			if state.IsVoter && state.Overlaps(span) && s.phase == phaseFollowing {
+				s.phase, s.resync = phaseComparing, resync.NewFollower(e.store, state.Span, false, e.config.BatchKeyCount)
+				e.advanceStream(s)
+			}
+		}
+	}
+}
+
+func (e *Engine) startDueComparisons(now time.Duration) {
+	for _, state := range e.ranges {
+		if now >= state.nextComparison {
+			// In fixed phases, the voters could keep restoring each other's purged tombstones.
+			state.nextComparison = now + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval*3/2)
+			e.StartRepair(state.Span)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// peerHandler passes the events of the neighbors' connections to the parts of a replica. It implements peer.Handler.
+type peerHandler struct{ *Replica }
+
+func (h peerHandler) BuildHello() *wire.PeerHello {
+	return &wire.PeerHello{DiskID: h.diskID, IsCopy: h.node.IsCopy}
+}
+
+func (h peerHandler) HandleOpen(neighbor *peer.Peer) {
+	// The ring goes first: a witness confirms a disk only under its own ring or a later one.
+	neighbor.OfferRing(neighbor.Link.Hello.RingVersion)
+	h.voter.HandleOpen(neighbor)
+	neighbor.Link.Send(&neighbor.Witness)
+	h.engine.RestartPulls()
+}
+
+func (h peerHandler) HandleDisconnect(neighbor *peer.Peer) {
+	h.voter.HandleDisconnect(neighbor)
+	h.engine.HandleDisconnect(neighbor)
+	h.markActive()
+}
+
+func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Exchange:
+		neighbor.Witness = wire.Witness{DiskID: neighbor.Link.Hello.DiskID, Position: m.Durable}
+		h.voter.HandleExchange(neighbor, m)
+	case wire.PeerRequestMessage:
+		h.engine.HandleRequest(neighbor, m)
+	case *wire.WriterEpochs:
+		h.voter.RaiseWriterEpochs(m.Writers...)
+	case *wire.Witness:
+		h.handleWitness(neighbor, m)
+	case *wire.RingUpdate:
+		h.handleRingUpdate(neighbor, m)
+	}
+}
+
+func (r *Replica) updateRelations() { r.node.Peers.SetRelations(r.getRelation) }
+
+func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
+	switch {
+	case slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool { return slices.Contains(state.OtherVoters, neighbor) }):
+		return peer.RelationVoter
+	case r.engine.IsFollowing(neighbor):
+		return peer.RelationSource
+	case slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool {
+		return state.HasVoter(neighbor.ID) || slices.Contains(state.Learners, neighbor.ID) || slices.Contains(state.Previous, neighbor.ID)
+	}):
+		return peer.RelationMember
+	}
+	return peer.RelationNone
+}
+
+// announceRing makes the neighbors fetch the ring if they lack it, and else retry their refused pulls.
+func (r *Replica) announceRing() {
+	r.node.Peers.Broadcast(&wire.RingUpdate{Version: r.node.Ring.Version})
+}
+
+func (r *Replica) handleRingUpdate(neighbor *peer.Peer, update *wire.RingUpdate) {
+	switch {
+	case update.Ring != nil || len(update.Deltas) > 0:
+		if next, err := update.ResolveRing(r.node.Ring); err != nil {
+			r.config.Logger.Error("neighbor sent invalid ring deltas", "node", neighbor.ID, "error", err)
+			r.node.Peers.Disconnect(neighbor)
+		} else if next != nil {
+			r.config.Host.AdoptRing(next)
+		}
+	case update.Version > r.node.Ring.Version:
+		neighbor.Link.Send(&wire.RingUpdate{Version: r.node.Ring.Version})
+	default:
+		neighbor.OfferRing(update.Version)
+		r.engine.RestartPulls()
+	}
+}

@@ -1,0 +1,115 @@
+package paxos
+
+import (
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxExchangeBytes is the size past which an Exchange is sent at once.
+const maxExchangeBytes = 128 << 10
+
+// channel is the write path's state for one link to a neighbor.
+type channel struct {
+	peer *peer.Peer
+	link *peer.Link
+
+	// outgoing collects the next Exchange, of about outgoingBytes.
+	outgoing      wire.Exchange
+	outgoingBytes int
+
+	// As origin: usedCreditBytes are not yet stored by the neighbor, and it waits
+	// to hear that lastSentID is durable.
+	usedCreditBytes           int
+	lastSentID, sentDurableID uint64
+	// sentRecords holds the phase 2 proposals whose votes are due, which come in order.
+	sentRecords deque.Deque[sentRecord]
+
+	// As acceptor: the votes and credit that the next Sync covers.
+	unsyncedVotes       []wire.Vote
+	unsyncedCreditBytes int
+	// accepted holds the accepted records that are not yet marked saved. Of all
+	// ever added to it, the first syncedAcceptedCount are durable here.
+	accepted                           deque.Deque[acceptedRecord]
+	acceptedCount, syncedAcceptedCount int
+	originDurableID                    uint64
+}
+
+// HandleExchange votes on the proposals of neighbor, and counts its votes.
+func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
+	for _, c := range v.channels {
+		if c.peer == neighbor {
+			v.handleProposals(c, exchange)
+			v.handleVotes(c, exchange)
+			return
+		}
+	}
+}
+
+func (v *Voter) scheduleFlush() {
+	if !v.isFlushScheduled {
+		v.isFlushScheduled = true
+		v.loop.Defer(v.flushCallback)
+	}
+}
+
+// flushBatch ends a batch of events. It starts one group commit for the batch's
+// proposals and votes, and sends each neighbor one Exchange.
+func (v *Voter) flushBatch() {
+	v.isFlushScheduled = false
+	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID {
+		v.syncingID = lastID
+		v.store.Sync(func() { v.handleDurable(lastID) })
+	}
+	for _, c := range v.channels {
+		v.syncVotes(c)
+		for _, state := range v.ranges {
+			if queue := state.findOutbox(c.peer); queue != nil {
+				v.sendProposals(c, queue)
+			}
+		}
+		if outgoing := &c.outgoing; len(outgoing.Proposals) > 0 || len(outgoing.Votes) > 0 || outgoing.CreditBytes > 0 ||
+			min(c.lastSentID, v.durableID) > c.sentDurableID {
+			v.sendExchange(c)
+		}
+	}
+}
+
+// sendProposals empties a subscribed outbox, as far as the neighbor's credit goes. A
+// proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
+func (v *Voter) sendProposals(c *channel, queue *outbox) {
+	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.config.CreditBytes {
+		p := queue.proposals.PopFront()
+		size := getProposalBytes(&p.Proposal)
+		c.outgoing.Proposals = append(c.outgoing.Proposals, p.Proposal)
+		if p.Promise == 0 {
+			c.sentRecords.PushBack(sentRecord{p.ID, p})
+		}
+		c.addUsedCredit(size)
+		c.lastSentID = max(c.lastSentID, p.ID)
+		c.peer.ExpectAnswer()
+		v.addOutgoingBytes(c, size)
+	}
+}
+
+func (c *channel) addUsedCredit(byteCount int) {
+	c.usedCreditBytes += byteCount
+	c.link.IsAwaitingVotes = c.usedCreditBytes > 0
+}
+
+func (v *Voter) addOutgoingBytes(c *channel, size int) {
+	if c.outgoingBytes += size; c.outgoingBytes >= maxExchangeBytes {
+		v.sendExchange(c)
+	}
+}
+
+func (v *Voter) sendExchange(c *channel) {
+	outgoing := &c.outgoing
+	outgoing.DurableID, outgoing.Durable = v.durableID, v.store.GetDurable()
+	c.link.Send(outgoing)
+	clear(outgoing.Proposals)
+	clear(outgoing.Votes)
+	*outgoing = wire.Exchange{Proposals: outgoing.Proposals[:0], Votes: outgoing.Votes[:0]}
+	c.outgoingBytes, c.sentDurableID = 0, v.durableID
+}

@@ -1,0 +1,165 @@
+// Package paxos is the write path. Each key is a Paxos register whose leader is the key's owner.
+//
+// A write enters at an origin (writer_requests.go), which appends and proposes it (proposal.go).
+// One Exchange for each batch (exchange.go) takes it to the other voters (vote.go). It is saved
+// once the origin and one other voter hold it durably.
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+)
+
+// Config holds a Voter's environment and tuning. See replica.Config.
+type Config struct {
+	Node *role.Node
+	// RunBarrier is replica.Replica.RunBarrier.
+	RunBarrier func(slot ring.Slot, done func(isCompleted bool))
+
+	RequestTimeout, RecoveryDelay time.Duration
+	BatchKeyCount, CreditBytes    int
+}
+
+// Stats holds counters since the start of the process, and one gauge.
+type Stats struct {
+	// WritesSaved and Prepares count the proposals that this node originated and completed.
+	WritesSaved, Prepares uint64
+	// SaveLatency holds the time from append to saved of WritesSaved.
+	SaveLatency latency.Histogram
+	// WritesRefused counts the writes that this node did not append.
+	WritesRefused uint64
+	// Recoveries counts the pending records that this node began to settle.
+	Recoveries uint64
+	// OpenProposals is the number of proposals that wait for a quorum.
+	OpenProposals int
+}
+
+// Voter is a node's proposer and acceptor, for all its ranges.
+type Voter struct {
+	config Config
+	node   *role.Node
+	loop   eventloop.Loop
+	store  *storage.Store
+	stats  Stats
+
+	ranges []*rangeState
+	// channels has one element for each neighbor whose link is open.
+	channels     []*channel
+	writerEpochs map[string]uint64
+
+	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
+	// once that proposal has ended.
+	proposals       deque.Deque[*proposal]
+	firstProposalID uint64
+	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
+	syncingID, durableID uint64
+	openProposalBytes    int
+	isFlushScheduled     bool
+	flushCallback        func()
+	holders              holderTable
+	recoveringKeys       map[string]bool
+	// lastTick is the time of the last call of HandleTick, and lastSave its value at the last saved write.
+	lastTick, lastSave time.Duration
+}
+
+// rangeState is the write path's state for one range epoch.
+type rangeState struct {
+	*role.Range
+	// outboxes has one element for each of OtherVoters.
+	outboxes []*outbox
+	// recoveryBackoffs has only keys that had a pending record at the last tick.
+	recoveryBackoffs map[string]recoveryBackoff
+}
+
+// outbox holds the proposals of one range that one voter has not been sent.
+type outbox struct {
+	peer *peer.Peer
+	// isSubscribed says that the voter has pulled this range epoch on its present link.
+	isSubscribed bool
+	proposals    deque.Deque[*proposal]
+}
+
+// New returns a Voter with no range.
+func New(config Config) *Voter {
+	v := &Voter{
+		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
+		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
+	}
+	v.flushCallback = v.flushBatch
+	v.loadWriterEpochs()
+	return v
+}
+
+// GetStats returns the current counters.
+func (v *Voter) GetStats() Stats { return v.stats }
+
+// HasClientWrites reports whether this node has recently saved a write, in any range.
+func (v *Voter) HasClientWrites() bool {
+	return v.lastSave != 0 && v.loop.Now()-v.lastSave < v.config.RequestTimeout
+}
+
+// HandleRanges adopts the ranges of the node.
+func (v *Voter) HandleRanges() {
+	role.UpdateStates(&v.ranges, v.node.Ranges, func(current *role.Range) *rangeState {
+		state := &rangeState{Range: current}
+		for _, neighbor := range current.OtherVoters {
+			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
+		}
+		return state
+	})
+	v.restartProposals()
+}
+
+// HandleOpen starts the write path on the new link of neighbor.
+func (v *Voter) HandleOpen(neighbor *peer.Peer) {
+	v.channels = append(v.channels, &channel{peer: neighbor, link: neighbor.Link})
+	v.sendWriterEpochs(neighbor)
+}
+
+// HandleDisconnect forgets what was queued for neighbor, which fetches it after its next pull.
+func (v *Voter) HandleDisconnect(neighbor *peer.Peer) {
+	v.channels = slices.DeleteFunc(v.channels, func(c *channel) bool { return c.peer == neighbor })
+	for _, state := range v.ranges {
+		if queue := state.findOutbox(neighbor); queue != nil {
+			*queue = outbox{peer: neighbor}
+		}
+	}
+}
+
+// Subscribe sends neighbor, from now on, each proposal of a range that it has pulled.
+func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
+	if queue := role.FindEpoch(v.ranges, pulled.Epoch).findOutbox(neighbor); !queue.isSubscribed {
+		queue.isSubscribed = true
+		v.scheduleFlush()
+	}
+}
+
+// HandleTick runs the timeouts of proposals and pending records.
+func (v *Voter) HandleTick(now time.Duration) {
+	v.lastTick = now
+	v.expireProposals(now)
+	for _, state := range v.ranges {
+		v.recoverRecords(state, now)
+	}
+}
+
+// canVote is role.Range.CanVote for a state that may be nil.
+func (state *rangeState) canVote() bool { return state != nil && state.CanVote() }
+
+func (state *rangeState) findOutbox(neighbor *peer.Peer) *outbox {
+	for _, queue := range state.outboxes {
+		if queue.peer == neighbor {
+			return queue
+		}
+	}
+	return nil
+}

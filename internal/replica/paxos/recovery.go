@@ -1,0 +1,82 @@
+package paxos
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	maxConcurrentRecoveries = 256
+	maxRecoveryBackoffShift = 5
+)
+
+// recoveryBackoff delays the recovery of a key that other voters keep preempting.
+// Without it they can do so for ever, once an attempt takes about RecoveryDelay.
+type recoveryBackoff struct {
+	preemptionCount int
+	until           time.Duration
+}
+
+// recoverRecords settles pending records whose writer or origin has stopped. The
+// delay is drawn anew at each tick, so that two voters rarely preempt each other.
+func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
+	maps.DeleteFunc(state.recoveryBackoffs, func(key string, _ recoveryBackoff) bool {
+		held, _ := v.store.Get(key)
+		return len(held.Pending) == 0
+	})
+	if !state.Barriers.HasUnsettled() || v.checkOrigin(state, 0) != wire.StatusOK {
+		return
+	}
+	delay := v.config.RecoveryDelay
+	if state.Barriers.HasWaiters() && state.HasSuspectedVoter() {
+		delay /= 8 // A view is failing over, and the origin is probably gone.
+	}
+	// Voters take turns in the order of the voter list.
+	delay += delay * time.Duration(slices.Index(state.Voters, v.node.ID)) / 2
+	delay = eventloop.DrawDuration(v.loop, delay, delay*3/2)
+	state.Barriers.ScanOverdue(now, delay, 4*v.config.BatchKeyCount, func(key string) bool {
+		if v.recoveringKeys[key] || len(v.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[key].until {
+			return false
+		}
+		v.recoverKey(state, key)
+		return true
+	})
+}
+
+// recoverKey runs both phases for key, keeping the value and owner that phase 1 returns.
+func (v *Voter) recoverKey(state *rangeState, key string) {
+	v.stats.Recoveries++
+	v.recoveringKeys[key] = true
+	v.proposePromise(state, key, record.Writer{}, true, func(result prepareResult) {
+		held, _ := v.store.Get(key)
+		rewritten := result.newest
+		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
+		if result.status != wire.StatusOK || result.newest.Version.IsZero() || !state.canVote() || isSuperseded(held, rewritten.Version) {
+			v.endRecovery(state, key, result.status)
+			return
+		}
+		v.proposeRecord(state, &proposal{
+			Proposal: wire.Proposal{Record: rewritten}, slot: ring.HashKey(key),
+			onEnd: func(status wire.Status) { v.endRecovery(state, key, status) },
+		})
+	})
+}
+
+func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {
+	delete(v.recoveringKeys, key)
+	if held, _ := v.store.Get(key); status != wire.StatusPreempted || len(held.Pending) == 0 {
+		return
+	}
+	if state.recoveryBackoffs == nil {
+		state.recoveryBackoffs = map[string]recoveryBackoff{}
+	}
+	count := state.recoveryBackoffs[key].preemptionCount
+	delay := eventloop.DrawDuration(v.loop, 0, v.config.RecoveryDelay<<min(count, maxRecoveryBackoffShift))
+	state.recoveryBackoffs[key] = recoveryBackoff{count + 1, v.loop.Now() + delay}
+}

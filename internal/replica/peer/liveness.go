@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// liveness tracks how promptly a neighbor answers. It only steers traffic: no
+// safety property depends on it.
+type liveness struct {
+	lastHeard time.Duration
+	// waitingSince is the start of the current wait for an answer, or zero.
+	waitingSince time.Duration
+	// typicalWait is a moving average of completed waits.
+	typicalWait time.Duration
+	isSuspected bool
+	nextHint    time.Duration
+}
+
+// ExpectAnswer starts the silence timeout of the neighbor, unless it is running.
+func (p *Peer) ExpectAnswer() {
+	if p.liveness.waitingSince == 0 {
+		p.liveness.waitingSince = p.set.config.Loop.Now()
+	}
+}
+
+func (p *Peer) recordArrival() {
+	state, now := &p.liveness, p.set.config.Loop.Now()
+	if state.waitingSince != 0 {
+		wait := min(now-state.waitingSince, p.set.config.RetryInterval)
+		state.typicalWait += (wait - state.typicalWait) / 16
+	}
+	state.lastHeard, state.waitingSince, state.isSuspected, state.nextHint = now, 0, false, 0
+}
+
+// IsSuspected reports whether the neighbor is disconnected, or an answer from it is overdue.
+func (p *Peer) IsSuspected() bool { return p.liveness.isSuspected }
+
+// IsReachable reports whether a proposal to the neighbor may be answered.
+func (p *Peer) IsReachable() bool {
+	config := &p.set.config
+	return p.IsUsable() && (!p.liveness.isSuspected || config.Loop.Now()-p.liveness.lastHeard < config.RequestTimeout/2)
+}
+
+// GetSuspicionCount returns how many times a neighbor has become suspected.
+func (s *Set) GetSuspicionCount() uint64 { return s.suspicionCount }
+
+// CheckPeers dials, suspects and disconnects neighbors. lateness is the time for
+// which this process did not run, and which says nothing about them.
+func (s *Set) CheckPeers(now, lateness time.Duration) {
+	for _, neighbor := range s.peers {
+		state := &neighbor.liveness
+		if state.waitingSince != 0 {
+			state.waitingSince = min(now, state.waitingSince+lateness)
+		} else if link := neighbor.Link; link != nil && (len(link.replyHandlers) > 0 || link.IsAwaitingVotes) {
+			state.waitingSince = now
+		}
+		silence := time.Duration(0)
+		if state.waitingSince != 0 {
+			silence = now - state.waitingSince
+		}
+		if silence > 2*s.config.RequestTimeout {
+			s.Disconnect(neighbor)
+		}
+		if !state.isSuspected && (neighbor.Link == nil || silence > s.config.SuspicionTimeout+4*state.typicalWait) {
+			state.isSuspected = true
+			s.suspicionCount++
+		}
+		s.dialIfDue(neighbor)
+	}
+}
+
+// ReportSuspects passes each suspected voter to report, once in each RetryInterval. A node that has
+// heard from no other neighbor meanwhile may itself be the one cut off, and reports only itself.
+func (s *Set) ReportSuspects(now time.Duration, report func(suspect ring.NodeID)) {
+	isIsolated := !slices.ContainsFunc(s.peers, func(other *Peer) bool { return other.relation == RelationVoter && !other.IsSuspected() })
+	for _, neighbor := range s.peers {
+		state := &neighbor.liveness
+		if !state.isSuspected || now < state.nextHint || neighbor.relation != RelationVoter {
+			continue
+		}
+		switch {
+		case isIsolated:
+			report(s.self)
+		case neighbor.Link == nil || slices.ContainsFunc(s.peers, func(other *Peer) bool {
+			return other.liveness.lastHeard > state.waitingSince+s.config.SuspicionTimeout/2
+		}):
+			report(neighbor.ID)
+		default:
+			continue
+		}
+		state.nextHint = now + s.config.RetryInterval
+	}
+}

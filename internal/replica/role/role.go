@@ -1,0 +1,109 @@
+// Package role holds what the parts of a replica share: the ranges in which the
+// node votes or learns, and whether its disk may take part in a quorum.
+package role
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+)
+
+// Node is this node's part in the ring. Package replica changes it, and its parts read it.
+type Node struct {
+	Loop  eventloop.Loop
+	Store *storage.Store
+	Peers *peer.Set
+	Clock barrier.Clock
+	// OnSaved reports a new saved record in a range where this node votes.
+	OnSaved func(slot ring.Slot, key string)
+	// MarkActive keeps the replica's timeouts at their fine resolution, which an idle node does without.
+	MarkActive func()
+
+	// Ring is nil until the node has joined.
+	Ring *ring.Ring
+	ID   ring.NodeID
+	// Ranges is in slot order.
+	Ranges []*Range
+	// IsVerified says that witnesses have confirmed that the disk was not rolled back.
+	IsVerified bool
+	// IsCopy says that the data directory is a copy that has not been accepted yet.
+	IsCopy bool
+}
+
+// Range is this node's part in one range, for one epoch and role.
+type Range struct {
+	*ring.Range
+	node    *Node
+	IsVoter bool
+	// IsClosed marks a Range that a later ring has replaced.
+	IsClosed bool
+	// IsEpochDurable says that the ring with this epoch is durable, so that the node can
+	// never again accept a proposal in an earlier one.
+	IsEpochDurable bool
+	// OtherVoters is empty on a learner.
+	OtherVoters []*peer.Peer
+	Barriers    *barrier.Tracker
+}
+
+// NewRange returns the node's part in descriptor. It does not add it to Ranges.
+func (n *Node) NewRange(descriptor *ring.Range) *Range {
+	created := &Range{Range: descriptor, node: n, IsVoter: descriptor.HasVoter(n.ID), Barriers: barrier.NewTracker(&n.Clock, n.Store)}
+	for _, id := range descriptor.Voters {
+		if created.IsVoter && id != n.ID {
+			created.OtherVoters = append(created.OtherVoters, n.Peers.FindOrCreate(id))
+		}
+	}
+	return created
+}
+
+// IsVerifiedVoter reports whether the node votes in r, on a disk that witnesses have confirmed.
+func (r *Range) IsVerifiedVoter() bool { return r.IsVoter && !r.IsClosed && r.node.IsVerified }
+
+// CanVote reports whether this node counts toward a quorum of r.
+func (r *Range) CanVote() bool { return r.IsVerifiedVoter() && !r.node.IsCopy }
+
+// HasSuspectedVoter reports whether another voter of r is suspected.
+func (r *Range) HasSuspectedVoter() bool {
+	return slices.ContainsFunc(r.OtherVoters, (*peer.Peer).IsSuspected)
+}
+
+// HasReachableQuorum reports whether enough other voters of r may answer a proposal.
+func (r *Range) HasReachableQuorum() bool {
+	return slices.ContainsFunc(r.OtherVoters, (*peer.Peer).IsReachable)
+}
+
+// AppendPending stores a pending record. On a voter that did not hold it, barriers now wait for
+// the record, and the result is its number in Barriers. Otherwise the result is zero.
+func (r *Range) AppendPending(pending record.Record) (trackedNumber int) {
+	if !r.node.Store.AppendPending(pending) || !r.IsVoter {
+		return 0
+	}
+	return r.Barriers.TrackPending(pending.Key, pending.Version)
+}
+
+// MarkSaved exposes a pending record, and reports whether the store held it.
+func (r *Range) MarkSaved(slot ring.Slot, key string, version record.Version) bool {
+	if !r.node.Store.MarkSaved(key, version) {
+		return false
+	}
+	r.publishSaved(slot, key)
+	return true
+}
+
+// AppendSaved stores and exposes a record that a neighbor knows to be saved.
+func (r *Range) AppendSaved(slot ring.Slot, saved record.Record) {
+	r.node.Store.AppendSaved(saved)
+	r.publishSaved(slot, saved.Key)
+}
+
+func (r *Range) publishSaved(slot ring.Slot, key string) {
+	if r.IsVoter {
+		r.node.OnSaved(slot, key)
+		r.Barriers.HandleSaved(key)
+	}
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// tickRate is the resolution of a replica's timeouts.
+type tickRate uint8
+
+const (
+	// tickIdle ticks at IdlePullInterval.
+	tickIdle tickRate = iota
+	// tickActive ticks at TickInterval, until ticker.activeUntil.
+	tickActive
+	// tickStopped is the rate of a closed replica.
+	tickStopped
+)
+
+// ticker is the one timer that runs all timeouts of a replica.
+type ticker struct {
+	timer                 eventloop.Timer
+	rate                  tickRate
+	activeUntil, lastTick time.Duration
+	// lastHead is the end of the log at the last tick.
+	lastHead record.Position
+	// The log entry awaitedEntry has not been durable since awaitStart.
+	awaitedEntry             uint64
+	awaitStart, nextDiskHint time.Duration
+}
+
+func (r *Replica) getTickInterval() time.Duration {
+	if r.ticker.rate == tickActive {
+		return r.config.TickInterval
+	}
+	return r.config.IdlePullInterval
+}
+
+func (r *Replica) startTicker() {
+	r.ticker.lastTick, r.ticker.timer = r.node.Loop.Now(), r.node.Loop.After(r.getTickInterval(), r.handleTick)
+}
+
+func (r *Replica) stopTicker() {
+	r.ticker.timer.Stop()
+	r.ticker.rate = tickStopped
+}
+
+// markActive switches to tickActive.
+func (r *Replica) markActive() {
+	t, now := &r.ticker, r.node.Loop.Now()
+	t.activeUntil = now + 2*r.config.IdlePullInterval
+	if t.rate == tickIdle {
+		t.timer.Stop()
+		t.rate = tickActive
+		r.startTicker()
+		r.engine.HandleActivity(now)
+	}
+}
+
+func (r *Replica) handleTick() {
+	t, node, now := &r.ticker, &r.node, r.node.Loop.Now()
+	lateness := max(0, now-t.lastTick-r.getTickInterval())
+	if head := node.Store.GetHead(); head != t.lastHead {
+		t.lastHead, t.activeUntil = head, now+2*r.config.IdlePullInterval
+	}
+	t.rate = tickIdle
+	pullInterval := r.config.IdlePullInterval
+	if now < t.activeUntil {
+		t.rate, pullInterval = tickActive, r.config.ActivePullInterval
+	}
+	r.startTicker()
+	if node.Ring == nil {
+		return
+	}
+
+	node.Peers.CheckPeers(now, lateness)
+	if node.IsVerified {
+		node.Peers.ReportSuspects(now, r.config.Host.HandleSuspicion)
+	}
+	r.checkDisk(now, lateness)
+	r.checkVerification()
+	r.engine.HandleTick(now, pullInterval)
+	for _, state := range node.Ranges {
+		state.Barriers.CompleteBarriers()
+	}
+	r.voter.HandleTick(now)
+}
+
+// checkDisk reports this node to its clients while a commit is overdue. Such a node soon
+// takes no more values, and would look healthy to its views until they were stale.
+func (r *Replica) checkDisk(now, lateness time.Duration) {
+	t, store := &r.ticker, r.node.Store
+	t.awaitStart += lateness
+	switch {
+	case store.GetDurable().Entry >= t.awaitedEntry:
+		t.awaitedEntry, t.awaitStart = store.GetHead().Entry, now
+	case now-t.awaitStart >= r.config.IdlePullInterval && now >= t.nextDiskHint:
+		t.nextDiskHint = now + r.config.IdlePullInterval
+		r.config.Host.HandleSuspicion(r.node.ID)
+	}
+}
