@@ -52,6 +52,7 @@ type Client struct {
 	session    *session.Session
 	reader     *view.Reader
 	dispatcher *writer.Dispatcher
+	callbacks  *callbackQueue
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -70,7 +71,8 @@ func (c *Client) applyTimeout(ctx context.Context) (context.Context, context.Can
 }
 
 // Close closes every Writer, which flushes it, and then the connections. It returns
-// the writers' errors. Views keep their contents, with growing lag.
+// the writers' errors. It waits up to a second for the queued callbacks. Views keep
+// their contents, with growing lag.
 func (c *Client) Close() error {
 	var err error
 	c.closeOnce.Do(func() {
@@ -94,7 +96,9 @@ func (c *Client) Close() error {
 			c.session.Close()
 		})
 		c.loop.Close()
+		c.callbacks.close()
 	})
+	c.callbacks.waitUntilDone()
 	return err
 }
 

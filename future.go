@@ -60,7 +60,7 @@ func (f *Future) Wait(ctx context.Context) (Version, error) {
 		}
 	}
 	f.isReported.Store(true)
-	return f.result.Version, f.result.Err
+	return Version(f.result.Version), f.result.Err
 }
 
 // WaitItem is Wait for a future of [Writer.AcquireAsync], and returns the acquired item.
@@ -73,16 +73,19 @@ func (f *Future) WaitItem(ctx context.Context) (Item, error) {
 	return newAcquiredItem(f.result)
 }
 
-// OnDone has callback called once with the outcome, at once if the write is complete.
-// It replaces any earlier callback. It may run on the client's event loop, so it must
-// return quickly and call nothing of the client that blocks.
+// OnDone has callback called once with the outcome, in place of any earlier callback. If the
+// write is complete, OnDone calls it. Otherwise it runs on the client's callback goroutine,
+// possibly after Wait or Flush has returned. It may block or call the client, which delays
+// only later callbacks. Until it has run, 256 bytes count against WithMaxPendingBytes.
 func (f *Future) OnDone(callback func(Version, error)) {
 	f.mutex.Lock()
 	isDone := f.isDone.Load()
-	f.callback = callback
+	if !isDone {
+		f.callback = callback
+	}
 	f.mutex.Unlock()
 	if isDone {
-		callback(f.result.Version, f.result.Err)
+		callback(Version(f.result.Version), f.result.Err)
 	}
 }
 
@@ -150,11 +153,18 @@ func (f *Future) complete(result writer.Result) {
 		close(done)
 	}
 	if callback != nil {
-		callback(result.Version, result.Err)
+		// A future that has a callback was submitted, so this runs on the loop.
+		f.writer.core.AddPendingBytes(writer.OperationOverheadBytes)
+		f.writer.client.callbacks.add((*futureHandler)(f))
 	}
 }
 
-// futureHandler keeps writer.Handler out of the method set of Future.
+// futureHandler keeps writer.Handler and callback out of the method set of Future.
 type futureHandler Future
 
 func (h *futureHandler) HandleResult(result writer.Result) { (*Future)(h).complete(result) }
+
+func (h *futureHandler) run() {
+	h.writer.core.AddPendingBytes(-writer.OperationOverheadBytes)
+	h.callback(Version(h.result.Version), h.result.Err)
+}

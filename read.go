@@ -21,7 +21,7 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 	if err != nil {
 		return Item{}, fmt.Errorf("get %.64q: %w", key, err)
 	}
-	return Item(items[0]), nil
+	return convertItem(items[0]), nil
 }
 
 // GetMany is Get for each key, with one request for each range. The items are in
@@ -33,7 +33,7 @@ func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
 	}
 	converted := make([]Item, len(items))
 	for index, item := range items {
-		converted[index] = Item(item)
+		converted[index] = convertItem(item)
 	}
 	return converted, nil
 }
@@ -68,7 +68,7 @@ func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 			hasMore = page.hasMore
 			for _, item := range page.items {
 				item.Lag += c.loop.Now() - page.arrivalTime
-				if !yield(Item(item), nil) {
+				if !yield(convertItem(item), nil) {
 					return
 				}
 			}

@@ -1,14 +1,25 @@
 package ringkv
 
 import (
+	"iter"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/latency"
 )
 
-// LatencyHistogram counts durations in buckets from 100 µs to 10 s. It has the methods
-// GetCount, GetSum and Buckets, which yields each upper bound with its cumulative count.
-type LatencyHistogram = latency.Histogram
+// LatencyHistogram counts durations in buckets from 100 µs to 10 s.
+type LatencyHistogram latency.Histogram
+
+// GetCount returns the number of durations.
+func (h *LatencyHistogram) GetCount() uint64 { return (*latency.Histogram)(h).GetCount() }
+
+// GetSum returns the total of the durations.
+func (h *LatencyHistogram) GetSum() time.Duration { return (*latency.Histogram)(h).GetSum() }
+
+// Buckets yields each upper bound in ascending order, with the number of durations up to it.
+func (h *LatencyHistogram) Buckets() iter.Seq2[time.Duration, uint64] {
+	return (*latency.Histogram)(h).Buckets()
+}
 
 // Stats is a snapshot of a Client's state, and of its totals since Connect.
 type Stats struct {
@@ -60,7 +71,7 @@ func (c *Client) Stats() Stats {
 			SavedWrites:         writes.SavedWrites,
 			FailedWrites:        writes.FailedWrites,
 			CoalescedWrites:     writes.CoalescedWrites,
-			SaveLatency:         writes.SaveLatency,
+			SaveLatency:         LatencyHistogram(writes.SaveLatency),
 			Prepares:            writes.Prepares,
 			Hedges:              writes.Hedges,
 			Retries:             writes.Retries,

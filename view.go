@@ -23,10 +23,10 @@ type ViewConfig struct {
 	// evicts, so later writes to watched keys can take it further. The default is
 	// DefaultViewMaxBytes.
 	MaxBytes int64
-	// OnChange, if set, is called right after each change becomes readable, the first
-	// load of an existing key included. Calls come one at a time, and hold up all of
-	// the client's traffic. OnChange may read views; a call that waits for the client,
-	// such as Watch, Unwatch or Put, deadlocks.
+	// OnChange, if set, is called after each change becomes readable, the first load of
+	// an existing key included. It runs on the client's callback goroutine, and may block
+	// or call the client, which delays only later callbacks. Once it is 16 MiB behind, it
+	// gets only the newest change of each key. A call may follow the key's Unwatch.
 	OnChange func(Item)
 }
 
@@ -37,8 +37,9 @@ type ViewConfig struct {
 // A view never returns an older version of a key after a newer one, and reflects
 // its client's acknowledged writes. It may skip versions.
 type View struct {
-	client *Client
-	core   *view.View
+	client  *Client
+	core    *view.View
+	changes changeQueue
 }
 
 // NewView returns a view that watches nothing.
@@ -47,10 +48,10 @@ func (c *Client) NewView(config ViewConfig) (*View, error) {
 		return nil, fmt.Errorf("new view: ViewConfig.MaxBytes is %d, expected a positive size", config.MaxBytes)
 	}
 	options := view.Options{MaxBytes: cmp.Or(config.MaxBytes, DefaultViewMaxBytes)}
+	created := &View{client: c, changes: changeQueue{client: c, onChange: config.OnChange}}
 	if config.OnChange != nil {
-		options.OnChange = func(item view.Item) { config.OnChange(Item(item)) }
+		options.OnChange = created.changes.add
 	}
-	created := &View{client: c}
 	if !c.loop.Call(func() { created.core = c.reader.NewView(options) }) {
 		return nil, fmt.Errorf("new view: %w", errClientClosed)
 	}
@@ -99,7 +100,7 @@ func (v *View) UnwatchPrefix(prefix string) {
 // deleted, ok is true and Found is false. Get takes no lock and allocates nothing.
 // The value is read-only, and stays valid after the key changes.
 func (v *View) Get(key string) (item Item, ok bool) {
-	ok = v.core.ReadItem(key, v.client.loop.GetTimeUpperBound(), (*view.Item)(&item))
+	ok = v.core.ReadItem(key, v.client.loop.GetTimeUpperBound(), getViewItem(&item))
 	return item, ok
 }
 
@@ -112,7 +113,7 @@ const UnwatchedLag = view.UnwatchedLag
 func (v *View) AppendItems(items []Item, keys ...string) []Item {
 	now, firstIndex := v.client.loop.GetTimeUpperBound(), len(items)
 	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]
-	v.core.ReadItems(keys, now, func(index int) *view.Item { return (*view.Item)(&items[firstIndex+index]) })
+	v.core.ReadItems(keys, now, func(index int) *view.Item { return getViewItem(&items[firstIndex+index]) })
 	return items
 }
 
@@ -130,7 +131,7 @@ func (v *View) Changes() iter.Seq[Item] { return convertItems(v.core.Changes()) 
 
 func convertItems(items iter.Seq[view.Item]) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
-		items(func(item view.Item) bool { return yield(Item(item)) })
+		items(func(item view.Item) bool { return yield(convertItem(item)) })
 	}
 }
 
@@ -140,5 +141,9 @@ func (v *View) Lag() time.Duration { return v.core.GetLag() }
 // GetBytes returns the memory that counts against ViewConfig.MaxBytes.
 func (v *View) GetBytes() int64 { return v.core.GetBytes() }
 
-// Close unwatches everything. Watches in progress, and later ones, fail with ErrClosed.
-func (v *View) Close() { v.client.loop.Call(v.core.Close) }
+// Close unwatches everything, and drops the queued calls of OnChange.
+// Watches in progress, and later ones, fail with ErrClosed.
+func (v *View) Close() {
+	v.changes.isClosed.Store(true)
+	v.client.loop.Call(v.core.Close)
+}

@@ -96,7 +96,7 @@ func TestViewAndReadsReturnValuesOfEverySize(t *testing.T) {
 	absent := f.view.AppendItems(nil, "k/absent", "other")
 	require.Less(t, absent[0].Lag, time.Minute)
 	require.Equal(t, ringkv.Item{Key: "other", Lag: ringkv.UnwatchedLag}, absent[1])
-	require.GreaterOrEqual(t, changeCount.Load(), int64(len(keys)))
+	require.Eventually(t, func() bool { return changeCount.Load() >= int64(len(keys)) }, 30*time.Second, time.Millisecond)
 	require.Zero(t, testing.AllocsPerRun(100, func() { f.view.Get("k/largest"); f.view.Get("k/absent"); f.view.Get("other") }))
 }
 

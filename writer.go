@@ -69,13 +69,13 @@ func newAcquisition(key string, options []AcquireOption) writer.Operation {
 // owner, needs Acquire first.
 func (w *Writer) Put(ctx context.Context, key string, value []byte) (Version, error) {
 	result := w.write(ctx, writer.Operation{Kind: writer.KindPut, Key: key, Value: value})
-	return result.Version, result.Err
+	return Version(result.Version), result.Err
 }
 
 // Delete removes key and releases its ownership. Deleting an absent key succeeds.
 func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
 	result := w.write(ctx, writer.Operation{Kind: writer.KindDelete, Key: key})
-	return result.Version, result.Err
+	return Version(result.Version), result.Err
 }
 
 // Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
@@ -86,7 +86,7 @@ func (w *Writer) Release(ctx context.Context, key string, finalValue []byte) (Ve
 		kind = writer.KindDisown
 	}
 	result := w.write(ctx, writer.Operation{Kind: kind, Key: key, Value: finalValue})
-	return result.Version, result.Err
+	return Version(result.Version), result.Err
 }
 
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write
@@ -235,7 +235,7 @@ func newAcquiredItem(result writer.Result) (Item, error) {
 		// The client's views may share the stored bytes.
 		value = bytes.Clone(value)
 	}
-	return Item{Key: acquired.Key, Value: value, Found: acquired.IsLive(), Version: acquired.Version, Owner: acquired.Owner.Name}, nil
+	return Item{Key: acquired.Key, Value: value, Found: acquired.IsLive(), Version: Version(acquired.Version), Owner: acquired.Owner.Name}, nil
 }
 
 func newTooLargeError(field string, byteCount, limit int) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/metrics"
 )
 
@@ -37,7 +38,7 @@ func NewCollector(client *ringkv.Client, views ...*ringkv.View) prometheus.Colle
 	c.AddGauge("hedge_delay_seconds", "Wait before a write goes to a second replica: twice the 90th percentile of write latency, within limits.",
 		func(s *snapshot) float64 { return s.HedgeDelay.Seconds() })
 	c.AddCounter("saved_writes", "Writes and acquisitions that were saved.", func(s *snapshot) float64 { return float64(s.SavedWrites) })
-	c.AddHistogram("save_seconds", "Time that those took, with their queueing and retries.", func(s *snapshot) *ringkv.LatencyHistogram { return &s.SaveLatency })
+	c.AddHistogram("save_seconds", "Time that those took, with their queueing and retries.", func(s *snapshot) *latency.Histogram { return (*latency.Histogram)(&s.SaveLatency) })
 	c.AddCounter("failed_writes", "Writes and acquisitions that failed.", func(s *snapshot) float64 { return float64(s.FailedWrites) })
 	c.AddCounter("coalesced_writes", "Writes replaced by a later one before they were sent.", func(s *snapshot) float64 { return float64(s.CoalescedWrites) })
 	c.AddCounter("hedges", "Requests sent to a second replica because the first was slow.", func(s *snapshot) float64 { return float64(s.Hedges) })

@@ -83,8 +83,8 @@ type Operation struct {
 	previous, next *Operation
 }
 
-// operationOverheadBytes approximates the memory of a queued Operation and its Handler.
-const operationOverheadBytes = 256
+// OperationOverheadBytes approximates the memory of a queued Operation and its Handler.
+const OperationOverheadBytes = 256
 
 func (o *Operation) getMode() record.AcquireMode {
 	if o.Kind == KindAcquire {

@@ -60,7 +60,7 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
-	byteCount := int64(operationOverheadBytes + len(operation.Key) + len(operation.Value))
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + len(operation.Value))
 	if total := w.pendingBytes.Add(byteCount); total > w.options.MaxPendingBytes && total > byteCount {
 		w.pendingBytes.Add(-byteCount)
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
@@ -68,6 +68,10 @@ func (w *Writer) Reserve(operation *Operation) error {
 	operation.reservedBytes = int32(byteCount)
 	return nil
 }
+
+// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
+// that outlives an operation. It may be called from any goroutine.
+func (w *Writer) AddPendingBytes(byteCount int64) { w.pendingBytes.Add(byteCount) }
 
 // Submit queues operation behind the earlier ones for its key. It is retried until
 // it is saved, is cancelled, or can no longer be saved.

@@ -2,8 +2,10 @@ package ringkv
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/view"
 )
 
 // Size limits, in bytes.
@@ -13,8 +15,8 @@ const (
 	MaxWriterNameBytes = record.MaxWriterNameBytes
 )
 
-// Version orders the values of one key: by Generation, then by Counter. It has the
-// methods Compare, IsZero and String, which returns "generation.counter".
+// Version orders the values of one key: by Generation, then by Counter. The zero
+// Version means that the key has no record.
 type Version = record.Version
 
 // Item is the state of one key.
@@ -28,4 +30,13 @@ type Item struct {
 	Owner string
 	// Lag is an upper bound: the item reflects every write saved more than Lag ago.
 	Lag time.Duration
+}
+
+// getViewItem returns item as a view.Item, so that a read can fill it without a copy.
+// The types differ only in the name of their Version. TestItemHasTheLayoutOfViewItem checks that.
+func getViewItem(item *Item) *view.Item { return (*view.Item)(unsafe.Pointer(item)) }
+
+func convertItem(source view.Item) (item Item) {
+	*getViewItem(&item) = source
+	return item
 }
