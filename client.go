@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -28,6 +29,11 @@ var errClientClosed = fmt.Errorf("client is %w", ErrClosed)
 type Config struct {
 	// Addresses lists HOST:PORT of one or more nodes. The client learns the others.
 	Addresses []string
+	// ClusterID, unless zero, is the only cluster that the client may join. "ringkv status --json"
+	// shows it. Otherwise the first node that answers decides. A client never changes its cluster.
+	ClusterID uint64
+	// Logger, if set, receives a warning when a connection to a node fails or is refused.
+	Logger *slog.Logger
 	// CredentialsFile is the path of a credential from "ringkv credentials". If it is
 	// empty, the client uses neither TLS nor authentication.
 	CredentialsFile string
@@ -125,7 +131,7 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 			return zero, errClientClosed
 		case <-expired:
 			expired = nil
-			client.loop.Call(func() { cancel(fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())) })
+			client.loop.Call(func() { cancel(client.session.Explain(fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))) })
 		}
 	}
 }

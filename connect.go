@@ -19,7 +19,7 @@ import (
 
 // Connect returns a client once a node has sent it the ring. It retries while the
 // nodes are unreachable, and then fails with ErrUnavailable. It fails at once if
-// every address rejects the client's credential or format version.
+// every address rejects the client's credential or format version, or belongs to another cluster than Config.ClusterID.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, fmt.Errorf("connect: %w", err)
@@ -35,7 +35,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
-		c.session = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: config.Addresses, OnDiscoveryError: watcher.handleError})
+		c.session = session.New(session.Config{
+			Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID,
+			Logger: config.Logger, OnDiscoveryError: watcher.handleError,
+		})
 		c.reader = view.NewReader(view.Config{Loop: c.loop, Session: c.session, ReadTimeout: config.Timeout})
 		c.dispatcher = writer.NewDispatcher(writer.Config{Loop: c.loop, Session: c.session, OnSaved: c.reader.HandleOwnWrite})
 		c.session.AddListener(watcher)
@@ -95,7 +98,8 @@ func (w *connectWatcher) handleError(address string, cause error) {
 	}
 	w.causes[address] = cause
 	mayRecover := slices.ContainsFunc(w.addresses, func(address string) bool {
-		return !errors.Is(w.causes[address], ErrDenied) && !errors.Is(w.causes[address], transport.ErrIncompatible)
+		cause := w.causes[address]
+		return !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrWrongCluster) && !errors.Is(cause, transport.ErrIncompatible)
 	})
 	if !mayRecover {
 		w.finish(w.joinCauses())

@@ -48,3 +48,8 @@ func (e *NotOwnerError) Error() string {
 
 // Unwrap returns ErrNotOwner.
 func (*NotOwnerError) Unwrap() error { return ErrNotOwner }
+
+// ErrWrongCluster means that an address leads to a node of another cluster, for example because the
+// cluster was formed again. Only a new Client can use that cluster. Connect returns it, and a later
+// call has it as the cause of ErrUnavailable or ErrOutcomeUnknown.
+var ErrWrongCluster = session.ErrWrongCluster

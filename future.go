@@ -98,7 +98,7 @@ func (f *Future) Cancel() { f.cancel(errWithdrawn) }
 
 func (f *Future) cancel(cause error) {
 	if !f.isDone.Load() {
-		f.writer.client.loop.Post(func() { f.writer.core.Cancel(&f.operation, cause) })
+		f.writer.client.loop.Post(func() { f.writer.core.Cancel(&f.operation, f.writer.client.session.Explain(cause)) })
 	}
 }
 
@@ -119,7 +119,7 @@ func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
 			_, hasDeadline := ctx.Deadline()
 			client.loop.Post(func() {
 				if !hasDeadline || core.CanWithdraw(&f.operation) {
-					core.Cancel(&f.operation, fmt.Errorf("%w: no quorum within %v", ErrUnavailable, client.config.Timeout))
+					core.Cancel(&f.operation, client.session.Explain(fmt.Errorf("%w: no quorum within %v", ErrUnavailable, client.config.Timeout)))
 				}
 			})
 		}

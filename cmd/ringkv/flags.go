@@ -36,6 +36,7 @@ const (
 // clusterFlags holds the flags of a command that talks to a cluster.
 type clusterFlags struct {
 	addressList     string
+	clusterID       uint64
 	credentialsPath string
 	timeout         time.Duration
 }
@@ -45,6 +46,7 @@ func newClusterFlags(command *cobra.Command, defaultTimeout time.Duration, timeo
 	cluster, flags := new(clusterFlags), command.Flags()
 	flags.StringVar(&cluster.addressList, "cluster", cmp.Or(os.Getenv(clusterVariable), defaultClusterAddress),
 		"`HOST:PORT[,...]` of nodes of the cluster, or $"+clusterVariable)
+	flags.Uint64Var(&cluster.clusterID, "cluster-id", 0, "use only nodes of the cluster with this `ID`, which \"ringkv status --json\" shows")
 	addCredentialsFlag(flags, &cluster.credentialsPath)
 	flags.DurationVar(&cluster.timeout, "timeout", defaultTimeout, "time limit for "+timeoutUsage+"; 0 for none")
 	return cluster
@@ -98,7 +100,9 @@ func (f *clusterFlags) newAdminClient() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.NewClient(addresses, credentials), nil
+	client := admin.NewClient(addresses, credentials)
+	client.PinCluster(f.clusterID)
+	return client, nil
 }
 
 // runAdmin calls run with an operator client, and a context that ends at --timeout.
@@ -115,7 +119,9 @@ func (f *clusterFlags) runAdmin(ctx context.Context, run func(context.Context, *
 
 func (f *clusterFlags) getClientConfig() (ringkv.Config, error) {
 	addresses, err := f.getAddresses()
-	return ringkv.Config{Addresses: addresses, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout)}, err
+	return ringkv.Config{
+		Addresses: addresses, ClusterID: f.clusterID, CredentialsFile: f.credentialsPath, Timeout: cmp.Or(f.timeout, unlimitedTimeout),
+	}, err
 }
 
 // runClient connects within --timeout, and calls run with the client.

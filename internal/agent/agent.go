@@ -121,6 +121,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		s.tlsConfig = credentials.GetServerTLS()
 	}
 
+	config.Client.Logger = config.Logger
 	if s.client, err = ringkv.Connect(ctx, config.Client); err != nil {
 		return err
 	}
