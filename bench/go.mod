@@ -5,6 +5,7 @@ go 1.26.0
 replace github.com/helmsgate/ringkv => ../
 
 require (
+	github.com/google/pprof v0.0.0-20261213200306-ca7c90aa472b
 	github.com/helmsgate/ringkv v0.0.0-00010101000000-000000000000
 	github.com/nats-io/nats.go v1.56.0
 	github.com/spf13/cobra v1.10.2

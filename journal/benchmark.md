@@ -70,3 +70,26 @@ Failover of the hottest key's leader at 1,200 writes/s, data in tmpfs, `fault_vi
 | Valkey | 1,753 | 2,064 | 2,064 |
 | etcd | 304 | 405 | 426 |
 | NATS | 8,288 | 9,060 | 9,078 |
+
+## The generator's lateness
+
+Lateness is part of every latency, and was 1.3 ms at p99: half of the 2.5 ms that the whole write should take. `helmsgate-small` at 15,300 writes/s on an idle
+32-vCPU machine, 6 s runs, all listed. "Scheduler" is the median CPU time of Go's scheduler and collector, in µs a write.
+
+| how a lane waits for its next write | lateness p99, ms | visible p99, ms | scheduler |
+|---|---|---|---|
+| timerfd through Go's network poller (before) | 1.35, 1.41, 1.29 | 9.8, 7.9, 7.5 | 175 |
+| The same with 3 times the lanes | 1.32, 1.32, 1.29 | 7.4, 6.9, 7.0 | 185 |
+| **A blocking read of the timerfd** (chosen) | 0.61, 0.53, 0.50 | 8.8, 7.7, 6.7 | 146 |
+| The same as a raw system call that keeps its P | 0.61, 0.60, 0.65 | 7.1, 7.6, 7.7 | 186 |
+| The same with 3 times the lanes | 0.58, 0.61, 0.55 | 6.6, 7.8, 7.5 | 190 |
+| Spinning, which adds 235 µs of CPU to each write | 0.57, 0.51, 1.04 | 10.0, 10.6, 22.3 | 175 |
+| A blocking read on a locked `SCHED_FIFO` thread | 0.16, 0.14, 0.22 | 18.1, 15.0, 12.1 | 137 |
+
+We first suspected that a lane was still busy with the previous write. More lanes changed nothing: the delay was in the network poller, which all
+40 clients share. The remaining 0.5 ms is probably the kernel's run queue, since real-time priority removes most of it. That priority doubled the visible p99, so
+it would improve the lateness figure and spoil the measurement. Locked threads have a second cost: a server's parent-death signal fires when the
+*thread* that started it ends, and one run lost all six servers that way.
+
+The generator's own CPU is split from the library's by the stacks of a CPU profile, which every run now takes. It is about 60 µs a write at this
+rate, for 7.7 deliveries and 13 local reads that are each compared with the expected bytes.

@@ -31,7 +31,7 @@ on 32 cores.
 | all nodes' CPU for each write, µs | 807, 804, 733 | 862, 789, 783 |
 | save p99, ms | 3.8, 4.6, 6.7 | 4.3, 3.3, 6.6 |
 
-With subscribers, on an idle machine ([figures](../docs/performance.md#options)), compression saved 2% of the nodes' CPU and 37% of the disk bytes, and the
+With subscribers, on an idle machine ([figures](first-comparison.md#options)), compression saved 2% of the nodes' CPU and 37% of the disk bytes, and the
 clients' CPU, decompression included, did not change measurably.
 
 ## Decision

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"os/signal"
@@ -50,6 +51,7 @@ type benchmark struct {
 	runner.Config
 	workloadPath     string
 	isJSON           bool
+	isQuiet          bool
 	skipsFaults      bool
 	findsCapacity    bool
 	storageNodeCount int
@@ -65,7 +67,7 @@ func main() {
 	root := &cobra.Command{Use: "ringkv-bench", Short: "Benchmark and check ringkv and comparable stores", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
 		newCommand("run", "Start a cluster, run a workload with its faults, and check every answer", &benchmark{}),
-		newCommand("capacity", "Find the highest load factor with no failed write and visible p99 under 50 ms", &benchmark{findsCapacity: true}),
+		newCommand("capacity", "Find the highest load factor with no failed write and visible and save p99 under 50 ms", &benchmark{findsCapacity: true}),
 		newLoadCommand(), newMergeCommand(),
 	)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -88,6 +90,7 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.StringVar(&b.workloadPath, "workload", "", "workload `FILE`")
 	flags.StringVar(&b.TargetName, "target", "ringkv", "`STORE`: ringkv, valkey, nats or etcd")
 	flags.BoolVar(&b.isJSON, "json", false, "print the result as one line of JSON, not indented")
+	flags.BoolVar(&b.isQuiet, "quiet", false, "print only the summary")
 	flags.Float64Var(&b.LoadFactor, "load-factor", 1, "multiplier of every write rate; for capacity, the first one tried")
 	flags.BoolVar(&b.skipsFaults, "no-faults", false, "skip the workload's faults")
 	flags.IntVar(&b.storageNodeCount, "storage-nodes", 0, "scale the workload to `N` storage nodes")
@@ -99,6 +102,7 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.StringToStringVar((*map[string]string)(&b.Target.Options), "option", nil, "setting `NAME=VALUE` of the store, such as compression=false or tls=true; repeatable")
 	flags.StringVar(&b.Directory, "data-dir", os.TempDir(), "`DIR` on the disk under test")
 	flags.StringVar(&b.ProfileDirectory, "profile-dir", "", "write CPU profiles of the clients and of ringkv's nodes to `DIR`")
+	flags.IntVar(&b.TopFunctionCount, "top", 0, "list the `N` functions of the clients and of ringkv's nodes with the most CPU time")
 	flags.DurationVar(&b.IdleDuration, "idle", 0, "measure the servers' idle CPU for this long after the run")
 	return command
 }
@@ -126,6 +130,9 @@ func (b *benchmark) execute(ctx context.Context) (err error) {
 		return err
 	}
 	b.Logger, b.Target.ServerFlags = log.New(os.Stderr, "", 0), strings.Fields(b.serverFlags)
+	if b.isQuiet {
+		b.Logger.SetOutput(io.Discard)
+	}
 	if b.Directory, err = filepath.Abs(b.Directory); err != nil {
 		return err
 	}
@@ -154,29 +161,39 @@ func (b *benchmark) execute(ctx context.Context) (err error) {
 	if b.findsCapacity {
 		return b.printOutcome(runner.FindCapacity(b.LoadFactor, func(loadFactor float64) (*runner.Result, error) {
 			b.LoadFactor = loadFactor
-			return runner.Run(ctx, b.Config)
+			result, err := runner.Run(ctx, b.Config)
+			if err == nil {
+				b.Logger.Printf("load factor %g: %s", loadFactor, result.FormatSummary())
+			}
+			return result, err
 		}))
 	}
 	return b.printOutcome(runner.Run(ctx, b.Config))
 }
 
+// printOutcome writes the result to standard output, and then its summary to standard error.
 func (b *benchmark) printOutcome(result *runner.Result, err error) error {
-	var report any = result
-	var code exitCode
-	switch {
-	case errors.Is(err, runner.ErrUnsupported):
-		report, code = map[string]string{"workload": b.Workload.Name, "target": b.TargetName, "unsupported": err.Error()}, exitUnsupported
-	case err != nil:
-		return err
-	case result.Violations > 0:
-		code = exitViolation
+	if errors.Is(err, runner.ErrUnsupported) {
+		return cmp.Or(b.printJSON(map[string]string{"workload": b.Workload.Name, "target": b.TargetName, "unsupported": err.Error()}), error(exitCode(exitUnsupported)))
 	}
+	if err == nil && !b.isQuiet {
+		err = b.printJSON(result)
+	}
+	if err != nil {
+		return err
+	}
+	if result.Violations > 0 {
+		fmt.Fprintf(os.Stderr, "%v, first: %s\n%s\n", result.ViolationCounts, result.ViolationExamples[0], result.FormatSummary())
+		return exitCode(exitViolation)
+	}
+	fmt.Fprintln(os.Stderr, result.FormatSummary())
+	return nil
+}
+
+func (b *benchmark) printJSON(report any) error {
 	encoder := json.NewEncoder(os.Stdout)
 	if !b.isJSON {
 		encoder.SetIndent("", "  ")
 	}
-	if err := encoder.Encode(report); err != nil {
-		return err
-	}
-	return code
+	return encoder.Encode(report)
 }

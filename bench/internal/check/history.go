@@ -6,11 +6,9 @@
 package check
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,8 +91,6 @@ type Observation struct {
 	isAmbiguous bool
 }
 
-var scratchBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // ResolveItem checks the contents of an answer for keyIndex and returns its write.
 // previous is the reader's last observation of the key. It reports false after a violation.
 func (h *History) ResolveItem(keyIndex int, item *target.Item, previous Observation) (Observation, bool) {
@@ -107,11 +103,7 @@ func (h *History) ResolveItem(keyIndex int, item *target.Item, previous Observat
 			len(item.Value), item.Value[:min(len(item.Value), workload.ValueHeaderBytes)])
 		return Observation{}, false
 	}
-	buffer, _ := scratchBuffers.Get().(*[]byte)
-	*buffer = h.Values.FillValue(*buffer, keyIndex, number)
-	isEqual := bytes.Equal(*buffer, item.Value)
-	scratchBuffers.Put(buffer)
-	if !isEqual {
+	if !h.Values.IsEqual(item.Value, keyIndex, number) {
 		h.reportKey(WrongBytes, keyIndex, "value of %d bytes differs from write %d", len(item.Value), number)
 		return Observation{}, false
 	}

@@ -2,8 +2,10 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
+	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,29 +43,62 @@ func (c *clock) sleepUntil(ctx context.Context, at time.Duration) bool {
 	}
 }
 
-// preciseTimer sleeps on a timerfd. The runtime's timers wake up to a millisecond
-// late in an idle process, which would count as write latency.
+// runAtTimes calls prepare at each of times, one call at a time, and then runs the operation that
+// it returned, concurrently with later calls. It returns when all operations have ended.
+// Each time costs one goroutine wake-up: the timer's goroutine runs the operation itself.
+func (c *clock) runAtTimes(ctx context.Context, times iter.Seq[time.Duration], prepare func(at time.Duration) (operation func())) {
+	getNextTime, stop := iter.Pull(times)
+	defer stop()
+	var operations sync.WaitGroup
+	var scheduleNext func()
+	scheduleNext = func() {
+		at, hasNext := getNextTime()
+		if !hasNext || ctx.Err() != nil {
+			return
+		}
+		operations.Add(1)
+		time.AfterFunc(at-c.getTime(), func() {
+			defer operations.Done()
+			operation := prepare(at)
+			scheduleNext()
+			if operation != nil {
+				operation()
+			}
+		})
+	}
+	scheduleNext()
+	operations.Wait()
+}
+
+// preciseTimer blocks its thread on a timerfd. The runtime's timers and its network
+// poller both wake a goroutine over a millisecond late at p99, which would count as
+// write latency. journal/benchmark.md compares the alternatives.
 type preciseTimer struct {
+	clock      *clock
 	descriptor int
-	file       *os.File
 	buffer     [8]byte
 }
 
-func newPreciseTimer() (*preciseTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+func (c *clock) newPreciseTimer() (*preciseTimer, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create timerfd: %w", err)
 	}
-	return &preciseTimer{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "timerfd")}, nil
+	return &preciseTimer{clock: c, descriptor: descriptor}, nil
 }
 
-func (t *preciseTimer) sleepFor(duration time.Duration) error {
-	if duration <= 0 {
-		return nil
+// sleepUntil waits for time at. It notices the end of ctx within 100 ms.
+func (t *preciseTimer) sleepUntil(ctx context.Context, at time.Duration) error {
+	for duration := at - t.clock.getTime(); duration > 0 && ctx.Err() == nil; duration = at - t.clock.getTime() {
+		expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(duration, 100*time.Millisecond)))}
+		if err := unix.TimerfdSettime(t.descriptor, 0, &expiry, nil); err != nil {
+			return fmt.Errorf("set timerfd to %v: %w", duration, err)
+		}
+		if _, err := unix.Read(t.descriptor, t.buffer[:]); err != nil && !errors.Is(err, unix.EINTR) {
+			return fmt.Errorf("read timerfd: %w", err)
+		}
 	}
-	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
-		return fmt.Errorf("set timerfd to %v: %w", duration, err)
-	}
-	_, err := t.file.Read(t.buffer[:])
-	return err
+	return ctx.Err()
 }
+
+func (t *preciseTimer) close() { _ = unix.Close(t.descriptor) }

@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -88,21 +87,19 @@ func (a *application) runTick(s *session, reads []tickRead, at time.Duration) {
 }
 
 func (a *application) runColdReads(ctx context.Context, class *class, group *workload.ReaderGroup, random *rand.Rand) {
-	var reads sync.WaitGroup
-	defer reads.Wait()
-	for at := range a.runner.Workload.GetReadRate(class.Class, group.ColdReadsPerSecond).GenerateTimes(random.Float64()) {
-		if !a.runner.clock.sleepUntil(ctx, at) {
-			return
+	times := a.runner.Workload.GetReadRate(class.Class, group.ColdReadsPerSecond).GenerateTimes(random.Float64())
+	a.runner.clock.runAtTimes(ctx, times, func(at time.Duration) func() {
+		keyIndex, s := random.IntN(class.CountUsedKeys(at)), a.getActiveSession()
+		if s == nil {
+			return nil
 		}
-		keyIndex := random.IntN(class.CountUsedKeys(at))
-		if s := a.getActiveSession(); s != nil {
-			reads.Go(func() { a.readColdKey(ctx, s, class, keyIndex) })
-		}
-	}
+		return func() { a.readColdKey(ctx, s, class, keyIndex) }
+	})
 }
 
 func (a *application) readColdKey(ctx context.Context, s *session, class *class, keyIndex int) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	// A child of ctx would lock it, and all application nodes share it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 	defer cancel()
 	subscriber := s.subscribers[class.index]
 	previous, startedAt := subscriber.GetLastRemoteRead(keyIndex), a.runner.clock.getTime()

@@ -2,17 +2,11 @@ package runner
 
 import (
 	"context"
-	"fmt"
-	"os"
-	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
@@ -131,47 +125,6 @@ func subtractCounters(after, before map[string]float64) map[string]float64 {
 		}
 	}
 	return increases
-}
-
-// startProfiles writes client.pprof and a CPU profile of each storage node that survives the run.
-func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
-	if r.ProfileDirectory == "" {
-		return
-	}
-	group.Go(func() error { return r.profileClient(ctx) })
-	profiler, canProfile := r.cluster.(target.Profiler)
-	if !canProfile {
-		return
-	}
-	for _, node := range r.servers.GetNodes() {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, r.Workload.GetDuration()+requestTimeout)
-			defer cancel()
-			profile, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds)-1))
-			if err != nil {
-				r.Logger.Printf("no CPU profile of node %d: %v", node.Index, err)
-				return nil
-			}
-			return os.WriteFile(filepath.Join(r.ProfileDirectory, fmt.Sprintf("node%d.pprof", node.Index)), profile, 0o600)
-		})
-	}
-}
-
-func (r *runner) profileClient(ctx context.Context) error {
-	if err := os.MkdirAll(r.ProfileDirectory, 0o750); err != nil {
-		return err
-	}
-	file, err := os.Create(filepath.Join(r.ProfileDirectory, "client.pprof"))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return err
-	}
-	r.clock.sleepUntil(ctx, r.Workload.GetDuration())
-	pprof.StopCPUProfile()
-	return nil
 }
 
 // errorCounts counts failed operations by name and keeps the first error of each.

@@ -16,12 +16,13 @@ type Result struct {
 	LoadFactor float64 `json:"load_factor"`
 
 	Visibility
-	FaultVisibleP99      float64 `json:"fault_visible_p99_ms"`
-	SaveP50              float64 `json:"save_p50_ms"`
-	SaveP99              float64 `json:"save_p99_ms"`
-	TickP99              float64 `json:"tick_p99_ms"`
-	ColdReadP99          float64 `json:"cold_read_p99_ms"`
-	GeneratorLatenessP99 float64 `json:"generator_lateness_p99_ms"`
+	FaultVisibleP99       float64 `json:"fault_visible_p99_ms"`
+	WorstSecondVisibleP99 float64 `json:"worst_second_visible_p99_ms"`
+	SaveP50               float64 `json:"save_p50_ms"`
+	SaveP99               float64 `json:"save_p99_ms"`
+	TickP99               float64 `json:"tick_p99_ms"`
+	ColdReadP99           float64 `json:"cold_read_p99_ms"`
+	GeneratorLatenessP99  float64 `json:"generator_lateness_p99_ms"`
 
 	OfferedWritesPerSecond float64 `json:"offered_writes_per_s"`
 	SavedWritesPerSecond   float64 `json:"saved_writes_per_s"`
@@ -31,6 +32,10 @@ type Result struct {
 
 	ServerCPUPerWrite       float64 `json:"server_cpu_us_per_write"`
 	ClientCPUPerWrite       float64 `json:"client_cpu_us_per_write"`
+	LibraryCPUPerWrite      float64 `json:"library_cpu_us_per_write"`
+	RuntimeCPUPerWrite      float64 `json:"runtime_cpu_us_per_write"`
+	GeneratorCPUPerWrite    float64 `json:"generator_cpu_us_per_write"`
+	ServerMessagesPerWrite  float64 `json:"server_messages_per_write,omitempty"`
 	ClientCollectionCount   uint32  `json:"client_gc_count"`
 	IdleCPUPercent          float64 `json:"idle_cpu_percent,omitempty"`
 	ServerMaxResidentBytes  int64   `json:"server_max_rss_bytes"`
@@ -43,14 +48,16 @@ type Result struct {
 	ConvergenceSeconds  float64 `json:"convergence_s"`
 	Violations          int     `json:"violations"`
 
-	Classes           []ClassResult      `json:"classes"`
-	Faults            []FaultResult      `json:"faults,omitempty"`
-	ServerCounters    map[string]float64 `json:"server_counters,omitempty"`
-	ClientCounters    map[string]float64 `json:"client_counters,omitempty"`
-	ErrorCounts       map[string]int     `json:"error_counts,omitempty"`
-	FirstErrors       map[string]string  `json:"first_errors,omitempty"`
-	ViolationCounts   map[check.Kind]int `json:"violation_counts,omitempty"`
-	ViolationExamples []string           `json:"violation_examples,omitempty"`
+	Classes            []ClassResult      `json:"classes"`
+	Faults             []FaultResult      `json:"faults,omitempty"`
+	ServerCounters     map[string]float64 `json:"server_counters,omitempty"`
+	ClientCounters     map[string]float64 `json:"client_counters,omitempty"`
+	ServerTopFunctions string             `json:"server_top_functions,omitempty"`
+	ClientTopFunctions string             `json:"client_top_functions,omitempty"`
+	ErrorCounts        map[string]int     `json:"error_counts,omitempty"`
+	FirstErrors        map[string]string  `json:"first_errors,omitempty"`
+	ViolationCounts    map[check.Kind]int `json:"violation_counts,omitempty"`
+	ViolationExamples  []string           `json:"violation_examples,omitempty"`
 }
 
 // Visibility is the write-to-visible latency without a fault, in milliseconds.
@@ -112,6 +119,8 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 
 	result.ServerCPUPerWrite = divideRounded(float64((after.servers.CPUTime - before.servers.CPUTime).Microseconds()), savedCount)
 	result.ClientCPUPerWrite = divideRounded(float64((after.clientCPUTime - before.clientCPUTime).Microseconds()), savedCount)
+	r.fillProfileResults(result, statistics.savedCount)
+	result.ServerMessagesPerWrite = divideRounded(after.counters[target.SentMessages]-before.counters[target.SentMessages], savedCount)
 	result.ClientCollectionCount = after.collectionCount - before.collectionCount
 	result.ServerMaxResidentBytes = final.servers.MaxResidentBytes
 	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)

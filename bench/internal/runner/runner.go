@@ -44,6 +44,8 @@ type Config struct {
 	Directory string
 	// ProfileDirectory receives CPU profiles, unless it is empty.
 	ProfileDirectory string
+	// TopFunctionCount is the length of the result's lists of the functions with the most CPU time.
+	TopFunctionCount int
 	// IdleDuration is how long server CPU is measured after the clients have closed.
 	IdleDuration time.Duration
 	// Logger receives progress and the timeline.
@@ -81,6 +83,7 @@ type runner struct {
 	faults       *faultRunner
 	violations   check.Violations
 	errors       errorCounts
+	profiles     profiles
 	pendingCount atomic.Int64
 	// share is nil unless other processes run some of the application nodes.
 	share *Share
@@ -171,8 +174,6 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 	r.closeApplications()
 	result.IdleCPUPercent = r.measureIdleCPU(ctx)
 	r.fillResult(result, before, after, final)
-	r.Logger.Printf("load factor %g: %.0f writes/s saved, %d failed, visible p99 %.2f ms, %d violations",
-		r.LoadFactor, result.SavedWritesPerSecond, result.FailedWrites, result.VisibleP99, result.Violations)
 	return result, ctx.Err()
 }
 

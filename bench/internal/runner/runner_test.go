@@ -201,10 +201,10 @@ func TestFaultWindowsCoverReplicatedKeysWithQuorum(t *testing.T) {
 }
 
 func TestFindCapacityBracketsTheLimit(t *testing.T) {
-	for _, limit := range []float64{0.1, 1, 5.5} {
+	for limit, overloadedClass := range map[float64]ClassResult{0.1: {Visibility: Visibility{VisibleP99: 50}}, 1: {SaveP99: 50}, 5.5: {SaveP99: 900}} {
 		result, err := FindCapacity(1, func(loadFactor float64) (*Result, error) {
 			if loadFactor > limit {
-				return &Result{LoadFactor: loadFactor, Visibility: Visibility{VisibleP99: 50}}, nil
+				return &Result{LoadFactor: loadFactor, Classes: []ClassResult{{}, overloadedClass}}, nil
 			}
 			return &Result{LoadFactor: loadFactor}, nil
 		})

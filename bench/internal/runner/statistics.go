@@ -115,6 +115,10 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 	result.SaveP50, result.SaveP99 = save.GetQuantileMilliseconds(0.5), save.GetQuantileMilliseconds(0.99)
 	result.GeneratorLatenessP99 = lateness.GetQuantileMilliseconds(0.99)
 
+	for second := range s.timeline {
+		result.WorstSecondVisibleP99 = max(result.WorstSecondVisibleP99, s.timeline[second].visible.GetQuantileMilliseconds(0.99))
+	}
+
 	for _, fault := range r.faults.list {
 		entry := FaultResult{Description: fault.String(), StartSeconds: roundNumber(fault.outer.start.Seconds())}
 		entry.ChangedBytes = r.faults.sumChangedBytes(fault)

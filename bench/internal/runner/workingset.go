@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
@@ -98,25 +97,22 @@ func (w *workingSet) appendReads(reads []tickRead, count int, at time.Duration, 
 
 // runChurn replaces keys of the node's working set of class until the run ends.
 func (a *application) runChurn(ctx context.Context, class *class, group *workload.ReaderGroup, phase float64) {
-	var replacements sync.WaitGroup
-	defer replacements.Wait()
-	for at := range a.runner.Workload.GetChurnRate(class.Class, group.ChurnPerSecond).GenerateTimes(phase) {
-		if !a.runner.clock.sleepUntil(ctx, at) {
-			return
-		}
+	times := a.runner.Workload.GetChurnRate(class.Class, group.ChurnPerSecond).GenerateTimes(phase)
+	a.runner.clock.runAtTimes(ctx, times, func(at time.Duration) func() {
 		s := a.getActiveSession()
 		if s == nil {
-			continue
+			return nil
 		}
 		s.tickMutex.Lock()
+		defer s.tickMutex.Unlock()
 		set := s.workingSets[class.index]
 		keyIndex, isDrawn := set.drawMember(at)
 		rank := set.random.IntN(len(set.subscriptions))
-		s.tickMutex.Unlock()
-		if isDrawn {
-			replacements.Go(func() { a.replaceMember(ctx, s, set, rank, keyIndex) })
+		if !isDrawn {
+			return nil
 		}
-	}
+		return func() { a.replaceMember(ctx, s, set, rank, keyIndex) }
+	})
 }
 
 func (a *application) replaceMember(ctx context.Context, s *session, set *workingSet, rank, keyIndex int) {

@@ -45,14 +45,13 @@ func (c *class) countLanes(duration time.Duration) int {
 
 // issueWrites issues, at their scheduled times, the writes whose key index is congruent to lane.
 func (r *runner) issueWrites(ctx context.Context, class *class, lane, laneCount int) error {
-	timer, err := newPreciseTimer()
+	timer, err := r.clock.newPreciseTimer()
 	if err != nil {
 		return err
 	}
-	defer timer.file.Close()
-	defer context.AfterFunc(ctx, func() { _ = timer.file.SetReadDeadline(time.Now()) })()
+	defer timer.close()
 	var buffer []byte
-	for number := 1; number < len(class.Writes) && ctx.Err() == nil; number++ {
+	for number := 1; number < len(class.Writes); number++ {
 		write := &class.Writes[number]
 		if int(write.KeyIndex)%laneCount != lane || !r.isLocalKey(class, int(write.KeyIndex)) {
 			continue
@@ -62,13 +61,13 @@ func (r *runner) issueWrites(ctx context.Context, class *class, lane, laneCount 
 			buffer = class.Values.FillValue(buffer, int(write.KeyIndex), number)
 			value = buffer
 		}
-		if err := timer.sleepFor(write.At - r.clock.getTime()); err != nil && ctx.Err() == nil {
+		if err := timer.sleepUntil(ctx, write.At); err != nil {
 			return err
 		}
 		writerIndex, node := r.findOwner(class, int(write.KeyIndex))
 		node.submitWrite(scheduledWrite{class, number, writerIndex, value})
 	}
-	return ctx.Err()
+	return nil
 }
 
 type scheduledWrite struct {

@@ -66,6 +66,8 @@ type Cluster interface {
 const (
 	// PeerSentBytes is the bytes sent to other storage nodes.
 	PeerSentBytes = "peer_sent_bytes"
+	// SentMessages is the messages sent to clients and to other storage nodes.
+	SentMessages = "sent_messages"
 	// ResyncedBytes and FetchedBytes are the values received to catch up.
 	ResyncedBytes, FetchedBytes = "resynced_bytes", "fetched_bytes"
 )

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -108,11 +109,36 @@ func (g *ValueGenerator) FillValue(buffer []byte, keyIndex, writeNumber int) []b
 	binary.BigEndian.PutUint64(value[8:], uint64(writeNumber))
 	state := g.getState(keyIndex, writeNumber)
 	for offset := ValueHeaderBytes; offset < size; offset += blockBytes {
-		block := (*[blockBytes]byte)(value[offset:])
-		for word, mask := range &g.blockMask {
-			state += goldenRatio
-			binary.LittleEndian.PutUint64(block[word*8:], mixBits(state)&mask)
-		}
+		state = g.fillBlock((*[blockBytes]byte)(value[offset:]), state)
 	}
 	return value[:size]
+}
+
+// IsEqual reports whether value is the one that FillValue returns, without building that one.
+func (g *ValueGenerator) IsEqual(value []byte, keyIndex, writeNumber int) bool {
+	if len(value) != g.GetSize(keyIndex, writeNumber) ||
+		binary.BigEndian.Uint64(value) != uint64(keyIndex) || ParseWriteNumber(value) != uint64(writeNumber) {
+		return false
+	}
+	state, remainder := g.getState(keyIndex, writeNumber), value[ValueHeaderBytes:]
+	var difference uint64
+	for ; len(remainder) >= blockBytes; remainder = remainder[blockBytes:] {
+		block := (*[blockBytes]byte)(remainder)
+		for word, mask := range &g.blockMask {
+			state += goldenRatio
+			difference |= binary.LittleEndian.Uint64(block[word*8:]) ^ mixBits(state)&mask
+		}
+	}
+	var lastBlock [blockBytes]byte
+	g.fillBlock(&lastBlock, state)
+	return difference == 0 && bytes.Equal(remainder, lastBlock[:len(remainder)])
+}
+
+// fillBlock returns the state for the next block.
+func (g *ValueGenerator) fillBlock(block *[blockBytes]byte, state uint64) uint64 {
+	for word, mask := range &g.blockMask {
+		state += goldenRatio
+		binary.LittleEndian.PutUint64(block[word*8:], mixBits(state)&mask)
+	}
+	return state
 }

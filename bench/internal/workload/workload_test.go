@@ -189,3 +189,18 @@ func TestValuesHaveHeaderSizeAndZeroBytes(t *testing.T) {
 	require.InDelta(t, valueCount/4, largeCount, valueCount/40)
 	require.Len(t, firstBlocks, largeCount)
 }
+
+func TestIsEqualDetectsEveryChangedByte(t *testing.T) {
+	w := &Workload{Classes: []Class{{ValueBytes: [][3]float64{{1, 16, 300}}, Compressibility: 0.3}}}
+	generator := w.NewValueGenerator(0)
+	for number := range 200 {
+		value := generator.FillValue(nil, 7, number)
+		require.True(t, generator.IsEqual(value, 7, number))
+		require.False(t, generator.IsEqual(value[:len(value)-1], 7, number))
+		for index := range value {
+			value[index] ^= 1
+			require.False(t, generator.IsEqual(value, 7, number), "byte %d of write %d", index, number)
+			value[index] ^= 1
+		}
+	}
+}

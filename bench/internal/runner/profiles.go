@@ -1,0 +1,87 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/bench/internal/cpuprofile"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+)
+
+// profiles holds the CPU samples of one run.
+type profiles struct {
+	mutex         sync.Mutex
+	client, nodes []cpuprofile.Sample
+}
+
+// startProfiles profiles this process and, if the run asks for profiles, each storage node that survives it.
+func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
+	group.Go(func() error { return r.profileClient(ctx) })
+	profiler, canProfile := r.cluster.(target.Profiler)
+	if !canProfile || r.ProfileDirectory == "" && r.TopFunctionCount == 0 {
+		return
+	}
+	for _, node := range r.servers.GetNodes() {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, r.Workload.GetDuration()+requestTimeout)
+			defer cancel()
+			r.clock.sleepUntil(ctx, 0)
+			data, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds)))
+			if err != nil {
+				r.Logger.Printf("no CPU profile of node %d: %v", node.Index, err)
+				return nil
+			}
+			return r.storeProfile(fmt.Sprintf("node%d.pprof", node.Index), data, &r.profiles.nodes)
+		})
+	}
+}
+
+func (r *runner) profileClient(ctx context.Context) error {
+	var data bytes.Buffer
+	if err := pprof.StartCPUProfile(&data); err != nil {
+		r.Logger.Printf("the clients' CPU time is not split into generator and library: %v", err)
+		return nil
+	}
+	r.clock.sleepUntil(ctx, r.Workload.GetDuration())
+	pprof.StopCPUProfile()
+	return r.storeProfile("client.pprof", data.Bytes(), &r.profiles.client)
+}
+
+func (r *runner) storeProfile(fileName string, data []byte, destination *[]cpuprofile.Sample) error {
+	samples, err := cpuprofile.ParseSamples(data)
+	if err != nil {
+		return err
+	}
+	r.profiles.mutex.Lock()
+	defer r.profiles.mutex.Unlock()
+	*destination = append(*destination, samples...)
+	if r.ProfileDirectory == "" {
+		return nil
+	}
+	if err := os.MkdirAll(r.ProfileDirectory, 0o750); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.ProfileDirectory, fileName), data, 0o600)
+}
+
+// fillProfileResults splits result.ClientCPUPerWrite by the shares of the client's profile.
+func (r *runner) fillProfileResults(result *Result, savedCount int64) {
+	shares := cpuprofile.ComputeShares(r.profiles.client)
+	result.GeneratorCPUPerWrite = roundNumber(result.ClientCPUPerWrite * shares[cpuprofile.Generator])
+	result.LibraryCPUPerWrite = roundNumber(result.ClientCPUPerWrite * shares[cpuprofile.Library])
+	result.RuntimeCPUPerWrite = roundNumber(result.ClientCPUPerWrite * shares[cpuprofile.Runtime])
+	if r.TopFunctionCount == 0 {
+		return
+	}
+	librarySamples := slices.DeleteFunc(r.profiles.client, func(sample cpuprofile.Sample) bool { return sample.FindComponent() == cpuprofile.Generator })
+	result.ServerTopFunctions = cpuprofile.FormatTopFunctions(r.profiles.nodes, r.TopFunctionCount, savedCount)
+	result.ClientTopFunctions = cpuprofile.FormatTopFunctions(librarySamples, r.TopFunctionCount, savedCount)
+}

@@ -1,0 +1,30 @@
+package runner
+
+import (
+	"fmt"
+	"strings"
+)
+
+// FormatSummary returns the top functions, if there are any, and then the main figures on one line.
+// Latencies are in milliseconds, and CPU times in microseconds for each saved write.
+func (r *Result) FormatSummary() string {
+	var text strings.Builder
+	if r.ServerTopFunctions != "" {
+		fmt.Fprintf(&text, "server: %s\n", r.ServerTopFunctions)
+	}
+	if r.ClientTopFunctions != "" {
+		fmt.Fprintf(&text, "client: %s\n", r.ClientTopFunctions)
+	}
+	fmt.Fprintf(&text, "%s %s saved/s=%.0f p50=%.2f p99=%.2f save_p99=%.2f worst_second=%.1f", r.Target, r.Workload,
+		r.SavedWritesPerSecond, r.VisibleP50, r.VisibleP99, r.SaveP99, r.WorstSecondVisibleP99)
+	if len(r.Faults) > 0 {
+		fmt.Fprintf(&text, " fault_p99=%.1f", r.FaultVisibleP99)
+	}
+	fmt.Fprintf(&text, " server_us=%.0f library_us=%.0f runtime_us=%.0f generator_us=%.0f",
+		r.ServerCPUPerWrite, r.LibraryCPUPerWrite, r.RuntimeCPUPerWrite, r.GeneratorCPUPerWrite)
+	if r.ServerMessagesPerWrite > 0 {
+		fmt.Fprintf(&text, " messages=%.2f", r.ServerMessagesPerWrite)
+	}
+	fmt.Fprintf(&text, " late_p99=%.2f failed=%d violations=%d", r.GeneratorLatenessP99, r.FailedWrites, r.Violations)
+	return text.String()
+}
