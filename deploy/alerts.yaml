@@ -7,8 +7,8 @@ groups:
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: "Ranges have fewer than 2 voters and refuse writes."
-          description: "Run ringkv status, and restart the missing nodes."
+          summary: "Ranges cannot save writes, or a node cannot reach their voters."
+          description: "Run ringkv status, which names the nodes to start. Stop no node meanwhile."
       - alert: RingkvRangeDegraded
         expr: max(ringkv_cluster_degraded_ranges) > 0
         for: 15m

@@ -39,9 +39,6 @@ voter and controller replica answered after this request began, intact and caugh
 			if err != nil {
 				return err
 			}
-			if status.Leader == "" {
-				client.ProbeNodes(ctx, status)
-			}
 			if *isJSON {
 				return printJSON(status)
 			}
@@ -77,7 +74,7 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 	for _, member := range status.Nodes {
 		rows = append(rows, formatNodeRow(member, status.Leader))
 	}
-	rangeRows := []string{"", "SLOTS\tVOTERS\tLEARNERS"}
+	rangeRows := []string{"", "SLOTS\tWRITABLE\tVOTERS\tLEARNERS"}
 	for _, current := range status.Ranges {
 		if showsAllRanges || admin.GetRangeCondition(current) != admin.RangeSettled {
 			rangeRows = append(rangeRows, formatRangeRow(current))
@@ -108,6 +105,10 @@ func formatRangeRow(current wire.RangeStatus) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d-%d\t%s\t%s", current.FirstSlot, current.LastSlot,
+	writable := "NO"
+	if current.IsWritable {
+		writable = "yes"
+	}
+	return fmt.Sprintf("%d-%d\t%s\t%s\t%s", current.FirstSlot, current.LastSlot, writable,
 		quoteUnprintable(strings.Join(current.Voters, " ")), quoteUnprintable(strings.Join(learners, " ")))
 }

@@ -17,7 +17,6 @@ const (
 	// commandHedgeDelay is the wait for a node before a command goes to the next one too.
 	commandHedgeDelay      = 700 * time.Millisecond
 	maxDiscoveredAddresses = 8
-	probeTimeout           = time.Second
 )
 
 // ProgressFunc receives what an unfinished command waits for. remainingSlots is zero if unknown.
@@ -111,7 +110,7 @@ func (c *Client) InitCluster(ctx context.Context, onProgress ProgressFunc) error
 	return err
 }
 
-// GetStatus returns the state of the cluster. It asks each node at most once.
+// GetStatus returns the state of the cluster. It works without a controller leader.
 func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	reply, err := c.sendCommand(ctx, wire.Command{Action: wire.ActionStatus})
 	if err != nil {
@@ -120,26 +119,8 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	if reply.Cluster == nil {
 		return nil, fmt.Errorf("the reply has no status: %s", reply.Message)
 	}
+	c.completeStatus(ctx, reply.Cluster)
 	return reply.Cluster, nil
-}
-
-// ProbeNodes sets HasAnswered for the running nodes of a status that no leader has
-// completed, so that the operator sees which nodes to start.
-func (c *Client) ProbeNodes(ctx context.Context, status *wire.ClusterStatus) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	addresses := make([]string, len(status.Nodes))
-	for index, member := range status.Nodes {
-		addresses[index] = member.Address
-	}
-	replies, _ := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.RingUpdate, error) {
-		return callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{
-			ClusterID: status.ClusterID, Node: status.Nodes[slices.Index(addresses, address)].ID, RingVersion: status.RingVersion,
-		})
-	})
-	for index, reply := range replies {
-		status.Nodes[index].HasAnswered = reply != nil
-	}
 }
 
 // GetHealthyStatus waits for a healthy status. When ctx ends, its error lists the problems.

@@ -18,7 +18,7 @@ const (
 	RangeMoving RangeCondition = "moving"
 	// RangeDegraded has 2 voters.
 	RangeDegraded RangeCondition = "degraded"
-	// RangeUnavailable has too few voters to save a write.
+	// RangeUnavailable cannot save a write now.
 	RangeUnavailable RangeCondition = "unavailable"
 )
 
@@ -26,7 +26,7 @@ const (
 func GetRangeCondition(status wire.RangeStatus) RangeCondition {
 	isUnplanned := func(address string) bool { return !slices.Contains(status.Target, address) }
 	switch {
-	case len(status.Voters) < ring.QuorumSize:
+	case !status.IsWritable:
 		return RangeUnavailable
 	case len(status.Voters) < ring.ReplicaCount:
 		return RangeDegraded

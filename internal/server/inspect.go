@@ -33,6 +33,12 @@ func (i *inspector) handleMessage(connection eventloop.Connection, message wire.
 		i.admit(connection, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.readRecords(request, reply) })
 	case *wire.Scrub:
 		i.admit(connection, &wire.ScrubReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.scrub(request, reply) })
+	case *wire.InspectHealth:
+		reply := &wire.InspectHealthReply{Node: i.node.GetID(), Accepting: i.node.GetReplica().ListAcceptingRanges()}
+		if current := i.node.GetRing(); current != nil {
+			reply.ClusterID = current.ClusterID
+		}
+		connection.Send(reply)
 	case *wire.StartRepair:
 		i.node.GetReplica().StartRepair(request.Span)
 		connection.Send(&wire.StartRepairReply{})

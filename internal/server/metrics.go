@@ -25,8 +25,11 @@ type snapshot struct {
 
 	isReady, isDiskFull bool
 	loopDelay, lag      time.Duration
-	ringVersion         uint64
-	copiedBytes         int64
+	// ring is nil before the node has joined.
+	ring        *ring.Ring
+	nodeID      ring.NodeID
+	ringVersion uint64
+	copiedBytes int64
 	// The first two counts are of this node's ranges, and the others of the whole ring.
 	voterRangeCount, learnerRangeCount                       int
 	degradedRangeCount, unavailableRangeCount, downNodeCount int
@@ -37,7 +40,11 @@ type collector = metrics.Collector[snapshot]
 func (s *Server) newCollector() prometheus.Collector {
 	c := metrics.NewCollector("ringkv_", func() (snapshot, error) {
 		requestTime := s.loop.Now()
-		return readNode(context.Background(), s, func() snapshot { return s.takeSnapshot(requestTime) })
+		current, err := readNode(context.Background(), s, func() snapshot { return s.takeSnapshot(requestTime) })
+		if current.ring != nil {
+			current.unavailableRangeCount = s.adminClient.CountUnwritableRanges(context.Background(), current.ring, current.nodeID)
+		}
+		return current, err
 	})
 	addStateMetrics(c)
 	addReplicaMetrics(c)
@@ -53,6 +60,7 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 		storage:    s.node.GetStore().GetStats(),
 		feed:       s.node.GetFeed().GetStats(),
 		network:    s.network.GetStats(),
+		nodeID:     s.node.GetID(),
 		isReady:    s.findReadinessProblem() == nil,
 		isDiskFull: s.node.GetStore().IsFull(),
 	}
@@ -72,12 +80,9 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 }
 
 func (s *snapshot) addRing(currentRing *ring.Ring) {
-	s.ringVersion = currentRing.Version
+	s.ring, s.ringVersion = currentRing, currentRing.Version
 	for index := range currentRing.Ranges {
-		switch voterCount := len(currentRing.Ranges[index].Voters); {
-		case voterCount < ring.QuorumSize:
-			s.unavailableRangeCount++
-		case voterCount < ring.ReplicaCount:
+		if len(currentRing.Ranges[index].Voters) == ring.QuorumSize {
 			s.degradedRangeCount++
 		}
 	}
@@ -107,7 +112,7 @@ func addStateMetrics(c *collector) {
 	c.AddGauge("learner_ranges", "Ranges that the node is copying.", func(s *snapshot) float64 { return float64(s.learnerRangeCount) })
 	c.AddGauge("learner_copied_bytes", "Bytes copied so far of those ranges.", func(s *snapshot) float64 { return float64(s.copiedBytes) })
 	c.AddGauge("cluster_degraded_ranges", "Ranges of the ring with 2 voters.", func(s *snapshot) float64 { return float64(s.degradedRangeCount) })
-	c.AddGauge("cluster_unavailable_ranges", "Ranges of the ring with fewer than 2 voters.", func(s *snapshot) float64 { return float64(s.unavailableRangeCount) })
+	c.AddGauge("cluster_unavailable_ranges", "Ranges that cannot save a write now, as this node finds by asking their voters.", func(s *snapshot) float64 { return float64(s.unavailableRangeCount) })
 	c.AddGauge("cluster_down_nodes", "Nodes that are down and not yet replaced.", func(s *snapshot) float64 { return float64(s.downNodeCount) })
 }
 

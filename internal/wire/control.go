@@ -201,6 +201,8 @@ type RangeStatus struct {
 	Voters    []string  `json:"voters"`
 	Learners  []string  `json:"learners"`
 	Target    []string  `json:"target"`
+	// IsWritable means that a write to the range can be saved now, as package health defines it.
+	IsWritable bool `json:"writable"`
 	// IsChanging means that a voter is being added or removed.
 	IsChanging  bool         `json:"changing"`
 	StoredBytes int64        `json:"stored_bytes"`

@@ -1,0 +1,47 @@
+package wire
+
+import "github.com/helmsgate/ringkv/internal/ring"
+
+func init() {
+	register[InspectHealth]()
+	register[InspectHealthReply]()
+}
+
+// AcceptingRange is a range in which a node can vote for a write now.
+type AcceptingRange struct {
+	Span ring.Span
+	// ReachedVoters lists the other voters that answer the node.
+	ReachedVoters []ring.NodeID
+}
+
+func transcodeAcceptingRange(c *Codec, accepting *AcceptingRange) {
+	c.Span(&accepting.Span)
+	List(c, &accepting.ReachedVoters, Integer[ring.NodeID])
+}
+
+// InspectHealth asks one node where it can vote. It needs no controller.
+type InspectHealth struct{}
+
+// Kind implements Message.
+func (*InspectHealth) Kind() Kind { return 118 }
+
+// Transcode implements Message.
+func (*InspectHealth) Transcode(*Codec) {}
+
+// InspectHealthReply answers InspectHealth.
+type InspectHealthReply struct {
+	// ClusterID and Node are zero before the sender has joined.
+	ClusterID uint64
+	Node      ring.NodeID
+	Accepting []AcceptingRange
+}
+
+// Kind implements Message.
+func (*InspectHealthReply) Kind() Kind { return 119 }
+
+// Transcode implements Message.
+func (m *InspectHealthReply) Transcode(c *Codec) {
+	Integer(c, &m.ClusterID)
+	Integer(c, &m.Node)
+	List(c, &m.Accepting, transcodeAcceptingRange)
+}
