@@ -136,6 +136,9 @@ func (s *Store) changeKey(handle *keyHandle, change *operation, recordIndex int,
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(handle.key), record.MaxKeyBytes))
 	}
 	s.index.slots.prefetchSlot(handle.slot)
+	if len(s.snapshots) > 0 && change.state.GetNewest().Version != handle.state.GetNewest().Version {
+		s.preserveKey(handle.key, handle.slot, &handle.state)
+	}
 	change.name, change.number, change.extra = handle.key, s.history.head+1, uint64(len(value))
 	if change.kind == operationState {
 		change.number = s.index.getLastEntry(handle.id, s.history.head)
@@ -167,10 +170,12 @@ func (s *Store) applyOperation(change *operation, source *segment) {
 		s.applyState(&handle, change, source)
 	case operationRemove:
 		s.index.findKey(change.name, &handle)
+		s.preserveKey(handle.key, handle.slot, &handle.state)
 		s.index.slots.raiseFloor(handle.slot, change.number)
 		s.removeCell(handle.id)
 		s.checkpoints.replayCost += updateReplayCost
 	case operationDropSpan:
+		s.dropFromSnapshots(change.span)
 		s.applyDropSpan(change.span)
 	case operationFloor:
 		s.index.slots.raiseFloor(change.span.First, change.number)

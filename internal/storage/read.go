@@ -79,16 +79,16 @@ func (s *Store) lookUpValue(key string, version record.Version, read *valueRead)
 // with one error, possibly nil, for each record. The caller must leave records
 // unchanged until then.
 func (s *Store) ReadValues(records []record.Record, done func(errors []error)) {
-	s.readValues(records, false, done)
+	s.readValues(records, false, s.lookUpValue, done)
 }
 
 // BorrowValues is [Store.ReadValues] for a bulk transfer. It leaves the cache
 // unchanged, and the values are valid only until done returns.
 func (s *Store) BorrowValues(records []record.Record, done func(errors []error)) {
-	s.readValues(records, true, done)
+	s.readValues(records, true, s.lookUpValue, done)
 }
 
-func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(errors []error)) {
+func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue func(string, record.Version, *valueRead) bool, done func(errors []error)) {
 	var failures []error
 	setError := func(index int, err error) {
 		if failures == nil {
@@ -97,10 +97,11 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, done func(e
 		failures[index] = fmt.Errorf("read key %q version %v: %w", records[index].Key, records[index].Version, err)
 	}
 	var reads []valueRead
+	var read valueRead
 	s.PrefetchKeys(len(records), func(index int) string { return records[index].Key })
 	for index := range records {
-		read := valueRead{recordIndex: index}
-		if !s.lookUpValue(records[index].Key, records[index].Version, &read) {
+		read = valueRead{recordIndex: index}
+		if !lookUpValue(records[index].Key, records[index].Version, &read) {
 			setError(index, ErrNotHeld)
 		} else if records[index].Value = read.value; read.value == nil && read.location != 0 {
 			if reads == nil {

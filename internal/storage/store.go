@@ -29,6 +29,7 @@ type Store struct {
 	space     spaceManager
 	reader    readQueue
 	cleaner   cleaner
+	snapshots []*Snapshot
 
 	checkpoints checkpointState
 	counters    Counters

@@ -1,0 +1,173 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+const (
+	// minPreimageLimit is the number of changed keys that any snapshot may keep. That of a
+	// larger store may keep as many as the store had, at about 120 bytes each beside the key.
+	minPreimageLimit = 1 << 20
+	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
+	snapshotFreeSegmentCount = 8
+)
+
+var errSnapshotClosed = errors.New("its snapshot was closed")
+
+// preimage is the newest record that a key had when a snapshot was opened. Its header is zero if there was none.
+type preimage struct {
+	slot     ring.Slot
+	key      string
+	header   record.Header
+	location location
+}
+
+func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b.slot && a.key < b.key }
+
+// Snapshot is the newest record, saved or pending, that each key had at [Store.OpenSnapshot].
+// It copies a key's header before its first change, and keeps the segment with the value
+// from reuse. It lives in memory, and fails rather than fill the disk.
+type Snapshot struct {
+	store         *Store
+	preimages     *btree.BTreeG[*preimage]
+	preimageLimit int
+	// pinnedSegments holds the segments of which the snapshot has one use, and isPinned the same set.
+	pinnedSegments []*segment
+	isPinned       map[segmentID]bool
+	droppedSpans   []ring.Span
+	// failure is set once the snapshot is closed or has failed.
+	failure error
+	// searchKey spares each search an allocation.
+	searchKey preimage
+}
+
+// OpenSnapshot takes a snapshot in constant time. It calls onReadable, never inside
+// the call, once all its values are on the disk. The caller must close the snapshot.
+func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
+	opened := &Snapshot{
+		store: s, preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
+		preimageLimit: max(minPreimageLimit, s.index.keyCount), isPinned: map[segmentID]bool{},
+	}
+	s.snapshots = append(s.snapshots, opened)
+	s.Sync(onReadable)
+	return opened
+}
+
+// preserveKey must precede each change of the newest record of key, whose state is current.
+func (s *Store) preserveKey(key string, slot ring.Slot, current *keyState) {
+	// A snapshot that fails removes itself from the list.
+	for _, snapshot := range slices.Backward(s.snapshots) {
+		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
+			snapshot.addPreimage(&preimage{slot, key, current.GetNewest(), current.getLocation(len(current.Pending))})
+		}
+	}
+}
+
+// dropFromSnapshots gives up span in every snapshot, which cannot afford to copy all its keys.
+func (s *Store) dropFromSnapshots(span ring.Span) {
+	for _, snapshot := range s.snapshots {
+		snapshot.droppedSpans = append(snapshot.droppedSpans, span)
+	}
+}
+
+func (p *Snapshot) hasDropped(span ring.Span) bool {
+	return slices.ContainsFunc(p.droppedSpans, span.Overlaps)
+}
+
+func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
+	p.searchKey.slot, p.searchKey.key = slot, key
+	found, _ := p.preimages.Get(&p.searchKey)
+	return found
+}
+
+func (p *Snapshot) addPreimage(added *preimage) {
+	p.preimages.Set(added)
+	if id := added.location.getSegmentID(); added.location != 0 && !p.isPinned[id] {
+		pinned := p.store.segments.byID[id]
+		pinned.useCount++
+		p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
+	}
+	p.EnforceLimits()
+}
+
+// EnforceLimits makes the snapshot fail if it takes too much memory, or disk space that writes need.
+func (p *Snapshot) EnforceLimits() {
+	switch s := p.store; {
+	case p.failure != nil:
+	case p.preimages.Len() > p.preimageLimit:
+		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
+	case len(p.pinnedSegments) > 0 && (s.space.isFull || s.space.freeBytes < snapshotFreeSegmentCount*s.config.SegmentBytes):
+		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
+	}
+}
+
+// Close frees the snapshot. Reads that are under way complete.
+func (p *Snapshot) Close() {
+	if p.failure == nil {
+		p.release(errSnapshotClosed)
+	}
+}
+
+func (p *Snapshot) release(cause error) {
+	s := p.store
+	s.snapshots = slices.DeleteFunc(s.snapshots, func(open *Snapshot) bool { return open == p })
+	for _, pinned := range p.pinnedSegments {
+		s.endSegmentUse(pinned)
+	}
+	*p = Snapshot{store: s, failure: cause}
+}
+
+// Check returns an error unless the snapshot still has all of span. Other methods may read only such a span.
+func (p *Snapshot) Check(span ring.Span) error {
+	if p.hasDropped(span) {
+		return errors.New("it has handed off the range")
+	}
+	return p.failure
+}
+
+// ScanSlot visits the records of slot from startKey, inclusive, in order, until visit
+// returns false. visit must not mutate the store.
+func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool) {
+	iterator := p.preimages.Iter()
+	defer iterator.Release()
+	hasPreimage, isOpen := iterator.Seek(&preimage{slot: slot, key: startKey}), true
+	visitRecord := func(key string, header record.Header) { isOpen = header.Version.IsZero() || visit(key, header) }
+	isPreimageNext := func() bool { return isOpen && hasPreimage && iterator.Item().slot == slot }
+	visitPreimage := func() {
+		visitRecord(iterator.Item().key, iterator.Item().header)
+		hasPreimage = iterator.Next()
+	}
+	p.store.ScanSlot(slot, startKey, func(key string, state record.State) bool {
+		for isPreimageNext() && iterator.Item().key < key {
+			visitPreimage()
+		}
+		if isPreimageNext() && iterator.Item().key == key {
+			visitPreimage()
+		} else if isOpen {
+			visitRecord(key, state.GetNewest())
+		}
+		return isOpen
+	})
+	for isPreimageNext() {
+		visitPreimage()
+	}
+}
+
+// BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.
+func (p *Snapshot) BorrowValues(records []record.Record, done func(errors []error)) {
+	p.store.readValues(records, true, func(key string, version record.Version, read *valueRead) bool {
+		preserved := p.findPreimage(ring.HashKey(key), key)
+		if preserved == nil {
+			return p.store.lookUpValue(key, version, read)
+		}
+		read.key, read.header, read.location = key, preserved.header, preserved.location
+		return preserved.header.Version == version
+	}, done)
+}
