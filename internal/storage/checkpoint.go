@@ -2,9 +2,14 @@ package storage
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -29,14 +34,27 @@ func getCheckpointName(number int) string {
 	return fmt.Sprintf("checkpoint-%d", number%checkpointFileCount)
 }
 
-type checkpointState struct {
-	files         [checkpointFileCount]*file
+type checkpointPhase uint8
+
+const (
+	checkpointIdle checkpointPhase = iota
+	// checkpointAllocating extends the files. Allocation may write zeros, so it excludes a checkpoint.
+	checkpointAllocating
+	// checkpointWriting overwrites the file that does not hold the committed checkpoint.
+	checkpointWriting
+)
+
+// checkpointer owns the checkpoint files, and decides when to write one.
+type checkpointer struct {
+	store         *Store
+	phase         checkpointPhase
+	files         [checkpointFileCount]*datadir.File
 	reservedBytes int64
-	// committed is the newest durable checkpoint. Its fileID is zero if there is none.
-	committed root
+	// committed is the newest durable checkpoint. Its FileID is zero if there is none.
+	committed wal.Root
 	// replayCost is that of the operations since the last checkpoint began.
-	replayCost int
-	isRunning  bool
+	replayCost     int
+	completedCount int64
 	// isRequired is set until a checkpoint has replaced damaged files or an abandoned checkpoint.
 	isRequired bool
 }
@@ -46,52 +64,96 @@ type checkpointState struct {
 // that was active at its start makes it exact.
 type checkpointWriter struct {
 	store       *Store
-	file        *file
-	description root
+	file        *datadir.File
+	description wal.Root
 	nextKey     string
 	buffer      []byte
 }
 
-func (s *Store) estimateCheckpointBytes() int64 {
+func (c *checkpointer) estimateBytes() int64 {
+	s := c.store
 	const maxFloorBytes, maxEpochBytes = 14, 21
-	size := s.index.encodedBytes + s.metadata.totalBytes +
-		int64(s.index.slots.floorCount*maxFloorBytes+len(s.history.epochs)*maxEpochBytes)
-	return size + size/16 + s.directory.getRootBytes() + s.directory.getFrameBytes(0)
+	size := s.index.GetEncodedBytes() + s.metadata.totalBytes + int64(s.index.GetFloorCount()*maxFloorBytes+len(s.history.GetEpochs())*maxEpochBytes)
+	return size + size/16 + wal.GetRootBytes(s.directory) + wal.GetFrameBytes(s.directory, 0)
 }
 
-func (s *Store) isCheckpointDue() bool {
-	c := &s.checkpoints
-	segmentCount := int64(s.log.active.id-c.committed.firstSegment) / segmentIDStep
+func (c *checkpointer) openFiles() error {
+	c.reservedBytes = math.MaxInt64
+	for number := range c.files {
+		opened, size, err := c.store.directory.OpenSizedFile(getCheckpointName(number))
+		if err != nil {
+			return err
+		}
+		c.files[number], c.reservedBytes = opened, min(c.reservedBytes, size)
+	}
+	return nil
+}
+
+// computeReserveBytes leaves room for metadata, which keeps growing on a full disk.
+func (c *checkpointer) computeReserveBytes() int64 {
+	return c.estimateBytes() + c.store.config.SegmentBytes/4
+}
+
+// IsSpaceShort implements [segment.Reservation].
+func (c *checkpointer) IsSpaceShort() bool { return c.reservedBytes < c.computeReserveBytes() }
+
+// AllocateSpace implements [segment.Reservation]. It keeps both files large enough,
+// because a full disk can free no log segment without a checkpoint.
+func (c *checkpointer) AllocateSpace() {
+	if c.phase != checkpointIdle {
+		return
+	}
+	c.phase = checkpointAllocating
+	size := datadir.AlignUp(c.computeReserveBytes()*9/8, c.store.segments.GetStepBytes())
+	c.store.space.RunStep("allocate the checkpoint files", func() error {
+		for _, target := range c.files {
+			if err := target.AllocateDurably(size); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(isSuccess bool) {
+		if isSuccess {
+			c.reservedBytes = size
+		}
+		c.phase = checkpointIdle
+		c.store.scheduleMaintenance()
+	})
+}
+
+func (c *checkpointer) isDue() bool {
+	s := c.store
+	segmentCount := int64(s.log.GetActive().ID-c.committed.FirstSegment) / segment.IDStep
 	// The log since a checkpoint cannot be cleaned. Keep it near a quarter of the
 	// live data, but the checkpoints between 1/32 and 1/4 of the bytes written.
-	size := s.estimateCheckpointBytes()
-	maxLogBytes := min(max(s.segments.liveBytes/4, 4*size), 32*size)
-	return c.isRequired || (segmentCount > 0 && (s.space.isFull || c.replayCost >= maxReplayCost)) ||
+	size := c.estimateBytes()
+	maxLogBytes := min(max(s.segments.GetLiveBytes()/4, 4*size), 32*size)
+	return c.isRequired || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= maxReplayCost)) ||
 		(segmentCount >= minCheckpointSegments && segmentCount*s.config.SegmentBytes >= maxLogBytes)
 }
 
-func (s *Store) startCheckpointIfDue() {
-	c := &s.checkpoints
-	if c.isRunning || !s.isCheckpointDue() {
+func (c *checkpointer) startIfDue() {
+	s := c.store
+	if c.phase != checkpointIdle || !c.isDue() {
 		return
 	}
-	c.isRunning, c.replayCost = true, 0
-	number := c.committed.fileID + 1
-	writer := &checkpointWriter{store: s, file: c.files[number%checkpointFileCount], description: root{
-		fileID: number, offset: s.directory.getRootBytes(), firstSegment: s.log.active.id, firstSequence: s.log.firstSequence,
+	c.phase, c.replayCost = checkpointWriting, 0
+	number := c.committed.FileID + 1
+	writer := &checkpointWriter{store: s, file: c.files[number%checkpointFileCount], description: wal.Root{
+		FileID: number, Offset: wal.GetRootBytes(s.directory), FirstSegment: s.log.GetActive().ID, FirstSequence: s.log.GetFirstSequence(),
 	}}
 	if s.isDamaged {
-		writer.buffer = (&operation{kind: operationDamage, number: 1}).appendTo(nil)
+		writer.buffer = (&wal.Operation{Kind: wal.OperationDamage, Number: 1}).AppendTo(nil)
 	}
-	for _, epoch := range s.history.epochs {
-		writer.buffer = (&operation{kind: operationEpoch, number: epoch.id, extra: epoch.startHead}).appendTo(writer.buffer)
+	for _, epoch := range s.history.GetEpochs() {
+		writer.buffer = (&wal.Operation{Kind: wal.OperationEpoch, Number: epoch.ID, Extra: epoch.StartHead}).AppendTo(writer.buffer)
 	}
 	for _, item := range s.metadata.items {
-		writer.buffer = (&operation{kind: operationPutMetadata, name: item.name, value: item.value}).appendTo(writer.buffer)
+		writer.buffer = (&wal.Operation{Kind: wal.OperationPutMetadata, Name: item.name, Value: item.value}).AppendTo(writer.buffer)
 	}
-	s.index.slots.scanSlots(allSlots, func(slot ring.Slot, state *slotState) bool {
-		if state.floor > 0 {
-			writer.buffer = (&operation{kind: operationFloor, span: ring.Span{First: slot}, number: state.floor}).appendTo(writer.buffer)
+	s.index.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, _ SlotSummary, floor uint64) bool {
+		if floor > 0 {
+			writer.buffer = (&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor}).AppendTo(writer.buffer)
 		}
 		return true
 	})
@@ -100,48 +162,48 @@ func (s *Store) startCheckpointIfDue() {
 
 // encodeKeys fills the buffer up to maxBytes, and reports whether it reached the last key.
 func (w *checkpointWriter) encodeKeys(maxBytes int) bool {
-	x, item := &w.store.index, operation{kind: operationState}
+	x, item := &w.store.index, wal.Operation{Kind: wal.OperationState}
 	// Hidden cells count as bytes, so that a step is short even if it encodes nothing.
 	skippedBytes := 0
-	return x.ordered.scanCells(&x.cells, w.nextKey, func(id cellID) bool {
+	return x.ScanKeys(w.nextKey, func(id index.CellID) bool {
 		if len(w.buffer)+skippedBytes >= maxBytes {
-			w.nextKey = x.getKey(id)
+			w.nextKey = x.GetKey(id)
 			return false
 		}
-		if x.isDropped(id) {
-			skippedBytes += typicalStateBytes
+		if !x.IsVisible(id) {
+			skippedBytes += index.TypicalStateBytes
 			return true
 		}
-		x.loadState(id, &item.state)
-		item.name, item.number = x.getKey(id), x.getLastEntry(id, w.store.history.head)
-		w.buffer = item.appendTo(w.buffer)
-		w.description.keyCount++
+		x.LoadState(id, &item.State)
+		item.Name, item.Number = x.GetKey(id), x.GetLastEntry(id, w.store.history.GetHead())
+		w.buffer = item.AppendTo(w.buffer)
+		w.description.KeyCount++
 		return true
 	})
 }
 
 func (w *checkpointWriter) writeNextFrame() {
 	s := w.store
-	stepBytes, delay := min(checkpointStepBytes, s.getStepBytes()), checkpointStepDelay
-	if s.checkpoints.replayCost > maxReplayCost/2 || s.space.isFull {
+	stepBytes, delay := min(checkpointStepBytes, s.segments.GetStepBytes()), checkpointStepDelay
+	if s.checkpoints.replayCost > maxReplayCost/2 || s.space.IsFull() {
 		stepBytes, delay = 8*stepBytes, 0
 	}
 	// The margin makes a frame with a typical last key end just before a block boundary.
 	isLast := w.encodeKeys(int(stepBytes - min(stepBytes/2, 256)))
-	header := frameHeader{
-		kind: frameCheckpoint, fileID: w.description.fileID, offset: w.description.offset, sequence: w.description.frameCount,
+	header := wal.FrameHeader{
+		Kind: wal.FrameCheckpoint, FileID: w.description.FileID, Offset: w.description.Offset, Sequence: w.description.FrameCount,
 	}
-	w.description.offset += s.directory.getFrameBytes(int64(len(w.buffer)))
-	w.description.frameCount++
-	next := func() { s.runAfter(delay, w.writeNextFrame) }
+	w.description.Offset += wal.GetFrameBytes(s.directory, int64(len(w.buffer)))
+	w.description.FrameCount++
+	next := func() { s.executor.RunAfter(delay, w.writeNextFrame) }
 	if isLast {
 		next = func() {
-			w.description.nextSequence, w.description.head = s.log.lastSequence+1, s.history.head
-			s.runWhenDurable(w.commit)
+			w.description.NextSequence, w.description.Head = s.log.GetLastSequence()+1, s.history.GetHead()
+			s.log.RunWhenDurable(w.commit)
 		}
 	}
-	w.runWrite(func() error { return s.directory.writeFrame(header, nil, w.buffer, w.file.WriteAt) }, func() {
-		if w.buffer = w.buffer[:0]; isLast || w.description.frameCount%checkpointSyncFrames == 0 {
+	w.runWrite(func() error { return wal.WriteFrame(s.directory, header, nil, w.buffer, w.file.WriteAt) }, func() {
+		if w.buffer = w.buffer[:0]; isLast || w.description.FrameCount%checkpointSyncFrames == 0 {
 			w.syncFrames(next)
 		} else {
 			next()
@@ -153,9 +215,9 @@ func (w *checkpointWriter) writeNextFrame() {
 // of space may have lost any of them, so the checkpoint then starts again.
 func (w *checkpointWriter) syncFrames(done func()) {
 	s := w.store
-	s.runWork(w.file.Sync, func(err error) {
+	s.executor.RunWork(w.file.Sync, func(err error) {
 		w.handleResult(err, done, func() {
-			s.checkpoints.isRunning, s.checkpoints.isRequired = false, true
+			s.checkpoints.phase, s.checkpoints.isRequired = checkpointIdle, true
 			s.scheduleMaintenance()
 		})
 	})
@@ -163,16 +225,16 @@ func (w *checkpointWriter) syncFrames(done func()) {
 
 func (w *checkpointWriter) commit() {
 	s := w.store
-	w.runWrite(func() error { return s.directory.writeRoot(w.file, w.description) }, func() {
-		s.checkpoints.committed, s.checkpoints.isRunning, s.checkpoints.isRequired = w.description, false, false
-		s.counters.CheckpointCount++
+	w.runWrite(func() error { return wal.WriteRoot(s.directory, w.file, w.description) }, func() {
+		s.checkpoints.committed, s.checkpoints.phase, s.checkpoints.isRequired = w.description, checkpointIdle, false
+		s.checkpoints.completedCount++
 		s.scheduleMaintenance()
 	})
 }
 
 // runWrite repeats write while the disk is full, and then runs done.
 func (w *checkpointWriter) runWrite(write func() error, done func()) {
-	w.store.runWork(write, func(err error) { w.handleResult(err, done, func() { w.runWrite(write, done) }) })
+	w.store.executor.RunWork(write, func(err error) { w.handleResult(err, done, func() { w.runWrite(write, done) }) })
 }
 
 // handleResult runs done if err is nil, and retry after a delay if the disk is full.
@@ -181,9 +243,9 @@ func (w *checkpointWriter) handleResult(err error, done, retry func()) {
 	case err == nil:
 		done()
 	case vfs.IsNoSpace(err):
-		s.handleNoSpace()
-		s.runAfter(s.config.RetryDelay, retry)
+		s.space.HandleNoSpace()
+		s.executor.RunAfter(s.config.RetryDelay, retry)
 	default:
-		s.fail("write "+getCheckpointName(int(w.description.fileID)), err)
+		s.executor.Fail("write "+getCheckpointName(int(w.description.FileID)), err)
 	}
 }

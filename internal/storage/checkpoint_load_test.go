@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
 )
 
 // describeIndex lists every key's state by key and by slot, and the store's totals.
@@ -22,7 +23,7 @@ func describeIndex(s *Store) (lines []string) {
 		})
 		return true
 	})
-	s.ScanSlotSummaries(allSlots, func(slot ring.Slot, summary SlotSummary, floor uint64) bool {
+	s.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, summary SlotSummary, floor uint64) bool {
 		lines = append(lines, fmt.Sprint(slot, summary, floor))
 		s.ScanSlot(slot, "", func(key string, _ record.State) bool {
 			lines = append(lines, key)
@@ -31,7 +32,7 @@ func describeIndex(s *Store) (lines []string) {
 		return true
 	})
 	stats := s.GetStats()
-	return append(lines, fmt.Sprint(stats.KeyCount, stats.UnsettledKeyCount, stats.LiveBytes, s.index.encodedBytes, len(s.index.owners.ids)))
+	return append(lines, fmt.Sprint(stats.KeyCount, stats.UnsettledKeyCount, stats.LiveBytes, s.index.GetEncodedBytes(), s.index.GetOwnerCount()))
 }
 
 func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
@@ -58,20 +59,22 @@ func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
 	expected := describeIndex(h.store)
 	h.closeStore()
 
-	var arenas [2][][]byte
+	var cellOrders [2][]string
 	original := h.disk
-	for index := range arenas {
+	for attempt := range cellOrders {
 		h.process.Kill()
 		h.disk = original.Clone()
 		require.NoError(t, h.openStore())
 		require.False(t, h.store.IsDamaged())
-		require.Greater(t, h.store.checkpoints.committed.offset, int64(minConcurrentBytes))
+		require.Greater(t, h.store.checkpoints.committed.Offset, int64(minConcurrentBytes))
 		require.Equal(t, expected, describeIndex(h.store))
-		arenas[index] = h.store.index.cells.chunks
+		h.store.index.ScanCells(func(id index.CellID) {
+			cellOrders[attempt] = append(cellOrders[attempt], fmt.Sprint(id, h.store.index.GetKey(id)))
+		})
 	}
-	require.True(t, slices.EqualFunc(arenas[0], arenas[1], slices.Equal), "the arenas differ")
+	require.True(t, slices.Equal(cellOrders[0], cellOrders[1]), "the arenas differ")
 	h.checkValues()
-	h.store.DropSpan(allSlots)
+	h.store.DropSpan(index.AllSlots)
 	h.world.RunFor(10 * time.Second)
 	lines := describeIndex(h.store)
 	require.Equal(t, "0 0 0 0 0", lines[len(lines)-1], "totals")

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -15,24 +18,19 @@ var (
 	// ErrLocked reports a data directory that another process has open.
 	ErrLocked = vfs.ErrLocked
 	// ErrFormat reports a data directory that this version cannot read.
-	ErrFormat = errors.New("unsupported data directory format")
+	ErrFormat = datadir.ErrFormat
 	// ErrTruncated reports that the entries after a position are not all retained.
-	ErrTruncated = errors.New("log is truncated")
+	ErrTruncated = wal.ErrTruncated
 	// ErrUnknownPosition reports a position that this log never reached.
-	ErrUnknownPosition = errors.New("unknown log position")
+	ErrUnknownPosition = wal.ErrUnknownPosition
 	// ErrNotHeld reports a read of a version that the store does not hold.
 	ErrNotHeld = errors.New("version is not held")
 	// ErrCorrupt reports stored bytes that fail their checksum or cannot be decoded.
-	ErrCorrupt = errors.New("corrupt data")
+	ErrCorrupt = datadir.ErrCorrupt
 )
 
 // MaxMetadataBytes limits one metadata value.
-const MaxMetadataBytes = 8 << 20
-
-const (
-	minSegmentBytes = 512
-	maxSegmentBytes = 1 << 30
-)
+const MaxMetadataBytes = wal.MaxMetadataBytes
 
 // Config configures a [Store]. Loop, FS and Directory are required.
 type Config struct {
@@ -85,16 +83,14 @@ func (c *Config) applyDefaults() error {
 	switch {
 	case c.Loop == nil || c.FS == nil || c.Directory == "":
 		return errors.New("storage configuration needs Loop, FS and Directory")
-	case c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes:
-		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, minSegmentBytes, maxSegmentBytes)
-	case c.MaxConcurrentCommits < 1 || c.MaxConcurrentCommits > maxFramesInFlight:
-		return fmt.Errorf("MaxConcurrentCommits is %d, expected 1 to %d", c.MaxConcurrentCommits, maxFramesInFlight)
+	case c.SegmentBytes < segment.MinBytes || c.SegmentBytes > segment.MaxBytes:
+		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, segment.MinBytes, segment.MaxBytes)
+	case c.MaxConcurrentCommits < 1 || c.MaxConcurrentCommits > wal.MaxFramesInFlight:
+		return fmt.Errorf("MaxConcurrentCommits is %d, expected 1 to %d", c.MaxConcurrentCommits, wal.MaxFramesInFlight)
 	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0:
 		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d) and CacheBytes (%d) must not be negative",
 			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes)
 	}
-	c.SegmentBytes = alignUp(c.SegmentBytes, int64(c.FS.GetBlockBytes()))
+	c.SegmentBytes = datadir.AlignUp(c.SegmentBytes, int64(c.FS.GetBlockBytes()))
 	return nil
 }
-
-func alignUp(size, alignment int64) int64 { return (size + alignment - 1) / alignment * alignment }

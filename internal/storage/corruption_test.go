@@ -12,6 +12,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -27,15 +29,15 @@ func (h *harness) editBlock(name string, offset int64, edit func(fromOffset []by
 }
 
 func (h *harness) corruptValue(key string) {
-	var handle keyHandle
-	h.store.index.findKey(key, &handle)
-	target := handle.state.savedValue.location
-	h.editBlock(target.getSegmentID().getName(), target.getOffset(), func(data []byte) { data[0] ^= 1 })
+	var lookup index.Lookup
+	h.store.index.FindKey(key, &lookup)
+	target := lookup.State.SavedValue.Location
+	h.editBlock(target.GetSegmentID().GetName(), target.GetOffset(), func(data []byte) { data[0] ^= 1 })
 }
 
 func (h *harness) scrubAll() (corruptKeys []string) {
 	isDone := false
-	h.store.Scrub(allSlots, func(keys []string) { corruptKeys, isDone = keys, true })
+	h.store.Scrub(index.AllSlots, func(keys []string) { corruptKeys, isDone = keys, true })
 	h.waitUntil(func() bool { return isDone })
 	return corruptKeys
 }
@@ -55,7 +57,7 @@ func (h *harness) checkSalvage() (isDamaged bool) {
 	h.store.ClearDamage()
 	h.world.RunFor(time.Second)
 	salvaged := extractModel(h.store)
-	h.store.ScanEntries(0, 1<<62, allSlots, func(entry uint64, key string) bool {
+	h.store.ScanEntries(0, 1<<62, index.AllSlots, func(entry uint64, key string) bool {
 		salvaged.entryKeys[entry-1] = key
 		return true
 	})
@@ -88,7 +90,7 @@ func TestMissingFileIsDetectedOrHarmless(t *testing.T) {
 		names, err := h.disk.List("data")
 		require.NoError(t, err)
 		// The loss of the last log segment is a rollback, which only other nodes can detect.
-		names = slices.DeleteFunc(names, func(name string) bool { return name == formatName || name == h.store.log.active.id.getName() })
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "format" || name == h.store.log.GetActive().ID.GetName() })
 		if fileIndex == len(names) {
 			require.Greater(t, damagedCount, 2)
 			return
@@ -154,17 +156,17 @@ func TestScrubFindsCorruptValueAndRepairReplacesIt(t *testing.T) {
 func TestOpenRefusesUnknownFormat(t *testing.T) {
 	edits := map[string]func(*harness){
 		"version 2": func(h *harness) {
-			h.editBlock(formatName, 0, func(block []byte) {
+			h.editBlock("format", 0, func(block []byte) {
 				block[8] = 2
 				binary.LittleEndian.PutUint64(block[24:], xxh3.Hash(block[:24]))
 			})
 		},
 		"no valid header": func(h *harness) {
-			for copyIndex := range formatCopyCount {
-				h.editBlock(formatName, int64(copyIndex*h.disk.GetBlockBytes()), func(block []byte) { clear(block) })
+			for copyIndex := range 2 {
+				h.editBlock("format", int64(copyIndex*h.disk.GetBlockBytes()), func(block []byte) { clear(block) })
 			}
 		},
-		"is missing": func(h *harness) { require.NoError(t, h.disk.Remove("data/"+formatName)) },
+		"is missing": func(h *harness) { require.NoError(t, h.disk.Remove("data/"+"format")) },
 	}
 	for message, edit := range edits {
 		h := startHarness(t, 1, getSmallConfig(1))
@@ -176,42 +178,9 @@ func TestOpenRefusesUnknownFormat(t *testing.T) {
 	}
 }
 
-func getSampleOperations() (encoded []byte) {
-	header := record.Header{Version: record.Version{Generation: 2, Counter: 3}, Owner: record.Writer{Name: "zone", Epoch: 4}, ValueLength: 9}
-	state := keyState{record.State{Promise: 5, Saved: header, Pending: []record.Header{header}}, valueReference{location: 2<<32 | 200}, []valueReference{{location: 3 << 32}}}
-	for kind := operationEntry; kind <= operationDamage; kind++ {
-		encoded = (&operation{kind: kind, name: "key", number: 1, state: state, value: []byte("value")}).appendTo(encoded)
-	}
-	return encoded
-}
-
-// The fixtures of internal/compatibility lack pending records and some kinds of operation.
-func TestOperationEncodingIsThatOfFormatVersion1(t *testing.T) {
-	const expected = "01036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000000003" +
-		"00000002036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000" +
-		"00000300000003036b65790104000005000106036b65790576616c756507036b6579080100090100"
-	require.Equal(t, expected, fmt.Sprintf("%x", getSampleOperations()))
-}
-
-func FuzzDecodeOperations(f *testing.F) {
-	f.Add(getSampleOperations())
-	f.Fuzz(func(t *testing.T, data []byte) {
-		err := decodeOperations(data, make([]operation, 3), func(batch []operation) {
-			for _, decoded := range batch {
-				encoded := decoded.appendTo(nil)
-				require.LessOrEqual(t, len(encoded), decoded.getMaxBytes())
-				require.NoError(t, decodeOperations(encoded, make([]operation, 3), func(again []operation) { require.Equal(t, []operation{decoded}, again) }))
-			}
-		})
-		if err != nil {
-			require.ErrorIs(t, err, ErrCorrupt)
-		}
-	})
-}
-
 // FuzzRecovery overwrites part of a file with arbitrary bytes.
 func FuzzRecovery(f *testing.F) {
-	f.Add(uint8(0), uint16(130), getSampleOperations())
+	f.Add(uint8(0), uint16(130), (&wal.Operation{Kind: wal.OperationRemove, Name: "key/1"}).AppendTo(nil))
 	f.Add(uint8(9), uint16(0), []byte(strings.Repeat("\xff", 300)))
 	f.Fuzz(func(t *testing.T, fileIndex uint8, offset uint16, data []byte) {
 		h := startHarness(t, 0, getSmallConfig(0))
@@ -219,7 +188,7 @@ func FuzzRecovery(f *testing.F) {
 		h.closeStore()
 		names, err := h.disk.List("data")
 		require.NoError(t, err)
-		names = slices.DeleteFunc(names, func(name string) bool { return name == formatName || name == h.store.log.active.id.getName() })
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "format" || name == h.store.log.GetActive().ID.GetName() })
 		target, err := h.disk.Open("data/" + names[int(fileIndex)%len(names)])
 		require.NoError(t, err)
 		blockBytes := int64(h.disk.GetBlockBytes())

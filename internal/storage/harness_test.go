@@ -13,6 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -49,7 +51,7 @@ func newHarness(t testing.TB, seed uint64, config Config) *harness {
 func getSmallConfig(seed uint64) Config {
 	return Config{
 		SegmentBytes: 2048 << (seed % 2), LogRetentionBytes: 3000, CacheBytes: 1 + int64(seed%3)*1000,
-		MaxConcurrentCommits: 1 + int(seed/2%maxFramesInFlight), RetryDelay: 20 * time.Millisecond,
+		MaxConcurrentCommits: 1 + int(seed/2%wal.MaxFramesInFlight), RetryDelay: 20 * time.Millisecond,
 	}
 }
 
@@ -234,7 +236,7 @@ func (h *harness) checkContents() {
 	m := h.getModel()
 	require.Equal(h.t, m.String(), extractModel(h.store).String())
 	summaries, slotKeys := map[ring.Slot]SlotSummary{}, []string{}
-	h.store.ScanSlotSummaries(allSlots, func(slot ring.Slot, summary SlotSummary, _ uint64) bool {
+	h.store.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, summary SlotSummary, _ uint64) bool {
 		if summary != (SlotSummary{}) {
 			summaries[slot] = summary
 		}
@@ -265,8 +267,8 @@ func (h *harness) checkContents() {
 	h.store.ScanUnsettled(func(key string) { actualUnsettled[key] = true })
 	require.Equal(h.t, expectedUnsettled, actualUnsettled)
 
-	lastEntry := h.store.history.truncated
-	h.store.ScanEntries(0, 1<<62, allSlots, func(entry uint64, key string) bool {
+	lastEntry := h.store.history.GetTruncated()
+	h.store.ScanEntries(0, 1<<62, index.AllSlots, func(entry uint64, key string) bool {
 		lastEntry++
 		return entry == lastEntry && key == m.entryKeys[entry-1]
 	})

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 )
 
 // metadataTable is a sorted map of immutable values.
@@ -17,7 +19,9 @@ type metadataItem struct {
 	value []byte
 }
 
-func (i metadataItem) getMaxBytes() int64 { return int64(maxScalarBytes + len(i.name) + len(i.value)) }
+func (i metadataItem) getMaxBytes() int64 {
+	return int64(wal.MaxScalarBytes + len(i.name) + len(i.value))
+}
 
 func (t *metadataTable) findName(name string) (int, bool) {
 	return slices.BinarySearchFunc(t.items, name, func(item metadataItem, name string) int {
@@ -46,18 +50,18 @@ func (t *metadataTable) deleteValue(name string) {
 // PutMetadata stores a copy of value under name. It writes nothing if the value is unchanged.
 func (s *Store) PutMetadata(name string, value []byte) {
 	if len(name) > MaxMetadataBytes || len(value) > MaxMetadataBytes {
-		s.fail("put metadata", fmt.Errorf("value of %.64q has %d bytes, the limit is %d", name, len(value), MaxMetadataBytes))
+		s.executor.Fail("put metadata", fmt.Errorf("value of %.64q has %d bytes, the limit is %d", name, len(value), MaxMetadataBytes))
 		return
 	}
 	if held := s.GetMetadata(name); held == nil || !slices.Equal(held, value) {
-		s.commitOperation(&operation{kind: operationPutMetadata, name: name, value: append([]byte{}, value...)})
+		s.commitOperation(&wal.Operation{Kind: wal.OperationPutMetadata, Name: name, Value: append([]byte{}, value...)})
 	}
 }
 
 // DeleteMetadata removes name, if it is present.
 func (s *Store) DeleteMetadata(name string) {
 	if _, isFound := s.metadata.findName(name); isFound {
-		s.commitOperation(&operation{kind: operationDeleteMetadata, name: name})
+		s.commitOperation(&wal.Operation{Kind: wal.OperationDeleteMetadata, Name: name})
 	}
 }
 

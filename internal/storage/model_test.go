@@ -6,10 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
 )
 
 // model is the specification of a Store's mutations.
@@ -130,7 +129,7 @@ func (m *model) getSummaries() map[ring.Slot]SlotSummary {
 		summary.KeyCount++
 		summary.StateDigest += HashState(key, state)
 		if state.Saved.IsLive() {
-			summary.LiveDigest += hashHeader(xxh3.HashString(key), &state.Saved)
+			summary.LiveDigest += index.HashSaved(key, state.Saved)
 			summary.LiveBytes += int64(state.Saved.ValueLength)
 		}
 		if len(state.Pending) == 0 && (state.Saved.Version.IsZero() || (state.Saved.Deleted && state.Saved.Owner == record.Writer{})) {
@@ -165,7 +164,7 @@ func extractModel(store *Store) *model {
 		m.states[key], m.lastEntries[key] = state, store.GetLastEntry(key)
 		return true
 	})
-	store.ScanSlotSummaries(allSlots, func(slot ring.Slot, _ SlotSummary, floor uint64) bool {
+	store.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, _ SlotSummary, floor uint64) bool {
 		m.raiseFloor(slot, floor)
 		return true
 	})

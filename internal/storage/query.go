@@ -3,67 +3,72 @@ package storage
 import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
 )
+
+// SlotSummary describes the keys of one slot.
+type SlotSummary = index.SlotSummary
+
+// HashState returns the term that a key adds to [SlotSummary.StateDigest].
+func HashState(key string, state record.State) uint64 { return index.HashState(key, state) }
 
 // Get returns the state of key and whether it has any. The promise of an absent
 // key is its slot's floor. Get does not allocate.
 func (s *Store) Get(key string) (record.State, bool) {
-	var handle keyHandle
-	s.index.findKey(key, &handle)
-	return handle.state.State, handle.id != 0
+	var lookup index.Lookup
+	s.index.FindKey(key, &lookup)
+	return lookup.State.State, lookup.ID != 0
+}
+
+// PrefetchKeys loads into the CPU cache what looking up count keys will read, and changes
+// nothing. Call it before a loop over those keys. It skips empty keys.
+func (s *Store) PrefetchKeys(count int, getKey func(position int) string) {
+	s.index.PrefetchKeys(count, getKey, false, &s.cache)
+}
+
+// PrefetchKeysForChange is [Store.PrefetchKeys] with what a mutation of the keys will write.
+func (s *Store) PrefetchKeysForChange(count int, getKey func(position int) string) {
+	s.index.PrefetchKeys(count, getKey, true, &s.cache)
 }
 
 // GetLastEntry returns the number of the entry that last changed key, or 0 for an absent key.
 func (s *Store) GetLastEntry(key string) uint64 {
-	var handle keyHandle
-	if s.index.findKey(key, &handle); handle.id == 0 {
+	var lookup index.Lookup
+	if s.index.FindKey(key, &lookup); lookup.ID == 0 {
 		return 0
 	}
-	return s.index.getLastEntry(handle.id, s.history.head)
+	return s.index.GetLastEntry(lookup.ID, s.history.GetHead())
 }
 
 // GetFloor returns the promise that the absent keys of slot inherit.
-func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.slots.getFloor(slot) }
+func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.GetFloor(slot) }
 
 // GetSlotSummary returns the digests and counts of slot, in constant time.
-func (s *Store) GetSlotSummary(slot ring.Slot) SlotSummary {
-	if state := s.index.slots.findSlot(slot); state != nil {
-		return state.summary
-	}
-	return SlotSummary{}
-}
+func (s *Store) GetSlotSummary(slot ring.Slot) SlotSummary { return s.index.GetSlotSummary(slot) }
 
 // GetLiveBytes returns the size of the saved values in span. It visits at most 254 slots.
-func (s *Store) GetLiveBytes(span ring.Span) (liveBytes int64) {
-	for slot := int(span.First); slot <= int(span.Last); {
-		if slot%slotsPerPage == 0 && slot+slotsPerPage-1 <= int(span.Last) {
-			liveBytes, slot = liveBytes+s.index.slots.liveBytes[slot/slotsPerPage], slot+slotsPerPage
-		} else {
-			liveBytes, slot = liveBytes+s.GetSlotSummary(ring.Slot(slot)).LiveBytes, slot+1
-		}
-	}
-	return liveBytes
-}
+func (s *Store) GetLiveBytes(span ring.Span) int64 { return s.index.GetLiveBytes(span) }
 
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order,
 // until visit returns false.
 func (s *Store) ScanSlotSummaries(span ring.Span, visit func(slot ring.Slot, summary SlotSummary, floor uint64) bool) {
-	s.index.slots.scanSlots(span, func(slot ring.Slot, state *slotState) bool {
-		return (state.summary.KeyCount == 0 && state.floor == 0) || visit(slot, state.summary, state.floor)
-	})
+	s.index.ScanSlotSummaries(span, visit)
 }
 
 // ScanKeys visits the keys from startKey, inclusive, in order, until visit
 // returns false. visit must not mutate the store.
 func (s *Store) ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
-	var state keyState
-	s.index.ordered.scanCells(&s.index.cells, startKey, func(id cellID) bool {
-		if s.index.isDropped(id) {
-			return true
-		}
-		s.index.loadState(id, &state)
-		return visit(s.index.getKey(id), s.index.cells.getCell(id).getSlot(), state.State)
-	})
+	s.index.ScanKeys(startKey, func(id index.CellID) bool { return s.visitCell(id, visit) })
+}
+
+// visitCell passes the key in the cell with id to visit, unless it is hidden.
+func (s *Store) visitCell(id index.CellID, visit func(key string, slot ring.Slot, state record.State) bool) bool {
+	if !s.index.IsVisible(id) {
+		return true
+	}
+	var state index.State
+	s.index.LoadState(id, &state)
+	return visit(s.index.GetKey(id), s.index.GetSlot(id), state.State)
 }
 
 // ScanSlot is [Store.ScanKeys] for the keys of one slot.
@@ -74,25 +79,45 @@ func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string,
 // ScanSlotLocations is [Store.ScanSlot] with the location of each key's newest value.
 // Reading values in the order of their locations reads the files sequentially.
 func (s *Store) ScanSlotLocations(slot ring.Slot, startKey string, visit func(key string, state record.State, location uint64) bool) {
-	contents := s.index.slots.findSlot(slot)
-	if contents == nil {
-		return
-	}
-	var state keyState
-	contents.keys.scanCells(&s.index.cells, startKey, func(id cellID) bool {
-		s.index.loadState(id, &state)
-		return visit(s.index.getKey(id), state.State, uint64(state.getLocation(len(state.Pending))))
+	var state index.State
+	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
+		s.index.LoadState(id, &state)
+		return visit(s.index.GetKey(id), state.State, uint64(state.GetLocation(len(state.Pending))))
 	})
 }
 
 // ScanUnsettled visits the keys that have pending records at the call, in a
 // deterministic order. visit may mutate the store.
 func (s *Store) ScanUnsettled(visit func(key string)) {
-	keys := make([]string, len(s.index.unsettled))
+	keys := make([]string, s.index.GetUnsettledCount())
 	for position := range keys {
-		keys[position] = s.index.getKey(s.index.unsettled[position].id)
+		keys[position] = s.index.GetKey(s.index.GetUnsettledCell(position))
 	}
 	for _, key := range keys {
 		visit(key)
 	}
+}
+
+// GetHead returns the position of the last entry.
+func (s *Store) GetHead() record.Position {
+	epochs := s.history.GetEpochs()
+	return record.Position{LogEpoch: epochs[len(epochs)-1].ID, Entry: s.history.GetHead()}
+}
+
+// GetDurable returns the position of the last durable entry.
+func (s *Store) GetDurable() record.Position {
+	return record.Position{LogEpoch: s.GetHead().LogEpoch, Entry: s.log.GetDurableEntry()}
+}
+
+// CheckPosition returns [ErrUnknownPosition] if this log never reached position,
+// and otherwise [ErrTruncated] unless all entries after it are retained. The zero
+// Position is the start of the log.
+func (s *Store) CheckPosition(position record.Position) error {
+	return s.history.CheckPosition(position)
+}
+
+// ScanEntries visits the retained entries from after+1 to through whose keys are
+// in span, until visit returns false. A key may have changed or be absent by now.
+func (s *Store) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
+	s.history.ScanEntries(after, through, span, visit)
 }

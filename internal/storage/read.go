@@ -1,76 +1,31 @@
 package storage
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
-
-const (
-	// maxReadsInFlight leaves most of the loop's workers free for commits.
-	maxReadsInFlight = 32
-	// maxReadsPerCall leaves room for other callers beside one large batch.
-	maxReadsPerCall = 8
-	// Values that are at most maxReadGapBytes apart share one read of up to maxReadBytes.
-	maxReadGapBytes = 16 << 10
-	maxReadBytes    = 512 << 10
-)
-
-// valueRead is one value to read from the disk, and the result.
-type valueRead struct {
-	key      string
-	header   record.Header
-	location location
-	// recordIndex is the caller's index for this read.
-	recordIndex int
-	segment     *segment
-	// value is the result. If it is not nil before the read, it receives the bytes.
-	value []byte
-	err   error
-}
-
-func (r *valueRead) getEndOffset() int64 { return r.location.getOffset() + int64(r.header.ValueLength) }
-
-// readQueue bounds the reads in flight. Callers bound the waiting ones.
-type readQueue struct {
-	waiting      []readJob
-	runningCount int
-	// spareBuffers holds memory for borrowed values, and borrowedCount counts the buffers in use.
-	spareBuffers  [][]byte
-	borrowedCount int
-}
-
-type readJob struct {
-	reads []valueRead
-	done  func()
-}
-
-func isValueIntact(header *record.Header, value []byte) bool {
-	return len(value) == int(header.ValueLength) && record.ComputeChecksum(value) == header.Checksum
-}
 
 // PeekValue returns the immutable value of a held version, if that needs no I/O.
 func (s *Store) PeekValue(key string, version record.Version) ([]byte, bool) {
-	var read valueRead
+	var read segment.Read
 	isHeld := s.lookUpValue(key, version, &read)
-	return read.value, isHeld && (read.location == 0 || read.value != nil)
+	return read.Value, isHeld && (read.Location == 0 || read.Value != nil)
 }
 
 // lookUpValue reports whether version is held. It describes its value in read,
 // and includes the value if it is cached.
-func (s *Store) lookUpValue(key string, version record.Version, read *valueRead) bool {
-	var handle keyHandle
-	s.index.findKey(key, &handle)
-	recordIndex := handle.state.findVersion(version)
+func (s *Store) lookUpValue(key string, version record.Version, read *segment.Read) bool {
+	var lookup index.Lookup
+	s.index.FindKey(key, &lookup)
+	recordIndex := lookup.State.FindVersion(version)
 	if recordIndex < 0 {
 		return false
 	}
-	read.key, read.header, read.location = key, *handle.state.getHeader(recordIndex), handle.state.getLocation(recordIndex)
-	if item := s.cache.findItem(handle.state.getValue(recordIndex), read.header.Checksum); item != nil {
-		item.isReferenced, read.value = true, item.value
-	}
+	read.Key, read.Header, read.Location = key, *lookup.State.GetHeader(recordIndex), lookup.State.GetLocation(recordIndex)
+	read.Value = s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum)
 	return true
 }
 
@@ -88,190 +43,75 @@ func (s *Store) BorrowValues(records []record.Record, done func(errors []error))
 	s.readValues(records, true, s.lookUpValue, done)
 }
 
-func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue func(string, record.Version, *valueRead) bool, done func(errors []error)) {
+func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue func(string, record.Version, *segment.Read) bool, done func(errors []error)) {
 	var failures []error
-	setError := func(index int, err error) {
+	setError := func(position int, err error) {
 		if failures == nil {
 			failures = make([]error, len(records))
 		}
-		failures[index] = fmt.Errorf("read key %q version %v: %w", records[index].Key, records[index].Version, err)
+		failures[position] = fmt.Errorf("read key %q version %v: %w", records[position].Key, records[position].Version, err)
 	}
-	var reads []valueRead
-	var read valueRead
-	s.PrefetchKeys(len(records), func(index int) string { return records[index].Key })
-	for index := range records {
-		read = valueRead{recordIndex: index}
-		if !lookUpValue(records[index].Key, records[index].Version, &read) {
-			setError(index, ErrNotHeld)
-		} else if records[index].Value = read.value; read.value == nil && read.location != 0 {
+	var reads []segment.Read
+	var read segment.Read
+	s.PrefetchKeys(len(records), func(position int) string { return records[position].Key })
+	for position := range records {
+		read = segment.Read{RecordIndex: position}
+		if !lookUpValue(records[position].Key, records[position].Version, &read) {
+			setError(position, ErrNotHeld)
+		} else if records[position].Value = read.Value; read.Value == nil && read.Location != 0 {
 			if reads == nil {
-				reads = make([]valueRead, 0, len(records)-index)
+				reads = make([]segment.Read, 0, len(records)-position)
 			}
 			reads = append(reads, read)
 		}
 	}
 	var buffer []byte
 	if isBorrowed && len(reads) > 0 {
-		buffer = s.reader.assignBuffer(reads)
+		buffer = s.reader.AssignBuffer(reads)
 	}
-	s.counters.CacheMissCount += int64(len(reads))
-	s.readFromDisk(reads, maxReadsPerCall, func() {
-		for index := range reads {
-			read := &reads[index]
-			if records[read.recordIndex].Value = read.value; read.err != nil {
-				records[read.recordIndex].Value = nil
-				setError(read.recordIndex, read.err)
+	s.cacheMissCount += int64(len(reads))
+	s.reader.ReadValues(reads, segment.MaxReadsPerCall, func() {
+		for position := range reads {
+			read := &reads[position]
+			if records[read.RecordIndex].Value = read.Value; read.Err != nil {
+				records[read.RecordIndex].Value = nil
+				setError(read.RecordIndex, read.Err)
 			} else if !isBorrowed {
 				s.cacheValue(read)
 			}
 		}
-		s.cache.evictValues(s.log.durableSequence)
+		s.evictValues()
 		s.reportCorruptValues(reads)
 		if done(failures); buffer != nil {
-			s.reader.releaseBuffer(buffer)
+			s.reader.ReleaseBuffer(buffer)
 		}
 	})
-}
-
-// assignBuffer gives each of reads a part of one buffer for its value, and returns that buffer.
-func (q *readQueue) assignBuffer(reads []valueRead) (buffer []byte) {
-	if last := len(q.spareBuffers) - 1; last >= 0 {
-		buffer, q.spareBuffers = q.spareBuffers[last], slices.Delete(q.spareBuffers, last, last+1)
-	}
-	q.borrowedCount++
-	totalBytes := 0
-	for index := range reads {
-		totalBytes += int(reads[index].header.ValueLength)
-	}
-	if len(buffer) < totalBytes {
-		buffer = make([]byte, totalBytes+totalBytes/8)
-	}
-	remaining := buffer
-	for index := range reads {
-		length := reads[index].header.ValueLength
-		reads[index].value, remaining = remaining[:0:length], remaining[length:]
-	}
-	return buffer
-}
-
-// releaseBuffer keeps buffer for reuse. An idle store keeps only that one.
-func (q *readQueue) releaseBuffer(buffer []byte) {
-	if q.borrowedCount--; q.borrowedCount == 0 {
-		q.spareBuffers = nil
-	}
-	q.spareBuffers = append(q.spareBuffers, buffer)
 }
 
 // cacheValue caches the result of read if it is still held, and no other read has cached it.
-func (s *Store) cacheValue(read *valueRead) {
-	var handle keyHandle
-	s.index.findKey(read.key, &handle)
-	recordIndex := handle.state.findLocation(read.location)
-	if recordIndex >= 0 && s.cache.findItem(handle.state.getValue(recordIndex), read.header.Checksum) == nil {
-		s.index.setCacheIndex(handle.id, recordIndex, s.cache.insertValue(read.location, read.header.Checksum, read.value, 0).cacheIndex)
+func (s *Store) cacheValue(read *segment.Read) {
+	var lookup index.Lookup
+	s.index.FindKey(read.Key, &lookup)
+	recordIndex := lookup.State.FindLocation(read.Location)
+	if recordIndex >= 0 && s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum) == nil {
+		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value, 0).CacheIndex)
 	}
 }
 
-func (s *Store) isStillHeld(read *valueRead) bool {
-	var handle keyHandle
-	s.index.findKey(read.key, &handle)
-	return handle.state.findLocation(read.location) >= 0
+func (s *Store) isStillHeld(read *segment.Read) bool {
+	var lookup index.Lookup
+	s.index.FindKey(read.Key, &lookup)
+	return lookup.State.FindLocation(read.Location) >= 0
 }
 
 // reportCorruptValues reports and returns the keys of the failed reads whose values are still held.
-func (s *Store) reportCorruptValues(reads []valueRead) (keys []string) {
-	for index := range reads {
-		if read := &reads[index]; read.err != nil && s.isStillHeld(read) {
-			keys = append(keys, read.key)
-			s.config.Logger.Error("value is unreadable", "key", read.key, "version", read.header.Version, "error", read.err)
-			s.config.OnCorruptValue(read.key)
+func (s *Store) reportCorruptValues(reads []segment.Read) (keys []string) {
+	for position := range reads {
+		if read := &reads[position]; read.Err != nil && s.isStillHeld(read) {
+			keys = append(keys, read.Key)
+			s.config.Logger.Error("value is unreadable", "key", read.Key, "version", read.Header.Version, "error", read.Err)
+			s.config.OnCorruptValue(read.Key)
 		}
 	}
 	return keys
-}
-
-// readFromDisk sorts and completes reads, in up to jobCount parallel jobs, and then runs done.
-func (s *Store) readFromDisk(reads []valueRead, jobCount int, done func()) {
-	if len(reads) == 0 {
-		s.config.Loop.Defer(func() {
-			if !s.isClosed {
-				done()
-			}
-		})
-		return
-	}
-	slices.SortStableFunc(reads, func(a, b valueRead) int { return cmp.Compare(a.location, b.location) })
-	for index := range reads {
-		reads[index].segment = s.segments.byID[reads[index].location.getSegmentID()]
-		reads[index].segment.useCount++
-	}
-	remainingCount := 0
-	finishJob := func() {
-		if remainingCount--; remainingCount == 0 {
-			for index := range reads {
-				s.endSegmentUse(reads[index].segment)
-			}
-			done()
-		}
-	}
-	for part := range slices.Chunk(reads, (len(reads)+jobCount-1)/jobCount) {
-		remainingCount++
-		s.reader.waiting = append(s.reader.waiting, readJob{part, finishJob})
-	}
-	s.startReadJobs()
-}
-
-func (s *Store) startReadJobs() {
-	for q := &s.reader; len(q.waiting) > 0 && q.runningCount < maxReadsInFlight; q.runningCount++ {
-		job := q.waiting[0]
-		q.waiting[0], q.waiting = readJob{}, q.waiting[1:]
-		s.config.Loop.RunBlocking(func() {
-			// The only error is that of a closed store, which runs no callback.
-			_ = s.directory.runUnlessStopped(func() error {
-				for reads := job.reads; len(reads) > 0; {
-					reads = reads[s.directory.readAdjacentValues(reads):]
-				}
-				return nil
-			})
-		}, func() {
-			if q.runningCount--; !s.isClosed {
-				s.startReadJobs()
-				job.done()
-			}
-		})
-	}
-}
-
-// readAdjacentValues completes a prefix of the sorted reads with one file read, and returns its length.
-func (d *directory) readAdjacentValues(reads []valueRead) int {
-	source := reads[0].segment
-	start, end := reads[0].location.getOffset()/d.blockBytes*d.blockBytes, reads[0].getEndOffset()
-	count := 1
-	for ; count < len(reads); count++ {
-		next := &reads[count]
-		if next.segment != source || next.location.getOffset() > end+maxReadGapBytes || next.getEndOffset() > start+maxReadBytes {
-			break
-		}
-		end = max(end, next.getEndOffset())
-	}
-	reads = reads[:count]
-	err := d.withBuffer(alignUp(end-start, d.blockBytes), func(buffer []byte) error {
-		if err := source.file.ReadAt(buffer, start); err != nil {
-			return err
-		}
-		for index := range reads {
-			read := &reads[index]
-			if value := buffer[read.location.getOffset()-start : read.getEndOffset()-start]; isValueIntact(&read.header, value) {
-				read.value = append(read.value, value...)
-			} else {
-				read.err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",
-					ErrCorrupt, len(value), read.location.getOffset(), source.id.getName())
-			}
-		}
-		return nil
-	})
-	for index := range reads {
-		reads[index].err = cmp.Or(err, reads[index].err)
-	}
-	return count
 }

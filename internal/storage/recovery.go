@@ -6,19 +6,19 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 )
 
 // recovery rebuilds a store's memory from the newest checkpoint and the log after it.
 type recovery struct {
 	store       *Store
-	scanner     frameScanner
-	batchBuffer []operation
-	runner      taskRunner
-	// ranges describes the keys that came from the checkpoint.
-	ranges []keyRange
+	scanner     wal.FrameScanner
+	batchBuffer []wal.Operation
+	runner      index.TaskRunner
 	// nextSequence is the commit that must come next.
 	nextSequence  uint64
 	tail          logTail
@@ -27,7 +27,7 @@ type recovery struct {
 
 // logTail is the last log segment that holds a frame, and the state in which writing resumes there.
 type logTail struct {
-	segment       *segment
+	segment       *segment.Segment
 	isSealed      bool
 	offset        int64
 	firstSequence uint64
@@ -36,23 +36,22 @@ type logTail struct {
 
 func (s *Store) recoverState() error {
 	// Replay supersedes values, which must not start maintenance before the state is complete.
-	s.segments.isMaintenanceScheduled = true
-	s.index.phase = phaseReplay
-	r := recovery{store: s, scanner: frameScanner{directory: s.directory}, batchBuffer: make([]operation, prefetchCount)}
-	for _, step := range []func() error{r.openFiles, r.findCheckpoint, r.loadCheckpoint, r.replayLog} {
+	s.isMaintenanceScheduled = true
+	r := recovery{store: s, scanner: wal.FrameScanner{Directory: s.directory}, batchBuffer: make([]wal.Operation, index.PrefetchCount)}
+	// A killed process may have left changes that are visible but not durable.
+	// In each step, whatever recovery relies on is synced first.
+	for _, step := range []func() error{s.directory.Sync, r.findCheckpoint, r.loadCheckpoint, r.replayLog} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	r.removeKeysWithoutFiles()
-	s.index.buildOrderedSets(r.ranges, r.runner)
+	s.index.BuildOrderedSets(r.runner)
 	r.resumeLog()
-	// On a full disk, the reserve may consist of empty segments that still have their old names.
-	s.space.isFull = s.space.freeBytes < s.config.SegmentBytes && len(s.space.pool) < reserveFileCount
 	s.recycleEmptySegments()
-	s.segments.isMaintenanceScheduled = false
-	s.commitOperation(&operation{kind: operationEpoch, number: s.config.Loop.Random().Uint64() | 1, extra: s.history.head})
-	return s.writeQueuedFrames()
+	s.isMaintenanceScheduled = false
+	s.commitOperation(&wal.Operation{Kind: wal.OperationEpoch, Number: s.config.Loop.Random().Uint64() | 1, Extra: s.history.GetHead()})
+	return s.log.WriteQueuedFrames()
 }
 
 func (r *recovery) reportDamage(format string, arguments ...any) {
@@ -63,94 +62,40 @@ func (r *recovery) reportDamage(format string, arguments ...any) {
 	}
 }
 
-func (r *recovery) openSizedFile(name string) (*file, int64, error) {
-	opened, err := r.store.directory.openFile(name)
-	if err != nil {
-		return nil, 0, err
-	}
-	size, err := opened.GetSize()
-	return opened, size, err
-}
-
-func (r *recovery) openFiles() (err error) {
-	s := r.store
-	for _, name := range s.directory.initialNames {
-		id, isSegment := parseSegmentName(name)
-		var number int
-		if !isSegment {
-			if _, err := fmt.Sscanf(name, freeFileFormat, &number); !strings.HasPrefix(name, "free-") || err != nil {
-				continue
-			}
-		}
-		opened, size, err := r.openSizedFile(name)
-		if err != nil {
-			return err
-		}
-		switch {
-		case isSegment && size == 0:
-			// A full disk gave it no space. A spare file can take its place.
-			if err := s.directory.removeFile(name, opened); err != nil {
-				return err
-			}
-		case isSegment:
-			s.attachFile(s.segments.ensureSegment(id), opened, size)
-		default:
-			s.space.nextFileNumber = max(s.space.nextFileNumber, number)
-			s.addToPool(&poolFile{name: name, file: opened, fileBytes: size})
-		}
-	}
-	s.checkpoints.reservedBytes = math.MaxInt64
-	for index := range s.checkpoints.files {
-		opened, size, err := r.openSizedFile(getCheckpointName(index))
-		if err != nil {
-			return err
-		}
-		s.checkpoints.files[index], s.checkpoints.reservedBytes = opened, min(s.checkpoints.reservedBytes, size)
-	}
-	if s.space.freeBytes, err = s.config.FS.GetFreeBytes(s.config.Directory); err != nil {
-		return err
-	}
-	s.space.lastAssignTime = s.config.Loop.Now()
-	// A killed process may have left changes that are visible but not durable.
-	// Here and below, whatever recovery relies on is synced first.
-	return s.config.FS.SyncDirectory(s.config.Directory)
-}
-
 func (r *recovery) findCheckpoint() error {
-	s, newest := r.store, root{firstSegment: firstLogSegment, firstSequence: 1}
+	s, newest := r.store, wal.Root{FirstSegment: segment.FirstLogID, FirstSequence: 1}
 	for _, source := range s.checkpoints.files {
-		description, err := r.scanner.readRoot(source, 0)
+		description, err := r.scanner.ReadRoot(source, 0)
 		if err != nil {
 			return err
 		}
-		if description.fileID > newest.fileID {
+		if description.FileID > newest.FileID {
 			newest = description
 		}
 	}
-	s.checkpoints.committed, r.nextSequence = newest, newest.firstSequence
-	s.index.byHash.reserveKeys(int(newest.keyCount))
-	r.runner.isConcurrent = newest.offset >= minConcurrentBytes
+	s.checkpoints.committed, r.nextSequence = newest, newest.FirstSequence
+	s.index.ReserveKeys(int(newest.KeyCount))
+	r.runner.IsConcurrent = newest.Offset >= minConcurrentBytes
 	return nil
 }
 
 // loadCheckpoint loads the checkpoint's parts and the retained entries that precede it.
 func (r *recovery) loadCheckpoint() error {
 	s, description := r.store, r.store.checkpoints.committed
-	if description.fileID == 0 {
+	if description.FileID == 0 {
 		return nil
 	}
-	source, start := s.checkpoints.files[description.fileID%checkpointFileCount], s.directory.getRootBytes()
-	parts := make([]*checkpointPart, min(1+description.offset/s.config.SegmentBytes, maxPartCount))
-	partBytes := alignUp(description.offset/int64(len(parts))+1, s.directory.blockBytes)
+	source, start := s.checkpoints.files[description.FileID%checkpointFileCount], wal.GetRootBytes(s.directory)
+	parts := make([]*checkpointPart, min(1+description.Offset/s.config.SegmentBytes, index.MaxPartCount))
+	partBytes := s.directory.AlignUp(description.Offset/int64(len(parts)) + 1)
 	var err error
-	r.runner.runTasks(len(parts)+1, func(index int) {
-		if index == len(parts) {
+	r.runner.RunTasks(len(parts)+1, func(position int) {
+		if position == len(parts) {
 			err = r.loadRetainedLog()
 			return
 		}
-		partStart := start + int64(index)*partBytes
-		parts[index] = &checkpointPart{}
-		parts[index].loadFrames(source, description.fileID, partStart, min(partStart+partBytes, description.offset))
+		partStart := start + int64(position)*partBytes
+		parts[position] = s.loadCheckpointPart(source, description.FileID, partStart, min(partStart+partBytes, description.Offset))
 	})
 	for _, part := range parts {
 		err = cmp.Or(err, part.readErr)
@@ -163,44 +108,45 @@ func (r *recovery) loadCheckpoint() error {
 	return source.Sync()
 }
 
-func (r *recovery) applyParts(parts []*checkpointPart, description root) {
-	name := getCheckpointName(int(description.fileID))
-	var ordered []*checkpointPart
+func (r *recovery) applyParts(parts []*checkpointPart, description wal.Root) {
+	name := getCheckpointName(int(description.FileID))
+	var ordered []*index.Part
 	var frameCount uint64
+	var previousKey []byte
 	for _, part := range parts {
 		if frameCount += part.frameCount; part.decodeErr != nil {
 			r.reportDamage("%s: %v", name, part.decodeErr)
 		}
-		switch {
-		case part.firstKey == nil:
-		case len(ordered) > 0 && bytes.Compare(part.firstKey, ordered[len(ordered)-1].lastKey) <= 0:
-			r.reportDamage("%s has key %q out of order", name, part.firstKey)
+		switch firstKey, lastKey := part.keys.GetKeyRange(); {
+		case firstKey == nil:
+		case bytes.Compare(firstKey, previousKey) <= 0:
+			r.reportDamage("%s has key %q out of order", name, firstKey)
 		default:
-			ordered = append(ordered, part)
+			ordered, previousKey = append(ordered, part.keys), lastKey
+			for _, holder := range part.segments.GetSegments() {
+				r.store.segments.RetainValues(holder.ID, holder.LiveBytes)
+			}
 		}
 	}
-	if frameCount != description.frameCount {
-		r.reportDamage("%s has %d intact frames, expected %d", name, frameCount, description.frameCount)
+	if frameCount != description.FrameCount {
+		r.reportDamage("%s has %d intact frames, expected %d", name, frameCount, description.FrameCount)
 	}
-	r.store.mergeParts(ordered, r.runner)
-	for _, part := range ordered {
-		r.ranges = append(r.ranges, keyRange{lowerBound: part.firstKey, firstChunk: part.firstChunk})
-	}
+	r.store.index.MergeParts(ordered, r.runner)
 	for _, part := range parts {
 		r.applyOperations(part.deferred, nil)
 	}
 }
 
 // listLogSegments returns the log segments from first to before end that have a file, in order.
-func (r *recovery) listLogSegments(first, end segmentID) []*segment {
-	// openFiles listed the segments in name order.
-	return slices.DeleteFunc(slices.Clone(r.store.segments.list), func(listed *segment) bool {
-		return !listed.id.isLog() || listed.file == nil || listed.id < first || listed.id >= end
+func (r *recovery) listLogSegments(first, end segment.ID) []*segment.Segment {
+	// OpenSpace listed the segments in name order.
+	return slices.DeleteFunc(slices.Clone(r.store.segments.GetSegments()), func(listed *segment.Segment) bool {
+		return !listed.ID.IsLog() || listed.File == nil || listed.ID < first || listed.ID >= end
 	})
 }
 
 func (r *recovery) loadRetainedLog() error {
-	end := r.store.checkpoints.committed.firstSegment
+	end := r.store.checkpoints.committed.FirstSegment
 	for _, source := range r.listLogSegments(r.store.getOldestRetainedSegment(end), end) {
 		if err := r.loadRetainedEntries(source); err != nil {
 			return err
@@ -209,11 +155,11 @@ func (r *recovery) loadRetainedLog() error {
 	return nil
 }
 
-func (r *recovery) applyOperations(operations []byte, source *segment) {
-	if err := decodeOperations(operations, r.batchBuffer, func(changes []operation) {
-		r.store.PrefetchKeysForChange(len(changes), func(index int) string { return changes[index].name })
-		for index := range changes {
-			r.store.applyOperation(&changes[index], source)
+func (r *recovery) applyOperations(operations []byte, source *segment.Segment) {
+	if err := wal.DecodeOperations(operations, r.batchBuffer, func(changes []wal.Operation) {
+		r.store.PrefetchKeysForChange(len(changes), func(position int) string { return changes[position].Name })
+		for position := range changes {
+			r.store.applyOperation(&changes[position], source)
 		}
 	}); err != nil {
 		r.reportDamage("%v", err)
@@ -222,49 +168,49 @@ func (r *recovery) applyOperations(operations []byte, source *segment) {
 
 func (r *recovery) replayLog() error {
 	s, checkpoint := r.store, r.store.checkpoints.committed
-	for _, source := range r.listLogSegments(checkpoint.firstSegment, math.MaxUint32) {
+	for _, source := range r.listLogSegments(checkpoint.FirstSegment, math.MaxUint32) {
 		if err := r.replaySegment(source); err != nil {
 			return err
 		}
 	}
-	if r.nextSequence < checkpoint.nextSequence {
-		r.reportDamage("the log ends before commit %d, and the checkpoint needs commit %d", r.nextSequence, checkpoint.nextSequence-1)
-		r.nextSequence = checkpoint.nextSequence
+	if r.nextSequence < checkpoint.NextSequence {
+		r.reportDamage("the log ends before commit %d, and the checkpoint needs commit %d", r.nextSequence, checkpoint.NextSequence-1)
+		r.nextSequence = checkpoint.NextSequence
 	}
-	if s.history.head < checkpoint.head {
-		s.history.resetEntries(checkpoint.head)
+	if s.history.GetHead() < checkpoint.Head {
+		s.history.ResetEntries(checkpoint.Head)
 	}
 	return nil
 }
 
 // readFooter passes the footer of source to visit, and reports whether there is an intact one.
-func (r *recovery) readFooter(source *segment, visit func(root, []byte)) (isFound bool, err error) {
-	description, err := r.scanner.readRoot(source.file, uint32(source.id))
-	if err != nil || description.fileID == 0 {
+func (r *recovery) readFooter(source *segment.Segment, visit func(wal.Root, []byte)) (isFound bool, err error) {
+	description, err := r.scanner.ReadRoot(source.File, uint32(source.ID))
+	if err != nil || description.FileID == 0 {
 		return false, err
 	}
-	err = r.scanner.scanFrames(source.file, frameFooter, description.fileID, description.offset, description.offset+1, func(frame *scannedFrame) {
-		if isFound = frame.isIntact; isFound {
-			visit(description, frame.operations)
+	err = r.scanner.ScanFrames(source.File, wal.FrameFooter, description.FileID, description.Offset, description.Offset+1, func(frame *wal.ScannedFrame) {
+		if isFound = frame.IsIntact; isFound {
+			visit(description, frame.Operations)
 		}
 	})
 	return isFound, err
 }
 
-func (r *recovery) scanCommits(source *segment, visit func(*scannedFrame)) error {
-	return r.scanner.scanFrames(source.file, frameCommit, uint32(source.id), r.store.directory.getRootBytes(), source.fileBytes, visit)
+func (r *recovery) scanCommits(source *segment.Segment, visit func(*wal.ScannedFrame)) error {
+	return r.scanner.ScanFrames(source.File, wal.FrameCommit, uint32(source.ID), wal.GetRootBytes(r.store.directory), source.FileBytes, visit)
 }
 
 // loadRetainedEntries reads the entries of a segment that precedes the checkpoint.
 // Corruption here only shortens the retained log.
-func (r *recovery) loadRetainedEntries(source *segment) error {
-	appendEntries := func(_ root, operations []byte) {
-		// An invalid operation leaves a gap in the entry numbers, which appendEntry handles.
-		_ = decodeOperations(operations, r.batchBuffer, func(changes []operation) {
-			for index := range changes {
-				if change := &changes[index]; change.kind == operationEntry {
-					r.store.history.appendEntry(change, ring.HashKey(change.name))
-					source.lastEntry = change.number
+func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
+	appendEntries := func(_ wal.Root, operations []byte) {
+		// An invalid operation leaves a gap in the entry numbers, which AppendEntry handles.
+		_ = wal.DecodeOperations(operations, r.batchBuffer, func(changes []wal.Operation) {
+			for position := range changes {
+				if change := &changes[position]; change.Kind == wal.OperationEntry {
+					r.store.history.AppendEntry(change, ring.HashKey(change.Name))
+					source.LastEntry = change.Number
 				}
 			}
 		})
@@ -274,61 +220,61 @@ func (r *recovery) loadRetainedEntries(source *segment) error {
 	}
 	// A frame written while an earlier one was lost was never applied; see replayCommit.
 	var nextSequence uint64
-	return r.scanCommits(source, func(frame *scannedFrame) {
-		if frame.isIntact && (frame.sequence == nextSequence || frame.undurableCount == 0) {
-			nextSequence = frame.sequence + 1
-			appendEntries(root{}, frame.operations)
+	return r.scanCommits(source, func(frame *wal.ScannedFrame) {
+		if frame.IsIntact && (frame.Sequence == nextSequence || frame.UndurableCount == 0) {
+			nextSequence = frame.Sequence + 1
+			appendEntries(wal.Root{}, frame.Operations)
 		}
 	})
 }
 
-func (r *recovery) replaySegment(source *segment) error {
-	isFound, err := r.readFooter(source, func(description root, operations []byte) {
-		if description.firstSequence != r.nextSequence {
-			r.reportDamage("%s starts with commit %d, expected %d", source.id.getName(), description.firstSequence, r.nextSequence)
+func (r *recovery) replaySegment(source *segment.Segment) error {
+	isFound, err := r.readFooter(source, func(description wal.Root, operations []byte) {
+		if description.FirstSequence != r.nextSequence {
+			r.reportDamage("%s starts with commit %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
 		}
 		r.applyOperations(operations, source)
-		r.nextSequence, r.tail = description.nextSequence, logTail{segment: source, isSealed: true}
+		r.nextSequence, r.tail = description.NextSequence, logTail{segment: source, isSealed: true}
 	})
 	if isFound || err != nil {
 		return err
 	}
-	if err := source.file.Sync(); err != nil {
+	if err := source.File.Sync(); err != nil {
 		return err
 	}
-	return r.scanCommits(source, func(frame *scannedFrame) { r.replayCommit(source, frame) })
+	return r.scanCommits(source, func(frame *wal.ScannedFrame) { r.replayCommit(source, frame) })
 }
 
 // replayCommit applies frame if it continues the log. A missing commit is a torn
 // tail unless a later frame was written after that commit became durable.
-func (r *recovery) replayCommit(source *segment, frame *scannedFrame) {
+func (r *recovery) replayCommit(source *segment.Segment, frame *wal.ScannedFrame) {
 	if r.tail.segment != source {
 		r.tail = logTail{segment: source, firstSequence: r.nextSequence}
 	}
-	r.tail.offset = frame.endOffset
-	if frame.sequence-uint64(frame.undurableCount) > r.nextSequence {
-		r.reportDamage("%s continues with commit %d at offset %d, expected %d", source.id.getName(), frame.sequence, frame.offset, r.nextSequence)
-		r.nextSequence = frame.sequence
+	r.tail.offset = frame.EndOffset
+	if frame.Sequence-uint64(frame.UndurableCount) > r.nextSequence {
+		r.reportDamage("%s continues with commit %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
+		r.nextSequence = frame.Sequence
 	}
-	if frame.isIntact && frame.sequence == r.nextSequence {
+	if frame.IsIntact && frame.Sequence == r.nextSequence {
 		r.nextSequence++
-		r.tail.operations = append(r.tail.operations, frame.operations...)
-		r.applyOperations(frame.operations, source)
+		r.tail.operations = append(r.tail.operations, frame.Operations...)
+		r.applyOperations(frame.Operations, source)
 	}
 }
 
 // removeKeysWithoutFiles removes the keys that have a value in a missing segment.
 func (r *recovery) removeKeysWithoutFiles() {
 	s := r.store
-	if !slices.ContainsFunc(s.segments.list, func(listed *segment) bool { return listed.file == nil && listed.liveBytes > 0 }) {
+	if !slices.ContainsFunc(s.segments.GetSegments(), func(listed *segment.Segment) bool { return listed.File == nil && listed.LiveBytes > 0 }) {
 		return
 	}
-	var state keyState
-	s.index.cells.scanCells(firstCellID, math.MaxInt, func(id cellID, _ cell) {
-		s.index.loadState(id, &state)
-		for index := range state.getRecordCount() {
-			if target := state.getLocation(index); target != 0 && s.segments.byID[target.getSegmentID()].file == nil {
-				r.reportDamage("%s is missing", target.getSegmentID().getName())
+	var state index.State
+	s.index.ScanCells(func(id index.CellID) {
+		s.index.LoadState(id, &state)
+		for position := range state.GetRecordCount() {
+			if target := state.GetLocation(position); target != 0 && s.segments.FindSegment(target.GetSegmentID()).File == nil {
+				r.reportDamage("%s is missing", target.GetSegmentID().GetName())
 				s.removeCell(id)
 				return
 			}
@@ -338,30 +284,32 @@ func (r *recovery) removeKeysWithoutFiles() {
 
 // resumeLog sets the position of the next commit and of the next moved value.
 func (r *recovery) resumeLog() {
-	s, w := r.store, &r.store.log
-	w.lastSequence, w.durableSequence = r.nextSequence-1, r.nextSequence-1
-	unusedLogID := s.checkpoints.committed.firstSegment + segmentIDStep
-	s.cleaner.nextID = firstDataSegment
-	for _, listed := range s.segments.list {
-		if listed.id.isLog() {
-			unusedLogID = max(unusedLogID, listed.id+segmentIDStep)
+	s := r.store
+	unusedLogID := s.checkpoints.committed.FirstSegment + segment.IDStep
+	s.cleaner.nextID = segment.FirstDataID
+	for _, listed := range s.segments.GetSegments() {
+		if listed.ID.IsLog() {
+			unusedLogID = max(unusedLogID, listed.ID+segment.IDStep)
 		} else {
-			s.cleaner.nextID, listed.createdDuring = max(s.cleaner.nextID, listed.id+segmentIDStep), 0
+			s.cleaner.nextID, listed.CreatedDuring = max(s.cleaner.nextID, listed.ID+segment.IDStep), 0
 		}
 	}
+	tail := wal.Tail{NextSequence: r.nextSequence}
 	switch {
 	case r.isDamageFound:
 		// The damaged files stay as they are until a checkpoint replaces them.
-		s.checkpoints.isRequired = true
-		s.history.resetEntries(s.history.head)
-		s.activateSegment(unusedLogID)
-		s.commitOperation(&operation{kind: operationDamage, number: 1})
+		tail.Segment = unusedLogID
 	case r.tail.segment == nil:
-		s.activateSegment(s.checkpoints.committed.firstSegment)
+		tail.Segment = s.checkpoints.committed.FirstSegment
 	case r.tail.isSealed:
-		s.activateSegment(r.tail.segment.id + segmentIDStep)
+		tail.Segment = r.tail.segment.ID + segment.IDStep
 	default:
-		s.activateSegment(r.tail.segment.id)
-		w.offset, w.firstSequence, w.operations = r.tail.offset, r.tail.firstSequence, r.tail.operations
+		tail.Segment, tail.Offset, tail.FirstSequence, tail.Operations = r.tail.segment.ID, r.tail.offset, r.tail.firstSequence, r.tail.operations
+	}
+	s.log.Resume(tail)
+	if r.isDamageFound {
+		s.checkpoints.isRequired = true
+		s.history.ResetEntries(s.history.GetHead())
+		s.commitOperation(&wal.Operation{Kind: wal.OperationDamage, Number: 1})
 	}
 }

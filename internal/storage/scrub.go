@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
 
 const (
@@ -32,19 +34,19 @@ func (s *Store) Scrub(span ring.Span, done func(corruptKeys []string)) {
 
 func (s *Store) scheduleBackgroundScrub() {
 	pass := &scrubber{
-		store: s, remaining: allSlots, stepDelay: backgroundScrubStepDelay,
+		store: s, remaining: index.AllSlots, stepDelay: backgroundScrubStepDelay,
 		done: func([]string) { s.scheduleBackgroundScrub() },
 	}
-	s.scrubTimer = s.runAfter(s.config.ScrubInterval, pass.runStep)
+	s.scrubTimer = s.executor.RunAfter(s.config.ScrubInterval, pass.runStep)
 }
 
 func (c *scrubber) runStep() {
 	s := c.store
 	reads, isLast := c.collectReads()
-	s.readFromDisk(reads, 4, func() {
+	s.reader.ReadValues(reads, 4, func() {
 		c.corruptKeys = append(c.corruptKeys, s.reportCorruptValues(reads)...)
 		if !isLast {
-			s.runAfter(c.stepDelay, c.runStep)
+			s.executor.RunAfter(c.stepDelay, c.runStep)
 			return
 		}
 		slices.Sort(c.corruptKeys)
@@ -52,25 +54,25 @@ func (c *scrubber) runStep() {
 	})
 }
 
-func (c *scrubber) collectReads() (reads []valueRead, isLast bool) {
+func (c *scrubber) collectReads() (reads []segment.Read, isLast bool) {
 	s := c.store
-	var state keyState
+	var state index.State
 	var totalBytes int64
 	keyCount := 0
-	isLast = s.index.slots.scanSlots(c.remaining, func(number ring.Slot, slot *slotState) bool {
+	isLast = s.index.ScanSlotSummaries(c.remaining, func(number ring.Slot, _ SlotSummary, _ uint64) bool {
 		if number != c.remaining.First {
 			c.remaining.First, c.nextKey = number, ""
 		}
-		return slot.keys.scanCells(&s.index.cells, c.nextKey, func(id cellID) bool {
-			c.nextKey = s.index.getKey(id)
-			if keyCount++; keyCount > maxScrubStepKeys || totalBytes >= s.getStepBytes() {
+		return s.index.ScanSlot(number, c.nextKey, func(id index.CellID) bool {
+			c.nextKey = s.index.GetKey(id)
+			if keyCount++; keyCount > maxScrubStepKeys || totalBytes >= s.segments.GetStepBytes() {
 				return false
 			}
-			s.index.loadState(id, &state)
-			for index := range state.getRecordCount() {
-				header, source := state.getHeader(index), state.getLocation(index)
-				if item := s.cache.findItem(state.getValue(index), header.Checksum); source != 0 && (item == nil || item.sequence <= s.log.durableSequence) {
-					reads = append(reads, valueRead{key: c.nextKey, header: *header, location: source})
+			s.index.LoadState(id, &state)
+			for position := range state.GetRecordCount() {
+				header, source := state.GetHeader(position), state.GetLocation(position)
+				if source != 0 && s.cache.GetSequence(state.GetValue(position), header.Checksum) <= s.log.GetDurableSequence() {
+					reads = append(reads, segment.Read{Key: c.nextKey, Header: *header, Location: source})
 					totalBytes += int64(header.ValueLength)
 				}
 			}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
 
 const (
@@ -26,7 +28,7 @@ type preimage struct {
 	slot     ring.Slot
 	key      string
 	header   record.Header
-	location location
+	location segment.Location
 }
 
 func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b.slot && a.key < b.key }
@@ -39,8 +41,8 @@ type Snapshot struct {
 	preimages     *btree.BTreeG[*preimage]
 	preimageLimit int
 	// pinnedSegments holds the segments of which the snapshot has one use, and isPinned the same set.
-	pinnedSegments []*segment
-	isPinned       map[segmentID]bool
+	pinnedSegments []*segment.Segment
+	isPinned       map[segment.ID]bool
 	droppedSpans   []ring.Span
 	// failure is set once the snapshot is closed or has failed.
 	failure error
@@ -53,7 +55,7 @@ type Snapshot struct {
 func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
 	opened := &Snapshot{
 		store: s, preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
-		preimageLimit: max(minPreimageLimit, s.index.keyCount), isPinned: map[segmentID]bool{},
+		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()), isPinned: map[segment.ID]bool{},
 	}
 	s.snapshots = append(s.snapshots, opened)
 	s.Sync(onReadable)
@@ -61,11 +63,11 @@ func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
 }
 
 // preserveKey must precede each change of the newest record of key, whose state is current.
-func (s *Store) preserveKey(key string, slot ring.Slot, current *keyState) {
+func (s *Store) preserveKey(key string, slot ring.Slot, current *index.State) {
 	// A snapshot that fails removes itself from the list.
 	for _, snapshot := range slices.Backward(s.snapshots) {
 		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
-			snapshot.addPreimage(&preimage{slot, key, current.GetNewest(), current.getLocation(len(current.Pending))})
+			snapshot.addPreimage(&preimage{slot, key, current.GetNewest(), current.GetLocation(len(current.Pending))})
 		}
 	}
 }
@@ -89,9 +91,9 @@ func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
 
 func (p *Snapshot) addPreimage(added *preimage) {
 	p.preimages.Set(added)
-	if id := added.location.getSegmentID(); added.location != 0 && !p.isPinned[id] {
-		pinned := p.store.segments.byID[id]
-		pinned.useCount++
+	if id := added.location.GetSegmentID(); added.location != 0 && !p.isPinned[id] {
+		pinned := p.store.segments.FindSegment(id)
+		p.store.segments.BeginUse(pinned)
 		p.pinnedSegments, p.isPinned[id] = append(p.pinnedSegments, pinned), true
 	}
 	p.EnforceLimits()
@@ -103,7 +105,7 @@ func (p *Snapshot) EnforceLimits() {
 	case p.failure != nil:
 	case p.preimages.Len() > p.preimageLimit:
 		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
-	case len(p.pinnedSegments) > 0 && (s.space.isFull || s.space.freeBytes < snapshotFreeSegmentCount*s.config.SegmentBytes):
+	case len(p.pinnedSegments) > 0 && (s.space.IsFull() || s.space.GetFreeBytes() < snapshotFreeSegmentCount*s.config.SegmentBytes):
 		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
 	}
 }
@@ -119,7 +121,7 @@ func (p *Snapshot) release(cause error) {
 	s := p.store
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(open *Snapshot) bool { return open == p })
 	for _, pinned := range p.pinnedSegments {
-		s.endSegmentUse(pinned)
+		s.segments.EndUse(pinned)
 	}
 	*p = Snapshot{store: s, failure: cause}
 }
@@ -162,12 +164,12 @@ func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key stri
 
 // BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.
 func (p *Snapshot) BorrowValues(records []record.Record, done func(errors []error)) {
-	p.store.readValues(records, true, func(key string, version record.Version, read *valueRead) bool {
+	p.store.readValues(records, true, func(key string, version record.Version, read *segment.Read) bool {
 		preserved := p.findPreimage(ring.HashKey(key), key)
 		if preserved == nil {
 			return p.store.lookUpValue(key, version, read)
 		}
-		read.key, read.header, read.location = key, preserved.header, preserved.location
+		read.Key, read.Header, read.Location = key, preserved.header, preserved.location
 		return preserved.header.Version == version
 	}, done)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -45,7 +47,7 @@ func TestCleaningBoundsSpaceAndWriteAmplification(t *testing.T) {
 	require.Less(t, stats.MovedBytes, int64(writeCount*valueBytes))
 	h.checkValues()
 
-	h.store.DropSpan(allSlots)
+	h.store.DropSpan(index.AllSlots)
 	h.world.RunFor(time.Minute)
 	require.Less(t, h.disk.GetUsedBytes(), stats.LiveBytes/5)
 }
@@ -202,15 +204,15 @@ func TestFailedSyncOfNewFileLeavesNoFile(t *testing.T) {
 func TestEmptySegmentFileIsReplacedBySpareFile(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 8192, LogRetentionBytes: 1 << 20, RetryDelay: 50 * time.Millisecond})
 	h.world.RunFor(time.Second)
-	emptyID := h.store.space.requestedThrough + segmentIDStep
-	emptyPath := h.store.directory.getPath(emptyID.getName())
+	emptyID := h.store.log.GetActive().ID + segment.IDStep
+	emptyPath := h.store.directory.GetPath(emptyID.GetName())
 	h.closeStore()
 	empty, err := h.disk.Open(emptyPath)
 	require.NoError(t, err)
 	require.NoError(t, empty.Close())
 	h.disk.SetCapacity(h.disk.GetUsedBytes())
 	h.recoverStore()
-	for index := 0; h.store.log.active.id < emptyID; index++ {
+	for index := 0; h.store.log.GetActive().ID < emptyID; index++ {
 		h.putValue(fmt.Sprint("key/", index), 1000)
 		h.waitUntilDurable()
 	}

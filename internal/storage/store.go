@@ -10,43 +10,44 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
 )
 
 // Store holds the records, promises, generation floors and metadata of one node.
+// It joins parts that each own their state.
 type Store struct {
 	config    Config
-	directory *directory
-	index     index
-	cache     valueCache
-	history   history
-	metadata  metadataTable
-	segments  segmentTable
-	log       logWriter
-	space     spaceManager
-	reader    readQueue
-	cleaner   cleaner
-	snapshots []*Snapshot
+	directory *datadir.Directory
+	executor  *datadir.Executor
 
-	checkpoints checkpointState
-	counters    Counters
+	index    index.Index
+	cache    index.Cache
+	metadata metadataTable
+	history  wal.History
+	log      *wal.Writer
+	segments *segment.Table
+	space    *segment.Space
+	reader   *segment.Reader
+
+	checkpoints checkpointer
+	cleaner     cleaner
 	scrubTimer  eventloop.Timer
-	isSweeping  bool
-	isDamaged   bool
-	isClosed    bool
-	failure     error
+	snapshots   []*Snapshot
+
+	cacheMissCount                                int64
+	isMaintenanceScheduled, isSweeping, isDamaged bool
 }
 
 // Counters holds totals since [Open].
 type Counters struct {
 	// WrittenBytes and ReadBytes count all file I/O.
 	WrittenBytes, ReadBytes int64
-	// CommitCount and CommitLatency describe the group commits.
-	CommitCount     int64
-	CommitLatency   latency.Histogram
+	wal.Counters
 	CheckpointCount int64
 	// MovedBytes counts the values that the cleaner copied.
 	MovedBytes           int64
@@ -74,37 +75,69 @@ func Open(config Config) (*Store, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	directory, err := openDirectory(config.FS, config.Directory, config.Loop.Random().Uint64())
+	directory, err := datadir.Open(config.FS, config.Directory, config.Loop.Random().Uint64())
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
-	s := &Store{config: config, directory: directory}
-	s.cache.capacityBytes = config.CacheBytes
-	s.history.maxBytes, s.history.maxCount = config.LogRetentionBytes, config.MaxRetainedEntries
-	s.log.flushCallback, s.log.flushTimerCallback = s.flush, s.handleFlushTimer
-	if err := s.recoverState(); err != nil {
-		s.isClosed = true
-		return nil, errors.Join(fmt.Errorf("recover data directory %s: %w", config.Directory, err), directory.close())
+	s := &Store{
+		config: config, directory: directory,
+		executor: &datadir.Executor{
+			Loop: config.Loop, Directory: directory, Logger: config.Logger.With("directory", config.Directory),
+			RetryDelay: config.RetryDelay, OnFailure: config.OnFailure,
+		},
+		cache: index.NewCache(config.CacheBytes), history: wal.NewHistory(config.LogRetentionBytes, config.MaxRetainedEntries),
+	}
+	if err = s.openParts(); err == nil {
+		err = s.recoverState()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("recover data directory %s: %w", config.Directory, err), s.executor.Close(), directory.Close())
 	}
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
 	return s, nil
 }
 
+func (s *Store) openParts() (err error) {
+	s.checkpoints.store, s.cleaner.store = s, s
+	s.segments = segment.NewTable(s.config.SegmentBytes, s.directory.GetBlockBytes(), s.scheduleMaintenance)
+	s.reader = segment.NewReader(s.executor, s.segments)
+	if s.space, err = segment.OpenSpace(s.executor, s.segments, &s.checkpoints); err != nil {
+		return err
+	}
+	s.log = wal.NewWriter(wal.Config{
+		Executor: s.executor, Segments: s.segments, Space: s.space, History: &s.history,
+		MaxConcurrentCommits: s.config.MaxConcurrentCommits, FlushDelay: s.config.FlushDelay,
+		OnDurable: s.evictValues, OnRotate: s.scheduleMaintenance,
+	})
+	return s.checkpoints.openFiles()
+}
+
+func (s *Store) evictValues() { s.cache.EvictValues(s.log.GetDurableSequence()) }
+
 // Close makes all mutations durable and releases the directory. No callback runs afterwards.
 func (s *Store) Close() error {
-	if s.isClosed {
+	if s.executor.IsClosed() {
 		return nil
 	}
-	s.directory.stopWork()
 	s.scrubTimer.Stop()
-	err := s.failure
+	err := s.executor.Close()
 	if err == nil {
-		err = s.closeLog()
+		err = s.log.Close()
 	}
-	s.isClosed = true
-	return errors.Join(err, s.directory.close())
+	return errors.Join(err, s.directory.Close())
 }
+
+// Sync runs done on the loop, in call order and never inside Sync, once all
+// earlier mutations are durable. The commit starts at the end of the loop's batch.
+func (s *Store) Sync(done func()) { s.log.Sync(done) }
+
+// GetUnsyncedBytes returns the size of the mutations that are not durable. The
+// caller bounds it by delaying its appends.
+func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }
+
+// GetDirectoryStamp returns a value that differs between the data directory and any file-level copy of it.
+func (s *Store) GetDirectoryStamp() (int64, error) { return s.directory.GetStamp() }
 
 // IsDamaged reports whether [Open] found corruption other than a torn tail. The
 // store then holds what could be salvaged, which may lack keys or include
@@ -116,64 +149,27 @@ func (s *Store) IsDamaged() bool { return s.isDamaged }
 // checkpoint has replaced the damaged files finds the damage again.
 func (s *Store) ClearDamage() {
 	if s.isDamaged {
-		s.commitOperation(&operation{kind: operationDamage})
+		s.commitOperation(&wal.Operation{Kind: wal.OperationDamage})
 	}
 }
 
 // IsFull reports that the caller should stop appending values. A reserve of
 // segment files admits the other mutations. It clears when space returns.
-func (s *Store) IsFull() bool { return s.space.isFull }
+func (s *Store) IsFull() bool { return s.space.IsFull() }
 
 // GetStats returns the store's counters and sizes, in constant time.
 func (s *Store) GetStats() Stats {
 	stats := Stats{
-		Counters: s.counters, KeyCount: s.index.keyCount, UnsettledKeyCount: len(s.index.unsettled),
-		LiveBytes: s.segments.liveBytes, FreeBytes: s.space.freeBytes,
-		RetainedEntryCount: int(s.history.head - s.history.truncated), RetainedBytes: s.history.retainedBytes,
-		CacheBytes: s.cache.usedBytes,
-		DiskBytes: int64(len(s.segments.list)+len(s.space.pool)+len(s.space.discarded))*s.config.SegmentBytes +
-			checkpointFileCount*s.checkpoints.reservedBytes,
+		Counters: Counters{
+			Counters: s.log.GetCounters(), CheckpointCount: s.checkpoints.completedCount, MovedBytes: s.cleaner.movedBytes,
+			RecycledSegmentCount: s.space.GetRecycledCount(), CacheMissCount: s.cacheMissCount,
+		},
+		KeyCount: s.index.GetKeyCount(), UnsettledKeyCount: s.index.GetUnsettledCount(),
+		LiveBytes: s.segments.GetLiveBytes(), FreeBytes: s.space.GetFreeBytes(),
+		RetainedEntryCount: int(s.history.GetHead() - s.history.GetTruncated()), RetainedBytes: s.history.GetRetainedBytes(),
+		CacheBytes: s.cache.GetUsedBytes(),
+		DiskBytes:  s.space.GetDiskBytes() + checkpointFileCount*s.checkpoints.reservedBytes,
 	}
-	stats.WrittenBytes, stats.ReadBytes = s.directory.writtenBytes.Load(), s.directory.readBytes.Load()
+	stats.WrittenBytes, stats.ReadBytes = s.directory.GetIOBytes()
 	return stats
-}
-
-func (s *Store) isStopped() bool { return s.isClosed || s.failure != nil }
-
-// fail stops all writing: after a failed write or fsync the file contents are unknown.
-func (s *Store) fail(action string, cause error) {
-	if s.isStopped() {
-		return
-	}
-	s.failure = fmt.Errorf("%s in data directory %s: %w", action, s.config.Directory, cause)
-	s.config.Logger.Error("storage failed", "error", s.failure)
-	s.config.OnFailure(s.failure)
-}
-
-// runWork runs work off the loop and passes its result to done, unless the store stops first.
-func (s *Store) runWork(work func() error, done func(error)) {
-	if s.isStopped() {
-		return
-	}
-	var err error
-	s.config.Loop.RunBlocking(func() { err = s.directory.runUnlessStopped(work) }, func() {
-		if !s.isStopped() {
-			done(err)
-		}
-	})
-}
-
-// runAfter runs callback after delay, unless the store stops first.
-func (s *Store) runAfter(delay time.Duration, callback func()) eventloop.Timer {
-	return s.config.Loop.After(delay, func() {
-		if !s.isStopped() {
-			callback()
-		}
-	})
-}
-
-// getStepBytes returns the size of one paced background read or write. A commit
-// waits behind at most one of them.
-func (s *Store) getStepBytes() int64 {
-	return alignUp(min(256<<10, s.config.SegmentBytes/4), s.directory.blockBytes)
 }

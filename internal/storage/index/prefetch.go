@@ -1,4 +1,4 @@
-package storage
+package index
 
 import (
 	"unsafe"
@@ -9,32 +9,22 @@ import (
 )
 
 const (
-	// prefetchCount is about the number of cache misses worth starting at once.
-	prefetchCount = 32
+	// PrefetchCount is about the number of cache misses worth starting at once.
+	PrefetchCount = 32
 	// prefetchDistance is the number of cells by which a loop prefetches ahead.
 	prefetchDistance = 8
 	cacheLineBytes   = 64
 )
 
-// PrefetchKeys loads into the CPU cache what looking up count keys will read, and changes
-// nothing. A lookup is a chain of cache misses; here the chains of all keys overlap.
-// Call it before a loop over those keys. It skips empty keys.
-func (s *Store) PrefetchKeys(count int, getKey func(index int) string) {
-	s.prefetchKeys(count, getKey, false)
-}
-
-// PrefetchKeysForChange is [Store.PrefetchKeys] with what a mutation of the keys will write.
-func (s *Store) PrefetchKeysForChange(count int, getKey func(index int) string) {
-	s.prefetchKeys(count, getKey, true)
-}
-
-func (s *Store) prefetchKeys(count int, getKey func(index int) string, isForChange bool) {
-	x := &s.index
-	var hashes [prefetchCount]uint64
-	var ids [prefetchCount]cellID
-	for start := 0; start < count; start += prefetchCount {
+// PrefetchKeys loads into the CPU cache what looking up count keys will read, and with
+// isForChange what a mutation will write. A lookup is a chain of cache misses; here the
+// chains of all keys overlap. It skips empty keys.
+func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChange bool, cache *Cache) {
+	var hashes [PrefetchCount]uint64
+	var ids [PrefetchCount]CellID
+	for start := 0; start < count; start += PrefetchCount {
 		groupCount := 0
-		for index := range min(prefetchCount, count-start) {
+		for index := range min(PrefetchCount, count-start) {
 			if key := getKey(start + index); key != "" {
 				hash := xxh3.HashString(key)
 				x.byHash.prefetchBucket(hash)
@@ -55,26 +45,29 @@ func (s *Store) prefetchKeys(count int, getKey func(index int) string, isForChan
 		}
 		for _, id := range ids[:groupCount] {
 			if id != 0 && isForChange {
-				s.prefetchLinkedState(x.cells.getCell(id))
+				x.prefetchLinkedState(x.cells.getCell(id), cache)
 			}
 		}
 	}
 }
 
+// PrefetchSlot loads into the CPU cache what StoreState will write for a key of slot.
+func (x *Index) PrefetchSlot(slot ring.Slot) { x.slots.prefetchSlot(slot) }
+
 // guessSlot returns the slot of a key that has no hash tag.
 func guessSlot(keyHash uint64) ring.Slot { return ring.Slot(keyHash >> 48) }
 
-func (s *Store) prefetchLinkedState(source cell) {
+func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 	link := source.get32(cellLink)
 	if source.hasFlag(cellUnsettled) {
-		pending := &s.index.unsettled[link]
+		pending := &x.unsettled[link]
 		prefetchLine(unsafe.Pointer(&pending.headers[0]))
 		prefetchLine(unsafe.Pointer(&pending.values[0]))
 		link = uint32(pending.savedCacheIndex)
 	}
 	if link != 0 {
-		prefetchLine(unsafe.Pointer(&s.cache.items[link]))
-		prefetchLine(unsafe.Pointer(&s.cache.items[link].next))
+		prefetchLine(unsafe.Pointer(&cache.items[link]))
+		prefetchLine(unsafe.Pointer(&cache.items[link].next))
 	}
 }
 
@@ -99,14 +92,14 @@ func (t *slotTable) prefetchSlot(slot ring.Slot) {
 	}
 }
 
-func (a *arena) prefetchCell(id cellID) {
+func (a *arena) prefetchCell(id CellID) {
 	target := a.getCell(id)
 	prefetchLine(unsafe.Pointer(&target[0]))
 	prefetchLine(unsafe.Pointer(&target[min(cacheLineBytes, len(target)-1)]))
 }
 
 // prefetchCells loads every stride-th cell of ids.
-func (a *arena) prefetchCells(ids []cellID, stride int) {
+func (a *arena) prefetchCells(ids []CellID, stride int) {
 	for index := 0; index < len(ids); index += stride {
 		a.prefetchCell(ids[index])
 	}

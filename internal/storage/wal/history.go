@@ -1,6 +1,7 @@
-package storage
+package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"unsafe"
@@ -16,9 +17,16 @@ const (
 	maxEpochCount      = 4096
 )
 
-// logEpoch is one run of the process. It wrote the entries after startHead.
-type logEpoch struct {
-	id, startHead uint64
+var (
+	// ErrTruncated reports that the entries after a position are not all retained.
+	ErrTruncated = errors.New("log is truncated")
+	// ErrUnknownPosition reports a position that this log never reached.
+	ErrUnknownPosition = errors.New("unknown log position")
+)
+
+// LogEpoch is one run of the process. It wrote the entries after StartHead.
+type LogEpoch struct {
+	ID, StartHead uint64
 }
 
 type retainedEntry struct {
@@ -38,9 +46,9 @@ func (p *entryPage) getKey(entry *retainedEntry) string {
 	return unsafe.String(unsafe.SliceData(p.keys[entry.keyOffset:]), entry.keyLength)
 }
 
-// history holds the log epochs, and the keys of the entries from truncated+1 to head.
-type history struct {
-	epochs          []logEpoch
+// History holds the log epochs, and the keys of the entries from truncated+1 to head.
+type History struct {
+	epochs          []LogEpoch
 	head, truncated uint64
 	// pages starts with the entry after pageBase.
 	pages         []entryPage
@@ -50,28 +58,49 @@ type history struct {
 	maxCount      int
 }
 
-func (h *history) addEpoch(epoch logEpoch) {
+// NewHistory returns an empty history that retains up to maxCount entries with maxBytes of keys and values.
+func NewHistory(maxBytes int64, maxCount int) History {
+	return History{maxBytes: maxBytes, maxCount: maxCount}
+}
+
+// GetHead returns the number of the last entry.
+func (h *History) GetHead() uint64 { return h.head }
+
+// GetTruncated returns the number of the last entry that is not retained.
+func (h *History) GetTruncated() uint64 { return h.truncated }
+
+// GetRetainedBytes returns the size of the retained entries, with their values.
+func (h *History) GetRetainedBytes() int64 { return h.retainedBytes }
+
+// GetEpochs returns the known log epochs, oldest first. The caller must not change them.
+func (h *History) GetEpochs() []LogEpoch { return h.epochs }
+
+// ForgetEpochs makes every earlier position unknown.
+func (h *History) ForgetEpochs() { h.epochs = nil }
+
+// AddEpoch appends epoch, unless it is known.
+func (h *History) AddEpoch(epoch LogEpoch) {
 	if !slices.Contains(h.epochs, epoch) {
 		h.epochs = append(h.epochs[max(0, len(h.epochs)+1-maxEpochCount):], epoch)
 	}
 }
 
-// resetEntries leaves no retained entry.
-func (h *history) resetEntries(head uint64) {
+// ResetEntries leaves no retained entry.
+func (h *History) ResetEntries(head uint64) {
 	h.head, h.truncated, h.pageBase, h.pages, h.retainedBytes = head, head, head, nil, 0
 }
 
-func (h *history) getEntry(number uint64) (*entryPage, *retainedEntry) {
+func (h *History) getEntry(number uint64) (*entryPage, *retainedEntry) {
 	position := number - h.pageBase - 1
 	page := &h.pages[position/entriesPerPage]
 	return page, &page.entries[position%entriesPerPage]
 }
 
-// appendEntry adds an operationEntry. A gap in the numbers, which only recovery
+// AppendEntry adds an OperationEntry. A gap in the numbers, which only recovery
 // produces, ends the retention of all earlier entries.
-func (h *history) appendEntry(change *operation, slot ring.Slot) {
-	if change.number != h.head+1 {
-		h.resetEntries(change.number - 1)
+func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
+	if change.Number != h.head+1 {
+		h.ResetEntries(change.Number - 1)
 	}
 	if last := len(h.pages) - 1; last < 0 {
 		h.pages = append(h.pages, entryPage{})
@@ -80,18 +109,18 @@ func (h *history) appendEntry(change *operation, slot ring.Slot) {
 	}
 	page := &h.pages[len(h.pages)-1]
 	entry := retainedEntry{
-		keyOffset: uint32(len(page.keys)), keyLength: uint16(len(change.name)), slot: slot,
-		size: uint32(entryOverheadBytes+len(change.name)) + uint32(change.extra),
+		keyOffset: uint32(len(page.keys)), keyLength: uint16(len(change.Name)), slot: slot,
+		size: uint32(entryOverheadBytes+len(change.Name)) + uint32(change.Extra),
 	}
-	page.entries, page.keys = append(page.entries, entry), append(page.keys, change.name...)
+	page.entries, page.keys = append(page.entries, entry), append(page.keys, change.Name...)
 	h.head++
 	h.retainedBytes += int64(entry.size)
 	for h.truncated+1 < h.head && (h.retainedBytes > h.maxBytes || h.head-h.truncated > uint64(h.maxCount)) {
-		h.truncateThrough(h.truncated + 1)
+		h.TruncateThrough(h.truncated + 1)
 	}
 }
 
-func (h *history) truncateThrough(number uint64) {
+func (h *History) TruncateThrough(number uint64) {
 	for h.truncated < min(number, h.head) {
 		h.truncated++
 		_, entry := h.getEntry(h.truncated)
@@ -102,22 +131,12 @@ func (h *history) truncateThrough(number uint64) {
 	}
 }
 
-// GetHead returns the position of the last entry.
-func (s *Store) GetHead() record.Position {
-	return record.Position{LogEpoch: s.history.epochs[len(s.history.epochs)-1].id, Entry: s.history.head}
-}
-
-// GetDurable returns the position of the last durable entry.
-func (s *Store) GetDurable() record.Position {
-	return record.Position{LogEpoch: s.GetHead().LogEpoch, Entry: s.log.durableEntry}
-}
-
 // CheckPosition returns [ErrUnknownPosition] if this log never reached position,
 // and otherwise [ErrTruncated] unless all entries after it are retained. The zero
 // Position is the start of the log.
-func (s *Store) CheckPosition(position record.Position) error {
+func (h *History) CheckPosition(position record.Position) error {
 	if position != (record.Position{}) {
-		end, isKnown := s.history.findEpochEnd(position.LogEpoch)
+		end, isKnown := h.findEpochEnd(position.LogEpoch)
 		if !isKnown {
 			return fmt.Errorf("%w: no log epoch %016x", ErrUnknownPosition, position.LogEpoch)
 		}
@@ -126,29 +145,29 @@ func (s *Store) CheckPosition(position record.Position) error {
 				ErrUnknownPosition, position.Entry, end, position.LogEpoch)
 		}
 	}
-	if position.Entry < s.history.truncated {
-		return fmt.Errorf("%w: cursor %d precedes first retained entry %d", ErrTruncated, position.Entry, s.history.truncated+1)
+	if position.Entry < h.truncated {
+		return fmt.Errorf("%w: cursor %d precedes first retained entry %d", ErrTruncated, position.Entry, h.truncated+1)
 	}
 	return nil
 }
 
-func (h *history) findEpochEnd(id uint64) (end uint64, isKnown bool) {
+func (h *History) findEpochEnd(id uint64) (end uint64, isKnown bool) {
 	end = h.head
 	for _, epoch := range slices.Backward(h.epochs) {
-		if epoch.id == id {
+		if epoch.ID == id {
 			return end, true
 		}
-		end = epoch.startHead
+		end = epoch.StartHead
 	}
 	return 0, false
 }
 
 // ScanEntries visits the retained entries from after+1 to through whose keys are
 // in span, until visit returns false. A key may have changed or be absent by now.
-func (s *Store) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
-	through = min(through, s.history.head)
-	for number := max(after, s.history.truncated); number < through; number = max(number+1, s.history.truncated) {
-		if page, entry := s.history.getEntry(number + 1); span.Contains(entry.slot) && !visit(number+1, page.getKey(entry)) {
+func (h *History) ScanEntries(after, through uint64, span ring.Span, visit func(entry uint64, key string) bool) {
+	through = min(through, h.head)
+	for number := max(after, h.truncated); number < through; number = max(number+1, h.truncated) {
+		if page, entry := h.getEntry(number + 1); span.Contains(entry.slot) && !visit(number+1, page.getKey(entry)) {
 			return
 		}
 	}

@@ -1,4 +1,4 @@
-package storage
+package index
 
 import (
 	"slices"
@@ -20,10 +20,10 @@ type orderedCells struct {
 type leaf struct {
 	// lowerBound is at most the leaf's keys and above those of earlier leaves. The first leaf ignores it.
 	lowerBound string
-	ids        []cellID
+	ids        []CellID
 }
 
-func (o *orderedCells) getLast() cellID {
+func (o *orderedCells) getLast() CellID {
 	if len(o.leaves) == 0 {
 		return 0
 	}
@@ -35,7 +35,7 @@ func (o *orderedCells) getLast() cellID {
 func (o *orderedCells) seekKey(cells *arena, key string) (leafIndex, cellIndex int) {
 	leafIndex = sort.Search(len(o.leaves)-1, func(index int) bool { return o.leaves[index+1].lowerBound > key })
 	ids := o.leaves[leafIndex].ids
-	isAtOrAfterKey := func(id cellID) bool { return string(cells.getCell(id).getKey()) >= key }
+	isAtOrAfterKey := func(id CellID) bool { return string(cells.getCell(id).getKey()) >= key }
 	cells.prefetchCells(ids, searchStride)
 	start := searchStride * sort.Search((len(ids)-1)/searchStride, func(index int) bool { return isAtOrAfterKey(ids[(index+1)*searchStride]) })
 	ids = ids[start:min(len(ids), start+searchStride)]
@@ -44,7 +44,7 @@ func (o *orderedCells) seekKey(cells *arena, key string) (leafIndex, cellIndex i
 }
 
 // findCell returns the position of id, and whether id is in the set.
-func (o *orderedCells) findCell(cells *arena, id cellID) (leafIndex, cellIndex int, isFound bool) {
+func (o *orderedCells) findCell(cells *arena, id CellID) (leafIndex, cellIndex int, isFound bool) {
 	if len(o.leaves) == 0 {
 		return 0, 0, false
 	}
@@ -54,7 +54,7 @@ func (o *orderedCells) findCell(cells *arena, id cellID) (leafIndex, cellIndex i
 }
 
 // appendCell adds id, whose key is greater than all others, and so than all lower bounds.
-func (o *orderedCells) appendCell(cells *arena, id cellID) {
+func (o *orderedCells) appendCell(cells *arena, id CellID) {
 	if len(o.leaves) == 0 {
 		o.leaves = append(o.leaves, leaf{})
 	} else if len(o.leaves[len(o.leaves)-1].ids) == maxLeafCells {
@@ -65,11 +65,11 @@ func (o *orderedCells) appendCell(cells *arena, id cellID) {
 	last.ids = append(last.ids, id)
 }
 
-func newLeaf(cells *arena, ids ...cellID) leaf {
-	return leaf{string(cells.getCell(ids[0]).getKey()), append(make([]cellID, 0, maxLeafCells), ids...)}
+func newLeaf(cells *arena, ids ...CellID) leaf {
+	return leaf{string(cells.getCell(ids[0]).getKey()), append(make([]CellID, 0, maxLeafCells), ids...)}
 }
 
-func (o *orderedCells) insertCell(cells *arena, key string, id cellID) {
+func (o *orderedCells) insertCell(cells *arena, key string, id CellID) {
 	if len(o.leaves) == 0 {
 		o.appendCell(cells, id)
 		return
@@ -87,7 +87,7 @@ func (o *orderedCells) insertCell(cells *arena, key string, id cellID) {
 }
 
 // removeCell removes id and reports whether it was in the set.
-func (o *orderedCells) removeCell(cells *arena, id cellID) bool {
+func (o *orderedCells) removeCell(cells *arena, id CellID) bool {
 	leafIndex, cellIndex, isFound := o.findCell(cells, id)
 	if !isFound {
 		return false
@@ -104,13 +104,13 @@ func (o *orderedCells) removeCell(cells *arena, id cellID) bool {
 }
 
 // scanCells visits the cells from startKey, inclusive, and reports whether it reached the end.
-func (o *orderedCells) scanCells(cells *arena, startKey string, visit func(cellID) bool) bool {
+func (o *orderedCells) scanCells(cells *arena, startKey string, visit func(CellID) bool) bool {
 	if len(o.leaves) == 0 {
 		return true
 	}
 	leafIndex, cellIndex := o.seekKey(cells, startKey)
 	for _, current := range o.leaves[leafIndex:] {
-		for ids := range slices.Chunk(current.ids[cellIndex:], prefetchCount) {
+		for ids := range slices.Chunk(current.ids[cellIndex:], PrefetchCount) {
 			cells.prefetchCells(ids, 1)
 			for _, id := range ids {
 				if !visit(id) {

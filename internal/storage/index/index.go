@@ -1,17 +1,24 @@
-package storage
+// Package index holds the state of every key in memory, by hash, in key order and by slot,
+// and a cache of values. It does no I/O.
+package index
 
 import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
 
-// index maps keys to their state. Its per-key memory is free of pointers, and
+// TypicalStateBytes is the usual size of a key in a checkpoint, without the key and its owner's name.
+const TypicalStateBytes = 36
+
+// Index maps keys to their state. Its per-key memory is free of pointers, and
 // no part of it is ever rebuilt or copied whole.
-type index struct {
+type Index struct {
 	cells   arena
 	byHash  hashTable
 	ordered orderedCells
@@ -22,55 +29,58 @@ type index struct {
 	// droppedSlots has one element for each element of a slotState.dropped.
 	droppedSlots []ring.Slot
 
-	phase    indexPhase
+	phase indexPhase
+	// ranges describes the keys that came from the checkpoint, until phaseServing.
+	ranges   []keyRange
 	keyCount int
 	// encodedBytes estimates the size of all keys in a checkpoint.
 	encodedBytes int64
 }
 
 // indexPhase says where new keys come from. Before phaseServing the ordered sets are
-// empty, and in phaseCheckpoint, that of a checkpointPart, so is the hash table.
+// empty, and in phaseCheckpoint, that of a [Part], so is the hash table.
 type indexPhase uint8
 
 const (
-	phaseCheckpoint indexPhase = iota
-	phaseReplay
+	phaseReplay indexPhase = iota
+	phaseCheckpoint
 	phaseServing
 )
 
 // unsettledKey holds the pending records of one key.
 type unsettledKey struct {
-	id              cellID
-	savedCacheIndex cacheIndex
+	id              CellID
+	savedCacheIndex CacheIndex
 	headers         []record.Header
-	values          []valueReference
+	values          []ValueReference
 }
 
-// keyHandle is the result of a lookup. It is valid until the next mutation.
-type keyHandle struct {
-	key  string
+// Lookup is the result of [Index.FindKey]. It is valid until the next mutation.
+type Lookup struct {
+	Key  string
 	hash uint64
-	slot ring.Slot
-	// id is zero for an absent key, whose state is its slot's floor.
-	id cellID
-	// droppedID is the hidden cell of an absent key, if it still has one.
-	droppedID cellID
-	state     keyState
+	Slot ring.Slot
+	// ID is zero for an absent key, whose state is its slot's floor.
+	ID CellID
+	// DroppedID is the hidden cell of an absent key, if it still has one.
+	DroppedID CellID
+	State     State
 }
 
-func (x *index) findKey(key string, handle *keyHandle) {
-	*handle = keyHandle{key: key, hash: xxh3.HashString(key)}
-	id := x.byHash.findCell(&x.cells, key, handle.hash)
+// FindKey sets lookup to the state of key.
+func (x *Index) FindKey(key string, lookup *Lookup) {
+	*lookup = Lookup{Key: key, hash: xxh3.HashString(key)}
+	id := x.byHash.findCell(&x.cells, key, lookup.hash)
 	if id != 0 && !x.isDropped(id) {
-		handle.id, handle.slot = id, x.cells.getCell(id).getSlot()
-		x.loadState(id, &handle.state)
+		lookup.ID, lookup.Slot = id, x.cells.getCell(id).getSlot()
+		x.LoadState(id, &lookup.State)
 		return
 	}
-	handle.droppedID, handle.slot = id, ring.HashKey(key)
-	handle.state.Promise = x.slots.getFloor(handle.slot)
+	lookup.DroppedID, lookup.Slot = id, ring.HashKey(key)
+	lookup.State.Promise = x.slots.getFloor(lookup.Slot)
 }
 
-func (x *index) isDropped(id cellID) bool {
+func (x *Index) isDropped(id CellID) bool {
 	if len(x.droppedSlots) == 0 {
 		return false
 	}
@@ -82,9 +92,9 @@ func (x *index) isDropped(id cellID) bool {
 	return !isVisible
 }
 
-func (x *index) getKey(id cellID) string { return string(x.cells.getCell(id).getKey()) }
+func (x *Index) GetKey(id CellID) string { return string(x.cells.getCell(id).getKey()) }
 
-func (x *index) loadState(id cellID, state *keyState) {
+func (x *Index) LoadState(id CellID, state *State) {
 	source := x.cells.getCell(id)
 	state.Promise = source.get64(cellPromise)
 	state.Saved = record.Header{
@@ -96,48 +106,52 @@ func (x *index) loadState(id cellID, state *keyState) {
 		Checksum:    source.get32(cellChecksum),
 	}
 	link := source.get32(cellLink)
-	state.savedValue = valueReference{location(source.get64(cellLocation)), cacheIndex(link)}
-	state.Pending, state.pendingValues = nil, nil
+	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
+	state.Pending, state.PendingValues = nil, nil
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]
-		state.savedValue.cacheIndex, state.Pending, state.pendingValues = pending.savedCacheIndex, pending.headers, pending.values
+		state.SavedValue.CacheIndex, state.Pending, state.PendingValues = pending.savedCacheIndex, pending.headers, pending.values
 	}
 }
 
-// setCacheIndex records where the value of a record of the cell with id is cached.
-func (x *index) setCacheIndex(id cellID, recordIndex int, cached cacheIndex) {
+// SetCacheIndex records where the value of a record of the cell with id is cached.
+func (x *Index) SetCacheIndex(id CellID, recordIndex int, cached CacheIndex) {
 	switch target := x.cells.getCell(id); {
 	case !target.hasFlag(cellUnsettled):
 		target.set32(cellLink, uint32(cached))
 	case recordIndex == 0:
 		x.unsettled[target.get32(cellLink)].savedCacheIndex = cached
 	default:
-		x.unsettled[target.get32(cellLink)].values[recordIndex-1].cacheIndex = cached
+		x.unsettled[target.get32(cellLink)].values[recordIndex-1].CacheIndex = cached
 	}
 }
 
-// getLastEntry returns the highest number up to head with the 32 low bits stored in the cell.
-func (x *index) getLastEntry(id cellID, head uint64) uint64 {
+// GetLastEntry returns the highest number up to head with the 32 low bits stored in the cell.
+func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
 	return head - min(head, uint64(uint32(head)-x.cells.getCell(id).get32(cellLastEntry)))
 }
 
-// storeState sets the state of the key of handle, which must have no hidden cell.
-func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) {
-	slot, id := x.slots.ensureSlot(handle.slot), handle.id
+// StoreState sets the state of the key of lookup, which must have no hidden cell.
+func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
+	if invariant.IsEnabled {
+		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,
+			"key %q is stored through a stale lookup of cell %d", lookup.Key, lookup.ID)
+	}
+	slot, id := x.slots.ensureSlot(lookup.Slot), lookup.ID
 	previousLiveBytes := slot.summary.LiveBytes
 	if id == 0 {
-		id = x.insertKey(handle, slot)
+		id = x.insertKey(lookup, slot)
 	} else {
-		slot.summary.addState(handle.hash, &handle.state.State, -1)
+		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
 	}
-	slot.summary.addState(handle.hash, &next.State, 1)
-	x.slots.liveBytes[handle.slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
+	slot.summary.addState(lookup.hash, &next.State, 1)
+	x.slots.liveBytes[lookup.Slot/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
 
 	target, saved := x.cells.getCell(id), &next.Saved
-	if saved.Owner != handle.state.Saved.Owner {
+	if saved.Owner != lookup.State.Saved.Owner {
 		x.owners.releaseOwner(target.get32(cellOwner))
 		target.set32(cellOwner, x.owners.retainOwner(saved.Owner))
-		x.encodedBytes += int64(len(saved.Owner.Name) - len(handle.state.Saved.Owner.Name))
+		x.encodedBytes += int64(len(saved.Owner.Name) - len(lookup.State.Saved.Owner.Name))
 	}
 	length := saved.ValueLength | target.get32(cellLength)&cellReplayed
 	if saved.Deleted {
@@ -146,14 +160,14 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 	if saved.Compressed {
 		length |= cellCompressed
 	}
-	link := uint32(next.savedValue.cacheIndex)
+	link := uint32(next.SavedValue.CacheIndex)
 	switch wasUnsettled := target.hasFlag(cellUnsettled); {
 	case len(next.Pending) > 0:
 		length |= cellUnsettled
 		if link = target.get32(cellLink); !wasUnsettled {
 			link, x.unsettled = uint32(len(x.unsettled)), append(x.unsettled, unsettledKey{})
 		}
-		x.unsettled[link] = unsettledKey{id, next.savedValue.cacheIndex, next.Pending, next.pendingValues}
+		x.unsettled[link] = unsettledKey{id, next.SavedValue.CacheIndex, next.Pending, next.PendingValues}
 	case wasUnsettled:
 		x.removeUnsettled(target.get32(cellLink))
 	}
@@ -161,30 +175,30 @@ func (x *index) storeState(handle *keyHandle, next *keyState, lastEntry uint64) 
 	target.set64(cellPromise, next.Promise)
 	target.set64(cellGeneration, saved.Version.Generation)
 	target.set64(cellCounter, saved.Version.Counter)
-	target.set64(cellLocation, uint64(next.savedValue.location))
+	target.set64(cellLocation, uint64(next.SavedValue.Location))
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
 }
 
-func (x *index) insertKey(handle *keyHandle, slot *slotState) cellID {
-	id := x.cells.allocateCell(handle.key, handle.slot)
+func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
+	id := x.cells.allocateCell(lookup.Key, lookup.Slot)
 	if x.phase != phaseCheckpoint {
-		x.byHash.insertCell(id, handle.hash)
+		x.byHash.insertCell(id, lookup.hash)
 	}
 	switch x.phase {
 	case phaseReplay:
 		x.cells.getCell(id).set32(cellLength, cellReplayed)
 	case phaseServing:
-		x.ordered.insertCell(&x.cells, handle.key, id)
-		slot.keys.insertCell(&x.cells, handle.key, id)
+		x.ordered.insertCell(&x.cells, lookup.Key, id)
+		slot.keys.insertCell(&x.cells, lookup.Key, id)
 	}
 	x.keyCount++
-	x.encodedBytes += int64(typicalStateBytes + len(handle.key))
+	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
 	return id
 }
 
-func (x *index) removeUnsettled(position uint32) {
+func (x *Index) removeUnsettled(position uint32) {
 	last := len(x.unsettled) - 1
 	x.unsettled[position] = x.unsettled[last]
 	x.cells.getCell(x.unsettled[position].id).set32(cellLink, position)
@@ -192,8 +206,8 @@ func (x *index) removeUnsettled(position uint32) {
 	x.unsettled = x.unsettled[:last]
 }
 
-// removeCell frees a visible or hidden cell whose state is state.
-func (x *index) removeCell(id cellID, state *keyState) {
+// RemoveCell frees a visible or hidden cell whose state is state.
+func (x *Index) RemoveCell(id CellID, state *State) {
 	target := x.cells.getCell(id)
 	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
 	isVisible := true
@@ -214,13 +228,13 @@ func (x *index) removeCell(id cellID, state *keyState) {
 	if target.hasFlag(cellUnsettled) {
 		x.removeUnsettled(target.get32(cellLink))
 	}
-	x.encodedBytes -= int64(typicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
+	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
 	x.owners.releaseOwner(target.get32(cellOwner))
 	x.cells.freeCell(id)
 }
 
-// hideSpan makes the keys of span absent, in time proportional to its slots.
-func (x *index) hideSpan(span ring.Span) {
+// HideSpan makes the keys of span absent, in time proportional to its slots.
+func (x *Index) HideSpan(span ring.Span) {
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount
@@ -233,8 +247,8 @@ func (x *index) hideSpan(span ring.Span) {
 	})
 }
 
-// findDroppedCell returns a hidden cell, or zero if none is left.
-func (x *index) findDroppedCell() cellID {
+// FindDroppedCell returns a hidden cell, or zero if none is left.
+func (x *Index) FindDroppedCell() CellID {
 	for last := len(x.droppedSlots) - 1; last >= 0; last-- {
 		slot := x.slots.findSlot(x.droppedSlots[last])
 		if id := slot.dropped[0].getLast(); id != 0 {

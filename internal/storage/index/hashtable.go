@@ -1,4 +1,4 @@
-package storage
+package index
 
 const (
 	shardBits       = 8
@@ -22,7 +22,7 @@ type hashShard struct {
 // bucket holds a cell and the low 32 bits of its key's hash. An empty one has id 0.
 type bucket struct {
 	hash uint32
-	id   cellID
+	id   CellID
 }
 
 func (h *hashShard) getHome(hash uint32) int { return int(uint64(hash) * uint64(len(h.buckets)) >> 32) }
@@ -52,7 +52,7 @@ func (t *hashTable) getShard(hash uint64) *hashShard { return &t.shards[getShard
 func (t *hashTable) reserveKeys(keyCount int) { t.initialBuckets = keyCount >> shardBits * 13 / 8 }
 
 // findCandidate returns the first cell that may have the key of hash, or zero. It does not read that cell.
-func (t *hashTable) findCandidate(hash uint64) cellID {
+func (t *hashTable) findCandidate(hash uint64) CellID {
 	shard := t.getShard(hash)
 	if shard.usedCount == 0 {
 		return 0
@@ -65,7 +65,7 @@ func (t *hashTable) findCandidate(hash uint64) cellID {
 }
 
 // findCell returns the cell of key, or zero.
-func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
+func (t *hashTable) findCell(cells *arena, key string, hash uint64) CellID {
 	shard := t.getShard(hash)
 	if shard.usedCount == 0 {
 		return 0
@@ -78,7 +78,7 @@ func (t *hashTable) findCell(cells *arena, key string, hash uint64) cellID {
 	}
 }
 
-func (t *hashTable) insertCell(id cellID, hash uint64) {
+func (t *hashTable) insertCell(id CellID, hash uint64) {
 	shard := t.getShard(hash)
 	if shard.buckets == nil {
 		shard.buckets = make([]bucket, max(minShardBuckets, t.initialBuckets))
@@ -96,7 +96,7 @@ func (t *hashTable) insertCell(id cellID, hash uint64) {
 }
 
 // removeCell removes id, which must be present, and shifts later buckets into the gap.
-func (t *hashTable) removeCell(id cellID, hash uint64) {
+func (t *hashTable) removeCell(id CellID, hash uint64) {
 	shard := t.getShard(hash)
 	gap := shard.getHome(uint32(hash))
 	for shard.buckets[gap].id != id {

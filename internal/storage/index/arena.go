@@ -1,4 +1,4 @@
-package storage
+package index
 
 import (
 	"encoding/binary"
@@ -7,8 +7,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-// cellID addresses a cell of the arena in 4-byte words. Zero means none.
-type cellID uint32
+// CellID addresses a cell of the arena in 4-byte words. Zero means none.
+type CellID uint32
 
 // cell is the index's fixed fields for one key, followed by the key.
 type cell []byte
@@ -23,7 +23,7 @@ const (
 	cellLength     = 36 // value length in the low 24 bits, flags above
 	cellOwner      = 40
 	cellLastEntry  = 44 // low 32 bits
-	cellLink       = 48 // the position in index.unsettled with cellUnsettled, and otherwise the saved value's cacheIndex
+	cellLink       = 48 // the position in index.unsettled with cellUnsettled, and otherwise the saved value's CacheIndex
 	cellSlot       = 52
 	cellKeyLength  = 54
 	cellKey        = 56
@@ -61,26 +61,26 @@ func (c cell) getKey() []byte                { return c[cellKey : cellKey+c.getK
 func getCellBytes(keyLength int) int { return (cellKey + keyLength + wordBytes - 1) &^ (wordBytes - 1) }
 
 // arena stores cells in chunks that the garbage collector does not scan. Cell
-// boundaries never change, so a cellID always addresses a used or a free cell.
+// boundaries never change, so a CellID always addresses a used or a free cell.
 type arena struct {
 	chunks [][]byte
 	// freeCells maps a cell size to the head of its free list.
-	freeCells map[int]cellID
+	freeCells map[int]CellID
 }
 
 // getCell returns the cell with id. The result is valid until the next allocation.
-func (a *arena) getCell(id cellID) cell {
+func (a *arena) getCell(id CellID) cell {
 	return a.chunks[id>>chunkWordBits][(id&chunkWordMask)*wordBytes:]
 }
 
 // allocateCell returns a cell for key whose other fields are zero.
-func (a *arena) allocateCell(key string, slot ring.Slot) cellID {
+func (a *arena) allocateCell(key string, slot ring.Slot) CellID {
 	size := getCellBytes(len(key))
 	id := a.freeCells[size]
 	if id == 0 {
 		id = a.extend(size)
 	} else {
-		a.freeCells[size] = cellID(a.getCell(id).get32(cellPromise))
+		a.freeCells[size] = CellID(a.getCell(id).get32(cellPromise))
 	}
 	target := a.getCell(id)
 	clear(target[:cellKey])
@@ -90,26 +90,26 @@ func (a *arena) allocateCell(key string, slot ring.Slot) cellID {
 	return id
 }
 
-func (a *arena) extend(size int) cellID {
+func (a *arena) extend(size int) CellID {
 	switch count := len(a.chunks); {
 	case count == 0:
 		// The first chunk grows on demand, so that a small store is small.
 		a.chunks = append(a.chunks, make([]byte, firstCellID*wordBytes))
 	case len(a.chunks[count-1])+size <= chunkBytes:
 	case count == maxArenaChunks:
-		panic(fmt.Sprintf("storage: the index exceeds %d bytes", int64(maxArenaChunks)*chunkBytes))
+		panic(fmt.Sprintf("the index exceeds %d bytes", int64(maxArenaChunks)*chunkBytes))
 	default:
 		a.chunks = append(a.chunks, make([]byte, 0, chunkBytes))
 	}
 	last := len(a.chunks) - 1
-	id := cellID(last<<chunkWordBits | len(a.chunks[last])/wordBytes)
+	id := CellID(last<<chunkWordBits | len(a.chunks[last])/wordBytes)
 	a.chunks[last] = append(a.chunks[last], make([]byte, size)...)
 	return id
 }
 
-func (a *arena) freeCell(id cellID) {
+func (a *arena) freeCell(id CellID) {
 	if a.freeCells == nil {
-		a.freeCells = map[int]cellID{}
+		a.freeCells = map[int]CellID{}
 	}
 	target := a.getCell(id)
 	size := getCellBytes(target.getKeyLength())
@@ -120,7 +120,7 @@ func (a *arena) freeCell(id cellID) {
 
 // scanCells visits the used cells among the maxCount cells from start, in memory
 // order. It returns the cell at which to continue, or zero at the end.
-func (a *arena) scanCells(start cellID, maxCount int, visit func(cellID, cell)) cellID {
+func (a *arena) scanCells(start CellID, maxCount int, visit func(CellID, cell)) CellID {
 	id := start
 	for ; maxCount > 0; maxCount-- {
 		if int(id>>chunkWordBits) >= len(a.chunks) {
@@ -134,20 +134,20 @@ func (a *arena) scanCells(start cellID, maxCount int, visit func(cellID, cell)) 
 		if !current.hasFlag(cellFree) {
 			visit(id, current)
 		}
-		id += cellID(getCellBytes(current.getKeyLength()) / wordBytes)
+		id += CellID(getCellBytes(current.getKeyLength()) / wordBytes)
 	}
 	return id
 }
 
 // scanChunks visits the used cells of the chunks from first to before end, in memory order.
-func (a *arena) scanChunks(first, end int, visit func(cellID, cell)) {
+func (a *arena) scanChunks(first, end int, visit func(CellID, cell)) {
 	for number := first; number < end; number++ {
-		for id := max(firstCellID, cellID(number<<chunkWordBits)); int(id>>chunkWordBits) == number && len(a.getCell(id)) > 0; {
+		for id := max(firstCellID, CellID(number<<chunkWordBits)); int(id>>chunkWordBits) == number && len(a.getCell(id)) > 0; {
 			current := a.getCell(id)
 			if !current.hasFlag(cellFree) {
 				visit(id, current)
 			}
-			id += cellID(getCellBytes(current.getKeyLength()) / wordBytes)
+			id += CellID(getCellBytes(current.getKeyLength()) / wordBytes)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package storage
+package index
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ const minPrefixSortCells = 16
 // sortItem caches 8 bytes of a key, so that comparisons do not read the arena.
 type sortItem struct {
 	prefix uint64
-	id     cellID
+	id     CellID
 }
 
 // keyRange is the keys from lowerBound to that of the next range. Those that came from
@@ -25,20 +25,21 @@ type keyRange struct {
 	lowerBound []byte
 	firstChunk int
 	// ids and slots describe the range's keys, in order.
-	ids   []cellID
+	ids   []CellID
 	slots []ring.Slot
 	// replayed holds, for each range, its keys from the log that lie in this range's chunks.
 	replayed [][]sortItem
 	ordered  orderedCells
 }
 
-// buildOrderedSets ends a recovery, which maintains no key order. Only the keys that the log created are sorted.
-func (x *index) buildOrderedSets(ranges []keyRange, runner taskRunner) {
+// BuildOrderedSets ends a recovery, which maintains no key order. Only the keys that the log created are sorted.
+func (x *Index) BuildOrderedSets(runner TaskRunner) {
+	ranges := x.ranges
 	if len(ranges) == 0 {
 		ranges = []keyRange{{}}
 	}
-	runner.runTasks(len(ranges), func(index int) { x.collectCells(ranges, index) })
-	runner.runTasks(len(ranges), func(index int) {
+	runner.RunTasks(len(ranges), func(index int) { x.collectCells(ranges, index) })
+	runner.RunTasks(len(ranges), func(index int) {
 		var items []sortItem
 		for source := range ranges {
 			items = append(items, ranges[source].replayed[index]...)
@@ -49,31 +50,31 @@ func (x *index) buildOrderedSets(ranges []keyRange, runner taskRunner) {
 	for index := range ranges {
 		leaves := ranges[index].ordered.leaves
 		if len(leaves) > 0 {
-			leaves[0].lowerBound = x.getKey(leaves[0].ids[0])
+			leaves[0].lowerBound = x.GetKey(leaves[0].ids[0])
 		}
 		x.ordered.leaves = append(x.ordered.leaves, leaves...)
 	}
-	runner.runTasks(maxPartCount, func(remainder int) {
+	runner.RunTasks(MaxPartCount, func(remainder int) {
 		for index := range ranges {
 			for position, slot := range ranges[index].slots {
-				if int(slot%maxPartCount) == remainder {
+				if int(slot%MaxPartCount) == remainder {
 					x.slots.findSlot(slot).keys.appendCell(&x.cells, ranges[index].ids[position])
 				}
 			}
 		}
 	})
-	x.phase = phaseServing
+	x.phase, x.ranges = phaseServing, nil
 }
 
 // collectCells lists the cells in the chunks of ranges[index].
-func (x *index) collectCells(ranges []keyRange, index int) {
+func (x *Index) collectCells(ranges []keyRange, index int) {
 	target, endChunk := &ranges[index], len(x.cells.chunks)
 	if index+1 < len(ranges) {
 		endChunk = ranges[index+1].firstChunk
 	}
 	capacity := x.keyCount / len(ranges) * 9 / 8
-	ids, slots, replayed := make([]cellID, 0, capacity), make([]ring.Slot, 0, capacity), make([][]sortItem, len(ranges))
-	x.cells.scanChunks(target.firstChunk, endChunk, func(id cellID, current cell) {
+	ids, slots, replayed := make([]CellID, 0, capacity), make([]ring.Slot, 0, capacity), make([][]sortItem, len(ranges))
+	x.cells.scanChunks(target.firstChunk, endChunk, func(id CellID, current cell) {
 		if !current.hasFlag(cellReplayed) {
 			ids, slots = append(ids, id), append(slots, current.getSlot())
 			return
@@ -88,7 +89,7 @@ func (x *index) collectCells(ranges []keyRange, index int) {
 func (r *keyRange) mergeCells(cells *arena, items []sortItem) {
 	// The merge runs backward, so that it can write into the arrays that it reads.
 	last := len(r.ids) - 1
-	r.ids, r.slots = append(r.ids, make([]cellID, len(items))...), append(r.slots, make([]ring.Slot, len(items))...)
+	r.ids, r.slots = append(r.ids, make([]CellID, len(items))...), append(r.slots, make([]ring.Slot, len(items))...)
 	for position := len(r.ids) - 1; len(items) > 0; position-- {
 		if id := items[len(items)-1].id; last < 0 || cells.compareKeys(r.ids[last], id) < 0 {
 			r.ids[position], r.slots[position], items = id, cells.getCell(id).getSlot(), items[:len(items)-1]
@@ -105,7 +106,7 @@ func (r *keyRange) mergeCells(cells *arena, items []sortItem) {
 	}
 }
 
-func (a *arena) compareKeys(left, right cellID) int {
+func (a *arena) compareKeys(left, right CellID) int {
 	return bytes.Compare(a.getCell(left).getKey(), a.getCell(right).getKey())
 }
 

@@ -1,4 +1,4 @@
-package storage
+package index
 
 import (
 	"github.com/helmsgate/ringkv/internal/record"
@@ -7,7 +7,8 @@ import (
 
 const slotsPerPage = 128
 
-var allSlots = ring.Span{First: 0, Last: ring.SlotCount - 1}
+// AllSlots is the whole ring.
+var AllSlots = ring.Span{First: 0, Last: ring.SlotCount - 1}
 
 // SlotSummary describes the keys of one slot.
 type SlotSummary struct {

@@ -1,0 +1,339 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+const (
+	freeFilePrefix = "free-"
+	freeFileFormat = freeFilePrefix + "%010d"
+	// reserveFileCount files are kept allocated, so that a store on a full disk
+	// can still log deletions, clean and restart.
+	reserveFileCount = 3
+	// minPoolLimit files may wait for reuse while the store is writing.
+	minPoolLimit = 24
+	// poolIdleRetryCount is the idle time, in units of RetryDelay, after which the pool shrinks to the reserve.
+	poolIdleRetryCount = 5
+	removalDelay       = 10 * time.Millisecond
+)
+
+// poolFile is an allocated file that belongs to no segment.
+type poolFile struct {
+	name      string
+	file      *datadir.File
+	fileBytes int64
+	// isRecycled marks a file that was a segment. A commit to it need not flush file system metadata.
+	isRecycled bool
+}
+
+// fileRequest is a segment that needs a file.
+type fileRequest struct {
+	target *Segment
+	done   func()
+}
+
+// Reservation is space outside the segments that must be allocated before the disk is full.
+type Reservation interface {
+	// IsSpaceShort reports whether less is allocated than may be needed.
+	IsSpaceShort() bool
+	// AllocateSpace starts an allocation through [Space.RunStep], if one can start now.
+	AllocateSpace()
+}
+
+// Space creates, assigns and removes segment files, one step at a time.
+type Space struct {
+	executor    *datadir.Executor
+	table       *Table
+	reservation Reservation
+
+	pool, discarded []*poolFile
+	requests        []fileRequest
+	nextFileNumber  int
+	freeBytes       int64
+	lastAssignTime  time.Duration
+	recycledCount   int64
+
+	isFull bool
+	// isBusy is set during a step; the other flags, while a kind of step is delayed.
+	isBusy, isAllocationDelayed, isRemovalDelayed, isTrimTimerSet bool
+}
+
+// OpenSpace opens the segment files of the directory, which it adds to table in name order, and the spare files.
+func OpenSpace(executor *datadir.Executor, table *Table, reservation Reservation) (*Space, error) {
+	s := &Space{executor: executor, table: table, reservation: reservation, lastAssignTime: executor.Loop.Now()}
+	for _, name := range executor.Directory.GetInitialNames() {
+		if err := s.openExistingFile(name); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	s.freeBytes, err = executor.Directory.GetFreeBytes()
+	// On a full disk, the reserve may consist of empty segments that still have their old names.
+	s.isFull = s.freeBytes < table.segmentBytes && len(s.pool) < reserveFileCount
+	return s, err
+}
+
+func (s *Space) openExistingFile(name string) error {
+	id, isSegment := parseName(name)
+	var number int
+	if !isSegment {
+		if _, err := fmt.Sscanf(name, freeFileFormat, &number); !strings.HasPrefix(name, freeFilePrefix) || err != nil {
+			return nil
+		}
+	}
+	opened, size, err := s.executor.Directory.OpenSizedFile(name)
+	switch {
+	case err != nil:
+		return err
+	case isSegment && size == 0:
+		// A full disk gave it no space. A spare file can replace it.
+		return s.executor.Directory.RemoveFile(name, opened)
+	case isSegment:
+		s.attachFile(s.table.EnsureSegment(id), opened, size)
+	default:
+		s.nextFileNumber = max(s.nextFileNumber, number)
+		s.addToPool(&poolFile{name: name, file: opened, fileBytes: size})
+	}
+	return nil
+}
+
+// IsFull reports that the reserve could not be refilled.
+func (s *Space) IsFull() bool { return s.isFull }
+
+// GetFreeBytes returns the file system's free space when a file was last created or removed.
+func (s *Space) GetFreeBytes() int64 { return s.freeBytes }
+
+// GetDiskBytes returns the size of the segments and the spare files.
+func (s *Space) GetDiskBytes() int64 {
+	return int64(len(s.table.list)+len(s.pool)+len(s.discarded)) * s.table.segmentBytes
+}
+
+// GetRecycledCount returns the number of calls of RecycleFile that returned a file.
+func (s *Space) GetRecycledCount() int64 { return s.recycledCount }
+
+// RequestFile gives target a file, if it has none, and then runs done.
+func (s *Space) RequestFile(target *Segment, done func()) {
+	if target.File == nil {
+		s.requests = append(s.requests, fileRequest{target, done})
+		s.executor.Loop.Defer(s.StartNextStep)
+	}
+}
+
+// RecycleFile takes the file of a segment that left the table.
+func (s *Space) RecycleFile(empty *Segment) {
+	if empty.File != nil {
+		s.recycledCount++
+		s.addToPool(&poolFile{name: empty.ID.GetName(), file: empty.File, fileBytes: empty.FileBytes, isRecycled: true})
+	}
+}
+
+func (s *Space) addToPool(added *poolFile) {
+	if added.fileBytes < s.table.segmentBytes || added.fileBytes > 2*s.table.segmentBytes {
+		s.discarded = append(s.discarded, added)
+	} else {
+		s.pool = append(s.pool, added)
+	}
+}
+
+// takeFromPool removes and returns a file, if possible a recycled one or a new one.
+func (s *Space) takeFromPool(isRecycledPreferred bool) *poolFile {
+	best := max(0, slices.IndexFunc(s.pool, func(candidate *poolFile) bool { return candidate.isRecycled == isRecycledPreferred }))
+	taken := s.pool[best]
+	s.pool = slices.Delete(s.pool, best, best+1)
+	return taken
+}
+
+// StartNextStep starts the most urgent step, unless one is running.
+func (s *Space) StartNextStep() {
+	if s.isBusy || s.executor.IsStopped() {
+		return
+	}
+	s.trimPool()
+	isReservationShort := s.reservation.IsSpaceShort()
+	if s.isFull && !s.isAllocationDelayed && !isReservationShort && len(s.pool) >= reserveFileCount {
+		s.isFull = false
+		s.executor.Logger.Info("disk has space again")
+	}
+	// The last file of the pool is for the log.
+	assignable := slices.IndexFunc(s.requests, func(request fileRequest) bool {
+		return len(s.pool) > 1 || (len(s.pool) == 1 && request.target.ID.IsLog())
+	})
+	switch {
+	case assignable >= 0:
+		s.assignFile(s.requests[assignable], s.takeFromPool(s.requests[assignable].target.ID.IsLog()))
+	case len(s.discarded) > 0 && (!s.isRemovalDelayed || s.isFull):
+		s.removeDiscardedFile()
+	case len(s.pool) < reserveFileCount && !s.isAllocationDelayed:
+		s.allocateFile()
+	case isReservationShort && !s.isAllocationDelayed:
+		s.reservation.AllocateSpace()
+	}
+}
+
+// RunStep runs work off the loop and then done, which also runs if the disk was full.
+func (s *Space) RunStep(action string, work func() error, done func(isSuccess bool)) {
+	s.isBusy = true
+	freeBytes := s.freeBytes
+	s.executor.RunWork(func() error {
+		err := work()
+		if measured, statusErr := s.executor.Directory.GetFreeBytes(); statusErr == nil {
+			freeBytes = measured
+		}
+		return err
+	}, func(err error) {
+		if err != nil && !vfs.IsNoSpace(err) {
+			s.executor.Fail(action, err)
+			return
+		}
+		s.freeBytes = freeBytes
+		if done(err == nil); err != nil {
+			s.HandleNoSpace()
+		}
+		s.isBusy = false
+		s.StartNextStep()
+	})
+}
+
+// HandleNoSpace records that an operation failed for lack of space.
+func (s *Space) HandleNoSpace() {
+	if !s.isFull {
+		s.isFull = true
+		s.executor.Logger.Warn("disk is full", "live_bytes", s.table.liveBytes)
+	}
+	s.table.onGarbage()
+	if !s.isAllocationDelayed {
+		s.isAllocationDelayed = true
+		s.executor.RunAfter(s.executor.RetryDelay, func() {
+			s.isAllocationDelayed = false
+			s.StartNextStep()
+			s.table.onGarbage()
+		})
+	}
+}
+
+// delayStep sets the flag isDelayed for delay, unless it is set, and then starts the next step.
+func (s *Space) delayStep(isDelayed *bool, delay time.Duration) {
+	if !*isDelayed {
+		*isDelayed = true
+		s.executor.RunAfter(delay, func() {
+			*isDelayed = false
+			s.StartNextStep()
+		})
+	}
+}
+
+// trimPool discards the files that are unlikely to be reused soon.
+func (s *Space) trimPool() {
+	limit, idleDelay := max(minPoolLimit, len(s.table.list)/8), poolIdleRetryCount*s.executor.RetryDelay
+	if s.isFull || s.executor.Loop.Now()-s.lastAssignTime >= idleDelay {
+		limit = reserveFileCount
+	}
+	for len(s.pool) > limit {
+		s.discarded = append(s.discarded, s.takeFromPool(false))
+	}
+	if len(s.pool) > reserveFileCount {
+		s.delayStep(&s.isTrimTimerSet, idleDelay)
+	}
+}
+
+func (s *Space) assignFile(request fileRequest, taken *poolFile) {
+	directory, name, isRenamed := s.executor.Directory, request.target.ID.GetName(), false
+	s.isBusy, s.lastAssignTime = true, s.executor.Loop.Now()
+	s.executor.RunWork(func() error {
+		if err := directory.Rename(taken.name, name); err != nil {
+			return err
+		}
+		isRenamed = true
+		return directory.Sync()
+	}, func(err error) {
+		if vfs.IsNoSpace(err) && !isRenamed {
+			s.HandleNoSpace()
+			s.executor.RunAfter(s.executor.RetryDelay, func() { s.assignFile(request, taken) })
+			return
+		}
+		if err != nil {
+			s.executor.Fail("create "+name, err)
+			return
+		}
+		s.isBusy = false
+		s.attachFile(request.target, taken.file, taken.fileBytes)
+		request.done()
+		s.StartNextStep()
+	})
+}
+
+func (s *Space) attachFile(target *Segment, opened *datadir.File, fileBytes int64) {
+	target.File, target.FileBytes = opened, fileBytes
+	if target.ID.IsLog() || !target.IsWriting {
+		target.UsedBytes = fileBytes
+	}
+	s.requests = slices.DeleteFunc(s.requests, func(request fileRequest) bool { return request.target == target })
+}
+
+// AttachFileNow gives a log segment a file before it returns. No work may be running.
+func (s *Space) AttachFileNow(target *Segment) error {
+	if target.File != nil {
+		return nil
+	}
+	directory, name := s.executor.Directory, target.ID.GetName()
+	// If an interrupted assignment already gave a file this name, that file holds no frame yet.
+	if len(s.pool) > 0 {
+		taken := s.takeFromPool(true)
+		if err := directory.RenameDurably(taken.name, name); err != nil {
+			return err
+		}
+		s.attachFile(target, taken.file, taken.fileBytes)
+		return nil
+	}
+	opened, err := directory.OpenFile(name)
+	if err != nil {
+		return err
+	}
+	if err := opened.Allocate(s.table.segmentBytes); err != nil && !vfs.IsNoSpace(err) {
+		return err
+	}
+	// After a power loss, a start on a full disk needs the space to be there still.
+	if err := opened.Sync(); err != nil {
+		return err
+	}
+	s.attachFile(target, opened, s.table.segmentBytes)
+	return directory.Sync()
+}
+
+func (s *Space) allocateFile() {
+	s.nextFileNumber++
+	directory := s.executor.Directory
+	created := &poolFile{name: fmt.Sprintf(freeFileFormat, s.nextFileNumber), fileBytes: s.table.segmentBytes}
+	s.RunStep("allocate "+created.name, func() (err error) {
+		if created.file, err = directory.OpenFile(created.name); err != nil {
+			return err
+		}
+		if err = created.file.AllocateDurably(created.fileBytes); err != nil {
+			return errors.Join(err, directory.RemoveFile(created.name, created.file))
+		}
+		return nil
+	}, func(isSuccess bool) {
+		if isSuccess {
+			s.addToPool(created)
+		}
+	})
+}
+
+func (s *Space) removeDiscardedFile() {
+	removed := s.discarded[0]
+	s.discarded = s.discarded[1:]
+	s.RunStep("remove "+removed.name, func() error {
+		if err := s.executor.Directory.RemoveFile(removed.name, removed.file); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	}, func(bool) { s.delayStep(&s.isRemovalDelayed, removalDelay) })
+}

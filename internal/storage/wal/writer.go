@@ -1,0 +1,434 @@
+// Package wal is the change log: the encoding of operations and frames, group commit,
+// and the list of retained entries.
+package wal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+const (
+	// targetFrameBytes ends a frame that has grown this large, with or without a Sync.
+	targetFrameBytes = 1 << 20
+	// MaxFramesInFlight bounds the concurrent writes of complete frames under bulk load.
+	MaxFramesInFlight = 4
+)
+
+// frame is one group commit, from its first operation until it is durable.
+type frame struct {
+	header  FrameHeader
+	segment *segment.Segment
+	values  [][]byte
+	// operationStart is the frame's offset in Writer.operations while it is open.
+	operationStart int
+	operations     []byte
+	lastEntry      uint64
+	// startTime is when the frame was opened, and later when its write began.
+	startTime time.Duration
+	// err and isWritten are set off the loop. isComplete is their acknowledgement on the loop.
+	err        error
+	isWritten  bool
+	isComplete bool
+	// work and done are bound once, because frames are reused.
+	work, done func()
+}
+
+func (f *frame) getBodyBytes() int64 { return f.header.valueBytes + int64(len(f.operations)) }
+
+type durabilityWaiter struct {
+	sequence uint64
+	callback func()
+}
+
+// Config configures a [Writer].
+type Config struct {
+	Executor *datadir.Executor
+	Segments *segment.Table
+	Space    *segment.Space
+	History  *History
+	// MaxConcurrentCommits bounds the requested commits in flight.
+	MaxConcurrentCommits int
+	// FlushDelay bounds the time before an operation with no Sync is written.
+	FlushDelay time.Duration
+	// OnDurable runs when the durable position has advanced, and OnRotate when the active segment has changed.
+	OnDurable, OnRotate func()
+}
+
+// Counters describes the group commits.
+type Counters struct {
+	CommitCount   int64
+	CommitLatency latency.Histogram
+}
+
+// Tail is the point at which a recovered log continues.
+type Tail struct {
+	Segment segment.ID
+	// Offset is the end of the last frame in Segment, or zero if it has none.
+	Offset int64
+	// FirstSequence and Operations describe the frames before Offset.
+	FirstSequence uint64
+	Operations    []byte
+	NextSequence  uint64
+}
+
+// Writer groups operations into frames and writes them in order.
+type Writer struct {
+	config    Config
+	executor  *datadir.Executor
+	directory *datadir.Directory
+	counters  Counters
+
+	// requestedThrough is the last log segment that has a file or is waiting for one.
+	requestedThrough segment.ID
+	active           *segment.Segment
+	// offset is the start of the open frame, or of the next frame, in active.
+	offset int64
+	// operations holds all operations of active, for its footer.
+	operations, spareOperations []byte
+	// firstSequence is the sequence number of the first frame of active.
+	firstSequence uint64
+	open          *frame
+	// queue holds the closed frames that are not durable. The first startedCount are in flight.
+	queue        []*frame
+	startedCount int
+	queuedBytes  int64
+	spareFrames  []*frame
+
+	lastSequence, durableSequence uint64
+	durableEntry                  uint64
+	waiters                       []durabilityWaiter
+
+	isCommitRequested, isFlushDeferred, isTimerSet bool
+	flushCallback, flushTimerCallback              func()
+}
+
+// NewWriter returns a writer that accepts operations after [Writer.Resume].
+func NewWriter(config Config) *Writer {
+	w := &Writer{config: config, executor: config.Executor, directory: config.Executor.Directory}
+	w.flushCallback, w.flushTimerCallback = w.flush, w.handleFlushTimer
+	return w
+}
+
+// Resume sets the position of the next commit.
+func (w *Writer) Resume(tail Tail) {
+	w.lastSequence, w.durableSequence = tail.NextSequence-1, tail.NextSequence-1
+	w.activateSegment(tail.Segment)
+	if tail.Offset > 0 {
+		w.offset, w.firstSequence, w.operations = tail.Offset, tail.FirstSequence, tail.Operations
+	}
+}
+
+// GetActive returns the segment of the next operation.
+func (w *Writer) GetActive() *segment.Segment { return w.active }
+
+// GetFirstSequence returns the first commit of the active segment.
+func (w *Writer) GetFirstSequence() uint64 { return w.firstSequence }
+
+// GetLastSequence returns the commit that holds the last operation.
+func (w *Writer) GetLastSequence() uint64 { return w.lastSequence }
+
+// GetDurableSequence returns the last durable commit.
+func (w *Writer) GetDurableSequence() uint64 { return w.durableSequence }
+
+// GetDurableEntry returns the number of the last durable entry.
+func (w *Writer) GetDurableEntry() uint64 { return w.durableEntry }
+
+// GetCounters returns the totals since NewWriter.
+func (w *Writer) GetCounters() Counters { return w.counters }
+
+// IsBehind reports whether complete frames are waiting for their write to start.
+func (w *Writer) IsBehind() bool { return len(w.queue) > MaxFramesInFlight }
+
+// Append adds change to the open frame, in the space that the last [Writer.Reserve] made for it.
+func (w *Writer) Append(change *Operation) {
+	invariant.Check(w.open != nil, "operation appended without an open frame")
+	w.operations = change.AppendTo(w.operations)
+}
+
+// Sync runs done on the loop, in call order and never inside Sync, once all
+// earlier mutations are durable. The commit starts at the end of the loop's batch.
+func (w *Writer) Sync(done func()) {
+	if w.open != nil {
+		w.isCommitRequested = true
+		w.deferFlush()
+	}
+	if done != nil {
+		w.RunWhenDurable(done)
+	}
+}
+
+// GetUnsyncedBytes returns the size of the mutations that are not durable. The
+// caller bounds it by delaying its appends.
+func (w *Writer) GetUnsyncedBytes() int { return int(w.queuedBytes + w.getOpenBytes()) }
+
+func (w *Writer) getOpenBytes() int64 {
+	if w.open == nil {
+		return 0
+	}
+	return w.open.header.valueBytes + int64(len(w.operations)-w.open.operationStart)
+}
+
+// RunWhenDurable is Sync without the request for an early commit.
+func (w *Writer) RunWhenDurable(callback func()) {
+	if w.executor.IsStopped() {
+		return
+	}
+	w.waiters = append(w.waiters, durabilityWaiter{w.lastSequence, callback})
+	if w.lastSequence == w.durableSequence {
+		w.deferFlush()
+	}
+}
+
+// Reserve makes the open frame one with room for value and for an
+// operation of operationBytes. It adds value to it and returns its location.
+func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
+	addedBytes := int64(operationBytes + len(value))
+	if w.open != nil && w.getOpenBytes()+addedBytes > targetFrameBytes {
+		w.closeFrame()
+	}
+	end := w.offset + GetFrameBytes(w.directory, w.getOpenBytes()+addedBytes)
+	footerBytes := GetFrameBytes(w.directory, int64(len(w.operations)+operationBytes))
+	// An operation that is larger than a segment extends the file of an empty one.
+	if end+footerBytes > w.config.Segments.GetSegmentBytes() && (w.open != nil || w.offset > GetRootBytes(w.directory)) {
+		w.rotateSegment()
+	}
+	if w.open == nil {
+		w.openFrame()
+	}
+	target := segment.NewLocation(w.active.ID, w.offset+frameHeaderBytes+w.open.header.valueBytes)
+	if len(value) > 0 {
+		w.open.values = append(w.open.values, value)
+		w.open.header.valueBytes += int64(len(value))
+	}
+	return target
+}
+
+func (w *Writer) openFrame() {
+	if last := len(w.spareFrames) - 1; last >= 0 {
+		w.open, w.spareFrames = w.spareFrames[last], w.spareFrames[:last]
+	} else {
+		w.open = w.newFrame()
+	}
+	w.lastSequence++
+	w.open.header = FrameHeader{Kind: FrameCommit, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
+	w.open.segment, w.open.operationStart, w.open.startTime = w.active, len(w.operations), w.executor.Loop.Now()
+	w.open.isWritten, w.open.isComplete = false, false
+	w.setFlushTimer(w.config.FlushDelay)
+}
+
+func (w *Writer) newFrame() *frame {
+	created := &frame{}
+	write := func() error { return w.writeCommit(created) }
+	// The result is passed in the frame, under the gate, so that Close may read it too.
+	created.work = func() { _ = w.directory.RunUnlessStopped(write) }
+	created.done = func() { w.handleCommitDone(created) }
+	return created
+}
+
+func (w *Writer) writeCommit(commit *frame) error {
+	commit.err = WriteFrame(w.directory, commit.header, commit.values, commit.operations, commit.segment.File.WriteDurableAt)
+	commit.isWritten = commit.err == nil
+	return commit.err
+}
+
+// closeFrame moves the open frame, if there is one, to the queue.
+func (w *Writer) closeFrame() {
+	closed := w.open
+	if closed == nil {
+		return
+	}
+	closed.operations, closed.lastEntry = w.operations[closed.operationStart:], w.config.History.head
+	w.open, w.isCommitRequested = nil, false
+	w.queue = append(w.queue, closed)
+	w.queuedBytes += closed.getBodyBytes()
+	w.offset += GetFrameBytes(w.directory, closed.getBodyBytes())
+	if w.offset >= w.config.Segments.GetSegmentBytes()/8 && w.requestedThrough == w.active.ID {
+		w.requestLogFile(w.active.ID + segment.IDStep)
+	}
+	w.deferFlush()
+}
+
+// rotateSegment seals the active segment and continues in the next one.
+func (w *Writer) rotateSegment() {
+	w.closeFrame()
+	sealed, operations := w.active, w.operations
+	description := Root{FileID: uint32(sealed.ID), Offset: w.offset, FirstSequence: w.firstSequence, NextSequence: w.lastSequence + 1}
+	sealed.IsWriting = false
+	w.config.Segments.BeginUse(sealed)
+	w.RunWhenDurable(func() { w.writeFooter(sealed, description, operations) })
+	w.activateSegment(sealed.ID + segment.IDStep)
+	w.config.OnRotate()
+}
+
+// requestLogFile returns the log segment with id, which gets a file if it has none.
+func (w *Writer) requestLogFile(id segment.ID) *segment.Segment {
+	requested := w.config.Segments.EnsureSegment(id)
+	if id > w.requestedThrough {
+		w.requestedThrough = id
+		w.config.Space.RequestFile(requested, w.deferFlush)
+	}
+	return requested
+}
+
+func (w *Writer) activateSegment(id segment.ID) {
+	w.active, w.offset, w.firstSequence = w.requestLogFile(id), GetRootBytes(w.directory), w.lastSequence+1
+	w.active.IsWriting = true
+	w.operations, w.spareOperations = w.spareOperations[:0], nil
+}
+
+// writeFooter lets a restart skip the values of sealed. Without a footer, it reads them.
+func (w *Writer) writeFooter(sealed *segment.Segment, description Root, operations []byte) {
+	header := FrameHeader{Kind: FrameFooter, FileID: description.FileID, Offset: description.Offset}
+	stepBytes := w.config.Segments.GetStepBytes()
+	w.executor.RunWork(func() error {
+		if err := WriteFrame(w.directory, header, nil, operations, func(buffer []byte, offset int64) error {
+			for part := range slices.Chunk(buffer, int(stepBytes)) {
+				if err := sealed.File.WriteAt(part, offset); err != nil {
+					return err
+				}
+				offset += stepBytes
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		if err := sealed.File.Sync(); err != nil {
+			return err
+		}
+		return WriteRoot(w.directory, sealed.File, description)
+	}, func(err error) {
+		if err != nil && !vfs.IsNoSpace(err) {
+			w.executor.Fail("write the footer of "+sealed.ID.GetName(), err)
+		}
+		w.spareOperations = operations
+		w.config.Segments.EndUse(sealed)
+	})
+}
+
+func (w *Writer) setFlushTimer(delay time.Duration) {
+	if !w.isTimerSet {
+		w.isTimerSet = true
+		w.executor.Loop.After(delay, w.flushTimerCallback)
+	}
+}
+
+func (w *Writer) handleFlushTimer() {
+	w.isTimerSet = false
+	if w.open == nil || w.executor.IsStopped() {
+		return
+	}
+	if remaining := w.open.startTime + w.config.FlushDelay - w.executor.Loop.Now(); remaining > 0 {
+		w.setFlushTimer(remaining)
+	} else {
+		w.Sync(nil)
+	}
+}
+
+func (w *Writer) deferFlush() {
+	if !w.isFlushDeferred {
+		w.isFlushDeferred = true
+		w.executor.Loop.Defer(w.flushCallback)
+	}
+}
+
+// flush runs the waiters that are due and starts the writes that may start.
+func (w *Writer) flush() {
+	w.runWaiters()
+	if w.executor.IsStopped() {
+		return
+	}
+	if w.isCommitRequested && len(w.queue) < w.config.MaxConcurrentCommits {
+		w.closeFrame()
+	}
+	w.isFlushDeferred = false
+	for w.startedCount < min(len(w.queue), MaxFramesInFlight) && w.queue[w.startedCount].segment.File != nil {
+		next := w.queue[w.startedCount]
+		next.header.UndurableCount, next.startTime = uint8(w.startedCount), w.executor.Loop.Now()
+		w.startedCount++
+		w.executor.Loop.RunBlocking(next.work, next.done)
+	}
+}
+
+func (w *Writer) runWaiters() {
+	count := 0
+	for ; count < len(w.waiters) && w.waiters[count].sequence <= w.durableSequence && !w.executor.IsStopped(); count++ {
+		w.waiters[count].callback()
+	}
+	w.waiters = slices.Delete(w.waiters, 0, count)
+}
+
+func (w *Writer) handleCommitDone(commit *frame) {
+	switch {
+	case w.executor.IsStopped():
+	case commit.err == nil:
+		commit.isComplete = true
+		w.counters.CommitLatency.Add(w.executor.Loop.Now() - commit.startTime)
+		w.retireFrames()
+		w.deferFlush()
+		w.runWaiters()
+	case vfs.IsNoSpace(commit.err):
+		w.config.Space.HandleNoSpace()
+		w.executor.RunAfter(w.executor.RetryDelay, func() { w.executor.Loop.RunBlocking(commit.work, commit.done) })
+	default:
+		w.executor.Fail("write to "+commit.segment.ID.GetName(), commit.err)
+	}
+}
+
+// retireFrames advances the durable position over the complete frames at the front of the queue.
+func (w *Writer) retireFrames() {
+	count := 0
+	for ; count < len(w.queue) && w.queue[count].isComplete; count++ {
+		commit := w.queue[count]
+		invariant.Check(commit.header.Sequence == w.durableSequence+1, "commits became durable out of order")
+		w.durableSequence, w.durableEntry = commit.header.Sequence, commit.lastEntry
+		w.queuedBytes -= commit.getBodyBytes()
+		w.counters.CommitCount++
+		clear(commit.values)
+		commit.values, commit.operations = commit.values[:0], nil
+		if len(w.spareFrames) <= MaxFramesInFlight {
+			w.spareFrames = append(w.spareFrames, commit)
+		}
+	}
+	w.queue, w.startedCount = slices.Delete(w.queue, 0, count), max(0, w.startedCount-count)
+	w.config.OnDurable()
+}
+
+// WriteQueuedFrames makes all mutations durable before it returns. No work may be running.
+func (w *Writer) WriteQueuedFrames() error {
+	w.closeFrame()
+	for _, commit := range w.queue {
+		if !commit.isWritten {
+			if commit.err != nil && !vfs.IsNoSpace(commit.err) {
+				return commit.err
+			}
+			if err := w.config.Space.AttachFileNow(commit.segment); err != nil {
+				return err
+			}
+			if err := w.writeCommit(commit); err != nil {
+				return err
+			}
+		}
+		commit.isComplete = true
+	}
+	w.retireFrames()
+	return nil
+}
+
+// Close ends the log with an empty commit, after which corruption of the last
+// real commit cannot pass for a torn write.
+func (w *Writer) Close() error {
+	if err := w.WriteQueuedFrames(); err != nil {
+		return err
+	}
+	w.Reserve(0, nil)
+	if err := w.WriteQueuedFrames(); !vfs.IsNoSpace(err) {
+		return err
+	}
+	return nil
+}
