@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 const (
@@ -65,7 +67,7 @@ func GenerateCluster(directory string, options ClusterOptions) ([]string, error)
 			return nil, fmt.Errorf("generate credentials: %s: %w", path, cmp.Or(err, fs.ErrExist))
 		}
 	}
-	if err := makeDirectory(filepath.Clean(directory)); err != nil {
+	if err := vfs.MakeDirectory(directory, syncDirectory); err != nil {
 		return nil, fmt.Errorf("generate credentials: %w", err)
 	}
 	if err := writeClusterFiles(paths[0], paths[1], paths[2:], options); err != nil {

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 const (
@@ -57,36 +59,15 @@ func writePrivateFile(path string, content []byte) error {
 		_ = os.Remove(file.Name())
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
+	// A directory may be writable without being readable.
+	if err := syncDirectory(filepath.Dir(path)); !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return nil
 }
 
-// makeDirectory durably creates directory and its parents, if they are absent.
-func makeDirectory(directory string) error {
-	parent := filepath.Dir(directory)
-	if _, err := os.Stat(directory); !errors.Is(err, os.ErrNotExist) || parent == directory {
-		return err
-	}
-	if err := makeDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(parent)
-}
-
-// syncDirectory makes the names in directory durable. Windows has no such call, and
-// elsewhere it needs read permission. It is a variable so that a test can observe it.
-var syncDirectory = func(directory string) error {
-	opened, err := os.Open(directory)
-	if err == nil {
-		err = errors.Join(opened.Sync(), opened.Close())
-	}
-	if runtime.GOOS == "windows" || errors.Is(err, os.ErrPermission) {
-		return nil
-	}
-	return err
-}
+// syncDirectory is a variable so that a test can observe it.
+var syncDirectory = vfs.SyncDirectory
 
 func encodeCertificates(certificates ...[]byte) (content []byte) {
 	for _, certificate := range certificates {

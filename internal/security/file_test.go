@@ -15,9 +15,10 @@ func TestGenerateClusterSyncsItsDirectories(t *testing.T) {
 		syncedPaths = append(syncedPaths, directory)
 		return original(directory)
 	}
-	root := t.TempDir()
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
 	directory := filepath.Join(root, "a", "b")
-	_, err := GenerateCluster(directory, ClusterOptions{})
+	_, err = GenerateCluster(directory, ClusterOptions{})
 	require.NoError(t, err)
 	require.Subset(t, syncedPaths, []string{root, filepath.Dir(directory), directory})
 }

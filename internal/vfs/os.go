@@ -1,3 +1,5 @@
+//go:build unix
+
 package vfs
 
 import (
@@ -6,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,9 +15,8 @@ import (
 const (
 	// osBlockBytes covers drives with 4 KiB physical sectors, on which a
 	// 512-byte write rewrites its neighbors.
-	osBlockBytes  = 4096
-	fileMode      = 0o600
-	directoryMode = 0o700
+	osBlockBytes = 4096
+	fileMode     = 0o600
 )
 
 // OS is the operating system's file system.
@@ -26,27 +26,7 @@ type OS struct{}
 func (OS) GetBlockBytes() int { return osBlockBytes }
 
 // MakeDirectory implements [FS].
-func (o OS) MakeDirectory(directory string) error { return makeDirectory(directory, o.SyncDirectory) }
-
-// makeDirectory syncs the ancestors of an existing directory too, because mkdir(1)
-// or a killed process may have created it a moment ago.
-func makeDirectory(directory string, syncDirectory func(string) error) error {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
-		return err
-	}
-	path, err := filepath.Abs(directory)
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
-		// An ancestor may be unreadable, or on a read-only file system that has no fsync.
-		if err = syncDirectory(filepath.Dir(path)); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) ||
-			errors.Is(err, unix.EROFS) || errors.Is(err, errors.ErrUnsupported) {
-			err = nil
-		}
-	}
-	return err
-}
+func (OS) MakeDirectory(directory string) error { return MakeDirectory(directory, SyncDirectory) }
 
 // Lock implements [FS].
 func (OS) Lock(path string) (io.Closer, error) {
@@ -112,13 +92,7 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 func (OS) Remove(path string) error { return os.Remove(path) }
 
 // SyncDirectory implements [FS].
-func (OS) SyncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (OS) SyncDirectory(directory string) error { return SyncDirectory(directory) }
 
 // GetFreeBytes implements [FS].
 func (OS) GetFreeBytes(directory string) (int64, error) {

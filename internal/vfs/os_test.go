@@ -15,12 +15,12 @@ func TestMakeDirectorySyncsAncestorsOfExistingDirectory(t *testing.T) {
 	require.NoError(t, os.MkdirAll(root+"/a/b", directoryMode))
 	require.NoError(t, os.Symlink(root+"/a/b", root+"/link"))
 	var syncedPaths []string
-	require.NoError(t, makeDirectory(root+"/link", func(path string) error {
+	require.NoError(t, MakeDirectory(root+"/link", func(path string) error {
 		syncedPaths = append(syncedPaths, path)
 		return syscall.EACCES
 	}))
 	require.Subset(t, syncedPaths, []string{root + "/a", root, "/"})
-	require.ErrorIs(t, makeDirectory(root+"/link", func(string) error { return syscall.EIO }), syscall.EIO)
+	require.ErrorIs(t, MakeDirectory(root+"/link", func(string) error { return syscall.EIO }), syscall.EIO)
 }
 
 func TestCloseReleasesLockThatAForkShares(t *testing.T) {
