@@ -31,6 +31,12 @@ func describeIndex(s *Store) (lines []string) {
 		})
 		return true
 	})
+	for number := range 37 {
+		s.ScanOwner(fmt.Sprint("writer-", number), "", func(key string, _ ring.Slot, state record.State) bool {
+			lines = append(lines, fmt.Sprint(number, key, state))
+			return true
+		})
+	}
 	stats := s.GetStats()
 	return append(lines, fmt.Sprint(stats.KeyCount, stats.UnsettledKeyCount, stats.LiveBytes, s.index.GetEncodedBytes(), s.index.GetOwnerCount()))
 }

@@ -199,7 +199,7 @@ func (c *cleaner) relocateValues(reads []segment.Read, target segment.Location) 
 		if recordIndex := lookup.State.FindLocation(read.Location); recordIndex >= 0 {
 			change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
 			change.State.SetValue(recordIndex, index.ValueReference{Location: target})
-			s.changeKey(&lookup, &change, 0, nil)
+			s.changeKey(&lookup, &change, appendedValue{})
 		}
 		target += segment.Location(len(read.Value))
 	}

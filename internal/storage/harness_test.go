@@ -34,6 +34,8 @@ type harness struct {
 	corruptKeys []string
 	// areReadErrorsExpected is set while reads may fail by injection.
 	areReadErrorsExpected bool
+	// handles holds the last handle of each key, which later mutations may have made stale.
+	handles map[string]Handle
 }
 
 func newHarness(t testing.TB, seed uint64, config Config) *harness {
@@ -64,6 +66,7 @@ func startHarness(t testing.TB, seed uint64, config Config) *harness {
 func (h *harness) openStore() (err error) {
 	h.process, h.failure = h.world.StartProcess("node"), nil
 	h.config.Loop, h.config.FS = h.process, h.disk
+	h.handles = map[string]Handle{}
 	h.store, err = Open(h.config)
 	return err
 }
@@ -142,7 +145,13 @@ func (h *harness) mutateRandomly() {
 	switch choice := h.random.IntN(100); {
 	case choice < 25:
 		pending := h.drawRecord(key, state)
-		require.Equal(h.t, m.appendPending(key, pending.Header), store.AppendPending(pending))
+		handle, isAppended := store.AppendPendingAt(h.handles[key], pending)
+		h.handles[key] = handle
+		require.Equal(h.t, m.appendPending(key, pending.Header), isAppended)
+	case choice < 35:
+		saved, isAppended := h.drawRecord(key, state), false
+		store.AppendSavedBatch([]record.Record{saved, saved}, func(position int) { isAppended = position == 0 })
+		require.Equal(h.t, m.appendSaved(key, saved.Header), isAppended)
 	case choice < 60:
 		saved := h.drawRecord(key, state)
 		require.Equal(h.t, m.appendSaved(key, saved.Header), store.AppendSaved(saved))
@@ -151,7 +160,7 @@ func (h *harness) mutateRandomly() {
 		if len(state.Pending) > 0 {
 			version = state.Pending[h.random.IntN(len(state.Pending))].Version
 		}
-		require.Equal(h.t, m.markSaved(key, version), store.MarkSaved(key, version))
+		require.Equal(h.t, m.markSaved(key, version), store.MarkSavedAt(h.handles[key], key, version))
 	case choice < 80:
 		generation := state.Promise + h.random.Uint64N(3)
 		require.Equal(h.t, m.appendPromise(key, generation), store.AppendPromise(key, generation))
@@ -184,6 +193,11 @@ func (h *harness) mutateRandomly() {
 	}
 	actual, _ := store.Get(key)
 	require.Equal(h.t, m.getState(key), actual, "key %q", key)
+	saved, hasValue := store.PeekSaved(h.handles[key], key)
+	require.Equal(h.t, actual.Saved, saved.Header)
+	if hasValue {
+		require.Equal(h.t, string(h.values[saved.Checksum]), string(saved.Value))
+	}
 }
 
 // runWorkload mutates, syncs and reads at random, until the store fails.
@@ -257,6 +271,20 @@ func (h *harness) checkContents() {
 	slices.Sort(slotKeys)
 	require.Equal(h.t, slices.Sorted(maps.Keys(m.states)), slices.Collect(slices.Values(slotKeys)))
 	require.Len(h.t, slotKeys, h.store.GetStats().KeyCount)
+
+	for _, name := range []string{"writer-0", "writer-1", "absent"} {
+		var expectedKeys, actualKeys []string
+		for _, key := range slotKeys {
+			if m.states[key].Saved.Owner.Name == name {
+				expectedKeys = append(expectedKeys, key)
+			}
+		}
+		h.store.ScanOwner(name, "", func(key string, _ ring.Slot, _ record.State) bool {
+			actualKeys = append(actualKeys, key)
+			return true
+		})
+		require.Equal(h.t, expectedKeys, actualKeys, "keys of %s", name)
+	}
 
 	expectedUnsettled, actualUnsettled := map[string]bool{}, map[string]bool{}
 	for key, state := range m.states {

@@ -26,22 +26,28 @@ func (s *Store) AppendPromise(key string, generation uint64) bool {
 	}
 	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
 	change.State.Promise = generation
-	s.changeKey(&lookup, &change, 0, nil)
+	s.changeKey(&lookup, &change, appendedValue{})
 	return true
 }
 
 // AppendPending adds a pending record, unless it is held or not newer than the
 // saved one, and reports whether it did. The store may retain the value.
 func (s *Store) AppendPending(pending record.Record) bool {
+	_, isAppended := s.AppendPendingAt(0, pending)
+	return isAppended
+}
+
+// AppendPendingAt is [Store.AppendPending] with a handle of the key. It returns the current handle.
+func (s *Store) AppendPendingAt(handle Handle, pending record.Record) (Handle, bool) {
 	var lookup index.Lookup
-	s.index.FindKey(pending.Key, &lookup)
+	s.index.FindKeyAt(handle, pending.Key, &lookup)
 	if pending.Version.Compare(lookup.State.Saved.Version) <= 0 || lookup.State.FindVersion(pending.Version) >= 0 {
-		return false
+		return lookup.ID, false
 	}
 	checkRecord(&pending)
 	next, recordIndex := lookup.State.WithPending(pending.Header)
-	s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, recordIndex, pending.Value)
-	return true
+	s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
+	return lookup.ID, true
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
@@ -49,25 +55,49 @@ func (s *Store) AppendPending(pending record.Record) bool {
 // value, and ignores it if that version is pending. An absent key does not
 // inherit its slot's floor here, so that a copy equals its source.
 func (s *Store) AppendSaved(saved record.Record) bool {
+	return s.appendSaved(&saved, index.CacheUntilEvicted)
+}
+
+func (s *Store) appendSaved(saved *record.Record, policy index.CachePolicy) bool {
 	var lookup index.Lookup
 	s.index.FindKey(saved.Key, &lookup)
 	if saved.Version.Compare(lookup.State.Saved.Version) <= 0 {
 		return false
 	}
 	if !s.promotePending(&lookup, saved.Version) {
-		checkRecord(&saved)
+		checkRecord(saved)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
 		}
-		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, 0, saved.Value)
+		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value, policy: policy})
 	}
 	return true
 }
 
+// AppendSavedBatch is [Store.AppendSaved] for the records of a bulk transfer. It calls onAppended
+// with the index of each record that it has just appended. The store retains the values
+// until they are durable, and they evict nothing from the cache.
+func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(position int)) {
+	for start := 0; start < len(records); start += index.PrefetchCount {
+		group := records[start:min(len(records), start+index.PrefetchCount)]
+		s.PrefetchKeysForChange(len(group), func(position int) string { return group[position].Key })
+		for position := range group {
+			if s.appendSaved(&group[position], index.CacheUntilDurable) {
+				onAppended(start + position)
+			}
+		}
+	}
+}
+
 // MarkSaved makes a pending record the saved one, and reports whether version was pending.
 func (s *Store) MarkSaved(key string, version record.Version) bool {
+	return s.MarkSavedAt(0, key, version)
+}
+
+// MarkSavedAt is [Store.MarkSaved] with a handle of key.
+func (s *Store) MarkSavedAt(handle Handle, key string, version record.Version) bool {
 	var lookup index.Lookup
-	s.index.FindKey(key, &lookup)
+	s.index.FindKeyAt(handle, key, &lookup)
 	return s.promotePending(&lookup, version)
 }
 
@@ -77,7 +107,7 @@ func (s *Store) promotePending(lookup *index.Lookup, version record.Version) boo
 		return false
 	}
 	next := lookup.State.WithSaved(*lookup.State.GetHeader(recordIndex), lookup.State.GetValue(recordIndex))
-	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, 0, nil)
+	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, appendedValue{})
 	return true
 }
 
@@ -88,7 +118,7 @@ func (s *Store) Repair(intact record.Record) {
 	s.index.FindKey(intact.Key, &lookup)
 	recordIndex := lookup.State.FindVersion(intact.Version)
 	if recordIndex >= 0 && len(intact.Value) > 0 && segment.IsValueIntact(lookup.State.GetHeader(recordIndex), intact.Value) {
-		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, recordIndex, intact.Value)
+		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationState, State: lookup.State}, appendedValue{bytes: intact.Value, recordIndex: recordIndex})
 	}
 }
 
@@ -129,9 +159,15 @@ func checkRecord(checked *record.Record) {
 	}
 }
 
-// changeKey logs and applies change.State as the state of the key of lookup. A
-// non-empty value is appended as the value of the record at recordIndex.
-func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, recordIndex int, value []byte) {
+// appendedValue is the value, if bytes is not empty, of the record at recordIndex of a key's new state.
+type appendedValue struct {
+	bytes       []byte
+	recordIndex int
+	policy      index.CachePolicy
+}
+
+// changeKey logs and applies change.State as the state of the key of lookup, and appends value.
+func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value appendedValue) {
 	if len(lookup.Key) > record.MaxKeyBytes {
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(lookup.Key), record.MaxKeyBytes))
 	}
@@ -139,14 +175,14 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, recordInd
 	if len(s.snapshots) > 0 && change.State.GetNewest().Version != lookup.State.GetNewest().Version {
 		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
 	}
-	change.Name, change.Number, change.Extra = lookup.Key, s.history.GetHead()+1, uint64(len(value))
+	change.Name, change.Number, change.Extra = lookup.Key, s.history.GetHead()+1, uint64(len(value.bytes))
 	if change.Kind == wal.OperationState {
 		change.Number = s.index.GetLastEntry(lookup.ID, s.history.GetHead())
 	}
-	target := s.log.Reserve(change.GetMaxBytes(), value)
-	if len(value) > 0 {
-		checksum := change.State.GetHeader(recordIndex).Checksum
-		change.State.SetValue(recordIndex, s.cache.InsertValue(target, checksum, value, s.log.GetLastSequence()))
+	target := s.log.Reserve(change.GetMaxBytes(), value.bytes)
+	if len(value.bytes) > 0 {
+		checksum := change.State.GetHeader(value.recordIndex).Checksum
+		change.State.SetValue(value.recordIndex, s.cache.InsertValue(target, checksum, value.bytes, s.log.GetLastSequence(), value.policy))
 	}
 	s.log.Append(change)
 	s.applyState(lookup, change, s.log.GetActive())

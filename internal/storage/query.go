@@ -15,9 +15,8 @@ func HashState(key string, state record.State) uint64 { return index.HashState(k
 // Get returns the state of key and whether it has any. The promise of an absent
 // key is its slot's floor. Get does not allocate.
 func (s *Store) Get(key string) (record.State, bool) {
-	var lookup index.Lookup
-	s.index.FindKey(key, &lookup)
-	return lookup.State.State, lookup.ID != 0
+	handle, state := s.Find(key)
+	return state, handle != 0
 }
 
 // PrefetchKeys loads into the CPU cache what looking up count keys will read, and changes
@@ -59,6 +58,12 @@ func (s *Store) ScanSlotSummaries(span ring.Span, visit func(slot ring.Slot, sum
 // returns false. visit must not mutate the store.
 func (s *Store) ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
 	s.index.ScanKeys(startKey, func(id index.CellID) bool { return s.visitCell(id, visit) })
+}
+
+// ScanOwner is [Store.ScanKeys] for the keys whose saved record has an owner with name,
+// of any epoch. Its cost does not depend on the keys of other owners.
+func (s *Store) ScanOwner(name, startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
+	s.index.ScanOwner(name, startKey, func(id index.CellID) bool { return s.visitCell(id, visit) })
 }
 
 // visitCell passes the key in the cell with id to visit, unless it is hidden.

@@ -94,7 +94,7 @@ func (s *Store) cacheValue(read *segment.Read) {
 	s.index.FindKey(read.Key, &lookup)
 	recordIndex := lookup.State.FindLocation(read.Location)
 	if recordIndex >= 0 && s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum) == nil {
-		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value, 0).CacheIndex)
+		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value, 0, index.CacheUntilEvicted).CacheIndex)
 	}
 }
 

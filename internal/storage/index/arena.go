@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -71,6 +72,12 @@ type arena struct {
 // getCell returns the cell with id. The result is valid until the next allocation.
 func (a *arena) getCell(id CellID) cell {
 	return a.chunks[id>>chunkWordBits][(id&chunkWordMask)*wordBytes:]
+}
+
+// borrowKey returns the key of the cell with id, without a copy. It is valid until that cell is freed.
+func (a *arena) borrowKey(id CellID) string {
+	key := a.getCell(id).getKey()
+	return unsafe.String(unsafe.SliceData(key), len(key))
 }
 
 // allocateCell returns a cell for key whose other fields are zero.

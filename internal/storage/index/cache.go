@@ -1,38 +1,75 @@
 package index
 
-import "github.com/helmsgate/ringkv/internal/storage/segment"
+import (
+	"github.com/gammazero/deque"
 
-// cacheItemOverheadBytes approximates the memory of an item beside its value.
-const cacheItemOverheadBytes = 96
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+)
+
+const (
+	// cacheItemOverheadBytes approximates the memory of an item beside its value.
+	cacheItemOverheadBytes = 96
+	// maxSkippedItems keeps one eviction short when most items are in use.
+	maxSkippedItems = 64
+)
 
 // CacheIndex is a weak reference to an item, which may since have been evicted
 // and reused. The index holds it, so a lookup needs no hash table. Zero means none.
 type CacheIndex uint32
 
-// Cache holds values, with second-chance FIFO eviction. A value stays until the
-// frame that holds it is durable, because until then this is its only readable copy.
+// CachePolicy says how long a value stays in the cache.
+type CachePolicy uint8
+
+const (
+	// CacheUntilEvicted keeps a value while it fits the capacity.
+	CacheUntilEvicted CachePolicy = iota
+	// CacheUntilDurable keeps a value only until the disk has it, outside the capacity.
+	CacheUntilDurable
+)
+
+// Cache holds values, with CLOCK eviction. A value stays until the frame that holds
+// it is durable, because until then this is its only readable copy.
 type Cache struct {
-	// items[0] is the sentinel of a circular list, oldest first.
-	items         []cacheItem
-	freeIndexes   []CacheIndex
-	usedBytes     int64
+	// items[0] is unused, and so is an item with no location.
+	items       []cacheItem
+	freeIndexes []CacheIndex
+	// hand is the last item that eviction examined.
+	hand CacheIndex
+	// transient lists the values with CacheUntilDurable, oldest first.
+	transient deque.Deque[transientValue]
+	// usedBytes counts the items of each policy.
+	usedBytes     [2]int64
 	capacityBytes int64
 }
 
 type cacheItem struct {
-	value          []byte
-	location       segment.Location
-	sequence       uint64
-	checksum       uint32
-	previous, next CacheIndex
-	isReferenced   bool
+	value    []byte
+	location segment.Location
+	sequence uint64
+	checksum uint32
+	policy   CachePolicy
+	// passCount is the number of times that the hand will pass the item before it evicts it.
+	passCount uint8
+}
+
+type transientValue struct {
+	reference ValueReference
+	sequence  uint64
+	checksum  uint32
 }
 
 // NewCache returns an empty cache that holds up to capacityBytes of durable values.
-func NewCache(capacityBytes int64) Cache { return Cache{capacityBytes: capacityBytes} }
+func NewCache(capacityBytes int64) Cache {
+	return Cache{items: make([]cacheItem, 1), capacityBytes: capacityBytes}
+}
+
+// SetCapacity changes the capacity. The next EvictValues applies it.
+func (c *Cache) SetCapacity(capacityBytes int64) { c.capacityBytes = capacityBytes }
 
 // GetUsedBytes returns the memory of the cached values.
-func (c *Cache) GetUsedBytes() int64 { return c.usedBytes }
+func (c *Cache) GetUsedBytes() int64 {
+	return c.usedBytes[CacheUntilEvicted] + c.usedBytes[CacheUntilDurable]
+}
 
 // FindValue returns the bytes of value, or nil, and delays their eviction.
 func (c *Cache) FindValue(value ValueReference, checksum uint32) []byte {
@@ -40,7 +77,7 @@ func (c *Cache) FindValue(value ValueReference, checksum uint32) []byte {
 	if item == nil {
 		return nil
 	}
-	item.isReferenced = true
+	item.passCount = 2
 	return item.value
 }
 
@@ -65,20 +102,19 @@ func (c *Cache) findItem(value ValueReference, checksum uint32) *cacheItem {
 }
 
 // InsertValue adds a value that the frame with sequence holds at target.
-func (c *Cache) InsertValue(target segment.Location, checksum uint32, value []byte, sequence uint64) ValueReference {
-	if c.items == nil {
-		c.items = make([]cacheItem, 1)
-	}
-	index := CacheIndex(len(c.items))
+func (c *Cache) InsertValue(target segment.Location, checksum uint32, value []byte, sequence uint64, policy CachePolicy) ValueReference {
+	reference := ValueReference{target, CacheIndex(len(c.items))}
 	if last := len(c.freeIndexes) - 1; last >= 0 {
-		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+		reference.CacheIndex, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
 	} else {
 		c.items = append(c.items, cacheItem{})
 	}
-	c.items[index] = cacheItem{value: value, location: target, sequence: sequence, checksum: checksum}
-	c.usedBytes += int64(len(value) + cacheItemOverheadBytes)
-	c.linkItem(index)
-	return ValueReference{target, index}
+	c.items[reference.CacheIndex] = cacheItem{value: value, location: target, sequence: sequence, checksum: checksum, policy: policy, passCount: 1}
+	c.usedBytes[policy] += int64(len(value) + cacheItemOverheadBytes)
+	if policy == CacheUntilDurable {
+		c.transient.PushBack(transientValue{reference, sequence, checksum})
+	}
+	return reference
 }
 
 // RemoveValue frees value if it is cached.
@@ -89,39 +125,32 @@ func (c *Cache) RemoveValue(value ValueReference, checksum uint32) {
 }
 
 func (c *Cache) removeItem(index CacheIndex) {
-	c.unlinkItem(index)
-	c.usedBytes -= int64(len(c.items[index].value) + cacheItemOverheadBytes)
-	c.items[index] = cacheItem{}
+	item := &c.items[index]
+	c.usedBytes[item.policy] -= int64(len(item.value) + cacheItemOverheadBytes)
+	*item = cacheItem{}
 	c.freeIndexes = append(c.freeIndexes, index)
 }
 
 // EvictValues frees values of the commits up to durableSequence, until the rest fits the capacity.
 func (c *Cache) EvictValues(durableSequence uint64) {
-	// The limit keeps one call short when most items are referenced.
-	secondChanceCount := 16
-	for c.usedBytes > c.capacityBytes {
-		index := c.items[0].next
-		switch item := &c.items[index]; {
+	for c.transient.Len() > 0 && c.transient.Front().sequence <= durableSequence {
+		durable := c.transient.PopFront()
+		c.RemoveValue(durable.reference, durable.checksum)
+	}
+	for skippedCount, undurableCount := 0, 0; c.usedBytes[CacheUntilEvicted] > c.capacityBytes && undurableCount < maxSkippedItems; {
+		if c.hand++; int(c.hand) == len(c.items) {
+			c.hand = 1
+		}
+		switch item := &c.items[c.hand]; {
+		case item.location == 0:
 		case item.sequence > durableSequence:
-			return
-		case item.isReferenced && secondChanceCount > 0:
-			secondChanceCount--
-			item.isReferenced = false
-			c.unlinkItem(index)
-			c.linkItem(index)
+			undurableCount++
+		case item.passCount > 0 && skippedCount < maxSkippedItems:
+			item.passCount--
+			skippedCount++
 		default:
-			c.removeItem(index)
+			c.removeItem(c.hand)
+			skippedCount, undurableCount = 0, 0
 		}
 	}
-}
-
-func (c *Cache) linkItem(index CacheIndex) {
-	last := c.items[0].previous
-	c.items[index].previous, c.items[index].next = last, 0
-	c.items[last].next, c.items[0].previous = index, index
-}
-
-func (c *Cache) unlinkItem(index CacheIndex) {
-	item := &c.items[index]
-	c.items[item.previous].next, c.items[item.next].previous = item.next, item.previous
 }

@@ -1,4 +1,4 @@
-// Package index holds the state of every key in memory, by hash, in key order and by slot,
+// Package index holds the state of every key in memory, by hash, in key order, by slot and by owner,
 // and a cache of values. It does no I/O.
 package index
 
@@ -24,6 +24,9 @@ type Index struct {
 	ordered orderedCells
 	slots   slotTable
 	owners  ownerTable
+
+	// insertions holds what the ordered sets still lack. Every use of a set completes them first.
+	insertions []insertion
 
 	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -68,9 +71,14 @@ type Lookup struct {
 }
 
 // FindKey sets lookup to the state of key.
-func (x *Index) FindKey(key string, lookup *Lookup) {
+func (x *Index) FindKey(key string, lookup *Lookup) { x.FindKeyAt(0, key, lookup) }
+
+// FindKeyAt is FindKey that skips the hash table if key is in the cell with id, which may be zero or stale.
+func (x *Index) FindKeyAt(id CellID, key string, lookup *Lookup) {
 	*lookup = Lookup{Key: key, hash: xxh3.HashString(key)}
-	id := x.byHash.findCell(&x.cells, key, lookup.hash)
+	if id == 0 || x.cells.getCell(id).hasFlag(cellFree) || x.cells.borrowKey(id) != key {
+		id = x.byHash.findCell(&x.cells, key, lookup.hash)
+	}
 	if id != 0 && !x.isDropped(id) {
 		lookup.ID, lookup.Slot = id, x.cells.getCell(id).getSlot()
 		x.LoadState(id, &lookup.State)
@@ -88,12 +96,15 @@ func (x *Index) isDropped(id CellID) bool {
 	if len(slot.dropped) == 0 {
 		return false
 	}
+	x.completeInsertions()
 	_, _, isVisible := slot.keys.findCell(&x.cells, id)
 	return !isVisible
 }
 
+// GetKey returns a copy of the key in the cell with id.
 func (x *Index) GetKey(id CellID) string { return string(x.cells.getCell(id).getKey()) }
 
+// LoadState sets state to that of the cell with id.
 func (x *Index) LoadState(id CellID, state *State) {
 	source := x.cells.getCell(id)
 	state.Promise = source.get64(cellPromise)
@@ -131,7 +142,7 @@ func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
 	return head - min(head, uint64(uint32(head)-x.cells.getCell(id).get32(cellLastEntry)))
 }
 
-// StoreState sets the state of the key of lookup, which must have no hidden cell.
+// StoreState sets the state of the key of lookup, which must have no hidden cell, and lookup.ID.
 func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if invariant.IsEnabled {
 		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,
@@ -141,6 +152,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	previousLiveBytes := slot.summary.LiveBytes
 	if id == 0 {
 		id = x.insertKey(lookup, slot)
+		lookup.ID = id
 	} else {
 		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
 	}
@@ -149,8 +161,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 
 	target, saved := x.cells.getCell(id), &next.Saved
 	if saved.Owner != lookup.State.Saved.Owner {
-		x.owners.releaseOwner(target.get32(cellOwner))
-		target.set32(cellOwner, x.owners.retainOwner(saved.Owner))
+		x.setOwner(id, x.owners.retainOwner(saved.Owner))
 		x.encodedBytes += int64(len(saved.Owner.Name) - len(lookup.State.Saved.Owner.Name))
 	}
 	length := saved.ValueLength | target.get32(cellLength)&cellReplayed
@@ -179,6 +190,26 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
+	if len(x.insertions) >= PrefetchCount {
+		x.completeInsertions()
+	}
+}
+
+// setOwner gives the cell with id the retained ownerID, and releases its last owner.
+func (x *Index) setOwner(id CellID, ownerID uint32) {
+	target := x.cells.getCell(id)
+	previousID := target.get32(cellOwner)
+	if previous, next := x.owners.getKeys(previousID), x.owners.getKeys(ownerID); previous != next && x.phase == phaseServing {
+		if previous != nil {
+			x.completeInsertions()
+			previous.removeCell(&x.cells, id)
+		}
+		if next != nil {
+			x.insertions = append(x.insertions, insertion{set: next, id: id})
+		}
+	}
+	x.owners.releaseOwner(previousID)
+	target.set32(cellOwner, ownerID)
 }
 
 func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
@@ -190,8 +221,7 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 	case phaseReplay:
 		x.cells.getCell(id).set32(cellLength, cellReplayed)
 	case phaseServing:
-		x.ordered.insertCell(&x.cells, lookup.Key, id)
-		slot.keys.insertCell(&x.cells, lookup.Key, id)
+		x.insertions = append(x.insertions, insertion{set: &x.ordered, id: id}, insertion{set: &slot.keys, id: id})
 	}
 	x.keyCount++
 	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
@@ -212,6 +242,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
 	isVisible := true
 	if x.phase == phaseServing {
+		x.completeInsertions()
 		x.ordered.removeCell(&x.cells, id)
 		isVisible = slot.keys.removeCell(&x.cells, id)
 		for index := range slot.dropped {
@@ -229,12 +260,13 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.removeUnsettled(target.get32(cellLink))
 	}
 	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
-	x.owners.releaseOwner(target.get32(cellOwner))
+	x.setOwner(id, 0)
 	x.cells.freeCell(id)
 }
 
 // HideSpan makes the keys of span absent, in time proportional to its slots.
 func (x *Index) HideSpan(span ring.Span) {
+	x.completeInsertions()
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount

@@ -14,7 +14,7 @@ const (
 // orderedCells is a set of cells sorted by key: a two-level B-tree that holds 4
 // bytes for each key and reads the keys from the arena. No leaf is empty.
 type orderedCells struct {
-	leaves []leaf
+	leaves []*leaf
 }
 
 type leaf struct {
@@ -31,9 +31,14 @@ func (o *orderedCells) getLast() CellID {
 	return ids[len(ids)-1]
 }
 
+// findLeaf returns the leaf in which key is or would be inserted. The set must not be empty.
+func (o *orderedCells) findLeaf(key string) int {
+	return sort.Search(len(o.leaves)-1, func(index int) bool { return o.leaves[index+1].lowerBound > key })
+}
+
 // seekKey returns the position at which key is or would be inserted. The set must not be empty.
 func (o *orderedCells) seekKey(cells *arena, key string) (leafIndex, cellIndex int) {
-	leafIndex = sort.Search(len(o.leaves)-1, func(index int) bool { return o.leaves[index+1].lowerBound > key })
+	leafIndex = o.findLeaf(key)
 	ids := o.leaves[leafIndex].ids
 	isAtOrAfterKey := func(id CellID) bool { return string(cells.getCell(id).getKey()) >= key }
 	cells.prefetchCells(ids, searchStride)
@@ -48,7 +53,7 @@ func (o *orderedCells) findCell(cells *arena, id CellID) (leafIndex, cellIndex i
 	if len(o.leaves) == 0 {
 		return 0, 0, false
 	}
-	leafIndex, cellIndex = o.seekKey(cells, string(cells.getCell(id).getKey()))
+	leafIndex, cellIndex = o.seekKey(cells, cells.borrowKey(id))
 	ids := o.leaves[leafIndex].ids
 	return leafIndex, cellIndex, cellIndex < len(ids) && ids[cellIndex] == id
 }
@@ -56,25 +61,25 @@ func (o *orderedCells) findCell(cells *arena, id CellID) (leafIndex, cellIndex i
 // appendCell adds id, whose key is greater than all others, and so than all lower bounds.
 func (o *orderedCells) appendCell(cells *arena, id CellID) {
 	if len(o.leaves) == 0 {
-		o.leaves = append(o.leaves, leaf{})
+		o.leaves = append(o.leaves, &leaf{})
 	} else if len(o.leaves[len(o.leaves)-1].ids) == maxLeafCells {
 		o.leaves = append(o.leaves, newLeaf(cells, id))
 		return
 	}
-	last := &o.leaves[len(o.leaves)-1]
+	last := o.leaves[len(o.leaves)-1]
 	last.ids = append(last.ids, id)
 }
 
-func newLeaf(cells *arena, ids ...CellID) leaf {
-	return leaf{string(cells.getCell(ids[0]).getKey()), append(make([]CellID, 0, maxLeafCells), ids...)}
+func newLeaf(cells *arena, ids ...CellID) *leaf {
+	return &leaf{string(cells.getCell(ids[0]).getKey()), append(make([]CellID, 0, maxLeafCells), ids...)}
 }
 
-func (o *orderedCells) insertCell(cells *arena, key string, id CellID) {
+// insertCell adds id at a position that seekKey would return, or to an empty set.
+func (o *orderedCells) insertCell(cells *arena, id CellID, leafIndex, cellIndex int) {
 	if len(o.leaves) == 0 {
 		o.appendCell(cells, id)
 		return
 	}
-	leafIndex, cellIndex := o.seekKey(cells, key)
 	if ids := o.leaves[leafIndex].ids; len(ids) == maxLeafCells {
 		const half = maxLeafCells / 2
 		o.leaves[leafIndex].ids = ids[:half]

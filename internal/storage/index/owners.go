@@ -12,10 +12,19 @@ type ownerTable struct {
 	ids     map[record.Writer]uint32
 	owners  []countedOwner
 	freeIDs []uint32
+	byName  map[string]*ownerName
+}
+
+// ownerName is shared by the epochs of one writer name.
+type ownerName struct {
+	// keys holds the cells, hidden ones included, whose saved record has an owner of this name.
+	keys       orderedCells
+	epochCount int
 }
 
 type countedOwner struct {
 	writer         record.Writer
+	name           *ownerName
 	referenceCount int
 }
 
@@ -24,6 +33,14 @@ func (t *ownerTable) getOwner(id uint32) record.Writer {
 		return record.Writer{}
 	}
 	return t.owners[id-1].writer
+}
+
+// getKeys returns the set of the name of the owner with id, or nil for ID 0.
+func (t *ownerTable) getKeys(id uint32) *orderedCells {
+	if id == 0 {
+		return nil
+	}
+	return &t.owners[id-1].name.keys
 }
 
 func (t *ownerTable) retainOwner(writer record.Writer) uint32 {
@@ -39,10 +56,16 @@ func (t *ownerTable) retainOwner(writer record.Writer) uint32 {
 			id = uint32(len(t.owners))
 		}
 		if t.ids == nil {
-			t.ids = map[record.Writer]uint32{}
+			t.ids, t.byName = map[record.Writer]uint32{}, map[string]*ownerName{}
 		}
 		writer.Name = strings.Clone(writer.Name)
-		t.ids[writer], t.owners[id-1].writer = id, writer
+		name := t.byName[writer.Name]
+		if name == nil {
+			name = &ownerName{}
+			t.byName[writer.Name] = name
+		}
+		name.epochCount++
+		t.ids[writer], t.owners[id-1] = id, countedOwner{writer: writer, name: name}
 	}
 	t.owners[id-1].referenceCount++
 	return id
@@ -66,6 +89,9 @@ func (t *ownerTable) releaseOwner(id uint32) {
 	owner := &t.owners[id-1]
 	if owner.referenceCount--; owner.referenceCount == 0 {
 		delete(t.ids, owner.writer)
+		if owner.name.epochCount--; owner.name.epochCount == 0 {
+			delete(t.byName, owner.writer.Name)
+		}
 		*owner = countedOwner{}
 		t.freeIDs = append(t.freeIDs, id)
 	}

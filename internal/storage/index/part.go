@@ -89,11 +89,11 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 // adoptCells gives the cells of part their final owner IDs, and inserts them into the
 // hash table. The order of the insertions affects no lookup's result.
 func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
-	type insertion struct {
+	type hashedCell struct {
 		hash uint64
 		id   CellID
 	}
-	var batches [1 << shardBits][]insertion
+	var batches [1 << shardBits][]hashedCell
 	insertBatch := func(shard int) {
 		shardLocks[shard].Lock()
 		defer shardLocks[shard].Unlock()
@@ -109,7 +109,7 @@ func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
 		current.set32(cellOwner, part.ownerIDs[current.get32(cellOwner)])
 		hash := xxh3.Hash(current.getKey())
 		shard := getShardIndex(hash)
-		if batches[shard] = append(batches[shard], insertion{hash, id}); len(batches[shard]) == bucketBatchCount {
+		if batches[shard] = append(batches[shard], hashedCell{hash, id}); len(batches[shard]) == bucketBatchCount {
 			insertBatch(shard)
 		}
 	})

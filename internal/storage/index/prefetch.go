@@ -51,6 +51,25 @@ func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChan
 	}
 }
 
+// PrefetchCells is PrefetchKeys for a change of the keys in count cells. It skips ID 0.
+func (x *Index) PrefetchCells(count int, getID func(index int) CellID, cache *Cache) {
+	var ids [PrefetchCount]CellID
+	for start := 0; start < count; start += PrefetchCount {
+		group := ids[:min(PrefetchCount, count-start)]
+		for index := range group {
+			if group[index] = getID(start + index); group[index] != 0 {
+				x.cells.prefetchCell(group[index])
+			}
+		}
+		for _, id := range group {
+			if id != 0 {
+				x.slots.prefetchSlot(x.GetSlot(id))
+				x.prefetchLinkedState(x.cells.getCell(id), cache)
+			}
+		}
+	}
+}
+
 // PrefetchSlot loads into the CPU cache what StoreState will write for a key of slot.
 func (x *Index) PrefetchSlot(slot ring.Slot) { x.slots.prefetchSlot(slot) }
 
@@ -67,7 +86,7 @@ func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 	}
 	if link != 0 {
 		prefetchLine(unsafe.Pointer(&cache.items[link]))
-		prefetchLine(unsafe.Pointer(&cache.items[link].next))
+		prefetchLine(unsafe.Add(unsafe.Pointer(&cache.items[link]), unsafe.Sizeof(cacheItem{})-1))
 	}
 }
 
@@ -96,6 +115,13 @@ func (a *arena) prefetchCell(id CellID) {
 	target := a.getCell(id)
 	prefetchLine(unsafe.Pointer(&target[0]))
 	prefetchLine(unsafe.Pointer(&target[min(cacheLineBytes, len(target)-1)]))
+}
+
+// prefetchKey loads the length and the first 24 bytes of the key of the cell with id.
+func (a *arena) prefetchKey(id CellID) {
+	target := a.getCell(id)
+	prefetchLine(unsafe.Pointer(&target[cellKeyLength]))
+	prefetchLine(unsafe.Pointer(&target[min(cellKey+23, len(target)-1)]))
 }
 
 // prefetchCells loads every stride-th cell of ids.

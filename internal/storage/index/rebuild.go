@@ -54,7 +54,11 @@ func (x *Index) BuildOrderedSets(runner TaskRunner) {
 		}
 		x.ordered.leaves = append(x.ordered.leaves, leaves...)
 	}
-	runner.RunTasks(MaxPartCount, func(remainder int) {
+	runner.RunTasks(MaxPartCount+1, func(remainder int) {
+		if remainder == MaxPartCount {
+			x.buildOwnerSets()
+			return
+		}
 		for index := range ranges {
 			for position, slot := range ranges[index].slots {
 				if int(slot%MaxPartCount) == remainder {
@@ -64,6 +68,15 @@ func (x *Index) BuildOrderedSets(runner TaskRunner) {
 		}
 	})
 	x.phase, x.ranges = phaseServing, nil
+}
+
+func (x *Index) buildOwnerSets() {
+	x.ordered.scanCells(&x.cells, "", func(id CellID) bool {
+		if keys := x.owners.getKeys(x.cells.getCell(id).get32(cellOwner)); keys != nil {
+			keys.appendCell(&x.cells, id)
+		}
+		return true
+	})
 }
 
 // collectCells lists the cells in the chunks of ranges[index].

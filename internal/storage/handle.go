@@ -1,0 +1,35 @@
+package storage
+
+import (
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+)
+
+// Handle spares later calls for a key their search of the hash table. It is only a hint: with
+// the zero Handle, or one whose key has been removed since, a call looks the key up. It must
+// come from the same [Store].
+type Handle = index.CellID
+
+// Find returns the handle and the state of key. The handle of an absent key is zero, and its
+// promise is its slot's floor. Find does not allocate.
+func (s *Store) Find(key string) (Handle, record.State) { return s.FindAt(0, key) }
+
+// FindAt is [Store.Find] with an earlier handle of key.
+func (s *Store) FindAt(handle Handle, key string) (Handle, record.State) {
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	return lookup.ID, lookup.State.State
+}
+
+// PeekSaved returns the saved record of key, and whether it includes its value, which it does if that needs no I/O.
+func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasValue bool) {
+	var lookup index.Lookup
+	s.index.FindKeyAt(handle, key, &lookup)
+	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.cache.FindValue(lookup.State.SavedValue, lookup.State.Saved.Checksum)}
+	return saved, saved.Value != nil || saved.ValueLength == 0
+}
+
+// PrefetchHandles is [Store.PrefetchKeysForChange] for keys whose handles are known.
+func (s *Store) PrefetchHandles(count int, getHandle func(position int) Handle) {
+	s.index.PrefetchCells(count, getHandle, &s.cache)
+}
