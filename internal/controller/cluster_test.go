@@ -58,6 +58,7 @@ type testNode struct {
 	syncedCount       int
 	epochSeenAt       map[uint64]time.Duration
 	isConfirmed       bool
+	isDiskTrusted     bool
 	invalidationCount int
 	failure           error
 }
@@ -181,7 +182,7 @@ func (n *testNode) start() {
 	n.appendEntries(n.process.Random().Uint64(), 0)
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
-		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8,
+		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8, IsDiskTrusted: n.isDiskTrusted,
 	}
 	if os.Getenv("RINGKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))

@@ -28,6 +28,8 @@ type pendingCommand struct {
 	message *wire.ForwardedCommand
 	timer   eventloop.Timer
 	done    replyFunc
+	// waits describes the replicas that wait for witnesses, for a status without a leader.
+	waits []string
 }
 
 // runCommand answers a command from a client or an operator.
@@ -84,9 +86,13 @@ func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
 				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " +
 					"if most controller replicas are lost permanently, run ringkv recover --accept-data-loss"}
+				reply.Cluster.Problems = append(slices.Sorted(slices.Values(q.pending[command.RequestID].waits)), reply.Cluster.Problems...)
 			}
 			q.finishCommand(command.RequestID, reply)
 		}),
+	}
+	if pending := q.pending[command.RequestID]; command.Action == wire.ActionStatus && q.controller.client.getLeaderAddress() == "" {
+		q.controller.collectWaits(func(problem string) { pending.waits = append(pending.waits, problem) })
 	}
 	q.sendCommand(command.RequestID)
 }

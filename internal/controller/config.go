@@ -77,6 +77,8 @@ type Config struct {
 	// Rack is the failure domain. A node without one is a domain of its own.
 	Rack          string
 	JoinAddresses []string
+	// IsDiskTrusted lets a restarted Raft replica take part although witnesses of its disk are absent.
+	IsDiskTrusted bool
 	// IsSuspended keeps the Controller from sending or answering anything until Resume.
 	IsSuspended bool
 

@@ -269,6 +269,9 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	if c.replica != nil && c.replica.isVoter() {
 		reply.AppliedIndex = c.replica.appliedIndex
 	}
+	if c.replica != nil {
+		reply.Wait = c.replica.witnesses.describeWait()
+	}
 	if request.NeedsRing && c.getRingVersion() > request.RingVersion {
 		reply.Ring = c.config.Host.GetRing()
 	}

@@ -202,7 +202,7 @@ func TestRestartOfAllOtherNodesChangesNothing(t *testing.T) {
 
 func TestControllerReturnsWithOneNodeDead(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := startHealthyCluster(t, seed, 3+int(seed%2)*3)
+		c := startHealthyCluster(t, seed, 5+int(seed%2))
 		dead := c.getLeader()
 		for _, node := range c.nodes {
 			node.crash()
@@ -337,7 +337,7 @@ func TestRestartedReplicaWaitsForSlowWitness(t *testing.T) {
 	})
 }
 
-// The only witness of a rollback is cut off for longer than the restarted replica waits.
+// The only witness of a rollback is cut off, and an operator wrongly overrides the wait for it.
 func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
@@ -351,7 +351,7 @@ func TestControllerRecoversFromUnnoticedRollback(t *testing.T) {
 			node.process.PowerOff()
 		}
 		leader.process.ResetConnections("")
-		rolledBack.durableDisk = backup
+		rolledBack.durableDisk, rolledBack.isDiskTrusted, other.isDiskTrusted = backup, true, true
 		rolledBack.start()
 		other.start()
 		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return other.controller.GetStats().IsLeader || rolledBack.controller.GetStats().IsLeader }))

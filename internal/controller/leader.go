@@ -34,7 +34,6 @@ type leader struct {
 	membership       membershipPhase
 
 	isSavingPositions bool
-	positionsSavedAt  time.Duration
 	status            statusRounds
 	isStopped         bool
 }
@@ -168,9 +167,7 @@ func (l *leader) handleTick() {
 			l.announceTo(record)
 		}
 	}
-	if now-l.positionsSavedAt >= l.config.getHeartbeatInterval() {
-		l.savePositions()
-	}
+	l.savePositions()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()

@@ -216,7 +216,6 @@ func (l *leader) savePositions() {
 	if l.isSavingPositions {
 		return
 	}
-	l.positionsSavedAt = l.config.Loop.Now()
 	changed := map[ring.NodeID]diskPosition{}
 	var unconfirmed []*session
 	for _, member := range l.getRing().Nodes {

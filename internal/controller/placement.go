@@ -74,6 +74,7 @@ func decidePlacement(current *placement, inputs *placementInputs) (*placementCha
 	for index := range d.Ring.Nodes {
 		d.updateNode(&d.Ring.Nodes[index])
 	}
+	d.admitDisks(false)
 	replies := make([]wire.CommandReply, len(inputs.commands))
 	for index := range inputs.commands {
 		replies[index] = d.applyCommand(&inputs.commands[index])
@@ -207,8 +208,8 @@ func (d *draft) addJoiningNodes() {
 
 func (d *draft) updateNode(node *ring.Node) {
 	observed := d.inputs.nodes[node.Address]
-	if !observed.isReporting {
-		if observed.isSilent {
+	if !observed.isReporting || d.hasOtherDisk(node) {
+		if observed.isSilent || observed.isReporting {
 			d.updateMember(node.ID, func(flags *member) { flags.IsDown = true })
 		}
 		return
@@ -216,12 +217,6 @@ func (d *draft) updateNode(node *ring.Node) {
 	d.updateMember(node.ID, func(flags *member) { flags.IsDown, flags.IsReplaced = false, false })
 	if node.Rack != observed.rack {
 		node.Rack, d.needsPlan = observed.rack, true
-	}
-	if node.DiskID != observed.report.DiskID {
-		node.DiskID = observed.report.DiskID
-		for index := range d.Ring.Ranges {
-			d.removeLostDisk(&d.Ring.Ranges[index], node.ID)
-		}
 	}
 }
 

@@ -331,8 +331,8 @@ func TestUndrainedSurvivorWaitsForRecovery(t *testing.T) {
 	m.wipeNode(m.getNode(2))
 	m.isStalled = false
 	m.settle()
-	require.Equal(t, []ring.NodeID{3}, m.current.Ring.Ranges[0].Previous)
-	require.Equal(t, []ring.NodeID{3}, m.current.Ring.Ranges[0].Voters)
+	require.Equal(t, []ring.NodeID{1, 2, 3}, m.current.Ring.Ranges[0].Previous)
+	require.False(t, m.isIntact(1) || m.isIntact(2), "the ring must keep the IDs of the old disks")
 
 	hasChanged, replies := m.runStep(1, wire.Command{Action: wire.ActionRecover, IsDryRun: true})
 	require.False(t, hasChanged)

@@ -1,10 +1,11 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -33,15 +34,12 @@ type raftPeers struct {
 	senderAddresses map[uint64]string
 
 	processID, startWriteCount uint64
-	startedAt                  time.Duration
-	isVerified, hasHeardLeader bool
 }
 
 func newRaftPeers(replica *raftReplica) raftPeers {
 	return raftPeers{
 		replica: replica, connections: map[string]eventloop.Connection{}, senderAddresses: map[uint64]string{},
 		processID: replica.config.Loop.Random().Uint64(), startWriteCount: replica.storage.header.WriteCount,
-		startedAt: replica.config.Loop.Now(), isVerified: !replica.isRestarted,
 	}
 }
 
@@ -67,15 +65,19 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	}
 	connection := p.connections[address]
 	if connection == nil {
-		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(error) {
+		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(cause error) {
 			delete(p.connections, address)
+			if errors.Is(cause, syscall.ECONNREFUSED) {
+				p.replica.witnesses.recordStoppedProcess(envelope.To)
+			}
 			p.replica.handlePeerClose(address)
 		}})
 		p.connections[address] = connection
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
 		envelope.ClusterID, envelope.From, envelope.Stamps = header.ClusterID, header.ReplicaID, header.Stamps
-		envelope.FromAddress = p.replica.config.Address
+		envelope.FromAddress, envelope.IsCurrent = p.replica.config.Address, p.replica.witnesses.updateCurrency()
+		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		connection.Send(envelope)
 	}
 }
@@ -92,6 +94,7 @@ func (p *raftPeers) closeConnections(shouldClose func(address string) bool) {
 func (p *raftPeers) forgetRemovedPeers() {
 	applied := p.replica.state
 	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.findReplica(id) == nil })
+	maps.DeleteFunc(p.replica.witnesses.peers, func(id uint64, _ *witnessState) bool { return applied.findReplica(id) == nil })
 	p.closeConnections(func(address string) bool {
 		return !slices.ContainsFunc(applied.Replicas, func(peer replicaMember) bool { return p.findAddress(peer.ID) == address })
 	})
@@ -113,10 +116,12 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	}
 	message := &raftpb.Message{}
 	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
-	// A pre-vote changes no state, and the vote request that follows it carries the stamps
-	// of a majority. This replica may know an older group, whose majority no longer exists.
-	p.hasHeardLeader = p.hasHeardLeader || hasMessage && (isFromLeader(message) || message.GetType() == raftpb.MsgVote)
-	if !p.verifyOwnState() && message.GetType() != raftpb.MsgPreVote || !hasMessage {
+	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
+	p.replica.witnesses.recordStamps(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
+	if !p.replica.witnesses.verifyOwnState() || !hasMessage {
+		return nil
+	}
+	if isVoteRequest(message) && !p.replica.witnesses.allowsCandidate(message.GetLogTerm(), message.GetIndex()) {
 		return nil
 	}
 	if lastIndex := p.replica.storage.header.LastIndex; message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
@@ -171,19 +176,4 @@ func (p *raftPeers) requestStamps() {
 	for _, id := range p.listOtherVoters() {
 		p.sendEnvelope(&wire.RaftEnvelope{To: id, NeedsStamps: true})
 	}
-}
-
-// verifyOwnState reports whether enough peers have shown their stamps for this
-// replica to take part: all other voters or, after an election timeout, a leader, a
-// candidate or a majority. To wait for more would let one dead node stop the controller.
-func (p *raftPeers) verifyOwnState() bool {
-	if p.isVerified {
-		return true
-	}
-	others := p.listOtherVoters()
-	hasAllWitnesses := p.replica.state != nil && !slices.ContainsFunc(others, func(id uint64) bool { return p.senderAddresses[id] == "" })
-	hasWaited := p.replica.config.Loop.Now()-p.startedAt >= p.replica.getElectionTimeout()
-	hasMajority := len(others) > 0 && len(p.senderAddresses) >= (len(others)+1)/2
-	p.isVerified = hasAllWitnesses || hasWaited && (p.hasHeardLeader || hasMajority)
-	return p.isVerified
 }

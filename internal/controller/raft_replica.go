@@ -32,6 +32,7 @@ type raftReplica struct {
 	node       *raft.RawNode
 	storage    *raftStorage
 	peers      raftPeers
+	witnesses  *witnesses
 
 	// state is nil until the first snapshot.
 	state                     *state
@@ -75,7 +76,7 @@ func newRaftReplica(controller *Controller, storage *raftStorage, snapshot *raft
 	if err != nil {
 		return nil, fmt.Errorf("start Raft replica %x: %w", r.id, err)
 	}
-	r.peers = newRaftPeers(r)
+	r.peers, r.witnesses = newRaftPeers(r), startWitnesses(r)
 	r.scheduleCampaign(0, r.getElectionTimeout()/16)
 	r.scheduleReady()
 	return r, nil
@@ -108,6 +109,7 @@ func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot) error {
 func (r *raftReplica) stop() {
 	r.isStopped = true
 	r.timer.Stop()
+	r.witnesses.timer.Stop()
 	r.stopLeader()
 	r.peers.closeConnections(func(string) bool { return true })
 }
@@ -165,12 +167,11 @@ func (r *raftReplica) handleTimer() {
 		}
 	case remaining > 0:
 		r.setTimer(remaining)
-	case !r.peers.verifyOwnState():
-		r.peers.requestStamps()
+	case !r.witnesses.verifyOwnState():
 		r.setTimer(timeout / ticksPerElectionTimeout)
 	default:
 		r.scheduleCampaign(timeout/2, timeout)
-		if !r.isPersisting && r.isVoter() {
+		if !r.isPersisting && r.isVoter() && r.witnesses.allowsCandidate(r.storage.getLastEntry()) {
 			_ = r.node.Campaign() // Its only errors are for proposals.
 			r.handleRaftChange()
 		}
@@ -197,8 +198,7 @@ func (r *raftReplica) isVoter() bool {
 // stepMessage passes a message from a peer to Raft.
 func (r *raftReplica) stepMessage(message *raftpb.Message) {
 	now, timeout := r.config.Loop.Now(), r.getElectionTimeout()
-	isVoteRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	if isVoteRequest && now-r.leaderHeardAt >= timeout {
+	if isVoteRequest(message) && now-r.leaderHeardAt >= timeout {
 		// Without ticks, the leader's lease would never end.
 		_ = r.node.ForgetLeader()
 	}
@@ -216,6 +216,10 @@ func (r *raftReplica) stepMessage(message *raftpb.Message) {
 	if r.leader != nil && message.GetType() == raftpb.MsgAppResp {
 		r.leader.handleReplicaProgress()
 	}
+}
+
+func isVoteRequest(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
 }
 
 func isFromLeader(message *raftpb.Message) bool {

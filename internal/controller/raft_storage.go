@@ -192,3 +192,12 @@ func deleteMetadata(store Store, prefix string, shouldDelete func(name string) b
 		store.DeleteMetadata(name)
 	}
 }
+
+// getLastEntry returns the term and the index of the last entry of the log.
+func (s *raftStorage) getLastEntry() (term, index uint64) {
+	index, err := s.LastIndex()
+	checkInvariant(err)
+	term, err = s.Term(index)
+	checkInvariant(err)
+	return term, index
+}

@@ -20,14 +20,20 @@ func hasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 }
 
 // recoverRanges restarts each range without a quorum from one live node, and replaces the down
-// nodes of every range that has no quorum.
+// nodes of every range that has no quorum. A dry run works on a copy of d.
 func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
+	for _, node := range d.Ring.Nodes {
+		if d.getHealth(node.ID) == healthUnknown {
+			return newFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address)
+		}
+	}
+	if isDryRun {
+		d = newDraft(&d.placement, d.inputs)
+	}
+	d.admitDisks(true)
 	var liveNodes []ring.NodeID
 	for _, node := range d.Ring.Nodes {
-		switch nodeHealth := d.getHealth(node.ID); {
-		case nodeHealth == healthUnknown:
-			return newFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address)
-		case nodeHealth.isLive():
+		if d.getHealth(node.ID).isLive() {
 			liveNodes = append(liveNodes, node.ID)
 		}
 	}
@@ -44,10 +50,8 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 				FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(source).Address, Loss: loss,
 			})
 			current.Voters, current.Previous, current.Learners, current.Joining = []ring.NodeID{source}, nil, removeID(current.Learners, source), 0
-			if !isDryRun {
-				d.renewEpoch(&current)
-				d.Ring.Ranges[index] = current
-			}
+			d.renewEpoch(&current)
+			d.Ring.Ranges[index] = current
 		}
 		for _, id := range current.Target {
 			if len(d.listLiveNodes(slices.Concat(current.Voters, current.Previous))) < ring.QuorumSize &&
@@ -56,11 +60,9 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 			}
 		}
 	}
-	if !isDryRun {
-		d.replaceNodes(lostNodes)
-		if len(reply.Recovered) > 0 {
-			d.Ring.Incarnation++
-		}
+	d.replaceNodes(lostNodes)
+	if len(reply.Recovered) > 0 {
+		d.Ring.Incarnation++
 	}
 	return reply
 }

@@ -161,6 +161,9 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) 
 
 func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 	switch record := l.nodes[node.Address]; {
+	case l.detector.isReporting(record) && !l.isAdmitted(record.session):
+		return "runs with an empty or outdated data directory, and a range still needs its previous one: " +
+			"if its volume is not mounted, mount it and restart the node"
 	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
 		return "is taking back its arc"
 	case node.State == ring.NodeReplaced:

@@ -62,7 +62,9 @@ type machine struct {
 	isRetired bool
 	// hasLostData is set from a disk loss until the next start.
 	hasLostData bool
-	startedAt   time.Duration
+	// mayBeOutdated is set from a rollback until the cluster is healthy. isDiskTrusted is the operator's override for a start.
+	mayBeOutdated, isDiskTrusted bool
+	startedAt                    time.Duration
 }
 
 func newCluster(drawn settings, options Options) *cluster {
@@ -207,6 +209,7 @@ func (c *cluster) startNode(m *machine) {
 	config := c.settings.node
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.address, m.rack, c.listAddresses()
+	config.Controller.IsDiskTrusted = m.isDiskTrusted
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
 	m.process, m.startedAt = process, c.Now()
 	started, err := node.New(config)

@@ -40,6 +40,7 @@ const (
 	CorruptValues
 	DelayedStarts
 	AvailabilityChecks
+	OverriddenWaits
 	AcceptedLosses
 	Events
 	SimulatedMilliseconds
@@ -50,7 +51,8 @@ var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses",
-	"corrupt values", "starts delayed by a full disk", "availability checks", "recoveries with data loss", "events", "simulated ms",
+	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
+	"recoveries with data loss", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

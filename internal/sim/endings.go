@@ -24,6 +24,7 @@ func (f *injector) checkAvailability() {
 	process, peers := target.process, f.listAddresses()
 	name := pickElement(f.random, "crash", "pause", "input", "output", "link", "disk")
 	f.logf("FAULT lasting %s of %s", name, target.address)
+	f.brokenMachine = target
 	switch name {
 	case "crash":
 		f.stopNode(target, pickElement(f.random, killProcess, losePower))
@@ -53,6 +54,7 @@ func (f *injector) checkAvailability() {
 		}
 	}
 	f.logf("end of the lasting fault")
+	f.brokenMachine = nil
 	f.Heal()
 	process.Resume()
 	target.disk.SetCapacity(0)

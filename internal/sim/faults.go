@@ -68,6 +68,8 @@ type injector struct {
 	losses lossBudget
 	// commandCount is the number of operator commands under way.
 	commandCount int
+	// brokenMachine has the lasting fault of checkAvailability, or is nil.
+	brokenMachine *machine
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
 	stallsEndAt time.Duration
 }
@@ -99,6 +101,7 @@ func (f *injector) stop() {
 	for _, m := range f.machines {
 		f.startNode(m)
 	}
+	f.overrideWitnessWaits()
 	f.stallsEndAt = max(f.stallsEndAt, f.Now()+f.Config.NetworkDelay.Maximum+f.Config.NetworkDelay.Tail)
 }
 

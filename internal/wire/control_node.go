@@ -169,6 +169,8 @@ type InspectReply struct {
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
 	Ring         *ring.Ring
+	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
+	Wait string
 }
 
 // Kind implements Message.
@@ -216,8 +218,12 @@ type RaftEnvelope struct {
 	From, To    uint64
 	// Stamps holds the highest stamp that the sender knows of each replica.
 	Stamps []WriteStamp
+	// LastTerm and LastIndex describe the last entry of the sender's Raft log.
+	LastTerm, LastIndex uint64
 	// NeedsStamps asks for an envelope in return.
 	NeedsStamps bool
+	// IsCurrent means that no majority can have worked without the sender's knowledge, so Stamps is complete.
+	IsCurrent bool
 	// Payload is a raftpb.Message, or empty.
 	Payload []byte
 }
@@ -236,6 +242,8 @@ func (m *RaftEnvelope) Transcode(c *Codec) {
 		Integer(c, &stamp.ProcessID)
 		Integer(c, &stamp.WriteCount)
 	})
-	c.Flags(&m.NeedsStamps)
+	Integer(c, &m.LastTerm)
+	Integer(c, &m.LastIndex)
+	c.Flags(&m.NeedsStamps, &m.IsCurrent)
 	c.Bytes(&m.Payload)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -13,8 +14,10 @@ import (
 
 // The causes given to HandleClose.
 var (
-	ErrClosed    = errors.New("connection closed by peer")
-	ErrReset     = errors.New("connection reset or refused")
+	ErrClosed = errors.New("connection closed by peer")
+	ErrReset  = errors.New("connection reset or refused")
+	// ErrRefused is the reset that answers a dial to a machine on which no process listens.
+	ErrRefused   = fmt.Errorf("%w: %w", ErrReset, syscall.ECONNREFUSED)
 	ErrTimeout   = errors.New("connection timed out")
 	ErrQueueFull = errors.New("send queue limit exceeded")
 )
@@ -216,6 +219,7 @@ func (e *endpoint) receivePacket(next packet) {
 			process.endpoints = append(process.endpoints, e)
 		} else {
 			e.isClosed = true
+			e.enqueue(packet{closeCause: ErrRefused})
 		}
 	}
 	switch {

@@ -1,0 +1,41 @@
+package controller
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// A node that reports another disk ID may have lost its disk, or may only have started before its volume was mounted.
+// The ring therefore keeps the old disk ID, and treats the node as down, until no range needs the old disk.
+
+// hasOtherDisk reports whether node runs with a disk that the ring does not name.
+func (d *draft) hasOtherDisk(node *ring.Node) bool {
+	observed := d.getObservation(node.ID)
+	return observed.isReporting && observed.report.DiskID != node.DiskID
+}
+
+// needsDisk reports whether the disk of id may hold a saved write of current that no live voter is known to hold.
+func (d *draft) needsDisk(current *ring.Range, id ring.NodeID) bool {
+	if len(current.Previous) > 0 {
+		return slices.Contains(current.Previous, id)
+	}
+	// In a committed set of two, each voter holds every saved write.
+	return current.HasVoter(id) && (len(current.Voters) == ring.ReplicaCount || len(d.listLiveNodes(removeID(current.Voters, id))) == 0)
+}
+
+// admitDisks gives the ring the new disk IDs whose predecessors no range needs or, with isForced, all of them.
+func (d *draft) admitDisks(isForced bool) {
+	for index := range d.Ring.Nodes {
+		node := &d.Ring.Nodes[index]
+		if !d.hasOtherDisk(node) ||
+			!isForced && slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) }) {
+			continue
+		}
+		node.DiskID = d.getObservation(node.ID).report.DiskID
+		for index := range d.Ring.Ranges {
+			d.removeLostDisk(&d.Ring.Ranges[index], node.ID)
+		}
+		d.updateNode(node)
+	}
+}

@@ -1,0 +1,227 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// witnesses decides when a restarted replica may take part in Raft.
+//
+// An outdated disk looks like an intact one, so only the stamps of other replicas can expose it. The replica waits until
+// it has seen the stamps of one of these:
+//
+//   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
+//   - One current replica. A replica is current while it can rule out that a majority has worked without its knowledge.
+//
+// journal/old-disks.md has the reasons.
+type witnesses struct {
+	replica *raftReplica
+	timer   eventloop.Timer
+	// peers is keyed by replica ID.
+	peers map[uint64]*witnessState
+
+	startedAt                   time.Duration
+	isVerified, hasCurrentStamp bool
+	// lastTerm and lastIndex end the longest log that a peer showed before verifiedAt.
+	lastTerm, lastIndex uint64
+	verifiedAt          time.Duration
+	isWaitLogged        bool
+
+	// isCurrent was computed at checkedAt. It was last false, for a lack of news, at gapAt.
+	isCurrent        bool
+	checkedAt, gapAt time.Duration
+	// currentLeaderAt is the time of the last message from a leader that was current, or zero.
+	currentLeaderAt time.Duration
+}
+
+// witnessState is what this process knows of another replica. A zero time means never.
+type witnessState struct {
+	// hasTestified means that it has sent its stamps, or has lost them with its disk.
+	hasTestified bool
+	isInspecting bool
+	// accountedAt is the last time at which it sent its stamps, or its machine refused a connection.
+	accountedAt time.Duration
+	// followedAt is the last time at which it answered this replica as its leader.
+	followedAt time.Duration
+}
+
+func startWitnesses(replica *raftReplica) *witnesses {
+	now := replica.config.Loop.Now()
+	w := &witnesses{
+		replica: replica, peers: map[uint64]*witnessState{},
+		startedAt: now, checkedAt: now, gapAt: now, isVerified: !replica.isRestarted,
+	}
+	w.timer = replica.config.Loop.After(0, w.handleTimer)
+	return w
+}
+
+func (w *witnesses) getPeer(id uint64) *witnessState {
+	if w.peers[id] == nil {
+		w.peers[id] = &witnessState{}
+	}
+	return w.peers[id]
+}
+
+func (w *witnesses) isRecent(at, limit time.Duration) bool {
+	return at != 0 && w.replica.config.Loop.Now()-at < limit
+}
+
+// handleTimer polls the other voters, unless a leader passes on their stamps.
+func (w *witnesses) handleTimer() {
+	r, timeout := w.replica, w.replica.getElectionTimeout()
+	w.timer = r.config.Loop.After(timeout/ticksPerElectionTimeout, w.handleTimer)
+	w.updateCurrency()
+	if !r.isTicking && !w.isRecent(w.currentLeaderAt, timeout/2) {
+		r.peers.requestStamps()
+	}
+	if w.verifyOwnState() {
+		return
+	}
+	for _, id := range w.listAwaitedVoters() {
+		w.checkForLostDisk(id)
+	}
+	if !w.isWaitLogged && w.describeWait() != "" {
+		w.isWaitLogged = true
+		r.config.Logger.Warn("waiting for witnesses of the data directory", "problem", w.describeWait())
+	}
+}
+
+// recordStamps notes an envelope whose stamps show no rollback. isFromLeader and isFromFollower describe its Raft message.
+func (w *witnesses) recordStamps(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
+	peer, now := w.getPeer(envelope.From), w.replica.config.Loop.Now()
+	peer.hasTestified, peer.accountedAt = true, now
+	w.hasCurrentStamp = w.hasCurrentStamp || envelope.IsCurrent
+	if !w.isVerified && w.allowsLog(envelope.LastTerm, envelope.LastIndex) {
+		w.lastTerm, w.lastIndex = envelope.LastTerm, envelope.LastIndex
+	}
+	if isFromLeader && envelope.IsCurrent {
+		w.currentLeaderAt = now
+	}
+	if isFromFollower {
+		peer.followedAt = now
+	}
+}
+
+// recordStoppedProcess notes that the machine of replica id is reachable and runs no node.
+func (w *witnesses) recordStoppedProcess(id uint64) {
+	w.getPeer(id).accountedAt = w.replica.config.Loop.Now()
+}
+
+// updateCurrency recomputes and returns isCurrent.
+func (w *witnesses) updateCurrency() bool {
+	now, timeout := w.replica.config.Loop.Now(), w.replica.getElectionTimeout()
+	others := w.replica.peers.listOtherVoters()
+	majority, unaccountedCount, followerCount := (len(others)+1)/2+1, 0, 0
+	for _, id := range others {
+		if !w.isRecent(w.getPeer(id).accountedAt, timeout) {
+			unaccountedCount++
+		}
+		if w.isRecent(w.getPeer(id).followedAt, timeout) {
+			followerCount++
+		}
+	}
+	hasLeader, wasPaused := w.isRecent(w.currentLeaderAt, timeout), now-w.checkedAt >= timeout
+	switch w.checkedAt = now; {
+	case wasPaused, !hasLeader && (unaccountedCount >= majority || !w.replica.isVoter()):
+		w.isCurrent, w.gapAt = false, now
+	// Messages that arrive right after a gap may be as old as the gap.
+	case now-w.gapAt > timeout+timeout/ticksPerElectionTimeout && (hasLeader || w.replica.isTicking && followerCount+1 >= majority):
+		w.isCurrent = true
+	}
+	return w.isCurrent
+}
+
+// checkForLostDisk stops the wait for a voter whose node runs with another disk. It has no evidence to give.
+func (w *witnesses) checkForLostDisk(id uint64) {
+	r, peer := w.replica, w.getPeer(id)
+	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
+	if node == nil || peer.isInspecting {
+		return
+	}
+	peer.isInspecting = true
+	callNode(r.controller, node.Address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
+		peer.isInspecting = false
+		if err == nil && reply.Address == node.Address && reply.DiskID != 0 && reply.DiskID != node.DiskID && reply.AppliedIndex == 0 {
+			peer.hasTestified = true
+		}
+	})
+}
+
+func (w *witnesses) listAwaitedVoters() []uint64 {
+	return slices.DeleteFunc(w.replica.peers.listOtherVoters(), func(id uint64) bool { return w.getPeer(id).hasTestified })
+}
+
+// countMissingWitnesses returns how many more voters must testify, so that the rest form no majority with this replica.
+func (w *witnesses) countMissingWitnesses() int {
+	majority := (len(w.replica.peers.listOtherVoters())+1)/2 + 1
+	return len(w.listAwaitedVoters()) + 1 - (majority - 1)
+}
+
+// verifyOwnState reports whether this replica may take part. Unless every voter has testified, it gives the others an
+// election timeout to do so.
+func (w *witnesses) verifyOwnState() bool {
+	if w.isVerified {
+		return true
+	}
+	hasState := w.replica.state != nil
+	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
+	hasEnough := w.hasCurrentStamp || hasState && w.countMissingWitnesses() <= 0
+	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.IsDiskTrusted)
+	w.verifiedAt = w.replica.config.Loop.Now()
+	return w.isVerified
+}
+
+func (w *witnesses) allowsLog(lastTerm, lastIndex uint64) bool {
+	return cmp.Or(cmp.Compare(lastTerm, w.lastTerm), cmp.Compare(lastIndex, w.lastIndex)) >= 0
+}
+
+// longestLogTimeouts is how many election timeouts the witness with the longest log has to become the leader.
+const longestLogTimeouts = 8
+
+// allowsCandidate reports whether this replica may support a candidate with that last entry, itself included. A witness
+// may hold a committed entry that this disk lost, and have lost the stamp that proves it in its own crash. The limit on
+// time lets the others elect a leader if that witness fails.
+func (w *witnesses) allowsCandidate(lastTerm, lastIndex uint64) bool {
+	return w.allowsLog(lastTerm, lastIndex) || !w.isRecent(w.verifiedAt, longestLogTimeouts*w.replica.getElectionTimeout())
+}
+
+// describeWait returns, for an operator, why this replica takes no part, or "".
+func (w *witnesses) describeWait() string {
+	r := w.replica
+	if r.state == nil || r.config.Loop.Now()-w.startedAt < r.getElectionTimeout() || w.verifyOwnState() {
+		return ""
+	}
+	var addresses []string
+	for _, id := range w.listAwaitedVoters() {
+		addresses = append(addresses, r.peers.findAddress(id))
+	}
+	slices.Sort(addresses)
+	awaited := strings.Join(addresses, " and ")
+	if missingCount := w.countMissingWitnesses(); missingCount < len(addresses) {
+		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
+	}
+	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; "+
+		"if that is impossible and the disk of %[1]s was not restored from a copy or snapshot, restart %[1]s once with --trust-copied-directory",
+		r.config.Address, awaited)
+}
+
+// collectWaits passes report the wait of each controller replica that has one, as its answer arrives.
+func (c *Controller) collectWaits(report func(problem string)) {
+	current := c.config.Host.GetRing()
+	if current == nil {
+		return
+	}
+	for _, id := range current.Controllers {
+		callNode(c, current.FindNode(id).Address, &wire.Inspect{}, c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+			if err == nil && reply.ClusterID == current.ClusterID && reply.Wait != "" {
+				report(reply.Wait)
+			}
+		})
+	}
+}

@@ -1,0 +1,157 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func (c *testCluster) hasLeader() bool {
+	return slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.isRunning() && node.controller.getLeader() != nil })
+}
+
+func (c *testCluster) requireNoLeader() {
+	c.t.Helper()
+	require.False(c.t, c.world.RunUntil(20*time.Second, c.hasLeader))
+}
+
+func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		dead, survivors := c.getLeader(), c.listFollowers()
+		for _, node := range c.nodes {
+			node.crash()
+		}
+		for _, node := range survivors {
+			node.start()
+		}
+		c.requireNoLeader()
+		problems := fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems)
+		for _, node := range survivors {
+			require.Contains(t, problems, "node "+node.address+" has restarted, and waits for "+dead.address+" to confirm")
+			require.Contains(t, problems, "restart "+node.address+" once with --trust-copied-directory")
+		}
+
+		if seed%2 == 0 {
+			dead.wipeDisk()
+			dead.start()
+			c.waitUntilHealthy(15 * time.Second)
+			return
+		}
+		for _, node := range survivors {
+			node.crash()
+			node.isDiskTrusted = true
+			node.start()
+		}
+		c.openWriter("zone")
+	})
+}
+
+// The third replica sees that the other two are not running, so it knows that they committed nothing.
+func TestRunningReplicaVouchesForARestartWhileAnotherIsStopped(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		c.world.RunFor(3 * time.Second)
+		dead, restarted := c.nodes[seed%3], c.nodes[(seed+1)%3]
+		dead.process.Kill()
+		c.world.RunFor(time.Duration(seed%2) * 10 * time.Second)
+		restarted.process.Kill()
+		c.world.RunFor(time.Minute)
+		restarted.start()
+		c.openWriter("zone")
+	})
+}
+
+func TestReplicaThatMissedCommitsDoesNotVouch(t *testing.T) {
+	for _, isPaused := range []bool{false, true} {
+		runSeeds(t, func(t *testing.T, seed uint64) {
+			c := startHealthyCluster(t, seed, 3)
+			c.world.RunFor(3 * time.Second)
+			stale, witness, rolledBack := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+			c.world.Partition([]string{stale.address}, []string{witness.address, rolledBack.address})
+			if isPaused {
+				stale.process.Pause()
+			}
+			c.world.RunFor(5 * time.Second)
+			backup := rolledBack.disk.clone()
+			epoch := c.sendCommand(witness, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
+			require.Positive(t, epoch)
+			witness.process.Kill()
+			rolledBack.process.Kill()
+			stale.process.ResetConnections("")
+			c.world.Heal()
+			stale.process.Resume()
+			c.world.RunFor(3 * time.Second)
+			rolledBack.durableDisk = backup
+			rolledBack.start()
+			c.requireNoLeader()
+
+			witness.start()
+			c.waitUntilHealthy(15 * time.Second)
+			require.Greater(t, c.openWriter("zone"), epoch)
+		})
+	}
+}
+
+// The rolled-back replica and two that missed the commits are a majority of five.
+func TestRolledBackReplicaDoesNotCountAsItsOwnWitness(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 5)
+		leader, followers := c.getLeader(), c.listFollowers()
+		rolledBack, witness, stale := followers[0], followers[1], followers[2:]
+		stale[0].crash()
+		stale[1].crash()
+		backup := rolledBack.disk.clone()
+		c.openWriter("zone")
+		epoch := c.openWriter("zone")
+		for _, node := range []*testNode{leader, witness, rolledBack} {
+			node.crash()
+		}
+		rolledBack.durableDisk = backup
+		for _, node := range append(stale, rolledBack) {
+			node.start()
+		}
+		c.requireNoLeader()
+
+		leader.start()
+		require.Greater(t, c.openWriter("zone"), epoch)
+		require.Equal(t, 1, rolledBack.invalidationCount)
+	})
+}
+
+func TestIntactDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 9)
+		var affected []*testNode
+		for _, current := range c.newest.Ranges {
+			voters := c.listNodes(func(node *testNode) bool { return current.HasVoter(c.newest.FindNodeByAddress(node.address).ID) })
+			if slices.ContainsFunc(voters, func(node *testNode) bool { return node.controller.replica == nil }) {
+				affected = voters
+			}
+		}
+		volumes := map[*testNode]testDisk{}
+		for _, node := range affected {
+			node.process.Kill()
+			volumes[node] = node.durableDisk.clone()
+			node.wipeDisk()
+			node.start()
+		}
+		c.world.RunFor(30 * time.Second)
+		require.Contains(t, fmt.Sprint(c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStatus}).Cluster.Problems),
+			"node "+affected[0].address+" runs with an empty or outdated data directory")
+		for _, node := range affected {
+			node.process.Kill()
+			node.durableDisk = volumes[node]
+			node.start()
+		}
+		require.EqualValues(t, 1, c.waitUntilHealthy(15*time.Second).Incarnation)
+		for _, node := range affected {
+			require.Zero(t, node.invalidationCount)
+		}
+	})
+}
