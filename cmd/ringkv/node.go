@@ -48,8 +48,8 @@ node and stop it.`,
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
-	flags.BoolVar(&config.IsCopyTrusted, "trust-copied-directory", false,
-		"let a copied --data-dir vote although a neighbor is down; an outdated copy then loses saved writes")
+	flags.BoolVar(&config.IsDiskTrusted, "trust-copied-directory", false,
+		"start without waiting for absent nodes to confirm --data-dir; an outdated copy or snapshot then loses saved writes")
 	addCredentialsFlag(flags, &credentialsPath)
 	addInsecureFlag(flags, &config.IsInsecure)
 	logging.register(flags)

@@ -50,7 +50,7 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	c.startNodes(restored, stale)
 	read := c.run("get", "--timeout", "5s", "key")
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
-	require.Contains(t, restored.stderr.String(), "missing_neighbors=["+witness.address+"]")
+	require.Contains(t, restored.stderr.String(), "waits for "+witness.address+" to confirm")
 
 	c.startNode(witness)
 	c.requireConvergence()

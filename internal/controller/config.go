@@ -79,8 +79,6 @@ type Config struct {
 	JoinAddresses []string
 	// IsDiskTrusted lets a restarted Raft replica take part although witnesses of its disk are absent.
 	IsDiskTrusted bool
-	// IsSuspended keeps the Controller from sending or answering anything until Resume.
-	IsSuspended bool
 
 	// DemoteAfter is how long a voter may be silent. The heartbeat interval and
 	// the election timeout are a third of it. The default is 3 s.

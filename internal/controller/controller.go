@@ -53,17 +53,8 @@ func New(config Config) *Controller {
 	return c
 }
 
-// Resume ends Config.IsSuspended.
-func (c *Controller) Resume() {
-	c.config.IsSuspended = false
-	c.ensureStarted()
-}
-
 // ensureStarted loads the stored state once, and reports whether the controller is running.
 func (c *Controller) ensureStarted() bool {
-	if c.config.IsSuspended {
-		return false
-	}
 	if !c.isStarted && !c.isClosed {
 		c.isStarted = true
 		if err := c.loadState(); err != nil {
@@ -263,6 +254,7 @@ func (c *Controller) sendRedirect(connection eventloop.Connection) {
 func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
 	reply := &wire.InspectReply{
 		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID,
+		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
 	}

@@ -137,7 +137,8 @@ func (w *witnesses) updateCurrency() bool {
 	return w.isCurrent
 }
 
-// checkForLostDisk stops the wait for a voter whose node runs with another disk. It has no evidence to give.
+// checkForLostDisk stops the wait for a voter whose node runs without that replica, on an empty or older disk. It has
+// no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change.
 func (w *witnesses) checkForLostDisk(id uint64) {
 	r, peer := w.replica, w.getPeer(id)
 	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
@@ -147,7 +148,10 @@ func (w *witnesses) checkForLostDisk(id uint64) {
 	peer.isInspecting = true
 	callNode(r.controller, node.Address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
 		peer.isInspecting = false
-		if err == nil && reply.Address == node.Address && reply.DiskID != 0 && reply.DiskID != node.DiskID && reply.AppliedIndex == 0 {
+		if err != nil || reply.Address != node.Address || reply.DiskID == 0 || reply.ReplicaID == id {
+			return
+		}
+		if reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version) {
 			peer.hasTestified = true
 		}
 	})

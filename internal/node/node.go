@@ -36,8 +36,8 @@ type Config struct {
 	Address       string
 	Rack          string
 	JoinAddresses []string
-	// IsCopyTrusted lets a copied data directory start like the original.
-	IsCopyTrusted bool
+	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
+	IsDiskTrusted bool
 	Logger        *slog.Logger
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
@@ -53,8 +53,6 @@ type Config struct {
 type identity struct {
 	// DiskID is random, and changes whenever the data directory has lost data.
 	DiskID uint64 `json:"DiskID"`
-	// DirectoryStamp is that of the store when the directory was created or last accepted.
-	DirectoryStamp int64 `json:"DirectoryStamp"`
 }
 
 // Node is a storage node. It handles the connections that its server accepts.
@@ -91,8 +89,7 @@ func New(config Config) (*Node, error) {
 	if n.store, err = storage.Open(storageConfig); err != nil {
 		return nil, err
 	}
-	directoryStamp, err := n.store.GetDirectoryStamp()
-	if err = cmp.Or(err, n.loadMetadata()); err != nil {
+	if err := n.loadMetadata(); err != nil {
 		_ = n.store.Close() // Nothing was written, and err has the cause.
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
@@ -110,7 +107,6 @@ func New(config Config) (*Node, error) {
 		config.Logger.Error("data directory is corrupt; the node will copy its ranges from its neighbors", "directory", config.Directory)
 	}
 	if n.identity.DiskID == 0 || n.store.IsDamaged() {
-		n.identity.DirectoryStamp = directoryStamp
 		n.replaceDiskID()
 		n.store.ClearDamage()
 	}
@@ -119,12 +115,8 @@ func New(config Config) (*Node, error) {
 	controllerConfig.Loop, controllerConfig.Network, controllerConfig.Logger = config.Loop, config.Network, config.Logger
 	controllerConfig.Store, controllerConfig.Host = n.store, callbacks
 	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
-	controllerConfig.IsSuspended = directoryStamp != n.identity.DirectoryStamp
+	controllerConfig.IsDiskTrusted = config.IsDiskTrusted
 	n.controller = controller.New(controllerConfig)
-	if controllerConfig.IsSuspended {
-		n.replica.DistrustCopy()
-		config.Loop.Defer(func() { n.waitForWitnesses(directoryStamp, 0) })
-	}
 	n.applyRing()
 	return n, nil
 }

@@ -75,7 +75,7 @@ func TestCopySurvivesLostConnection(t *testing.T) {
 			}
 			c.waitUntilCaughtUp(4)
 			require.Equal(t, c.listSaved(1), c.listSaved(4))
-			require.Equal(t, uint64(len(keys)*4000), learner.GetStats().ResyncedBytes)
+			require.Equal(t, uint64(len(keys)*4000), learner.GetStats().ResyncedBytes+learner.GetStats().FetchedBytes, "each value is copied once")
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 type peerHandler struct{ *Replica }
 
 func (h peerHandler) BuildHello() *wire.PeerHello {
-	return &wire.PeerHello{DiskID: h.diskID, IsCopy: h.node.IsCopy}
+	return &wire.PeerHello{DiskID: h.diskID}
 }
 
 func (h peerHandler) HandleOpen(neighbor *peer.Peer) {

@@ -45,8 +45,6 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	node := &r.node
 	previous, previousRanges := node.Ring, node.Ranges
 	if previous != nil && diskID != r.diskID {
-		// The node votes again only after a copy, which needs no witness.
-		node.IsVerified = true
 		node.Peers.DisconnectAll()
 	}
 	node.Ring, node.ID, node.Ranges, r.diskID = current, self, nil, diskID
@@ -66,6 +64,9 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 		state := role.FindEpoch(previousRanges, descriptor.Epoch)
 		if state == nil || state.IsVoter != isVoter {
 			state = node.NewRange(descriptor)
+			if isVoter {
+				r.inheritTrust(state, previousRanges)
+			}
 			if isVoter && previous != nil && previous.Incarnation == current.Incarnation {
 				inheritBarrier(state, previousRanges)
 			}

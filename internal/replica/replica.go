@@ -127,6 +127,7 @@ func New(config Config) *Replica {
 	})
 	r.engine = antientropy.New(antientropy.Config{
 		Node: &r.node, WritePath: r.voter, Logger: config.Logger, OnCaughtUp: config.Host.HandleProgress, OnSourceChange: r.updateRelations,
+		OnRestored:   r.checkVerification,
 		TickInterval: config.TickInterval, ActivePullInterval: config.ActivePullInterval, IdlePullInterval: config.IdlePullInterval,
 		RequestTimeout: config.RequestTimeout, PurgeDelay: config.PurgeDelay, ComparisonInterval: config.ComparisonInterval,
 		BatchKeyCount: config.BatchKeyCount,

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 )
 
 // tickRate is the resolution of a replica's timeouts.
@@ -76,7 +78,7 @@ func (r *Replica) handleTick() {
 	}
 
 	node.Peers.CheckPeers(now, lateness)
-	if node.IsVerified {
+	if slices.ContainsFunc(node.Ranges, (*role.Range).CanVote) {
 		node.Peers.ReportSuspects(now, r.config.Host.HandleSuspicion)
 	}
 	r.checkDisk(now, lateness)

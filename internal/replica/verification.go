@@ -4,56 +4,36 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// verification decides whether a starting node's disk is intact. A restored
-// backup looks like a clean disk, so only witnesses can tell. Until they have,
-// the node neither votes nor answers.
+// A restored backup looks like an intact disk, so a node distrusts its disk at every start. Each range in which it votes
+// goes through the values of role.Trust:
+//
+//  1. Witnesses compare the last position that they saw in this node's log. That exposes any rollback but the shortest.
+//  2. The node drains the other voters. That returns the writes whose positions they had not stored before their own crash.
+//
+// With all three voters present, this is exact. Otherwise the controller stands in for the absent ones.
+// journal/old-disks.md has the reasons.
+
+// verification is the controller's part in that decision.
 type verification struct {
 	isConfirmedByController bool
+	confirmedAt             time.Duration
 }
 
-// ConfirmDisk records that the controller knows no position that the log lacks.
+// ConfirmDisk records that the adopted ring is current, and that the controller knows no position that the log lacks.
 func (r *Replica) ConfirmDisk() {
-	r.verification.isConfirmedByController = true
+	r.verification = verification{isConfirmedByController: true, confirmedAt: r.node.Loop.Now()}
+	r.markActive()
 	r.checkVerification()
-}
-
-// DistrustCopy makes the node pull, but neither vote nor answer, until AcceptCopy. Witnesses
-// alone cannot clear a copied data directory: a power loss erases the last positions that they saw.
-// Copies answer each other's pulls, so that a whole cluster can be moved. It must precede SetRing.
-func (r *Replica) DistrustCopy() { r.node.IsCopy = true }
-
-// AcceptCopy ends DistrustCopy.
-func (r *Replica) AcceptCopy() {
-	r.node.IsCopy = false
-	r.engine.RestartPulls()
-}
-
-// ListMissingWitnesses returns, each once, the nodes that may hold a saved write that this
-// voter lacks: those that have not confirmed its log or, once all have, that it has not drained.
-func (r *Replica) ListMissingWitnesses() (ids []ring.NodeID) {
-	for _, state := range r.node.Ranges {
-		for _, neighbor := range state.OtherVoters {
-			if !neighbor.HasConfirmedDisk || r.node.IsVerified && !r.engine.HasDrained(state, neighbor) {
-				ids = append(ids, neighbor.ID)
-			}
-		}
-		for _, id := range state.Previous {
-			// An unfinished removal relies on this node for the writes that it saved with id.
-			if state.IsVoter && !state.HasVoter(id) {
-				ids = append(ids, id)
-			}
-		}
-	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
 }
 
 func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
@@ -68,27 +48,56 @@ func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
 	r.checkVerification()
 }
 
-// checkVerification accepts a confirmation by all other voters, or by the controller
-// and the voters that answered within half a RequestTimeout of the start.
-func (r *Replica) checkVerification() {
-	if r.node.IsVerified || r.node.Ring == nil {
-		return
-	}
-	witnessCount, missingCount := 0, 0
-	for _, neighbor := range r.node.Peers.List() {
-		if neighbor.HasConfirmedDisk && r.engine.IsFollowing(neighbor) {
-			witnessCount++
-		} else if r.getRelation(neighbor) == peer.RelationVoter {
-			missingCount++
+// inheritTrust trusts a new voter range if this process has voted in, or copied, each of its slots.
+func (r *Replica) inheritTrust(state *role.Range, previousRanges []*role.Range) {
+	slotCount := 0
+	for _, previous := range previousRanges {
+		// Under an outdated ring, a copy may come from an outdated source.
+		hasCopied := !previous.IsVoter && r.verification.isConfirmedByController && r.engine.GetProgress(previous).IsCaughtUp
+		if previous.Trust == role.TrustFull || hasCopied {
+			slotCount += previous.CountSharedSlots(state.Span)
 		}
 	}
-	if r.verification.isConfirmedByController {
-		r.node.IsVerified = missingCount == 0 || r.node.Loop.Now() >= r.startTime+r.config.RequestTimeout/2
-	} else {
-		r.node.IsVerified = missingCount == 0 && witnessCount > 0
+	if slotCount == state.CountSlots() {
+		state.Trust = role.TrustFull
 	}
-	if r.node.IsVerified {
+}
+
+// checkVerification raises the trust of each range as far as the evidence allows.
+func (r *Replica) checkVerification() {
+	hasChanged := false
+	for _, state := range r.node.Ranges {
+		if state.IsVoter && state.Trust == role.TrustNone && r.hasEnoughWitnesses(state) {
+			state.Trust, hasChanged = role.TrustWitnessed, true
+		}
+		if state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) {
+			state.Trust, hasChanged = role.TrustFull, true
+			r.engine.RequestPulls(state)
+		}
+	}
+	if hasChanged {
 		r.announceRing()
 		r.engine.RestartPulls()
 	}
+}
+
+// maySkipAbsentVoters reports whether the controller has confirmed the disk, and every running neighbor has had time to object.
+func (r *Replica) maySkipAbsentVoters() bool {
+	return r.verification.isConfirmedByController && r.node.Loop.Now() >= r.verification.confirmedAt+r.config.RequestTimeout/2
+}
+
+func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
+	hasAllVoters := !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool { return !neighbor.HasConfirmedDisk })
+	// With two voters, this node alone could have been the source of later ones, and the other voter would not know.
+	isRingCurrent := len(state.Voters) == ring.ReplicaCount || r.verification.isConfirmedByController && len(state.Previous) == 0
+	return hasAllVoters && isRingCurrent || r.maySkipAbsentVoters()
+}
+
+func (r *Replica) hasRestoredWrites(state *role.Range) bool {
+	// A full disk cannot finish a drain, and must vote for the deletes that free space.
+	maySkip, isFull := r.maySkipAbsentVoters(), r.node.Store.IsFull()
+	return !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool {
+		isRestored, isServing := r.engine.GetRestoration(state, neighbor)
+		return !isRestored && (!maySkip || isServing && !isFull)
+	})
 }

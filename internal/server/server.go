@@ -37,8 +37,8 @@ type Config struct {
 	HTTPAddress   string
 	JoinAddresses []string
 	Rack          string
-	// IsCopyTrusted lets a copied data directory vote although a neighbor is down.
-	IsCopyTrusted bool
+	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
+	IsDiskTrusted bool
 
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
@@ -107,7 +107,7 @@ func (s *Server) openNode() error {
 		Address:       s.config.AdvertiseAddress,
 		Rack:          s.config.Rack,
 		JoinAddresses: s.config.JoinAddresses,
-		IsCopyTrusted: s.config.IsCopyTrusted,
+		IsDiskTrusted: s.config.IsDiskTrusted,
 		Logger:        s.config.Logger,
 		OnFailure:     s.reportFailure,
 		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes},

@@ -62,9 +62,9 @@ type machine struct {
 	isRetired bool
 	// hasLostData is set from a disk loss until the next start.
 	hasLostData bool
-	// mayBeOutdated is set from a rollback until the cluster is healthy. isDiskTrusted is the operator's override for a start.
-	mayBeOutdated, isDiskTrusted bool
-	startedAt                    time.Duration
+	// isDiskTrusted is the operator's override for a start.
+	isDiskTrusted bool
+	startedAt     time.Duration
 }
 
 func newCluster(drawn settings, options Options) *cluster {
@@ -209,7 +209,7 @@ func (c *cluster) startNode(m *machine) {
 	config := c.settings.node
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.address, m.rack, c.listAddresses()
-	config.Controller.IsDiskTrusted = m.isDiskTrusted
+	config.IsDiskTrusted = m.isDiskTrusted
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
 	m.process, m.startedAt = process, c.Now()
 	started, err := node.New(config)

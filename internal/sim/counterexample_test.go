@@ -444,29 +444,3 @@ func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
 		s.awaitRemoval(s.a)
 	})
 }
-
-// A power loss makes B forget the last log position of A, although B keeps the record.
-func TestRestoredDirectoryDrainsEveryNeighborBeforeItVotes(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
-		_, next := s.createKey()
-		s.advanceTime(s.settings.node.Controller.DemoteAfter)
-		backup := snapshot{contents: s.a.disk.Clone()}
-		s.isolateMachine(s.c)
-		saved := s.saveWrite(s.b, firstWriter, history.Put, next)
-		for _, m := range s.machines {
-			s.stopNode(m, losePower)
-		}
-		s.replaceDisk(s.a, backup.restoreContents())
-		s.a.disk.copyCount++
-		s.Heal()
-		s.HoldMessages(func(from, _ string, message wire.Message) bool {
-			_, isReply := message.(wire.PeerReplyMessage)
-			return isReply && from == s.b.address
-		})
-		for _, m := range s.machines {
-			s.startNode(m)
-		}
-		s.advanceTime(s.settings.node.Controller.DemoteAfter / 2)
-		s.requireFinalContent(saved.Content)
-	})
-}

@@ -37,6 +37,8 @@ const (
 	Crashes
 	DiskLosses
 	SecondLosses
+	OutageRollbacks
+	UnmountedStarts
 	CorruptValues
 	DelayedStarts
 	AvailabilityChecks
@@ -50,7 +52,7 @@ const (
 var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
-	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses",
+	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
 	"recoveries with data loss", "events", "simulated ms",
 }

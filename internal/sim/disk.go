@@ -44,12 +44,7 @@ type disk struct {
 	unsyncedValues []int
 	// filesBeforeFull is nil unless the disk is full.
 	filesBeforeFull []string
-	// copyCount is the number of times that the files were replaced by file-level copies.
-	copyCount int64
 }
-
-// GetChangeTime implements vfs.FS.
-func (d *disk) GetChangeTime(string) (int64, error) { return d.copyCount, nil }
 
 // Open implements vfs.FS.
 func (d *disk) Open(filePath string) (vfs.File, error) {

@@ -38,6 +38,8 @@ var membershipFaults = []weighted[fault]{
 	{2, (*injector).wipeDisk},
 	{1, (*injector).destroyNode},
 	{2, (*injector).restoreDisk},
+	{2, (*injector).restoreDuringOutage},
+	{1, (*injector).unmountVolumes},
 	{1, (*injector).corruptDisk},
 	{1, (*injector).corruptValue},
 	{1, (*injector).joinNode},

@@ -170,12 +170,6 @@ func (f *injector) runRollback(name string, target *machine, buildContents func(
 func (f *injector) restoreDisk(target *machine) {
 	switch backup := f.losses.snapshots[target]; {
 	case backup == nil:
-	case f.random.IntN(2) == 0 && f.losses.count == 0 && f.canLoseData(target):
-		// The node recognizes a file-level copy, so this fault may coincide with any other.
-		f.addFault("restore of the files of "+target.address, f.drawFaultDuration(), func() { f.startNode(target) })
-		f.replaceDisk(target, backup.restoreContents())
-		target.disk.copyCount++
-		f.recordLoss(target, false)
 	case !backup.isOutdated:
 		f.runRollback("restore", target, backup.restoreContents)
 	case f.losses.count == 0 && f.canLoseData(target):

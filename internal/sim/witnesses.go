@@ -44,7 +44,7 @@ func (f *injector) overrideWitnessWaits() {
 
 func (f *injector) overrideWitnessWait(target *machine) {
 	switch absentCount := f.countAbsentMembers(); {
-	case absentCount == 0 || target == f.brokenMachine || target.mayBeOutdated:
+	case absentCount == 0 || target == f.brokenMachine:
 	case absentCount == 1 && len(f.ring.Controllers) == largeControllerCount && f.losses.total == 0:
 		f.fail(fmt.Errorf("%w: %s waits for witnesses, although only one of %d controller replicas is absent", ErrLiveness, target.address, largeControllerCount))
 	default:

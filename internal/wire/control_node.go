@@ -166,6 +166,8 @@ type InspectReply struct {
 	Address, Rack     string
 	ClusterID, DiskID uint64
 	HasLeader         bool
+	// ReplicaID is the Raft ID that the sender has, or would take.
+	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
 	Ring         *ring.Ring

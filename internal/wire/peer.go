@@ -18,8 +18,6 @@ type PeerHello struct {
 	From, To    ring.NodeID
 	DiskID      uint64
 	RingVersion uint64
-	// IsCopy says that the sender runs on a copied data directory, which it has not accepted yet.
-	IsCopy bool
 }
 
 // Kind implements Message.
@@ -32,7 +30,6 @@ func (m *PeerHello) Transcode(c *Codec) {
 	Integer(c, &m.To)
 	Integer(c, &m.DiskID)
 	Integer(c, &m.RingVersion)
-	c.Flags(&m.IsCopy)
 }
 
 // Witness tells the receiver the last durable position that the sender saw in

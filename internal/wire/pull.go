@@ -20,6 +20,8 @@ func init() {
 type PeerRequest struct {
 	RequestID  uint64
 	RangeEpoch uint64
+	// IsRestoring says that the sender has just started, and relies on the reply for no barrier.
+	IsRestoring bool
 }
 
 // GetPeerRequest returns the common part of a request.
@@ -28,6 +30,7 @@ func (m *PeerRequest) GetPeerRequest() *PeerRequest { return m }
 func (m *PeerRequest) transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.RangeEpoch)
+	c.Flags(&m.IsRestoring)
 }
 
 // PeerRequestMessage is a message that embeds PeerRequest.

@@ -34,6 +34,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnCaughtUp reports that a range has caught up in its epoch.
 	OnCaughtUp func()
+	// OnRestored reports a change in the result of GetRestoration.
+	OnRestored func()
 	// OnSourceChange reports that a learner follows another neighbor.
 	OnSourceChange func()
 
@@ -132,10 +134,18 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	return result
 }
 
-// HasDrained reports whether the node has drained source in the epoch of one of its ranges.
-func (e *Engine) HasDrained(current *role.Range, source *peer.Peer) bool {
+// GetRestoration reports, for another voter of one of the node's ranges, whether the node has durably drained it
+// under role.TrustWitnessed, and whether it serves such a drain.
+func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isRestored, isServing bool) {
 	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
-	return s != nil && s.drained.Time != 0
+	return s.isRestored, source.IsUsable() && !s.isRefused
+}
+
+// RequestPulls makes a pull due on each stream of one of the node's ranges.
+func (e *Engine) RequestPulls(current *role.Range) {
+	for _, s := range role.FindEpoch(e.ranges, current.Epoch).streams {
+		s.isPullDue = true
+	}
 }
 
 // IsFollowing reports whether the node follows the log of neighbor, in any range.

@@ -76,6 +76,10 @@ func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 		})
 	}
 	sweep.isRunning = sweep.nextSlot <= int(state.Last) && lastEntry > 0
+	if len(keys) > 0 {
+		// The stored witnesses must expose a neighbor's rollback to before the tombstones.
+		e.SaveProgress()
+	}
 	for _, key := range keys {
 		if e.store.GetLastEntry(key) <= lastEntry {
 			e.store.Purge(key)

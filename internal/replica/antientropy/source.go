@@ -21,7 +21,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	header := reply.GetPeerReply()
 	header.RequestID, header.HasClientWrites = request.GetPeerRequest().RequestID, e.config.WritePath.HasClientWrites()
 	state := role.FindEpoch(e.ranges, request.GetPeerRequest().RangeEpoch)
-	if state == nil || !state.IsVerifiedVoter() || e.node.IsCopy && !link.Hello.IsCopy || !state.IsEpochDurable || !isWithinSpan(request, state.Span) {
+	if state == nil || !state.canServe(request.GetPeerRequest()) || !state.IsEpochDurable || !isWithinSpan(request, state.Span) {
 		header.IsRefused = true
 		link.Send(reply)
 		return
@@ -39,6 +39,10 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 		return
 	}
 	link.Send(reply)
+}
+
+func (state *rangeState) canServe(request *wire.PeerRequest) bool {
+	return state.CanVote() || state.Trust == role.TrustWitnessed && request.IsRestoring
 }
 
 // isWithinSpan reports whether span has every slot and key that request names.
@@ -75,7 +79,7 @@ func (p pullPage) grow(backlogEntries uint64) pullPage {
 
 func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.Pull, reply *wire.PullReply) {
 	reverse := state.findStream(neighbor)
-	if reverse != nil && neighbor.IsUsable() {
+	if reverse != nil && neighbor.IsUsable() && !pull.IsRestoring {
 		e.config.WritePath.Subscribe(state.Range, neighbor)
 		if pull.Held != (record.Position{}) && e.store.CheckPosition(pull.Held) == nil {
 			reverse.peerHeldEntry = pull.Held.Entry

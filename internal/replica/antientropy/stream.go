@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -51,6 +52,9 @@ type stream struct {
 	batch *batch
 	// drained is the start of the last pull that reached the end of the log.
 	drained barrier.Timestamp
+	// isRestored says that a drain begun under role.TrustWitnessed is durable. Its source may have had no
+	// more trust, so it does not count as drained.
+	isRestored bool
 	// unfetched holds the values taken from resync whose fetches a lost connection ended.
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
@@ -77,6 +81,7 @@ func (s *stream) isComplete() bool { return s.phase == phaseFollowing || s.phase
 // sendRequest sends request for the range of s, and passes the reply to handle
 // unless the connection or the range epoch ends first.
 func sendRequest[Reply wire.PeerReplyMessage](s *stream, request wire.PeerRequestMessage, handle func(Reply)) {
+	request.GetPeerRequest().IsRestoring = s.state.Trust == role.TrustWitnessed
 	peer.SendRequest(s.peer, s.state.Epoch, request, func(reply Reply) {
 		if s.isCurrent() {
 			handle(reply)
@@ -111,7 +116,7 @@ func (s *stream) needsPull() bool {
 // advanceStream starts whatever s can do now.
 func (e *Engine) advanceStream(s *stream) {
 	state := s.state
-	if !s.isCurrent() || !s.peer.IsUsable() || state.IsVoter && !state.IsVerifiedVoter() {
+	if !s.isCurrent() || !s.peer.IsUsable() || state.IsVoter && state.Trust == role.TrustNone {
 		return
 	}
 	switch {
@@ -149,6 +154,7 @@ func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, request wire.
 
 func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
+	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
 	startBatch(e, s, &wire.Pull{After: s.cursor, Held: s.heldCursor}, func(reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsDrained || reply.IsCursorLost {
@@ -166,7 +172,14 @@ func (e *Engine) sendPull(s *stream) {
 		current.onComplete = func() {
 			s.cursor = reply.Cursor
 			s.isPullDue = !reply.IsDrained || s.isPullDue && s.resync == nil
-			if reply.IsDrained && s.isComplete() {
+			switch {
+			case !reply.IsDrained || !s.isComplete():
+			case isRestoring:
+				e.store.Sync(func() {
+					s.isRestored = true
+					e.config.OnRestored()
+				})
+			default:
 				s.drained, s.confirmedEntry = start, peerHeldEntry
 				s.state.translatedCursors = reply.SourceCursors
 				e.handleDrain(s)

@@ -68,7 +68,8 @@ func SendRequest[Reply wire.PeerReplyMessage](p *Peer, rangeEpoch uint64, reques
 	link, loop := p.Link, p.set.config.Loop
 	start := loop.Now()
 	link.lastRequestID++
-	*request.GetPeerRequest() = wire.PeerRequest{RequestID: link.lastRequestID, RangeEpoch: rangeEpoch}
+	header := request.GetPeerRequest()
+	header.RequestID, header.RangeEpoch = link.lastRequestID, rangeEpoch
 	link.replyHandlers[link.lastRequestID] = func(message wire.PeerReplyMessage) {
 		reply, isExpected := message.(Reply)
 		if !isExpected || message.Kind() != request.NewReply().Kind() {

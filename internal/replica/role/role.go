@@ -29,17 +29,26 @@ type Node struct {
 	ID   ring.NodeID
 	// Ranges is in slot order.
 	Ranges []*Range
-	// IsVerified says that witnesses have confirmed that the disk was not rolled back.
-	IsVerified bool
-	// IsCopy says that the data directory is a copy that has not been accepted yet.
-	IsCopy bool
 }
+
+// Trust says how far a voter relies on the disk with which its process started. A learner's is TrustNone.
+type Trust uint8
+
+const (
+	// TrustNone neither pulls nor answers.
+	TrustNone Trust = iota
+	// TrustWitnessed has found no evidence of a rollback. It drains the other voters, and answers only those that do the same.
+	TrustWitnessed
+	// TrustFull votes.
+	TrustFull
+)
 
 // Range is this node's part in one range, for one epoch and role.
 type Range struct {
 	*ring.Range
 	node    *Node
 	IsVoter bool
+	Trust   Trust
 	// IsClosed marks a Range that a later ring has replaced.
 	IsClosed bool
 	// IsEpochDurable says that the ring with this epoch is durable, so that the node can
@@ -61,11 +70,8 @@ func (n *Node) NewRange(descriptor *ring.Range) *Range {
 	return created
 }
 
-// IsVerifiedVoter reports whether the node votes in r, on a disk that witnesses have confirmed.
-func (r *Range) IsVerifiedVoter() bool { return r.IsVoter && !r.IsClosed && r.node.IsVerified }
-
 // CanVote reports whether this node counts toward a quorum of r.
-func (r *Range) CanVote() bool { return r.IsVerifiedVoter() && !r.node.IsCopy }
+func (r *Range) CanVote() bool { return r.Trust == TrustFull && !r.IsClosed }
 
 // HasSuspectedVoter reports whether another voter of r is suspected.
 func (r *Range) HasSuspectedVoter() bool {

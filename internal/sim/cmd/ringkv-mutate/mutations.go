@@ -56,11 +56,15 @@ var mutations = []mutation{
 		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
 		{"controller/raft_peers.go", "stamp.WriteCount > p.startWriteCount", "false"},
 	}},
-	skipStatement("restored-directory-skips-drain", "node/node.go", "n.replica.DistrustCopy()"),
+	newMutation("restored-directory-skips-drain", "replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
+	newMutation("voter-skips-witnesses-without-controller", "replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
+	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
+	newMutation("restarted-replica-vouches", "controller/witnesses.go", "w.hasCurrentStamp || envelope.IsCurrent", "true"),
+	newMutation("empty-volume-condemns-intact-disk", "controller/placement.go", "d.admitDisks(false)", "d.admitDisks(true)"),
 	newMutation("removal-commits-without-drain", "controller/voters.go",
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
 	newMutation("learner-joins-without-copy", "controller/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
-	skipStatement("wiped-voter-keeps-voting", "controller/placement.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
+	skipStatement("wiped-voter-keeps-voting", "controller/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
 	disableCondition("delayed-command-undoes-later-one", "controller/placement_commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
 	// Clients.
