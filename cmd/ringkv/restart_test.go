@@ -39,10 +39,12 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	c := startCluster(t, 3, "")
 	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
-	c.stopNodes(c.nodes...)
+	c.stopNodes(restored)
 	outdatedCopy := copyDirectory(t, restored.directory)
+	c.startNode(restored)
+	c.requireConvergence()
 
-	c.startNodes(restored, witness)
+	c.stopNodes(stale)
 	c.run("put", "--timeout", "1m", "--writer", "owner", "key", "new").requireSuccess()
 	c.stopNodes(restored, witness)
 
@@ -50,7 +52,9 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	c.startNodes(restored, stale)
 	read := c.run("get", "--timeout", "5s", "key")
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
-	require.Contains(t, restored.stderr.String(), "waits for "+witness.address+" to confirm")
+	status := c.run("status")
+	require.Equal(t, exitFailure, status.waitForExit())
+	require.Contains(t, status.stdout.String(), "node "+restored.address+" has restarted, and waits for "+witness.address)
 
 	c.startNode(witness)
 	c.requireConvergence()
