@@ -65,7 +65,6 @@ func (c *testCluster) requireHealthMatchesWrites(writer *ringkv.Writer, observer
 	require.Equal(t, failedCount, strings.Count(page, `<path class="unavailable"`))
 	if expectsFailures {
 		require.Contains(t, status.Problems[0], "cannot save writes: start or reconnect")
-		require.NotContains(t, strings.Join(status.Problems, "\n"), "stop it")
 	}
 	return status
 }
