@@ -39,12 +39,11 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	c := startCluster(t, 3, "")
 	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
-	c.stopNodes(restored)
-	outdatedCopy := copyDirectory(t, restored.directory)
-	c.startNode(restored)
-	c.requireConvergence()
-
 	c.stopNodes(stale)
+	restored.sendSignal(syscall.SIGSTOP)
+	outdatedCopy := copyDirectory(t, restored.directory)
+	restored.sendSignal(syscall.SIGCONT)
+
 	c.run("put", "--timeout", "1m", "--writer", "owner", "key", "new").requireSuccess()
 	c.stopNodes(restored, witness)
 
@@ -52,9 +51,7 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	c.startNodes(restored, stale)
 	read := c.run("get", "--timeout", "5s", "key")
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
-	status := c.run("status")
-	require.Equal(t, exitFailure, status.waitForExit())
-	require.Contains(t, status.stdout.String(), "node "+restored.address+" has restarted, and waits for "+witness.address)
+	require.Contains(t, c.run("status").requireSuccess(), "node "+restored.address+" has restarted, and waits for "+witness.address)
 
 	c.startNode(witness)
 	c.requireConvergence()
