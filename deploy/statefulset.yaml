@@ -41,7 +41,6 @@ spec:
         runAsUser: 65532
         runAsGroup: 65532
         fsGroup: 65532
-        # A chown at each start would make the data directory look like a copy.
         fsGroupChangePolicy: OnRootMismatch
       affinity:
         podAntiAffinity:

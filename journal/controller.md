@@ -23,7 +23,7 @@ removes the old member and adds a learner. Deriving the ID from the disk ID fail
 would come back as the same voter with an empty log.
 
 **Rolled back.** Log positions do not cover metadata, so they cannot detect this. Each replica counts its durable Raft writes, and
-every message carries the highest count that the sender knows of each replica. A restarted replica takes no part until all other
+every message carries the highest count that the sender knows of each replica. (This rule was [replaced](old-disks.md).) A restarted replica takes no part until all other
 voters have shown their counts or, after 1 s, a majority or a leader has. Waiting for all would be safer, but one dead node would
 then stop a restarted cluster, whose data path waits for the controller to confirm its disks. What remains undetectable is a rollback
 whose every witness is unreachable for that second. A simulator seed did that, and two leaders committed different entries. The witness then rejected
