@@ -41,6 +41,10 @@ func (l *localConnection) Send(message wire.Message) {
 	}
 }
 
+func (l *localConnection) SendBulk(message wire.Message) { l.Send(message) }
+
+func (*localConnection) GetProgress() eventloop.Progress { return eventloop.Progress{} }
+
 func (*localConnection) GetQueuedBytes() int { return 0 }
 
 func (l *localConnection) Close() {

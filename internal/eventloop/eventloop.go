@@ -50,11 +50,25 @@ type Connection interface {
 	// It never blocks, and does nothing on a closed connection. A connection
 	// whose send queue passes its limit closes with an error.
 	Send(message wire.Message)
+	// SendBulk is Send for a message that must not delay others, such as one over
+	// wire.BulkValueBytes. It arrives after every earlier message, but a later Send may
+	// overtake it. So the messages of Send and of SendBulk each arrive as a prefix.
+	SendBulk(message wire.Message)
+	// GetProgress returns the byte counters of an open connection.
+	GetProgress() Progress
 	// GetQueuedBytes returns the encoded bytes not yet handed to the network.
 	GetQueuedBytes() int
 	// Close sends what is queued, if it can, and ends the connection. The local
 	// handler gets no further call, not even HandleClose.
 	Close()
+}
+
+// Progress counts bytes since the start of a connection. A counter that moves tells a slow link from a dead one.
+type Progress struct {
+	// ReceivedBytes includes parts of messages, and acknowledgements of bulk bytes.
+	ReceivedBytes uint64
+	// BulkQueuedBytes were passed to SendBulk, and BulkDeliveredBytes of them have reached the peer.
+	BulkQueuedBytes, BulkDeliveredBytes uint64
 }
 
 // Handler receives the events of a connection, on the loop.

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/x509"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -13,12 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const (
-	// frameHeaderBytes is the size of the big-endian length before each message.
-	frameHeaderBytes = 4
-	// lingerTimeout is how long a closed connection may take to send its queue.
-	lingerTimeout = 5 * time.Second
-)
+// lingerTimeout is how long a closed connection may take to send its queue.
+const lingerTimeout = 5 * time.Second
 
 // Connection implements [eventloop.Connection] with frames on a TCP stream. Its
 // methods may be called only on the loop.
@@ -52,8 +47,11 @@ type Connection struct {
 	fullChunks  [][]byte
 	lastChunk   []byte
 	queuedBytes int
-	// partialFrame is the start of a frame whose end has not arrived.
-	partialFrame []byte
+
+	parser        frameParser
+	receivedBytes uint64
+	// bulk is nil until the first bulk message in either direction.
+	bulk *bulkStream
 }
 
 // GetRemoteAddress returns the dialed address, or the source of an accepted connection.
@@ -72,31 +70,48 @@ func (c *Connection) GetPeerCertificate() *x509.Certificate {
 func (c *Connection) GetFormatVersion() uint8 { return max(c.formatVersion, wire.MinFormatVersion) }
 
 // GetQueuedBytes implements [eventloop.Connection].
-func (c *Connection) GetQueuedBytes() int { return c.queuedBytes }
+func (c *Connection) GetQueuedBytes() int { return c.queuedBytes + c.bulk.getUnsentBytes() }
 
 // Send implements [eventloop.Connection].
 func (c *Connection) Send(message wire.Message) {
 	if c.isClosed {
 		return
 	}
+	chunk := c.getOpenChunk()
+	c.lastChunk = c.appendMessage(chunk, message)
+	frameBytes := len(c.lastChunk) - len(chunk)
+	c.queuedBytes += frameBytes
+	c.checkQueue(message, frameBytes)
+}
+
+// getOpenChunk returns lastChunk, with space for a further frame.
+func (c *Connection) getOpenChunk() []byte {
 	if len(c.lastChunk) >= chunkBytes {
 		c.fullChunks, c.lastChunk = append(c.fullChunks, c.lastChunk), nil
 	}
 	if c.lastChunk == nil {
 		c.lastChunk = c.loop.buffers.takeBuffer()
 	}
-	start := len(c.lastChunk)
-	c.lastChunk = c.loop.codec.Encode(append(c.lastChunk, 0, 0, 0, 0), message)
-	length := len(c.lastChunk) - start - frameHeaderBytes
-	binary.BigEndian.PutUint32(c.lastChunk[start:], uint32(length))
-	c.queuedBytes += frameHeaderBytes + length
+	return c.lastChunk
+}
+
+// appendMessage appends the frame of message to buffer, and counts it.
+func (c *Connection) appendMessage(buffer []byte, message wire.Message) []byte {
+	start := len(buffer)
+	buffer = c.loop.codec.Encode(append(buffer, 0, 0, 0, 0), message)
+	appendFrameHeader(buffer[:start], frameMessage, len(buffer)-start-frameHeaderBytes)
 	c.network.stats.SentMessages++
-	c.network.stats.SentBytesByKind[c.lastChunk[start+frameHeaderBytes]] += uint64(frameHeaderBytes + length)
-	switch limit := c.network.config.MaxQueuedBytes; {
+	c.network.stats.SentBytesByKind[buffer[start+frameHeaderBytes]] += uint64(len(buffer) - start)
+	return buffer
+}
+
+// checkQueue schedules a flush after the frame of message was queued, unless it breaks a limit.
+func (c *Connection) checkQueue(message wire.Message, frameBytes int) {
+	switch length, limit := frameBytes-frameHeaderBytes, c.network.config.MaxQueuedBytes; {
 	case length > wire.MaxMessageBytes:
 		c.fail(fmt.Errorf("send %T: %w: %d bytes, limit %d", message, ErrFrameTooLarge, length, wire.MaxMessageBytes))
-	case c.queuedBytes > limit:
-		c.fail(fmt.Errorf("%w: %d bytes, limit %d", ErrQueueFull, c.queuedBytes, limit))
+	case c.GetQueuedBytes() > limit:
+		c.fail(fmt.Errorf("%w: %d bytes, limit %d", ErrQueueFull, c.GetQueuedBytes(), limit))
 	default:
 		c.scheduleFlush()
 	}
@@ -114,7 +129,7 @@ func (c *Connection) startLinger() {
 	if c.isClosed {
 		return
 	}
-	if c.socket == nil && c.queuedBytes == 0 {
+	if c.socket == nil && c.GetQueuedBytes() == 0 {
 		c.release()
 		return
 	}
@@ -149,7 +164,7 @@ func (c *Connection) release() {
 		c.listener.connectionCount.Add(-1)
 		c.listener = nil
 	}
-	c.writeBuffer, c.fullChunks, c.lastChunk, c.partialFrame = nil, nil, nil, nil
+	c.writeBuffer, c.fullChunks, c.lastChunk, c.parser.partialFrame, c.bulk = nil, nil, nil, nil, nil
 	c.writeOffset, c.queuedBytes = 0, 0
 }
 
@@ -219,6 +234,9 @@ func (c *Connection) scheduleFlush() {
 
 // flush writes until the queue is empty or the socket is full.
 func (c *Connection) flush() {
+	if c.socket != nil {
+		c.queueFragments()
+	}
 	for c.socket != nil && c.queuedBytes > 0 {
 		if c.writeBuffer == nil {
 			if err := c.fillWriteBuffer(); err != nil {
@@ -277,8 +295,10 @@ func (c *Connection) fillWriteBuffer() error {
 // handleBytes takes bytes from the socket. It does not retain data.
 func (c *Connection) handleBytes(data []byte) {
 	c.network.stats.ReceivedBytes += uint64(len(data))
+	c.receivedBytes += uint64(len(data))
+	defer c.acknowledgeFragments()
 	if c.cipher == nil {
-		c.parseFrames(data)
+		c.parseFrames(&c.parser, data)
 		return
 	}
 	if c.loop.plaintext == nil {
@@ -287,7 +307,7 @@ func (c *Connection) handleBytes(data []byte) {
 	c.cipher.input = data
 	for !c.isClosed {
 		length, err := c.cipher.decrypt(c.loop.plaintext)
-		c.parseFrames(c.loop.plaintext[:length])
+		c.parseFrames(&c.parser, c.loop.plaintext[:length])
 		if err != nil {
 			c.handleSocketError(err)
 		} else if length == 0 {
@@ -295,56 +315,4 @@ func (c *Connection) handleBytes(data []byte) {
 		}
 	}
 	c.cipher.input = nil
-}
-
-// parseFrames delivers every frame that data completes, and keeps the remainder.
-// Memory grows with the bytes received, not with the length that a header claims.
-func (c *Connection) parseFrames(data []byte) {
-	for len(data) > 0 && !c.isClosed {
-		if c.partialFrame == nil {
-			if size := c.getFrameSize(data); size <= len(data) && !c.isClosed {
-				c.deliverMessage(data[frameHeaderBytes:size])
-				data = data[size:]
-				continue
-			}
-			c.partialFrame = c.loop.buffers.takeBuffer()
-		}
-		if c.isClosed {
-			return
-		}
-		length := min(c.getFrameSize(c.partialFrame)-len(c.partialFrame), len(data))
-		c.partialFrame, data = append(c.partialFrame, data[:length]...), data[length:]
-		if frame := c.partialFrame; c.getFrameSize(frame) == len(frame) && !c.isClosed {
-			c.partialFrame = nil
-			c.deliverMessage(frame[frameHeaderBytes:])
-			c.loop.buffers.returnBuffer(frame)
-		}
-	}
-}
-
-// getFrameSize returns the size of the frame that starts with prefix, or that of
-// its header if prefix is shorter. It refuses an oversized frame.
-func (c *Connection) getFrameSize(prefix []byte) int {
-	if len(prefix) < frameHeaderBytes {
-		return frameHeaderBytes
-	}
-	length := binary.BigEndian.Uint32(prefix)
-	if length > wire.MaxMessageBytes {
-		c.refuse(fmt.Errorf("%w: %d bytes, limit %d", ErrFrameTooLarge, length, wire.MaxMessageBytes))
-		return frameHeaderBytes
-	}
-	return frameHeaderBytes + int(length)
-}
-
-func (c *Connection) deliverMessage(encoded []byte) {
-	message, err := c.loop.codec.Decode(encoded)
-	if err != nil {
-		c.refuse(err)
-		return
-	}
-	c.network.stats.ReceivedMessages++
-	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
-		c.refusal = fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
-	}
-	c.handler.HandleMessage(c, message)
 }

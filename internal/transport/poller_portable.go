@@ -2,6 +2,9 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
+	"io"
 	"math"
 	"net"
 	"syscall"
@@ -59,6 +62,8 @@ type portableSocket struct {
 	connection *Connection
 	// isWriting is set while a goroutine writes what the kernel did not take at once.
 	isWriting, isWriteClosed bool
+	// readError ended the stream during that write.
+	readError error
 }
 
 func (s *portableSocket) readUntilError() {
@@ -68,11 +73,21 @@ func (s *portableSocket) readUntilError() {
 	for {
 		var err error
 		if length, err = s.stream.Read(buffer); err != nil {
-			s.loop.Call(func() { s.connection.handleSocketError(err) })
+			s.loop.Call(func() { s.handleReadError(err) })
 			return
 		}
 		s.loop.Call(deliverBytes)
 	}
+}
+
+// handleReadError leaves the cause to a write in progress. The kernel reports an error to only one
+// of the two calls, and the other sees a plain end of the stream.
+func (s *portableSocket) handleReadError(err error) {
+	if s.isWriting && errors.Is(err, io.EOF) {
+		s.readError = err
+		return
+	}
+	s.connection.handleSocketError(err)
 }
 
 func (s *portableSocket) write(data []byte) (int, error) {
@@ -95,8 +110,8 @@ func (s *portableSocket) write(data []byte) (int, error) {
 func (s *portableSocket) finishWrite(err error) {
 	s.isWriting = false
 	switch {
-	case err != nil:
-		s.connection.handleSocketError(err)
+	case err != nil || s.readError != nil:
+		s.connection.handleSocketError(cmp.Or(err, s.readError))
 	case s.isWriteClosed:
 		s.closeWrite()
 	default:
