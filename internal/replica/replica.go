@@ -53,7 +53,7 @@ type Config struct {
 	ActivePullInterval, IdlePullInterval time.Duration
 	// SuspicionTimeout is the least silence after which a neighbor is suspected.
 	SuspicionTimeout time.Duration
-	// RequestTimeout ends a proposal or a barrier that has no quorum.
+	// RequestTimeout is the least time after which a proposal or a barrier has no quorum.
 	RequestTimeout time.Duration
 	// RecoveryDelay is the least age at which a voter settles a pending record itself.
 	RecoveryDelay time.Duration
@@ -65,6 +65,8 @@ type Config struct {
 	BatchKeyCount int
 	// CreditBytes limits the proposals that a neighbor has not stored yet.
 	CreditBytes int
+	// StageBytes is the size above which a value reaches the other voters before it is proposed.
+	StageBytes int
 }
 
 func (c *Config) applyDefaults() {
@@ -78,6 +80,7 @@ func (c *Config) applyDefaults() {
 	c.ComparisonInterval = cmp.Or(c.ComparisonInterval, 10*time.Minute)
 	c.BatchKeyCount = cmp.Or(c.BatchKeyCount, 1024)
 	c.CreditBytes = cmp.Or(c.CreditBytes, 8<<20)
+	c.StageBytes = cmp.Or(c.StageBytes, wire.BulkValueBytes)
 }
 
 type (
@@ -123,7 +126,7 @@ func New(config Config) *Replica {
 	}
 	r.voter = paxos.New(paxos.Config{
 		Node: &r.node, RunBarrier: r.RunBarrier, RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
-		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes,
+		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
 	r.engine = antientropy.New(antientropy.Config{
 		Node: &r.node, WritePath: r.voter, Logger: config.Logger, OnCaughtUp: config.Host.HandleProgress, OnSourceChange: r.updateRelations,
@@ -197,7 +200,7 @@ func (r *Replica) GetBarrierStart(slot ring.Slot) (start time.Duration, isServin
 // RunBarrier calls done(true) once this node exposes every write to slot that was
 // saved before the call, or done(false) if it is no voter or has no quorum.
 func (r *Replica) RunBarrier(slot ring.Slot, done func(isCompleted bool)) {
-	r.addWaiter(barrier.Waiter{Slot: slot, Deadline: r.node.Loop.Now() + r.config.RequestTimeout, Done: done})
+	r.addWaiter(barrier.Waiter{Slot: slot, Deadline: r.node.Loop.Now() + r.voter.GetRequestTimeout(), Done: done})
 }
 
 func (r *Replica) addWaiter(waiter barrier.Waiter) {

@@ -87,8 +87,11 @@ func (r *Replica) handleTick() {
 	for _, state := range node.Ranges {
 		state.Barriers.CompleteBarriers()
 	}
-	r.voter.HandleTick(now)
+	r.voter.HandleTick(now, lateness)
 }
+
+// slowDiskFactor times the commit time of the fastest neighbor is the time after which a commit is overdue.
+const slowDiskFactor = 3
 
 // checkDisk reports this node to its clients while a commit is overdue. Such a node soon
 // takes no more values, and would look healthy to its views until they were stale.
@@ -98,7 +101,7 @@ func (r *Replica) checkDisk(now, lateness time.Duration) {
 	switch {
 	case store.GetDurable().Entry >= t.awaitedEntry:
 		t.awaitedEntry, t.awaitStart = store.GetHead().Entry, now
-	case now-t.awaitStart >= r.config.IdlePullInterval && now >= t.nextDiskHint:
+	case now-t.awaitStart >= max(r.config.IdlePullInterval, slowDiskFactor*r.voter.GetNeighborCommitTime()) && now >= t.nextDiskHint:
 		t.nextDiskHint = now + r.config.IdlePullInterval
 		r.config.Host.HandleSuspicion(r.node.ID)
 	}

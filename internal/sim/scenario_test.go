@@ -60,7 +60,7 @@ func drawDirectedSettings(seed uint64, nodeCount int) settings {
 	drawn.keys = []string{fmt.Sprintf("p/{%d}0", seed), fmt.Sprintf("p/{%d}1", seed), fmt.Sprintf("p/{%d}2", seed)}
 	drawn.world = simnet.Config{Seed: seed}
 	drawn.node.Replica.RequestTimeout, drawn.node.Replica.RecoveryDelay = 500*millisecond, 100*millisecond
-	drawn.node.Replica.CreditBytes = 1 << 20
+	drawn.node.Replica.CreditBytes, drawn.node.Replica.StageBytes = 1<<20, wire.BulkValueBytes
 	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter = 900*millisecond, 5*time.Second
 	drawn.node.Feed.CreditBytes, drawn.node.Feed.MaxChangedKeys = 256, 64
 	return drawn

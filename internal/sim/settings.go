@@ -150,6 +150,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		ComparisonInterval: pickElement(random, 400*millisecond, time.Hour, time.Hour),
 		BatchKeyCount:      pickElement(random, 1, 2, 64, 64),
 		CreditBytes:        pickElement(random, 200, 1<<20, 1<<20),
+		StageBytes:         pickElement(random, 1, 100, 1<<20, 1<<20),
 	}
 	s.node.Controller = controller.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
 	s.node.Feed = feed.Config{

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -69,6 +71,8 @@ type Proposal struct {
 	// key and the origin's newest header. It is zero in phase 2.
 	Promise uint64
 	Record  record.Record
+	// StageID, unless zero, names the StagedValue that is the value of Record.
+	StageID uint64
 }
 
 // Vote answers a Proposal. An acceptance is sent only once it is durable.
@@ -95,6 +99,15 @@ type Exchange struct {
 	CreditBytes int
 	// Durable is the durable end of the sender's log.
 	Durable record.Position
+	// CommitTime is the longest that the sender has recently waited for its disk.
+	CommitTime time.Duration
+	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name those of the sender that no proposal will take.
+	HeldStageIDs, ReleasedStageIDs []uint64
+}
+
+// IsEmpty reports whether m has only the fields that every Exchange repeats.
+func (m *Exchange) IsEmpty() bool {
+	return len(m.Proposals) == 0 && len(m.Votes) == 0 && m.CreditBytes == 0 && len(m.HeldStageIDs) == 0 && len(m.ReleasedStageIDs) == 0
 }
 
 // Kind implements Message.
@@ -108,24 +121,30 @@ func (m *Exchange) Transcode(c *Codec) {
 		c.Writer(&proposal.Proposer)
 		Integer(c, &proposal.Promise)
 		c.Record(&proposal.Record)
+		Integer(c, &proposal.StageID)
 	})
 	Integer(c, &m.DurableID)
-	List(c, &m.Votes, func(c *Codec, vote *Vote) {
-		Integer(c, &vote.ID)
-		hasNewest := vote.NewestRecord != nil
-		c.Flags(&vote.IsAccepted, &hasNewest)
-		if vote.IsAccepted {
-			Integer(c, &vote.GenerationFloor)
-		} else {
-			Integer(c, &vote.PromisedGeneration)
-		}
-		if hasNewest {
-			if c.IsDecoding() {
-				vote.NewestRecord = new(record.Record)
-			}
-			c.Record(vote.NewestRecord)
-		}
-	})
+	List(c, &m.Votes, transcodeVote)
 	Integer(c, &m.CreditBytes)
 	c.Position(&m.Durable)
+	Integer(c, &m.CommitTime)
+	List(c, &m.HeldStageIDs, Integer)
+	List(c, &m.ReleasedStageIDs, Integer)
+}
+
+func transcodeVote(c *Codec, vote *Vote) {
+	Integer(c, &vote.ID)
+	hasNewest := vote.NewestRecord != nil
+	c.Flags(&vote.IsAccepted, &hasNewest)
+	if vote.IsAccepted {
+		Integer(c, &vote.GenerationFloor)
+	} else {
+		Integer(c, &vote.PromisedGeneration)
+	}
+	if hasNewest {
+		if c.IsDecoding() {
+			vote.NewestRecord = new(record.Record)
+		}
+		c.Record(vote.NewestRecord)
+	}
 }

@@ -1,6 +1,9 @@
 package paxos
 
 import (
+	"slices"
+	"time"
+
 	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/replica/peer"
@@ -34,17 +37,24 @@ type channel struct {
 	accepted                           deque.Deque[acceptedRecord]
 	acceptedCount, syncedAcceptedCount int
 	originDurableID                    uint64
+
+	stages channelStages
+	// commitTime is the neighbor's longest recent commit.
+	commitTime time.Duration
 }
 
 // HandleExchange votes on the proposals of neighbor, and counts its votes.
 func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
-	for _, c := range v.channels {
-		if c.peer == neighbor {
-			v.handleProposals(c, exchange)
-			v.handleVotes(c, exchange)
-			return
-		}
-	}
+	c := v.findChannel(neighbor)
+	c.commitTime = exchange.CommitTime
+	v.handleProposals(c, exchange)
+	v.handleVotes(c, exchange)
+	v.handleStageUpdates(c, exchange)
+}
+
+// findChannel returns the channel of a neighbor whose link is open.
+func (v *Voter) findChannel(neighbor *peer.Peer) *channel {
+	return v.channels[slices.IndexFunc(v.channels, func(c *channel) bool { return c.peer == neighbor })]
 }
 
 func (v *Voter) scheduleFlush() {
@@ -60,7 +70,7 @@ func (v *Voter) flushBatch() {
 	v.isFlushScheduled = false
 	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID {
 		v.syncingID = lastID
-		v.store.Sync(func() { v.handleDurable(lastID) })
+		v.syncLog(func() { v.handleDurable(lastID) })
 	}
 	for _, c := range v.channels {
 		v.syncVotes(c)
@@ -69,8 +79,7 @@ func (v *Voter) flushBatch() {
 				v.sendProposals(c, queue)
 			}
 		}
-		if outgoing := &c.outgoing; len(outgoing.Proposals) > 0 || len(outgoing.Votes) > 0 || outgoing.CreditBytes > 0 ||
-			min(c.lastSentID, v.durableID) > c.sentDurableID {
+		if !c.outgoing.IsEmpty() || min(c.lastSentID, v.durableID) > c.sentDurableID {
 			v.sendExchange(c)
 		}
 	}
@@ -81,15 +90,21 @@ func (v *Voter) flushBatch() {
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
 	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.config.CreditBytes {
 		p := queue.proposals.PopFront()
-		size := getProposalBytes(&p.Proposal)
-		c.outgoing.Proposals = append(c.outgoing.Proposals, p.Proposal)
+		sent := p.Proposal
+		if p.stage != nil {
+			if !p.stage.takeHolder(c) {
+				continue
+			}
+			sent.StageID, sent.Record.Value = p.stage.id, nil
+		}
+		c.outgoing.Proposals = append(c.outgoing.Proposals, sent)
 		if p.Promise == 0 {
 			c.sentRecords.PushBack(sentRecord{p.ID, p})
 		}
-		c.addUsedCredit(size)
+		c.addUsedCredit(getProposalBytes(&p.Proposal))
 		c.lastSentID = max(c.lastSentID, p.ID)
 		c.peer.ExpectAnswer()
-		v.addOutgoingBytes(c, size)
+		v.addOutgoingBytes(c, getProposalBytes(&sent))
 	}
 }
 
@@ -106,7 +121,7 @@ func (v *Voter) addOutgoingBytes(c *channel, size int) {
 
 func (v *Voter) sendExchange(c *channel) {
 	outgoing := &c.outgoing
-	outgoing.DurableID, outgoing.Durable = v.durableID, v.store.GetDurable()
+	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), v.commitTime.Get(v.lastTick)
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)

@@ -25,8 +25,8 @@ type Config struct {
 	// RunBarrier is replica.Replica.RunBarrier.
 	RunBarrier func(slot ring.Slot, done func(isCompleted bool))
 
-	RequestTimeout, RecoveryDelay time.Duration
-	BatchKeyCount, CreditBytes    int
+	RequestTimeout, RecoveryDelay          time.Duration
+	BatchKeyCount, CreditBytes, StageBytes int
 }
 
 // Stats holds counters since the start of the process, and one gauge.
@@ -67,6 +67,10 @@ type Voter struct {
 	flushCallback        func()
 	holders              holderTable
 	recoveringKeys       map[string]bool
+	stages               stageQueue
+	// syncStarts holds the start of each Sync that has not ended.
+	syncStarts               deque.Deque[time.Duration]
+	commitTime, proposalTime latency.Peak
 	// lastTick is the time of the last call of HandleTick, and lastSave its value at the last saved write.
 	lastTick, lastSave time.Duration
 }
@@ -94,6 +98,7 @@ func New(config Config) *Voter {
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
 	}
+	v.commitTime.Window, v.proposalTime.Window = config.RequestTimeout, config.RequestTimeout
 	v.flushCallback = v.flushBatch
 	v.loadWriterEpochs()
 	return v
@@ -121,7 +126,9 @@ func (v *Voter) HandleRanges() {
 
 // HandleOpen starts the write path on the new link of neighbor.
 func (v *Voter) HandleOpen(neighbor *peer.Peer) {
-	v.channels = append(v.channels, &channel{peer: neighbor, link: neighbor.Link})
+	v.channels = append(v.channels, &channel{
+		peer: neighbor, link: neighbor.Link, stages: channelStages{unconfirmedBytes: map[uint64]int{}, heldValues: map[uint64][]byte{}},
+	})
 	v.sendWriterEpochs(neighbor)
 }
 
@@ -143,9 +150,15 @@ func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
 	}
 }
 
-// HandleTick runs the timeouts of proposals and pending records.
-func (v *Voter) HandleTick(now time.Duration) {
+// HandleTick runs the timeouts of proposals and pending records. lateness is the time for which this process did not run.
+func (v *Voter) HandleTick(now, lateness time.Duration) {
 	v.lastTick = now
+	if lateness > v.config.RequestTimeout/4 {
+		// The samples measure the pause, not the disk or the network.
+		v.commitTime.Reset()
+		v.proposalTime.Reset()
+	}
+	v.advanceStages()
 	v.expireProposals(now)
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)

@@ -6,6 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -24,6 +25,8 @@ type proposal struct {
 	// appended locates a record, and acceptor is the first voter that accepted it.
 	appended appendedRecord
 	acceptor ring.NodeID
+	// stage is set if the other voters got the value before the proposal.
+	stage *stage
 
 	// A record's result goes to client or, in a recovery, to onEnd.
 	client    eventloop.Connection
@@ -121,7 +124,7 @@ func (v *Voter) enqueueProposal(state *rangeState, p *proposal) {
 	p.state, p.outstandingVoteCount, p.isAccepted, p.acceptorRecord = state, 0, false, nil
 	v.proposals.PushBack(p)
 	for _, queue := range state.outboxes {
-		if queue.peer.IsReachable() {
+		if queue.peer.IsReachable() && (p.stage == nil || p.stage.isHeldBy(queue.peer)) {
 			queue.proposals.PushBack(p)
 			p.outstandingVoteCount++
 		}
@@ -141,6 +144,8 @@ func (v *Voter) restartProposals() {
 		held, _ := v.store.Get(p.Record.Key)
 		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !isSuperseded(held, p.Record.Version) {
 			v.proposals.Set(int(id-v.firstProposalID), nil)
+			v.releaseStage(p.stage) // The first proposal may have taken the value.
+			p.stage = nil
 			v.enqueueProposal(state, p)
 		} else {
 			v.endProposal(p, wire.StatusUnknown)
@@ -172,6 +177,11 @@ func (v *Voter) handleDurable(lastID uint64) {
 		}
 	}
 	v.scheduleFlush()
+}
+
+// HandleBulkVote counts a vote that carries a large value.
+func (v *Voter) HandleBulkVote(neighbor *peer.Peer, message *wire.BulkVote) {
+	v.handleVotes(v.findChannel(neighbor), &wire.Exchange{Votes: []wire.Vote{message.Vote}})
 }
 
 func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
@@ -212,7 +222,7 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 
 func (v *Voter) expireProposals(now time.Duration) {
 	v.trimProposals()
-	for v.proposals.Len() > 0 && now-v.proposals.Front().start >= v.config.RequestTimeout {
+	for timeout := v.GetRequestTimeout(); v.proposals.Len() > 0 && now-v.proposals.Front().start >= timeout; {
 		v.endProposal(v.proposals.Front(), wire.StatusUnknown)
 	}
 	for _, state := range v.ranges {
@@ -241,11 +251,16 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	v.trimProposals()
 	v.stats.OpenProposals--
 	v.openProposalBytes -= getProposalBytes(&p.Proposal)
+	v.releaseStage(p.stage)
+	now := v.loop.Now()
+	if status == wire.StatusOK {
+		v.proposalTime.Add(now, v.limitSample(now-p.start))
+	}
 	if status == wire.StatusOK && p.Promise != 0 {
 		v.stats.Prepares++
 	} else if status == wire.StatusOK {
 		v.stats.WritesSaved++
-		v.stats.SaveLatency.Add(v.loop.Now() - p.start)
+		v.stats.SaveLatency.Add(now - p.start)
 		v.markAppendedSaved(p.state, &p.appended, p.slot, p.Record.Key, p.Record.Version)
 		v.holders.addHolder(&p.appended, p.acceptor)
 	}

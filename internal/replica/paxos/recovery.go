@@ -33,7 +33,7 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	if !state.Barriers.HasUnsettled() || v.checkOrigin(state, 0) != wire.StatusOK {
 		return
 	}
-	delay := v.config.RecoveryDelay
+	delay := v.getRecoveryDelay(now)
 	if state.Barriers.HasWaiters() && state.HasSuspectedVoter() {
 		delay /= 8 // A view is failing over, and the origin is probably gone.
 	}
@@ -54,18 +54,29 @@ func (v *Voter) recoverKey(state *rangeState, key string) {
 	v.stats.Recoveries++
 	v.recoveringKeys[key] = true
 	v.proposePromise(state, key, record.Writer{}, true, func(result prepareResult) {
-		held, _ := v.store.Get(key)
-		rewritten := result.newest
-		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
-		if result.status != wire.StatusOK || result.newest.Version.IsZero() || !state.canVote() || isSuperseded(held, rewritten.Version) {
+		if result.status != wire.StatusOK || result.newest.Version.IsZero() {
 			v.endRecovery(state, key, result.status)
 			return
 		}
-		v.proposeRecord(state, &proposal{
-			Proposal: wire.Proposal{Record: rewritten}, slot: ring.HashKey(key),
-			onEnd: func(status wire.Status) { v.endRecovery(state, key, status) },
-		})
+		rewritten := result.newest
+		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
+		propose := func(staged *stage) { v.proposeRecovered(state, rewritten, staged) }
+		if !v.needsStaging(rewritten.Value) {
+			propose(nil)
+		} else if !v.stageValue(state, rewritten.Value, propose) {
+			v.endRecovery(state, key, wire.StatusOverloaded)
+		}
 	})
+}
+
+func (v *Voter) proposeRecovered(state *rangeState, rewritten record.Record, staged *stage) {
+	onEnd := func(status wire.Status) { v.endRecovery(state, rewritten.Key, status) }
+	if held, _ := v.store.Get(rewritten.Key); !state.canVote() || isSuperseded(held, rewritten.Version) {
+		v.releaseStage(staged)
+		onEnd(wire.StatusUnavailable)
+		return
+	}
+	v.proposeRecord(state, &proposal{Proposal: wire.Proposal{Record: rewritten}, slot: ring.HashKey(rewritten.Key), stage: staged, onEnd: onEnd})
 }
 
 func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {

@@ -23,6 +23,9 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		v.store.PrefetchKeysForChange(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
 		for index := range exchange.Proposals {
 			received := &exchange.Proposals[index]
+			if received.StageID != 0 {
+				received.Record.Value = c.stages.takeValue(received.StageID)
+			}
 			c.unsyncedCreditBytes += getProposalBytes(received)
 			state := role.FindEpoch(v.ranges, received.RangeEpoch)
 			if !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
@@ -49,6 +52,7 @@ func (v *Voter) voteOnRecord(c *channel, state *rangeState, received *wire.Propo
 	switch {
 	case received.Record.Version.Generation < held.Promise:
 		vote.PromisedGeneration = held.Promise
+	case !received.Record.Describes(received.Record.Value):
 	case len(received.Record.Value) > 0 && v.store.IsFull():
 	default:
 		vote.IsAccepted = true
@@ -90,8 +94,12 @@ func (v *Voter) syncVotes(c *channel) {
 		return
 	}
 	c.unsyncedVotes, c.unsyncedCreditBytes = nil, 0
-	v.store.Sync(func() {
+	v.syncLog(func() {
 		for _, vote := range votes {
+			if vote.NewestRecord != nil && v.needsStaging(vote.NewestRecord.Value) {
+				c.link.SendBulk(&wire.BulkVote{Vote: vote})
+				continue
+			}
 			c.outgoing.Votes = append(c.outgoing.Votes, vote)
 			if vote.NewestRecord != nil {
 				v.addOutgoingBytes(c, len(vote.NewestRecord.Value))

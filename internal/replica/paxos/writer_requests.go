@@ -47,33 +47,60 @@ func isValidWrite(request *wire.Write) bool {
 
 // HandleWrite runs phase 2 for a writer.
 func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write) {
-	slot := ring.HashKey(request.Record.Key)
-	state := v.findWriterRange(slot, request.Incarnation)
-	held, _ := v.store.Get(request.Record.Key)
-	var status wire.Status
-	switch {
-	case !isValidWrite(request):
-		status = wire.StatusInvalid
-	case state.canVote() && held.Saved.Version == request.Record.Version:
-		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusOK})
+	if !isValidWrite(request) {
+		v.answerWrite(connection, request, wire.StatusInvalid)
 		return
-	default:
-		if status = v.admitWriter(request.Writer); status == wire.StatusOK {
-			status = v.checkOrigin(state, len(request.Record.Value))
+	}
+	v.proposeWrite(connection, request, nil)
+}
+
+// proposeWrite appends and proposes a valid write. A large one passes twice: with a nil staged, and with its finished stage.
+func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Write, staged *stage) {
+	written, slot := &request.Record, ring.HashKey(request.Record.Key)
+	state := v.findWriterRange(slot, request.Incarnation)
+	held, _ := v.store.Get(written.Key)
+	status := wire.StatusOK
+	if isSaved := state.canVote() && held.Saved.Version == written.Version; !isSaved {
+		switch status = v.checkWrite(state, request, held); {
+		case status != wire.StatusOK:
+		case staged != nil && len(staged.holders) == 0:
+			status = wire.StatusUnavailable
+		case staged != nil || !v.needsStaging(written.Value):
+			v.proposeRecord(state, &proposal{
+				Proposal: wire.Proposal{Proposer: request.Writer, Record: *written},
+				slot:     slot, stage: staged, client: connection, requestID: request.RequestID,
+			})
+			return
+		case v.stageValue(state, written.Value, func(finished *stage) { v.proposeWrite(connection, request, finished) }):
+			return
+		default:
+			status = wire.StatusOverloaded
 		}
 	}
-	if status == wire.StatusOK && isSuperseded(held, request.Record.Version) {
-		status = wire.StatusPreempted
+	v.releaseStage(staged)
+	v.answerWrite(connection, request, status)
+}
+
+// checkWrite returns StatusOK if this node, which holds held for the key, may append request in state.
+func (v *Voter) checkWrite(state *rangeState, request *wire.Write, held record.State) wire.Status {
+	if status := v.admitWriter(request.Writer); status != wire.StatusOK {
+		return status
 	}
+	if status := v.checkOrigin(state, len(request.Record.Value)); status != wire.StatusOK {
+		return status
+	}
+	if isSuperseded(held, request.Record.Version) {
+		return wire.StatusPreempted
+	}
+	return wire.StatusOK
+}
+
+// answerWrite answers a write that this node does not append.
+func (v *Voter) answerWrite(connection eventloop.Connection, request *wire.Write, status wire.Status) {
 	if status != wire.StatusOK {
 		v.stats.WritesRefused++
-		connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status})
-		return
 	}
-	v.proposeRecord(state, &proposal{
-		Proposal: wire.Proposal{Proposer: request.Writer, Record: request.Record},
-		slot:     slot, client: connection, requestID: request.RequestID,
-	})
+	connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: status})
 }
 
 // isSuperseded reports whether an origin that holds held must not append version.
@@ -103,7 +130,11 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		v.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
-			connection.Send(reply)
+			if v.needsStaging(reply.Value) {
+				connection.SendBulk(reply)
+			} else {
+				connection.Send(reply)
+			}
 		})
 		return false
 	}

@@ -17,6 +17,9 @@ type liveness struct {
 	typicalWait time.Duration
 	isSuspected bool
 	nextHint    time.Duration
+	// receivedBytes and lastHeardAtCheck are the values at the last checkProgress.
+	receivedBytes    uint64
+	lastHeardAtCheck time.Duration
 }
 
 // ExpectAnswer starts the silence timeout of the neighbor, unless it is running.
@@ -33,6 +36,18 @@ func (p *Peer) recordArrival() {
 		state.typicalWait += (wait - state.typicalWait) / 16
 	}
 	state.lastHeard, state.waitingSince, state.isSuspected, state.nextHint = now, 0, false, 0
+}
+
+// checkProgress counts part of a message as an answer, so that a slow link does not look like a dead one.
+func (p *Peer) checkProgress() {
+	if !p.IsOpen() {
+		return
+	}
+	state, receivedBytes := &p.liveness, p.Link.GetProgress().ReceivedBytes
+	if receivedBytes != state.receivedBytes && state.lastHeard == state.lastHeardAtCheck {
+		p.recordArrival()
+	}
+	state.receivedBytes, state.lastHeardAtCheck = receivedBytes, state.lastHeard
 }
 
 // IsSuspected reports whether the neighbor is disconnected, or an answer from it is overdue.
@@ -52,6 +67,7 @@ func (s *Set) GetSuspicionCount() uint64 { return s.suspicionCount }
 func (s *Set) CheckPeers(now, lateness time.Duration) {
 	for _, neighbor := range s.peers {
 		state := &neighbor.liveness
+		neighbor.checkProgress()
 		if state.waitingSince != 0 {
 			state.waitingSince = min(now, state.waitingSince+lateness)
 		} else if link := neighbor.Link; link != nil && (len(link.replyHandlers) > 0 || link.IsAwaitingVotes) {

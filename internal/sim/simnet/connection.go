@@ -30,6 +30,8 @@ type packet struct {
 	message    wire.Message
 	byteCount  int
 	closeCause error
+	// isFragment marks a part of a bulk message.
+	isFragment bool
 }
 
 // endpoint is one end of a connection, with the packets that it has sent and
@@ -46,6 +48,8 @@ type endpoint struct {
 	packets     []packet
 	firstPacket int
 	queuedBytes int
+	bulk        bulkStream
+	progress    eventloop.Progress
 	delivery    event
 	// isDeliveryDue is true while delivery is scheduled or the endpoint is stalled.
 	isDeliveryDue bool
@@ -68,7 +72,9 @@ func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Conn
 
 // Send implements eventloop.Connection. It panics on a message that the codec
 // cannot decode or that exceeds wire.MaxMessageBytes.
-func (e *endpoint) Send(message wire.Message) {
+func (e *endpoint) Send(message wire.Message) { e.sendMessage(message, e.enqueue) }
+
+func (e *endpoint) sendMessage(message wire.Message, enqueue func(packet)) {
 	if e.isClosed {
 		return
 	}
@@ -79,9 +85,9 @@ func (e *endpoint) Send(message wire.Message) {
 		panic(fmt.Sprintf("simnet: %s sent an invalid %T of %d bytes: %v", e.localAddress, message, len(world.buffer), err))
 	}
 	world.addToTrace(uint64(crc32.Checksum(world.buffer, castagnoliTable)))
-	wasWithinLimit := e.queuedBytes <= world.Config.MaxQueuedBytes
-	e.enqueue(packet{message: decoded, byteCount: len(world.buffer)})
-	if wasWithinLimit && e.queuedBytes > world.Config.MaxQueuedBytes {
+	wasWithinLimit := e.queuedBytes+e.bulk.unsentBytes <= world.Config.MaxQueuedBytes
+	enqueue(packet{message: decoded, byteCount: len(world.buffer)})
+	if wasWithinLimit && e.queuedBytes+e.bulk.unsentBytes > world.Config.MaxQueuedBytes {
 		e.failAfter(0, ErrQueueFull)
 	}
 	if world.OnSend != nil {
@@ -91,19 +97,22 @@ func (e *endpoint) Send(message wire.Message) {
 
 // GetQueuedBytes implements eventloop.Connection.
 func (e *endpoint) GetQueuedBytes() int {
-	return max(0, e.queuedBytes-e.world.Config.SocketBufferBytes)
+	return e.bulk.unsentBytes + max(0, e.queuedBytes-e.world.Config.SocketBufferBytes)
 }
 
 // Close implements eventloop.Connection.
 func (e *endpoint) Close() {
 	if !e.isClosed {
+		for len(e.bulk.unsent) > 0 {
+			e.sendFragment()
+		}
 		e.markClosed()
 		e.enqueue(packet{closeCause: ErrClosed})
 	}
 }
 
 func (e *endpoint) markClosed() {
-	e.isClosed = true
+	e.isClosed, e.bulk = true, bulkStream{}
 	if e.process != nil {
 		e.process.endpoints = slices.DeleteFunc(e.process.endpoints, func(other *endpoint) bool { return other == e })
 	}
@@ -176,6 +185,10 @@ func (e *endpoint) deliverPacket() {
 	e.queuedBytes -= next.byteCount
 	e.isDeliveryDue = false
 	e.scheduleDelivery()
+	if next.isFragment {
+		e.handleFragmentArrival(next)
+	}
+	e.peer.progress.ReceivedBytes += uint64(next.byteCount)
 	e.peer.receivePacket(next)
 }
 
@@ -206,7 +219,7 @@ func (e *endpoint) startDeadPeerTimer() {
 		if e.unreachableSince != since {
 			return
 		}
-		e.packets, e.firstPacket, e.queuedBytes = nil, 0, 0
+		e.packets, e.firstPacket, e.queuedBytes, e.bulk = nil, 0, 0, bulkStream{isInFlight: true}
 		e.failAfter(0, ErrTimeout)
 		e.peer.failAfter(0, ErrTimeout)
 	})

@@ -28,7 +28,7 @@ func skipStatement(name, file, statement string) mutation {
 var mutations = []mutation{
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "if p.ID <= v.durableID {", "if true {"),
-	newMutation("voter-accepts-before-sync", "replica/paxos/vote.go", "v.store.Sync(func() {", "v.loop.Defer(func() {"),
+	newMutation("voter-accepts-before-sync", "replica/paxos/vote.go", "v.syncLog(func() {", "v.loop.Defer(func() {"),
 	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
 	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "received.Record.Version.Generation < held.Promise"),
 	newMutation("generation-is-granted-twice", "replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),

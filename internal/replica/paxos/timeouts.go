@@ -1,0 +1,57 @@
+package paxos
+
+import "time"
+
+// The configured timeouts are minimums, for fast disks and links. They stretch with the time that
+// commits and proposals have recently taken, so that slow hardware does not look like a failure.
+// See journal/slow-parts.md.
+const (
+	requestTimeoutFactor = 4
+	recoveryDelayFactor  = 2
+	// maxSampleFactor times RequestTimeout limits one sample.
+	maxSampleFactor = 2
+)
+
+// syncLog runs done once the log is durable, and measures that wait.
+func (v *Voter) syncLog(done func()) {
+	v.syncStarts.PushBack(v.loop.Now())
+	v.store.Sync(func() {
+		now := v.loop.Now()
+		v.commitTime.Add(now, v.limitSample(now-v.syncStarts.PopFront()))
+		done()
+	})
+}
+
+func (v *Voter) limitSample(duration time.Duration) time.Duration {
+	return min(duration, maxSampleFactor*v.config.RequestTimeout)
+}
+
+// getStepTime returns the longest recent time of a commit or a proposal.
+func (v *Voter) getStepTime(now time.Duration) time.Duration {
+	return max(v.commitTime.Get(now), v.proposalTime.Get(now))
+}
+
+// GetRequestTimeout returns the time after which a proposal or a barrier has no quorum.
+func (v *Voter) GetRequestTimeout() time.Duration {
+	return max(v.config.RequestTimeout, requestTimeoutFactor*v.getStepTime(v.loop.Now()))
+}
+
+// getRecoveryDelay returns the age at which a pending record is overdue. A commit that is
+// still running counts too, since a disk may have slowed down only now.
+func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
+	stepTime := v.getStepTime(now)
+	if v.syncStarts.Len() > 0 {
+		stepTime = max(stepTime, v.limitSample(now-v.syncStarts.Front()))
+	}
+	return max(v.config.RecoveryDelay, recoveryDelayFactor*stepTime)
+}
+
+// GetNeighborCommitTime returns the longest recent commit of the neighbor whose disk is the fastest.
+func (v *Voter) GetNeighborCommitTime() (fastest time.Duration) {
+	for _, c := range v.channels {
+		if c.commitTime > 0 && (fastest == 0 || c.commitTime < fastest) {
+			fastest = c.commitTime
+		}
+	}
+	return fastest
+}
