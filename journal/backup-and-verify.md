@@ -32,7 +32,7 @@ much CPU time as wall time, half of it in the kernel: it grew three new page-siz
 | Buffers reused | 8.6, 6.7, 5.7 | 3.9, 3.0, 2.3 |
 | And the next page read while one is written | 6.0, 4.8, 5.0 | 3.8, 2.4, 2.7 |
 
-Reading several ranges at once would scale with the cluster, at the cost of one resume position for each. It is not built.
+This export was no consistent cut. [consistent-backup.md](consistent-backup.md) describes its replacement, which also reads all ranges at once.
 
 ## Import
 

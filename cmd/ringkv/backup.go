@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/backup"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 )
 
 const (
@@ -46,6 +46,8 @@ func requireBackupFile(streamName string) cobra.PositionalArgs {
 	})
 }
 
+func newWarningLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+
 func getBackupHeader(current *ring.Ring) backup.Header {
 	return backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation}
 }
@@ -61,13 +63,13 @@ func newExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export FILE",
 		Short: "Back up every key, with its owner, while the cluster runs",
-		Long: `Back up every key, with its owner, while the cluster runs. The file has every write
-that was saved before the export first began, or a newer value. It is not a snapshot of
-one instant. An interrupted export leaves FILE` + backup.PartialSuffix + `, and the same command
-resumes it. A complete export replaces an existing FILE, but not another cluster's backup.`,
+		Long: `Back up every key, with its owner, while the cluster runs. The file is the state of
+the cluster at one instant just after the export began. An interrupted export leaves
+FILE` + backup.PartialSuffix + `, and the same command resumes it if the nodes still have that state.
+A complete export replaces an existing FILE, but not another cluster's backup.`,
 		Args: requireBackupFile("output"),
 	}
-	cluster := newClusterFlags(command, defaultPageTimeout, "reading one page of keys")
+	cluster := newClusterFlags(command, defaultPageTimeout, "taking the cut, and for reading one page of keys")
 	maxResumeAge := addResumeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runBackup(command.Context(), cluster, func(client *admin.Client, current *ring.Ring) error {
@@ -75,9 +77,9 @@ resumes it. A complete export replaces an existing FILE, but not another cluster
 			summary, err := backup.Export(command.Context(), backup.ExportConfig{
 				Path:         arguments[0],
 				Header:       getBackupHeader(current),
-				Source:       client.NewRecordScanner(current),
+				Source:       client.NewCutReader(current, *maxResumeAge, cluster.timeout),
 				MaxResumeAge: *maxResumeAge,
-				PageTimeout:  cluster.timeout,
+				Logger:       newWarningLogger(),
 				OnProgress:   func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },
 			})
 			bar.clear()
@@ -94,14 +96,15 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Write the keys of a backup, with their owners, to a cluster of any size",
-		Long: `Check the whole file, then write its keys under their owners' names. Existing keys
-that the file has are overwritten, and others are kept. The same command resumes
-an interrupted import.`,
+		Long: `Check the whole file against the cluster, then write its keys under their owners' names.
+Existing keys that the file has are overwritten, and others are kept. The same command
+resumes an interrupted import.`,
 		Args: requireBackupFile("input"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
 	maxResumeAge := addResumeFlag(command)
-	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, and take keys from other owners")
+	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, take keys from other owners, and restore a retired owner's keys as released")
+	prefix := command.Flags().String("prefix", "", "import only the keys that start with `PREFIX`")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runBackup(command.Context(), cluster, func(adminClient *admin.Client, current *ring.Ring) error {
 			config := backup.ImportConfig{
@@ -109,16 +112,17 @@ an interrupted import.`,
 				Cluster:      getBackupHeader(current),
 				MaxResumeAge: *maxResumeAge,
 				PageTimeout:  cluster.timeout,
-				Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)),
-				CheckOwners: func(ctx context.Context, names map[string]bool) error {
-					if *isForced {
-						return nil
-					}
-					return checkWritersIdle(ctx, adminClient, names)
-				},
+				Prefix:       *prefix,
+				Logger:       newWarningLogger(),
+			}
+			credentials, err := security.Load(cluster.credentialsPath, nil)
+			if err != nil {
+				return err
 			}
 			return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
-				config.Destination = backup.NewClusterDestination(client, *isForced)
+				config.Destination = backup.NewClusterDestination(backup.DestinationConfig{
+					Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: *isForced,
+				})
 				return importFile(command.Context(), config)
 			})
 		})
@@ -131,9 +135,6 @@ func importFile(ctx context.Context, config backup.ImportConfig) error {
 	config.OnProgress = bar.update
 	summary, err := backup.Import(ctx, config)
 	bar.clear()
-	if errors.Is(err, ringkv.ErrNotOwner) && !errors.Is(err, ringkv.ErrDenied) {
-		return fmt.Errorf("%w; --force takes the key", err)
-	}
 	if err == nil {
 		printSummary("imported", config.Path, summary)
 	}

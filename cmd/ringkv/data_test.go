@@ -138,7 +138,7 @@ func TestExportAndImport(t *testing.T) {
 	require.Empty(t, destination.readAll())
 
 	destination.run("put", "--writer", "other", "data/5", "conflict").requireSuccess()
-	destination.run("import", path).requireFailure("--force takes the key")
+	destination.run("import", path).requireFailure("--force takes it")
 	destination.run("import", "--force", path).requireSuccess()
 	require.True(t, maps.Equal(expected, destination.readAll()), "the imported keys differ from the exported ones")
 	destination.run("put", "--writer", "other", "reserved", "v").requireFailure("--take-ownership")

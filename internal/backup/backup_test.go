@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,47 +15,82 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/cut"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 var errInterrupted = errors.New("interrupted")
 
-// memorySource serves entries in pages, and fails after remainingPageCount of them.
+// memorySource serves entries in pages, the last page first, and fails after remainingPageCount of them.
 type memorySource struct {
 	entries            []Entry
 	pageLength         int
 	remainingPageCount int
 }
 
-func getPosition(entry Entry) wire.ScanPosition {
-	return wire.ScanPosition{Slot: uint32(ring.HashKey(entry.Key)), Key: entry.Key}
+// getCutID differs between sources with different entries.
+func (s *memorySource) getCutID() uint64 {
+	return xxh3.HashString(fmt.Sprint(len(s.entries), s.entries[:min(9, len(s.entries))]))
+}
+
+func (s *memorySource) TakeCut(context.Context) (uint64, error) { return s.getCutID(), nil }
+func (s *memorySource) DiscardCut(context.Context)              {}
+
+func (s *memorySource) ResumeCut(_ context.Context, id uint64) error {
+	if id != s.getCutID() {
+		return cut.ErrNoQuorum
+	}
+	return nil
 }
 
 func comparePosition(entry Entry, position wire.ScanPosition) int {
-	return cmp.Or(cmp.Compare(getPosition(entry).Slot, position.Slot), cmp.Compare(entry.Key, position.Key))
+	return wire.GetScanPosition(entry.Key).Compare(position)
 }
 
-func (s *memorySource) ReadPage(_ context.Context, start wire.ScanPosition) ([]record.Record, wire.ScanPosition, error) {
-	if s.remainingPageCount--; s.remainingPageCount == -1 {
-		return nil, start, errInterrupted
+func (s *memorySource) ReadCut(_ context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
+	for _, interval := range intervals {
+		for interval.Start != interval.End {
+			if s.remainingPageCount--; s.remainingPageCount == -1 {
+				return errInterrupted
+			}
+			first, _ := slices.BinarySearchFunc(s.entries, interval.Start, comparePosition)
+			end, _ := slices.BinarySearchFunc(s.entries, interval.End, comparePosition)
+			read := cut.Page{Interval: interval}
+			if end-first > s.pageLength {
+				first = end - s.pageLength
+				read.Interval.Start = wire.GetScanPosition(s.entries[first].Key)
+			}
+			for _, entry := range s.entries[first:end] {
+				stored, isCompressed := record.CompressValue(entry.Value)
+				read.Records = append(read.Records, record.Record{Key: entry.Key, Value: stored, Header: record.Header{
+					Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: entry.Owner}, Deleted: entry.IsAbsent,
+					Compressed: isCompressed, ValueLength: uint32(len(stored)), Checksum: record.ComputeChecksum(stored),
+				}})
+			}
+			if err := writePage(read); err != nil {
+				return err
+			}
+			interval.End = read.Interval.Start
+		}
 	}
-	first, _ := slices.BinarySearchFunc(s.entries, start, comparePosition)
-	end := min(first+s.pageLength, len(s.entries))
-	var records []record.Record
-	for _, entry := range s.entries[first:end] {
-		stored, isCompressed := record.CompressValue(entry.Value)
-		records = append(records, record.Record{Key: entry.Key, Value: stored, Header: record.Header{
-			Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: entry.Owner}, Deleted: entry.IsAbsent,
-			Compressed: isCompressed, ValueLength: uint32(len(stored)), Checksum: record.ComputeChecksum(stored),
-		}})
+	return nil
+}
+
+// losingSource loses its cut after the pages of memorySource, and then serves next.
+type losingSource struct {
+	memorySource
+	next memorySource
+}
+
+func (s *losingSource) ReadCut(ctx context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
+	if s.memorySource.ReadCut(ctx, intervals, writePage) == nil {
+		return nil
 	}
-	if end == len(s.entries) {
-		return records, endPosition, nil
-	}
-	return records, getPosition(s.entries[end]), nil
+	s.memorySource = s.next
+	return cut.ErrLost
 }
 
 // memoryDestination collects entries, and fails after remainingPageCount pages.
@@ -64,6 +98,9 @@ type memoryDestination struct {
 	entries            []Entry
 	remainingPageCount int
 }
+
+func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
+func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
 
 func (d *memoryDestination) WriteEntries(_ context.Context, entries []Entry) error {
 	if d.remainingPageCount--; d.remainingPageCount == -1 {
@@ -87,13 +124,14 @@ func generateEntries(count, maxValueBytes int) []Entry {
 			entries[index].Value = bytes.Repeat([]byte{byte(index)}, random.IntN(maxValueBytes+1))
 		}
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return comparePosition(a, getPosition(b)) })
+	slices.SortFunc(entries, func(a, b Entry) int { return comparePosition(a, wire.GetScanPosition(b.Key)) })
 	return entries
 }
 
 func exportEntries(t testing.TB, path string, clusterID uint64, source Source) (Summary, error) {
 	return Export(t.Context(), ExportConfig{
 		Path: path, Header: Header{ClusterID: clusterID}, Source: source, MaxResumeAge: maxResumeAge, OnProgress: func(int64) {},
+		Logger: slog.New(slog.DiscardHandler),
 	})
 }
 
@@ -101,7 +139,6 @@ func importEntries(t testing.TB, path string, clusterID uint64, destination Dest
 	return Import(t.Context(), ImportConfig{
 		Path: path, Cluster: Header{ClusterID: clusterID}, Destination: destination, Logger: slog.New(slog.DiscardHandler),
 		MaxResumeAge: maxResumeAge,
-		CheckOwners:  func(context.Context, map[string]bool) error { return nil },
 		OnProgress:   func(int64, int64) {},
 	})
 }
@@ -121,6 +158,7 @@ func requireContents(t *testing.T, path string, expected []Entry) {
 	summary, err := importEntries(t, path, 2, destination)
 	require.NoError(t, err)
 	require.EqualValues(t, len(expected), summary.KeyCount)
+	slices.SortFunc(destination.entries, func(a, b Entry) int { return comparePosition(a, wire.GetScanPosition(b.Key)) })
 	require.True(t, slices.EqualFunc(expected, destination.entries, func(a, b Entry) bool {
 		return a.Key == b.Key && a.Owner == b.Owner && a.IsAbsent == b.IsAbsent && bytes.Equal(a.Value, b.Value)
 	}), "the imported entries differ from the exported ones")
@@ -186,6 +224,48 @@ func TestExportRestartsForAnotherCluster(t *testing.T) {
 	requireContents(t, path, entries)
 }
 
+func TestExportNeverMixesTwoCuts(t *testing.T) {
+	path, entries := filepath.Join(t.TempDir(), "backup"), generateEntries(30, 5)
+	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(40, 20), 5, 3})
+	require.ErrorIs(t, err, errInterrupted)
+	_, err = exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+	require.NoError(t, err)
+	requireContents(t, path, entries)
+
+	_, err = exportEntries(t, path, 1, &losingSource{memorySource{generateEntries(40, 20), 5, 3}, memorySource{entries, 5, unlimited}})
+	require.NoError(t, err)
+	requireContents(t, path, entries)
+
+	_, err = exportEntries(t, path, 1, &losingSource{memorySource{entries, 5, 3}, memorySource{entries, 5, 3}})
+	require.ErrorIs(t, err, cut.ErrLost)
+	require.NoFileExists(t, path+PartialSuffix)
+	requireContents(t, path, entries)
+}
+
+func TestExportWritesOnlyToAPrivateFile(t *testing.T) {
+	entries := generateEntries(10, 20)
+	path, _ := createBackup(t, entries, 5)
+	require.NoError(t, os.Chmod(path, 0o666))
+	shared, err := os.Create(path + PartialSuffix)
+	require.NoError(t, err)
+	defer shared.Close()
+	require.NoError(t, shared.Chmod(0o644))
+
+	_, err = exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+	require.NoError(t, err)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.Equal(t, privateMode, info.Mode())
+	leaked, err := io.ReadAll(shared)
+	require.NoError(t, err)
+	require.Empty(t, leaked)
+
+	require.NoError(t, os.Symlink(path+".target", path+PartialSuffix))
+	_, err = exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+	require.Error(t, err)
+	require.NoFileExists(t, path+".target")
+}
+
 func TestImportResumesOnlyIntoTheSameCluster(t *testing.T) {
 	for clusterID, expectedCount := range map[uint64]int{2: 15, 3: 0} {
 		path, _ := createBackup(t, generateEntries(40, 20), 5)
@@ -206,9 +286,10 @@ func TestOldRunsAreNotResumed(t *testing.T) {
 	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(40, 20), 5, 3})
 	require.ErrorIs(t, err, errInterrupted)
 	require.NoError(t, os.Chtimes(path+PartialSuffix, oldTime, oldTime))
-	entries := generateEntries(40, 5)
-	_, err = exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+	entries := generateEntries(40, 20)
+	summary, err := exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
 	require.NoError(t, err)
+	require.Zero(t, summary.ResumedKeyCount)
 
 	_, err = importEntries(t, path, 2, &memoryDestination{remainingPageCount: 3})
 	require.ErrorIs(t, err, errInterrupted)
@@ -237,14 +318,14 @@ func FuzzDecoder(f *testing.F) {
 	f.Add(data)
 	f.Add(appendPage(nil, page{entries: generateEntries(3, 5)}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, isValid := decodePage(data); isValid {
-			again, isValid := decodePage(appendPage(nil, decoded))
+		if decoded, isValid := decodePage(data, formatVersion); isValid {
+			again, isValid := decodePage(appendPage(nil, decoded), formatVersion)
 			require.True(t, isValid)
 			require.Equal(t, decoded, again)
 		}
 		var wrapped bytes.Buffer
 		output := encoder{output: &wrapped}
-		require.NoError(t, errors.Join(output.writeHeader(Header{}), output.writeBlock(nil, kindPage, data), output.writeTrailer()))
+		require.NoError(t, errors.Join(output.writeHeader(Header{}, 1), output.writeBlock(nil, kindPage, data), output.writeTrailer()))
 		for _, file := range [][]byte{data, wrapped.Bytes()} {
 			input, err := newDecoder(bytes.NewReader(file))
 			for err == nil {

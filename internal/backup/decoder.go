@@ -16,7 +16,10 @@ import (
 type decoder struct {
 	// fileState describes the file through the last valid header or page.
 	fileState
-	header       Header
+	version uint16
+	header  Header
+	// cutID is zero in format version 1.
+	cutID        uint64
 	input        *bufio.Reader
 	decompressor *zstd.Decoder
 }
@@ -36,18 +39,22 @@ func newDecoder(input io.Reader) (*decoder, error) {
 	if err != nil {
 		return nil, d.wrapReadError(err)
 	}
-	if version := binary.LittleEndian.Uint16(prefix[len(magic):]); version != formatVersion {
-		return nil, fmt.Errorf("%w: the file has version %d, this binary reads version %d", ErrFormat, version, formatVersion)
+	d.version = binary.LittleEndian.Uint16(prefix[len(magic):])
+	if d.version < oldestFormatVersion || d.version > formatVersion {
+		return nil, fmt.Errorf("%w: the file has version %d, this binary reads versions %d to %d", ErrFormat, d.version, oldestFormatVersion, formatVersion)
 	}
 	d.offset, d.checksum = int64(len(prefix)), crc32.Checksum(prefix, castagnoliTable)
 	payload, state, err := d.readBlock()
 	if err != nil {
 		return nil, err
 	}
-	if payload[0] != kindHeader || len(payload) != 17 {
+	if d.version == oldestFormatVersion {
+		payload = binary.LittleEndian.AppendUint64(payload, 0)
+	}
+	if payload[0] != kindHeader || len(payload) != 25 {
 		return nil, d.newDamageError("expected the header block")
 	}
-	d.fileState = state
+	d.fileState, d.cutID = state, binary.LittleEndian.Uint64(payload[17:])
 	d.header = Header{ClusterID: binary.LittleEndian.Uint64(payload[1:]), Incarnation: binary.LittleEndian.Uint64(payload[9:])}
 	return d, nil
 }
@@ -98,7 +105,7 @@ func (d *decoder) readPage() (page, error) {
 		if err != nil {
 			return page{}, d.newDamageError(err.Error())
 		}
-		result, isValid := decodePage(data)
+		result, isValid := decodePage(data, d.version)
 		if !isValid {
 			return page{}, d.newDamageError("malformed entries")
 		}

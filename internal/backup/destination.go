@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 )
 
 const (
@@ -25,19 +28,37 @@ const (
 
 func (e Entry) getWriterName() string { return cmp.Or(e.Owner, releasingWriterName) }
 
+// DestinationConfig configures NewClusterDestination.
+type DestinationConfig struct {
+	Client *ringkv.Client
+	Admin  *admin.Client
+	// Identity is that of both clients' credential, or zero if they have none.
+	Identity security.Identity
+	// IsForced fences the live processes that hold an owner's name, takes keys from owners
+	// that the entries do not name, and writes a retired owner's keys as released.
+	IsForced bool
+}
+
 // clusterDestination writes entries with ordinary writers, so that versions never go back.
 type clusterDestination struct {
-	client   *ringkv.Client
-	isForced bool
-	writers  map[string]func() (*ringkv.Writer, error)
+	DestinationConfig
+	// checkedNames holds the writer names of the checked entries, and retiredNames those of them that are retired.
+	checkedNames, retiredNames map[string]bool
+	// addedBytes holds, for each slot, the growth that the checked entries cause on each replica.
+	addedBytes []int64
+
+	writers map[string]func() (*ringkv.Writer, error)
 	// entryCount counts the entries since the writers were last closed.
 	entryCount int
 }
 
-// NewClusterDestination returns a Destination that writes through client. If
-// isForced, it also takes keys from owners that the backup does not name.
-func NewClusterDestination(client *ringkv.Client, isForced bool) Destination {
-	return &clusterDestination{client: client, isForced: isForced, writers: map[string]func() (*ringkv.Writer, error){}}
+// NewClusterDestination returns a Destination that writes to a cluster.
+func NewClusterDestination(config DestinationConfig) Destination {
+	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
+	return &clusterDestination{
+		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{},
+		addedBytes: make([]int64, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
+	}
 }
 
 // WriteEntries implements Destination.
@@ -51,10 +72,13 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWrites)
 	for _, entry := range entries {
+		if d.retiredNames[entry.Owner] {
+			entry.Owner = ""
+		}
 		name := entry.getWriterName()
 		if d.writers[name] == nil {
 			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) {
-				return d.client.OpenWriter(ctx, name, ringkv.WithMaxCachedKeys(maxCachedKeys))
+				return d.Client.OpenWriter(ctx, name, ringkv.WithMaxCachedKeys(maxCachedKeys))
 			})
 		}
 		getWriter := d.writers[name]
@@ -93,7 +117,7 @@ func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writ
 		return err
 	}
 	var options []ringkv.AcquireOption
-	if d.isForced {
+	if d.IsForced {
 		options = append(options, ringkv.Force())
 	}
 	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
@@ -105,10 +129,13 @@ func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writ
 func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (err error) {
 	switch {
 	case entry.IsAbsent:
-		if _, err = writer.Delete(ctx, entry.Key); err == nil {
+		if _, err = writer.Delete(ctx, entry.Key); err == nil && entry.Owner != "" {
 			_, err = writer.Acquire(ctx, entry.Key)
 		}
 	case entry.Owner == "":
+		if entry.Value == nil {
+			entry.Value = []byte{} // Release keeps the stored value if given nil.
+		}
 		_, err = writer.Release(ctx, entry.Key, entry.Value)
 	default:
 		_, err = writer.Put(ctx, entry.Key, entry.Value)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -16,22 +17,32 @@ type fileState struct {
 	entryCount uint64
 }
 
-// encoder appends blocks to a backup file.
+// encoder appends blocks to a backup file. writePage is safe for concurrent use.
 type encoder struct {
-	fileState
-	output     io.Writer
 	compressor *zstd.Encoder
-	// The buffers are reused from block to block.
-	pageBuffer, compressedBuffer, blockBuffer []byte
+	// buffers holds *pageBuffers, which are reused from page to page.
+	buffers sync.Pool
+
+	// mutex guards the rest during writePage.
+	mutex sync.Mutex
+	fileState
+	output      io.Writer
+	blockBuffer []byte
+	// failure is the first write error. Nothing may follow a partial block.
+	failure error
+}
+
+type pageBuffers struct {
+	encoded, compressed []byte
 }
 
 // newEncoder returns an encoder that continues the file described by state.
 func newEncoder(output io.Writer, state fileState) (*encoder, error) {
-	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
 	if err != nil {
 		return nil, fmt.Errorf("create compressor: %w", err)
 	}
-	return &encoder{fileState: state, output: output, compressor: compressor}, nil
+	return &encoder{fileState: state, output: output, compressor: compressor, buffers: sync.Pool{New: func() any { return new(pageBuffers) }}}, nil
 }
 
 // writeBlock writes prefix and then one block.
@@ -45,17 +56,26 @@ func (e *encoder) writeBlock(prefix []byte, kind byte, body []byte) error {
 	return err
 }
 
-func (e *encoder) writeHeader(header Header) error {
-	prefix := binary.LittleEndian.AppendUint16([]byte(magic), formatVersion)
-	body := binary.LittleEndian.AppendUint64(nil, header.ClusterID)
-	return e.writeBlock(prefix, kindHeader, binary.LittleEndian.AppendUint64(body, header.Incarnation))
+func (e *encoder) writeHeader(header Header, cutID uint64) error {
+	var body []byte
+	for _, field := range []uint64{header.ClusterID, header.Incarnation, cutID} {
+		body = binary.LittleEndian.AppendUint64(body, field)
+	}
+	return e.writeBlock(binary.LittleEndian.AppendUint16([]byte(magic), formatVersion), kindHeader, body)
 }
 
 func (e *encoder) writePage(source page) error {
-	e.entryCount += uint64(len(source.entries))
-	e.pageBuffer = appendPage(e.pageBuffer[:0], source)
-	e.compressedBuffer = e.compressor.EncodeAll(e.pageBuffer, e.compressedBuffer[:0])
-	return e.writeBlock(nil, kindPage, e.compressedBuffer)
+	buffers := e.buffers.Get().(*pageBuffers)
+	defer e.buffers.Put(buffers)
+	buffers.encoded = appendPage(buffers.encoded[:0], source)
+	buffers.compressed = e.compressor.EncodeAll(buffers.encoded, buffers.compressed[:0])
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.failure == nil {
+		e.entryCount += uint64(len(source.entries))
+		e.failure = e.writeBlock(nil, kindPage, buffers.compressed)
+	}
+	return e.failure
 }
 
 func (e *encoder) writeTrailer() error {

@@ -10,6 +10,8 @@
 // earlier bytes of the file except the checksums, so it also detects a missing,
 // repeated or reordered block. The first block is the header, the last is the
 // trailer, and each block between them is one zstd-compressed page of entries.
+// A page has every key of one interval of the ring. Pages are in no order, and
+// together cover the ring once. docs/disk-format.md has the layout of each body.
 package backup
 
 import (
@@ -18,12 +20,15 @@ import (
 	"hash/crc32"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
 	magic         = "ringkv-backup\n"
-	formatVersion = 1
+	formatVersion = 2
+	// oldestFormatVersion has no cut ID in its header, and no start in its pages.
+	oldestFormatVersion = 1
 	// maxBlockBytes bounds a block, both compressed and decompressed.
 	maxBlockBytes = 32 << 20
 	// targetPageBytes is the decompressed size at which a page ends.
@@ -63,19 +68,22 @@ type Entry struct {
 	Value    []byte
 }
 
-// page is a batch of entries and the position at which an export resumes after it.
+// page is all the entries of an interval.
 type page struct {
-	entries []Entry
-	next    wire.ScanPosition
+	entries  []Entry
+	interval wire.ScanInterval
 }
 
 func appendField[T string | []byte](buffer []byte, field T) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 
+func appendPosition(buffer []byte, position wire.ScanPosition) []byte {
+	return appendField(binary.AppendUvarint(buffer, uint64(position.Slot)), position.Key)
+}
+
 func appendPage(buffer []byte, source page) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(source.next.Slot))
-	buffer = appendField(buffer, source.next.Key)
+	buffer = appendPosition(appendPosition(buffer, source.interval.Start), source.interval.End)
 	for _, entry := range source.entries {
 		var flags byte
 		if entry.IsAbsent {
@@ -114,11 +122,17 @@ func (d *fieldDecoder) readField(maxBytes uint64) []byte {
 	return field
 }
 
-// decodePage parses data. The values of the result share its memory.
-func decodePage(data []byte) (result page, isValid bool) {
+func (d *fieldDecoder) readPosition() wire.ScanPosition {
+	return wire.ScanPosition{Slot: uint32(d.readInteger(ring.SlotCount)), Key: string(d.readField(record.MaxKeyBytes))}
+}
+
+// decodePage parses data, of format version. The values of the result share its memory.
+func decodePage(data []byte, version uint16) (result page, isValid bool) {
 	decoder := fieldDecoder{data: data}
-	result.next.Slot = uint32(decoder.readInteger(uint64(endPosition.Slot)))
-	result.next.Key = string(decoder.readField(record.MaxKeyBytes))
+	if version > oldestFormatVersion {
+		result.interval.Start = decoder.readPosition()
+	}
+	result.interval.End = decoder.readPosition()
 	for len(decoder.data) > 0 && len(result.entries) < maxPageEntries {
 		result.entries = append(result.entries, Entry{
 			IsAbsent: decoder.readInteger(1) == 1,

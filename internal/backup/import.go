@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -18,6 +21,10 @@ const ProgressSuffix = ".progress"
 
 // Destination stores the entries of an import.
 type Destination interface {
+	// CheckEntries returns an error if WriteEntries would refuse entries. It changes nothing.
+	CheckEntries(ctx context.Context, entries []Entry) error
+	// CheckCluster returns an error if the cluster cannot take all the checked entries.
+	CheckCluster(ctx context.Context) error
 	// WriteEntries returns once all entries are saved. Repeating it is harmless.
 	WriteEntries(ctx context.Context, entries []Entry) error
 }
@@ -28,11 +35,11 @@ type ImportConfig struct {
 	// Cluster identifies the destination. An import resumes only into the same one.
 	Cluster     Header
 	Destination Destination
-	// CheckOwners returns an error if the import must not open the writers with these names.
-	CheckOwners func(ctx context.Context, names map[string]bool) error
+	// Prefix selects the keys to import.
+	Prefix string
 	// MaxResumeAge is the time after its last progress within which an import is continued.
 	MaxResumeAge time.Duration
-	// PageTimeout bounds the time to write one page, unless it is zero.
+	// PageTimeout bounds the time to check or write one page, unless it is zero.
 	PageTimeout time.Duration
 	Logger      *slog.Logger
 	// OnProgress is called with the bytes read so far, in two passes over the file.
@@ -43,10 +50,11 @@ type ImportConfig struct {
 type importProgress struct {
 	Cluster      Header
 	FileChecksum uint32
+	Prefix       []byte
 	Offset       int64
 }
 
-// Import checks the whole file at config.Path, and only then writes its entries.
+// Import checks the whole file at config.Path, and all its entries against the destination, and only then writes its entries.
 // It records its progress beside the file, and continues from there if it is run again soon.
 func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err := checkRegularFile(config.Path); err != nil {
@@ -61,36 +69,34 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	owners := map[string]bool{}
-	checked, err := visitPages(ctx, file, info.Size(), func(entries []Entry, state fileState) error {
-		for _, entry := range entries {
-			owners[entry.getWriterName()] = true
-		}
-		config.OnProgress(state.offset, 2*info.Size())
-		return nil
+	summary := Summary{FileBytes: info.Size()}
+	checked, err := visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
+		defer config.OnProgress(state.offset, 2*info.Size())
+		summary.KeyCount += uint64(len(entries))
+		return config.Destination.CheckEntries(ctx, entries)
 	})
+	if err == nil && summary.KeyCount == 0 && config.Prefix != "" {
+		err = fmt.Errorf("no key starts with %q", config.Prefix)
+	}
+	if err == nil {
+		err = runWithTimeout(ctx, config.PageTimeout, config.Destination.CheckCluster)
+	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
 	}
-	if err := config.CheckOwners(ctx, owners); err != nil {
-		return Summary{}, err
-	}
-	summary := Summary{KeyCount: checked.entryCount, FileBytes: info.Size()}
 	progress := progressFile{
-		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum},
+		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum, Prefix: []byte(config.Prefix)},
 		path:           config.Path + ProgressSuffix, logger: config.Logger,
 	}
 	if isRecent(progress.path, config.MaxResumeAge) {
 		progress.load()
 	}
-	_, err = visitPages(ctx, file, info.Size(), func(entries []Entry, state fileState) error {
+	_, err = visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(info.Size()+state.offset, 2*info.Size())
-		if state.offset <= progress.Offset {
-			summary.ResumedKeyCount = state.entryCount
+		if state.offset <= progress.Offset || len(entries) == 0 {
+			summary.ResumedKeyCount += uint64(len(entries))
 			return nil
 		}
-		ctx, cancel := withPageTimeout(ctx, config.PageTimeout)
-		defer cancel()
 		if err := config.Destination.WriteEntries(ctx, entries); err != nil {
 			return err
 		}
@@ -102,8 +108,20 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	return summary, progress.remove()
 }
 
-// visitPages calls visit with each page and the state after it, and returns the last state.
-func visitPages(ctx context.Context, file io.ReaderAt, fileBytes int64, visit func([]Entry, fileState) error) (fileState, error) {
+// runWithTimeout calls run with a context that ends after timeout, unless that is zero.
+func runWithTimeout(ctx context.Context, timeout time.Duration, run func(context.Context) error) error {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	return run(ctx)
+}
+
+// visitPages calls visit with the selected entries of each page and the state after it, and returns the last state.
+func visitPages(
+	ctx context.Context, config ImportConfig, file io.ReaderAt, fileBytes int64, visit func(context.Context, []Entry, fileState) error,
+) (fileState, error) {
 	input, err := newDecoder(io.NewSectionReader(file, 0, fileBytes))
 	if err != nil {
 		return fileState{}, err
@@ -114,7 +132,8 @@ func visitPages(ctx context.Context, file io.ReaderAt, fileBytes int64, visit fu
 			return input.fileState, nil
 		}
 		if err == nil {
-			err = visit(current.entries, input.fileState)
+			selected := slices.DeleteFunc(current.entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
+			err = runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error { return visit(ctx, selected, input.fileState) })
 		}
 		if err != nil {
 			return fileState{}, err
@@ -137,7 +156,7 @@ func (p *progressFile) load() {
 	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {
 		return
 	}
-	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum {
+	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum && bytes.Equal(stored.Prefix, p.Prefix) {
 		p.Offset = stored.Offset
 	}
 }
@@ -151,7 +170,7 @@ func (p *progressFile) save(offset int64) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(p.path, data, 0o600); err != nil {
+	if err := renameio.WriteFile(p.path, data, privateMode); err != nil {
 		p.isDisabled = true
 		p.logger.Warn("cannot record progress; an interrupted import repeats its writes", "error", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/backup"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -127,11 +128,12 @@ func TestBackupImports(t *testing.T) {
 		// An import writes its progress beside the file.
 		copyDirectory := t.TempDir()
 		require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
-		client := connectClient(t, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
+		addresses := ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()
+		client, adminClient := connectClient(t, addresses), admin.NewClient(addresses, nil)
+		defer adminClient.Close()
 		_, err := backup.Import(t.Context(), backup.ImportConfig{
-			Path: filepath.Join(copyDirectory, backupName), Destination: backup.NewClusterDestination(client, false),
+			Path: filepath.Join(copyDirectory, backupName), Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient}),
 			PageTimeout: waitTimeout, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64, int64) {},
-			CheckOwners: func(context.Context, map[string]bool) error { return nil },
 		})
 		require.NoError(t, err)
 		checkKeys(t, client, expected.Keys)

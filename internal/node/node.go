@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/cut"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/replica"
@@ -62,6 +63,7 @@ type Node struct {
 	replica    *replica.Replica
 	feed       *feed.Feed
 	controller *controller.Controller
+	cut        *cut.Participant
 
 	identity identity
 	// durableDiskID is the disk ID that reports may carry, or zero until it is durable.
@@ -94,8 +96,9 @@ func New(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
 
+	n.cut = cut.NewParticipant(config.Loop, cutHost{n})
 	replicaConfig := config.Replica
-	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, config.Network, config.Logger
+	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
 	n.replica = replica.New(replicaConfig)
 
@@ -181,7 +184,7 @@ func (n *Node) applyRing() {
 
 // HandleMessage implements eventloop.Handler.
 func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if n.isStopped {
+	if n.isStopped || n.cut.HoldMessage(n, connection, message) {
 		return
 	}
 	if hello, isHello := message.(*wire.Hello); isHello {
@@ -190,15 +193,15 @@ func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Messa
 	}
 	if _, isAdvisory := message.(*wire.CloseWriter); isAdvisory ||
 		n.replica.HandleMessage(connection, message) || n.feed.HandleMessage(connection, message) ||
-		n.controller.HandleMessage(connection, message) {
+		n.controller.HandleMessage(connection, message) || n.cut.HandleMessage(connection, message) {
 		return
 	}
 	n.refuse(connection, &wire.Refusal{Reason: fmt.Sprintf("a node does not accept a message of kind %d on this connection", message.Kind())})
 }
 
 // HandleClose implements eventloop.Handler.
-func (n *Node) HandleClose(connection eventloop.Connection, _ error) {
-	if n.isStopped {
+func (n *Node) HandleClose(connection eventloop.Connection, cause error) {
+	if n.isStopped || n.cut.HoldClose(n, connection, cause) {
 		return
 	}
 	n.clients.remove(connection)
@@ -218,6 +221,7 @@ func (n *Node) stop() {
 		n.isStopped = true
 		n.controller.Close()
 		n.replica.Close()
+		n.cut.Close()
 	}
 }
 

@@ -44,6 +44,8 @@ const (
 	AvailabilityChecks
 	OverriddenWaits
 	AcceptedLosses
+	Backups
+	ResumedBackups
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -54,7 +56,7 @@ var counterNames = [counterCount]string{
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
-	"recoveries with data loss", "events", "simulated ms",
+	"recoveries with data loss", "backups", "resumed backups", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

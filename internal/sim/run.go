@@ -31,9 +31,16 @@ func Run(seed uint64, options Options) Result {
 	return runScenario(drawSettings(seed), options, func(c *cluster) {
 		load := startWorkload(c)
 		faults := startFaults(c, load)
+		var backups *exporter
+		if c.random.IntN(4) == 0 {
+			backups = startExporter(c)
+		}
 		c.advanceTime(c.settings.duration)
 		load.isStopped = true
 		faults.stop()
+		if backups != nil {
+			backups.finishBackups()
+		}
 		switch choice := c.random.IntN(32); {
 		case choice < 4:
 			faults.checkAvailability()

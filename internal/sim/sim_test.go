@@ -28,7 +28,7 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 			})
 		}
 	})
-	for _, counter := range []Counter{SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses} {
+	for _, counter := range []Counter{SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}
 }

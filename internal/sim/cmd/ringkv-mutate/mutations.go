@@ -76,4 +76,11 @@ var mutations = []mutation{
 	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
 	newMutation("clock-follows-slew", "clock/clock.go", "c.slew + c.suspend - c.initialDifference", "c.suspend - c.suspend"),
 	skipStatement("view-keeps-purged-key", "view/partition.go", "p.removeUnlisted(completed)"),
+
+	// Backups.
+	newMutation("cut-holds-no-input", "cut/gate.go", "; isCommand {", "; isCommand || true {"),
+	newMutation("cut-ignores-dialed-connections", "cut/gate.go", "return gatedNetwork{network, p}", "return network"),
+	newMutation("cut-reads-one-voter", "cut/reader.go", "voters[1].sendRead(", "voters[0].sendRead("),
+	newMutation("snapshot-omits-pending-records", "storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"),
+	skipStatement("snapshot-keeps-no-preimage", "storage/snapshot.go", "p.preimages.Set(added)"),
 }

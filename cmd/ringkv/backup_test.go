@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/backup"
+)
+
+const chainCount, chainLength = 32, 4
+
+// startChains makes each chain write its next counter to its keys in turn, each when the one
+// before is saved, until the test ends. It returns a function that waits for more writes.
+func (c *testCluster) startChains() (waitForWrites func()) {
+	writer := c.openWriter("chains")
+	var group sync.WaitGroup
+	var counters [chainCount]atomic.Int64
+	for chain := range chainCount {
+		group.Go(func() {
+			for step := 0; c.t.Context().Err() == nil; counters[chain].Store(int64(step / chainLength)) {
+				if _, err := writer.Put(c.t.Context(), fmt.Sprint("chain/", chain, "/", step%chainLength), []byte(strconv.Itoa(step/chainLength))); err == nil {
+					step++
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	c.t.Cleanup(group.Wait)
+	return func() {
+		for chain := range chainCount {
+			previous := counters[chain].Load()
+			waitUntil(c.t, "a chain advances", func() bool { return counters[chain].Load() > previous+1 })
+		}
+	}
+}
+
+// requireConsistentChains requires that the keys of each chain could have had their counters at one instant.
+func requireConsistentChains(t *testing.T, contents map[string][2]string) {
+	for chain := range chainCount {
+		var counters []int
+		for index := range chainLength {
+			counter, err := strconv.Atoi(contents[fmt.Sprint("chain/", chain, "/", index)][1])
+			require.NoError(t, err)
+			counters = append(counters, counter)
+			require.True(t, counter >= counters[0]-1 && counter <= counters[max(index-1, 0)], "chain %d has the counters %v", chain, counters)
+		}
+	}
+}
+
+// exportWithFault exports to path, and calls injectFault after the first page.
+func (c *testCluster) exportWithFault(ctx context.Context, path string, injectFault func()) (backup.Summary, error) {
+	client := admin.NewClient(c.addresses, nil)
+	defer client.Close()
+	current, err := client.GetRing(ctx)
+	require.NoError(c.t, err)
+	injectOnce := sync.OnceFunc(injectFault)
+	return backup.Export(ctx, backup.ExportConfig{
+		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout),
+		MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64) { injectOnce() },
+	})
+}
+
+func TestExportIsAConsistentCutUnderWritesAndFailures(t *testing.T) {
+	t.Parallel()
+	source, destination, path := startCluster(t, 4, ""), startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	source.writeKeys("zone", 3000)
+	waitForWrites := source.startChains()
+	waitForWrites()
+	requireConsistentBackup := func() {
+		t.Helper()
+		require.Contains(t, destination.run("import", "--force", path).requireSuccess(), fmt.Sprint("imported ", 3000+chainCount*chainLength, " keys"))
+		destination.requireConvergence()
+		requireConsistentChains(t, destination.readAll())
+	}
+
+	// An interrupted export keeps its cut, although the keys change and a node fails.
+	ctx, interrupt := context.WithCancel(t.Context())
+	_, err := source.exportWithFault(ctx, path, interrupt)
+	require.ErrorIs(t, err, context.Canceled)
+	waitForWrites()
+	summary, err := source.exportWithFault(t.Context(), path, source.nodes[0].kill)
+	require.NoError(t, err)
+	require.Positive(t, summary.ResumedKeyCount)
+	requireConsistentBackup()
+	source.startNode(source.nodes[0])
+	source.getStatus("--wait")
+
+	// A restart of every node loses the cut, so the export starts over.
+	_, err = source.exportWithFault(t.Context(), path, func() {
+		for _, node := range source.nodes {
+			node.kill()
+			source.startNode(node)
+		}
+		waitForWrites()
+	})
+	require.NoError(t, err)
+	requireConsistentBackup()
+}
+
+func TestImportChecksOwnersBeforeItsFirstWrite(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	put := func(writer, key, value string) {
+		cluster.run("put", "--force", "--take-ownership", "--writer", writer, key, value).requireSuccess()
+	}
+	readSettled := func() map[string][2]string {
+		cluster.requireConvergence()
+		return cluster.readAll()
+	}
+	cluster.writeKeys("zone-1", 100)
+	put("zone-9", "player/z", "old")
+	cluster.run("export", path).requireSuccess()
+	expected := readSettled()
+	put("zone-1", "data/1", "new")
+	put("zone-1", "data/2", "new")
+	put("support", "player/z", "new")
+	changed := readSettled()
+
+	cluster.run("import", path).requireFailure(`key "player/z" now belongs to writer "support"`)
+	require.True(t, maps.Equal(changed, readSettled()), "a refused import changed keys")
+	cluster.run("writer", "retire", "support").requireSuccess()
+	cluster.run("writer", "retire", "zone-9").requireSuccess()
+	cluster.run("import", path).requireFailure(`writer "zone-9" is retired`)
+	cluster.run("import", "--prefix", "absent/", path).requireFailure(`no key starts with "absent/"`)
+	require.Equal(t, "new", readSettled()["data/1"][1])
+
+	require.Contains(t, cluster.run("import", "--prefix", "data/1", path).requireSuccess(), "imported 11 keys")
+	restored := readSettled()
+	require.Equal(t, expected["data/1"], restored["data/1"])
+	require.Equal(t, changed["data/2"], restored["data/2"])
+
+	cluster.run("import", "--force", path).requireSuccess()
+	expected["player/z"] = [2]string{"", "old"}
+	require.Equal(t, expected, readSettled())
+}

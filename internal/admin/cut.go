@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// ErrClusterChanged reports that the cluster ID or the incarnation changed during an operation.
+var ErrClusterChanged = errors.New("the cluster was replaced or recovered")
+
+const (
+	// firstHoldMargin doubles after every attemptsPerHoldMargin failed attempts, for a cluster or network with long pauses.
+	firstHoldMargin       = 40 * time.Millisecond
+	attemptsPerHoldMargin = 2
+)
+
+// CutReader takes and reads consistent cuts of one cluster and incarnation. It is not safe for concurrent use.
+type CutReader struct {
+	client *Client
+	config cut.Config
+	// coordinator is that of the last attempt, or nil. It belongs to the loop.
+	coordinator *cut.Coordinator
+}
+
+// NewCutReader returns a reader of the cluster of currentRing. Nodes keep a cut for retention after its last
+// use. timeout, unless it is zero, bounds taking a cut, and reading each page. The reader ends with the client.
+func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Duration) *CutReader {
+	return &CutReader{client: c, config: cut.Config{
+		Loop: c.loop, Network: c.network, Ring: currentRing, Retention: retention, StallTimeout: timeout,
+	}}
+}
+
+// runCoordinator calls start on the loop with a new coordinator, and returns the ID of its cut.
+func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordinator, func(error))) (uint64, error) {
+	config := r.config
+	id, err := awaitOnLoop(ctx, r.client, func(done func(uint64, error)) {
+		if r.coordinator != nil {
+			r.coordinator.Close()
+		}
+		r.coordinator = cut.NewCoordinator(config)
+		start(r.coordinator, func(err error) { done(r.coordinator.GetID(), err) })
+	})
+	if errors.Is(err, cut.ErrRefused) {
+		return 0, fmt.Errorf("export %w: %w", ErrRefused, err)
+	}
+	return id, err
+}
+
+// TakeCut takes a new cut and returns its ID. It waits for every range to have a quorum.
+func (r *CutReader) TakeCut(ctx context.Context) (id uint64, err error) {
+	if r.config.StallTimeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.config.StallTimeout)
+		defer cancel()
+	}
+	attemptCount := 0
+	err = retryUntilDone(ctx, func() (err error) {
+		r.config.HoldMargin = firstHoldMargin << min(attemptCount/attemptsPerHoldMargin, 4)
+		attemptCount++
+		if id, err = r.runCoordinator(ctx, (*cut.Coordinator).TakeCut); err == nil {
+			return nil
+		}
+		if latest, ringErr := r.client.GetRing(ctx); ringErr == nil {
+			if latest.ClusterID != r.config.Ring.ClusterID || latest.Incarnation != r.config.Ring.Incarnation {
+				return ErrClusterChanged
+			}
+			r.config.Ring = latest
+		}
+		return err
+	})
+	return id, err
+}
+
+// ResumeCut selects the cut with id, which an earlier reader took.
+func (r *CutReader) ResumeCut(ctx context.Context, id uint64) error {
+	_, err := r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(error)) { coordinator.ResumeCut(id, done) })
+	return err
+}
+
+// ReadCut passes the pages that cover intervals to writePage, concurrently and in no order.
+// No call of writePage outlasts it.
+func (r *CutReader) ReadCut(ctx context.Context, intervals []wire.ScanInterval, writePage func(cut.Page) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	isStopped := false // It belongs to the loop.
+	_, err := awaitOnLoop(groupContext, r.client, func(done func(struct{}, error)) {
+		r.coordinator.ReadCut(intervals, func(page cut.Page, onWritten func()) {
+			if isStopped {
+				return
+			}
+			group.Go(func() error {
+				err := writePage(page)
+				if err == nil {
+					r.client.loop.Post(onWritten)
+				}
+				return err
+			})
+		}, func(err error) { done(struct{}{}, err) })
+	})
+	r.client.loop.Call(func() { isStopped = true })
+	if writeErr := group.Wait(); writeErr != nil {
+		return writeErr
+	}
+	return err
+}
+
+// DiscardCut frees the selected cut on the nodes that answer soon. The others let it expire.
+func (r *CutReader) DiscardCut(ctx context.Context) {
+	_, _ = awaitOnLoop(ctx, r.client, func(done func(struct{}, error)) {
+		if r.coordinator == nil {
+			done(struct{}{}, nil)
+		} else {
+			r.coordinator.DiscardCut(func() { done(struct{}{}, nil) })
+		}
+	})
+}

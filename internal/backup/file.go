@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// privateMode is the mode of a backup, which holds every value in plaintext.
+const privateMode fs.FileMode = 0o600
+
+// openPartialFile opens and locks the file at path. It replaces one that another user could
+// have opened, since a change of mode would not end their access.
+func openPartialFile(path string) (*os.File, error) {
+	file, err := openLockedFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && isPrivate(info) {
+		return file, nil
+	}
+	defer func() { _ = file.Close() }() // Nothing was written.
+	if err = errors.Join(err, os.Remove(path)); err != nil {
+		return nil, err
+	}
+	return openLockedFile(path, os.O_EXCL)
+}
+
+func isPrivate(info fs.FileInfo) bool {
+	status, _ := info.Sys().(*syscall.Stat_t)
+	return info.Mode()&^privateMode == 0 && int(status.Uid) == os.Geteuid() && status.Nlink == 1
+}
+
+func openLockedFile(path string, extraFlags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW|extraFlags, privateMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockFile(file); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s, which another export may be writing: %w", path, err), file.Close())
+	}
+	return file, nil
+}
+
+// lockFile fails if another export holds file, or has published it since it was opened.
+func lockFile(file *os.File) error {
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return err
+	}
+	locked, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(file.Name())
+	if err == nil && !os.SameFile(locked, named) {
+		return errors.New("the file was replaced")
+	}
+	return err
+}
+
+// checkRegularFile refuses a directory, a pipe or a device, which can be neither replaced nor read twice.
+func checkRegularFile(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", path)
+	}
+	return err
+}
+
+// checkReplaceable refuses the backup of a cluster other than clusterID. It may be all that
+// is left of that cluster, and a scheduled export of its empty successor must not replace it.
+func checkReplaceable(path string, clusterID uint64) error {
+	if err := checkRegularFile(path); err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // The file is only read.
+	if existing, err := newDecoder(file); err == nil && existing.header.ClusterID != clusterID {
+		return fmt.Errorf("%s is a backup of cluster %d, not of cluster %d: delete it, or choose another name",
+			path, existing.header.ClusterID, clusterID)
+	}
+	return nil
+}
+
+// isRecent reports whether the file at path was written less than maxAge ago. The work
+// of an older run is not resumed: the result would lack the writes made since then.
+func isRecent(path string, maxAge time.Duration) bool {
+	info, err := os.Stat(path)
+	return err == nil && time.Since(info.ModTime()).Abs() < maxAge
+}
+
+// publishFile makes file durable under path, with syncFile. It removes file if that fails:
+// the lost pages stay readable in the page cache, so a resumed export would accept them.
+func publishFile(file *os.File, path string, syncFile func() error) error {
+	if err := syncFile(); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return vfs.SyncDirectory(filepath.Dir(path))
+}

@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// cutHost implements cut.Host.
+type cutHost struct{ *Node }
+
+func (h cutHost) IsVoting(slot ring.Slot) bool {
+	_, isServing := h.replica.GetBarrierStart(slot)
+	return isServing
+}
+
+func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
+	return h.store.OpenSnapshot(onReadable)
+}
+
+// GetCutParticipant returns the node's side of backups.
+func (n *Node) GetCutParticipant() *cut.Participant { return n.cut }

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// TestBackupsCutChainsOfWritesConsistently issues each write when the one before is saved,
+// across ranges, while the exporter's messages reach the nodes at very different times.
+func TestBackupsCutChainsOfWritesConsistently(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		for index := range 8 {
+			s.settings.keys = append(s.settings.keys, fmt.Sprint("q/", index))
+		}
+		owner := s.startClient()
+		s.requireThat("the ring", owner.isActive)
+		owner.openWriter("a", writer.Options{}, func() {})
+		s.requireThat("the writer", func() bool { return owner.writer != nil })
+		backups := startExporter(s.cluster)
+		backups.maxPageDelay = 0
+		for s.counts[Backups] < 25 {
+			backups.process.StallRandomConnection(drawDuration(s.random, 0, 4*millisecond))
+			write := owner.submitWrite(history.Put, pickElement(s.random, s.settings.keys...), 0)
+			s.requireThat("the write", func() bool { return write.Outcome == history.Saved })
+			require.Less(s.t, len(s.history.Writes), 100_000, "too few backups completed")
+		}
+		backups.finishBackups()
+	})
+}
