@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,16 +45,16 @@ func requireBackupFile(streamName string) cobra.PositionalArgs {
 	})
 }
 
-func newWarningLogger() *slog.Logger { return slog.New(slog.NewTextHandler(os.Stderr, nil)) }
+func newWarningLogger() *slog.Logger { return slog.New(slog.NewTextHandler(stderr, nil)) }
 
 func getBackupHeader(current *ring.Ring) backup.Header {
 	return backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation}
 }
 
 func printSummary(verb, path string, summary backup.Summary) {
-	fmt.Printf("%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
+	fmt.Fprintf(stdout, "%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
 	if summary.ResumedKeyCount > 0 {
-		fmt.Printf("resumed after %d keys of an interrupted run\n", summary.ResumedKeyCount)
+		fmt.Fprintf(stdout, "resumed after %d keys of an interrupted run\n", summary.ResumedKeyCount)
 	}
 }
 

@@ -34,7 +34,7 @@ any credential.`,
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		paths, err := security.GenerateCluster(arguments[0], *options)
 		if err == nil {
-			_, err = fmt.Println(strings.Join(paths, "\n"))
+			_, err = fmt.Fprintln(stdout, strings.Join(paths, "\n"))
 		}
 		return err
 	}

@@ -88,7 +88,7 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case exit := <-children.exits:
-			fmt.Fprintln(os.Stderr, exit)
+			fmt.Fprintln(stderr, exit)
 		}
 	}
 }
@@ -118,7 +118,7 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if d.isTemporary {
 		location += " (deleted at exit; --data-dir keeps them)"
 	}
-	fmt.Printf("ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], location)
+	fmt.Fprintf(stdout, "ready: cluster %s, agent %s, status page http://%s/, data and logs in %s\n", cluster, agent, pages[0], location)
 	return nil
 }
 

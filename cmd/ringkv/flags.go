@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"os"
 	"strings"
@@ -153,29 +152,6 @@ func addInsecureFlag(flags *pflag.FlagSet, isInsecure *bool) {
 
 func addJSONFlag(command *cobra.Command) *bool {
 	return command.Flags().Bool("json", false, "print JSON")
-}
-
-// logFlags configures the structured log on standard error.
-type logFlags struct {
-	level  slog.Level
-	format string
-}
-
-func (f *logFlags) register(flags *pflag.FlagSet) {
-	flags.TextVar(&f.level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
-	flags.StringVar(&f.format, "log-format", "text", "`FORMAT` of the log: text or json")
-}
-
-func (f *logFlags) newLogger() (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: f.level}
-	switch f.format {
-	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
-	default:
-		return nil, fmt.Errorf("--log-format is %q, expected text or json", f.format)
-	}
 }
 
 // byteCountValue is a flag that accepts a number of bytes, with an optional unit such as MiB.

@@ -27,13 +27,16 @@ func main() {
 	// A second signal terminates the process at once.
 	context.AfterFunc(ctx, stop)
 	err := newRootCommand().ExecuteContext(ctx)
+	exitCode := 0
 	switch {
 	case errors.Is(err, errNegativeAnswer):
-		os.Exit(exitNegative)
+		exitCode = exitNegative
 	case err != nil:
-		fmt.Fprintln(os.Stderr, "ringkv:", err)
-		os.Exit(exitFailure)
+		fmt.Fprintln(stderr, "ringkv:", err)
+		exitCode = exitFailure
 	}
+	flushLog()
+	os.Exit(exitCode)
 }
 
 func newRootCommand() *cobra.Command {

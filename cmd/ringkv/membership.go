@@ -31,7 +31,7 @@ join by starting.`,
 			if err != nil {
 				return fmt.Errorf("the cluster is formed: %w", err)
 			}
-			_, err = fmt.Printf("formed cluster %d with %d nodes\n", status.ClusterID, len(status.Nodes))
+			_, err = fmt.Fprintf(stdout, "formed cluster %d with %d nodes\n", status.ClusterID, len(status.Nodes))
 			return err
 		})
 	}
@@ -56,7 +56,7 @@ func newNodeActionCommand(name, summary string, action wire.Action, outcome stri
 			_, err := client.RunCommand(ctx, wire.Command{Action: action, Address: arguments[0]}, progress.report)
 			progress.bar.clear()
 			if err == nil {
-				fmt.Println(arguments[0], outcome)
+				fmt.Fprintln(stdout, arguments[0], outcome)
 			} else if ctx.Err() != nil {
 				return fmt.Errorf("%w; the change is not canceled and may still take effect: see ringkv status", err)
 			}
@@ -111,11 +111,11 @@ func printRecovery(reply *wire.CommandReply, isApplied bool) {
 		verb = "restarted"
 	}
 	for _, recovered := range reply.Recovered {
-		fmt.Printf("slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, verb, recovered.Source, recovered.Loss)
+		fmt.Fprintf(stdout, "slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, verb, recovered.Source, recovered.Loss)
 	}
 	if reply.Message != "" {
-		fmt.Println(reply.Message)
+		fmt.Fprintln(stdout, reply.Message)
 	} else if len(reply.Recovered) == 0 {
-		fmt.Println("no range needs recovery")
+		fmt.Fprintln(stdout, "no range needs recovery")
 	}
 }

@@ -4,30 +4,22 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/helmsgate/ringkv/internal/printable"
 )
 
+// All output goes through these, except the exact bytes of a value that get writes to a pipe or with --raw.
+var stdout, stderr = printable.NewWriter(os.Stdout), printable.NewWriter(os.Stderr)
+
 // printJSON prints value as one line.
-func printJSON(value any) error { return json.NewEncoder(os.Stdout).Encode(value) }
+func printJSON(value any) error { return json.NewEncoder(stdout).Encode(value) }
 
 func isTerminal(file *os.File) bool { return term.IsTerminal(int(file.Fd())) }
-
-// quoteUnprintable returns text, or its Go string literal if text has control
-// characters or invalid UTF-8, or could be mistaken for such a literal.
-func quoteUnprintable(text string) string {
-	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return strconv.Quote(text)
-	}
-	return text
-}
 
 func formatBytes(count int64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
@@ -80,6 +72,6 @@ func (p *commandProgress) report(remainingSlots int, message string) {
 		p.bar.update(int64(p.slotCount-remainingSlots), int64(p.slotCount))
 	} else if message != p.lastMessage && time.Since(p.lastLineTime) >= progressLineInterval {
 		p.lastMessage, p.lastLineTime = message, time.Now()
-		fmt.Fprintln(os.Stderr, "waiting:", message)
+		fmt.Fprintln(stderr, "waiting:", message)
 	}
 }

@@ -48,7 +48,7 @@ func (g *processGroup) start(name, address string, arguments ...string) error {
 		_ = logFile.Close() // Nothing was written.
 		return fmt.Errorf("start %s: %w", name, err)
 	}
-	fmt.Fprintf(os.Stderr, "started %s on %s, process %d\n", name, address, command.Process.Pid)
+	fmt.Fprintf(stderr, "started %s on %s, process %d\n", name, address, command.Process.Pid)
 	g.processes = append(g.processes, command.Process)
 	g.running.Go(func() {
 		_ = command.Wait() // ProcessState has the result.

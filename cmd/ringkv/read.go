@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/printable"
 )
 
 const (
@@ -44,6 +45,7 @@ func splitByEncoding(data string) (text *string, binary []byte) {
 
 // writeItem writes one line: JSON, or the key, a tab and the value. A deleted key has no tab.
 func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
+	output = printable.NewWriter(output)
 	switch {
 	case isJSON:
 		encoded := itemJSON{Found: item.Found, Version: item.Version.String(), Owner: item.Owner, LagMilliseconds: float64(item.Lag.Microseconds()) / 1000}
@@ -53,9 +55,9 @@ func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 		}
 		err = json.NewEncoder(output).Encode(encoded)
 	case item.Found:
-		_, err = fmt.Fprintf(output, "%s\t%s\n", quoteUnprintable(item.Key), quoteUnprintable(string(item.Value)))
+		_, err = fmt.Fprintf(output, "%s\t%s\n", printable.Quote(item.Key), printable.Quote(string(item.Value)))
 	default:
-		_, err = fmt.Fprintf(output, "%s (deleted)\n", quoteUnprintable(item.Key))
+		_, err = fmt.Fprintf(output, "%s (deleted)\n", printable.Quote(item.Key))
 	}
 	return err
 }
@@ -63,7 +65,7 @@ func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 // printLag prints lag on a terminal, and elsewhere only if the cluster is not healthy.
 func printLag(lag time.Duration) {
 	if isTerminal(os.Stdout) || lag > maxHealthyLag {
-		fmt.Fprintln(os.Stderr, "lag", lag.Round(10*time.Microsecond))
+		fmt.Fprintln(stderr, "lag", lag.Round(10*time.Microsecond))
 	}
 }
 
@@ -98,14 +100,14 @@ func printValue(item ringkv.Item, isJSON, isRaw bool) (err error) {
 	case isJSON:
 		return writeItem(os.Stdout, item, true)
 	case !item.Found:
-		_, err = fmt.Fprintf(os.Stderr, "key %q is absent\n", item.Key)
+		_, err = fmt.Fprintf(stderr, "key %q is absent\n", item.Key)
 	case isRaw:
 		_, err = os.Stdout.Write(item.Value)
 		if item.Lag <= maxHealthyLag {
 			return err
 		}
 	case isTerminal(os.Stdout):
-		_, err = fmt.Println(quoteUnprintable(string(item.Value)))
+		_, err = fmt.Fprintln(stdout, printable.Quote(string(item.Value)))
 	default:
 		_, err = fmt.Printf("%s\n", item.Value)
 	}
@@ -188,7 +190,7 @@ func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
 		}
 		if lag := view.Lag(); (lag > maxHealthyLag) != isStale {
 			isStale = !isStale
-			fmt.Fprintln(os.Stderr, "lag", lag.Round(time.Millisecond))
+			fmt.Fprintln(stderr, "lag", lag.Round(time.Millisecond))
 		}
 		select {
 		case <-ctx.Done():

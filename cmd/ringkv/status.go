@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/printable"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -50,7 +50,7 @@ voter and controller replica answered after this request began, intact and caugh
 
 // printTable prints rows with their tab-separated cells aligned. An empty row starts a new table.
 func printTable(rows []string) error {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
 	if _, err := fmt.Fprintln(table, strings.Join(rows, "\n")); err != nil {
 		return err
 	}
@@ -62,13 +62,13 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 	if status.IsHealthy {
 		health = "healthy"
 	}
-	fmt.Printf("%s: %d nodes, %d ranges, ring version %d\n", health, len(status.Nodes), len(status.Ranges), status.RingVersion)
+	fmt.Fprintf(stdout, "%s: %d nodes, %d ranges, ring version %d\n", health, len(status.Nodes), len(status.Ranges), status.RingVersion)
 	for index, problem := range status.Problems {
 		if index == maxPrintedProblems {
-			fmt.Printf("  and %d more; see --json\n", len(status.Problems)-index)
+			fmt.Fprintf(stdout, "  and %d more; see --json\n", len(status.Problems)-index)
 			break
 		}
-		fmt.Println("  -", quoteUnprintable(problem))
+		fmt.Fprintln(stdout, "  -", printable.Quote(problem))
 	}
 	rows := []string{"", "NODE\tSTATE\tRACK\tSHARE\tSTORED\tFREE\tLAG\tCONTROLLER"}
 	for _, member := range status.Nodes {
@@ -91,7 +91,7 @@ func formatNodeRow(member wire.NodeStatus, leader string) string {
 	if member.HasAnswered && leader != "" {
 		report = fmt.Sprintf("%s\t%s\t%v", formatBytes(member.StoredBytes), formatBytes(member.FreeBytes), member.Lag.Round(time.Millisecond))
 	}
-	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", quoteUnprintable(member.Address), admin.DescribeNodeState(member), quoteUnprintable(member.Rack),
+	return fmt.Sprintf("%s\t%s\t%s\t%.1f%%\t%s\t%s", printable.Quote(member.Address), admin.DescribeNodeState(member), printable.Quote(member.Rack),
 		100*float64(member.SlotCount)/ring.SlotCount, report, admin.DescribeControllerRole(member, leader))
 }
 
@@ -110,5 +110,5 @@ func formatRangeRow(current wire.RangeStatus) string {
 		writable = "yes"
 	}
 	return fmt.Sprintf("%d-%d\t%s\t%s\t%s", current.FirstSlot, current.LastSlot, writable,
-		quoteUnprintable(strings.Join(current.Voters, " ")), quoteUnprintable(strings.Join(learners, " ")))
+		printable.Quote(strings.Join(current.Voters, " ")), printable.Quote(strings.Join(learners, " ")))
 }

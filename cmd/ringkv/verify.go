@@ -50,15 +50,15 @@ func printVerification(result *admin.Verification) {
 		}
 		failedCount++
 		for _, problem := range verified.Problems {
-			fmt.Printf("slots %d-%d: %s\n", verified.FirstSlot, verified.LastSlot, problem)
+			fmt.Fprintf(stdout, "slots %d-%d: %s\n", verified.FirstSlot, verified.LastSlot, problem)
 		}
 		if verified.IsRepairStarted {
-			fmt.Printf("slots %d-%d: a repair has started; verify again to confirm it\n", verified.FirstSlot, verified.LastSlot)
+			fmt.Fprintf(stdout, "slots %d-%d: a repair has started; verify again to confirm it\n", verified.FirstSlot, verified.LastSlot)
 		}
 	}
 	if failedCount > 0 {
-		fmt.Printf("NOT VERIFIED: %d of %d ranges\n", failedCount, len(result.Ranges))
+		fmt.Fprintf(stdout, "NOT VERIFIED: %d of %d ranges\n", failedCount, len(result.Ranges))
 		return
 	}
-	fmt.Printf("identical: %d ranges, %d keys, %s on each of 3 replicas\n", len(result.Ranges), result.KeyCount, formatBytes(result.LiveBytes))
+	fmt.Fprintf(stdout, "identical: %d ranges, %d keys, %s on each of 3 replicas\n", len(result.Ranges), result.KeyCount, formatBytes(result.LiveBytes))
 }

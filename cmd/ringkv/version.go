@@ -28,6 +28,6 @@ func newVersionCommand() *cobra.Command {
 		Use:   "version",
 		Short: "Print the version",
 		Args:  requireArguments(0, 0),
-		Run:   func(*cobra.Command, []string) { fmt.Println("ringkv", formatVersion()) },
+		Run:   func(*cobra.Command, []string) { fmt.Fprintln(stdout, "ringkv", formatVersion()) },
 	}
 }

@@ -57,7 +57,7 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write func(contex
 			return fmt.Errorf("%w; --take-ownership takes the key", err)
 		}
 		if err == nil {
-			_, err = fmt.Println(saved)
+			_, err = fmt.Fprintln(stdout, saved)
 		}
 		return err
 	})

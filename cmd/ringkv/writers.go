@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/printable"
 )
 
 func newWriterCommand() *cobra.Command {
@@ -32,7 +33,7 @@ func newWriterListCommand() *cobra.Command {
 			}
 			rows := []string{"NAME\tEPOCH\tSTATE"}
 			for _, listed := range writers {
-				rows = append(rows, fmt.Sprintf("%s\t%d\t%s", quoteUnprintable(listed.Name), listed.Epoch, describeWriter(listed)))
+				rows = append(rows, fmt.Sprintf("%s\t%d\t%s", printable.Quote(listed.Name), listed.Epoch, describeWriter(listed)))
 			}
 			return printTable(rows)
 		})
@@ -67,7 +68,7 @@ writer can acquire them. Repeat the command if it was interrupted.`,
 			}
 			releasedCount, err := client.RetireWriter(ctx, arguments[0])
 			if err == nil {
-				fmt.Printf("retired writer %q and released %d keys\n", arguments[0], releasedCount)
+				fmt.Fprintf(stdout, "retired writer %q and released %d keys\n", arguments[0], releasedCount)
 			}
 			return err
 		})
