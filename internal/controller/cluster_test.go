@@ -133,9 +133,9 @@ func (n *testNode) GetReport() Report {
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}
-	self := n.disk.ring.FindNodeByAddress(n.address)
+	self := n.disk.ring.FindNodeByDisk(n.disk.id)
 	for _, current := range n.disk.ring.Ranges {
-		if self != nil && self.DiskID == n.disk.id && (current.HasVoter(self.ID) || slices.Contains(current.Learners, self.ID)) {
+		if self != nil && (current.HasVoter(self.ID) || slices.Contains(current.Learners, self.ID)) {
 			if n.epochSeenAt[current.Epoch] == 0 {
 				n.epochSeenAt[current.Epoch] = n.process.Now()
 			}
@@ -146,7 +146,7 @@ func (n *testNode) GetReport() Report {
 }
 
 func (n *testNode) ConfirmDisk() {
-	require.Equal(n.cluster.t, n.disk.id, n.disk.ring.FindNodeByAddress(n.address).DiskID)
+	require.NotNil(n.cluster.t, n.disk.ring.FindNodeByDisk(n.disk.id))
 	n.isConfirmed = true
 	n.process.After(testCopyTime+time.Millisecond, n.controller.ReportNow)
 }

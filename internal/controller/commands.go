@@ -55,9 +55,11 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 		connection.Send(&wire.ForwardedReply{Reply: reply})
 	}
 	switch current := c.getLeader(); {
-	case message.IsFormation && message.Command.Action == wire.ActionInit:
+	case message.FormationAddress != "" && message.FormationAddress != c.config.Address:
+		done(newFailure(wire.StatusUnavailable, "a connection to %s reached node %s", message.FormationAddress, c.config.Address))
+	case message.FormationAddress != "" && message.Command.Action == wire.ActionInit:
 		c.runInit(message.Command, true, done)
-	case message.IsFormation && message.Command.Action == wire.ActionRecover:
+	case message.FormationAddress != "" && message.Command.Action == wire.ActionRecover:
 		c.recoverGroup(message.Command, true, done)
 	case current != nil:
 		current.runCommand(message.Command, done)

@@ -25,8 +25,6 @@ var (
 	// ErrRefused means that the cluster does not accept the node, for example
 	// because its data directory belongs to another cluster.
 	ErrRefused = errors.New("cluster refused the node")
-	// ErrWrongAddress means that the data directory belongs to a node at another address.
-	ErrWrongAddress = errors.New("data directory belongs to another address")
 )
 
 // Report is the state of a node's disk and ranges.
@@ -72,7 +70,7 @@ type Config struct {
 	Store   Store
 	Host    Host
 	Logger  *slog.Logger
-	// Address is the advertised address, which identifies the node.
+	// Address is the advertised address. It may differ from that of the last start.
 	Address string
 	// Rack is the failure domain. A node without one is a domain of its own.
 	Rack          string

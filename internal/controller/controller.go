@@ -17,7 +17,6 @@ const identityName = "controller/identity"
 type identity struct {
 	ClusterID uint64      `json:"ClusterID"`
 	Node      ring.NodeID `json:"Node"`
-	Address   string      `json:"Address"`
 	DiskID    uint64      `json:"DiskID"`
 }
 
@@ -25,6 +24,8 @@ type identity struct {
 type Controller struct {
 	config   Config
 	identity identity
+	// identityError is the failure to decode identity, which the start reports.
+	identityError error
 	// diskID is the host's, as of the last report. invalidDiskID is one that the host is replacing.
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
@@ -33,6 +34,7 @@ type Controller struct {
 	replica   *raftReplica
 	client    leaderClient
 	commands  commandQueue
+	addresses addressBook
 
 	isStarted, isClosed bool
 }
@@ -49,6 +51,10 @@ func New(config Config) *Controller {
 	c := &Controller{config: config}
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
+	c.addresses = newAddressBook(c)
+	if data := config.Store.GetMetadata(identityName); data != nil {
+		c.identityError = json.Unmarshal(data, &c.identity)
+	}
 	config.Loop.Defer(func() { c.ensureStarted() })
 	return c
 }
@@ -62,21 +68,15 @@ func (c *Controller) ensureStarted() bool {
 		} else {
 			c.client.start()
 			c.checkJoinAddresses()
+			c.addresses.handleTimer()
 		}
 	}
 	return !c.isClosed
 }
 
 func (c *Controller) loadState() error {
-	if data := c.config.Store.GetMetadata(identityName); data != nil {
-		if err := json.Unmarshal(data, &c.identity); err != nil {
-			return fmt.Errorf("decode %s: %w", identityName, err)
-		}
-		if c.identity.Address != c.config.Address {
-			return fmt.Errorf("%w: it is that of node %s in cluster %d, and this node advertises %s; "+
-				"use that address, or an empty directory to join as a new node",
-				ErrWrongAddress, c.identity.Address, c.identity.ClusterID, c.config.Address)
-		}
+	if c.identityError != nil {
+		return fmt.Errorf("decode %s: %w", identityName, c.identityError)
 	}
 	c.diskID = c.config.Host.GetReport().DiskID
 	stored, snapshot, err := loadRaftStorage(c.config.Store)
@@ -148,7 +148,7 @@ func (c *Controller) getRingVersion() uint64 {
 // the message is not for the controller.
 func (c *Controller) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
 	switch message.(type) {
-	case *wire.Heartbeat, *wire.RaftEnvelope, *wire.Inspect, *wire.ForwardedCommand, *wire.Command, *wire.OpenWriter:
+	case *wire.Heartbeat, *wire.RaftEnvelope, *wire.Inspect, *wire.Locate, *wire.ForwardedCommand, *wire.Command, *wire.OpenWriter:
 		if c.ensureStarted() {
 			c.dispatchMessage(connection, message)
 		}
@@ -167,7 +167,9 @@ func (c *Controller) dispatchMessage(connection eventloop.Connection, message wi
 			c.sendRedirect(connection)
 		}
 	case *wire.RaftEnvelope:
-		c.handleEnvelope(message)
+		c.handleEnvelope(connection, message)
+	case *wire.Locate:
+		c.addresses.handleLocate(connection, message)
 	case *wire.Inspect:
 		c.handleInspect(connection, message)
 	case *wire.ForwardedCommand:
@@ -201,8 +203,8 @@ func (c *Controller) HandleRing(current *ring.Ring) {
 
 func (c *Controller) followRing(current *ring.Ring) {
 	if c.identity.DiskID != c.diskID {
-		if self := current.FindNodeByAddress(c.config.Address); self != nil && self.DiskID == c.diskID {
-			c.identity = identity{ClusterID: current.ClusterID, Node: self.ID, Address: self.Address, DiskID: self.DiskID}
+		if self := current.FindNodeByDisk(c.diskID); self != nil {
+			c.identity = identity{ClusterID: current.ClusterID, Node: self.ID, DiskID: self.DiskID}
 			c.config.Store.PutMetadata(identityName, encodeJSON(c.identity))
 		}
 	}
@@ -210,6 +212,21 @@ func (c *Controller) followRing(current *ring.Ring) {
 		c.discardReplica()
 	}
 }
+
+// FindSelf returns this node's ID in current, or zero. The ID follows the disk to any address.
+// With a diskID that current does not admit, the node keeps its ID only at its last address.
+func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
+	if self := current.FindNodeByDisk(diskID); self != nil {
+		return self.ID
+	}
+	if self := current.FindNode(c.identity.Node); self != nil && self.Address == c.config.Address {
+		return self.ID
+	}
+	return 0
+}
+
+// isAdmitted reports whether the present disk is the one that was admitted as identity.Node.
+func (c *Controller) isAdmitted() bool { return c.hasValidDisk() && c.identity.DiskID == c.diskID }
 
 // ReportNow sends a heartbeat soon, if the disk ID, IsDiskFull, or a range's epoch or
 // IsCaughtUp has changed since the last one.
@@ -253,7 +270,7 @@ func (c *Controller) sendRedirect(connection eventloop.Connection) {
 
 func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
 	reply := &wire.InspectReply{
-		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID,
+		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID, Node: c.identity.Node,
 		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
@@ -273,8 +290,14 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	}
 }
 
-func (c *Controller) handleEnvelope(envelope *wire.RaftEnvelope) {
-	if envelope.To != c.replicaID || envelope.ClusterID != c.getClusterID() {
+// handleEnvelope closes a connection that was meant for another replica, so that the sender resolves the address again.
+func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *wire.RaftEnvelope) {
+	if envelope.ClusterID != c.getClusterID() || !c.addresses.recordAddress(envelope.Sender) || envelope.To != c.replicaID {
+		connection.Send(&wire.Refusal{
+			Cause:  wire.RefusalWrongNode,
+			Reason: fmt.Sprintf("node %s does not connect controller replica %x of cluster %d to replica %x", c.config.Address, envelope.From, envelope.ClusterID, envelope.To),
+		})
+		connection.Close()
 		return
 	}
 	if c.replica == nil {

@@ -74,13 +74,9 @@ func TestForeignDirectoryFails(t *testing.T) {
 	c.nodes[3].crash()
 	c.nodes[3].durableDisk = other.nodes[3].disk.clone()
 	c.nodes[3].start()
-	moved := c.addNode()
-	moved.durableDisk = c.nodes[1].disk.clone()
-	moved.start()
 	c.world.RunFor(5 * time.Second)
 	require.ErrorIs(t, c.nodes[3].failure, ErrRefused)
 	require.ErrorContains(t, c.nodes[3].failure, "belongs to cluster 8")
-	require.ErrorIs(t, moved.failure, ErrWrongAddress)
 	require.Len(t, c.listNodes((*testNode).isRunning), 3)
 }
 

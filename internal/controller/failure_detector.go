@@ -73,7 +73,7 @@ func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
 
 // updateLiveness sets the liveness of each member of current, and reports whether one
 // changed. It removes the nodes that requested to join and then timed out.
-func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*nodeRecord) (hasChanged bool) {
+func (d *failureDetector) updateLiveness(current *placement, nodes map[nodeKey]*nodeRecord) (hasChanged bool) {
 	now := d.config.Loop.Now()
 	if now-d.updatedAt > d.config.getHeartbeatInterval() {
 		// This process was paused, and heartbeats may be waiting in its sockets.
@@ -81,10 +81,10 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 	}
 	d.updatedAt = now
 	var nodeCount, suspectCount int
-	for address, node := range nodes {
+	for key, node := range nodes {
 		switch flags := current.Members[node.id]; {
 		case node.id == 0 && node.session == nil && d.hasTimedOut(node):
-			delete(nodes, address)
+			delete(nodes, key)
 		case node.id == 0 || flags.IsReplaced:
 		case flags.IsDown || !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil:
 			nodeCount, suspectCount = nodeCount+1, suspectCount+1
@@ -116,7 +116,8 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[string]*n
 // skips the grace period.
 func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) observation {
 	if d.isReporting(node) {
-		return observation{isReporting: true, rack: node.session.heartbeat.Rack, report: node.session.heartbeat.Report}
+		heartbeat := node.session.heartbeat
+		return observation{isReporting: true, address: heartbeat.Address, rack: heartbeat.Rack, report: heartbeat.Report}
 	}
 	hasTimedOut := d.hasTimedOut(node)
 	return observation{isSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), isExpired: hasTimedOut && node.liveness.isExpired}

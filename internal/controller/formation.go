@@ -39,12 +39,16 @@ func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, don
 // maxCheckedJoinAddresses limits the connections that a starting node opens.
 const maxCheckedJoinAddresses = 5
 
+func (c *Controller) listOtherJoinAddresses() []string {
+	return slices.DeleteFunc(slices.Clone(c.config.JoinAddresses), func(address string) bool { return address == c.config.Address })
+}
+
 // checkJoinAddresses fails if the join addresses lead to a running cluster, and none
 // to that of the data directory. The search for a leader would notice only if the
 // directory's own leader did not announce itself first.
 func (c *Controller) checkJoinAddresses() {
 	clusterID := c.getClusterID()
-	addresses := slices.DeleteFunc(slices.Clone(c.config.JoinAddresses), func(address string) bool { return address == c.config.Address })
+	addresses := c.listOtherJoinAddresses()
 	if clusterID == 0 || len(addresses) == 0 {
 		return
 	}
@@ -72,7 +76,7 @@ func describeOtherCluster(ownID uint64, address string, otherID uint64) string {
 
 // delegateFormation passes command to the node that is to be the first member.
 func (c *Controller) delegateFormation(address string, command wire.Command, done replyFunc) {
-	request := &wire.ForwardedCommand{Command: command, IsFormation: true}
+	request := &wire.ForwardedCommand{Command: command, FormationAddress: address}
 	callNode(c, address, request, c.config.DemoteAfter, func(reply *wire.ForwardedReply, err error) {
 		if err != nil {
 			done(newFailure(wire.StatusUnavailable, "waiting for node %s: %v", address, err))
@@ -149,7 +153,7 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 func (c *Controller) formGroup(initial *state) {
 	c.discardReplica()
 	first := initial.Placement.Ring
-	self := first.FindNodeByAddress(c.config.Address).ID
+	self := c.FindSelf(first, c.diskID)
 	initial.Replicas, first.Controllers = []replicaMember{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
 	snapshot := buildSnapshot(initial, 1, 1)
 	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, getGroup(first.Version)))
@@ -166,10 +170,11 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 		done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
 		return
 	}
-	var addresses []string
+	addresses := append(slices.Clone(c.config.JoinAddresses), c.config.Address)
 	for _, node := range current.Nodes {
-		addresses = append(addresses, node.Address)
+		addresses = append(addresses, c.ResolveAddress(node.ID))
 	}
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	c.inspectNodes(addresses, &wire.Inspect{RingVersion: current.Version, NeedsRing: true}, func(results []inspection) {
 		results = slices.DeleteFunc(results, func(result inspection) bool { return result.err != nil || result.reply.ClusterID != current.ClusterID })
 		newest := c.config.Host.GetRing()
@@ -182,16 +187,18 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 			done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
 			return
 		}
-		best := slices.MaxFunc(results, func(a, b inspection) int { return cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex) })
+		best := slices.MaxFunc(results, func(a, b inspection) int {
+			return cmp.Or(cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex), cmp.Compare(b.reply.Node, a.reply.Node))
+		})
 		// A recovery that completed has raised the ring version, which invalidates its duplicates.
 		switch token := (wire.CommandToken{RingVersion: newest.Version, IsLeaderless: true}); {
 		case command.IsDryRun:
-			done(wire.CommandReply{IsDone: true, Message: "the controller has no majority, and would restart from node " + best.address +
+			done(wire.CommandReply{IsDone: true, Message: "the controller has no majority, and would restart from node " + best.reply.Address +
 				"; the ranges to recover are known only then"})
 		case command.Token != token:
 			done(wire.CommandReply{Token: token})
-		case best.address != c.config.Address && !isDelegated:
-			c.delegateFormation(best.address, command, done)
+		case best.reply.Address != c.config.Address && !isDelegated:
+			c.delegateFormation(best.reply.Address, command, done)
 		default:
 			done(c.restartGroup(newest))
 		}
@@ -218,7 +225,7 @@ func (c *Controller) restartGroup(newest *ring.Ring) wire.CommandReply {
 	if newest.Version >= next.Ring.Version {
 		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
 	}
-	if next.Ring.FindNodeByAddress(c.config.Address) == nil {
+	if c.FindSelf(next.Ring, c.diskID) == 0 {
 		return newFailure(wire.StatusUnavailable, "node %s is not in ring version %d: stop it, and run the command again", c.config.Address, next.Ring.Version)
 	}
 	restarted := *next.Ring

@@ -15,8 +15,8 @@ import (
 type leader struct {
 	replica *raftReplica
 	config  *Config
-	// nodes is keyed by address. It holds the members, and the nodes that ask to join.
-	nodes       map[string]*nodeRecord
+	// nodes holds the members, and the nodes that ask to join.
+	nodes       map[nodeKey]*nodeRecord
 	sessions    map[eventloop.Connection]*session
 	lastSession uint64
 	detector    failureDetector
@@ -61,13 +61,13 @@ type queuedCommand struct {
 func newLeader(replica *raftReplica) *leader {
 	l := &leader{
 		replica: replica, config: replica.config,
-		nodes: map[string]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
+		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	for _, node := range l.getRing().Nodes {
-		record := l.ensureRecord(node.Address)
-		record.id, record.position = node.ID, replica.state.Positions[node.ID]
+		record := l.ensureRecord(nodeKey{id: node.ID})
+		record.position = replica.state.Positions[node.ID]
 		l.announceTo(record)
 	}
 	return l
@@ -85,9 +85,7 @@ func (l *leader) getPlacement() *placement { return l.replica.state.Placement }
 
 func (l *leader) getRing() *ring.Ring { return l.getPlacement().Ring }
 
-func (l *leader) getRecord(id ring.NodeID) *nodeRecord {
-	return l.nodes[l.getRing().FindNode(id).Address]
-}
+func (l *leader) getRecord(id ring.NodeID) *nodeRecord { return l.nodes[nodeKey{id: id}] }
 
 // propose passes done the result of change once it is applied, or the failure to
 // propose it. It does not call done if the leader stops first.
@@ -118,19 +116,23 @@ func (l *leader) handleApplied(change *entry, previous *placement, reply wire.Co
 func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	var concerned []ring.NodeID
 	for _, node := range delta.Nodes {
-		l.ensureRecord(node.Address).id = node.ID
+		if joining := l.nodes[nodeKey{joiningAddress: node.Address}]; joining != nil && previous.FindNode(node.ID) == nil {
+			delete(l.nodes, joining.nodeKey)
+			joining.nodeKey = nodeKey{id: node.ID}
+			l.nodes[joining.nodeKey] = joining
+		}
+		l.ensureRecord(nodeKey{id: node.ID})
 		concerned = append(concerned, node.ID)
-		if old := previous.FindNode(node.ID); old == nil || old.State != node.State || old.DiskID != node.DiskID {
-			l.config.Logger.Info("node changed", "address", node.Address, "state", node.State, "has_new_disk", old == nil || old.DiskID != node.DiskID)
+		if old := previous.FindNode(node.ID); old == nil || *old != node {
+			l.config.Logger.Info("node changed", "id", node.ID, "address", node.Address, "state", node.State, "has_new_disk", old == nil || old.DiskID != node.DiskID)
 		}
 	}
 	for _, id := range delta.RemovedNodes {
-		address := previous.FindNode(id).Address
-		l.config.Logger.Info("node left", "address", address)
-		if open := l.nodes[address].session; open != nil {
+		l.config.Logger.Info("node left", "id", id, "address", previous.FindNode(id).Address)
+		if open := l.getRecord(id).session; open != nil {
 			l.rejectSession(open, &wire.Redirect{IsRemoved: true, RingVersion: delta.Version})
 		}
-		delete(l.nodes, address)
+		delete(l.nodes, nodeKey{id: id})
 	}
 	for index := range delta.Ranges {
 		changed := &delta.Ranges[index]
@@ -139,7 +141,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	slices.Sort(concerned)
 	for _, node := range l.getRing().Nodes {
 		_, isConcerned := slices.BinarySearch(concerned, node.ID)
-		if open := l.nodes[node.Address].session; open != nil && (isConcerned || delta.Incarnation != previous.Incarnation) {
+		if open := l.getRecord(node.ID).session; open != nil && (isConcerned || delta.Incarnation != previous.Incarnation) {
 			l.recordPosition(open)
 			l.sendReply(open, false)
 		}
@@ -163,7 +165,7 @@ func (l *leader) handleTick() {
 	now := l.config.Loop.Now()
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
 	for _, node := range l.getRing().Nodes {
-		if record := l.nodes[node.Address]; !l.detector.isReporting(record) && now >= record.nextAnnouncementAt {
+		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && now >= record.nextAnnouncementAt {
 			l.announceTo(record)
 		}
 	}
@@ -239,7 +241,7 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 
 func (l *leader) collectInputs() *placementInputs {
 	inputs := &placementInputs{
-		nodes: make(map[string]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
+		nodes: make(map[ring.NodeID]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
 		stalledEpochs: map[uint64]bool{}, maxCopiesPerNode: l.config.MaxCopiesPerNode,
 		isChangingMembership: l.membership != membershipSettled,
 	}
@@ -248,8 +250,12 @@ func (l *leader) collectInputs() *placementInputs {
 		inputs.commands = append(inputs.commands, queued.command)
 		isRecovering = isRecovering || queued.command.Action == wire.ActionRecover
 	}
-	for address, record := range l.nodes {
-		inputs.nodes[address] = l.detector.observeNode(record, isRecovering)
+	for key, record := range l.nodes {
+		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {
+			inputs.nodes[key.id] = observed
+		} else if observed.isReporting {
+			inputs.joining = append(inputs.joining, observed)
+		}
 	}
 	now, startedAt := l.config.Loop.Now(), map[uint64]time.Duration{}
 	for index := range l.getRing().Ranges {
@@ -277,7 +283,7 @@ func (l *leader) changeMembership() {
 	case step.replica.ID != 0:
 		if l.replica.proposeMembershipChange(step.replica, step.isRemoval) == nil {
 			l.membership = membershipPending
-			l.config.Logger.Info("changing the controller replicas", "address", l.getRecord(step.replica.Node).address,
+			l.config.Logger.Info("changing the controller replicas", "address", l.getRing().FindNode(step.replica.Node).Address,
 				"is_removal", step.isRemoval, "is_learner", step.replica.IsLearner)
 		}
 	}
@@ -300,9 +306,11 @@ func (l *leader) observeReplicas() (replicas []replicaObservation) {
 	for _, replica := range l.replica.state.Replicas {
 		record, matchIndex := l.getRecord(replica.Node), l.replica.getMatchIndex(replica.ID)
 		isLeader, isReporting := replica.ID == l.replica.id, l.detector.isReporting(record)
-		isLost := !isLeader && isReporting && record.session.heartbeat.ReplicaID != replica.ID
+		hasReplica := isReporting && record.session.heartbeat.ReplicaID == replica.ID
+		// Until the ring admits the reported disk, the one with the replica may return.
+		isLost := !isLeader && isReporting && !hasReplica && l.isAdmitted(record.session)
 		replicas = append(replicas, replicaObservation{
-			replicaMember: replica, isLeader: isLeader, isLive: isLeader || isReporting && !isLost, isLost: isLost,
+			replicaMember: replica, isLeader: isLeader, isLive: isLeader || hasReplica, isLost: isLost,
 			isCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
 			isExpired:  record.liveness.isReplicaExpired,
 		})
@@ -312,7 +320,7 @@ func (l *leader) observeReplicas() (replicas []replicaObservation) {
 
 func (l *leader) listSpares() (spares []replicaMember) {
 	for _, node := range l.getRing().Nodes {
-		record := l.nodes[node.Address]
+		record := l.getRecord(node.ID)
 		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsDiskFull {
 			continue
 		}

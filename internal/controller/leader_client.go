@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,8 @@ type leaderCandidate struct {
 	// isAuthoritative means that a join address or an announcement led here. Other
 	// addresses come from the stored ring, and another cluster may have taken them.
 	isAuthoritative bool
+	// duplicateSince is when this leader first said that the node also runs at another address, or zero.
+	duplicateSince time.Duration
 }
 
 func (l *leaderClient) start() {
@@ -80,9 +83,9 @@ func (l *leaderClient) chooseCandidate() leaderCandidate {
 	}
 	if current := l.config.Host.GetRing(); current != nil {
 		for _, id := range current.Controllers {
-			candidates = append(candidates, leaderCandidate{address: current.FindNode(id).Address})
+			candidates = append(candidates, leaderCandidate{address: l.controller.ResolveAddress(id)})
 		}
-		candidates = append(candidates, leaderCandidate{address: current.Nodes[l.config.Loop.Random().IntN(len(current.Nodes))].Address})
+		candidates = append(candidates, leaderCandidate{address: l.controller.ResolveAddress(current.Nodes[l.config.Loop.Random().IntN(len(current.Nodes))].ID)})
 	}
 	if len(candidates) == 0 {
 		return leaderCandidate{address: l.config.Address}
@@ -171,7 +174,7 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 	}
 	report.Ranges = slices.Clone(report.Ranges)
 	heartbeat := &wire.Heartbeat{
-		ClusterID: c.getClusterID(), Node: c.identity.Node, Address: l.config.Address, Rack: l.config.Rack,
+		ClusterID: c.getClusterID(), Node: c.identity.Node, AdmittedDiskID: c.identity.DiskID, Address: l.config.Address, Rack: l.config.Rack,
 		RingVersion: c.getRingVersion(), ReplicaID: c.replicaID,
 		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
@@ -195,7 +198,11 @@ func (l *leaderClient) handleMessage(message wire.Message) {
 
 // handleAnnouncement connects to a leader that does not hear from this node.
 func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
-	if clusterID := l.controller.getClusterID(); clusterID != announcement.ClusterID && l.confirmedDiskID != 0 ||
+	// Another cluster may look for a node whose address this one has taken. Only a node that cannot
+	// check its cluster in any other way takes that as a sign of a wrong data directory.
+	clusterID := l.controller.getClusterID()
+	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.controller.listOtherJoinAddresses()) > 0
+	if clusterID != announcement.ClusterID && knowsCluster ||
 		clusterID == announcement.ClusterID && announcement.RingVersion < l.controller.getRingVersion() ||
 		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
 		return
@@ -211,6 +218,8 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 			ErrRemoved, l.config.Address, redirect.RingVersion))
 	case redirect.Refusal != "" && l.link.isAuthoritative && l.confirmedDiskID == 0:
 		l.controller.fail(fmt.Errorf("%w: %s", ErrRefused, redirect.Refusal))
+	case redirect.OriginalAddress != "":
+		l.handleDuplicate(redirect.OriginalAddress)
 	case redirect.LeaderAddress == l.link.address:
 		l.retryLater(leaderCandidate{}, nil)
 	default:
@@ -218,9 +227,21 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	}
 }
 
+// handleDuplicate waits for the session of an ended process to time out. One that lasts is that of a running node.
+func (l *leaderClient) handleDuplicate(originalAddress string) {
+	candidate, now := l.link.leaderCandidate, l.config.Loop.Now()
+	if candidate.duplicateSince = cmp.Or(candidate.duplicateSince, now); now-candidate.duplicateSince < 2*l.config.DemoteAfter {
+		l.retryLater(candidate, nil)
+		return
+	}
+	l.controller.fail(fmt.Errorf("%w: the data directory is a copy of that of node %d, which is running at %s; "+
+		"stop that node to move it, or use an empty directory to add one", ErrRefused, l.controller.identity.Node, originalAddress))
+}
+
 func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 	c, link := l.controller, l.link
 	isNewSession := link.session == 0
+	link.duplicateSince = 0
 	if c.diskID != link.lastSent.Report.DiskID || !c.hasValidDisk() {
 		l.retryLater(link.leaderCandidate, nil)
 		return

@@ -72,7 +72,7 @@ func (l *leader) logRecovery(command *wire.Command, reply *wire.CommandReply) {
 // findInitBlocker returns what a new cluster still lacks, or "".
 func (l *leader) findInitBlocker() string {
 	for _, node := range l.getRing().Nodes {
-		if !l.isIntact(l.nodes[node.Address]) {
+		if !l.isIntact(l.getRecord(node.ID)) {
 			return "waiting for node " + node.Address + " to join"
 		}
 	}
@@ -110,7 +110,7 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 	if slices.Contains(voters, id) && len(filterIDs(voters, isStaying)) <= len(voters)/2 {
 		return "the controller would have no majority"
 	}
-	if l.getRecord(id).address == l.config.Address {
+	if id == l.replica.controller.identity.Node {
 		return "waiting for another controller replica to lead"
 	}
 	return ""

@@ -23,11 +23,15 @@ const (
 	heartbeatBatchSize = 64
 )
 
-// nodeRecord is what a leader knows of one address.
+// nodeKey is the ID of a member, or else the address of a node that asks to join.
+type nodeKey struct {
+	id             ring.NodeID
+	joiningAddress string
+}
+
+// nodeRecord is what a leader knows of one node.
 type nodeRecord struct {
-	address string
-	// id is zero until the node is in the ring.
-	id ring.NodeID
+	nodeKey
 	// session is the established one, if its connection is open.
 	session *session
 	// lastSession is the number of the newest session that was established, or zero.
@@ -59,11 +63,33 @@ type session struct {
 
 func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }
 
-func (l *leader) ensureRecord(address string) *nodeRecord {
-	if l.nodes[address] == nil {
-		l.nodes[address] = &nodeRecord{address: address, heardAt: l.config.Loop.Now()}
+func (l *leader) ensureRecord(key nodeKey) *nodeRecord {
+	if l.nodes[key] == nil {
+		l.nodes[key] = &nodeRecord{nodeKey: key, heardAt: l.config.Loop.Now()}
 	}
-	return l.nodes[address]
+	return l.nodes[key]
+}
+
+// identifySender returns the node that heartbeat speaks for. A node ID follows its disk to any address.
+// A new disk takes the ID of the member at its address, and otherwise joins as a new node.
+func (l *leader) identifySender(heartbeat *wire.Heartbeat) nodeKey {
+	if heartbeat.Node != 0 && heartbeat.AdmittedDiskID == heartbeat.Report.DiskID {
+		return nodeKey{id: heartbeat.Node}
+	}
+	if member := cmp.Or(l.getRing().FindNodeByDisk(heartbeat.Report.DiskID), l.getRing().FindNodeByAddress(heartbeat.Address)); member != nil {
+		return nodeKey{id: member.ID}
+	}
+	return nodeKey{joiningAddress: heartbeat.Address}
+}
+
+// findOriginalAddress returns the address of a running node of whose data directory the sender of heartbeat has a copy, or "".
+func (l *leader) findOriginalAddress(heartbeat *wire.Heartbeat) string {
+	if node := l.getRecord(heartbeat.Node); node != nil && l.detector.isReporting(node) {
+		if original := node.session.heartbeat; original.Address != heartbeat.Address && original.Report.DiskID == heartbeat.AdmittedDiskID {
+			return original.Address
+		}
+	}
+	return ""
 }
 
 // announceTo tells a node who leads. It is how a node without a useful join address,
@@ -75,22 +101,24 @@ func (l *leader) announceTo(node *nodeRecord) {
 	}
 	node.nextAnnouncementAt = l.config.Loop.Now() + delay
 	announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
-	callNode(l.replica.controller, node.address, announcement, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+	callNode(l.replica.controller, l.replica.controller.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
 }
 
 // checkSender returns the answer to a heartbeat that this leader does not accept, or nil.
 func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	current := l.getRing()
-	switch known := current.FindNode(heartbeat.Node); {
+	switch {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
 	case heartbeat.RingVersion > current.Version:
 		return &wire.Redirect{}
-	case heartbeat.Node != 0 && (known == nil || known.Address != heartbeat.Address):
+	case heartbeat.Node != 0 && current.FindNode(heartbeat.Node) == nil:
 		return &wire.Redirect{IsRemoved: true, RingVersion: current.Version}
 	case heartbeat.Address == "" || max(len(heartbeat.Address), len(heartbeat.Rack)) > maxNameBytes || heartbeat.Report.DiskID == 0:
 		return &wire.Redirect{Refusal: fmt.Sprintf("a node needs a disk ID and an address, and its address and rack may have %d bytes each", maxNameBytes)}
-	case l.nodes[heartbeat.Address] == nil && len(l.nodes) >= ring.MaxNodeCount:
+	case l.findOriginalAddress(heartbeat) != "":
+		return &wire.Redirect{OriginalAddress: l.findOriginalAddress(heartbeat)}
+	case len(l.nodes) >= ring.MaxNodeCount && l.nodes[l.identifySender(heartbeat)] == nil:
 		return &wire.Redirect{Refusal: fmt.Sprintf("the cluster has the maximum of %d nodes", ring.MaxNodeCount)}
 	default:
 		return nil
@@ -114,17 +142,22 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 		l.rejectSession(open, rejection)
 		return
 	}
-	if heartbeat.Address != previous.Address || heartbeat.Report.DiskID != previous.Report.DiskID || l.isSuperseded(open) {
+	key := l.identifySender(heartbeat)
+	if heartbeat.Address != previous.Address || heartbeat.Report.DiskID != previous.Report.DiskID || open.record != nil && open.record.nodeKey != key {
 		l.rejectSession(open, &wire.Redirect{})
 		return
 	}
 	isNew := open.record == nil
 	if isNew {
-		if _, position := l.getKnownDisk(heartbeat.Address); heartbeat.Session != open.number || heartbeat.CheckedPosition != position {
+		if _, position := l.getKnownDisk(key); heartbeat.Session != open.number || heartbeat.CheckedPosition != position {
 			l.sendReply(open, true)
 			return
 		}
-		l.establishSession(open)
+		if l.isSuperseded(open, key) {
+			l.rejectSession(open, &wire.Redirect{})
+			return
+		}
+		l.establishSession(open, key)
 	} else if !l.detector.isReporting(open.record) || !isSameProgress(previous, heartbeat) {
 		l.scheduleDecision()
 	}
@@ -137,17 +170,33 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	l.handleProbeAnswer(open)
 }
 
-// isSuperseded reports whether another session has the better claim to the address:
-// a newer one, or a live one with another disk. The second keeps a misconfigured
-// process that advertises a member's address from evicting it.
-func (l *leader) isSuperseded(open *session) bool {
-	node := l.nodes[open.heartbeat.Address]
-	return node != nil && (open.number < node.lastSession ||
-		l.detector.isReporting(node) && node.session.heartbeat.Report.DiskID != open.heartbeat.Report.DiskID)
+// isSuperseded reports whether another session has the better claim to the node or to its address: a newer
+// one, or a live one with another disk, unless the ring admits that of open. So a misconfigured process
+// that advertises a member's address evicts nobody.
+func (l *leader) isSuperseded(open *session, key nodeKey) bool {
+	node, diskID := l.nodes[key], open.heartbeat.Report.DiskID
+	if node != nil && (open.number < node.lastSession ||
+		l.detector.isReporting(node) && node.session.heartbeat.Report.DiskID != diskID && !l.getRing().IsAdmitted(key.id, diskID)) {
+		return true
+	}
+	return slices.ContainsFunc(l.listOthersAt(open.heartbeat.Address, key), l.detector.isReporting)
 }
 
-func (l *leader) establishSession(open *session) {
-	node := l.ensureRecord(open.heartbeat.Address)
+// listOthersAt returns the node other than key that has a session from address, if there is one.
+func (l *leader) listOthersAt(address string, key nodeKey) (others []*nodeRecord) {
+	for _, node := range l.nodes {
+		if node.nodeKey != key && node.session != nil && node.session.heartbeat.Address == address {
+			others = append(others, node)
+		}
+	}
+	return others
+}
+
+func (l *leader) establishSession(open *session, key nodeKey) {
+	for _, other := range l.listOthersAt(open.heartbeat.Address, key) {
+		l.endSession(other.session)
+	}
+	node := l.ensureRecord(key)
 	if node.lastSession == 0 {
 		l.detector.handleFirstContact()
 	}
@@ -171,14 +220,14 @@ func (l *leader) endSession(open *session) {
 	delete(l.sessions, open.connection)
 	if node := open.record; node != nil && node.session == open {
 		node.session = nil
-		delete(l.status.awaitedNodes, node.address)
+		delete(l.status.awaitedNodes, node.id)
 		l.checkStatusRound()
 	}
 }
 
-// getKnownDisk returns the ring's disk ID for address, and the last position of that disk.
-func (l *leader) getKnownDisk(address string) (diskID uint64, position record.Position) {
-	if node := l.nodes[address]; node != nil && node.id != 0 {
+// getKnownDisk returns the ring's disk ID for key, and the last position of that disk.
+func (l *leader) getKnownDisk(key nodeKey) (diskID uint64, position record.Position) {
+	if node := l.nodes[key]; node != nil && node.id != 0 {
 		if diskID = l.getRing().FindNode(node.id).DiskID; node.position.DiskID == diskID {
 			position = node.position.Position
 		}
@@ -188,8 +237,7 @@ func (l *leader) getKnownDisk(address string) (diskID uint64, position record.Po
 
 // isAdmitted reports whether open is established, with the disk that the ring names.
 func (l *leader) isAdmitted(open *session) bool {
-	diskID, _ := l.getKnownDisk(open.heartbeat.Address)
-	return open.record != nil && open.record.session == open && diskID == open.heartbeat.Report.DiskID
+	return open.record != nil && open.record.session == open && l.getRing().IsAdmitted(open.record.id, open.heartbeat.Report.DiskID)
 }
 
 // isIntact reports whether node reports, with a disk that is admitted and confirmed.
@@ -219,7 +267,7 @@ func (l *leader) savePositions() {
 	changed := map[ring.NodeID]diskPosition{}
 	var unconfirmed []*session
 	for _, member := range l.getRing().Nodes {
-		node := l.ensureRecord(member.Address)
+		node := l.getRecord(member.ID)
 		if node.position != l.replica.state.Positions[member.ID] {
 			changed[member.ID] = node.position
 		}
@@ -241,7 +289,7 @@ func (l *leader) savePositions() {
 				l.sendReply(open, false)
 			}
 		}
-		if slices.ContainsFunc(l.getRing().Nodes, func(node ring.Node) bool { return l.needsConfirmation(l.nodes[node.Address].session) }) {
+		if slices.ContainsFunc(l.getRing().Nodes, func(node ring.Node) bool { return l.needsConfirmation(l.getRecord(node.ID).session) }) {
 			l.savePositions()
 		}
 	})
@@ -266,7 +314,7 @@ func (l *leader) sendReply(open *session, needsReport bool) {
 		IsReplica:    l.membership != membershipSettled || l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil,
 		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
 	}
-	reply.DiskID, reply.Position = l.getKnownDisk(open.heartbeat.Address)
+	reply.DiskID, reply.Position = l.getKnownDisk(l.identifySender(open.heartbeat))
 	if l.isAdmitted(open) {
 		reply.IsConfirmed = open.isConfirmed
 		if open.ringVersion < current.Version {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,19 +21,20 @@ const (
 // observation is what the leader knows of a node beyond the replicated state.
 type observation struct {
 	// isReporting means that the node has a session and a recent heartbeat. Only
-	// then are the fields from rack on valid.
+	// then are the fields from address on valid.
 	isReporting bool
 	// isSilent means that the node is to be demoted, and isExpired that it is to
 	// be replaced. A node that is neither reporting nor silent keeps its roles.
 	isSilent, isExpired bool
-	rack                string
+	address, rack       string
 	report              Report
 }
 
 // placementInputs is everything, beside the current placement, that decides the next.
 type placementInputs struct {
-	// nodes is keyed by address, and includes the nodes that ask to join.
-	nodes    map[string]observation
+	nodes map[ring.NodeID]observation
+	// joining holds the reporting nodes that ask to join, in any order.
+	joining  []observation
 	replicas []replicaMember
 	// isChangingMembership means that replicas may lack one that is proposed and not yet applied.
 	isChangingMembership bool
@@ -69,7 +71,9 @@ type draft struct {
 // decidePlacement returns the next step from current, or nil if there is none, and
 // the reply to each of inputs.commands. It is a pure function.
 func decidePlacement(current *placement, inputs *placementInputs) (*placementChange, []wire.CommandReply) {
-	d := newDraft(current, inputs)
+	ownInputs := *inputs
+	ownInputs.nodes = maps.Clone(inputs.nodes)
+	d := newDraft(current, &ownInputs)
 	d.addJoiningNodes()
 	for index := range d.Ring.Nodes {
 		d.updateNode(&d.Ring.Nodes[index])
@@ -140,9 +144,7 @@ func (d *draft) computeChange() *placementChange {
 	return change
 }
 
-func (d *draft) getObservation(id ring.NodeID) observation {
-	return d.inputs.nodes[d.Ring.FindNode(id).Address]
-}
+func (d *draft) getObservation(id ring.NodeID) observation { return d.inputs.nodes[id] }
 
 func (d *draft) getHealth(id ring.NodeID) health {
 	switch observed := d.getObservation(id); {
@@ -190,15 +192,13 @@ func (d *draft) renewEpoch(current *ring.Range) {
 }
 
 func (d *draft) addJoiningNodes() {
-	newNodes := maps.Clone(d.inputs.nodes)
-	for _, node := range d.Ring.Nodes {
-		delete(newNodes, node.Address)
-	}
-	for _, address := range slices.Sorted(maps.Keys(newNodes)) {
-		if observed := newNodes[address]; observed.isReporting && len(d.Ring.Nodes) < ring.MaxNodeCount {
+	for _, observed := range slices.SortedFunc(slices.Values(d.inputs.joining), func(a, b observation) int { return cmp.Compare(a.address, b.address) }) {
+		isMember := d.Ring.FindNodeByAddress(observed.address) != nil || d.Ring.FindNodeByDisk(observed.report.DiskID) != nil
+		if !isMember && len(d.Ring.Nodes) < ring.MaxNodeCount {
 			d.LastNodeID++
+			d.inputs.nodes[d.LastNodeID] = observed
 			d.Ring.Nodes = append(d.Ring.Nodes, ring.Node{
-				ID: d.LastNodeID, Address: address, Rack: observed.rack, DiskID: observed.report.DiskID,
+				ID: d.LastNodeID, Address: observed.address, Rack: observed.rack, DiskID: observed.report.DiskID,
 			})
 			// An earlier command was meant for another node at this address.
 			d.Members[d.LastNodeID] = member{MinTokenVersion: d.Ring.Version}
@@ -207,7 +207,7 @@ func (d *draft) addJoiningNodes() {
 }
 
 func (d *draft) updateNode(node *ring.Node) {
-	observed := d.inputs.nodes[node.Address]
+	observed := d.getObservation(node.ID)
 	if !observed.isReporting || d.hasOtherDisk(node) {
 		if observed.isSilent || observed.isReporting {
 			d.updateMember(node.ID, func(flags *member) { flags.IsDown = true })
@@ -215,9 +215,25 @@ func (d *draft) updateNode(node *ring.Node) {
 		return
 	}
 	d.updateMember(node.ID, func(flags *member) { flags.IsDown, flags.IsReplaced = false, false })
+	if node.Address != observed.address {
+		d.moveNode(node, observed.address)
+	}
 	if node.Rack != observed.rack {
 		node.Rack, d.needsPlan = observed.rack, true
 	}
+}
+
+// moveNode gives node its new address. A member that had that address gets the old one of node, which keeps
+// the addresses distinct, and is right after an exchange. Its next report corrects it otherwise.
+func (d *draft) moveNode(node *ring.Node, address string) {
+	// An earlier command was meant for the node that had the address then.
+	rejectEarlierCommands := func(flags *member) { flags.MinTokenVersion = d.Ring.Version }
+	if displaced := d.Ring.FindNodeByAddress(address); displaced != nil {
+		displaced.Address = node.Address
+		d.updateMember(displaced.ID, rejectEarlierCommands)
+	}
+	node.Address = address
+	d.updateMember(node.ID, rejectEarlierCommands)
 }
 
 // updateTargets plans again if the planned nodes are not those in the targets, and
@@ -271,7 +287,7 @@ func (d *draft) replaceExpiredNodes() {
 	var expired []ring.NodeID
 	var nodeCount, silentCount int
 	for _, node := range d.Ring.Nodes {
-		flags, observed := d.Members[node.ID], d.inputs.nodes[node.Address]
+		flags, observed := d.Members[node.ID], d.getObservation(node.ID)
 		if flags.IsReplaced {
 			continue
 		}

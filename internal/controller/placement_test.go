@@ -62,6 +62,7 @@ func (m *placementModel) addNode(rack string) *modelNode {
 	node := &modelNode{observation: observation{isReporting: true, rack: rack}}
 	m.wipeNode(node)
 	address := fmt.Sprintf("node%d", len(m.addresses))
+	node.address = address
 	m.addresses, m.nodes[address] = append(m.addresses, address), node
 	return node
 }
@@ -148,10 +149,12 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		}
 	}
 	m.saveWrites()
-	inputs := &placementInputs{nodes: map[string]observation{}, commands: commands, maxCopiesPerNode: testCopyLimit, stalledEpochs: m.stalledEpochs}
+	inputs := &placementInputs{nodes: map[ring.NodeID]observation{}, commands: commands, maxCopiesPerNode: testCopyLimit, stalledEpochs: m.stalledEpochs}
 	for address, node := range m.nodes {
-		if !slices.Contains(m.current.RemovedAddresses, address) {
-			inputs.nodes[address] = node.observation
+		if member := m.current.Ring.FindNodeByAddress(address); member != nil {
+			inputs.nodes[member.ID] = node.observation
+		} else if node.isReporting && !slices.Contains(m.current.RemovedAddresses, address) {
+			inputs.joining = append(inputs.joining, node.observation)
 		}
 	}
 	before := encodeJSON(m.current)

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -28,17 +29,23 @@ const (
 // count from an earlier process of this replica, above the one that it found on its
 // disk, proves that the disk lost writes.
 type raftPeers struct {
-	replica     *raftReplica
-	connections map[string]eventloop.Connection
+	replica *raftReplica
+	// connections is keyed by replica ID.
+	connections map[uint64]raftConnection
 	// senderAddresses finds peers that the applied state does not list yet.
 	senderAddresses map[uint64]string
 
 	processID, startWriteCount uint64
 }
 
+type raftConnection struct {
+	eventloop.Connection
+	address string
+}
+
 func newRaftPeers(replica *raftReplica) raftPeers {
 	return raftPeers{
-		replica: replica, connections: map[string]eventloop.Connection{}, senderAddresses: map[uint64]string{},
+		replica: replica, connections: map[uint64]raftConnection{}, senderAddresses: map[uint64]string{},
 		processID: replica.config.Loop.Random().Uint64(), startWriteCount: replica.storage.header.WriteCount,
 	}
 }
@@ -46,9 +53,11 @@ func newRaftPeers(replica *raftReplica) raftPeers {
 func (p *raftPeers) findAddress(id uint64) string {
 	if applied := p.replica.state; applied != nil {
 		if peer := applied.findReplica(id); peer != nil {
-			if node := applied.Placement.Ring.FindNode(peer.Node); node != nil {
-				return node.Address
+			newest := applied.Placement.Ring
+			if adopted := p.replica.config.Host.GetRing(); adopted != nil && adopted.Version > newest.Version {
+				newest = adopted
 			}
+			return cmp.Or(p.replica.controller.addresses.resolveAddress(newest, peer.Node), p.senderAddresses[id])
 		}
 	}
 	return p.senderAddresses[id]
@@ -63,30 +72,32 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	if address == "" || address == p.replica.config.Address {
 		return
 	}
-	connection := p.connections[address]
-	if connection == nil {
-		connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(cause error) {
-			delete(p.connections, address)
+	connection := p.connections[envelope.To]
+	if connection.address != address {
+		p.closeConnections(func(id uint64) bool { return id == envelope.To })
+		connection.address = address
+		connection.Connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(cause error) {
+			delete(p.connections, envelope.To)
 			if errors.Is(cause, syscall.ECONNREFUSED) {
 				p.replica.witnesses.recordStoppedProcess(envelope.To)
 			}
-			p.replica.handlePeerClose(address)
+			p.replica.handlePeerClose(envelope.To)
 		}})
-		p.connections[address] = connection
+		p.connections[envelope.To] = connection
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
 		envelope.ClusterID, envelope.From, envelope.Stamps = header.ClusterID, header.ReplicaID, header.Stamps
-		envelope.FromAddress, envelope.IsCurrent = p.replica.config.Address, p.replica.witnesses.updateCurrency()
+		envelope.Sender, envelope.IsCurrent = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.updateCurrency()
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		connection.Send(envelope)
 	}
 }
 
-func (p *raftPeers) closeConnections(shouldClose func(address string) bool) {
-	for _, address := range slices.Sorted(maps.Keys(p.connections)) {
-		if shouldClose(address) {
-			p.connections[address].Close()
-			delete(p.connections, address)
+func (p *raftPeers) closeConnections(shouldClose func(id uint64) bool) {
+	for _, id := range slices.Sorted(maps.Keys(p.connections)) {
+		if shouldClose(id) {
+			p.connections[id].Close()
+			delete(p.connections, id)
 		}
 	}
 }
@@ -95,9 +106,7 @@ func (p *raftPeers) forgetRemovedPeers() {
 	applied := p.replica.state
 	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.findReplica(id) == nil })
 	maps.DeleteFunc(p.replica.witnesses.peers, func(id uint64, _ *witnessState) bool { return applied.findReplica(id) == nil })
-	p.closeConnections(func(address string) bool {
-		return !slices.ContainsFunc(applied.Replicas, func(peer replicaMember) bool { return p.findAddress(peer.ID) == address })
-	})
+	p.closeConnections(func(id uint64) bool { return applied.findReplica(id) == nil })
 }
 
 // handleEnvelope returns an error if envelope proves that this replica is rolled back.
@@ -107,10 +116,10 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 			p.mergeStamp(stamp)
 		} else if stamp.ProcessID != p.processID && stamp.WriteCount > p.startWriteCount {
 			return fmt.Errorf("controller replica at %s saw %d Raft writes of this node, but the disk has %d",
-				envelope.FromAddress, stamp.WriteCount, p.startWriteCount)
+				envelope.Sender.Address, stamp.WriteCount, p.startWriteCount)
 		}
 	}
-	p.senderAddresses[envelope.From] = envelope.FromAddress
+	p.senderAddresses[envelope.From] = envelope.Sender.Address
 	if envelope.NeedsStamps {
 		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From})
 	}
@@ -126,12 +135,12 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	}
 	if lastIndex := p.replica.storage.header.LastIndex; message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
 		return fmt.Errorf("controller leader at %s knows that this node stored Raft entry %d, but its log ends at %d",
-			envelope.FromAddress, message.GetCommit(), lastIndex)
+			envelope.Sender.Address, message.GetCommit(), lastIndex)
 	}
 	if message.GetTerm() >= p.replica.node.BasicStatus().GetTerm() && p.replica.storage.conflictsWithCommitted(message) {
 		// Raft would reject this leader's appends for ever, and the leader would repeat them without delay.
 		p.replica.config.Logger.Error("discarding the controller replica: the leader lacks a committed entry, "+
-			"so another replica's disk was rolled back unnoticed", "leader", envelope.FromAddress)
+			"so another replica's disk was rolled back unnoticed", "leader", envelope.Sender.Address)
 		p.replica.controller.discardReplica()
 		p.replica.controller.ReportNow()
 		return nil

@@ -111,7 +111,7 @@ func (r *raftReplica) stop() {
 	r.timer.Stop()
 	r.witnesses.timer.Stop()
 	r.stopLeader()
-	r.peers.closeConnections(func(string) bool { return true })
+	r.peers.closeConnections(func(uint64) bool { return true })
 }
 
 func (r *raftReplica) stopLeader() {
@@ -180,8 +180,8 @@ func (r *raftReplica) handleTimer() {
 
 // handlePeerClose campaigns early if the connection to the leader has failed. If the
 // leader is alive, the other followers refuse the pre-vote and nothing changes.
-func (r *raftReplica) handlePeerClose(address string) {
-	if timeout := r.getElectionTimeout(); !r.isTicking && address == r.getLeaderAddress() {
+func (r *raftReplica) handlePeerClose(id uint64) {
+	if timeout := r.getElectionTimeout(); !r.isTicking && id == r.node.BasicStatus().Lead && r.getLeaderAddress() != "" {
 		r.leaderHeardAt = r.config.Loop.Now() - 2*timeout
 		r.scheduleCampaign(timeout/64, timeout/8)
 	}

@@ -16,7 +16,7 @@ type statusRounds struct {
 	// lastProbe numbers the rounds. A heartbeat that repeats it was sent after the round began.
 	lastProbe       uint64
 	waiting, active []replyFunc
-	awaitedNodes    map[string]bool
+	awaitedNodes    map[ring.NodeID]bool
 	// commitIndex is the index of the round's entry, once it is applied.
 	commitIndex uint64
 	timer       eventloop.Timer
@@ -28,11 +28,11 @@ func (l *leader) startStatusRound() {
 		return
 	}
 	rounds.lastProbe++
-	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[string]bool{}, 0
+	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[ring.NodeID]bool{}, 0
 	rounds.timer = l.config.Loop.After(l.config.getHeartbeatInterval()*3/4, l.finishStatusRound)
 	for _, member := range l.getRing().Nodes {
-		if node := l.nodes[member.Address]; l.detector.isReporting(node) {
-			rounds.awaitedNodes[node.address] = true
+		if node := l.getRecord(member.ID); l.detector.isReporting(node) {
+			rounds.awaitedNodes[node.id] = true
 			l.sendReply(node.session, true)
 		}
 	}
@@ -47,7 +47,7 @@ func (l *leader) startStatusRound() {
 
 func (l *leader) handleProbeAnswer(open *session) {
 	if open.heartbeat.Probe == l.status.lastProbe {
-		delete(l.status.awaitedNodes, open.record.address)
+		delete(l.status.awaitedNodes, open.record.id)
 		l.checkStatusRound()
 	}
 }
@@ -160,10 +160,12 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) 
 }
 
 func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
-	switch record := l.nodes[node.Address]; {
+	switch record := l.getRecord(node.ID); {
 	case l.detector.isReporting(record) && !l.isAdmitted(record.session):
 		return "runs with an empty or outdated data directory, and a range still needs its previous one: " +
 			"if its volume is not mounted, mount it and restart the node"
+	case l.detector.isReporting(record) && record.session.heartbeat.Address != node.Address:
+		return "is moving to " + record.session.heartbeat.Address
 	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
 		return "is taking back its arc"
 	case node.State == ring.NodeReplaced:
@@ -247,7 +249,7 @@ func (l *leader) listReplicaProblems() (problems []string) {
 	}
 	for _, replica := range l.replica.state.Replicas {
 		if answer := l.findAnswer(replica.Node); answer == nil || answer.ReplicaID != replica.ID || !l.hasRoundEntry(replica.ID) {
-			problems = append(problems, "the controller replica on "+l.getRecord(replica.Node).address+" did not answer or has not caught up")
+			problems = append(problems, "the controller replica on "+l.getRing().FindNode(replica.Node).Address+" did not answer or has not caught up")
 		}
 	}
 	return problems

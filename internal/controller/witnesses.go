@@ -146,9 +146,10 @@ func (w *witnesses) checkForLostDisk(id uint64) {
 		return
 	}
 	peer.isInspecting = true
-	callNode(r.controller, node.Address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
+	address := r.peers.findAddress(id)
+	callNode(r.controller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
 		peer.isInspecting = false
-		if err != nil || reply.Address != node.Address || reply.DiskID == 0 || reply.ReplicaID == id {
+		if err != nil || reply.Address != address || reply.Node != 0 && (reply.Node != node.ID || reply.ClusterID != r.storage.header.ClusterID) || reply.DiskID == 0 || reply.ReplicaID == id {
 			return
 		}
 		if reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version) {
@@ -222,7 +223,7 @@ func (c *Controller) collectWaits(report func(problem string)) {
 		return
 	}
 	for _, id := range current.Controllers {
-		callNode(c, current.FindNode(id).Address, &wire.Inspect{}, c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+		callNode(c, c.ResolveAddress(id), &wire.Inspect{}, c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
 			if err == nil && reply.ClusterID == current.ClusterID && reply.Wait != "" {
 				report(reply.Wait)
 			}

@@ -49,6 +49,8 @@ func (h host) HandleSuspicion(suspect ring.NodeID) {
 	h.clients.broadcast(&wire.Suspicion{Node: suspect})
 }
 
+func (h host) ResolveAddress(id ring.NodeID) string { return h.controller.ResolveAddress(id) }
+
 func (h host) HandleProgress() { h.controller.ReportNow() }
 
 var _ controller.Host = host{}

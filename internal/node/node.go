@@ -33,7 +33,7 @@ type Config struct {
 	Network   eventloop.Network
 	FS        vfs.FS
 	Directory string
-	// Address is the advertised address, which identifies the node.
+	// Address is the advertised address. It may differ from that of the last start.
 	Address       string
 	Rack          string
 	JoinAddresses []string
@@ -100,6 +100,7 @@ func New(config Config) (*Node, error) {
 	replicaConfig := config.Replica
 	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
+	replicaConfig.Address = config.Address
 	n.replica = replica.New(replicaConfig)
 
 	feedConfig := config.Feed
@@ -139,12 +140,6 @@ func (n *Node) loadMetadata() error {
 	if n.ring, err = ring.DecodeStored(stored); err != nil {
 		return fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
 	}
-	for _, member := range n.ring.Nodes {
-		if member.DiskID == n.identity.DiskID && member.Address != n.config.Address {
-			return fmt.Errorf("%w: it is node %s of cluster %x, not %s",
-				controller.ErrWrongAddress, member.Address, n.ring.ClusterID, n.config.Address)
-		}
-	}
 	return nil
 }
 
@@ -174,10 +169,7 @@ func (n *Node) applyRing() {
 	if n.ring == nil {
 		return
 	}
-	n.id = 0
-	if member := n.ring.FindNodeByAddress(n.config.Address); member != nil {
-		n.id = member.ID
-	}
+	n.id = n.controller.FindSelf(n.ring, n.identity.DiskID)
 	n.replica.SetRing(n.ring, n.id, n.identity.DiskID)
 	n.feed.HandleRing()
 }

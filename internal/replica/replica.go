@@ -37,6 +37,8 @@ type Host interface {
 	HandleSuspicion(suspect ring.NodeID)
 	// HandleProgress reports that a range has caught up in its epoch.
 	HandleProgress()
+	// ResolveAddress returns the address of a member, which may be newer than that in the ring.
+	ResolveAddress(id ring.NodeID) string
 }
 
 // Config holds a replica's environment and tuning. A zero tuning field takes its default.
@@ -46,6 +48,8 @@ type Config struct {
 	Store   *storage.Store
 	Host    Host
 	Logger  *slog.Logger
+	// Address is the advertised address.
+	Address string
 
 	// TickInterval is the resolution of all timeouts while the log changes.
 	TickInterval time.Duration
@@ -121,6 +125,7 @@ func New(config Config) *Replica {
 		OnSaved: config.Host.HandleSaved, MarkActive: r.markActive,
 		Peers: peer.NewSet(peer.Config{
 			Loop: config.Loop, Network: config.Network, Logger: config.Logger, Handler: peerHandler{r},
+			Address: config.Address, ResolveAddress: config.Host.ResolveAddress,
 			SuspicionTimeout: config.SuspicionTimeout, RequestTimeout: config.RequestTimeout, RetryInterval: config.IdlePullInterval,
 		}),
 	}

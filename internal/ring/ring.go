@@ -144,6 +144,15 @@ func (r *Ring) IsAdmitted(id NodeID, diskID uint64) bool {
 	return node != nil && node.DiskID == diskID
 }
 
+// FindNodeByDisk returns the node whose admitted disk has diskID, or nil.
+func (r *Ring) FindNodeByDisk(diskID uint64) *Node {
+	index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.DiskID == diskID })
+	if index < 0 {
+		return nil
+	}
+	return &r.Nodes[index]
+}
+
 // FindNodeByAddress returns the node that advertises address, or nil.
 func (r *Ring) FindNodeByAddress(address string) *Node {
 	index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.Address == address })

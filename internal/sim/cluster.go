@@ -47,17 +47,23 @@ type cluster struct {
 	// openWrites holds the Write messages that nodes have received and not answered.
 	openWrites map[requestKey]*wire.Write
 
+	// staleLookups holds the names that lead a process to another machine than their advertiser.
+	staleLookups map[lookup]*machine
+
 	// These let faults follow protocol events.
 	onRingChange          func(previous, current *ring.Ring)
 	onMessage, onDelivery func(from, to string, message wire.Message)
 }
 
-// machine is one address and disk. Its process and node are nil while it is stopped.
+// machine is one host and disk. Its process and node are nil while it is stopped.
 type machine struct {
-	address, rack string
-	disk          *disk
-	process       *simnet.Process
-	node          *node.Node
+	// address names the machine in the simulated network, and is also its first advertisedAddress.
+	address, advertisedAddress, rack string
+	// movedID is the node ID of a machine whose advertisedAddress has changed, or zero.
+	movedID ring.NodeID
+	disk    *disk
+	process *simnet.Process
+	node    *node.Node
 	// isRetired marks a machine that is dead for good or has left.
 	isRetired bool
 	// hasLostData is set from a disk loss until the next start.
@@ -71,9 +77,9 @@ func newCluster(drawn settings, options Options) *cluster {
 	c := &cluster{
 		World: simnet.NewWorld(drawn.world), settings: drawn, options: options,
 		random:           rand.New(rand.NewPCG(drawn.world.Seed, 2)),
-		valuesByChecksum: map[uint32]string{}, openWrites: map[requestKey]*wire.Write{},
+		valuesByChecksum: map[uint32]string{}, openWrites: map[requestKey]*wire.Write{}, staleLookups: map[lookup]*machine{},
 	}
-	c.OnSend, c.OnDeliver = c.observeSend, c.observeDelivery
+	c.OnSend, c.OnDeliver, c.ResolveAddress = c.observeSend, c.observeDelivery, c.resolveAddress
 	c.operator = newOperator(c)
 	for range drawn.nodeCount {
 		c.addMachine()
@@ -158,6 +164,7 @@ func (c *cluster) addMachine() *machine {
 		address: fmt.Sprintf("n%d:1", len(c.machines)+1),
 		disk:    &disk{Memory: vfs.NewMemory(), durableValues: map[int]bool{}},
 	}
+	added.advertisedAddress = added.address
 	if c.settings.rackCount > 0 {
 		added.rack = fmt.Sprint("rack-", len(c.machines)%c.settings.rackCount)
 	}
@@ -190,7 +197,12 @@ func (c *cluster) findMachine(address string) *machine {
 }
 
 func (c *cluster) findMachineByID(id ring.NodeID) *machine {
-	return c.findMachine(c.ring.FindNode(id).Address)
+	for _, m := range c.machines {
+		if m.movedID == id {
+			return m
+		}
+	}
+	return c.findAdvertiser(c.ring.FindNode(id).Address)
 }
 
 func (m *machine) isRunning() bool { return m.node != nil }
@@ -208,7 +220,7 @@ func (c *cluster) startNode(m *machine) {
 	process := c.StartProcess(m.address)
 	config := c.settings.node
 	config.Loop, config.Network, config.FS, config.Logger = process, process, m.disk, c.newLogger(m.address)
-	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.address, m.rack, c.listAddresses()
+	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.advertisedAddress, m.rack, c.listAdvertisedAddresses()
 	config.IsDiskTrusted = m.isDiskTrusted
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
 	m.process, m.startedAt = process, c.Now()

@@ -33,6 +33,7 @@ const (
 	Replacements
 	Joins
 	Leaves
+	AddressChanges
 	Faults
 	Crashes
 	DiskLosses
@@ -54,7 +55,7 @@ const (
 var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
-	"joins", "leaves", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
+	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
 	"recoveries with data loss", "backups", "resumed backups", "events", "simulated ms",
 }

@@ -31,6 +31,7 @@ var faults = []weighted[fault]{
 	{1, (*injector).failDisk},
 	{1, (*injector).restartClient},
 	{1, (*injector).pauseClient},
+	{2, (*injector).resolveStaleName},
 }
 
 // membershipFaults need a run that is long enough for voter changes.
@@ -45,6 +46,7 @@ var membershipFaults = []weighted[fault]{
 	{1, (*injector).joinNode},
 	{1, (*injector).leaveNode},
 	{1, (*injector).runMaintenance},
+	{2, (*injector).changeAddresses},
 }
 
 // injector starts faults at random times, and right after protocol events, where
@@ -70,6 +72,8 @@ type injector struct {
 	losses lossBudget
 	// commandCount is the number of operator commands under way.
 	commandCount int
+	// isMoving is set from a change of addresses until the cluster is healthy.
+	isMoving bool
 	// brokenMachine has the lasting fault of checkAvailability, or is nil.
 	brokenMachine *machine
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.

@@ -77,15 +77,15 @@ func (f *injector) prolongVoterChange(placement *ring.Range) {
 	if !f.isEnabled() || member == nil {
 		return
 	}
-	duration := drawDuration(f.random, 0, 2*f.settings.faultDuration)
+	duration, address := drawDuration(f.random, 0, 2*f.settings.faultDuration), f.findMachineByID(member.ID).address
 	f.addHold("the controller", duration, func(_, _ string, message wire.Message) bool {
 		_, isRaft := message.(*wire.RaftEnvelope)
 		return isRaft
 	})
 	f.After(drawDuration(f.random, 0, duration/4), func() {
 		if f.isEnabled() {
-			f.addHold("replication to "+member.Address, drawDuration(f.random, duration/2, 2*duration), func(_, to string, message wire.Message) bool {
-				return to == member.Address && isReplicationMessage(message)
+			f.addHold("replication to "+address, drawDuration(f.random, duration/2, 2*duration), func(_, to string, message wire.Message) bool {
+				return to == address && isReplicationMessage(message)
 			})
 		}
 	})

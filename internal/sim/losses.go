@@ -57,8 +57,8 @@ func (f *injector) handleDelivery(_, to string, message wire.Message) {
 // canLoseData allows one loss in a healthy cluster, and a second one during the
 // handoff if the controller keeps its majority and no range is still draining the first.
 func (f *injector) canLoseData(target *machine) bool {
-	member := f.ring.FindNodeByAddress(target.address)
-	if member == nil || f.losses.hasCorruption {
+	member := f.findMember(target)
+	if member == nil || f.losses.hasCorruption || f.isMoving {
 		return false
 	}
 	if f.losses.count == 0 {
@@ -84,7 +84,7 @@ func (f *injector) recordLoss(target *machine, allowsSecondLoss bool) {
 	if losses.count == 0 {
 		losses.first, losses.controllerCount = ring.Node{}, len(f.ring.Controllers)
 		if allowsSecondLoss && f.commandCount == 0 {
-			losses.first = *f.ring.FindNodeByAddress(target.address)
+			losses.first = *f.findMember(target)
 		}
 	} else {
 		f.counts[SecondLosses]++
@@ -116,7 +116,7 @@ func (f *injector) countMembers() int { return len(f.listAddresses()) - f.comman
 func (f *injector) destroyNode(target *machine) {
 	deadCount := 1
 	for _, member := range f.ring.Nodes {
-		if f.findMachine(member.Address).isRetired {
+		if f.findMachineByID(member.ID).isRetired {
 			deadCount++
 		}
 	}
@@ -223,11 +223,11 @@ func (f *injector) joinNode(*machine) {
 }
 
 func (f *injector) leaveNode(target *machine) {
-	if f.countMembers() <= ring.ReplicaCount || f.commandCount > 0 || f.losses.count > 0 || f.ring.FindNodeByAddress(target.address) == nil {
+	if f.countMembers() <= ring.ReplicaCount || f.commandCount > 0 || f.losses.count > 0 || f.findMember(target) == nil {
 		return
 	}
 	f.commandCount++
-	f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: target.address}, func(reply *wire.CommandReply) {
+	f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: target.advertisedAddress}, func(reply *wire.CommandReply) {
 		f.commandCount--
 		if reply.Status == wire.StatusOK {
 			f.counts[Leaves]++
@@ -243,14 +243,14 @@ func (f *injector) runMaintenance(target *machine) {
 		return
 	}
 	f.commandCount++
-	f.operator.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}, func(*wire.CommandReply) {
+	f.operator.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: target.advertisedAddress}, func(*wire.CommandReply) {
 		var downtime time.Duration
 		if f.isEnabled() {
 			downtime = f.drawFaultDuration()
 			f.addFault("maintenance of "+target.address, downtime, func() { f.startNode(target) })
 			f.stopNode(target, killProcess)
 		}
-		f.After(downtime, func() { f.stopMaintenance(target.address) })
+		f.After(downtime, func() { f.stopMaintenance(target.advertisedAddress) })
 	})
 }
 

@@ -16,7 +16,7 @@ const largeControllerCount = 5
 // countAbsentMembers returns how many nodes of the ring an operator cannot bring back now.
 func (f *injector) countAbsentMembers() (count int) {
 	for _, member := range f.ring.Nodes {
-		if m := f.findMachine(member.Address); m.isRetired || m == f.brokenMachine {
+		if m := f.findMachineByID(member.ID); m.isRetired || m == f.brokenMachine {
 			count++
 		}
 	}
@@ -34,7 +34,7 @@ func (f *injector) overrideWitnessWaits() {
 		f.operator.sendRequest(pickElement(f.random, f.listAddresses()...), &wire.Command{Action: wire.ActionStatus}, func(message wire.Message) {
 			if reply, isReply := message.(*wire.CommandReply); isReply && reply.Cluster != nil {
 				for _, match := range witnessWaitPattern.FindAllStringSubmatch(fmt.Sprint(reply.Cluster.Problems), -1) {
-					f.overrideWitnessWait(f.findMachine(match[1]))
+					f.overrideWitnessWait(f.findAdvertiser(match[1]))
 				}
 			}
 			f.overrideWitnessWaits()
@@ -44,7 +44,7 @@ func (f *injector) overrideWitnessWaits() {
 
 func (f *injector) overrideWitnessWait(target *machine) {
 	switch absentCount := f.countAbsentMembers(); {
-	case absentCount == 0 || target == f.brokenMachine:
+	case absentCount == 0 || target == nil || target == f.brokenMachine:
 	case absentCount == 1 && len(f.ring.Controllers) == largeControllerCount && f.losses.total == 0:
 		f.fail(fmt.Errorf("%w: %s waits for witnesses, although only one of %d controller replicas is absent", ErrLiveness, target.address, largeControllerCount))
 	default:

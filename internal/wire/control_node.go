@@ -51,10 +51,12 @@ func transcodeRangeReport(c *Codec, report *RangeReport) {
 // connection only opens a session; its report does not count.
 type Heartbeat struct {
 	// ClusterID and Node are zero before the sender has joined.
-	ClusterID     uint64
-	Node          ring.NodeID
-	Address, Rack string
-	RingVersion   uint64
+	ClusterID uint64
+	Node      ring.NodeID
+	// AdmittedDiskID is the disk ID under which the sender was last Node.
+	AdmittedDiskID uint64
+	Address, Rack  string
+	RingVersion    uint64
 	// ReplicaID is the Raft ID that the sender has, or would take.
 	ReplicaID uint64
 	// Session, CheckedPosition and Probe repeat the last HeartbeatReply.
@@ -73,6 +75,7 @@ func (*Heartbeat) Kind() Kind { return 60 }
 func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Node)
+	Integer(c, &m.AdmittedDiskID)
 	c.String(&m.Address)
 	c.String(&m.Rack)
 	Integer(c, &m.RingVersion)
@@ -135,6 +138,8 @@ type Redirect struct {
 	LeaderAddress string
 	// Refusal is the leader's reason why the receiver cannot be in its cluster.
 	Refusal string
+	// OriginalAddress, unless empty, is where another process runs with the receiver's node ID and disk ID.
+	OriginalAddress string
 	// IsRemoved means that the receiver left the cluster in or before RingVersion.
 	IsRemoved   bool
 	RingVersion uint64
@@ -165,7 +170,9 @@ func (m *Inspect) Transcode(c *Codec) { c.JSON(m) }
 type InspectReply struct {
 	Address, Rack     string
 	ClusterID, DiskID uint64
-	HasLeader         bool
+	// Node is the ID under which the sender was last admitted, or zero.
+	Node      ring.NodeID
+	HasLeader bool
 	// ReplicaID is the Raft ID that the sender has, or would take.
 	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
@@ -184,8 +191,9 @@ func (m *InspectReply) Transcode(c *Codec) { c.JSON(m) }
 // ForwardedCommand carries a Command between nodes.
 type ForwardedCommand struct {
 	Command Command
-	// IsFormation addresses the node chosen to form a Raft group, not the leader.
-	IsFormation bool
+	// FormationAddress, unless empty, is the advertised address of the node chosen to form a
+	// Raft group. Only that node accepts the command. Otherwise only the leader does.
+	FormationAddress string
 }
 
 // Kind implements Message.
@@ -215,9 +223,9 @@ type WriteStamp struct {
 
 // RaftEnvelope goes from one controller replica to another.
 type RaftEnvelope struct {
-	ClusterID   uint64
-	FromAddress string
-	From, To    uint64
+	ClusterID uint64
+	Sender    NodeAddress
+	From, To  uint64
 	// Stamps holds the highest stamp that the sender knows of each replica.
 	Stamps []WriteStamp
 	// LastTerm and LastIndex describe the last entry of the sender's Raft log.
@@ -236,7 +244,8 @@ func (*RaftEnvelope) Kind() Kind { return 67 }
 // Transcode implements Message.
 func (m *RaftEnvelope) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
-	c.String(&m.FromAddress)
+	Integer(c, &m.Sender.Node)
+	c.String(&m.Sender.Address)
 	Integer(c, &m.From)
 	Integer(c, &m.To)
 	List(c, &m.Stamps, func(c *Codec, stamp *WriteStamp) {

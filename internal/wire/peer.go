@@ -16,8 +16,10 @@ func init() {
 
 // PeerHello opens the one connection between two neighbors. Each end sends it first.
 type PeerHello struct {
-	ClusterID   uint64
-	From, To    ring.NodeID
+	ClusterID uint64
+	From, To  ring.NodeID
+	// Address is the sender's advertised address.
+	Address     string
 	DiskID      uint64
 	RingVersion uint64
 }
@@ -30,6 +32,7 @@ func (m *PeerHello) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.From)
 	Integer(c, &m.To)
+	c.String(&m.Address)
 	Integer(c, &m.DiskID)
 	Integer(c, &m.RingVersion)
 }

@@ -29,6 +29,9 @@ type Config struct {
 	Network eventloop.Network
 	Logger  *slog.Logger
 	Handler Handler
+	// Address is this node's advertised address, and ResolveAddress returns that of a neighbor.
+	Address        string
+	ResolveAddress func(id ring.NodeID) string
 	// SuspicionTimeout is the least silence after which a neighbor is suspected.
 	SuspicionTimeout time.Duration
 	// RequestTimeout is the time after which a request to a silent neighbor has failed.
@@ -99,7 +102,7 @@ func (s *Set) SetRelations(getRelation func(*Peer) Relation) {
 
 func (s *Set) dialIfDue(neighbor *Peer) {
 	if neighbor.Link == nil && neighbor.relation >= RelationSource && s.config.Loop.Now() >= neighbor.nextDial {
-		s.attachConnection(neighbor, s.config.Network.Dial(s.ring.FindNode(neighbor.ID).Address, s))
+		s.attachConnection(neighbor, s.config.Network.Dial(s.config.ResolveAddress(neighbor.ID), s))
 	}
 }
 
@@ -109,6 +112,7 @@ func (s *Set) attachConnection(neighbor *Peer, connection eventloop.Connection) 
 	neighbor.liveness.waitingSince = s.config.Loop.Now()
 	hello := s.config.Handler.BuildHello()
 	hello.ClusterID, hello.From, hello.To, hello.RingVersion = s.ring.ClusterID, s.self, neighbor.ID, s.ring.Version
+	hello.Address = s.config.Address
 	connection.Send(hello)
 }
 
@@ -183,11 +187,16 @@ func (s *Set) refuseConnection(connection eventloop.Connection, reason string) {
 func (s *Set) handleHello(connection eventloop.Connection, neighbor *Peer, hello *wire.PeerHello) {
 	if s.ring == nil || hello.ClusterID != s.ring.ClusterID || hello.To != s.self || hello.From == s.self ||
 		neighbor != nil && (neighbor.ID != hello.From || neighbor.IsOpen()) {
-		s.refuseConnection(connection, fmt.Sprintf("this is not node %d of cluster %x", hello.To, hello.ClusterID))
+		s.refuseConnection(connection, fmt.Sprintf("this is not node %d of cluster %d", hello.To, hello.ClusterID))
 		return
 	}
 	if neighbor == nil {
 		neighbor = s.FindOrCreate(hello.From)
+		if neighbor.IsOpen() && neighbor.Link.Hello.Address != hello.Address && s.config.Loop.Now()-neighbor.liveness.lastHeard < s.config.RequestTimeout {
+			// Two processes with copies of one data directory would vote twice.
+			s.refuseConnection(connection, fmt.Sprintf("node %d is connected from %s", hello.From, neighbor.Link.Hello.Address))
+			return
+		}
 		isDialing := neighbor.Link != nil && !neighbor.IsOpen() && s.config.Loop.Now()-neighbor.liveness.waitingSince < s.config.RetryInterval
 		if isDialing && s.self > hello.From {
 			// Both have just dialed, and the connection of the higher ID stays.

@@ -59,6 +59,9 @@ type endpoint struct {
 
 // Dial implements eventloop.Network.
 func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Connection {
+	if p.world.ResolveAddress != nil {
+		address = p.world.ResolveAddress(p.address, address)
+	}
 	local := &endpoint{world: p.world, process: p, handler: handler, localAddress: p.address, remoteAddress: address}
 	remote := &endpoint{world: p.world, localAddress: address, remoteAddress: p.address, peer: local}
 	local.peer, local.isClosed = remote, p.isCrashed

@@ -67,6 +67,8 @@ type Config struct {
 type World struct {
 	// Config may be changed between events.
 	Config Config
+	// ResolveAddress, if set, returns the address of the process that a dial of address reaches from the process at from.
+	ResolveAddress func(from, address string) string
 	// OnSend, if set, observes each message as it is sent. It must not retain message.
 	OnSend func(from, to string, message wire.Message)
 	// OnDeliver, if set, observes each message just before its handler does.

@@ -67,6 +67,11 @@ var mutations = []mutation{
 	skipStatement("wiped-voter-keeps-voting", "controller/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
 	disableCondition("delayed-command-undoes-later-one", "controller/placement_commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
+	// Identity.
+	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),
+	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
+	skipStatement("moved-node-is-not-located", "controller/addresses.go", "b.locateNodes(current)"),
+
 	// Clients.
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
 	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "false"),
