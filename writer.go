@@ -81,12 +81,22 @@ func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
 // Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
 // A nil finalValue keeps the key's value, or its absence. An empty one that is not nil is written.
 func (w *Writer) Release(ctx context.Context, key string, finalValue []byte) (Version, error) {
-	kind := writer.KindRelease
-	if finalValue == nil {
-		kind = writer.KindDisown
-	}
-	result := w.write(ctx, writer.Operation{Kind: kind, Key: key, Value: finalValue})
+	result := w.write(ctx, newRelease(key, finalValue))
 	return Version(result.Version), result.Err
+}
+
+// ReleaseAsync starts a Release and never blocks. It copies finalValue, and retries as PutAsync does.
+func (w *Writer) ReleaseAsync(key string, finalValue []byte) *Future {
+	operation := newRelease(key, finalValue)
+	operation.IsAsync = true
+	return w.submit(operation)
+}
+
+func newRelease(key string, finalValue []byte) writer.Operation {
+	if finalValue == nil {
+		return writer.Operation{Kind: writer.KindDisown, Key: key}
+	}
+	return writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue}
 }
 
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write

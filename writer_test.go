@@ -331,7 +331,7 @@ func testReleaseWithoutValue(t *testing.T, config ringkv.Config) {
 	require.NoError(t, err)
 	require.Equal(t, inventory, string(item.Value))
 
-	_, err = second.Release(t.Context(), "inventory", []byte{})
+	_, err = second.ReleaseAsync("inventory", []byte{}).Wait(t.Context())
 	require.NoError(t, err)
 	item, err = first.Acquire(t.Context(), "inventory")
 	require.NoError(t, err)

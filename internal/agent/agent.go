@@ -96,6 +96,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.MaxBytes = cmp.Or(config.MaxBytes, DefaultMaxBytes)
 	config.MaxConnections = cmp.Or(config.MaxConnections, DefaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Client.Logger = config.Logger
 	if config.WriteTimeout < 0 || config.MaxBytes < 0 {
 		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
 	}

@@ -1,7 +1,11 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -118,4 +122,44 @@ func TestAbandonedWriteDoesNotOvertakeALaterOne(t *testing.T) {
 	requireReply(t, client, "OK", "RKV.FLUSH")
 	requireReply(t, client, []any{"later", "kept"}, "MGET", "gold", "silver")
 	require.Eventually(t, func() bool { return running.checkReady() == nil }, testTimeout, pollInterval)
+}
+
+func TestRefusalOfAnotherClusterReachesTheLog(t *testing.T) {
+	t.Parallel()
+	logPath := filepath.Join(t.TempDir(), "log")
+	logFile, err := os.Create(logPath)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = logFile.Close() })
+	original, replacement := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}), ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	running := launchAgent(t, agent.Config{
+		Client: ringkv.Config{Addresses: original.GetAddresses()}, WriteTimeout: time.Second, Logger: slog.New(slog.NewTextHandler(logFile, nil)),
+	})
+	stopNodes(t, original)
+	for index, address := range original.GetAddresses() {
+		forwardConnections(t, address, replacement.GetAddresses()[index])
+	}
+	require.Eventually(t, func() bool { return errors.Is(running.checkReady(), ringkv.ErrWrongCluster) }, testTimeout, pollInterval)
+	log, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "belongs to cluster")
+	require.ErrorContains(t, connectRedis(t, redis.Options{Addr: running.address}).Get(t.Context(), "key").Err(), "belongs to cluster")
+}
+
+// forwardConnections serves address as a proxy of target, until the test ends.
+func forwardConnections(t *testing.T, address, target string) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	copyBytes := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if dialed, err := net.Dial("tcp", target); err == nil {
+				go copyBytes(accepted, dialed)
+				go copyBytes(dialed, accepted)
+			}
+		}
+	}()
 }
