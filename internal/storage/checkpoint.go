@@ -80,7 +80,7 @@ func (c *checkpointer) estimateBytes() int64 {
 func (c *checkpointer) openFiles() error {
 	c.reservedBytes = math.MaxInt64
 	for number := range c.files {
-		opened, size, err := c.store.directory.OpenSizedFile(getCheckpointName(number))
+		opened, size, err := c.store.directory.OpenFile(getCheckpointName(number))
 		if err != nil {
 			return err
 		}
@@ -94,17 +94,26 @@ func (c *checkpointer) computeReserveBytes() int64 {
 	return c.estimateBytes() + c.store.config.SegmentBytes/4
 }
 
-// IsSpaceShort implements [segment.Reservation].
-func (c *checkpointer) IsSpaceShort() bool { return c.reservedBytes < c.computeReserveBytes() }
+// GetMissingBytes implements [segment.Reservation].
+func (c *checkpointer) GetMissingBytes() int64 {
+	if c.reservedBytes >= c.computeReserveBytes() {
+		return 0
+	}
+	return checkpointFileCount * (c.computeAllocationBytes() - c.reservedBytes)
+}
+
+func (c *checkpointer) computeAllocationBytes() int64 {
+	return datadir.AlignUp(c.computeReserveBytes()*9/8, c.store.segments.GetStepBytes())
+}
 
 // AllocateSpace implements [segment.Reservation]. It keeps both files large enough,
 // because a full disk can free no log segment without a checkpoint.
-func (c *checkpointer) AllocateSpace() {
+func (c *checkpointer) AllocateSpace() bool {
 	if c.phase != checkpointIdle {
-		return
+		return false
 	}
 	c.phase = checkpointAllocating
-	size := datadir.AlignUp(c.computeReserveBytes()*9/8, c.store.segments.GetStepBytes())
+	size := c.computeAllocationBytes()
 	c.store.space.RunStep("allocate the checkpoint files", func() error {
 		for _, target := range c.files {
 			if err := target.AllocateDurably(size); err != nil {
@@ -119,6 +128,7 @@ func (c *checkpointer) AllocateSpace() {
 		c.phase = checkpointIdle
 		c.store.scheduleMaintenance()
 	})
+	return true
 }
 
 func (c *checkpointer) isDue() bool {
@@ -243,7 +253,7 @@ func (w *checkpointWriter) handleResult(err error, done, retry func()) {
 	case err == nil:
 		done()
 	case vfs.IsNoSpace(err):
-		s.space.HandleNoSpace()
+		s.space.HandleNoSpace(err)
 		s.executor.RunAfter(s.config.RetryDelay, retry)
 	default:
 		s.executor.Fail("write "+getCheckpointName(int(w.description.FileID)), err)

@@ -181,7 +181,7 @@ func (c *cleaner) copyValues(reads []segment.Read) {
 			c.relocateValues(reads, segment.NewLocation(target.ID, offset))
 			c.endStep()
 		case vfs.IsNoSpace(err):
-			s.space.HandleNoSpace()
+			s.space.HandleNoSpace(err)
 			s.executor.RunAfter(s.config.RetryDelay, c.endStep)
 		default:
 			s.executor.Fail("write to "+target.ID.GetName(), err)
@@ -213,6 +213,9 @@ func (c *cleaner) endStep() {
 	case len(c.moves) == 0:
 		c.phase, c.victims, c.moves = cleanerIdle, nil, nil
 		s.scheduleMaintenance()
+	case s.space.IsFull() && s.log.IsNearEnd():
+		// The rest of the log is for the commits that a checkpoint waits for.
+		s.executor.RunAfter(s.config.RetryDelay/10, c.endStep)
 	case s.log.IsBehind():
 		s.log.RunWhenDurable(c.runStep)
 	case c.isUrgent:

@@ -43,6 +43,12 @@ type Config struct {
 	MaxRetainedEntries int
 	// CacheBytes bounds the durable values held in memory. Default 128 MiB.
 	CacheBytes int64
+	// MemoryBytes bounds the index, the cache, the retained entries and the buffers together. The cache
+	// shrinks as the others grow, and [Store.CheckSpace] refuses new keys once the index has 3/4 of it.
+	// The caller bounds the values that are not durable. Default unlimited.
+	MemoryBytes int64
+	// MaxOpenFiles bounds the descriptors of idle files. Other segments are reopened for each use. Default 16,384.
+	MaxOpenFiles int
 	// SegmentBytes is the size of a segment file. Default 16 MiB.
 	SegmentBytes int64
 	// MaxConcurrentCommits bounds the group commits in flight. Default 1.
@@ -66,6 +72,8 @@ func (c *Config) applyDefaults() error {
 	c.LogRetentionBytes = cmp.Or(c.LogRetentionBytes, 256<<20)
 	c.MaxRetainedEntries = cmp.Or(c.MaxRetainedEntries, 1<<20)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 128<<20)
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<60)
+	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 16384)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
@@ -87,9 +95,9 @@ func (c *Config) applyDefaults() error {
 		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, segment.MinBytes, segment.MaxBytes)
 	case c.MaxConcurrentCommits < 1 || c.MaxConcurrentCommits > wal.MaxFramesInFlight:
 		return fmt.Errorf("MaxConcurrentCommits is %d, expected 1 to %d", c.MaxConcurrentCommits, wal.MaxFramesInFlight)
-	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0:
-		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d) and CacheBytes (%d) must not be negative",
-			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes)
+	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0 || c.MemoryBytes < 0:
+		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d), CacheBytes (%d) and MemoryBytes (%d) must not be negative",
+			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes, c.MemoryBytes)
 	}
 	c.SegmentBytes = datadir.AlignUp(c.SegmentBytes, int64(c.FS.GetBlockBytes()))
 	return nil

@@ -6,6 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 // PeekValue returns the immutable value of a held version, if that needs no I/O.
@@ -107,7 +108,7 @@ func (s *Store) isStillHeld(read *segment.Read) bool {
 // reportCorruptValues reports and returns the keys of the failed reads whose values are still held.
 func (s *Store) reportCorruptValues(reads []segment.Read) (keys []string) {
 	for position := range reads {
-		if read := &reads[position]; read.Err != nil && s.isStillHeld(read) {
+		if read := &reads[position]; read.Err != nil && !vfs.IsOutOfDescriptors(read.Err) && s.isStillHeld(read) {
 			keys = append(keys, read.Key)
 			s.config.Logger.Error("value is unreadable", "key", read.Key, "version", read.Header.Version, "error", read.Err)
 			s.config.OnCorruptValue(read.Key)

@@ -45,6 +45,9 @@ func (s *Store) recoverState() error {
 			return err
 		}
 	}
+	if err := s.directory.UpgradeFormat(); err != nil {
+		return err
+	}
 	r.removeKeysWithoutFiles()
 	s.index.BuildOrderedSets(r.runner)
 	r.resumeLog()

@@ -66,7 +66,7 @@ type Stats struct {
 	DiskBytes, FreeBytes int64
 	RetainedEntryCount   int
 	RetainedBytes        int64
-	CacheBytes           int64
+	MemoryUse
 }
 
 // Open locks config.Directory, creates or recovers the store in it, and durably
@@ -75,7 +75,9 @@ func Open(config Config) (*Store, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	directory, err := datadir.Open(config.FS, config.Directory, config.Loop.Random().Uint64())
+	directory, err := datadir.Open(config.FS, config.Directory, config.Loop.Random().Uint64(), datadir.Limits{
+		MaxOpenFiles: config.MaxOpenFiles, MaxIdleBufferBytes: int(min(maxIdleBufferBytes, config.MemoryBytes/bufferMemoryDivisor)),
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
@@ -85,7 +87,7 @@ func Open(config Config) (*Store, error) {
 			Loop: config.Loop, Directory: directory, Logger: config.Logger.With("directory", config.Directory),
 			RetryDelay: config.RetryDelay, OnFailure: config.OnFailure,
 		},
-		cache: index.NewCache(config.CacheBytes), history: wal.NewHistory(config.LogRetentionBytes, config.MaxRetainedEntries),
+		cache: index.NewCache(config.CacheBytes), history: wal.NewHistory(config.LogRetentionBytes, config.MaxRetainedEntries, config.MemoryBytes/historyMemoryDivisor),
 	}
 	if err = s.openParts(); err == nil {
 		err = s.recoverState()
@@ -108,7 +110,7 @@ func (s *Store) openParts() (err error) {
 	s.log = wal.NewWriter(wal.Config{
 		Executor: s.executor, Segments: s.segments, Space: s.space, History: &s.history,
 		MaxConcurrentCommits: s.config.MaxConcurrentCommits, FlushDelay: s.config.FlushDelay,
-		OnDurable: s.evictValues, OnRotate: s.scheduleMaintenance,
+		OnDurable: s.fitCache, OnRotate: s.scheduleMaintenance,
 	})
 	return s.checkpoints.openFiles()
 }
@@ -136,9 +138,6 @@ func (s *Store) Sync(done func()) { s.log.Sync(done) }
 // caller bounds it by delaying its appends.
 func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }
 
-// GetDirectoryStamp returns a value that differs between the data directory and any file-level copy of it.
-func (s *Store) GetDirectoryStamp() (int64, error) { return s.directory.GetStamp() }
-
 // IsDamaged reports whether [Open] found corruption other than a torn tail. The
 // store then holds what could be salvaged, which may lack keys or include
 // removed ones, and knows no earlier log epoch. The flag survives restarts
@@ -153,10 +152,6 @@ func (s *Store) ClearDamage() {
 	}
 }
 
-// IsFull reports that the caller should stop appending values. A reserve of
-// segment files admits the other mutations. It clears when space returns.
-func (s *Store) IsFull() bool { return s.space.IsFull() }
-
 // GetStats returns the store's counters and sizes, in constant time.
 func (s *Store) GetStats() Stats {
 	stats := Stats{
@@ -167,8 +162,8 @@ func (s *Store) GetStats() Stats {
 		KeyCount: s.index.GetKeyCount(), UnsettledKeyCount: s.index.GetUnsettledCount(),
 		LiveBytes: s.segments.GetLiveBytes(), FreeBytes: s.space.GetFreeBytes(),
 		RetainedEntryCount: int(s.history.GetHead() - s.history.GetTruncated()), RetainedBytes: s.history.GetRetainedBytes(),
-		CacheBytes: s.cache.GetUsedBytes(),
-		DiskBytes:  s.space.GetDiskBytes() + checkpointFileCount*s.checkpoints.reservedBytes,
+		MemoryUse: s.getMemoryUse(),
+		DiskBytes: s.space.GetDiskBytes() + checkpointFileCount*s.checkpoints.reservedBytes,
 	}
 	stats.WrittenBytes, stats.ReadBytes = s.directory.GetIOBytes()
 	return stats

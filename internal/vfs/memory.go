@@ -238,9 +238,6 @@ func (l *memoryLock) Close() error {
 	return nil
 }
 
-// GetChangeTime implements [FS]. Memory has no clock, so a Clone is like a block-level snapshot.
-func (*Memory) GetChangeTime(string) (int64, error) { return 0, nil }
-
 // List implements [FS].
 func (m *Memory) List(directory string) ([]string, error) {
 	m.mutex.Lock()

@@ -50,15 +50,6 @@ func (l fileLock) Close() error {
 	return errors.Join(os.NewSyscallError("flock", unix.Flock(int(l.file.Fd()), unix.LOCK_UN)), l.file.Close())
 }
 
-// GetChangeTime implements [FS].
-func (OS) GetChangeTime(path string) (int64, error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return 0, fmt.Errorf("stat %s: %w", path, err)
-	}
-	return status.Ctim.Nano(), nil
-}
-
 // List implements [FS].
 func (OS) List(directory string) ([]string, error) {
 	entries, err := os.ReadDir(directory)

@@ -23,9 +23,6 @@ type FS interface {
 	MakeDirectory(directory string) error
 	// Lock creates and exclusively locks the file at path, or returns [ErrLocked].
 	Lock(path string) (io.Closer, error)
-	// GetChangeTime returns when the file at path was created, or last changed in contents
-	// or attributes. Unlike the modification time, no copy of the file preserves it.
-	GetChangeTime(path string) (int64, error)
 	// List returns the sorted names of the files in directory.
 	List(directory string) ([]string, error)
 	// Open opens the file at path for reading and writing, and creates it if it is absent.
@@ -58,9 +55,14 @@ type File interface {
 	Close() error
 }
 
-// IsNoSpace reports whether err was caused by a full disk or an exhausted quota.
+// IsNoSpace reports whether err was caused by a full disk, an exhausted quota or a lack of descriptors.
 func IsNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || IsOutOfDescriptors(err)
+}
+
+// IsOutOfDescriptors reports whether err was caused by the limit on the open files of the process or the system.
+func IsOutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // NewBuffer returns size zero bytes at an address that is a multiple of blockBytes.

@@ -24,6 +24,10 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		}
 		return true
 	}
+	if !exists && e.store.IsFull() {
+		// A new key needs space in the index and in every later checkpoint, even without a value.
+		return false
+	}
 	if source.Saved.Version.Compare(held.Saved.Version) > 0 {
 		slot := ring.HashKey(key)
 		if !state.MarkSaved(slot, key, source.Saved.Version) {

@@ -17,8 +17,7 @@ const (
 	LogPrefix  = "log-"
 	DataPrefix = "data-"
 
-	lockName           = "lock"
-	maxIdleBufferBytes = 32 << 20
+	lockName = "lock"
 )
 
 // ErrCorrupt reports stored bytes that fail their checksum or cannot be decoded.
@@ -35,6 +34,8 @@ type Directory struct {
 	// salt seeds frame checksums. It never leaves the node, so no value can imitate a frame.
 	salt uint64
 	lock io.Closer
+	// staleFormatCopies lists the copies of the format header that are invalid or of an older version, the invalid ones first.
+	staleFormatCopies []int64
 	// initialNames lists the files present when the directory was opened.
 	initialNames []string
 
@@ -42,54 +43,26 @@ type Directory struct {
 	gate      sync.RWMutex
 	isStopped bool
 
-	filesMutex sync.Mutex
-	files      map[*File]struct{}
-	buffers    bufferStack
+	descriptors descriptorCache
+	buffers     bufferStack
 
 	writtenBytes, readBytes atomic.Int64
 }
 
-// File is an open file of a directory. It counts its I/O.
-type File struct {
-	vfs.File
-	directory *Directory
-}
-
-func (f *File) ReadAt(buffer []byte, offset int64) error {
-	f.directory.readBytes.Add(int64(len(buffer)))
-	return f.File.ReadAt(buffer, offset)
-}
-
-func (f *File) WriteAt(buffer []byte, offset int64) error {
-	f.directory.writtenBytes.Add(int64(len(buffer)))
-	return f.File.WriteAt(buffer, offset)
-}
-
-func (f *File) WriteDurableAt(buffer []byte, offset int64) error {
-	f.directory.writtenBytes.Add(int64(len(buffer)))
-	return f.File.WriteDurableAt(buffer, offset)
-}
-
-func (f *File) AllocateDurably(size int64) error {
-	if err := f.Allocate(size); err != nil {
-		return err
-	}
-	return f.Sync()
-}
-
-func (f *File) Close() error {
-	f.directory.filesMutex.Lock()
-	defer f.directory.filesMutex.Unlock()
-	delete(f.directory.files, f)
-	return f.File.Close()
+// Limits bounds the resources of a [Directory].
+type Limits struct {
+	// MaxOpenFiles bounds the descriptors of the files that are not in use.
+	MaxOpenFiles       int
+	MaxIdleBufferBytes int
 }
 
 // Open locks path and reads its format file, or creates that file with newSalt.
-func Open(fs vfs.FS, path string, newSalt uint64) (*Directory, error) {
+func Open(fs vfs.FS, path string, newSalt uint64, limits Limits) (*Directory, error) {
 	if err := fs.MakeDirectory(path); err != nil {
 		return nil, err
 	}
-	d := &Directory{fs: fs, path: path, blockBytes: int64(fs.GetBlockBytes()), salt: newSalt, files: map[*File]struct{}{}}
+	d := &Directory{fs: fs, path: path, blockBytes: int64(fs.GetBlockBytes()), salt: newSalt}
+	d.descriptors.maxCount, d.buffers.maxBytes = limits.MaxOpenFiles, limits.MaxIdleBufferBytes
 	var err error
 	if d.lock, err = fs.Lock(d.GetPath(lockName)); err != nil {
 		return nil, err
@@ -99,9 +72,6 @@ func Open(fs vfs.FS, path string, newSalt uint64) (*Directory, error) {
 	}
 	return d, nil
 }
-
-// GetStamp returns the change time of the lock file, which is never written.
-func (d *Directory) GetStamp() (int64, error) { return d.fs.GetChangeTime(d.GetPath(lockName)) }
 
 // GetBlockBytes returns the alignment of all file I/O.
 func (d *Directory) GetBlockBytes() int64 { return d.blockBytes }
@@ -129,89 +99,10 @@ func (d *Directory) GetFreeBytes() (int64, error) { return d.fs.GetFreeBytes(d.p
 // Sync makes earlier creations, renames and removals durable.
 func (d *Directory) Sync() error { return d.fs.SyncDirectory(d.path) }
 
-// Rename renames a file. The change is not durable before Sync.
-func (d *Directory) Rename(oldName, newName string) error {
-	return d.fs.Rename(d.GetPath(oldName), d.GetPath(newName))
-}
-
 // GetPath returns the path of the file with name.
 func (d *Directory) GetPath(name string) string { return filepath.Join(d.path, name) }
 
-func (d *Directory) OpenFile(name string) (*File, error) {
-	opened, err := d.fs.Open(d.GetPath(name))
-	if err != nil {
-		return nil, err
-	}
-	d.filesMutex.Lock()
-	defer d.filesMutex.Unlock()
-	result := &File{File: opened, directory: d}
-	d.files[result] = struct{}{}
-	return result, nil
-}
-
-// OpenSizedFile is OpenFile that also returns the size of the file.
-func (d *Directory) OpenSizedFile(name string) (*File, int64, error) {
-	opened, err := d.OpenFile(name)
-	if err != nil {
-		return nil, 0, err
-	}
-	size, err := opened.GetSize()
-	return opened, size, err
-}
-
-// RemoveFile closes opened and removes its name.
-func (d *Directory) RemoveFile(name string, opened *File) error {
-	return errors.Join(opened.Close(), d.fs.Remove(d.GetPath(name)))
-}
-
-func (d *Directory) RenameDurably(oldName, newName string) error {
-	if err := d.Rename(oldName, newName); err != nil {
-		return err
-	}
-	return d.Sync()
-}
-
-// GrowBuffer returns size bytes for file I/O, with unspecified contents if it reuses buffer.
-func (d *Directory) GrowBuffer(buffer []byte, size int64) []byte {
-	if int64(cap(buffer)) < size {
-		buffer = vfs.NewBuffer(int(max(size, 2*int64(cap(buffer)))), int(d.blockBytes))
-	}
-	return buffer[:size]
-}
-
-// WithBuffer calls use with a pooled buffer of size bytes and unspecified contents.
-func (d *Directory) WithBuffer(size int64, use func([]byte) error) error {
-	buffer := d.GrowBuffer(d.buffers.popBuffer(), size)
-	defer d.buffers.pushBuffer(buffer)
-	return use(buffer)
-}
-
-// bufferStack reuses the most recently used buffer, which is likely in the CPU cache.
-// A [sync.Pool] would grow a buffer for each processor that a worker runs on.
-type bufferStack struct {
-	mutex      sync.Mutex
-	buffers    [][]byte
-	totalBytes int
-}
-
-func (s *bufferStack) popBuffer() (buffer []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if last := len(s.buffers) - 1; last >= 0 {
-		buffer, s.buffers[last], s.buffers = s.buffers[last], nil, s.buffers[:last]
-		s.totalBytes -= cap(buffer)
-	}
-	return buffer
-}
-
-func (s *bufferStack) pushBuffer(buffer []byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.totalBytes+cap(buffer) <= maxIdleBufferBytes {
-		s.buffers, s.totalBytes = append(s.buffers, buffer), s.totalBytes+cap(buffer)
-	}
-}
-
+// RunUnlessStopped runs work, off the loop, unless the directory is closing. Closing waits for it.
 func (d *Directory) RunUnlessStopped(work func() error) error {
 	d.gate.RLock()
 	defer d.gate.RUnlock()
@@ -228,11 +119,8 @@ func (d *Directory) stopWork() {
 	d.isStopped = true
 }
 
+// Close waits for running work, closes all files and releases the lock.
 func (d *Directory) Close() error {
 	d.stopWork()
-	var err error
-	for opened := range d.files {
-		err = errors.Join(err, opened.Close())
-	}
-	return errors.Join(err, d.lock.Close())
+	return errors.Join(d.descriptors.closeAll(), d.lock.Close())
 }

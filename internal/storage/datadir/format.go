@@ -15,9 +15,10 @@ const (
 	formatName    = "format"
 	newFormatName = "format.new"
 	formatMagic   = "ringkv\x00\x00"
-	formatVersion = 1
-	// formatBytes is the size of one of the format file's two copies, each in its own block.
-	formatBytes     = 32
+	// Every file of the versions from oldestFormatVersion on is valid in formatVersion.
+	formatVersion       = 2
+	oldestFormatVersion = 1
+	// The format file has formatCopyCount copies of its header, each in its own block.
 	formatCopyCount = 2
 )
 
@@ -28,50 +29,81 @@ func (d *Directory) loadFormat() (err error) {
 	if d.initialNames, err = d.fs.List(d.path); err != nil {
 		return err
 	}
-	buffer := d.GrowBuffer(nil, formatCopyCount*d.blockBytes)
 	if !slices.Contains(d.initialNames, formatName) {
-		return d.createFormat(buffer)
+		return d.createFormat()
 	}
-	source, err := d.OpenFile(formatName)
+	source, _, err := d.OpenFile(formatName)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(source.ReadAt(buffer, 0), source.Close()); err != nil {
+	// A killed process may have left an upgrade that is visible but not durable.
+	buffer := d.GrowBuffer(nil, formatCopyCount*d.blockBytes)
+	if err := errors.Join(source.Sync(), source.ReadAt(buffer, 0), source.Close()); err != nil {
 		return err
 	}
-	for block := range slices.Chunk(buffer, int(d.blockBytes)) {
+	var invalidCopies, oldCopies []int64
+	for offset := int64(0); offset < int64(len(buffer)); offset += d.blockBytes {
+		block := buffer[offset:]
 		if !bytes.HasPrefix(block, []byte(formatMagic)) || binary.LittleEndian.Uint64(block[24:]) != xxh3.Hash(block[:24]) {
+			invalidCopies = append(invalidCopies, offset)
 			continue
 		}
 		version, blockBytes := binary.LittleEndian.Uint32(block[8:]), int64(binary.LittleEndian.Uint32(block[12:]))
-		if version != formatVersion || blockBytes != d.blockBytes {
-			return fmt.Errorf("%w: version %d with %d-byte blocks, expected version %d with %d-byte blocks",
-				ErrFormat, version, blockBytes, formatVersion, d.blockBytes)
+		if version < oldestFormatVersion || version > formatVersion || blockBytes != d.blockBytes {
+			return fmt.Errorf("%w: version %d with %d-byte blocks, expected version %d to %d with %d-byte blocks",
+				ErrFormat, version, blockBytes, oldestFormatVersion, formatVersion, d.blockBytes)
 		}
-		d.salt = binary.LittleEndian.Uint64(block[16:])
-		return nil
+		if d.salt = binary.LittleEndian.Uint64(block[16:]); version < formatVersion {
+			oldCopies = append(oldCopies, offset)
+		}
 	}
-	return fmt.Errorf("%w: file %q has no valid header", ErrFormat, formatName)
+	if len(invalidCopies) == formatCopyCount {
+		return fmt.Errorf("%w: file %q has no valid header", ErrFormat, formatName)
+	}
+	d.staleFormatCopies = append(invalidCopies, oldCopies...)
+	return nil
 }
 
-func (d *Directory) createFormat(buffer []byte) error {
+// encodeFormat returns copyCount blocks that each start with the header.
+func (d *Directory) encodeFormat(copyCount int64) []byte {
+	header := binary.LittleEndian.AppendUint32([]byte(formatMagic), formatVersion)
+	header = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(header, uint32(d.blockBytes)), d.salt)
+	header = binary.LittleEndian.AppendUint64(header, xxh3.Hash(header))
+	buffer := d.GrowBuffer(nil, copyCount*d.blockBytes)
+	for block := range slices.Chunk(buffer, int(d.blockBytes)) {
+		copy(block, header)
+	}
+	return buffer
+}
+
+func (d *Directory) createFormat() error {
 	for _, name := range d.initialNames {
 		if strings.HasPrefix(name, LogPrefix) || strings.HasPrefix(name, DataPrefix) {
 			return fmt.Errorf("%w: segment %q is present but file %q is missing", ErrFormat, name, formatName)
 		}
 	}
-	header := binary.LittleEndian.AppendUint32(append(make([]byte, 0, formatBytes), formatMagic...), formatVersion)
-	header = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(header, uint32(d.blockBytes)), d.salt)
-	header = binary.LittleEndian.AppendUint64(header, xxh3.Hash(header))
-	for block := range slices.Chunk(buffer, int(d.blockBytes)) {
-		copy(block, header)
-	}
-	target, err := d.OpenFile(newFormatName)
+	target, _, err := d.OpenFile(newFormatName)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(target.WriteDurableAt(buffer, 0), target.Close()); err != nil {
+	if err := errors.Join(target.WriteDurableAt(d.encodeFormat(formatCopyCount), 0), target.Close()); err != nil {
 		return err
 	}
-	return d.RenameDurably(newFormatName, formatName)
+	return target.RenameDurably(formatName)
+}
+
+// UpgradeFormat makes older releases refuse the directory, and must precede the first commit. It
+// overwrites one copy of the header at a time, so it needs no space and a crash leaves a valid copy.
+func (d *Directory) UpgradeFormat() error {
+	for _, offset := range d.staleFormatCopies {
+		target, _, err := d.OpenFile(formatName)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(target.WriteDurableAt(d.encodeFormat(1), offset), target.Close()); err != nil {
+			return err
+		}
+	}
+	d.staleFormatCopies = nil
+	return nil
 }

@@ -67,6 +67,7 @@ type arena struct {
 	chunks [][]byte
 	// freeCells maps a cell size to the head of its free list.
 	freeCells map[int]CellID
+	freeBytes int64
 }
 
 // getCell returns the cell with id. The result is valid until the next allocation.
@@ -88,6 +89,7 @@ func (a *arena) allocateCell(key string, slot ring.Slot) CellID {
 		id = a.extend(size)
 	} else {
 		a.freeCells[size] = CellID(a.getCell(id).get32(cellPromise))
+		a.freeBytes -= int64(size)
 	}
 	target := a.getCell(id)
 	clear(target[:cellKey])
@@ -123,6 +125,7 @@ func (a *arena) freeCell(id CellID) {
 	target.set32(cellLength, cellFree)
 	target.set32(cellPromise, uint32(a.freeCells[size]))
 	a.freeCells[size] = id
+	a.freeBytes += int64(size)
 }
 
 // scanCells visits the used cells among the maxCount cells from start, in memory

@@ -61,8 +61,8 @@ type slotState struct {
 type slotTable struct {
 	pages [ring.SlotCount / slotsPerPage]*[slotsPerPage]*slotState
 	// liveBytes holds the sum of LiveBytes over each page.
-	liveBytes  [ring.SlotCount / slotsPerPage]int64
-	floorCount int
+	liveBytes             [ring.SlotCount / slotsPerPage]int64
+	floorCount, usedCount int
 }
 
 // findSlot returns the state of slot, or nil.
@@ -81,6 +81,7 @@ func (t *slotTable) ensureSlot(slot ring.Slot) *slotState {
 	state := &(*page)[slot%slotsPerPage]
 	if *state == nil {
 		*state = &slotState{}
+		t.usedCount++
 	}
 	return *state
 }

@@ -16,8 +16,11 @@ const (
 	freeFilePrefix = "free-"
 	freeFileFormat = freeFilePrefix + "%010d"
 	// reserveFileCount files are kept allocated, so that a store on a full disk
-	// can still log deletions, clean and restart.
-	reserveFileCount = 3
+	// can still log deletions, clean and restart. When the disk fills, the log has
+	// just taken one. It takes another to alternate with, and the cleaner needs one beside a spare.
+	reserveFileCount = 4
+	// With free space for ampleFileCount more files, IsFull does not ask the reservation.
+	ampleFileCount = 64
 	// minPoolLimit files may wait for reuse while the store is writing.
 	minPoolLimit = 24
 	// poolIdleRetryCount is the idle time, in units of RetryDelay, after which the pool shrinks to the reserve.
@@ -27,7 +30,6 @@ const (
 
 // poolFile is an allocated file that belongs to no segment.
 type poolFile struct {
-	name      string
 	file      *datadir.File
 	fileBytes int64
 	// isRecycled marks a file that was a segment. A commit to it need not flush file system metadata.
@@ -42,10 +44,10 @@ type fileRequest struct {
 
 // Reservation is space outside the segments that must be allocated before the disk is full.
 type Reservation interface {
-	// IsSpaceShort reports whether less is allocated than may be needed.
-	IsSpaceShort() bool
-	// AllocateSpace starts an allocation through [Space.RunStep], if one can start now.
-	AllocateSpace()
+	// GetMissingBytes returns how much less is allocated than may be needed.
+	GetMissingBytes() int64
+	// AllocateSpace starts an allocation through [Space.RunStep], and reports whether one could start now.
+	AllocateSpace() bool
 }
 
 // Space creates, assigns and removes segment files, one step at a time.
@@ -89,24 +91,27 @@ func (s *Space) openExistingFile(name string) error {
 			return nil
 		}
 	}
-	opened, size, err := s.executor.Directory.OpenSizedFile(name)
+	opened, size, err := s.executor.Directory.OpenFile(name)
 	switch {
 	case err != nil:
 		return err
 	case isSegment && size == 0:
 		// A full disk gave it no space. A spare file can replace it.
-		return s.executor.Directory.RemoveFile(name, opened)
+		return opened.Remove()
 	case isSegment:
 		s.attachFile(s.table.EnsureSegment(id), opened, size)
 	default:
 		s.nextFileNumber = max(s.nextFileNumber, number)
-		s.addToPool(&poolFile{name: name, file: opened, fileBytes: size})
+		s.addToPool(&poolFile{file: opened, fileBytes: size})
 	}
 	return nil
 }
 
-// IsFull reports that the reserve could not be refilled.
-func (s *Space) IsFull() bool { return s.isFull }
+// IsFull reports that the reserve could not be refilled, or that the requested files will leave too little to refill it.
+func (s *Space) IsFull() bool {
+	neededBytes := int64(len(s.requests)+reserveFileCount-len(s.pool)) * s.table.segmentBytes
+	return s.isFull || s.freeBytes < neededBytes+ampleFileCount*s.table.segmentBytes && s.freeBytes < neededBytes+s.reservation.GetMissingBytes()
+}
 
 // GetFreeBytes returns the file system's free space when a file was last created or removed.
 func (s *Space) GetFreeBytes() int64 { return s.freeBytes }
@@ -131,7 +136,7 @@ func (s *Space) RequestFile(target *Segment, done func()) {
 func (s *Space) RecycleFile(empty *Segment) {
 	if empty.File != nil {
 		s.recycledCount++
-		s.addToPool(&poolFile{name: empty.ID.GetName(), file: empty.File, fileBytes: empty.FileBytes, isRecycled: true})
+		s.addToPool(&poolFile{file: empty.File, fileBytes: empty.FileBytes, isRecycled: true})
 	}
 }
 
@@ -157,8 +162,8 @@ func (s *Space) StartNextStep() {
 		return
 	}
 	s.trimPool()
-	isReservationShort := s.reservation.IsSpaceShort()
-	if s.isFull && !s.isAllocationDelayed && !isReservationShort && len(s.pool) >= reserveFileCount {
+	missingBytes := s.reservation.GetMissingBytes()
+	if s.isFull && !s.isAllocationDelayed && missingBytes == 0 && len(s.pool) >= reserveFileCount {
 		s.isFull = false
 		s.executor.Logger.Info("disk has space again")
 	}
@@ -171,10 +176,11 @@ func (s *Space) StartNextStep() {
 		s.assignFile(s.requests[assignable], s.takeFromPool(s.requests[assignable].target.ID.IsLog()))
 	case len(s.discarded) > 0 && (!s.isRemovalDelayed || s.isFull):
 		s.removeDiscardedFile()
-	case len(s.pool) < reserveFileCount && !s.isAllocationDelayed:
+	case s.isAllocationDelayed:
+	case missingBytes > 0 && s.reservation.AllocateSpace():
+	// A spare file must not take the reservation's space, but a checkpoint may be waiting for the log.
+	case len(s.pool) < reserveFileCount && (missingBytes == 0 || len(s.pool) == 0 || s.freeBytes >= s.table.segmentBytes+missingBytes):
 		s.allocateFile()
-	case isReservationShort && !s.isAllocationDelayed:
-		s.reservation.AllocateSpace()
 	}
 }
 
@@ -195,18 +201,18 @@ func (s *Space) RunStep(action string, work func() error, done func(isSuccess bo
 		}
 		s.freeBytes = freeBytes
 		if done(err == nil); err != nil {
-			s.HandleNoSpace()
+			s.HandleNoSpace(err)
 		}
 		s.isBusy = false
 		s.StartNextStep()
 	})
 }
 
-// HandleNoSpace records that an operation failed for lack of space.
-func (s *Space) HandleNoSpace() {
+// HandleNoSpace records that an operation failed for lack of space or of descriptors.
+func (s *Space) HandleNoSpace(cause error) {
 	if !s.isFull {
 		s.isFull = true
-		s.executor.Logger.Warn("disk is full", "live_bytes", s.table.liveBytes)
+		s.executor.Logger.Warn("disk is full; refusing new values and new keys", "cause", cause, "live_bytes", s.table.liveBytes)
 	}
 	s.table.onGarbage()
 	if !s.isAllocationDelayed {
@@ -245,17 +251,21 @@ func (s *Space) trimPool() {
 }
 
 func (s *Space) assignFile(request fileRequest, taken *poolFile) {
-	directory, name, isRenamed := s.executor.Directory, request.target.ID.GetName(), false
+	directory, name, isSyncStarted := s.executor.Directory, request.target.ID.GetName(), false
 	s.isBusy, s.lastAssignTime = true, s.executor.Loop.Now()
 	s.executor.RunWork(func() error {
-		if err := directory.Rename(taken.name, name); err != nil {
-			return err
+		if taken.file.GetName() != name {
+			if err := taken.file.Rename(name); err != nil {
+				return err
+			}
 		}
-		isRenamed = true
-		return directory.Sync()
+		err := directory.Sync()
+		// A failed sync is never repeated, but one that found no descriptor did not start.
+		isSyncStarted = !vfs.IsOutOfDescriptors(err)
+		return err
 	}, func(err error) {
-		if vfs.IsNoSpace(err) && !isRenamed {
-			s.HandleNoSpace()
+		if vfs.IsNoSpace(err) && !isSyncStarted {
+			s.HandleNoSpace(err)
 			s.executor.RunAfter(s.executor.RetryDelay, func() { s.assignFile(request, taken) })
 			return
 		}
@@ -287,21 +297,18 @@ func (s *Space) AttachFileNow(target *Segment) error {
 	// If an interrupted assignment already gave a file this name, that file holds no frame yet.
 	if len(s.pool) > 0 {
 		taken := s.takeFromPool(true)
-		if err := directory.RenameDurably(taken.name, name); err != nil {
+		if err := taken.file.RenameDurably(name); err != nil {
 			return err
 		}
 		s.attachFile(target, taken.file, taken.fileBytes)
 		return nil
 	}
-	opened, err := directory.OpenFile(name)
+	opened, _, err := directory.OpenFile(name)
 	if err != nil {
 		return err
 	}
-	if err := opened.Allocate(s.table.segmentBytes); err != nil && !vfs.IsNoSpace(err) {
-		return err
-	}
 	// After a power loss, a start on a full disk needs the space to be there still.
-	if err := opened.Sync(); err != nil {
+	if err := opened.AllocateDurably(s.table.segmentBytes); err != nil && !vfs.IsNoSpace(err) {
 		return err
 	}
 	s.attachFile(target, opened, s.table.segmentBytes)
@@ -310,14 +317,13 @@ func (s *Space) AttachFileNow(target *Segment) error {
 
 func (s *Space) allocateFile() {
 	s.nextFileNumber++
-	directory := s.executor.Directory
-	created := &poolFile{name: fmt.Sprintf(freeFileFormat, s.nextFileNumber), fileBytes: s.table.segmentBytes}
-	s.RunStep("allocate "+created.name, func() (err error) {
-		if created.file, err = directory.OpenFile(created.name); err != nil {
+	name, created := fmt.Sprintf(freeFileFormat, s.nextFileNumber), &poolFile{fileBytes: s.table.segmentBytes}
+	s.RunStep("allocate "+name, func() (err error) {
+		if created.file, _, err = s.executor.Directory.OpenFile(name); err != nil {
 			return err
 		}
 		if err = created.file.AllocateDurably(created.fileBytes); err != nil {
-			return errors.Join(err, directory.RemoveFile(created.name, created.file))
+			return errors.Join(err, created.file.Remove())
 		}
 		return nil
 	}, func(isSuccess bool) {
@@ -330,8 +336,8 @@ func (s *Space) allocateFile() {
 func (s *Space) removeDiscardedFile() {
 	removed := s.discarded[0]
 	s.discarded = s.discarded[1:]
-	s.RunStep("remove "+removed.name, func() error {
-		if err := s.executor.Directory.RemoveFile(removed.name, removed.file); !errors.Is(err, fs.ErrNotExist) {
+	s.RunStep("remove "+removed.file.GetName(), func() error {
+		if err := removed.file.Remove(); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil

@@ -35,6 +35,8 @@ type retainedEntry struct {
 	slot            ring.Slot
 }
 
+func (e *retainedEntry) getMemoryBytes() int64 { return int64(unsafe.Sizeof(*e)) + int64(e.keyLength) }
+
 // entryPage holds consecutive entries. It has no pointer for each key, which the
 // garbage collector would have to follow. The bytes of keys never change.
 type entryPage struct {
@@ -56,11 +58,14 @@ type History struct {
 	retainedBytes int64
 	maxBytes      int64
 	maxCount      int
+	// memoryBytes counts the retained entries and their keys.
+	memoryBytes, maxMemoryBytes int64
 }
 
-// NewHistory returns an empty history that retains up to maxCount entries with maxBytes of keys and values.
-func NewHistory(maxBytes int64, maxCount int) History {
-	return History{maxBytes: maxBytes, maxCount: maxCount}
+// NewHistory returns an empty history that retains up to maxCount entries with maxBytes of keys and values,
+// in up to maxMemoryBytes.
+func NewHistory(maxBytes int64, maxCount int, maxMemoryBytes int64) History {
+	return History{maxBytes: maxBytes, maxCount: maxCount, maxMemoryBytes: maxMemoryBytes}
 }
 
 // GetHead returns the number of the last entry.
@@ -71,6 +76,9 @@ func (h *History) GetTruncated() uint64 { return h.truncated }
 
 // GetRetainedBytes returns the size of the retained entries, with their values.
 func (h *History) GetRetainedBytes() int64 { return h.retainedBytes }
+
+// GetMemoryBytes returns the memory of the retained entries.
+func (h *History) GetMemoryBytes() int64 { return h.memoryBytes }
 
 // GetEpochs returns the known log epochs, oldest first. The caller must not change them.
 func (h *History) GetEpochs() []LogEpoch { return h.epochs }
@@ -87,7 +95,7 @@ func (h *History) AddEpoch(epoch LogEpoch) {
 
 // ResetEntries leaves no retained entry.
 func (h *History) ResetEntries(head uint64) {
-	h.head, h.truncated, h.pageBase, h.pages, h.retainedBytes = head, head, head, nil, 0
+	h.head, h.truncated, h.pageBase, h.pages, h.retainedBytes, h.memoryBytes = head, head, head, nil, 0, 0
 }
 
 func (h *History) getEntry(number uint64) (*entryPage, *retainedEntry) {
@@ -115,7 +123,8 @@ func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 	page.entries, page.keys = append(page.entries, entry), append(page.keys, change.Name...)
 	h.head++
 	h.retainedBytes += int64(entry.size)
-	for h.truncated+1 < h.head && (h.retainedBytes > h.maxBytes || h.head-h.truncated > uint64(h.maxCount)) {
+	h.memoryBytes += entry.getMemoryBytes()
+	for h.truncated+1 < h.head && (h.retainedBytes > h.maxBytes || h.memoryBytes > h.maxMemoryBytes || h.head-h.truncated > uint64(h.maxCount)) {
 		h.TruncateThrough(h.truncated + 1)
 	}
 }
@@ -125,6 +134,7 @@ func (h *History) TruncateThrough(number uint64) {
 		h.truncated++
 		_, entry := h.getEntry(h.truncated)
 		h.retainedBytes -= int64(entry.size)
+		h.memoryBytes -= entry.getMemoryBytes()
 		if h.truncated-h.pageBase == entriesPerPage {
 			h.pages, h.pageBase = slices.Delete(h.pages, 0, 1), h.truncated
 		}

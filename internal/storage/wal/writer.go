@@ -145,6 +145,17 @@ func (w *Writer) GetCounters() Counters { return w.counters }
 // IsBehind reports whether complete frames are waiting for their write to start.
 func (w *Writer) IsBehind() bool { return len(w.queue) > MaxFramesInFlight }
 
+// IsNearEnd reports whether the log has less than half a segment left before it needs another file.
+func (w *Writer) IsNearEnd() bool {
+	next := w.config.Segments.FindSegment(w.active.ID + segment.IDStep)
+	// The footer repeats the operations.
+	usedBytes := w.offset + w.getOpenBytes() + int64(len(w.operations))
+	return w.active.File == nil || usedBytes > w.config.Segments.GetSegmentBytes()/2 && (next == nil || next.File == nil)
+}
+
+// GetBufferBytes returns the memory that holds the operations of the last segments, for their footers.
+func (w *Writer) GetBufferBytes() int64 { return int64(cap(w.operations) + cap(w.spareOperations)) }
+
 // Append adds change to the open frame, in the space that the last [Writer.Reserve] made for it.
 func (w *Writer) Append(change *Operation) {
 	invariant.Check(w.open != nil, "operation appended without an open frame")
@@ -197,6 +208,8 @@ func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 	// An operation that is larger than a segment extends the file of an empty one.
 	if end+footerBytes > w.config.Segments.GetSegmentBytes() && (w.open != nil || w.offset > GetRootBytes(w.directory)) {
 		w.rotateSegment()
+	} else {
+		w.requestNextFile(end)
 	}
 	if w.open == nil {
 		w.openFrame()
@@ -248,9 +261,7 @@ func (w *Writer) closeFrame() {
 	w.queue = append(w.queue, closed)
 	w.queuedBytes += closed.getBodyBytes()
 	w.offset += GetFrameBytes(w.directory, closed.getBodyBytes())
-	if w.offset >= w.config.Segments.GetSegmentBytes()/8 && w.requestedThrough == w.active.ID {
-		w.requestLogFile(w.active.ID + segment.IDStep)
-	}
+	w.requestNextFile(w.offset)
 	w.deferFlush()
 }
 
@@ -264,6 +275,13 @@ func (w *Writer) rotateSegment() {
 	w.RunWhenDurable(func() { w.writeFooter(sealed, description, operations) })
 	w.activateSegment(sealed.ID + segment.IDStep)
 	w.config.OnRotate()
+}
+
+// requestNextFile prepares the segment after the active one, once usedBytes of that is 1/8.
+func (w *Writer) requestNextFile(usedBytes int64) {
+	if usedBytes >= w.config.Segments.GetSegmentBytes()/8 && w.requestedThrough == w.active.ID {
+		w.requestLogFile(w.active.ID + segment.IDStep)
+	}
 }
 
 // requestLogFile returns the log segment with id, which gets a file if it has none.
@@ -373,7 +391,7 @@ func (w *Writer) handleCommitDone(commit *frame) {
 		w.deferFlush()
 		w.runWaiters()
 	case vfs.IsNoSpace(commit.err):
-		w.config.Space.HandleNoSpace()
+		w.config.Space.HandleNoSpace(commit.err)
 		w.executor.RunAfter(w.executor.RetryDelay, func() { w.executor.Loop.RunBlocking(commit.work, commit.done) })
 	default:
 		w.executor.Fail("write to "+commit.segment.ID.GetName(), commit.err)

@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+func TestFullDiskRefusesNewKeysAndKeepsItsReserve(t *testing.T) {
+	for seed := range uint64(30) {
+		h := startHarness(t, seed, Config{SegmentBytes: 8192, CacheBytes: 1, RetryDelay: 50 * time.Millisecond})
+		h.disk.SetCapacity(int64(200+seed*7) << 10)
+		h.world.RunFor(time.Second)
+		// Values arrive faster than files are allocated.
+		keyCount := 0
+		for round := 0; round < 300; round++ {
+			for count := 0; count < 20 && h.store.CheckSpace(fmt.Sprint("key/", keyCount), 1000) == nil; count++ {
+				h.overwriteValue(fmt.Sprint("key/", keyCount), 1000)
+				keyCount++
+			}
+			h.waitUntilDurable()
+		}
+		require.Greater(t, keyCount, 80)
+		for number := range 20_000 {
+			for _, key := range []string{fmt.Sprint("absent/", number), fmt.Sprint("key/", number%keyCount)} {
+				if h.store.CheckSpace(key, 0) == nil {
+					h.store.AppendPromise(key, uint64(2+number))
+				}
+			}
+			if number%20 == 0 {
+				h.store.Sync(nil)
+				h.world.RunFor(100 * time.Microsecond)
+			}
+		}
+		h.waitUntilDurable()
+		require.ErrorIs(t, h.store.CheckSpace("new", 0), ErrDiskFull)
+		h.killProcess(false, seed)
+		require.NoError(t, h.openStore())
+		for number := range keyCount {
+			key := fmt.Sprint("key/", number)
+			h.waitUntil(func() bool { return h.store.CheckSpace(key, 0) == nil })
+			h.store.AppendSaved(record.Record{Key: key, Header: record.Header{Version: record.Version{Generation: 1 << 20, Counter: 1}, Deleted: true}})
+			h.waitUntilDurable()
+		}
+		h.waitUntil(func() bool { return h.store.CheckSpace("new", 1000) == nil })
+	}
+}
+
+func TestMemoryLimitShrinksCacheAndRefusesNewKeys(t *testing.T) {
+	const memoryBytes = 4 << 20
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, MemoryBytes: memoryBytes})
+	keyCount := 0
+	for ; h.store.CheckSpace(formatKey(keyCount), 300) == nil; keyCount++ {
+		if h.overwriteValue(formatKey(keyCount), 300); keyCount%50 == 0 {
+			h.waitUntilDurable()
+			use := h.store.GetStats().MemoryUse
+			require.LessOrEqual(t, use.IndexBytes+use.CacheBytes+use.HistoryBytes+use.BufferBytes, int64(memoryBytes*33/32))
+		}
+	}
+	require.Greater(t, keyCount, 10_000)
+	require.ErrorIs(t, h.store.CheckSpace(formatKey(keyCount), 0), ErrIndexFull)
+	require.NoError(t, h.store.CheckSpace(formatKey(0), 300), "held key")
+	require.False(t, h.store.IsFull())
+	h.store.Purge(formatKey(0))
+	require.NoError(t, h.store.CheckSpace(formatKey(keyCount), 300), "new key after a purge")
+	for ; !h.store.IsFull(); keyCount++ {
+		h.store.AppendPromise(formatKey(keyCount), 1)
+	}
+	require.Less(t, h.store.GetStats().IndexBytes, int64(memoryBytes))
+}
+
+// limitedFS refuses to open a file or a directory while maxCount files are open.
+type limitedFS struct {
+	*vfs.Memory
+	openCount, maxCount int
+}
+
+type limitedFile struct {
+	vfs.File
+	fs *limitedFS
+}
+
+func (l *limitedFS) Open(path string) (vfs.File, error) {
+	if l.openCount >= l.maxCount {
+		return nil, syscall.EMFILE
+	}
+	opened, err := l.Memory.Open(path)
+	l.openCount++
+	return limitedFile{opened, l}, err
+}
+
+func (l *limitedFS) SyncDirectory(path string) error {
+	if l.openCount >= l.maxCount {
+		return syscall.EMFILE
+	}
+	return l.Memory.SyncDirectory(path)
+}
+
+func (f limitedFile) Close() error {
+	f.fs.openCount--
+	return f.File.Close()
+}
+
+func TestDescriptorLimitBoundsNeitherDataNorUptime(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 2048, CacheBytes: 1, MaxOpenFiles: 8, RetryDelay: 20 * time.Millisecond})
+	h.closeStore()
+	limited := &limitedFS{Memory: h.disk, maxCount: 10}
+	h.process = h.world.StartProcess("node")
+	h.config.Loop, h.config.FS = h.process, limited
+	var err error
+	h.store, err = Open(h.config)
+	require.NoError(t, err)
+	for number := range 200 {
+		h.putValue(fmt.Sprint("key/", number), 500)
+		h.waitUntilDurable()
+		require.False(t, h.store.IsFull())
+	}
+	h.checkContents()
+
+	// Sockets take every descriptor for a while.
+	limited.maxCount, h.areReadErrorsExpected = 0, true
+	for number := range 30 {
+		h.putValue(fmt.Sprint("key/", number), 500)
+	}
+	h.world.RunFor(time.Second)
+	h.checkValues()
+	require.ErrorIs(t, h.store.CheckSpace("new", 1), ErrDiskFull)
+	require.Empty(t, h.corruptKeys)
+	limited.maxCount, h.areReadErrorsExpected = 10, false
+	h.waitUntilDurable()
+	h.waitUntil(func() bool { return !h.store.IsFull() })
+	h.checkContents()
+}
