@@ -110,8 +110,11 @@ func (s *Server) openNode() error {
 		IsDiskTrusted: s.config.IsDiskTrusted,
 		Logger:        s.config.Logger,
 		OnFailure:     s.reportFailure,
-		Storage:       storage.Config{LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes},
-		Controller:    controller.Config{ReplaceAfter: s.config.ReplaceAfter},
+		Storage: storage.Config{
+			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
+			MaxOpenFiles: getMaxOpenFiles(),
+		},
+		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
 	if err != nil {
 		return err

@@ -30,7 +30,7 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 		held, _ := v.store.Get(key)
 		return len(held.Pending) == 0
 	})
-	if !state.Barriers.HasUnsettled() || v.checkOrigin(state, 0) != wire.StatusOK {
+	if !state.Barriers.HasUnsettled() || v.checkOrigin(state) != wire.StatusOK {
 		return
 	}
 	delay := v.getRecoveryDelay(now)

@@ -29,7 +29,8 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 			c.unsyncedCreditBytes += getProposalBytes(received)
 			state := role.FindEpoch(v.ranges, received.RangeEpoch)
 			if !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
-				received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] {
+				received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
+				v.store.CheckSpace(received.Record.Key, len(received.Record.Value)) != nil {
 				c.unsyncedVotes = append(c.unsyncedVotes, wire.Vote{ID: received.ID})
 			} else if received.Promise != 0 {
 				v.voteOnPromise(c, received)
@@ -53,7 +54,6 @@ func (v *Voter) voteOnRecord(c *channel, state *rangeState, received *wire.Propo
 	case received.Record.Version.Generation < held.Promise:
 		vote.PromisedGeneration = held.Promise
 	case !received.Record.Describes(received.Record.Value):
-	case len(received.Record.Value) > 0 && v.store.IsFull():
 	default:
 		vote.IsAccepted = true
 		appended := v.appendPending(state, received.Record)

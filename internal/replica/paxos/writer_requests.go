@@ -16,17 +16,26 @@ const (
 )
 
 // checkOrigin returns StatusOK if this node may originate a proposal in state, which may be nil.
-func (v *Voter) checkOrigin(state *rangeState, valueBytes int) wire.Status {
+func (v *Voter) checkOrigin(state *rangeState) wire.Status {
 	switch {
 	case state == nil || !state.IsVoter:
 		return wire.StatusWrongNode
-	case !state.canVote() || valueBytes > 0 && v.store.IsFull() || !state.HasReachableQuorum():
+	case !state.canVote() || !state.HasReachableQuorum():
 		return wire.StatusUnavailable
 	case v.stats.OpenProposals >= maxOpenProposals || v.openProposalBytes >= maxOpenProposalBytes ||
 		v.store.GetUnsyncedBytes() >= maxUnsyncedBytes:
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
+}
+
+// checkChange is checkOrigin for a client's change of key that appends valueBytes.
+func (v *Voter) checkChange(state *rangeState, key string, valueBytes int) wire.Status {
+	status := v.checkOrigin(state)
+	if status == wire.StatusOK && v.store.CheckSpace(key, valueBytes) != nil {
+		return wire.StatusUnavailable
+	}
+	return status
 }
 
 // findWriterRange returns the range of slot for a writer that knows incarnation, or nil.
@@ -86,7 +95,7 @@ func (v *Voter) checkWrite(state *rangeState, request *wire.Write, held record.S
 	if status := v.admitWriter(request.Writer); status != wire.StatusOK {
 		return status
 	}
-	if status := v.checkOrigin(state, len(request.Record.Value)); status != wire.StatusOK {
+	if status := v.checkChange(state, request.Record.Key, len(request.Record.Value)); status != wire.StatusOK {
 		return status
 	}
 	if isSuperseded(held, request.Record.Version) {
@@ -116,7 +125,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 	prepare := func() (isRefused bool) {
 		state := v.findWriterRange(slot, request.Incarnation)
 		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
-			reply.Status = v.checkOrigin(state, 0)
+			reply.Status = v.checkChange(state, request.Key, 0)
 		}
 		if reply.Status != wire.StatusOK {
 			connection.Send(reply)
