@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -115,15 +116,15 @@ func (b *addressBook) handleTimer() {
 func (b *addressBook) listNeededNodes(current *ring.Ring) []ring.NodeID {
 	self, ids := b.controller.identity.Node, slices.Clone(current.Controllers)
 	for index := range current.Ranges {
-		if involved := listInvolvedNodes(&current.Ranges[index]); slices.Contains(involved, self) {
+		if involved := placement.ListInvolvedNodes(&current.Ranges[index]); slices.Contains(involved, self) {
 			ids = append(ids, involved...)
 		}
 	}
 	if replica := b.controller.replica; replica != nil && replica.state != nil {
-		ids = append(ids, listVotingNodes(replica.state.Replicas)...)
+		ids = append(ids, placement.ListVotingNodes(replica.state.Replicas)...)
 	}
 	slices.Sort(ids)
-	return removeID(slices.Compact(ids), self)
+	return slices.DeleteFunc(slices.Compact(ids), func(id ring.NodeID) bool { return id == self })
 }
 
 func (b *addressBook) locateNodes(current *ring.Ring) {

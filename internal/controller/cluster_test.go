@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -271,7 +272,7 @@ func (c *testCluster) observeRing(adopted *ring.Ring) {
 	}
 	c.rings[adopted.Version] = adopted
 	if before := c.rings[adopted.Version-1]; before != nil && before.Incarnation == adopted.Incarnation {
-		requireLegalTransition(c.t, before, adopted)
+		require.NoError(c.t, placement.CheckTransition(before, adopted))
 	}
 	if c.newest == nil || adopted.Version > c.newest.Version {
 		c.newest = adopted

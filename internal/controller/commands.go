@@ -40,10 +40,10 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":
 		c.recoverGroup(command, false, done)
 	case command.Action == wire.ActionStatus && c.getClusterID() == 0:
-		done(newFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
+		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
 	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter) &&
 		(command.Name == "" || len(command.Name) > record.MaxWriterNameBytes || !utf8.ValidString(command.Name)):
-		done(newFailure(wire.StatusInvalid, "writer name must be 1 to %d bytes of UTF-8", record.MaxWriterNameBytes))
+		done(wire.NewFailure(wire.StatusInvalid, "writer name must be 1 to %d bytes of UTF-8", record.MaxWriterNameBytes))
 	default:
 		c.commands.forwardCommand(command, done)
 	}
@@ -56,7 +56,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 	}
 	switch current := c.getLeader(); {
 	case message.FormationAddress != "" && message.FormationAddress != c.config.Address:
-		done(newFailure(wire.StatusUnavailable, "a connection to %s reached node %s", message.FormationAddress, c.config.Address))
+		done(wire.NewFailure(wire.StatusUnavailable, "a connection to %s reached node %s", message.FormationAddress, c.config.Address))
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionInit:
 		c.runInit(message.Command, true, done)
 	case message.FormationAddress != "" && message.Command.Action == wire.ActionRecover:
@@ -70,7 +70,7 @@ func (c *Controller) handleForwardedCommand(connection eventloop.Connection, mes
 
 func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 	if len(q.pending) >= maxPendingCommands {
-		done(newFailure(wire.StatusOverloaded, "%d commands are waiting for the controller leader", len(q.pending)))
+		done(wire.NewFailure(wire.StatusOverloaded, "%d commands are waiting for the controller leader", len(q.pending)))
 		return
 	}
 	q.lastID++
@@ -83,7 +83,7 @@ func (q *commandQueue) forwardCommand(command wire.Command, done replyFunc) {
 	q.pending[command.RequestID] = &pendingCommand{
 		message: &wire.ForwardedCommand{Command: command}, done: done,
 		timer: config.Loop.After(timeout, func() {
-			reply := newFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
+			reply := wire.NewFailure(wire.StatusUnavailable, "node %s got no answer from a controller leader within %v", config.Address, timeout)
 			if current := config.Host.GetRing(); command.Action == wire.ActionStatus && current != nil {
 				reply = wire.CommandReply{IsDone: true, Cluster: describeRing(current)}
 				reply.Cluster.Problems = []string{"no controller leader answered: start the stopped nodes; " +

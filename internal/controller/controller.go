@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -208,7 +209,7 @@ func (c *Controller) followRing(current *ring.Ring) {
 			c.config.Store.PutMetadata(identityName, encodeJSON(c.identity))
 		}
 	}
-	if c.replica != nil && c.replica.storage.header.Group < getGroup(current.Version) {
+	if c.replica != nil && c.replica.storage.header.Group < placement.GetGroup(current.Version) {
 		c.discardReplica()
 	}
 }
@@ -301,7 +302,7 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		return
 	}
 	if c.replica == nil {
-		header := c.newRaftHeader(envelope.ClusterID, getGroup(c.getRingVersion()))
+		header := c.newRaftHeader(envelope.ClusterID, placement.GetGroup(c.getRingVersion()))
 		checkInvariant(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))
 	}
 	if err := c.replica.peers.handleEnvelope(envelope); err != nil {

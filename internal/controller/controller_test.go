@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -465,7 +466,7 @@ func TestMaintenance(t *testing.T) {
 		reply := c.runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: second})
 		require.False(t, reply.IsDone)
 		require.Contains(t, reply.Message, "fewer than 2 running voters")
-		require.Equal(t, 4, c.getLeader().controller.getLeader().getPlacement().countPlannedNodes())
+		require.Equal(t, 4, c.getLeader().controller.getLeader().getPlacement().CountPlannedNodes())
 
 		node.start()
 		for _, address := range []string{second, node.address} {
@@ -508,7 +509,7 @@ func TestRecoverRestartsLostController(t *testing.T) {
 		require.Greater(t, c.openWriter("zone"), epoch)
 		require.Greater(t, c.newest.Incarnation, incarnation)
 		for _, current := range c.newest.Ranges {
-			require.False(t, hasLostQuorum(&current, func(id ring.NodeID) bool { return c.newest.FindNode(id).State == ring.NodeUp }))
+			require.False(t, placement.HasLostQuorum(&current, func(id ring.NodeID) bool { return c.newest.FindNode(id).State == ring.NodeUp }))
 		}
 		// Even with their old Raft state, the lost nodes end up in the new group.
 		for _, node := range lost {

@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+)
 
 // These are multiples of Config.DemoteAfter.
 const (
@@ -73,7 +77,7 @@ func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
 
 // updateLiveness sets the liveness of each member of current, and reports whether one
 // changed. It removes the nodes that requested to join and then timed out.
-func (d *failureDetector) updateLiveness(current *placement, nodes map[nodeKey]*nodeRecord) (hasChanged bool) {
+func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map[nodeKey]*nodeRecord) (hasChanged bool) {
 	now := d.config.Loop.Now()
 	if now-d.updatedAt > d.config.getHeartbeatInterval() {
 		// This process was paused, and heartbeats may be waiting in its sockets.
@@ -92,7 +96,7 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[nodeKey]*
 			nodeCount++
 		}
 	}
-	suspectsPartition := exceedsSilentLimit(suspectCount, nodeCount)
+	suspectsPartition := placement.ExceedsSilentLimit(suspectCount, nodeCount)
 	if suspectsPartition && !d.suspectsPartition {
 		d.startGrace(graceMultiple * d.config.DemoteAfter)
 	} else if suspectsPartition {
@@ -114,11 +118,11 @@ func (d *failureDetector) updateLiveness(current *placement, nodes map[nodeKey]*
 
 // observeNode returns the input for a placement decision. An operator's recovery
 // skips the grace period.
-func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) observation {
+func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placement.Observation {
 	if d.isReporting(node) {
 		heartbeat := node.session.heartbeat
-		return observation{isReporting: true, address: heartbeat.Address, rack: heartbeat.Rack, report: heartbeat.Report}
+		return placement.Observation{IsReporting: true, Address: heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report}
 	}
 	hasTimedOut := d.hasTimedOut(node)
-	return observation{isSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), isExpired: hasTimedOut && node.liveness.isExpired}
+	return placement.Observation{IsSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), IsExpired: hasTimedOut && node.liveness.isExpired}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -79,7 +80,7 @@ func (c *Controller) delegateFormation(address string, command wire.Command, don
 	request := &wire.ForwardedCommand{Command: command, FormationAddress: address}
 	callNode(c, address, request, c.config.DemoteAfter, func(reply *wire.ForwardedReply, err error) {
 		if err != nil {
-			done(newFailure(wire.StatusUnavailable, "waiting for node %s: %v", address, err))
+			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s: %v", address, err))
 			return
 		}
 		done(reply.Reply)
@@ -87,20 +88,20 @@ func (c *Controller) delegateFormation(address string, command wire.Command, don
 }
 
 func newAlreadyFormedFailure(address string, clusterID uint64) wire.CommandReply {
-	return newFailure(wire.StatusInvalid, "node %s already belongs to cluster %d: init runs once, and later nodes join by starting", address, clusterID)
+	return wire.NewFailure(wire.StatusInvalid, "node %s already belongs to cluster %d: init runs once, and later nodes join by starting", address, clusterID)
 }
 
 // runInit forms a cluster from command.Addresses once all of them answer.
 func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyFunc) {
 	switch clusterID := c.getClusterID(); {
 	case command.ClusterID == 0:
-		done(newFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
+		done(wire.NewFailure(wire.StatusInvalid, "init needs a cluster ID other than 0"))
 	case clusterID == command.ClusterID:
 		c.commands.forwardCommand(command, done)
 	case clusterID != 0:
 		done(newAlreadyFormedFailure(c.config.Address, clusterID))
 	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
-		done(newFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
+		done(wire.NewFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
 	default:
 		c.inspectNodes(command.Addresses, &wire.Inspect{}, func(results []inspection) {
 			if c.getClusterID() != 0 {
@@ -122,15 +123,15 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	}
 	for _, result := range results {
 		if result.err != nil {
-			done(newFailure(wire.StatusUnavailable, "waiting for node %s: %v", result.address, result.err))
+			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s: %v", result.address, result.err))
 			return
 		}
 		if result.reply.DiskID == 0 {
-			done(newFailure(wire.StatusUnavailable, "waiting for node %s to open its disk", result.address))
+			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to open its disk", result.address))
 			return
 		}
 		if result.reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.reply.Address }) {
-			done(newFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
+			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
 			return
 		}
 		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
@@ -141,9 +142,9 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 		c.delegateFormation(nodes[0].Address, command, done)
 	case nodes[0].Address != c.config.Address,
 		slices.ContainsFunc(results, func(result inspection) bool { return result.reply.ClusterID != 0 }):
-		done(newFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
+		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
 	default:
-		c.formGroup(newState(newInitialPlacement(command.ClusterID, nodes)))
+		c.formGroup(newState(placement.NewInitial(command.ClusterID, nodes)))
 		c.commands.forwardCommand(command, done)
 	}
 }
@@ -154,9 +155,9 @@ func (c *Controller) formGroup(initial *state) {
 	c.discardReplica()
 	first := initial.Placement.Ring
 	self := c.FindSelf(first, c.diskID)
-	initial.Replicas, first.Controllers = []replicaMember{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
+	initial.Replicas, first.Controllers = []placement.Replica{{ID: c.replicaID, Node: self}}, []ring.NodeID{self}
 	snapshot := buildSnapshot(initial, 1, 1)
-	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, getGroup(first.Version)))
+	stored := newRaftStorage(c.config.Store, c.newRaftHeader(first.ClusterID, placement.GetGroup(first.Version)))
 	stored.saveReady(&raft.Ready{Snapshot: snapshot})
 	checkInvariant(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
 	checkInvariant(c.startReplica(stored, snapshot, false))
@@ -167,7 +168,7 @@ func (c *Controller) formGroup(initial *state) {
 func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done replyFunc) {
 	current := c.config.Host.GetRing()
 	if current == nil || !c.hasLostLeader() {
-		done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
+		done(wire.NewFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
 		return
 	}
 	addresses := append(slices.Clone(c.config.JoinAddresses), c.config.Address)
@@ -184,7 +185,7 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 			}
 		}
 		if len(results) == 0 || !c.hasLostLeader() || slices.ContainsFunc(results, func(result inspection) bool { return result.reply.HasLeader }) {
-			done(newFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
+			done(wire.NewFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
 			return
 		}
 		best := slices.MaxFunc(results, func(a, b inspection) int {
@@ -207,7 +208,7 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 
 // hasNewGroup reports whether this node has restarted the Raft group, and adopted no ring of it yet.
 func (c *Controller) hasNewGroup() bool {
-	return c.replica != nil && c.replica.storage.header.Group > getGroup(c.getRingVersion())
+	return c.replica != nil && c.replica.storage.header.Group > placement.GetGroup(c.getRingVersion())
 }
 
 func (c *Controller) hasLostLeader() bool {
@@ -217,35 +218,15 @@ func (c *Controller) hasLostLeader() bool {
 // restartGroup forms a group from this node's replica, if it has one, and the newest
 // ring. Every counter moves past all that the lost group could have issued.
 func (c *Controller) restartGroup(newest *ring.Ring) wire.CommandReply {
-	recovered := newState(&placement{Ring: newest})
+	recovered := newState(&placement.Placement{Ring: newest})
 	if c.replica != nil && c.replica.state != nil {
 		recovered = c.replica.state
 	}
-	next := *recovered.Placement
-	if newest.Version >= next.Ring.Version {
-		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
-	}
+	next := recovered.Placement.RestartGroup(newest)
 	if c.FindSelf(next.Ring, c.diskID) == 0 {
-		return newFailure(wire.StatusUnavailable, "node %s is not in ring version %d: stop it, and run the command again", c.config.Address, next.Ring.Version)
+		return wire.NewFailure(wire.StatusUnavailable, "node %s is not in the newest ring: stop it, and run the command again", c.config.Address)
 	}
-	restarted := *next.Ring
-	counterBase := (getGroup(restarted.Version) + 1) << groupShift
-	restarted.Version, restarted.Incarnation = counterBase, counterBase
-	next.Ring, next.LastRangeEpoch, next.LastNodeID = &restarted, counterBase, max(next.LastNodeID, restarted.Nodes[len(restarted.Nodes)-1].ID)
-	recovered.Placement, recovered.LastWriterEpoch = &next, counterBase
+	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
 	c.formGroup(recovered)
-	return newFailure(wire.StatusUnavailable, "the controller has restarted from node %s", c.config.Address)
-}
-
-// deriveMembers returns the flags that the node states of current imply.
-func deriveMembers(current *ring.Ring, older map[ring.NodeID]member) map[ring.NodeID]member {
-	members := map[ring.NodeID]member{}
-	for _, node := range current.Nodes {
-		members[node.ID] = member{
-			IsDown:    !node.State.IsRunning(),
-			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
-			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
-		}
-	}
-	return members
+	return wire.NewFailure(wire.StatusUnavailable, "the controller has restarted from node %s", c.config.Address)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -81,7 +82,7 @@ func (l *leader) stop() {
 	}
 }
 
-func (l *leader) getPlacement() *placement { return l.replica.state.Placement }
+func (l *leader) getPlacement() *placement.Placement { return l.replica.state.Placement }
 
 func (l *leader) getRing() *ring.Ring { return l.getPlacement().Ring }
 
@@ -93,15 +94,15 @@ func (l *leader) propose(change entry, done replyFunc) {
 	l.lastProposalID++
 	change.ID = l.lastProposalID
 	if len(l.proposals) >= maxPendingCommands {
-		done(newFailure(wire.StatusOverloaded, "the controller leader has %d open proposals", len(l.proposals)))
+		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d open proposals", len(l.proposals)))
 	} else if err := l.replica.proposeEntry(&change); err != nil {
-		done(newFailure(wire.StatusUnavailable, "the controller leader is stepping down: %v", err))
+		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader is stepping down: %v", err))
 	} else {
 		l.proposals[change.ID] = done
 	}
 }
 
-func (l *leader) handleApplied(change *entry, previous *placement, reply wire.CommandReply) {
+func (l *leader) handleApplied(change *entry, previous *placement.Placement, reply wire.CommandReply) {
 	if change.Placement != nil {
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
 	}
@@ -136,7 +137,7 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 	}
 	for index := range delta.Ranges {
 		changed := &delta.Ranges[index]
-		concerned = append(append(concerned, listInvolvedNodes(changed)...), listInvolvedNodes(previous.FindRange(changed.First))...)
+		concerned = append(append(concerned, placement.ListInvolvedNodes(changed)...), placement.ListInvolvedNodes(previous.FindRange(changed.First))...)
 	}
 	slices.Sort(concerned)
 	for _, node := range l.getRing().Nodes {
@@ -155,7 +156,7 @@ func (l *leader) handleMembershipApplied() {
 }
 
 func (l *leader) handleReplicaProgress() {
-	if slices.ContainsFunc(l.replica.state.Replicas, func(replica replicaMember) bool { return replica.IsLearner }) {
+	if slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.IsLearner }) {
 		l.scheduleDecision()
 	}
 	l.checkStatusRound()
@@ -201,13 +202,13 @@ func (l *leader) startDecision() {
 	current, commands := l.getPlacement(), l.commands
 	inputs := l.collectInputs()
 	l.commands = nil
-	var change *placementChange
+	var change *placement.Change
 	var replies []wire.CommandReply
 	var err error
 	// A plan for 1,000 nodes takes tens of milliseconds, and this loop also serves data.
 	l.config.Loop.RunBlocking(func() {
-		if change, replies = decidePlacement(current, inputs); change != nil {
-			_, err = current.applyChange(change)
+		if change, replies = placement.Decide(current, inputs); change != nil {
+			err = current.CheckChange(change)
 		}
 	}, func() {
 		switch {
@@ -215,7 +216,7 @@ func (l *leader) startDecision() {
 		case err != nil:
 			// Committed, the change would stop every replica.
 			l.config.Logger.Error("dropped an invalid ring change", "error", err)
-			l.finishDecision(commands, replies, newFailure(wire.StatusUnavailable, "invalid ring change: %v", err))
+			l.finishDecision(commands, replies, wire.NewFailure(wire.StatusUnavailable, "invalid ring change: %v", err))
 		case change == nil && len(commands) == 0:
 			l.finishDecision(nil, nil, wire.CommandReply{})
 		default:
@@ -239,22 +240,22 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 	}
 }
 
-func (l *leader) collectInputs() *placementInputs {
-	inputs := &placementInputs{
-		nodes: make(map[ring.NodeID]observation, len(l.nodes)), replicas: l.replica.state.Replicas,
-		stalledEpochs: map[uint64]bool{}, maxCopiesPerNode: l.config.MaxCopiesPerNode,
-		isChangingMembership: l.membership != membershipSettled,
+func (l *leader) collectInputs() *placement.Inputs {
+	inputs := &placement.Inputs{
+		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
+		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
+		IsChangingMembership: l.membership != membershipSettled,
 	}
 	isRecovering := false
 	for _, queued := range l.commands {
-		inputs.commands = append(inputs.commands, queued.command)
+		inputs.Commands = append(inputs.Commands, queued.command)
 		isRecovering = isRecovering || queued.command.Action == wire.ActionRecover
 	}
 	for key, record := range l.nodes {
 		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {
-			inputs.nodes[key.id] = observed
-		} else if observed.isReporting {
-			inputs.joining = append(inputs.joining, observed)
+			inputs.Nodes[key.id] = observed
+		} else if observed.IsReporting {
+			inputs.Joining = append(inputs.Joining, observed)
 		}
 	}
 	now, startedAt := l.config.Loop.Now(), map[uint64]time.Duration{}
@@ -262,7 +263,7 @@ func (l *leader) collectInputs() *placementInputs {
 		if current := &l.getRing().Ranges[index]; len(current.Previous) > 0 {
 			startedAt[current.Epoch] = now
 			if earlier, exists := l.removalStartedAt[current.Epoch]; exists {
-				startedAt[current.Epoch], inputs.stalledEpochs[current.Epoch] = earlier, now-earlier > l.config.DemoteAfter
+				startedAt[current.Epoch], inputs.StalledEpochs[current.Epoch] = earlier, now-earlier > l.config.DemoteAfter
 			}
 		}
 	}
@@ -277,14 +278,14 @@ func (l *leader) changeMembership() {
 	if l.membership != membershipSettled {
 		return
 	}
-	switch step := decideMembership(l.getPlacement(), l.observeReplicas(), l.listSpares()); {
-	case step.nextLeader != 0:
-		l.replica.transferLeadership(step.nextLeader)
-	case step.replica.ID != 0:
-		if l.replica.proposeMembershipChange(step.replica, step.isRemoval) == nil {
+	switch step := placement.DecideMembership(l.getPlacement(), l.observeReplicas(), l.listSpares()); {
+	case step.NextLeader != 0:
+		l.replica.transferLeadership(step.NextLeader)
+	case step.Replica.ID != 0:
+		if l.replica.proposeMembershipChange(step.Replica, step.IsRemoval) == nil {
 			l.membership = membershipPending
-			l.config.Logger.Info("changing the controller replicas", "address", l.getRing().FindNode(step.replica.Node).Address,
-				"is_removal", step.isRemoval, "is_learner", step.replica.IsLearner)
+			l.config.Logger.Info("changing the controller replicas", "address", l.getRing().FindNode(step.Replica.Node).Address,
+				"is_removal", step.IsRemoval, "is_learner", step.Replica.IsLearner)
 		}
 	}
 }
@@ -302,30 +303,30 @@ func (l *leader) settleMembership() {
 // maxReplicaBacklog is how many entries a replica may lack and still be promoted or lead.
 const maxReplicaBacklog = 64
 
-func (l *leader) observeReplicas() (replicas []replicaObservation) {
+func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 	for _, replica := range l.replica.state.Replicas {
 		record, matchIndex := l.getRecord(replica.Node), l.replica.getMatchIndex(replica.ID)
 		isLeader, isReporting := replica.ID == l.replica.id, l.detector.isReporting(record)
 		hasReplica := isReporting && record.session.heartbeat.ReplicaID == replica.ID
 		// Until the ring admits the reported disk, the one with the replica may return.
 		isLost := !isLeader && isReporting && !hasReplica && l.isAdmitted(record.session)
-		replicas = append(replicas, replicaObservation{
-			replicaMember: replica, isLeader: isLeader, isLive: isLeader || hasReplica, isLost: isLost,
-			isCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
-			isExpired:  record.liveness.isReplicaExpired,
+		replicas = append(replicas, placement.ReplicaObservation{
+			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica, IsLost: isLost,
+			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
+			IsExpired:  record.liveness.isReplicaExpired,
 		})
 	}
 	return replicas
 }
 
-func (l *leader) listSpares() (spares []replicaMember) {
+func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
 		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsDiskFull {
 			continue
 		}
-		spare := replicaMember{ID: record.session.heartbeat.ReplicaID, Node: node.ID}
-		if spare.ID != 0 && !slices.ContainsFunc(l.replica.state.Replicas, func(replica replicaMember) bool { return replica.Node == spare.Node || replica.ID == spare.ID }) {
+		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}
+		if spare.ID != 0 && !slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == spare.Node || replica.ID == spare.ID }) {
 			spares = append(spares, spare)
 		}
 	}

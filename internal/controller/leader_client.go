@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -161,7 +162,7 @@ func (l *leaderClient) scheduleReport() {
 func isSameProgress(a, b *wire.Heartbeat) bool {
 	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsDiskFull == b.Report.IsDiskFull &&
 		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y RangeReport) bool {
-			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > maxHealthyLag) == (y.Lag > maxHealthyLag)
+			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > placement.MaxHealthyLag) == (y.Lag > placement.MaxHealthyLag)
 		})
 }
 
@@ -274,7 +275,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		return
 	}
 	if own := c.replica; own != nil && !reply.IsReplica && own.state != nil && reply.AppliedIndex >= own.appliedIndex &&
-		getGroup(reply.RingVersion) == own.storage.header.Group {
+		placement.GetGroup(reply.RingVersion) == own.storage.header.Group {
 		c.discardReplica()
 		l.scheduleReport()
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -14,7 +15,7 @@ const maxQueuedCommands = 1024
 // runCommand answers only after a commit, so a deposed leader answers nothing.
 func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	if len(l.commands)+len(l.status.waiting) >= maxQueuedCommands {
-		done(newFailure(wire.StatusOverloaded, "the controller leader has %d queued commands", maxQueuedCommands))
+		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d queued commands", maxQueuedCommands))
 		return
 	}
 	switch command.Action {
@@ -36,7 +37,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 		l.commands = append(l.commands, queuedCommand{command: command, done: done})
 		l.scheduleDecision()
 	default:
-		done(newFailure(wire.StatusInvalid, "unknown action %q", command.Action))
+		done(wire.NewFailure(wire.StatusInvalid, "unknown action %q", command.Action))
 	}
 }
 
@@ -51,7 +52,7 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 		reply.Message = l.findStopBlocker(node.ID)
 	case command.Action == wire.ActionLeave && node != nil:
 		reply.Message = "moving the controller replica"
-		if reply.RemainingSlots = countInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
+		if reply.RemainingSlots = placement.CountInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
 			reply.Message = fmt.Sprintf("%d slots remain to be handed off", reply.RemainingSlots)
 		}
 	}
@@ -81,8 +82,8 @@ func (l *leader) findInitBlocker() string {
 
 // findGroupProblem returns how the Raft group differs from the expected one, or "".
 func (l *leader) findGroupProblem() string {
-	replicas, expectedSize := l.replica.state.Replicas, getExpectedGroupSize(l.getPlacement())
-	voters := listVotingNodes(replicas)
+	replicas, expectedSize := l.replica.state.Replicas, placement.GetExpectedGroupSize(l.getPlacement())
+	voters := placement.ListVotingNodes(replicas)
 	if len(voters) == expectedSize && len(replicas) == expectedSize && slices.Equal(voters, l.getRing().Controllers) {
 		return ""
 	}
@@ -96,18 +97,18 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 	}
 	for index := range l.getRing().Ranges {
 		current := &l.getRing().Ranges[index]
-		if !slices.Contains(listHolders(current), id) {
+		if !slices.Contains(placement.ListHolders(current), id) {
 			continue
 		}
-		if len(filterIDs(current.Voters, isStaying)) < ring.QuorumSize {
+		if len(placement.FilterIDs(current.Voters, isStaying)) < ring.QuorumSize {
 			return fmt.Sprintf("slots %d-%d would have fewer than %d running voters", current.First, current.Last, ring.QuorumSize)
 		}
 		if current.HasVoter(id) || current.Joining == id || slices.Contains(current.Previous, id) {
 			return fmt.Sprintf("waiting for the other voters to take over slots %d-%d", current.First, current.Last)
 		}
 	}
-	voters := listVotingNodes(l.replica.state.Replicas)
-	if slices.Contains(voters, id) && len(filterIDs(voters, isStaying)) <= len(voters)/2 {
+	voters := placement.ListVotingNodes(l.replica.state.Replicas)
+	if slices.Contains(voters, id) && len(placement.FilterIDs(voters, isStaying)) <= len(voters)/2 {
 		return "the controller would have no majority"
 	}
 	if id == l.replica.controller.identity.Node {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 )
 
@@ -95,7 +96,7 @@ func buildSnapshot(applied *state, index, term uint64) *raftpb.Snapshot {
 }
 
 func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot) error {
-	restored := newState(&placement{})
+	restored := newState(&placement.Placement{})
 	if err := json.Unmarshal(snapshot.GetData(), restored); err != nil {
 		return fmt.Errorf("decode controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
 	}
@@ -336,14 +337,14 @@ func (r *raftReplica) applyEntry(data []byte) error {
 
 func (r *raftReplica) applyMembershipChange(data []byte) error {
 	var change raftpb.ConfChange
-	var replica replicaMember
+	var replica placement.Replica
 	if err := proto.Unmarshal(data, &change); err != nil {
 		return err
 	}
 	if err := json.Unmarshal(change.GetContext(), &replica); err != nil {
 		return err
 	}
-	r.state.Replicas = slices.DeleteFunc(slices.Clone(r.state.Replicas), func(other replicaMember) bool { return other.ID == replica.ID })
+	r.state.Replicas = slices.DeleteFunc(slices.Clone(r.state.Replicas), func(other placement.Replica) bool { return other.ID == replica.ID })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		r.state.Replicas = append(r.state.Replicas, replica)
 	}
@@ -360,7 +361,7 @@ func (r *raftReplica) proposeEntry(change *entry) error {
 	return r.node.Propose(encodeJSON(change))
 }
 
-func (r *raftReplica) proposeMembershipChange(replica replicaMember, isRemoval bool) error {
+func (r *raftReplica) proposeMembershipChange(replica placement.Replica, isRemoval bool) error {
 	changeType := raftpb.ConfChangeAddNode
 	if isRemoval {
 		changeType = raftpb.ConfChangeRemoveNode

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -61,7 +62,7 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 
 // FuzzLoadRaftStorage checks that a record that does not decode is an error, not a panic.
 func FuzzLoadRaftStorage(f *testing.F) {
-	initial := newState(newInitialPlacement(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
+	initial := newState(placement.NewInitial(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}}))
 	f.Add(encodeJSON(raftHeader{LastIndex: 2}), encodeProto(buildSnapshot(initial, 1, 1)), encodeProto(&raftpb.Entry{Index: new(uint64(2))}))
 	f.Fuzz(func(_ *testing.T, header, snapshot, stored []byte) {
 		store := &testNode{disk: testDisk{metadata: map[string][]byte{raftHeaderName: header, raftSnapshotName: snapshot, getEntryName(2): stored}}}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -35,7 +36,7 @@ func TestTenthOfNodesFailsAndJoins(t *testing.T) {
 		copiedSlots := 0
 		for slot := range ring.SlotCount {
 			old := before.FindRange(ring.Slot(slot))
-			copiedSlots += len(filterIDs(c.newest.FindRange(ring.Slot(slot)).Voters, func(id ring.NodeID) bool { return !old.HasVoter(id) }))
+			copiedSlots += len(placement.FilterIDs(c.newest.FindRange(ring.Slot(slot)).Voters, func(id ring.NodeID) bool { return !old.HasVoter(id) }))
 		}
 		shares := float64(copiedSlots) / (ring.ReplicaCount * ring.SlotCount) * 10
 		t.Logf("%s: %d ring versions, %.2f shares for each node", name, c.newest.Version-before.Version, shares)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -176,7 +177,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
 	case node.State == ring.NodeDown && record.liveness.isExpired:
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
-			"or a disk would fill: start it, or add a node", maxSilentPercent, ring.ReplicaCount)
+			"or a disk would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
 		return fmt.Sprintf("is down: start it; it is replaced after %v of silence, or by ringkv leave %s", l.config.ReplaceAfter, node.Address)
 	case !node.HasAnswered:
@@ -197,11 +198,11 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 	for index := range ranges {
 		current := &ranges[index]
 		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
-		case hasLostQuorum(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
+		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
 			lostQuorumCount++
 		case len(current.Voters) < ring.ReplicaCount:
 			degradedCount++
-		case !isSettled(current) || index > 0 && canMerge(&ranges[index-1], current):
+		case !placement.IsSettled(current) || index > 0 && placement.CanMerge(&ranges[index-1], current):
 			movingCount++
 		case !areVotersCurrent:
 			laggingCount++
@@ -222,7 +223,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 func (l *leader) describeRange(current *ring.Range, described *wire.RangeStatus) (areVotersCurrent bool) {
 	findReport := func(id ring.NodeID) (report RangeReport) {
 		if answer := l.findAnswer(id); answer != nil {
-			report, _ = findRangeReport(&answer.Report, current.Epoch)
+			report, _ = placement.FindRangeReport(&answer.Report, current.Epoch)
 		}
 		return report
 	}
@@ -230,7 +231,7 @@ func (l *leader) describeRange(current *ring.Range, described *wire.RangeStatus)
 	for _, id := range current.Voters {
 		report := findReport(id)
 		described.StoredBytes = max(described.StoredBytes, report.StoredBytes)
-		areVotersCurrent = areVotersCurrent && report.IsCaughtUp && report.Lag <= maxHealthyLag
+		areVotersCurrent = areVotersCurrent && report.IsCaughtUp && report.Lag <= placement.MaxHealthyLag
 	}
 	for index, id := range current.Learners {
 		if report := findReport(id); report.Epoch != 0 && !report.IsCaughtUp {

@@ -30,7 +30,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	case issuedEpoch != 0 && issuedEpoch == currentEpoch:
 		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch}
 	case issuedEpoch != 0 || change.ExpectedEpoch != nil && *change.ExpectedEpoch != currentEpoch:
-		reply := newFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, currentEpoch)
+		reply := wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, currentEpoch)
 		reply.Epoch = currentEpoch
 		return reply
 	}

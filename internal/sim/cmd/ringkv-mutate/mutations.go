@@ -60,12 +60,12 @@ var mutations = []mutation{
 	newMutation("voter-skips-witnesses-without-controller", "replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
 	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
 	newMutation("restarted-replica-vouches", "controller/witnesses.go", "w.hasCurrentStamp || envelope.IsCurrent", "true"),
-	newMutation("empty-volume-condemns-intact-disk", "controller/placement.go", "d.admitDisks(false)", "d.admitDisks(true)"),
-	newMutation("removal-commits-without-drain", "controller/voters.go",
+	newMutation("empty-volume-condemns-intact-disk", "controller/placement/decide.go", "d.admitDisks(false)", "d.admitDisks(true)"),
+	newMutation("removal-commits-without-drain", "controller/placement/voters.go",
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
-	newMutation("learner-joins-without-copy", "controller/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
-	skipStatement("wiped-voter-keeps-voting", "controller/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
-	disableCondition("delayed-command-undoes-later-one", "controller/placement_commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
+	newMutation("learner-joins-without-copy", "controller/placement/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
+	skipStatement("wiped-voter-keeps-voting", "controller/placement/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
+	disableCondition("delayed-command-undoes-later-one", "controller/placement/commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
 	// Identity.
 	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),

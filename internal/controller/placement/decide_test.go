@@ -1,6 +1,7 @@
-package controller
+package placement
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/big"
 	"math/rand/v2"
@@ -21,23 +22,23 @@ const (
 
 // modelNode is a storage node that holds, for each sampled slot, a set of write numbers.
 type modelNode struct {
-	observation
+	Observation
 	writes         [sampleCount]big.Int
 	caughtUpEpochs map[uint64]bool
 }
 
-// placementModel applies decidePlacement to model nodes, and checks every step.
+// placementModel applies Decide to model nodes, and checks every step.
 type placementModel struct {
 	t          *testing.T
 	random     *rand.Rand
-	current    *placement
+	current    *Placement
 	addresses  []string
 	nodes      map[string]*modelNode
 	saved      [sampleCount]big.Int
 	writeCount int
 	// isStalled keeps nodes from catching up.
 	isStalled     bool
-	stalledEpochs map[uint64]bool
+	StalledEpochs map[uint64]bool
 }
 
 func getSampleSlot(sample int) ring.Slot { return ring.Slot(sample*ring.SlotCount/sampleCount + 77) }
@@ -51,43 +52,43 @@ func newPlacementModel(t *testing.T, seed uint64, nodeCount, rackCount int) *pla
 			rack = fmt.Sprint("rack", index%rackCount)
 		}
 		node := m.addNode(rack)
-		nodes = append(nodes, ring.Node{Address: m.addresses[index], Rack: rack, DiskID: node.report.DiskID})
+		nodes = append(nodes, ring.Node{Address: m.addresses[index], Rack: rack, DiskID: node.Report.DiskID})
 	}
-	m.current = newInitialPlacement(1, nodes)
+	m.current = NewInitial(1, nodes)
 	m.settle()
 	return m
 }
 
 func (m *placementModel) addNode(rack string) *modelNode {
-	node := &modelNode{observation: observation{isReporting: true, rack: rack}}
+	node := &modelNode{Observation: Observation{IsReporting: true, Rack: rack}}
 	m.wipeNode(node)
 	address := fmt.Sprintf("node%d", len(m.addresses))
-	node.address = address
+	node.Address = address
 	m.addresses, m.nodes[address] = append(m.addresses, address), node
 	return node
 }
 
 func (m *placementModel) wipeNode(node *modelNode) {
-	node.report, node.writes, node.caughtUpEpochs = Report{DiskID: m.random.Uint64()}, [sampleCount]big.Int{}, map[uint64]bool{}
+	node.Report, node.writes, node.caughtUpEpochs = wire.NodeReport{DiskID: m.random.Uint64()}, [sampleCount]big.Int{}, map[uint64]bool{}
 }
 
 func (m *placementModel) getNode(id ring.NodeID) *modelNode {
 	return m.nodes[m.current.Ring.FindNode(id).Address]
 }
 
-func (m *placementModel) stopNode(id ring.NodeID, isExpired bool) {
+func (m *placementModel) stopNode(id ring.NodeID, IsExpired bool) {
 	node := m.getNode(id)
-	node.isReporting, node.isSilent, node.isExpired = false, true, isExpired
+	node.IsReporting, node.IsSilent, node.IsExpired = false, true, IsExpired
 }
 
-func (node *modelNode) start() { node.isReporting, node.isSilent, node.isExpired = true, false, false }
+func (node *modelNode) start() { node.IsReporting, node.IsSilent, node.IsExpired = true, false, false }
 
 func (m *placementModel) isIntact(id ring.NodeID) bool {
-	return m.getNode(id).report.DiskID == m.current.Ring.FindNode(id).DiskID
+	return m.getNode(id).Report.DiskID == m.current.Ring.FindNode(id).DiskID
 }
 
 func (m *placementModel) listRunning(ids []ring.NodeID) []ring.NodeID {
-	running := filterIDs(ids, func(id ring.NodeID) bool { return m.isIntact(id) && m.getNode(id).isReporting })
+	running := FilterIDs(ids, func(id ring.NodeID) bool { return m.isIntact(id) && m.getNode(id).IsReporting })
 	m.random.Shuffle(len(running), func(i, j int) { running[i], running[j] = running[j], running[i] })
 	return running
 }
@@ -134,7 +135,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		commands[index].Token.RingVersion = m.current.Ring.Version
 	}
 	for _, node := range m.nodes {
-		node.report.Ranges = nil
+		node.Report.Ranges = nil
 	}
 	for index := range m.current.Ring.Ranges {
 		current := &m.current.Ring.Ranges[index]
@@ -143,28 +144,28 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 				m.catchUp(id, current)
 			}
 			node := m.getNode(id)
-			node.report.Ranges = append(node.report.Ranges, RangeReport{
+			node.Report.Ranges = append(node.Report.Ranges, wire.RangeReport{
 				Epoch: current.Epoch, IsCaughtUp: node.caughtUpEpochs[current.Epoch], StoredBytes: int64(current.CountSlots()) * testBytesPerSlot,
 			})
 		}
 	}
 	m.saveWrites()
-	inputs := &placementInputs{nodes: map[ring.NodeID]observation{}, commands: commands, maxCopiesPerNode: testCopyLimit, stalledEpochs: m.stalledEpochs}
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: commands, MaxCopiesPerNode: testCopyLimit, StalledEpochs: m.StalledEpochs}
 	for address, node := range m.nodes {
 		if member := m.current.Ring.FindNodeByAddress(address); member != nil {
-			inputs.nodes[member.ID] = node.observation
-		} else if node.isReporting && !slices.Contains(m.current.RemovedAddresses, address) {
-			inputs.joining = append(inputs.joining, node.observation)
+			inputs.Nodes[member.ID] = node.Observation
+		} else if node.IsReporting && !slices.Contains(m.current.RemovedAddresses, address) {
+			inputs.Joining = append(inputs.Joining, node.Observation)
 		}
 	}
 	before := encodeJSON(m.current)
-	change, replies := decidePlacement(m.current, inputs)
+	change, replies := Decide(m.current, inputs)
 	if change != nil {
-		next, err := m.current.applyChange(change)
+		next, err := m.current.ApplyChange(change)
 		require.NoError(m.t, err)
 		require.Equal(m.t, before, encodeJSON(m.current), "a decision must not modify its input")
 		if next.Ring.Incarnation == m.current.Ring.Incarnation {
-			requireLegalTransition(m.t, m.current.Ring, next.Ring)
+			require.NoError(m.t, CheckTransition(m.current.Ring, next.Ring))
 			for _, old := range m.current.Ring.Ranges {
 				if old.Joining != 0 && next.Ring.FindRange(old.First).HasVoter(old.Joining) {
 					require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the drain of range %+v", old)
@@ -187,7 +188,7 @@ func (m *placementModel) requireSavedWrites() {
 		if len(current.Previous) > 0 {
 			members, needsPair = current.Previous, true
 		}
-		members = filterIDs(members, m.isIntact)
+		members = FilterIDs(members, m.isIntact)
 		for _, first := range members {
 			for _, second := range members {
 				var missing big.Int
@@ -200,28 +201,9 @@ func (m *placementModel) requireSavedWrites() {
 	}
 }
 
-// requireLegalTransition checks the rules for epochs and voter sets between two consecutive rings.
-func requireLegalTransition(t *testing.T, before, after *ring.Ring) {
-	t.Helper()
-	var lastEpoch uint64
-	for _, old := range before.Ranges {
-		lastEpoch = max(lastEpoch, old.Epoch)
-	}
-	for _, next := range after.Ranges {
-		for _, old := range before.Ranges[before.FindRangeIndex(next.First) : before.FindRangeIndex(next.Last)+1] {
-			isSameConfiguration := old.Span == next.Span && old.Joining == next.Joining && slices.Equal(old.Voters, next.Voters) &&
-				(len(next.Previous) == 0 || slices.Equal(old.Previous, next.Previous))
-			if next.Epoch <= lastEpoch && (next.Epoch != old.Epoch || !isSameConfiguration) {
-				t.Fatalf("range %+v became %+v without a new epoch", old, next)
-			}
-			for _, id := range slices.Concat(next.Voters, next.Previous) {
-				if !old.HasVoter(id) && !slices.Contains(old.Previous, id) && id != old.Joining ||
-					before.FindNode(id).DiskID != after.FindNode(id).DiskID {
-					t.Fatalf("range %+v became %+v, which trusts node %d without a copy", old, next, id)
-				}
-			}
-		}
-	}
+func encodeJSON(value any) string {
+	data, _ := json.Marshal(value)
+	return string(data)
 }
 
 func (m *placementModel) settle() {
@@ -242,11 +224,11 @@ func (m *placementModel) requireHealthy() {
 	m.t.Helper()
 	ranges := m.current.Ring.Ranges
 	for index := range ranges {
-		require.True(m.t, isSettled(&ranges[index]), "range %+v", ranges[index])
+		require.True(m.t, IsSettled(&ranges[index]), "range %+v", ranges[index])
 		require.Len(m.t, m.listRunning(ranges[index].Voters), ring.ReplicaCount)
-		require.False(m.t, index > 0 && canMerge(&ranges[index-1], &ranges[index]))
+		require.False(m.t, index > 0 && CanMerge(&ranges[index-1], &ranges[index]))
 	}
-	require.Len(m.t, m.current.Ring.GetTargetArcs(), m.current.countPlannedNodes())
+	require.Len(m.t, m.current.Ring.GetTargetArcs(), m.current.CountPlannedNodes())
 }
 
 func (m *placementModel) injectFault() {
@@ -256,17 +238,17 @@ func (m *placementModel) injectFault() {
 	case 0, 1:
 		m.stopNode(member.ID, m.random.IntN(2) == 0)
 	case 2:
-		node.isReporting = false
+		node.IsReporting = false
 	case 3:
 		m.wipeNode(node)
 	case 4:
-		node.report.IsDiskFull = m.random.IntN(2) == 0
+		node.Report.IsDiskFull = m.random.IntN(2) == 0
 	case 5:
-		m.addNode(node.rack)
+		m.addNode(node.Rack)
 	case 6:
 		m.runCommand([]wire.Action{wire.ActionLeave, wire.ActionStartMaintenance, wire.ActionStopMaintenance}[m.random.IntN(3)], member.ID)
 	case 7:
-		m.stalledEpochs = map[uint64]bool{m.current.LastRangeEpoch: true}
+		m.StalledEpochs = map[uint64]bool{m.current.LastRangeEpoch: true}
 	default:
 		node.start()
 	}
@@ -285,7 +267,7 @@ func TestPlacementKeepsSavedWritesAndConverges(t *testing.T) {
 			}
 			for _, node := range m.nodes {
 				node.start()
-				node.report.IsDiskFull = false
+				node.Report.IsDiskFull = false
 			}
 			for _, node := range m.current.Ring.Nodes {
 				if m.current.Ring.FindNode(node.ID) != nil {
@@ -354,7 +336,7 @@ func TestStalledRemovalReturnsToThreeVoters(t *testing.T) {
 	m.getNode(1).start()
 	m.settle()
 	require.Len(t, m.current.Ring.Ranges[0].Voters, 2)
-	m.stalledEpochs = map[uint64]bool{m.current.Ring.Ranges[0].Epoch: true}
+	m.StalledEpochs = map[uint64]bool{m.current.Ring.Ranges[0].Epoch: true}
 	m.settle()
 	m.requireHealthy()
 }
@@ -365,17 +347,17 @@ func TestNoReplacementWhileMostNodesAreSilent(t *testing.T) {
 		m.stopNode(id, true)
 	}
 	m.settle()
-	require.Equal(t, 10, m.current.countPlannedNodes())
+	require.Equal(t, 10, m.current.CountPlannedNodes())
 	m.getNode(9).start()
 	m.settle()
-	require.Equal(t, 6, m.current.countPlannedNodes())
+	require.Equal(t, 6, m.current.CountPlannedNodes())
 }
 
 func TestNoReplacementThatWouldFillDisk(t *testing.T) {
 	m := newPlacementModel(t, 1, 6, 0)
 	setFreeBytes := func(freeBytes int64) {
 		for _, node := range m.nodes {
-			node.report.StoredBytes, node.report.FreeBytes = ring.SlotCount/2*testBytesPerSlot, freeBytes
+			node.Report.StoredBytes, node.Report.FreeBytes = ring.SlotCount/2*testBytesPerSlot, freeBytes
 		}
 		m.settle()
 	}
@@ -391,10 +373,10 @@ func TestNoReplacementThatWouldFillDisk(t *testing.T) {
 
 func TestFullDiskIsDemotedUntilSpaceReturns(t *testing.T) {
 	m := newPlacementModel(t, 1, 3, 0)
-	m.getNode(2).report.IsDiskFull = true
+	m.getNode(2).Report.IsDiskFull = true
 	m.settle()
 	require.Equal(t, []ring.NodeID{1, 3}, m.current.Ring.Ranges[0].Voters)
-	m.getNode(2).report.IsDiskFull = false
+	m.getNode(2).Report.IsDiskFull = false
 	m.settle()
 	m.requireHealthy()
 }
@@ -422,7 +404,7 @@ func TestLateNodeTakesBackItsArc(t *testing.T) {
 	arc := m.current.Ring.GetTargetArcs()[5]
 	m.stopNode(5, true)
 	m.settle()
-	require.Zero(t, countInvolvedSlots(m.current.Ring, 5))
+	require.Zero(t, CountInvolvedSlots(m.current.Ring, 5))
 	m.getNode(5).start()
 	m.runStep(1)
 	// The node deletes what is outside its target as soon as it is up.
@@ -430,15 +412,4 @@ func TestLateNodeTakesBackItsArc(t *testing.T) {
 	require.Equal(t, arc, m.current.Ring.GetTargetArcs()[5])
 	m.settle()
 	m.requireHealthy()
-}
-
-func TestWriterTableIsBounded(t *testing.T) {
-	applied := newState(nil)
-	applied.applyWriterChange(&writerChange{Name: "retired", IsRetirement: true})
-	for index := range 40000 {
-		reply := applied.applyWriterChange(&writerChange{Name: fmt.Sprintf("%0200d", index)})
-		require.EqualValues(t, index+2, reply.Epoch)
-	}
-	require.LessOrEqual(t, len(encodeJSON(applied.Writers)), maxWriterBytes)
-	require.Equal(t, wire.StatusFenced, applied.applyWriterChange(&writerChange{Name: "retired"}).Status)
 }

@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"fmt"
@@ -11,30 +11,30 @@ import (
 )
 
 func TestFullGroupMovesReplicasToUnusedRacks(t *testing.T) {
-	current := &placement{Ring: &ring.Ring{}, Members: map[ring.NodeID]member{}}
-	var replicas []replicaObservation
-	var spares []replicaMember
+	current := &Placement{Ring: &ring.Ring{}, Members: map[ring.NodeID]Member{}}
+	var replicas []ReplicaObservation
+	var spares []Replica
 	for index, rack := range []string{"a", "a", "b", "b", "c", "a", "d", "e", "f"} {
 		id := ring.NodeID(index + 1)
 		current.Ring.Nodes = append(current.Ring.Nodes, ring.Node{ID: id, Rack: rack})
-		current.Members[id] = member{}
-		if candidate := (replicaMember{ID: uint64(id), Node: id}); index < largeGroupSize {
-			replicas = append(replicas, replicaObservation{replicaMember: candidate, isLeader: index == 0, isLive: true, isCaughtUp: true})
+		current.Members[id] = Member{}
+		if candidate := (Replica{ID: uint64(id), Node: id}); index < largeGroupSize {
+			replicas = append(replicas, ReplicaObservation{Replica: candidate, IsLeader: index == 0, IsLive: true, IsCaughtUp: true})
 		} else {
 			spares = append(spares, candidate)
 		}
 	}
 	// Each of the 2 moves adds a learner, promotes it, and removes a voter.
 	for range 2 * 3 {
-		step := decideMembership(current, replicas, spares)
-		require.NotZero(t, step.replica.ID)
-		spares = slices.DeleteFunc(spares, func(spare replicaMember) bool { return spare.ID == step.replica.ID })
-		replicas = slices.DeleteFunc(replicas, func(replica replicaObservation) bool { return replica.ID == step.replica.ID })
-		if !step.isRemoval {
-			replicas = append(replicas, replicaObservation{replicaMember: step.replica, isLive: true, isCaughtUp: true})
+		step := DecideMembership(current, replicas, spares)
+		require.NotZero(t, step.Replica.ID)
+		spares = slices.DeleteFunc(spares, func(spare Replica) bool { return spare.ID == step.Replica.ID })
+		replicas = slices.DeleteFunc(replicas, func(replica ReplicaObservation) bool { return replica.ID == step.Replica.ID })
+		if !step.IsRemoval {
+			replicas = append(replicas, ReplicaObservation{Replica: step.Replica, IsLive: true, IsCaughtUp: true})
 		}
 	}
-	require.Zero(t, decideMembership(current, replicas, spares))
+	require.Zero(t, DecideMembership(current, replicas, spares))
 	var racks []string
 	for _, replica := range replicas {
 		racks = append(racks, current.Ring.FindNode(replica.Node).Rack)

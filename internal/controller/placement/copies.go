@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"slices"
@@ -21,13 +21,13 @@ type copyBudget struct {
 func (d *draft) startCopies() {
 	budget := copyBudget{
 		receiving: map[ring.NodeID]int{}, sending: map[ring.NodeID]int{},
-		heldBytes: d.sumBytesByNode(listHolders),
+		heldBytes: d.sumBytesByNode(ListHolders),
 	}
 	for _, isDegraded := range []bool{true, false} {
 		var ranges []*ring.Range
 		for index := range d.Ring.Ranges {
 			current := &d.Ring.Ranges[index]
-			if (len(current.Voters) < ring.ReplicaCount) != isDegraded || isSettled(current) || !d.hasCopySource(current) {
+			if (len(current.Voters) < ring.ReplicaCount) != isDegraded || IsSettled(current) || !d.hasCopySource(current) {
 				continue
 			}
 			ranges = append(ranges, current)
@@ -53,10 +53,10 @@ func (b *copyBudget) addCopy(receiver ring.NodeID, current *ring.Range) {
 func (d *draft) startRangeCopies(current *ring.Range, budget *copyBudget) {
 	bytes, isKnown := d.estimateBytes(current.Span)
 	// A learner reads from only one of the voters, so each may serve more copies than it may receive.
-	isBusySource := func(id ring.NodeID) bool { return budget.sending[id] >= 2*d.inputs.maxCopiesPerNode }
+	isBusySource := func(id ring.NodeID) bool { return budget.sending[id] >= 2*d.inputs.MaxCopiesPerNode }
 	for _, id := range current.Target {
-		if isKnown && !slices.Contains(listHolders(current), id) && d.getHealth(id) == healthGood &&
-			budget.receiving[id] < d.inputs.maxCopiesPerNode && !slices.ContainsFunc(current.Voters, isBusySource) &&
+		if isKnown && !slices.Contains(ListHolders(current), id) && d.getHealth(id) == healthGood &&
+			budget.receiving[id] < d.inputs.MaxCopiesPerNode && !slices.ContainsFunc(current.Voters, isBusySource) &&
 			d.hasCapacity(id, budget.heldBytes[id]+bytes) {
 			current.Learners = addID(current.Learners, id)
 			budget.addCopy(id, current)
@@ -76,10 +76,10 @@ func (d *draft) hasCopySource(current *ring.Range) bool {
 // hasCapacity reports whether the node's disk can hold bytes of live data in all.
 func (d *draft) hasCapacity(id ring.NodeID, bytes int64) bool {
 	observed := d.getObservation(id)
-	if !observed.isReporting {
+	if !observed.IsReporting {
 		return true
 	}
-	report := &observed.report
+	report := &observed.Report
 	return !report.IsDiskFull && (report.FreeBytes <= 0 || bytes <= (report.StoredBytes+report.FreeBytes)/100*maxFillPercent)
 }
 
@@ -114,8 +114,8 @@ func (d *draft) sumBytesByNode(listNodes func(*ring.Range) []ring.NodeID) map[ri
 
 func getTarget(current *ring.Range) []ring.NodeID { return current.Target }
 
-// listHolders returns the nodes that hold or copy current, once each.
-func listHolders(current *ring.Range) []ring.NodeID {
+// ListHolders returns the nodes that hold or copy current, once each.
+func ListHolders(current *ring.Range) []ring.NodeID {
 	if len(current.Previous) > 0 {
 		return slices.Concat(current.Previous, current.Learners)
 	}

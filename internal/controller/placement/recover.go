@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"slices"
@@ -7,13 +7,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// hasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
-func hasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
+// HasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
+func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	switch {
 	case len(current.Previous) > 0:
-		return len(filterIDs(current.Previous, isUsable)) < ring.QuorumSize
+		return len(FilterIDs(current.Previous, isUsable)) < ring.QuorumSize
 	case len(current.Voters) == ring.ReplicaCount:
-		return len(filterIDs(current.Voters, isUsable)) < ring.QuorumSize
+		return len(FilterIDs(current.Voters, isUsable)) < ring.QuorumSize
 	default:
 		return !slices.ContainsFunc(current.Voters, isUsable)
 	}
@@ -24,11 +24,11 @@ func hasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 	for _, node := range d.Ring.Nodes {
 		if d.getHealth(node.ID) == healthUnknown {
-			return newFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address)
+			return wire.NewFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address)
 		}
 	}
 	if isDryRun {
-		d = newDraft(&d.placement, d.inputs)
+		d = newDraft(&d.Placement, d.inputs)
 	}
 	d.admitDisks(true)
 	var liveNodes []ring.NodeID
@@ -38,13 +38,13 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 		}
 	}
 	if len(liveNodes) == 0 {
-		return newFailure(wire.StatusUnavailable, "no node reports to the controller")
+		return wire.NewFailure(wire.StatusUnavailable, "no node reports to the controller")
 	}
 	reply := wire.CommandReply{IsDone: true}
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := d.Ring.Ranges[index]
-		if hasLostQuorum(&current, func(id ring.NodeID) bool { return d.getHealth(id).isLive() }) {
+		if HasLostQuorum(&current, func(id ring.NodeID) bool { return d.getHealth(id).isLive() }) {
 			source, loss := d.chooseRecoverySource(&current, liveNodes)
 			reply.Recovered = append(reply.Recovered, wire.RecoveredRange{
 				FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(source).Address, Loss: loss,

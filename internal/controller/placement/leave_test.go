@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"testing"
@@ -9,13 +9,13 @@ import (
 )
 
 func TestLeavingNodeStaysWhileReplicaChangeIsInFlight(t *testing.T) {
-	current := newInitialPlacement(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}})
+	current := NewInitial(1, []ring.Node{{Address: "a", DiskID: 1}, {Address: "b", DiskID: 2}, {Address: "c", DiskID: 3}})
 	leaving := ring.Node{ID: 4, Address: "d", DiskID: 4, State: ring.NodeLeaving}
 	current.Ring.Nodes = append(current.Ring.Nodes, leaving)
-	current.Members = map[ring.NodeID]member{leaving.ID: {IsLeaving: true}}
+	current.Members = map[ring.NodeID]Member{leaving.ID: {IsLeaving: true}}
 
-	change, _ := decidePlacement(current, &placementInputs{isChangingMembership: true})
+	change, _ := Decide(current, &Inputs{IsChangingMembership: true})
 	require.Nil(t, change)
-	change, _ = decidePlacement(current, &placementInputs{})
+	change, _ = Decide(current, &Inputs{})
 	require.Equal(t, []ring.NodeID{leaving.ID}, change.Delta.RemovedNodes)
 }

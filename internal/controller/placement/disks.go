@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"slices"
@@ -12,7 +12,7 @@ import (
 // hasOtherDisk reports whether node runs with a disk that the ring does not name.
 func (d *draft) hasOtherDisk(node *ring.Node) bool {
 	observed := d.getObservation(node.ID)
-	return observed.isReporting && observed.report.DiskID != node.DiskID
+	return observed.IsReporting && observed.Report.DiskID != node.DiskID
 }
 
 // needsDisk reports whether the disk of id may hold a saved write of current that no live voter is known to hold.
@@ -32,7 +32,7 @@ func (d *draft) admitDisks(isForced bool) {
 			!isForced && slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) }) {
 			continue
 		}
-		node.DiskID = d.getObservation(node.ID).report.DiskID
+		node.DiskID = d.getObservation(node.ID).Report.DiskID
 		for index := range d.Ring.Ranges {
 			d.removeLostDisk(&d.Ring.Ranges[index], node.ID)
 		}

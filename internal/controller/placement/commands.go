@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 	case command.Action == wire.ActionRecover && command.IsDryRun:
 		return d.recoverRanges(true)
 	// A restart of the Raft group may lose the record of the tokens that were used.
-	case token.IsLeaderless || token.RingVersion == 0 || getGroup(token.RingVersion) != getGroup(d.Ring.Version):
+	case token.IsLeaderless || token.RingVersion == 0 || GetGroup(token.RingVersion) != GetGroup(d.Ring.Version):
 		d.hasIssuedToken = true
 		return wire.CommandReply{Token: wire.CommandToken{RingVersion: d.Ring.Version}}
 	case command.Action == wire.ActionRecover:
@@ -26,14 +26,14 @@ func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 
 func (d *draft) applyRecovery(tokenVersion uint64) wire.CommandReply {
 	if tokenVersion < d.LastRecovery.TokenVersion {
-		return newFailure(wire.StatusInvalid, "a later recover command has superseded this one; see ringkv status")
+		return wire.NewFailure(wire.StatusInvalid, "a later recover command has superseded this one; see ringkv status")
 	}
 	if tokenVersion > d.LastRecovery.TokenVersion {
 		reply := d.recoverRanges(false)
 		if reply.Status != wire.StatusOK {
 			return reply
 		}
-		d.LastRecovery = recovery{TokenVersion: tokenVersion, Ranges: reply.Recovered}
+		d.LastRecovery = Recovery{TokenVersion: tokenVersion, Ranges: reply.Recovered}
 	}
 	return wire.CommandReply{IsDone: true, Recovered: d.LastRecovery.Ranges}
 }
@@ -43,20 +43,20 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	if node == nil && isLeave && slices.Contains(d.RemovedAddresses, command.Address) {
 		return wire.CommandReply{IsDone: true}
 	} else if node == nil {
-		return newFailure(wire.StatusInvalid, "no node of the cluster advertises the address %q", command.Address)
+		return wire.NewFailure(wire.StatusInvalid, "no node of the cluster advertises the address %q", command.Address)
 	}
 	current, isStart := d.Members[node.ID], command.Action == wire.ActionStartMaintenance
 	// A refusal uses up the token too, so that a duplicate cannot succeed later.
-	d.updateMember(node.ID, func(flags *member) { flags.MinTokenVersion = max(flags.MinTokenVersion, command.Token.RingVersion+1) })
+	d.updateMember(node.ID, func(flags *Member) { flags.MinTokenVersion = max(flags.MinTokenVersion, command.Token.RingVersion+1) })
 	switch {
 	case isLeave && current.IsLeaving, !isLeave && current.IsInMaintenance == isStart:
-	case isLeave && current.isPlanned() && d.countPlannedNodes() <= ring.ReplicaCount:
-		return newFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first",
+	case isLeave && current.isPlanned() && d.CountPlannedNodes() <= ring.ReplicaCount:
+		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first",
 			command.Address, ring.ReplicaCount)
 	case command.Token.RingVersion < current.MinTokenVersion:
-		return newFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
+		return wire.NewFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
 	default:
-		d.updateMember(node.ID, func(flags *member) { flags.IsLeaving, flags.IsInMaintenance = flags.IsLeaving || isLeave, isStart })
+		d.updateMember(node.ID, func(flags *Member) { flags.IsLeaving, flags.IsInMaintenance = flags.IsLeaving || isLeave, isStart })
 	}
 	return wire.CommandReply{IsDone: true}
 }

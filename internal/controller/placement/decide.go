@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"cmp"
@@ -11,37 +11,37 @@ import (
 )
 
 const (
-	// maxSilentPercent is the share of silent nodes above which the network is
+	// MaxSilentPercent is the share of silent nodes above which the network is
 	// a likelier cause than the nodes.
-	maxSilentPercent = 40
-	// maxHealthyLag is the highest lag of a voter that counts as caught up.
-	maxHealthyLag = time.Second
+	MaxSilentPercent = 40
+	// MaxHealthyLag is the highest lag of a voter that counts as caught up.
+	MaxHealthyLag = time.Second
 )
 
-// observation is what the leader knows of a node beyond the replicated state.
-type observation struct {
-	// isReporting means that the node has a session and a recent heartbeat. Only
-	// then are the fields from address on valid.
-	isReporting bool
-	// isSilent means that the node is to be demoted, and isExpired that it is to
+// Observation is what the leader knows of a node beyond the replicated state.
+type Observation struct {
+	// IsReporting means that the node has a session and a recent heartbeat. Only
+	// then are the fields from Address on valid.
+	IsReporting bool
+	// IsSilent means that the node is to be demoted, and IsExpired that it is to
 	// be replaced. A node that is neither reporting nor silent keeps its roles.
-	isSilent, isExpired bool
-	address, rack       string
-	report              Report
+	IsSilent, IsExpired bool
+	Address, Rack       string
+	Report              wire.NodeReport
 }
 
-// placementInputs is everything, beside the current placement, that decides the next.
-type placementInputs struct {
-	nodes map[ring.NodeID]observation
-	// joining holds the reporting nodes that ask to join, in any order.
-	joining  []observation
-	replicas []replicaMember
-	// isChangingMembership means that replicas may lack one that is proposed and not yet applied.
-	isChangingMembership bool
-	// stalledEpochs marks the removals whose drain takes too long.
-	stalledEpochs    map[uint64]bool
-	commands         []wire.Command
-	maxCopiesPerNode int
+// Inputs is everything, beside the current placement, that decides the next.
+type Inputs struct {
+	Nodes map[ring.NodeID]Observation
+	// Joining holds the reporting nodes that ask to join, in any order.
+	Joining  []Observation
+	Replicas []Replica
+	// IsChangingMembership means that Replicas may lack one that is proposed and not yet applied.
+	IsChangingMembership bool
+	// StalledEpochs marks the removals whose drain takes too long.
+	StalledEpochs    map[uint64]bool
+	Commands         []wire.Command
+	MaxCopiesPerNode int
 }
 
 // health orders nodes from the best voter to the worst.
@@ -59,29 +59,29 @@ func (h health) isLive() bool { return h < healthUnknown }
 
 // draft is the next placement while it is being decided.
 type draft struct {
-	placement
-	base   *placement
-	inputs *placementInputs
+	Placement
+	base   *Placement
+	inputs *Inputs
 	// needsPlan forces new targets even if the set of planned nodes is the same.
 	needsPlan bool
 	// hasIssuedToken forces a new ring version, so that a later token is higher.
 	hasIssuedToken bool
 }
 
-// decidePlacement returns the next step from current, or nil if there is none, and
-// the reply to each of inputs.commands. It is a pure function.
-func decidePlacement(current *placement, inputs *placementInputs) (*placementChange, []wire.CommandReply) {
+// Decide returns the next step from current, or nil if there is none, and
+// the reply to each of inputs.Commands. It is a pure function.
+func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 	ownInputs := *inputs
-	ownInputs.nodes = maps.Clone(inputs.nodes)
+	ownInputs.Nodes = maps.Clone(inputs.Nodes)
 	d := newDraft(current, &ownInputs)
 	d.addJoiningNodes()
 	for index := range d.Ring.Nodes {
 		d.updateNode(&d.Ring.Nodes[index])
 	}
 	d.admitDisks(false)
-	replies := make([]wire.CommandReply, len(inputs.commands))
-	for index := range inputs.commands {
-		replies[index] = d.applyCommand(&inputs.commands[index])
+	replies := make([]wire.CommandReply, len(inputs.Commands))
+	for index := range inputs.Commands {
+		replies[index] = d.applyCommand(&inputs.Commands[index])
 	}
 	d.updateTargets()
 	d.replaceExpiredNodes()
@@ -94,38 +94,19 @@ func decidePlacement(current *placement, inputs *placementInputs) (*placementCha
 	return d.computeChange(), replies
 }
 
-func newDraft(current *placement, inputs *placementInputs) *draft {
-	d := &draft{placement: *current, base: current, inputs: inputs}
+func newDraft(current *Placement, inputs *Inputs) *draft {
+	d := &draft{Placement: *current, base: current, inputs: inputs}
 	next := *current.Ring
 	next.Version++
 	next.Nodes, next.Ranges = slices.Clone(next.Nodes), slices.Clone(next.Ranges)
-	next.Controllers = listVotingNodes(inputs.replicas)
-	d.Ring, d.Members = &next, map[ring.NodeID]member{}
+	next.Controllers = ListVotingNodes(inputs.Replicas)
+	d.Ring, d.Members = &next, map[ring.NodeID]Member{}
 	maps.Copy(d.Members, current.Members)
 	return d
 }
 
-// newInitialPlacement returns the first placement of nodes, whose IDs it assigns.
-func newInitialPlacement(clusterID uint64, nodes []ring.Node) *placement {
-	initial := &placement{Ring: &ring.Ring{ClusterID: clusterID, Version: 1, Incarnation: 1}}
-	var candidates []ring.Candidate
-	for _, node := range nodes {
-		initial.LastNodeID++
-		node.ID, node.State = initial.LastNodeID, ring.NodeUp
-		initial.Ring.Nodes = append(initial.Ring.Nodes, node)
-		candidates = append(candidates, ring.Candidate{ID: node.ID, Rack: node.Rack})
-	}
-	for _, assignment := range ring.PlanAssignments(candidates) {
-		initial.LastRangeEpoch++
-		initial.Ring.Ranges = append(initial.Ring.Ranges, ring.Range{
-			Span: assignment.Span, Epoch: initial.LastRangeEpoch, Voters: assignment.Nodes, Target: assignment.Nodes,
-		})
-	}
-	return initial
-}
-
-func (d *draft) computeChange() *placementChange {
-	change := &placementChange{Members: map[ring.NodeID]member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch}
+func (d *draft) computeChange() *Change {
+	change := &Change{Members: map[ring.NodeID]Member{}, LastNodeID: d.LastNodeID, LastRangeEpoch: d.LastRangeEpoch}
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
 		node.State = d.Members[node.ID].getNodeState()
@@ -144,15 +125,15 @@ func (d *draft) computeChange() *placementChange {
 	return change
 }
 
-func (d *draft) getObservation(id ring.NodeID) observation { return d.inputs.nodes[id] }
+func (d *draft) getObservation(id ring.NodeID) Observation { return d.inputs.Nodes[id] }
 
 func (d *draft) getHealth(id ring.NodeID) health {
 	switch observed := d.getObservation(id); {
 	case d.Members[id].IsDown:
 		return healthDown
-	case !observed.isReporting:
+	case !observed.IsReporting:
 		return healthUnknown
-	case observed.report.IsDiskFull:
+	case observed.Report.IsDiskFull:
 		return healthFull
 	case d.Members[id].IsInMaintenance:
 		return healthMaintenance
@@ -163,24 +144,25 @@ func (d *draft) getHealth(id ring.NodeID) health {
 
 // findRangeReport returns the node's report for epoch. It counts only if the node
 // made it with the disk that the committed ring names.
-func (d *draft) findRangeReport(id ring.NodeID, epoch uint64) (RangeReport, bool) {
+func (d *draft) findRangeReport(id ring.NodeID, epoch uint64) (wire.RangeReport, bool) {
 	observed, committed := d.getObservation(id), d.base.Ring.FindNode(id)
-	if !observed.isReporting || committed == nil || committed.DiskID != observed.report.DiskID {
-		return RangeReport{}, false
+	if !observed.IsReporting || committed == nil || committed.DiskID != observed.Report.DiskID {
+		return wire.RangeReport{}, false
 	}
-	return findRangeReport(&observed.report, epoch)
+	return FindRangeReport(&observed.Report, epoch)
 }
 
-func findRangeReport(report *Report, epoch uint64) (RangeReport, bool) {
+// FindRangeReport returns the part of report for a range epoch.
+func FindRangeReport(report *wire.NodeReport, epoch uint64) (wire.RangeReport, bool) {
 	for _, candidate := range report.Ranges {
 		if candidate.Epoch == epoch {
 			return candidate, true
 		}
 	}
-	return RangeReport{}, false
+	return wire.RangeReport{}, false
 }
 
-func (d *draft) updateMember(id ring.NodeID, update func(*member)) {
+func (d *draft) updateMember(id ring.NodeID, update func(*Member)) {
 	flags := d.Members[id]
 	update(&flags)
 	d.Members[id] = flags
@@ -192,34 +174,34 @@ func (d *draft) renewEpoch(current *ring.Range) {
 }
 
 func (d *draft) addJoiningNodes() {
-	for _, observed := range slices.SortedFunc(slices.Values(d.inputs.joining), func(a, b observation) int { return cmp.Compare(a.address, b.address) }) {
-		isMember := d.Ring.FindNodeByAddress(observed.address) != nil || d.Ring.FindNodeByDisk(observed.report.DiskID) != nil
+	for _, observed := range slices.SortedFunc(slices.Values(d.inputs.Joining), func(a, b Observation) int { return cmp.Compare(a.Address, b.Address) }) {
+		isMember := d.Ring.FindNodeByAddress(observed.Address) != nil || d.Ring.FindNodeByDisk(observed.Report.DiskID) != nil
 		if !isMember && len(d.Ring.Nodes) < ring.MaxNodeCount {
 			d.LastNodeID++
-			d.inputs.nodes[d.LastNodeID] = observed
+			d.inputs.Nodes[d.LastNodeID] = observed
 			d.Ring.Nodes = append(d.Ring.Nodes, ring.Node{
-				ID: d.LastNodeID, Address: observed.address, Rack: observed.rack, DiskID: observed.report.DiskID,
+				ID: d.LastNodeID, Address: observed.Address, Rack: observed.Rack, DiskID: observed.Report.DiskID,
 			})
 			// An earlier command was meant for another node at this address.
-			d.Members[d.LastNodeID] = member{MinTokenVersion: d.Ring.Version}
+			d.Members[d.LastNodeID] = Member{MinTokenVersion: d.Ring.Version}
 		}
 	}
 }
 
 func (d *draft) updateNode(node *ring.Node) {
 	observed := d.getObservation(node.ID)
-	if !observed.isReporting || d.hasOtherDisk(node) {
-		if observed.isSilent || observed.isReporting {
-			d.updateMember(node.ID, func(flags *member) { flags.IsDown = true })
+	if !observed.IsReporting || d.hasOtherDisk(node) {
+		if observed.IsSilent || observed.IsReporting {
+			d.updateMember(node.ID, func(flags *Member) { flags.IsDown = true })
 		}
 		return
 	}
-	d.updateMember(node.ID, func(flags *member) { flags.IsDown, flags.IsReplaced = false, false })
-	if node.Address != observed.address {
-		d.moveNode(node, observed.address)
+	d.updateMember(node.ID, func(flags *Member) { flags.IsDown, flags.IsReplaced = false, false })
+	if node.Address != observed.Address {
+		d.moveNode(node, observed.Address)
 	}
-	if node.Rack != observed.rack {
-		node.Rack, d.needsPlan = observed.rack, true
+	if node.Rack != observed.Rack {
+		node.Rack, d.needsPlan = observed.Rack, true
 	}
 }
 
@@ -227,7 +209,7 @@ func (d *draft) updateNode(node *ring.Node) {
 // the addresses distinct, and is right after an exchange. Its next report corrects it otherwise.
 func (d *draft) moveNode(node *ring.Node, address string) {
 	// An earlier command was meant for the node that had the address then.
-	rejectEarlierCommands := func(flags *member) { flags.MinTokenVersion = d.Ring.Version }
+	rejectEarlierCommands := func(flags *Member) { flags.MinTokenVersion = d.Ring.Version }
 	if displaced := d.Ring.FindNodeByAddress(address); displaced != nil {
 		displaced.Address = node.Address
 		d.updateMember(displaced.ID, rejectEarlierCommands)
@@ -292,14 +274,14 @@ func (d *draft) replaceExpiredNodes() {
 			continue
 		}
 		nodeCount++
-		if !observed.isReporting {
+		if !observed.IsReporting {
 			silentCount++
 		}
-		if flags.isPlanned() && flags.IsDown && observed.isExpired && !flags.IsInMaintenance {
+		if flags.isPlanned() && flags.IsDown && observed.IsExpired && !flags.IsInMaintenance {
 			expired = append(expired, node.ID)
 		}
 	}
-	if len(expired) == 0 || exceedsSilentLimit(silentCount, nodeCount) {
+	if len(expired) == 0 || ExceedsSilentLimit(silentCount, nodeCount) {
 		return
 	}
 	members, ranges, lastRangeEpoch := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch
@@ -313,32 +295,34 @@ func (d *draft) replaceExpiredNodes() {
 	}
 }
 
-func exceedsSilentLimit(silentCount, nodeCount int) bool {
-	return silentCount*100 > nodeCount*maxSilentPercent
+// ExceedsSilentLimit reports whether silentCount is over MaxSilentPercent of nodeCount.
+func ExceedsSilentLimit(silentCount, nodeCount int) bool {
+	return silentCount*100 > nodeCount*MaxSilentPercent
 }
 
 // replaceNodes replaces as many of ids as leaves enough planned nodes.
 func (d *draft) replaceNodes(ids []ring.NodeID) {
-	for _, id := range ids[:min(len(ids), d.countPlannedNodes()-ring.ReplicaCount)] {
-		d.updateMember(id, func(flags *member) { flags.IsReplaced = true })
+	for _, id := range ids[:min(len(ids), d.CountPlannedNodes()-ring.ReplicaCount)] {
+		d.updateMember(id, func(flags *Member) { flags.IsReplaced = true })
 	}
 	d.updateTargets()
 }
 
 // removeLeftNodes removes the leaving nodes that no range and no replica needs.
 func (d *draft) removeLeftNodes() {
-	if d.inputs.isChangingMembership {
+	if d.inputs.IsChangingMembership {
 		return
 	}
 	d.Ring.Nodes = slices.DeleteFunc(d.Ring.Nodes, func(node ring.Node) bool {
-		return d.Members[node.ID].IsLeaving && countInvolvedSlots(d.Ring, node.ID) == 0 &&
-			!slices.ContainsFunc(d.inputs.replicas, func(replica replicaMember) bool { return replica.Node == node.ID })
+		return d.Members[node.ID].IsLeaving && CountInvolvedSlots(d.Ring, node.ID) == 0 &&
+			!slices.ContainsFunc(d.inputs.Replicas, func(replica Replica) bool { return replica.Node == node.ID })
 	})
 }
 
-func countInvolvedSlots(current *ring.Ring, id ring.NodeID) (slotCount int) {
+// CountInvolvedSlots returns the number of slots in which node id has any role.
+func CountInvolvedSlots(current *ring.Ring, id ring.NodeID) (slotCount int) {
 	for index := range current.Ranges {
-		if slices.Contains(listInvolvedNodes(&current.Ranges[index]), id) {
+		if slices.Contains(ListInvolvedNodes(&current.Ranges[index]), id) {
 			slotCount += current.Ranges[index].CountSlots()
 		}
 	}

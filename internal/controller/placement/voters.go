@@ -1,4 +1,4 @@
-package controller
+package placement
 
 import (
 	"cmp"
@@ -27,7 +27,7 @@ func (d *draft) advanceRange(current *ring.Range) {
 	case len(current.Voters) > 0:
 		d.startAddition(current)
 	}
-	current.Learners = filterIDs(current.Learners, func(id ring.NodeID) bool {
+	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return id == current.Joining || slices.Contains(current.Target, id) ||
 			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown
 	})
@@ -42,12 +42,12 @@ func (d *draft) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
 func (d *draft) areCurrent(ids []ring.NodeID, current *ring.Range) bool {
 	return !slices.ContainsFunc(ids, func(id ring.NodeID) bool {
 		report, _ := d.findRangeReport(id, current.Epoch)
-		return d.getHealth(id) != healthGood || !report.IsCaughtUp || report.Lag > maxHealthyLag
+		return d.getHealth(id) != healthGood || !report.IsCaughtUp || report.Lag > MaxHealthyLag
 	})
 }
 
 func (d *draft) listLiveNodes(ids []ring.NodeID) []ring.NodeID {
-	return filterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id).isLive() })
+	return FilterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id).isLive() })
 }
 
 // findFailedVoter returns the one of three voters that the other two are better
@@ -65,7 +65,7 @@ func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 
 // listInOtherRacks returns those of ids that share a rack with none of voters.
 func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
-	return filterIDs(ids, func(id ring.NodeID) bool {
+	return FilterIDs(ids, func(id ring.NodeID) bool {
 		rack := d.Ring.FindNode(id).Rack
 		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return d.Ring.FindNode(voter).Rack == rack })
 	})
@@ -80,14 +80,14 @@ func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool 
 			return false
 		}
 		bytes, _ := d.estimateBytes(current.Span)
-		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumBytesByNode(listHolders)[id]+bytes)
+		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumBytesByNode(ListHolders)[id]+bytes)
 	})
 }
 
 // findReplaceableVoter returns a voter outside Target whose successor has caught up, or zero.
 // It prefers one whose replacement leaves no two voters in a rack.
 func (d *draft) findReplaceableVoter(current *ring.Range) (fallback ring.NodeID) {
-	successors := filterIDs(current.Learners, func(id ring.NodeID) bool {
+	successors := FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood && d.isCaughtUp(id, current)
 	})
 	for _, id := range current.Voters {
@@ -135,7 +135,7 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 	case failed != 0 && current.HasVoter(failed):
 		current.Voters = removeID(current.Previous, failed)
 		d.renewEpoch(current)
-	case failed == 0 && d.inputs.stalledEpochs[current.Epoch] && len(d.listLiveNodes(current.Previous)) == ring.ReplicaCount:
+	case failed == 0 && d.inputs.StalledEpochs[current.Epoch] && len(d.listLiveNodes(current.Previous)) == ring.ReplicaCount:
 		// The two voters may be cut off from each other, while the third reaches one of them.
 		current.Voters, current.Previous = current.Previous, nil
 		d.renewEpoch(current)
@@ -149,16 +149,16 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 	case healthGood:
 		return true
 	case healthMaintenance:
-		return len(filterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) < ring.QuorumSize
+		return len(FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) < ring.QuorumSize
 	default:
 		return false
 	}
 }
 
 func (d *draft) startAddition(current *ring.Range) {
-	candidates := filterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
+	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
 	// A removed voter returns only if its successor cannot join.
-	targeted := filterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
+	targeted := FilterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
 	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
 		if len(targeted) > 0 {
 			candidates = targeted
@@ -212,13 +212,14 @@ func (d *draft) removeLostDisk(current *ring.Range, id ring.NodeID) {
 	d.renewEpoch(current)
 }
 
-// isSettled reports whether the voters of current are its target, with no change under way.
-func isSettled(current *ring.Range) bool {
+// IsSettled reports whether the voters of current are its target, with no change under way.
+func IsSettled(current *ring.Range) bool {
 	return !current.IsChanging() && len(current.Learners) == 0 && slices.Equal(current.Voters, current.Target)
 }
 
-func canMerge(left, right *ring.Range) bool {
-	return isSettled(left) && isSettled(right) && slices.Equal(left.Voters, right.Voters)
+// CanMerge reports whether two adjacent ranges are to become one.
+func CanMerge(left, right *ring.Range) bool {
+	return IsSettled(left) && IsSettled(right) && slices.Equal(left.Voters, right.Voters)
 }
 
 // mergeRanges joins adjacent settled ranges with equal voters, all of them current.
@@ -227,7 +228,7 @@ func (d *draft) mergeRanges() {
 	isLastCurrent := false
 	for _, current := range d.Ring.Ranges {
 		isCurrent := d.areCurrent(current.Voters, &current)
-		if last := len(merged) - 1; isLastCurrent && isCurrent && canMerge(&merged[last], &current) {
+		if last := len(merged) - 1; isLastCurrent && isCurrent && CanMerge(&merged[last], &current) {
 			merged[last].Last = current.Last
 			d.renewEpoch(&merged[last])
 			continue

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+func TestDecideMembership(t *testing.T) {
+	var nodes []ring.Node
+	for _, rack := range []string{"a", "a", "b", "b", "c", "a", "c"} {
+		nodes = append(nodes, ring.Node{Rack: rack})
+	}
+	spares := []Replica{{ID: 6, Node: 6}, {ID: 7, Node: 7}}
+	removal := func(id uint64) MembershipStep {
+		return MembershipStep{Replica: Replica{ID: id, Node: ring.NodeID(id)}, IsRemoval: true}
+	}
+	// Each case changes a group of live voters 1 to 5, which replica 1 leads.
+	for name, test := range map[string]struct {
+		members  map[ring.NodeID]Member
+		change   func([]ReplicaObservation) []ReplicaObservation
+		spares   []Replica
+		expected MembershipStep
+	}{
+		"a silent replica stays": {
+			change: func(group []ReplicaObservation) []ReplicaObservation { group[1].IsLive = false; return group },
+			spares: spares,
+		},
+		"a lost replica goes at once": {
+			change:   func(group []ReplicaObservation) []ReplicaObservation { group[1].IsLost = true; return group },
+			expected: removal(2),
+		},
+		"a successor comes from the emptiest rack": {
+			change:   func(group []ReplicaObservation) []ReplicaObservation { group[2].IsExpired = true; return group },
+			spares:   spares,
+			expected: MembershipStep{Replica: Replica{ID: 7, Node: 7, IsLearner: true}},
+		},
+		"an expired replica goes after its successor votes": {
+			change: func(group []ReplicaObservation) []ReplicaObservation {
+				group[2].IsExpired, group[2].IsLive = true, false
+				return append(group, ReplicaObservation{Replica: spares[1], IsLive: true})
+			},
+			expected: removal(3),
+		},
+		"a leaving leader hands over first": {
+			members: map[ring.NodeID]Member{1: {IsLeaving: true}}, spares: spares, expected: MembershipStep{NextLeader: 2},
+		},
+		"a leaving replica needs no successor": {
+			members: map[ring.NodeID]Member{4: {IsLeaving: true}}, expected: removal(4),
+		},
+		"no removal costs the majority": {
+			members: map[ring.NodeID]Member{4: {IsLeaving: true}},
+			change: func(group []ReplicaObservation) []ReplicaObservation {
+				group[1].IsLive, group[2].IsLive = false, false
+				return group
+			},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			current := NewInitial(1, nodes)
+			current.Members = test.members
+			var group []ReplicaObservation
+			for id := ring.NodeID(1); id <= largeGroupSize; id++ {
+				group = append(group, ReplicaObservation{
+					Replica: Replica{ID: uint64(id), Node: id}, IsLeader: id == 1, IsLive: true, IsCaughtUp: true,
+				})
+			}
+			if test.change != nil {
+				group = test.change(group)
+			}
+			require.Equal(t, test.expected, DecideMembership(current, group, test.spares))
+		})
+	}
+}

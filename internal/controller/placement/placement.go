@@ -1,0 +1,167 @@
+// Package placement makes the controller's decisions: which nodes are members, which of them vote in or copy
+// each range, and which run a controller replica. Its functions are pure. They return a Change, which the
+// controller replicates and then applies.
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
+	maxRemovedAddresses = 256
+	// groupShift splits every counter in two. The high bits count the times that
+	// the Raft group was lost and formed again, so that no value repeats.
+	groupShift = 32
+)
+
+// Placement is the ring and what the controller needs to change it. It is immutable.
+type Placement struct {
+	Ring *ring.Ring `json:"Ring"`
+	// Members may omit a node whose Member is zero.
+	Members          map[ring.NodeID]Member `json:"Members"`
+	LastNodeID       ring.NodeID            `json:"LastNodeID"`
+	LastRangeEpoch   uint64                 `json:"LastRangeEpoch"`
+	RemovedAddresses []string               `json:"RemovedAddresses"`
+	LastRecovery     Recovery               `json:"LastRecovery"`
+}
+
+// Recovery is a recover command that took effect. A duplicate gets the same Ranges.
+type Recovery struct {
+	TokenVersion uint64                `json:"TokenVersion"`
+	Ranges       []wire.RecoveredRange `json:"Ranges"`
+}
+
+// Member holds the independent flags that ring.NodeState summarizes.
+type Member struct {
+	IsDown          bool `json:"IsDown"`
+	IsLeaving       bool `json:"IsLeaving"`
+	IsInMaintenance bool `json:"IsInMaintenance"`
+	IsReplaced      bool `json:"IsReplaced"`
+	// PreviousArc is what a replaced node takes back if it returns.
+	PreviousArc ring.Arc `json:"PreviousArc"`
+	// MinTokenVersion is the lowest token with which a command may still change the node.
+	MinTokenVersion uint64 `json:"MinTokenVersion,omitempty"`
+}
+
+// Change is the difference between two consecutive placements.
+type Change struct {
+	Delta          ring.Delta             `json:"Delta"`
+	Members        map[ring.NodeID]Member `json:"Members,omitempty"`
+	LastNodeID     ring.NodeID            `json:"LastNodeID"`
+	LastRangeEpoch uint64                 `json:"LastRangeEpoch"`
+	Recovery       *Recovery              `json:"Recovery,omitempty"`
+}
+
+// NewInitial returns the first placement of nodes, whose IDs it assigns.
+func NewInitial(clusterID uint64, nodes []ring.Node) *Placement {
+	initial := &Placement{Ring: &ring.Ring{ClusterID: clusterID, Version: 1, Incarnation: 1}}
+	var candidates []ring.Candidate
+	for _, node := range nodes {
+		initial.LastNodeID++
+		node.ID, node.State = initial.LastNodeID, ring.NodeUp
+		initial.Ring.Nodes = append(initial.Ring.Nodes, node)
+		candidates = append(candidates, ring.Candidate{ID: node.ID, Rack: node.Rack})
+	}
+	for _, assignment := range ring.PlanAssignments(candidates) {
+		initial.LastRangeEpoch++
+		initial.Ring.Ranges = append(initial.Ring.Ranges, ring.Range{
+			Span: assignment.Span, Epoch: initial.LastRangeEpoch, Voters: assignment.Nodes, Target: assignment.Nodes,
+		})
+	}
+	return initial
+}
+
+// GetGroup returns how many times the Raft group had been formed again at ringVersion.
+func GetGroup(ringVersion uint64) uint64 { return ringVersion >> groupShift }
+
+// ApplyChange returns the placement that follows p, or an error if its ring is invalid.
+func (p *Placement) ApplyChange(change *Change) (*Placement, error) {
+	nextRing, err := p.Ring.ApplyDeltas(change.Delta)
+	if err != nil {
+		return nil, err
+	}
+	next := &Placement{
+		Ring: nextRing, Members: map[ring.NodeID]Member{}, RemovedAddresses: slices.Clone(p.RemovedAddresses),
+		LastNodeID: change.LastNodeID, LastRangeEpoch: change.LastRangeEpoch,
+		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery),
+	}
+	maps.Copy(next.Members, p.Members)
+	maps.Copy(next.Members, change.Members)
+	for _, id := range change.Delta.RemovedNodes {
+		delete(next.Members, id)
+		next.RemovedAddresses = append(next.RemovedAddresses, p.Ring.FindNode(id).Address)
+	}
+	maps.DeleteFunc(next.Members, func(_ ring.NodeID, flags Member) bool { return flags == Member{} })
+	next.RemovedAddresses = next.RemovedAddresses[max(0, len(next.RemovedAddresses)-maxRemovedAddresses):]
+	return next, nil
+}
+
+// CheckChange returns an error if change leads to an invalid ring, or could lose a saved write.
+func (p *Placement) CheckChange(change *Change) error {
+	next, err := p.ApplyChange(change)
+	if err != nil {
+		return err
+	}
+	return CheckTransition(p.Ring, next.Ring)
+}
+
+// isPlanned reports whether the node is to have an arc.
+func (m Member) isPlanned() bool { return !m.IsLeaving && !m.IsReplaced }
+
+func (m Member) getNodeState() ring.NodeState {
+	switch {
+	case m.IsLeaving:
+		return ring.NodeLeaving
+	case m.IsReplaced:
+		return ring.NodeReplaced
+	case m.IsInMaintenance:
+		return ring.NodeMaintenance
+	case m.IsDown:
+		return ring.NodeDown
+	default:
+		return ring.NodeUp
+	}
+}
+
+// CountPlannedNodes returns the number of nodes that are to have an arc.
+func (p *Placement) CountPlannedNodes() (count int) {
+	for _, node := range p.Ring.Nodes {
+		if p.Members[node.ID].isPlanned() {
+			count++
+		}
+	}
+	return count
+}
+
+// RestartGroup returns the first placement of a new Raft group, from p and the newest ring that any node has.
+// Every counter moves past all that the lost group could have issued.
+func (p *Placement) RestartGroup(newest *ring.Ring) *Placement {
+	next := *p
+	if newest.Version >= next.Ring.Version {
+		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
+	}
+	restarted := *next.Ring
+	counterBase := (GetGroup(restarted.Version) + 1) << groupShift
+	restarted.Version, restarted.Incarnation = counterBase, counterBase
+	next.Ring, next.LastRangeEpoch, next.LastNodeID = &restarted, counterBase, max(next.LastNodeID, restarted.Nodes[len(restarted.Nodes)-1].ID)
+	return &next
+}
+
+// deriveMembers returns the flags that the node states of current imply.
+func deriveMembers(current *ring.Ring, older map[ring.NodeID]Member) map[ring.NodeID]Member {
+	members := map[ring.NodeID]Member{}
+	for _, node := range current.Nodes {
+		members[node.ID] = Member{
+			IsDown:    !node.State.IsRunning(),
+			IsLeaving: node.State == ring.NodeLeaving, IsReplaced: node.State == ring.NodeReplaced,
+			IsInMaintenance: node.State == ring.NodeMaintenance, PreviousArc: older[node.ID].PreviousArc,
+		}
+	}
+	return members
+}
