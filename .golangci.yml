@@ -12,7 +12,7 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{controller,feed,node,replica,session,storage,view,writer}/*.go"
+            - "**/internal/{controller,cut,feed,node,replica,session,storage,view,writer}/*.go"
             - "**/internal/{controller,replica,storage}/**/*.go"
             - "!**/bench/**"
             - "!$test"

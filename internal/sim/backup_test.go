@@ -32,3 +32,21 @@ func TestBackupsCutChainsOfWritesConsistently(t *testing.T) {
 		backups.finishBackups()
 	})
 }
+
+// TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved needs the pending records of the snapshots.
+func TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		version := s.acquireVersion(s.a, firstWriter)
+		s.Block(s.a.address, s.c.address)
+		write := s.startWrite(s.a, firstWriter, history.Put, version)
+		s.requireThat("the second voter's record", func() bool {
+			state, _ := s.b.node.GetStore().Get(s.key)
+			return len(state.Pending) > 0
+		})
+		s.Block(s.a.address, s.b.address)
+		s.requireThat("the acknowledgement", func() bool { return write.Outcome == history.Saved })
+		s.advanceTime(microsecond)
+		s.stopNode(s.a, killProcess)
+		startExporter(s.cluster).finishBackups()
+	})
+}
