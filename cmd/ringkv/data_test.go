@@ -144,3 +144,22 @@ func TestExportAndImport(t *testing.T) {
 	destination.run("put", "--writer", "other", "reserved", "v").requireFailure("--take-ownership")
 	destination.requireConvergence()
 }
+
+func TestReleaseLetsAnotherWriterAcquire(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	for _, key := range []string{"kept", "edited", "emptied"} {
+		cluster.run("put", "--writer", "support", key, "old").requireSuccess()
+	}
+	cluster.run("release", "--writer", "other", "kept").requireFailure("--take-ownership")
+	cluster.run("release", "--writer", "support", "kept").requireSuccess()
+	cluster.run("put", "--release", "--writer", "support", "edited", "new").requireSuccess()
+	cluster.run("put", "--release", "--writer", "support", "emptied", "").requireSuccess()
+	zone := cluster.openWriter("zone")
+	for key, expected := range map[string]string{"kept": "old", "edited": "new", "emptied": ""} {
+		item, err := zone.Acquire(t.Context(), key)
+		require.NoError(t, err)
+		require.True(t, item.Found)
+		require.Equal(t, expected, string(item.Value))
+	}
+}

@@ -129,6 +129,7 @@ func TestSecuredCluster(t *testing.T) {
 		cluster.run("maintenance", "start", "--credentials", path, cluster.addresses[0]).requireFailure(expectedText)
 		cluster.run("verify", "--credentials", path).requireFailure(expectedText)
 	}
+	cluster.run("status", "--wait", "--credentials", readOnly).requireSuccess()
 
 	baseURL := "https://" + cluster.nodes[0].httpAddress
 	for _, path := range []string{"/", "/metrics", "/debug/pprof/"} {

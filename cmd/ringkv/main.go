@@ -49,7 +49,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(addUsageLine)
 	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newAgentCommand())
-	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
+	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newExportCommand(), newImportCommand())
 	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newVerifyCommand(), newLeaveCommand(),
 		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newCredentialsCommand())

@@ -14,7 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// writeFlags holds the flags of put and delete.
+// writeFlags holds the flags of put, delete and release.
 type writeFlags struct {
 	cluster                  *clusterFlags
 	writerName               string
@@ -93,18 +93,23 @@ func newPutCommand() *cobra.Command {
 	}
 	write := newWriteFlags(command)
 	valuePath := command.Flags().String("value-file", "", "read the value from `FILE` instead of VALUE; - is standard input")
+	isReleased := command.Flags().Bool("release", false, "give up ownership with the same write, so that any writer can acquire the key")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		value, err := readValue(arguments[1:], *valuePath)
 		if err != nil {
 			return err
 		}
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
+			if *isReleased {
+				return writer.Release(ctx, arguments[0], value)
+			}
 			return writer.Put(ctx, arguments[0], value)
 		})
 	}
 	return command
 }
 
+// readValue returns a value that is not nil, even if it is empty.
 func readValue(arguments []string, path string) ([]byte, error) {
 	if (path == "") == (len(arguments) == 0) {
 		return nil, errors.New("expected either a VALUE argument or --value-file")
@@ -137,6 +142,21 @@ func newDeleteCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
 			return writer.Delete(ctx, arguments[0])
+		})
+	}
+	return command
+}
+
+func newReleaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "release --writer NAME KEY",
+		Short: "Give up the ownership of a key, and keep its value",
+		Args:  requireArguments(1, 1),
+	}
+	write := newWriteFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
+			return writer.Release(ctx, arguments[0], nil)
 		})
 	}
 	return command

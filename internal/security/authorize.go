@@ -106,8 +106,10 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.Role == RoleNode
 	}
 	switch message := message.(type) {
-	case *wire.Hello, *wire.Refusal:
+	case *wire.Hello, *wire.Refusal, *wire.InspectHealth:
 		return true
+	case *wire.Command:
+		return i.CanOperate() || message.Action == wire.ActionStatus
 	case *wire.Write:
 		owner := message.Record.Owner.Name
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Record.Key) && (owner == "" || i.CanUseWriter(owner))
