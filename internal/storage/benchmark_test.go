@@ -293,6 +293,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 		stats := node.getStats()
 		require.Equal(b, keyCount, stats.KeyCount)
 		b.ReportMetric((float64(after.HeapAlloc)-float64(before.HeapAlloc))/float64(keyCount), "heap-B/key")
+		b.ReportMetric(float64(stats.IndexBytes)/float64(keyCount), "estimated-B/key")
 		b.ReportMetric(float64(stats.ReadBytes)/1e6, "read-MB")
 	}
 	b.Run("RestartAfterLoad", measureRestart)
