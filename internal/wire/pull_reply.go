@@ -12,6 +12,8 @@ type PeerReply struct {
 	IsRefused bool
 	// HasClientWrites says that the source has recently saved a write, in any range.
 	HasClientWrites bool
+	// HasSlowWrites says that the source's recent writes were slower than usual. A learner also hears so of the other voters.
+	HasSlowWrites bool
 	// LacksQuorum says that the source can reach no other voter of the range.
 	LacksQuorum bool
 }
@@ -21,7 +23,7 @@ func (m *PeerReply) GetPeerReply() *PeerReply { return m }
 
 func (m *PeerReply) transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	c.Flags(&m.IsRefused, &m.HasClientWrites, &m.LacksQuorum)
+	c.Flags(&m.IsRefused, &m.HasClientWrites, &m.LacksQuorum, &m.HasSlowWrites)
 }
 
 // PeerReplyMessage is a message that embeds PeerReply.
@@ -90,6 +92,8 @@ type CompareSlotsReply struct {
 	DifferingSlots []ring.Slot
 	// Floors omits zero floors.
 	Floors []SlotValue
+	// KeyCount counts the source's keys in the compared slots. The other two describe those in DifferingSlots.
+	KeyCount, DifferingKeyCount, DifferingBytes int64
 }
 
 // Kind implements Message.
@@ -100,6 +104,9 @@ func (m *CompareSlotsReply) Transcode(c *Codec) {
 	m.transcode(c)
 	List(c, &m.DifferingSlots, Integer)
 	List(c, &m.Floors, transcodeSlotValue)
+	Integer(c, &m.KeyCount)
+	Integer(c, &m.DifferingKeyCount)
+	Integer(c, &m.DifferingBytes)
 }
 
 // ComparePagesReply answers a ComparePages.

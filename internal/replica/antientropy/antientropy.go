@@ -2,7 +2,8 @@
 //
 // The node pulls each neighbor's change log from a cursor (stream.go), fetches the values
 // that it lacks (batch.go) and merges them (merge.go), and serves the same to its
-// neighbors (source.go). This repairs whatever the write path missed, copies ranges to
+// neighbors (source.go). Without a cursor it compares digests (resync), after a bulk transfer
+// (transfer.go) if the difference is large. This repairs whatever the write path missed, copies ranges to
 // learners, and gives the drains that barriers and purges rely on.
 package antientropy
 
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
@@ -25,6 +27,7 @@ type WritePath interface {
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
 	IsHeldBy(entry uint64, holder ring.NodeID) bool
 	HasClientWrites() bool
+	GetSaveLatency() *latency.Histogram
 }
 
 // Config holds an Engine's environment and tuning. See replica.Config.
@@ -48,6 +51,8 @@ type Config struct {
 type Stats struct {
 	// Resyncs counts the resyncs begun because a cursor was missing or lost.
 	Resyncs uint64
+	// Transfers counts the bulk transfers that those resyncs began.
+	Transfers uint64
 	// ResyncedBytes and FetchedBytes count the value bytes fetched by resyncs and after pulls.
 	ResyncedBytes, FetchedBytes uint64
 	// DroppedKeys counts the keys that one-way resyncs removed.
@@ -77,6 +82,12 @@ type Engine struct {
 	// savedProgress is the encoding last stored by SaveProgress.
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
+
+	resumeHints resumeHints
+	pacer       pacer
+	// baseline is the usual latency of the writes that this node originates. hasSlowWrites is its last result.
+	baseline      latency.Baseline
+	hasSlowWrites bool
 }
 
 // rangeState is the state of anti-entropy for one range epoch.
@@ -92,6 +103,9 @@ type rangeState struct {
 	translatedCursors []wire.Cursor
 	// pullPages holds the last page sent to each neighbor that has not drained this node's log.
 	pullPages map[ring.NodeID]pullPage
+	// scans serves the neighbors' transfers.
+	scans  map[ring.NodeID]*sourceScan
+	growth logGrowth
 
 	purge          purgeSweep
 	nextComparison time.Duration
@@ -108,7 +122,9 @@ type RangeProgress struct {
 
 // New returns an Engine with no range.
 func New(config Config) *Engine {
-	return &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store}
+	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store}
+	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
+	return e
 }
 
 // GetStats returns the current counters.
@@ -161,6 +177,17 @@ func (e *Engine) HandleRanges() {
 	} else if e.incarnation == e.node.Ring.Incarnation {
 		stored = describeProgress(previous, nil)
 	}
+	for _, cursor := range stored.Cursors {
+		if !e.hasRing {
+			e.resumeHints.addHint(ring.Span{First: cursor.First, Last: cursor.Last}, cursor.Node, resumePoint{changedAfter: record.Position(cursor.Position)})
+		}
+	}
+	for _, state := range previous {
+		if !slices.Contains(e.node.Ranges, state.Range) {
+			e.resumeHints.addRange(state)
+			state.stopScans(func(ring.NodeID, *sourceScan) bool { return true })
+		}
+	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
 	for _, witness := range stored.Witnesses {
@@ -171,7 +198,7 @@ func (e *Engine) HandleRanges() {
 }
 
 func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
-	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}}
+	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}}
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
 	if !current.IsVoter && len(current.Voters) > 0 {
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Voters, previousRanges), record.Position{})}
@@ -205,6 +232,7 @@ func (e *Engine) chooseSource(voters []ring.NodeID, previousRanges []*rangeState
 func (e *Engine) HandleDisconnect(neighbor *peer.Peer) {
 	for _, state := range e.ranges {
 		delete(state.pullPages, neighbor.ID)
+		state.stopScans(func(id ring.NodeID, _ *sourceScan) bool { return id == neighbor.ID })
 		if s := state.findStream(neighbor); s != nil {
 			s.resetConnectionState()
 		}
@@ -244,6 +272,8 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 		e.SaveProgress()
 		e.repairValues()
 		e.startDueComparisons(now)
+		e.stopIdleScans(now)
+		e.adjustPacing()
 	}
 }
 

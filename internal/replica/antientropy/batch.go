@@ -8,15 +8,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A copy yields to client writes by keeping one small fetch outstanding (journal/secondary-paths.md), and
-// waiting for the disk after it. With no writes it keeps several large ones.
+// A batch keeps up to maxFetchCount fetches outstanding, each of up to about maxFetchBytes.
 const (
-	pacedFetchBytes  = 256 << 10
-	pacedKeyCount    = 256
-	fullFetchBytes   = 1 << 20
-	fullKeyCount     = 1024
-	fullFetchCount   = 8
-	maxCopyDiskBytes = 16 << 20
+	maxFetchBytes    = 1 << 20
+	maxFetchKeyCount = 1024
+	maxFetchCount    = 8
+	// maxUnsyncedBytes is the backlog of the disk at which a batch waits for it.
+	maxUnsyncedBytes = 16 << 20
 )
 
 // batch is the states of one pull reply, or a run of a resync's missing values, on their way into the store.
@@ -49,12 +47,13 @@ func (e *Engine) advanceBatch(s *stream) {
 	isUrgent := state.Barriers.HasWaiters() || slices.ContainsFunc(state.streams, func(other *stream) bool { return other.peer.IsSuspected() })
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+e.config.ActivePullInterval) &&
 		!e.store.IsFull() && !isOtherStreamFetching(s) {
-		fetchBytes, keyCount, fetchCount := fullFetchBytes, fullKeyCount, fullFetchCount
-		if s.isFetchPaced() {
-			fetchBytes, keyCount, fetchCount = pacedFetchBytes, pacedKeyCount, s.countPacedSteps()
+		// Fetches after a pull keep up with the incoming writes, so only those of a learner's resync yield to clients.
+		fetchBytes, fetchCount := maxFetchBytes, maxFetchCount
+		if current.isResync && s.isResyncPaced && !state.IsVoter {
+			fetchBytes, fetchCount = pacedChunkBytes, s.countPacedSteps()
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
-			e.sendFetch(s, e.takeMissingValues(s, fetchBytes, keyCount, now))
+			e.sendFetch(s, e.takeMissingValues(s, fetchBytes, maxFetchKeyCount, now))
 		}
 	}
 	if !s.hasUnrequestedValue(now) && current.requestCount == 0 {
@@ -72,21 +71,26 @@ func (s *stream) hasUnrequestedValue(now time.Duration) bool {
 		current.isResync && s.resync.HasMissingValue() && (now < current.earliestEnd || !s.needsPull())
 }
 
-// updatePacing lets a range with no quorum copy at full speed, since its writes wait for that copy.
-func (e *Engine) updatePacing(s *stream, reply *wire.PeerReply) {
+// recordAnswer notes a reply that is no refusal. A range with no quorum copies at full speed, since its writes wait for that copy.
+func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
+	s.lastAnswer, s.hasSlowWrites = e.loop.Now(), reply.HasSlowWrites
 	s.isResyncPaced = (reply.HasClientWrites || e.config.WritePath.HasClientWrites()) && !reply.LacksQuorum
+	if s.transfer != nil && reply.HasSlowWrites {
+		e.pacer.hasSlowWrites = true
+	}
 }
 
-// isFetchPaced exempts a voter, whose fetches delay barriers.
-func (s *stream) isFetchPaced() bool { return s.isResyncPaced && !s.state.IsVoter }
-
-// pacedStepInterval is the network round trip that allows one more paced step at a time.
-const pacedStepInterval = 400 * time.Microsecond
+const (
+	// pacedKeyCount is the size of one step of a comparison while clients write.
+	pacedKeyCount = 128
+	// pacedStepInterval is the network round trip that allows one more paced step at a time.
+	pacedStepInterval = 400 * time.Microsecond
+)
 
 // countPacedSteps returns how many paced steps may be outstanding. With only one, a
 // longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
 func (s *stream) countPacedSteps() int {
-	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), fullFetchCount)
+	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), maxFetchCount)
 }
 
 // isOtherStreamFetching keeps two streams from fetching the same values at once.
@@ -120,26 +124,38 @@ func (e *Engine) takeMissingValues(s *stream, fetchBytes, keyCount int, now time
 	return values
 }
 
-func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
-	if len(values) == 0 {
-		return
-	}
-	current, request := s.batch, &wire.Fetch{Keys: make([]wire.HeldKey, len(values))}
+func (e *Engine) buildFetch(values []resync.MissingValue) *wire.Fetch {
+	request := &wire.Fetch{Keys: make([]wire.HeldKey, len(values))}
 	e.store.PrefetchKeys(len(values), func(index int) string { return values[index].Key })
 	for index, value := range values {
 		held, _ := e.store.Get(value.Key)
 		request.Keys[index] = wire.HeldKey{Key: value.Key, Saved: held.Saved.Version, Pending: held.GetNewest().Version}
 	}
+	return request
+}
+
+func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
+	if len(values) == 0 {
+		return
+	}
+	current := s.batch
 	current.requestCount++
 	current.fetches = append(current.fetches, values)
-	sendRequest(s, request, func(reply *wire.FetchReply) {
+	sendRequest(s, e.buildFetch(values), func(reply *wire.FetchReply) {
 		current.fetches = slices.DeleteFunc(current.fetches, func(other []resync.MissingValue) bool { return &other[0] == &values[0] })
-		e.handleFetchReply(s, current, values, reply)
+		omitted, valueBytes := e.mergeFetched(s, values, reply)
+		e.countCopiedBytes(s, valueBytes, current.isResync)
+		if current.retries = append(current.retries, omitted...); len(omitted) < len(values) {
+			e.recordAnswer(s, &reply.PeerReply)
+		} else {
+			// The source refused, or cannot read a value until it has repaired it.
+			current.fetchTime = e.loop.Now() + e.config.IdlePullInterval
+		}
 		resume := func() {
 			current.requestCount--
 			e.advanceStream(s)
 		}
-		if e.store.GetUnsyncedBytes() > maxCopyDiskBytes || s.isFetchPaced() {
+		if e.store.GetUnsyncedBytes() > maxUnsyncedBytes {
 			e.store.Sync(resume)
 		} else {
 			resume()
@@ -147,29 +163,24 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 	})
 }
 
-func (e *Engine) handleFetchReply(s *stream, current *batch, requested []resync.MissingValue, reply *wire.FetchReply) {
-	mergedCount, valueBytes := 0, 0
+// mergeFetched stores reply, and returns those of requested that are still missing, and the value bytes that it took.
+func (e *Engine) mergeFetched(s *stream, requested []resync.MissingValue, reply *wire.FetchReply) (omitted []resync.MissingValue, valueBytes int) {
 	e.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {
 		if index < len(reply.States) && !e.store.IsFull() {
 			source := &reply.States[index]
 			valueBytes += len(source.SavedValue) + len(source.PendingValue)
 			if e.mergeState(s.state, source) {
-				mergedCount++
 				continue
 			}
 		}
-		current.retries = append(current.retries, value)
+		omitted = append(omitted, value)
 	}
-	e.updatePacing(s, &reply.PeerReply)
-	if mergedCount > 0 {
-		s.lastAnswer = e.loop.Now()
-	} else {
-		// The source refused, or cannot read a value until it has repaired it.
-		current.fetchTime = e.loop.Now() + e.config.IdlePullInterval
-	}
-	s.state.copiedBytes += int64(valueBytes)
-	if current.isResync {
+	return omitted, valueBytes
+}
+
+func (e *Engine) countCopiedBytes(s *stream, valueBytes int, isResync bool) {
+	if s.state.copiedBytes += int64(valueBytes); isResync {
 		e.stats.ResyncedBytes += uint64(valueBytes)
 	} else {
 		e.stats.FetchedBytes += uint64(valueBytes)

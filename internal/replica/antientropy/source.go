@@ -27,6 +27,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 		return
 	}
 	header.LacksQuorum = !state.HasReachableQuorum()
+	header.HasSlowWrites = e.hasSlowWrites || !state.HasVoter(neighbor.ID) && slices.ContainsFunc(state.streams, (*stream).hasSlowSource)
 	switch m := request.(type) {
 	case *wire.Pull:
 		e.answerPull(neighbor, state, m, reply.(*wire.PullReply))
@@ -35,11 +36,22 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	case *wire.ComparePages:
 		resync.AnswerPages(e.store, m, reply.(*wire.ComparePagesReply), e.config.BatchKeyCount)
 	case *wire.Fetch:
-		e.answerFetch(m, reply.(*wire.FetchReply), func() { link.Send(reply) })
+		e.answerFetch(m, reply.(*wire.FetchReply), func(replyBytes int) {
+			if replyBytes > wire.BulkValueBytes {
+				link.SendBulk(reply)
+			} else {
+				link.Send(reply)
+			}
+		})
+		return
+	case *wire.Transfer:
+		e.answerTransfer(neighbor, state, m, reply.(*wire.TransferReply))
 		return
 	}
 	link.Send(reply)
 }
+
+func (s *stream) hasSlowSource() bool { return s.hasSlowWrites && s.peer.IsReachable() }
 
 func (state *rangeState) canServe(request *wire.PeerRequest) bool {
 	return state.CanVote() || state.Trust == role.TrustWitnessed && request.IsRestoring
@@ -131,7 +143,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 
 // answerFetch omits a value that it cannot read; the store has then reported it for repair.
 // The values of reply are valid only until done returns.
-func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done func()) {
+func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done func(replyBytes int)) {
 	records, destinations := make([]record.Record, 0, len(fetch.Keys)), make([]*[]byte, 0, len(fetch.Keys))
 	replyBytes := 0
 	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
@@ -160,6 +172,6 @@ func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done fun
 				*destination = records[index].Value
 			}
 		}
-		done()
+		done(replyBytes)
 	})
 }

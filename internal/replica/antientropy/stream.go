@@ -23,6 +23,8 @@ const (
 	phaseProbing streamPhase = iota
 	// phaseResyncing may lack changes before its cursor, which its resync finds.
 	phaseResyncing
+	// phaseTransferring interrupts a resync with a bulk transfer. It does not follow the log, and a new resync comes after it.
+	phaseTransferring
 	// phaseFollowing has stored every change up to its cursor.
 	phaseFollowing
 	// phaseComparing is phaseFollowing with a background comparison of digests, which its resync runs.
@@ -44,6 +46,11 @@ type stream struct {
 	heldCursor record.Position
 	// resync is set in phaseResyncing and phaseComparing.
 	resync *resync.Follower
+	// transfer is set in phaseTransferring. lastTransfer is the last one since the cursor was lost.
+	transfer     *transfer
+	lastTransfer transferKind
+	// resumePoint is valid unless the stream is complete.
+	resumePoint resumePoint
 
 	isPullDue bool
 	// isRefused pauses the stream until the next pull is due.
@@ -59,6 +66,8 @@ type stream struct {
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
 	isResyncPaced bool
+	// hasSlowWrites is the flag of the last reply.
+	hasSlowWrites bool
 	// lastAnswer is the time of the last reply that was not a refusal.
 	lastAnswer time.Duration
 
@@ -69,6 +78,7 @@ type stream struct {
 
 func (e *Engine) createStream(state *rangeState, source ring.NodeID, cursor record.Position) *stream {
 	s := &stream{state: state, peer: e.node.Peers.FindOrCreate(source), cursor: cursor, isPullDue: true, lastAnswer: e.loop.Now()}
+	s.resumePoint = e.resumeHints.findPoint(state.Span, source)
 	if cursor != (record.Position{}) {
 		s.phase = phaseFollowing
 	}
@@ -94,6 +104,9 @@ func (s *stream) isCurrent() bool { return !s.state.IsClosed && slices.Contains(
 func (s *stream) resetConnectionState() {
 	if s.batch != nil && s.batch.isResync {
 		s.unfetched = slices.Concat(s.unfetched, s.batch.retries, slices.Concat(s.batch.fetches...))
+	}
+	if s.transfer != nil {
+		s.transfer = s.transfer.resetConnectionState()
 	}
 	s.batch, s.isPullDue = nil, true
 }
@@ -122,13 +135,15 @@ func (e *Engine) advanceStream(s *stream) {
 	switch {
 	case s.batch != nil:
 		e.advanceBatch(s)
+	case s.phase == phaseTransferring:
+		e.advanceTransfer(s)
 	case s.isRefused && !s.isPullDue:
 	case s.needsPull():
 		e.sendPull(s)
 	// A connection may end after the last fetch has returned, which leaves an empty batch to complete.
 	case s.resync != nil && (s.resync.HasMissingValue() || s.resync.IsDone() || len(s.unfetched) > 0):
 		e.startResyncFetches(s)
-	case s.resync != nil:
+	case s.resync != nil && !isOtherStreamTransferring(s):
 		e.sendComparison(s)
 	}
 }
@@ -144,8 +159,7 @@ func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, request wire.
 		if s.isRefused {
 			s.batch = nil
 		} else {
-			s.lastAnswer = e.loop.Now()
-			e.updatePacing(s, reply.GetPeerReply())
+			e.recordAnswer(s, reply.GetPeerReply())
 			handle(reply, started)
 		}
 		e.advanceStream(s)
@@ -196,6 +210,7 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 	}
 	e.stats.Resyncs++
 	s.state.resyncCount++
+	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
 	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
 	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil
 	if !s.state.IsVoter {
@@ -214,13 +229,19 @@ func (s *stream) isBlockingBarriers() bool {
 func (e *Engine) sendComparison(s *stream) {
 	keyCount := e.config.BatchKeyCount
 	if s.isResyncPaced && !s.isBlockingBarriers() {
-		keyCount = min(keyCount, s.countPacedSteps()*pacedKeyCount/2)
+		keyCount = min(keyCount, s.countPacedSteps()*pacedKeyCount)
 	}
 	request := s.resync.BuildRequest(keyCount)
 	startBatch(e, s, request, func(reply wire.PeerReplyMessage, current *batch) {
+		current.onComplete = func() {}
+		if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots && e.isTransferDue(s, slots) {
+			if !isOtherStreamTransferring(s) {
+				e.startTransfer(s)
+			}
+			return
+		}
 		s.resync.HandleReply(request, reply, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) })
 		s.endResyncIfDone()
-		current.onComplete = func() {}
 	})
 }
 
@@ -274,6 +295,7 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]
+	e.resumeHints.addRange(state)
 	state.streams = []*stream{e.createStream(state, next, record.Position{})}
 	state.isCaughtUp, state.translatedCursors = false, nil
 	e.config.OnSourceChange()

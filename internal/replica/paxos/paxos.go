@@ -107,6 +107,9 @@ func New(config Config) *Voter {
 // GetStats returns the current counters.
 func (v *Voter) GetStats() Stats { return v.stats }
 
+// GetSaveLatency returns Stats.SaveLatency. The caller must not change it.
+func (v *Voter) GetSaveLatency() *latency.Histogram { return &v.stats.SaveLatency }
+
 // HasClientWrites reports whether this node has recently saved a write, in any range.
 func (v *Voter) HasClientWrites() bool {
 	return v.lastSave != 0 && v.loop.Now()-v.lastSave < v.config.RequestTimeout

@@ -97,17 +97,18 @@ func (r *Range) MarkSaved(slot ring.Slot, key string, version record.Version) bo
 	if !r.node.Store.MarkSaved(key, version) {
 		return false
 	}
-	r.publishSaved(slot, key)
+	r.PublishSaved(slot, key)
 	return true
 }
 
 // AppendSaved stores and exposes a record that a neighbor knows to be saved.
 func (r *Range) AppendSaved(slot ring.Slot, saved record.Record) {
 	r.node.Store.AppendSaved(saved)
-	r.publishSaved(slot, saved.Key)
+	r.PublishSaved(slot, saved.Key)
 }
 
-func (r *Range) publishSaved(slot ring.Slot, key string) {
+// PublishSaved exposes a record that the caller has stored as saved.
+func (r *Range) PublishSaved(slot ring.Slot, key string) {
 	if r.IsVoter {
 		r.node.OnSaved(slot, key)
 		r.Barriers.HandleSaved(key)

@@ -176,8 +176,11 @@ func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.C
 				reply.DifferingSlots = append(reply.DifferingSlots, remaining[0].Slot)
 			}
 		}
+		reply.KeyCount += int64(summary.KeyCount)
 		if summary.StateDigest != digest {
 			reply.DifferingSlots = append(reply.DifferingSlots, slot)
+			reply.DifferingKeyCount += int64(summary.KeyCount)
+			reply.DifferingBytes += summary.LiveBytes
 		}
 		if floor > 0 {
 			reply.Floors = append(reply.Floors, wire.SlotValue{Slot: slot, Value: floor})

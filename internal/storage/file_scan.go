@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+)
+
+// FileScan reads the saved records of a span in the order of the files. It may miss a key that changes during the scan.
+type FileScan struct {
+	order *fileOrder
+	// requests wait for a plan, which is being built unless requests is empty.
+	requests []ChunkRequest
+}
+
+// ChunkRequest asks a [FileScan] for its next records.
+type ChunkRequest struct {
+	// The chunk ends with the record that reaches one of these limits. MaxValueBytes does not apply if OmitsValues.
+	MaxKeyCount, MaxValueBytes int
+	OmitsValues                bool
+	// Done runs once the chunk is read, in any order of requests and never inside ReadChunk. It does not run after Stop.
+	Done func(Chunk)
+}
+
+// Chunk is a part of a [FileScan].
+type Chunk struct {
+	// Records lack the values that cannot be read. The others are valid until ChunkRequest.Done returns.
+	Records []record.Record
+	// Next is the position at which a new scan would continue.
+	Next  FilePosition
+	IsEnd bool
+}
+
+// StartFileScan returns a scan, from start on, of the keys of span whose last entry is at least firstEntry.
+func (s *Store) StartFileScan(span ring.Span, firstEntry uint64, start FilePosition) *FileScan {
+	return &FileScan{order: s.newFileOrder(span, firstEntry, start)}
+}
+
+// SumEntries returns the count and the size, with values, of the retained entries of span after the entry numbered after.
+func (s *Store) SumEntries(after uint64, span ring.Span) (entryCount, totalBytes int64) {
+	return s.history.SumEntries(after, span)
+}
+
+// Stop ends the scan's work.
+func (c *FileScan) Stop() { c.order.isStopped = true }
+
+// ReadChunk reads the records that follow those of the last request. The caller bounds the outstanding requests.
+func (c *FileScan) ReadChunk(request ChunkRequest) {
+	if c.requests = append(c.requests, request); len(c.requests) == 1 {
+		c.serveRequests()
+	}
+}
+
+func (c *FileScan) serveRequests() {
+	for ; len(c.requests) > 0 && !c.order.isStopped; c.requests = c.requests[1:] {
+		if c.order.needsPlan() {
+			c.order.buildPlan(c.serveRequests)
+			return
+		}
+		c.serveRequest(c.requests[0])
+	}
+}
+
+func (c *FileScan) serveRequest(request ChunkRequest) {
+	s := c.order.store
+	var chunk Chunk
+	var reads []segment.Read
+	valueBytes := 0
+	c.order.takeCells(func(id index.CellID, state *index.State) bool {
+		if state.Saved.Version.IsZero() {
+			return true
+		}
+		saved := record.Record{Key: s.index.GetKey(id), Header: state.Saved}
+		if chunk.Records == nil {
+			expectedCount := request.MaxKeyCount
+			if !request.OmitsValues {
+				expectedCount = min(expectedCount, 1+request.MaxValueBytes/max(1, int(saved.ValueLength)))
+				reads = make([]segment.Read, 0, expectedCount)
+			}
+			chunk.Records = make([]record.Record, 0, expectedCount)
+		}
+		if source := state.SavedValue.Location; source != 0 && !request.OmitsValues {
+			valueBytes += int(saved.ValueLength)
+			if saved.Value = s.cache.FindValue(state.SavedValue, saved.Checksum); saved.Value == nil {
+				reads = append(reads, segment.Read{Key: saved.Key, Header: saved.Header, Location: source, RecordIndex: len(chunk.Records)})
+			}
+		}
+		chunk.Records = append(chunk.Records, saved)
+		return len(chunk.Records) < request.MaxKeyCount && valueBytes < request.MaxValueBytes
+	})
+	chunk.Next, chunk.IsEnd = c.order.position, c.order.isAtEnd()
+	s.borrowReads(reads, func() {
+		for position := range reads {
+			if read := &reads[position]; read.Err == nil {
+				chunk.Records[read.RecordIndex].Value = read.Value
+			}
+		}
+		s.reportCorruptValues(reads)
+		if !c.order.isStopped {
+			request.Done(chunk)
+		}
+	})
+}
+
+// borrowReads completes reads in one job, with memory that is valid until done returns.
+func (s *Store) borrowReads(reads []segment.Read, done func()) {
+	buffer := s.reader.AssignBuffer(reads)
+	s.reader.ReadValues(reads, 1, func() {
+		done()
+		s.reader.ReleaseBuffer(buffer)
+	})
+}

@@ -1,0 +1,19 @@
+package index
+
+import (
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+)
+
+// ScanChanges visits the cells of span whose last entry is at least firstEntry, with the location of their saved value,
+// among maxCount cells from start in memory order. It returns the cell at which to continue, or zero at the end.
+func (x *Index) ScanChanges(start CellID, maxCount int, span ring.Span, firstEntry, head uint64, visit func(CellID, segment.Location)) CellID {
+	return x.cells.scanCells(start, maxCount, func(id CellID, current cell) {
+		if span.Contains(current.getSlot()) && (firstEntry == 0 || x.GetLastEntry(id, head) >= firstEntry) {
+			visit(id, segment.Location(current.get64(cellLocation)))
+		}
+	})
+}
+
+// PrefetchCell starts to load the cell with id into the CPU cache.
+func (x *Index) PrefetchCell(id CellID) { x.cells.prefetchCell(id) }
