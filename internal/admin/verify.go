@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -86,12 +87,19 @@ func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verificati
 func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options VerifyOptions) *Verification {
 	result := &Verification{IsIdentical: true, Ranges: make([]RangeVerification, len(currentRing.Ranges))}
 	finished := make(chan int, len(result.Ranges))
+	var scrubs nodeScrubs
+	if !options.IsQuick {
+		scrubs = nodeScrubs{}
+		for _, node := range currentRing.Nodes {
+			scrubs[node.Address] = sync.OnceValues(func() (*wire.ScrubReply, error) { return c.scrubNode(ctx, node.Address) })
+		}
+	}
 	go func() {
 		var group errgroup.Group
 		group.SetLimit(maxConcurrentRanges)
 		for index := range currentRing.Ranges {
 			group.Go(func() error {
-				result.Ranges[index] = c.verifyRange(ctx, currentRing, &currentRing.Ranges[index], options.IsQuick)
+				result.Ranges[index] = c.verifyRange(ctx, currentRing, &currentRing.Ranges[index], scrubs)
 				finished <- index
 				return nil
 			})
@@ -109,7 +117,7 @@ func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options
 	return result
 }
 
-func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target *ring.Range, isQuick bool) RangeVerification {
+func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target *ring.Range, scrubs nodeScrubs) RangeVerification {
 	result := RangeVerification{FirstSlot: target.First, LastSlot: target.Last, Voters: getAddresses(currentRing, target.Voters)}
 	if len(result.Voters) != ring.ReplicaCount {
 		result.Problems = []string{fmt.Sprintf("the range has %d voters, expected %d", len(result.Voters), ring.ReplicaCount)}
@@ -117,8 +125,8 @@ func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target
 	}
 	comparison := rangeComparison{client: c, target: target, voters: result.Voters}
 	err := comparison.compare(ctx, &result)
-	if err == nil && !isQuick {
-		err = c.scrubRange(ctx, target.Span, &result)
+	if err == nil && scrubs != nil {
+		err = scrubs.checkRange(ctx, target.Span, &result)
 	}
 	if errors.Is(err, ErrRefused) {
 		result.refusal = err
@@ -136,16 +144,20 @@ func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target
 	return result
 }
 
-func (c *Client) scrubRange(ctx context.Context, span ring.Span, result *RangeVerification) error {
-	replies, err := callEach(ctx, result.Voters, func(ctx context.Context, address string) (*wire.ScrubReply, error) {
-		return c.scrubNode(ctx, address, span)
-	})
+// nodeScrubs has, by address, the result of one scrub of all of a node's slots. Its ranges share
+// their files, so a scrub for each would read them several times.
+type nodeScrubs map[string]func() (*wire.ScrubReply, error)
+
+func (s nodeScrubs) checkRange(ctx context.Context, span ring.Span, result *RangeVerification) error {
+	replies, err := callEach(ctx, result.Voters, func(_ context.Context, address string) (*wire.ScrubReply, error) { return s[address]() })
 	if err != nil {
 		return err
 	}
 	for index, reply := range replies {
-		if reply.CorruptCount > 0 {
-			result.CorruptKeys, result.IsRepairStarted = append(result.CorruptKeys, reply.CorruptKeys...), true
+		keys := slices.DeleteFunc(slices.Clone(reply.CorruptKeys), func(key string) bool { return !span.Contains(ring.HashKey(key)) })
+		// If the reply has only a sample, any range of the node may be affected.
+		if len(keys) > 0 || reply.CorruptCount > len(reply.CorruptKeys) {
+			result.CorruptKeys, result.IsRepairStarted = append(result.CorruptKeys, keys...), true
 			result.Problems = append(result.Problems, fmt.Sprintf("node %s has %d corrupt values, for example of the keys %q",
 				result.Voters[index], reply.CorruptCount, reply.CorruptKeys))
 		}
@@ -154,7 +166,7 @@ func (c *Client) scrubRange(ctx context.Context, span ring.Span, result *RangeVe
 }
 
 // scrubNode waits for a scrub of any duration, for as long as the node answers probes.
-func (c *Client) scrubNode(ctx context.Context, address string, span ring.Span) (*wire.ScrubReply, error) {
+func (c *Client) scrubNode(ctx context.Context, address string) (*wire.ScrubReply, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -164,7 +176,7 @@ func (c *Client) scrubNode(ctx context.Context, address string, span ring.Span) 
 			}
 		}
 	}()
-	reply, err := callNode[*wire.ScrubReply](ctx, c, address, &wire.Scrub{Span: span})
+	reply, err := callNode[*wire.ScrubReply](ctx, c, address, &wire.Scrub{Span: ring.Span{Last: ring.SlotCount - 1}})
 	if err != nil {
 		return nil, err
 	}

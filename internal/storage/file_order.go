@@ -48,6 +48,9 @@ type fileOrder struct {
 	store      *Store
 	span       ring.Span
 	firstEntry uint64
+	// The order omits the values in segments past these.
+	lastLogID, lastDataID segment.ID
+	maxCellCount          int
 	// position follows the last cell taken.
 	position FilePosition
 	// plan is sorted, and covers the ranks from position to before endRank.
@@ -58,7 +61,10 @@ type fileOrder struct {
 }
 
 func (s *Store) newFileOrder(span ring.Span, firstEntry uint64, start FilePosition) *fileOrder {
-	return &fileOrder{store: s, span: span, firstEntry: firstEntry, position: start, endRank: start.Rank}
+	return &fileOrder{
+		store: s, span: span, firstEntry: firstEntry, position: start, endRank: start.Rank,
+		lastLogID: math.MaxUint32, lastDataID: math.MaxUint32, maxCellCount: plannedCellsPerEntry * s.config.MaxRetainedEntries,
+	}
 }
 
 func (o *fileOrder) isAtEnd() bool { return len(o.plan) == 0 && o.endRank == lastRank }
@@ -79,7 +85,8 @@ func (o *fileOrder) planStep(start index.CellID, done func()) {
 	s, bucket := o.store, 0
 	next := s.index.ScanChanges(start, planStepCells, o.span, o.firstEntry, s.history.GetHead(), func(id index.CellID, source segment.Location) {
 		rank, item := getRank(source), uint64(source.GetOffset())<<32|uint64(id)
-		if rank >= o.endRank || rank < o.position.Rank || rank == o.position.Rank && item < o.position.Item {
+		isPastLast := rank > uint64(o.lastLogID) && rank < dataSegmentRank || rank > dataSegmentRank+uint64(o.lastDataID)
+		if isPastLast || rank >= o.endRank || rank < o.position.Rank || rank == o.position.Rank && item < o.position.Item {
 			return
 		}
 		if bucket >= len(o.plan) || o.plan[bucket].rank != rank {
@@ -92,7 +99,7 @@ func (o *fileOrder) planStep(start index.CellID, done func()) {
 		o.plan[bucket].items = append(o.plan[bucket].items, item)
 		o.cellCount++
 	})
-	for last := len(o.plan) - 1; last > 0 && o.cellCount > plannedCellsPerEntry*s.config.MaxRetainedEntries; last-- {
+	for last := len(o.plan) - 1; last > 0 && o.cellCount > o.maxCellCount; last-- {
 		o.endRank, o.cellCount = o.plan[last].rank, o.cellCount-len(o.plan[last].items)
 		o.plan = slices.Delete(o.plan, last, last+1)
 	}

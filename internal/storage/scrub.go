@@ -10,74 +10,117 @@ import (
 )
 
 const (
-	maxScrubStepKeys = 512
-	// A requested scrub reads up to about 100 MB/s, and the background one 1 MB/s.
+	// While the log is idle, a requested scrub keeps idleScrubSteps steps outstanding, each idleStepFactor times the usual size.
+	idleScrubSteps, idleStepFactor = 16, 4
+	maxScrubStepKeys               = 512
+	// scrubIdleTime is how long after the last entry the log counts as idle.
+	scrubIdleTime = time.Second
+	// Otherwise a requested scrub reads up to about 150 MB/s, and the background one always 1 MB/s.
 	scrubStepDelay           = time.Millisecond
 	backgroundScrubStepDelay = 250 * time.Millisecond
+	// backgroundPlanDivisor shrinks the plans of the background scrub, which holds one for hours.
+	backgroundPlanDivisor = 64
 )
 
-// scrubber reads the values of the slots in remaining, from nextKey of the first one.
+// scrubber reads values in the order of the files.
 type scrubber struct {
-	store       *Store
-	remaining   ring.Span
-	nextKey     string
-	stepDelay   time.Duration
+	store        *Store
+	order        *fileOrder
+	isBackground bool
+	// stepCount counts the steps that are reading or in their delay.
+	stepCount  int
+	isPlanning bool
+	// lastHead has been the end of the log since lastHeadAt, which is zero if that is the start of the scrub.
+	lastHead    uint64
+	lastHeadAt  time.Duration
 	corruptKeys []string
 	done        func(corruptKeys []string)
 }
 
-// Scrub reads every durable value of span from the disk, paced, and then runs done
-// with the keys that have an unreadable value. It also passes them to OnCorruptValue.
+// Scrub reads every durable value of span from the disk, and then runs done with the keys that have an unreadable value.
+// It also passes them to OnCorruptValue. It is paced while the log grows.
 func (s *Store) Scrub(span ring.Span, done func(corruptKeys []string)) {
-	(&scrubber{store: s, remaining: span, stepDelay: scrubStepDelay, done: done}).runStep()
+	s.newScrubber(span, done).startSteps()
+}
+
+func (s *Store) newScrubber(span ring.Span, done func(corruptKeys []string)) *scrubber {
+	order := s.newFileOrder(span, 0, FilePosition{})
+	// A scrub that followed newer segments might never end.
+	order.lastLogID, order.lastDataID = s.log.GetActive().ID, s.cleaner.nextID
+	return &scrubber{store: s, order: order, lastHead: s.history.GetHead(), done: done}
 }
 
 func (s *Store) scheduleBackgroundScrub() {
-	pass := &scrubber{
-		store: s, remaining: index.AllSlots, stepDelay: backgroundScrubStepDelay,
-		done: func([]string) { s.scheduleBackgroundScrub() },
-	}
-	s.scrubTimer = s.executor.RunAfter(s.config.ScrubInterval, pass.runStep)
+	s.scrubTimer = s.executor.RunAfter(s.config.ScrubInterval, func() {
+		pass := s.newScrubber(index.AllSlots, func([]string) { s.scheduleBackgroundScrub() })
+		pass.isBackground = true
+		pass.order.maxCellCount /= backgroundPlanDivisor
+		pass.startSteps()
+	})
 }
 
-func (c *scrubber) runStep() {
-	s := c.store
-	reads, isLast := c.collectReads()
-	s.reader.ReadValues(reads, 4, func() {
-		c.corruptKeys = append(c.corruptKeys, s.reportCorruptValues(reads)...)
-		if !isLast {
-			s.executor.RunAfter(c.stepDelay, c.runStep)
+// getStepDelay returns zero if the scrub may run at full speed.
+func (c *scrubber) getStepDelay() time.Duration {
+	now := c.store.config.Loop.Now()
+	if head := c.store.history.GetHead(); head != c.lastHead {
+		c.lastHead, c.lastHeadAt = head, now
+	}
+	switch {
+	case c.isBackground:
+		return backgroundScrubStepDelay
+	case c.lastHeadAt != 0 && now-c.lastHeadAt < scrubIdleTime:
+		return scrubStepDelay
+	}
+	return 0
+}
+
+func (c *scrubber) startSteps() {
+	delay, maxStepCount, sizeFactor := c.getStepDelay(), 1, 1
+	if delay == 0 {
+		maxStepCount, sizeFactor = idleScrubSteps, idleStepFactor
+	}
+	for !c.isPlanning && c.stepCount < maxStepCount && !c.order.isAtEnd() {
+		if c.isPlanning = c.order.needsPlan(); c.isPlanning {
+			c.order.buildPlan(func() {
+				c.isPlanning = false
+				c.startSteps()
+			})
 			return
 		}
+		c.runStep(c.collectReads(sizeFactor), delay)
+	}
+	if !c.isPlanning && c.stepCount == 0 {
 		slices.Sort(c.corruptKeys)
 		c.done(slices.Compact(c.corruptKeys))
+	}
+}
+
+func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
+	s := c.store
+	c.stepCount++
+	s.borrowReads(reads, func() {
+		c.corruptKeys = append(c.corruptKeys, s.reportCorruptValues(reads)...)
+		s.executor.RunAfter(delay, func() {
+			c.stepCount--
+			c.startSteps()
+		})
 	})
 }
 
-func (c *scrubber) collectReads() (reads []segment.Read, isLast bool) {
+func (c *scrubber) collectReads(sizeFactor int) []segment.Read {
 	s := c.store
-	var state index.State
-	var totalBytes int64
-	keyCount := 0
-	isLast = s.index.ScanSlotSummaries(c.remaining, func(number ring.Slot, _ SlotSummary, _ uint64) bool {
-		if number != c.remaining.First {
-			c.remaining.First, c.nextKey = number, ""
+	reads := make([]segment.Read, 0, min(c.order.cellCount, sizeFactor*maxScrubStepKeys))
+	remainingKeys, remainingBytes := sizeFactor*maxScrubStepKeys, int64(sizeFactor)*s.segments.GetStepBytes()
+	c.order.takeCells(func(id index.CellID, state *index.State) bool {
+		for position := range state.GetRecordCount() {
+			header, source := state.GetHeader(position), state.GetLocation(position)
+			if source != 0 && s.cache.GetSequence(state.GetValue(position), header.Checksum) <= s.log.GetDurableSequence() {
+				reads = append(reads, segment.Read{Key: s.index.GetKey(id), Header: *header, Location: source})
+				remainingBytes -= int64(header.ValueLength)
+			}
 		}
-		return s.index.ScanSlot(number, c.nextKey, func(id index.CellID) bool {
-			c.nextKey = s.index.GetKey(id)
-			if keyCount++; keyCount > maxScrubStepKeys || totalBytes >= s.segments.GetStepBytes() {
-				return false
-			}
-			s.index.LoadState(id, &state)
-			for position := range state.GetRecordCount() {
-				header, source := state.GetHeader(position), state.GetLocation(position)
-				if source != 0 && s.cache.GetSequence(state.GetValue(position), header.Checksum) <= s.log.GetDurableSequence() {
-					reads = append(reads, segment.Read{Key: c.nextKey, Header: *header, Location: source})
-					totalBytes += int64(header.ValueLength)
-				}
-			}
-			return true
-		})
+		remainingKeys--
+		return remainingKeys > 0 && remainingBytes > 0
 	})
-	return reads, isLast
+	return reads
 }
