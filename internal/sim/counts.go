@@ -24,6 +24,7 @@ const (
 	Recoveries
 	Purges
 	Resyncs
+	Transfers
 	DroppedKeys
 	TranslatedCursors
 	Handoffs
@@ -54,7 +55,7 @@ const (
 
 var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
-	"keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
+	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
 	"recoveries with data loss", "backups", "resumed backups", "events", "simulated ms",
@@ -87,6 +88,7 @@ func (c *Counts) addNode(stopped *node.Node) {
 	c[Recoveries] += stats.Recoveries
 	c[Purges] += stats.Purges
 	c[Resyncs] += stats.Resyncs
+	c[Transfers] += stats.Transfers
 	c[DroppedKeys] += stats.DroppedKeys
 	c[TranslatedCursors] += stats.TranslatedCursors
 }
