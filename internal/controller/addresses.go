@@ -98,13 +98,8 @@ func (b *addressBook) hasMoved() bool {
 	return self != nil && self.Address != b.config.Address
 }
 
-// handleTimer runs at the start, and then twice in each heartbeat interval.
-func (b *addressBook) handleTimer() {
+func (b *addressBook) refreshHints() {
 	c, now, interval := b.controller, b.config.Loop.Now(), b.config.getHeartbeatInterval()
-	if c.isClosed {
-		return
-	}
-	b.config.Loop.After(interval/2, b.handleTimer)
 	maps.DeleteFunc(b.hints, func(_ ring.NodeID, hint addressHint) bool { return now-hint.heardAt > hintLifetimeMultiple*interval })
 	isLeaderless := c.client.getLeaderAddress() == "" && now-c.client.leaderHeardAt > interval
 	if current := b.config.Host.GetRing(); current != nil && (isLeaderless || b.hasMoved()) {

@@ -146,6 +146,10 @@ func (n *testNode) GetReport() Report {
 	return report
 }
 
+func (*testNode) GetCommitWait() time.Duration { return 0 }
+
+func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) { return nil, nil }
+
 func (n *testNode) ConfirmDisk() {
 	require.NotNil(n.cluster.t, n.disk.ring.FindNodeByDisk(n.disk.id))
 	n.isConfirmed = true

@@ -52,6 +52,10 @@ type Host interface {
 	AdoptRing(next *ring.Ring)
 	// GetReport returns the current report.
 	GetReport() Report
+	// GetCommitWait returns for how long the oldest unfinished commit has waited.
+	GetCommitWait() time.Duration
+	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
+	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that
 	// the leader knows no position that the disk lacks. It follows AdoptRing of
 	// that ring, once for each process and disk ID.

@@ -31,11 +31,12 @@ type Controller struct {
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
 	// An ID is never used again without its state, so an empty replica cannot vote.
-	replicaID uint64
-	replica   *raftReplica
-	client    leaderClient
-	commands  commandQueue
-	addresses addressBook
+	replicaID   uint64
+	replica     *raftReplica
+	client      leaderClient
+	commands    commandQueue
+	addresses   addressBook
+	impairments impairmentDetector
 
 	isStarted, isClosed bool
 }
@@ -52,7 +53,7 @@ func New(config Config) *Controller {
 	c := &Controller{config: config}
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
-	c.addresses = newAddressBook(c)
+	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
 	if data := config.Store.GetMetadata(identityName); data != nil {
 		c.identityError = json.Unmarshal(data, &c.identity)
 	}
@@ -69,10 +70,19 @@ func (c *Controller) ensureStarted() bool {
 		} else {
 			c.client.start()
 			c.checkJoinAddresses()
-			c.addresses.handleTimer()
+			c.handleTimer()
 		}
 	}
 	return !c.isClosed
+}
+
+// handleTimer runs at the start, and then twice in each heartbeat interval.
+func (c *Controller) handleTimer() {
+	if !c.isClosed {
+		c.config.Loop.After(c.config.getHeartbeatInterval()/2, c.handleTimer)
+		c.addresses.refreshHints()
+		c.impairments.checkNeighbors()
+	}
 }
 
 func (c *Controller) loadState() error {
@@ -229,7 +239,7 @@ func (c *Controller) FindSelf(current *ring.Ring, diskID uint64) ring.NodeID {
 // isAdmitted reports whether the present disk is the one that was admitted as identity.Node.
 func (c *Controller) isAdmitted() bool { return c.hasValidDisk() && c.identity.DiskID == c.diskID }
 
-// ReportNow sends a heartbeat soon, if the disk ID, IsDiskFull, or a range's epoch or
+// ReportNow sends a heartbeat soon, if the state of the disk or of a link, or a range's epoch or
 // IsCaughtUp has changed since the last one.
 func (c *Controller) ReportNow() {
 	if c.isStarted && !c.isClosed {
@@ -240,6 +250,7 @@ func (c *Controller) ReportNow() {
 // getReport returns the host's report, and starts afresh if it has a new disk ID.
 func (c *Controller) getReport() Report {
 	report := c.config.Host.GetReport()
+	c.impairments.addFindings(&report)
 	if report.DiskID != c.diskID {
 		c.diskID = report.DiskID
 		c.discardReplica()

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -17,7 +18,7 @@ const (
 
 // liveness is the state of a node at the last tick.
 type liveness struct {
-	isReporting, isSilent, isReplicaExpired, isExpired bool
+	isReporting, isSteady, isSilent, isReplicaExpired, isExpired bool
 }
 
 // failureDetector turns the times of heartbeats into liveness states. A new leader counts
@@ -70,6 +71,11 @@ func (d *failureDetector) isReporting(node *nodeRecord) bool {
 	return node.session != nil && d.isRecentlyHeard(node)
 }
 
+// isSteady reports whether node has been reporting for long enough that its neighbors have probed it, and it them.
+func (d *failureDetector) isSteady(node *nodeRecord) bool {
+	return d.isReporting(node) && node.heardAt-node.reportingSince >= d.config.DemoteAfter
+}
+
 // hasTimedOut allows for a node failing, on average, half an interval after its last heartbeat.
 func (d *failureDetector) hasTimedOut(node *nodeRecord) bool {
 	return d.getSilence(node) > d.config.DemoteAfter+d.config.getHeartbeatInterval()/3
@@ -105,10 +111,19 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 	d.suspectsPartition = suspectsPartition
 	for _, node := range nodes {
 		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || !d.isInGrace(node))
+		var outage time.Duration
+		if isSilent {
+			outage = d.getSilence(node)
+		}
+		if current.Members[node.id].IsImpaired {
+			node.impairedSince = cmp.Or(node.impairedSince, now)
+			outage = max(outage, now-node.impairedSince)
+		} else {
+			node.impairedSince = 0
+		}
 		observed := liveness{
-			isReporting: d.isReporting(node), isSilent: isSilent,
-			isReplicaExpired: isSilent && d.getSilence(node) > replicaExpiryMultiple*d.config.DemoteAfter,
-			isExpired:        isSilent && d.getSilence(node) > d.config.ReplaceAfter,
+			isReporting: d.isReporting(node), isSteady: d.isSteady(node), isSilent: isSilent,
+			isReplicaExpired: outage > replicaExpiryMultiple*d.config.DemoteAfter, isExpired: outage > d.config.ReplaceAfter,
 		}
 		hasChanged = hasChanged || observed != node.liveness
 		node.liveness = observed
@@ -121,7 +136,10 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placement.Observation {
 	if d.isReporting(node) {
 		heartbeat := node.session.heartbeat
-		return placement.Observation{IsReporting: true, Address: heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report}
+		return placement.Observation{
+			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.impairedSince != 0 && node.liveness.isExpired,
+			Address: heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
+		}
 	}
 	hasTimedOut := d.hasTimedOut(node)
 	return placement.Observation{IsSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), IsExpired: hasTimedOut && node.liveness.isExpired}

@@ -311,7 +311,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 		// Until the ring admits the reported disk, the one with the replica may return.
 		isLost := !isLeader && isReporting && !hasReplica && l.isAdmitted(record.session)
 		replicas = append(replicas, placement.ReplicaObservation{
-			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica, IsLost: isLost,
+			Replica: replica, IsLeader: isLeader, IsLive: isLeader || hasReplica && !record.session.heartbeat.Report.IsDiskStalled, IsLost: isLost,
 			IsCaughtUp: matchIndex > 0 && matchIndex+maxReplicaBacklog >= l.replica.appliedIndex,
 			IsExpired:  record.liveness.isReplicaExpired,
 		})

@@ -35,8 +35,12 @@ type nodeRecord struct {
 	// session is the established one, if its connection is open.
 	session *session
 	// lastSession is the number of the newest session that was established, or zero.
-	lastSession        uint64
-	heardAt            time.Duration
+	lastSession uint64
+	heardAt     time.Duration
+	// reportingSince is the time of the first heartbeat after a silence or a new session.
+	reportingSince time.Duration
+	// impairedSince is the first tick at which this leader saw the node as impaired, or zero.
+	impairedSince      time.Duration
 	liveness           liveness
 	position           diskPosition
 	nextAnnouncementAt time.Duration
@@ -160,6 +164,9 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 		l.establishSession(open, key)
 	} else if !l.detector.isReporting(open.record) || !isSameProgress(previous, heartbeat) {
 		l.scheduleDecision()
+	}
+	if isNew || !l.detector.isReporting(open.record) {
+		open.record.reportingSince = l.config.Loop.Now()
 	}
 	open.record.heardAt = l.config.Loop.Now()
 	l.recordPosition(open)

@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -167,6 +168,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 			"if its volume is not mounted, mount it and restart the node"
 	case l.detector.isReporting(record) && record.session.heartbeat.Address != node.Address:
 		return "is moving to " + record.session.heartbeat.Address
+	case l.getPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
+		return l.describeImpairment(record)
 	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
 		return "is taking back its arc"
 	case node.State == ring.NodeReplaced:
@@ -185,10 +188,27 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.Lag > l.config.DemoteAfter:
-		return fmt.Sprintf("lags by %v: if it cannot reach its neighbors, repair the network or stop it", node.Lag.Round(time.Second))
+		return fmt.Sprintf("lags by %v", node.Lag.Round(time.Second))
 	default:
 		return ""
 	}
+}
+
+// describeImpairment returns why a reporting node counts as down.
+func (l *leader) describeImpairment(node *nodeRecord) string {
+	if node.session.heartbeat.Report.IsDiskStalled {
+		return "counts as down, because its disk does not complete its writes: repair or replace the disk"
+	}
+	isUnreachable := func(from *nodeRecord, id ring.NodeID) bool {
+		return l.detector.isReporting(from) && slices.Contains(from.session.heartbeat.Report.UnreachableNodes, id)
+	}
+	var addresses []string
+	for _, other := range l.getRing().Nodes {
+		if isUnreachable(node, other.ID) || isUnreachable(l.getRecord(other.ID), node.id) {
+			addresses = append(addresses, other.Address)
+		}
+	}
+	return "counts as down, because it is cut off from " + strings.Join(addresses, ", ") + ": repair the network"
 }
 
 // describeRanges adds the reports to the ranges of cluster, and returns their problems.
@@ -198,7 +218,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 	for index := range ranges {
 		current := &ranges[index]
 		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
-		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return !l.getPlacement().Members[id].IsDown }):
+		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }):
 			lostQuorumCount++
 		case len(current.Voters) < ring.ReplicaCount:
 			degradedCount++

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -32,6 +34,12 @@ func (h host) InvalidateDisk(cause error) {
 	h.config.Logger.Error("data directory was rolled back; the node will copy its ranges from its neighbors", "cause", cause)
 	h.replaceDiskID()
 	h.applyRing()
+}
+
+func (h host) GetCommitWait() time.Duration { return h.replica.GetCommitWait() }
+
+func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
+	return h.replica.ListNeighbors(maxSilence)
 }
 
 func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }

@@ -257,14 +257,14 @@ func (n *Node) GetReport() controller.Report {
 	return report
 }
 
-// IsReady reports whether the node is admitted, has no copy to finish, and serves
+// IsReady reports whether the node is admitted and not down, has no copy to finish, and serves
 // all its ranges with a small lag.
 func (n *Node) IsReady() bool {
 	if n.ring == nil || n.isStopped {
 		return false
 	}
 	member := n.ring.FindNode(n.id)
-	if member == nil || member.DiskID != n.identity.DiskID {
+	if member == nil || member.DiskID != n.identity.DiskID || !member.State.IsRunning() {
 		return false
 	}
 	for _, status := range n.replica.GetRangeStatuses() {

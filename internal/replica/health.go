@@ -3,18 +3,37 @@ package replica
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // maxCommitWait is the age of an unfinished commit past which the disk counts as stalled.
 const maxCommitWait = 2 * time.Second
 
+// GetCommitWait returns for how long the oldest unfinished commit has waited.
+func (r *Replica) GetCommitWait() time.Duration {
+	if r.node.Store.GetDurable().Entry >= r.ticker.awaitedEntry {
+		return 0
+	}
+	return r.node.Loop.Now() - r.ticker.awaitStart
+}
+
+// ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.
+func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
+	for _, neighbor := range r.node.Peers.List() {
+		if neighbor.IsOpen() && neighbor.GetSilence() < maxSilence {
+			answering = append(answering, neighbor.ID)
+		} else if r.engine.IsFollowing(neighbor) {
+			silent = append(silent, neighbor.ID)
+		}
+	}
+	return answering, silent
+}
+
 // ListAcceptingRanges returns the ranges in which the node can vote for a write now.
 // Package health decides from those of several nodes whether a range is writable.
 func (r *Replica) ListAcceptingRanges() (accepting []wire.AcceptingRange) {
-	store := r.node.Store
-	isDiskStalled := store.GetDurable().Entry < r.ticker.awaitedEntry && r.node.Loop.Now()-r.ticker.awaitStart > maxCommitWait
-	if isDiskStalled || store.IsFull() {
+	if r.GetCommitWait() > maxCommitWait || r.node.Store.IsFull() {
 		return nil
 	}
 	for _, state := range r.node.Ranges {

@@ -25,6 +25,10 @@ type NodeReport struct {
 	// Position is the end of the durable log.
 	Position   record.Position
 	IsDiskFull bool
+	// IsDiskStalled means that a commit has recently taken as long as a node may be silent.
+	IsDiskStalled bool
+	// UnreachableNodes lists the present and former neighbors that have been silent for as long, and do not answer a probe.
+	UnreachableNodes []ring.NodeID
 	// FreeBytes is zero or negative if unknown.
 	StoredBytes, FreeBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
@@ -83,7 +87,8 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.Session)
 	c.Position(&m.CheckedPosition)
 	Integer(c, &m.Probe)
-	c.Flags(&m.IsConfirmed, &m.Report.IsDiskFull)
+	c.Flags(&m.IsConfirmed, &m.Report.IsDiskFull, &m.Report.IsDiskStalled)
+	List(c, &m.Report.UnreachableNodes, Integer)
 	Integer(c, &m.Report.DiskID)
 	c.Position(&m.Report.Position)
 	Integer(c, &m.Report.StoredBytes)

@@ -23,8 +23,10 @@ type Observation struct {
 	// IsReporting means that the node has a session and a recent heartbeat. Only
 	// then are the fields from Address on valid.
 	IsReporting bool
-	// IsSilent means that the node is to be demoted, and IsExpired that it is to
-	// be replaced. A node that is neither reporting nor silent keeps its roles.
+	// IsSteady means that it has been reporting for as long as a node may be silent.
+	IsSteady bool
+	// IsSilent means that the node is to be demoted, and IsExpired that it is to be
+	// replaced, for its silence or impairment. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
 	Address, Rack       string
 	Report              wire.NodeReport
@@ -64,6 +66,8 @@ type draft struct {
 	inputs *Inputs
 	// needsPlan forces new targets even if the set of planned nodes is the same.
 	needsPlan bool
+	// impaired holds the nodes that report and cannot vote.
+	impaired map[ring.NodeID]bool
 	// hasIssuedToken forces a new ring version, so that a later token is higher.
 	hasIssuedToken bool
 }
@@ -102,6 +106,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 	next.Controllers = ListVotingNodes(inputs.Replicas)
 	d.Ring, d.Members = &next, map[ring.NodeID]Member{}
 	maps.Copy(d.Members, current.Members)
+	d.impaired = d.findImpairedNodes()
 	return d
 }
 
@@ -192,11 +197,14 @@ func (d *draft) updateNode(node *ring.Node) {
 	observed := d.getObservation(node.ID)
 	if !observed.IsReporting || d.hasOtherDisk(node) {
 		if observed.IsSilent || observed.IsReporting {
-			d.updateMember(node.ID, func(flags *Member) { flags.IsDown = true })
+			d.updateMember(node.ID, func(flags *Member) { flags.IsDown, flags.IsImpaired = true, false })
 		}
 		return
 	}
-	d.updateMember(node.ID, func(flags *Member) { flags.IsDown, flags.IsReplaced = false, false })
+	d.updateMember(node.ID, func(flags *Member) {
+		isImpaired := d.impaired[node.ID]
+		flags.IsDown, flags.IsImpaired, flags.IsReplaced = isImpaired, isImpaired, isImpaired && flags.IsReplaced
+	})
 	if node.Address != observed.Address {
 		d.moveNode(node, observed.Address)
 	}
@@ -274,7 +282,7 @@ func (d *draft) replaceExpiredNodes() {
 			continue
 		}
 		nodeCount++
-		if !observed.IsReporting {
+		if !observed.IsReporting || flags.IsImpaired {
 			silentCount++
 		}
 		if flags.isPlanned() && flags.IsDown && observed.IsExpired && !flags.IsInMaintenance {

@@ -43,6 +43,8 @@ type Member struct {
 	IsLeaving       bool `json:"IsLeaving"`
 	IsInMaintenance bool `json:"IsInMaintenance"`
 	IsReplaced      bool `json:"IsReplaced"`
+	// IsImpaired means that the node reports, and IsDown because of its disk or a cut link.
+	IsImpaired bool `json:"IsImpaired,omitempty"`
 	// PreviousArc is what a replaced node takes back if it returns.
 	PreviousArc ring.Arc `json:"PreviousArc"`
 	// MinTokenVersion is the lowest token with which a command may still change the node.
@@ -110,6 +112,9 @@ func (p *Placement) CheckChange(change *Change) error {
 	}
 	return CheckTransition(p.Ring, next.Ring)
 }
+
+// MayBeRunning reports whether the node may still serve the ranges in which it votes.
+func (m Member) MayBeRunning() bool { return !m.IsDown || m.IsImpaired }
 
 // isPlanned reports whether the node is to have an arc.
 func (m Member) isPlanned() bool { return !m.IsLeaving && !m.IsReplaced }

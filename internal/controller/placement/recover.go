@@ -44,7 +44,7 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := d.Ring.Ranges[index]
-		if HasLostQuorum(&current, func(id ring.NodeID) bool { return d.getHealth(id).isLive() }) {
+		if HasLostQuorum(&current, func(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }) {
 			source, loss := d.chooseRecoverySource(&current, liveNodes)
 			reply.Recovered = append(reply.Recovered, wire.RecoveredRange{
 				FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(source).Address, Loss: loss,

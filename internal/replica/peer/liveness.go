@@ -50,6 +50,9 @@ func (p *Peer) checkProgress() {
 	state.receivedBytes, state.lastHeardAtCheck = receivedBytes, state.lastHeard
 }
 
+// GetSilence returns the time since the neighbor was last heard.
+func (p *Peer) GetSilence() time.Duration { return p.set.config.Loop.Now() - p.liveness.lastHeard }
+
 // IsSuspected reports whether the neighbor is disconnected, or an answer from it is overdue.
 func (p *Peer) IsSuspected() bool { return p.liveness.isSuspected }
 

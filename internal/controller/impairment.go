@@ -1,0 +1,91 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// impairmentDetector finds what keeps a node that reaches the controller from voting: a
+// disk that completes no commit, or neighbors that it cannot reach.
+type impairmentDetector struct {
+	controller *Controller
+	config     *Config
+	// stalledUntil extends a stall past its end, so that a very slow disk does not alternate between the two states.
+	stalledUntil time.Duration
+	// silentNodes holds the nodes that were silent as neighbors, until they answer. A node that has
+	// lost its ranges therefore still knows that it could not take them back.
+	silentNodes map[ring.NodeID]*silentNode
+}
+
+type silentNode struct {
+	since     time.Duration
+	isProbing bool
+	// isUnreachable means that a probe has failed after about DemoteAfter of silence.
+	isUnreachable bool
+}
+
+func newImpairmentDetector(controller *Controller) impairmentDetector {
+	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}}
+}
+
+// checkNeighbors runs twice in each heartbeat interval.
+func (d *impairmentDetector) checkNeighbors() {
+	current := d.config.Host.GetRing()
+	if current == nil {
+		return
+	}
+	answering, silent := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval() / 2)
+	for _, id := range silent {
+		if d.silentNodes[id] == nil {
+			d.silentNodes[id] = &silentNode{since: d.config.Loop.Now()}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(d.silentNodes)) {
+		if current.FindNode(id) == nil || slices.Contains(answering, id) {
+			d.forgetNode(id)
+		} else if !d.silentNodes[id].isProbing {
+			d.probeNode(current, id)
+		}
+	}
+}
+
+func (d *impairmentDetector) forgetNode(id ring.NodeID) {
+	delete(d.silentNodes, id)
+	d.controller.ReportNow()
+}
+
+// probeNode uses a connection of its own, which tells a cut link from a neighbor that has no request to answer.
+func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
+	node := d.silentNodes[id]
+	node.isProbing = true
+	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{}, d.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+		node.isProbing = false
+		switch {
+		case d.silentNodes[id] != node:
+		case err == nil && reply.ClusterID == current.ClusterID && reply.Node == id:
+			d.forgetNode(id)
+		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.getHeartbeatInterval():
+			node.isUnreachable = true
+			d.controller.ReportNow()
+		}
+	})
+}
+
+// addFindings sets IsDiskStalled and UnreachableNodes of report.
+func (d *impairmentDetector) addFindings(report *Report) {
+	now := d.config.Loop.Now()
+	// A full disk has its own rules, and its commits may wait for the cleaner.
+	if d.config.Host.GetCommitWait() >= d.config.DemoteAfter && !report.IsDiskFull {
+		d.stalledUntil = now + d.config.DemoteAfter
+	}
+	report.IsDiskStalled = now < d.stalledUntil
+	for _, id := range slices.Sorted(maps.Keys(d.silentNodes)) {
+		if d.silentNodes[id].isUnreachable {
+			report.UnreachableNodes = append(report.UnreachableNodes, id)
+		}
+	}
+}

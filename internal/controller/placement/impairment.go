@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// An impaired node reports to the controller and cannot vote. It counts as down, so the rules for a
+// dead node apply: it is demoted only where two live voters remain, and is later replaced.
+
+// findImpairedNodes returns the nodes with a stalled disk, and one end of each cut link.
+func (d *draft) findImpairedNodes() map[ring.NodeID]bool {
+	impaired := map[ring.NodeID]bool{}
+	for _, node := range d.Ring.Nodes {
+		if d.getObservation(node.ID).Report.IsDiskStalled {
+			impaired[node.ID] = true
+		}
+	}
+	cutNodes := d.listCutLinks(impaired)
+	// Each node in turn is kept unless it is cut from one that was kept, so no node is demoted needlessly. Nodes
+	// with few cuts go first. Among equals, one that is impaired already goes last, which keeps the choice stable.
+	getRank := func(id ring.NodeID) int {
+		if d.Members[id].IsImpaired {
+			return 2*len(cutNodes[id]) + 1
+		}
+		return 2 * len(cutNodes[id])
+	}
+	kept := map[ring.NodeID]bool{}
+	for _, id := range slices.SortedFunc(maps.Keys(cutNodes), func(a, b ring.NodeID) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b)) }) {
+		kept[id] = !slices.ContainsFunc(cutNodes[id], func(other ring.NodeID) bool { return kept[other] })
+		impaired[id] = !kept[id]
+	}
+	return impaired
+}
+
+// listCutLinks returns, for each end of a link between two otherwise usable nodes that one of them reports as cut, the other ends.
+func (d *draft) listCutLinks(stalled map[ring.NodeID]bool) map[ring.NodeID][]ring.NodeID {
+	isUsable := func(id ring.NodeID) bool {
+		node := d.Ring.FindNode(id)
+		return node != nil && d.getObservation(id).IsReporting && !stalled[id] && !d.hasOtherDisk(node)
+	}
+	cutNodes := map[ring.NodeID][]ring.NodeID{}
+	for _, node := range d.Ring.Nodes {
+		observed := d.getObservation(node.ID)
+		for _, other := range observed.Report.UnreachableNodes {
+			// A report may date from before one of the two returned. A new leader keeps its predecessor's decision meanwhile.
+			isCurrent := observed.IsSteady && d.getObservation(other).IsSteady || d.Members[node.ID].IsImpaired || d.Members[other].IsImpaired
+			if isCurrent && other != node.ID && isUsable(node.ID) && isUsable(other) {
+				cutNodes[node.ID], cutNodes[other] = addID(cutNodes[node.ID], other), addID(cutNodes[other], node.ID)
+			}
+		}
+	}
+	return cutNodes
+}

@@ -1,0 +1,66 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+func (m *placementModel) cutLinks(id ring.NodeID, others ...ring.NodeID) {
+	for _, other := range others {
+		first, second := m.getNode(id), m.getNode(other)
+		first.IsSteady, first.Report.UnreachableNodes = true, addID(first.Report.UnreachableNodes, other)
+		second.IsSteady, second.Report.UnreachableNodes = true, addID(second.Report.UnreachableNodes, id)
+	}
+}
+
+func (m *placementModel) listDownNodes() (ids []ring.NodeID) {
+	for _, node := range m.current.Ring.Nodes {
+		if !node.State.IsRunning() {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
+func TestOneEndOfCutLinkIsDemoted(t *testing.T) {
+	m := newPlacementModel(t, 1, 6, 0)
+	m.cutLinks(2, 3)
+	m.settle()
+	require.Equal(t, []ring.NodeID{3}, m.listDownNodes())
+
+	// A new leader has not heard any node for long.
+	m.getNode(2).IsSteady, m.getNode(3).IsSteady = false, false
+	hasChanged, _ := m.runStep(1)
+	require.False(t, hasChanged)
+
+	m.cutLinks(2, 1, 4)
+	m.settle()
+	require.Equal(t, []ring.NodeID{2}, m.listDownNodes(), "one demotion covers all three links")
+
+	for _, node := range m.nodes {
+		node.Report.UnreachableNodes = nil
+	}
+	m.settle()
+	m.requireHealthy()
+}
+
+func TestReportFromBeforeRestartDemotesNobody(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.getNode(1).IsSteady, m.getNode(1).Report.UnreachableNodes = true, []ring.NodeID{2}
+	m.settle()
+	require.Empty(t, m.listDownNodes())
+}
+
+func TestImpairedNodesLeaveTwoVoters(t *testing.T) {
+	m := newPlacementModel(t, 1, 3, 0)
+	m.getNode(1).Report.IsDiskStalled = true
+	m.settle()
+	require.Equal(t, []ring.NodeID{2, 3}, m.current.Ring.Ranges[0].Voters)
+	m.cutLinks(2, 3)
+	m.getNode(2).Report.IsDiskStalled = true
+	m.settle()
+	require.Equal(t, []ring.NodeID{2, 3}, m.current.Ring.Ranges[0].Voters)
+}
