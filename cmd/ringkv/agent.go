@@ -30,7 +30,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")
 	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer back from a process that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
-	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for the watched keys and values")
+	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for watched keys and values, and the replies being sent")
 	flags.IntVar(&config.MaxConnections, "max-connections", agent.DefaultMaxConnections, "limit on client connections")
 	flags.StringVar(&config.PasswordFile, "password-file", "", "`FILE` with the password that clients must send with AUTH")
 	httpAddress := flags.String("http", "", "`HOST:PORT` for /metrics, /health, /ready and /debug/pprof/")
@@ -48,6 +48,7 @@ func newAgentCommand() *cobra.Command {
 		}
 		trimPadding(&config.ListenAddress, httpAddress)
 		setAgentProcessorCount()
+		go limitHeapGrowth(command.Context())
 		if *httpAddress == "" {
 			return agent.Run(command.Context(), config)
 		}

@@ -51,7 +51,7 @@ type Config struct {
 	ShouldTakeOver bool
 	// WriteTimeout bounds each command's wait for the cluster.
 	WriteTimeout time.Duration
-	// MaxBytes limits the agent's view.
+	// MaxBytes limits the agent's view together with the values of the replies that it is sending.
 	MaxBytes       int64
 	MaxConnections int
 	// PasswordFile, if set, holds the password that clients must send with AUTH.
@@ -74,6 +74,7 @@ type server struct {
 	writer     *ringkv.Writer
 	writeOrder writeOrder
 	cache      *cache
+	budget     *replyBudget
 	changes    *changeFeed
 	cursors    cursorTable
 	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
@@ -140,12 +141,14 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *server) openViewAndWriter(ctx context.Context) error {
-	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes})
+	s.changes = newChangeFeed()
+	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.changes.handleChange})
 	if err != nil {
 		return err
 	}
-	s.cache = newCache(s.client, view, s.config.MaxBytes)
-	s.changes = newChangeFeed(view)
+	s.changes.view = view
+	s.cache = newCache(view, s.config.MaxBytes, s.changes.handleUnwatch)
+	s.budget = newReplyBudget(s.cache, s.config.MaxBytes)
 	if s.config.OnConnect != nil {
 		s.config.OnConnect(s.client, view)
 	}
@@ -159,7 +162,7 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 // processes write, and changes that no client collects.
 func (s *server) runMaintenance(ctx context.Context) {
 	runPeriodically(ctx, maintenanceInterval, func() {
-		s.cache.evictEntries(s.cache.targetBytes)
+		s.cache.evictEntries(s.cache.getTargetBytes())
 		s.changes.drainView()
 	})
 }

@@ -27,6 +27,13 @@ func TestAgent(t *testing.T) {
 		"unusable state":          testUnusableStateFencesNobody,
 		"conditional open":        testConditionalOpen,
 		"half-closed connection":  testHalfClosedConnectionFinishesWrites,
+		"blocking changes":        testBlockingChanges,
+		"owners":                  testOwners,
+		"transactions":            testTransactions,
+		"client-side caching":     testTracking,
+		"reply memory":            testReplyMemory,
+		"redis-py":                testRedisPy,
+		"node-redis":              testNodeRedis,
 		"changes":                 testChanges,
 		"scan":                    testScan,
 		"eviction":                testEviction,
@@ -198,7 +205,6 @@ func testUnsupportedCommands(t *testing.T, config agent.Config) {
 	connection := connectRaw(t, startAgent(t, config))
 	for _, command := range []string{
 		"MSET refused 1", "SET refused 1 EX 10", "SET refused 1 NX", "SETEX refused 10 1", "INCR refused", "SET refused", "SELECT 1",
-		"MULTI", "SET refused 1", "PING", "EXEC", "MULTI", "SET refused 1", "DISCARD",
 	} {
 		connection.send(command + "\r\n")
 		connection.requireLines("-ERR ")

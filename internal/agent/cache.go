@@ -14,8 +14,6 @@ import (
 const (
 	// entryOverheadBytes approximates the memory of a cacheEntry, which counts toward the limit.
 	entryOverheadBytes = 200
-	// estimatedItemBytes is what a key that is being loaded counts toward maxPendingBytes.
-	estimatedItemBytes = 64 << 10
 	// evictionBatchDivisor makes one step of eviction take 1/64 of the entries.
 	evictionBatchDivisor = 64
 )
@@ -23,10 +21,12 @@ const (
 // cache decides what the agent's view watches. A read watches its keys, and the CLOCK
 // algorithm evicts the least used. A prefix is evicted only when no connection holds it.
 type cache struct {
-	client *ringkv.Client
-	view   *ringkv.View
-	// targetBytes is 7/8 of the view's limit, which leaves room for loads and growth.
-	targetBytes              int64
+	view *ringkv.View
+	// onUnwatch is called after keys or prefixes have been unwatched.
+	onUnwatch func(keys, prefixes []string)
+	maxBytes  int64
+	// replyBytes is the part of maxBytes that replyBudget has given to replies.
+	replyBytes               atomic.Int64
 	missCount, evictionCount atomic.Int64
 
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
@@ -53,28 +53,32 @@ type cacheEntry struct {
 	element *list.Element
 }
 
-func newCache(client *ringkv.Client, view *ringkv.View, maxBytes int64) *cache {
-	return &cache{client: client, view: view, targetBytes: maxBytes - maxBytes/8, prefixes: map[string]*cacheEntry{}}
+func newCache(view *ringkv.View, maxBytes int64, onUnwatch func(keys, prefixes []string)) *cache {
+	return &cache{view: view, onUnwatch: onUnwatch, maxBytes: maxBytes, prefixes: map[string]*cacheEntry{}}
 }
 
-// getCachedItems appends the item of each key to items, and reports false at the first miss.
-func (c *cache) getCachedItems(items []ringkv.Item, keys []string) ([]ringkv.Item, bool) {
-	for _, key := range keys {
-		item, isWatched := c.view.Get(key)
-		if !isWatched {
-			return items, false
-		}
-		if entry, isCached := c.keys.Load(key); isCached && !entry.(*cacheEntry).isUsed.Load() {
+// getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
+// replies, and more if the replies need it.
+func (c *cache) getTargetBytes() int64 {
+	return c.maxBytes - max(c.maxBytes/8, min(c.replyBytes.Load(), c.maxBytes/2))
+}
+
+// appendCachedItems appends the item of each key to items, marks the keys as used, and
+// reports whether all are watched.
+func (c *cache) appendCachedItems(items []ringkv.Item, keys []string) (_ []ringkv.Item, isComplete bool) {
+	items, isComplete = c.view.AppendItems(items, keys...), true
+	for index, key := range keys {
+		if items[len(items)-len(keys)+index].Lag == ringkv.UnwatchedLag {
+			isComplete = false
+		} else if entry, isCached := c.keys.Load(key); isCached && !entry.(*cacheEntry).isUsed.Load() {
 			entry.(*cacheEntry).isUsed.Store(true)
 		}
-		items = append(items, item)
 	}
-	return items, true
+	return items, isComplete
 }
 
-// loadItems watches keys and returns their items. Keys that do not fit in the view are
-// read from the cluster instead.
-func (c *cache) loadItems(ctx context.Context, keys []string) ([]ringkv.Item, error) {
+// loadKeys watches keys, unless they do not fit in the view.
+func (c *cache) loadKeys(ctx context.Context, keys []string) error {
 	missing := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 		_, isWatched := c.view.Get(key)
 		return isWatched
@@ -82,17 +86,13 @@ func (c *cache) loadItems(ctx context.Context, keys []string) ([]ringkv.Item, er
 	slices.Sort(missing)
 	missing = slices.Compact(missing)
 	c.missCount.Add(int64(len(missing)))
-	defer c.evictEntries(c.targetBytes)
 	if err := c.view.Watch(ctx, missing...); err == nil {
-		// The keys are added after the read below, which therefore does not count as a use.
-		defer c.addKeys(missing)
+		c.addKeys(missing)
 	} else if !errors.Is(err, ringkv.ErrViewFull) {
-		return nil, err
+		return err
 	}
-	if items, isComplete := c.getCachedItems(nil, keys); isComplete {
-		return items, nil
-	}
-	return c.client.GetMany(ctx, keys...)
+	c.evictEntries(c.getTargetBytes())
+	return nil
 }
 
 // addKeys takes over one reference of the view to each of keys.
@@ -154,6 +154,7 @@ func (c *cache) releasePrefix(prefix string, keepsWatching bool) {
 	c.mutex.Unlock()
 	if isRemoved {
 		c.view.UnwatchPrefix(prefix)
+		c.onUnwatch(nil, []string{prefix})
 	}
 }
 
@@ -172,6 +173,7 @@ func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
 		for _, prefix := range prefixes {
 			c.view.UnwatchPrefix(prefix)
 		}
+		c.onUnwatch(keys, prefixes)
 	}
 }
 

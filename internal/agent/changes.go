@@ -3,141 +3,32 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"strconv"
 	"strings"
-	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 )
 
 const (
-	// maxChangedKeys bounds the keys that one subscription has yet to collect.
-	maxChangedKeys = 1 << 20
 	// maxChangesPerReply and maxChangeReplyBytes bound one reply to RKV.CHANGES.
 	maxChangesPerReply  = 1 << 16
 	maxChangeReplyBytes = 32 << 20
 	// maxPrefixes bounds the prefixes of one connection.
-	maxPrefixes = 1024
+	maxPrefixes = 1 << 16
+	// maxBlockDuration stands for BLOCK 0, which has no timeout.
+	maxBlockDuration = 100 * 365 * 24 * time.Hour
 )
 
-var errChangesLost = fmt.Errorf("%w: over %d changed keys were not collected: read the keys again", ringkv.ErrOverloaded, maxChangedKeys)
-
 var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or reconnected one must send it before RKV.CHANGES")
-
-// changeFeed gives each subscription its own copy of the view's changes.
-type changeFeed struct {
-	view *ringkv.View
-
-	mutex         sync.Mutex
-	subscriptions map[*subscription]struct{}
-	// isTracking is set by the first call of View.Changes, from which the view remembers changes.
-	isTracking bool
-}
-
-// subscription is a set of changed keys. The feed's mutex guards it.
-type subscription struct {
-	prefixes      []string
-	changedKeys   map[string]struct{}
-	hasOverflowed bool
-}
-
-func newChangeFeed(view *ringkv.View) *changeFeed {
-	return &changeFeed{view: view, subscriptions: map[*subscription]struct{}{}}
-}
-
-func (s *subscription) hasKey(key string) bool {
-	return slices.ContainsFunc(s.prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
-}
-
-func (s *subscription) addKey(key string) {
-	if s.hasOverflowed {
-		return
-	}
-	if s.changedKeys == nil {
-		s.changedKeys = map[string]struct{}{}
-	}
-	if s.changedKeys[key] = struct{}{}; len(s.changedKeys) > maxChangedKeys {
-		s.changedKeys, s.hasOverflowed = nil, true
-	}
-}
-
-// distributeChanges drains the view into the subscriptions. The caller holds the mutex.
-func (f *changeFeed) distributeChanges() {
-	f.isTracking = true
-	for item := range f.view.Changes() {
-		for target := range f.subscriptions {
-			if target.hasKey(item.Key) {
-				target.addKey(item.Key)
-			}
-		}
-	}
-}
-
-// drainView moves the view's changes into the subscriptions, whose size is bounded.
-func (f *changeFeed) drainView() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.isTracking {
-		f.distributeChanges()
-	}
-}
-
-// addPrefix extends target to prefix, whose present keys all count as changed.
-func (f *changeFeed) addPrefix(target *subscription, prefix string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.distributeChanges()
-	f.subscriptions[target] = struct{}{}
-	target.prefixes = append(target.prefixes, prefix)
-	for item := range f.view.Scan(prefix) {
-		target.addKey(item.Key)
-	}
-}
-
-func (f *changeFeed) removePrefix(target *subscription, prefix string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	target.prefixes = slices.DeleteFunc(target.prefixes, func(other string) bool { return other == prefix })
-	maps.DeleteFunc(target.changedKeys, func(key string, _ struct{}) bool { return !target.hasKey(key) })
-	if len(target.prefixes) == 0 {
-		delete(f.subscriptions, target)
-	}
-}
-
-// takeChanges returns the current items of some changed keys of target.
-// The rest remain for the next call.
-func (f *changeFeed) takeChanges(target *subscription) ([]ringkv.Item, error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.distributeChanges()
-	if target.hasOverflowed {
-		target.hasOverflowed = false
-		return nil, errChangesLost
-	}
-	var items []ringkv.Item
-	byteCount := 0
-	for key := range target.changedKeys {
-		if len(items) == maxChangesPerReply || byteCount >= maxChangeReplyBytes {
-			return items, nil
-		}
-		delete(target.changedKeys, key)
-		if item, isWatched := f.view.Get(key); isWatched {
-			item.Key = key
-			items = append(items, item)
-			byteCount += len(key) + len(item.Value)
-		}
-	}
-	target.changedKeys = nil
-	return items, nil
-}
 
 func (c *connection) runWatch(arguments [][]byte) error {
 	prefix, target := string(arguments[0]), c.subscription
 	if target == nil {
-		target = &subscription{}
+		target = &subscription{prefixes: map[string]struct{}{}, wake: c.input.signalReady}
 	}
-	if !slices.Contains(target.prefixes, prefix) {
+	if _, isWatched := target.prefixes[prefix]; !isWatched {
 		if len(target.prefixes) == maxPrefixes {
 			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
 		}
@@ -155,8 +46,7 @@ func (c *connection) runWatch(arguments [][]byte) error {
 }
 
 func (c *connection) runUnwatch(arguments [][]byte) error {
-	if prefix := string(arguments[0]); c.subscription != nil && slices.Contains(c.subscription.prefixes, prefix) {
-		c.server.changes.removePrefix(c.subscription, prefix)
+	if prefix := string(arguments[0]); c.subscription != nil && c.server.changes.removePrefix(c.subscription, prefix) {
 		c.server.cache.releasePrefix(prefix, false)
 	}
 	c.reply.writeOK()
@@ -164,28 +54,83 @@ func (c *connection) runUnwatch(arguments [][]byte) error {
 }
 
 func (c *connection) closeSubscription() {
-	for c.subscription != nil && len(c.subscription.prefixes) > 0 {
-		prefix := c.subscription.prefixes[0]
+	if c.subscription == nil {
+		return
+	}
+	for prefix := range c.subscription.prefixes {
 		c.server.changes.removePrefix(c.subscription, prefix)
 		c.server.cache.releasePrefix(prefix, true)
 	}
 }
 
+// parseChangesOptions parses [BLOCK milliseconds] [WITHOWNER].
+func parseChangesOptions(arguments [][]byte) (timeout time.Duration, format readFormat, err error) {
+	format = readFormat{isArray: true, writeItem: (*replyBuffer).writeChange}
+	for len(arguments) > 0 {
+		switch option := parseKeyword(arguments[0]); {
+		case option == "WITHOWNER":
+			format.writeItem, arguments = (*replyBuffer).writeOwnedChange, arguments[1:]
+		case option == "BLOCK" && len(arguments) >= 2:
+			milliseconds, err := strconv.ParseUint(string(arguments[1]), 10, 32)
+			if err != nil {
+				return 0, format, fmt.Errorf("%w: BLOCK is %.32q, expected milliseconds below 2^32, or 0 for no timeout", errSyntax, arguments[1])
+			}
+			if timeout, arguments = time.Duration(milliseconds)*time.Millisecond, arguments[2:]; timeout == 0 {
+				timeout = maxBlockDuration
+			}
+		default:
+			return 0, format, fmt.Errorf("%w: got %.32q, expected BLOCK milliseconds or WITHOWNER", errSyntax, option)
+		}
+	}
+	return timeout, format, nil
+}
+
 // runChanges replies with [key, value or nil, version, lag] for each change, in key order.
-func (c *connection) runChanges([][]byte) error {
+func (c *connection) runChanges(arguments [][]byte) error {
+	timeout, format, err := parseChangesOptions(arguments)
+	if err != nil {
+		return err
+	}
 	if c.subscription == nil {
 		return errNoWatch
 	}
-	items, err := c.server.changes.takeChanges(c.subscription)
+	items, err := c.waitForChanges(timeout)
 	if err != nil {
 		return err
 	}
 	slices.SortFunc(items, func(a, b ringkv.Item) int { return strings.Compare(a.Key, b.Key) })
-	c.reply.writeArray(len(items))
-	for _, item := range items {
-		c.reply.writeArray(4)
-		c.reply.writeString(item.Key)
-		c.reply.writeItemFields(item)
+	if err = c.outputItems(items, format); err != nil {
+		c.server.changes.restoreChanges(c.subscription, items)
 	}
-	return nil
+	return err
+}
+
+// waitForChanges returns no items after timeout, or once the connection's input has ended.
+func (c *connection) waitForChanges(timeout time.Duration) ([]ringkv.Item, error) {
+	feed := c.server.changes
+	// The last item may pass maxBytes, and the reply must fit even if the view is full.
+	maxBytes := min(maxChangeReplyBytes, max(c.server.config.MaxBytes-c.server.cache.view.GetBytes(), minReplyBudgetBytes)-ringkv.MaxValueBytes,
+		c.server.budget.maxReplyBytes-ringkv.MaxValueBytes)
+	if timeout == 0 {
+		return feed.takeChanges(c.subscription, maxBytes)
+	}
+	feed.listenerCount.Add(1)
+	defer feed.listenerCount.Add(-1)
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		items, err := feed.takeChanges(c.subscription, maxBytes)
+		if len(items) > 0 || err != nil || c.input.hasEnded() {
+			return items, err
+		}
+		c.outputInvalidations()
+		c.prepareToBlock()
+		select {
+		case <-c.input.ready:
+		case <-timer.C:
+			return nil, nil
+		case <-c.ctx.Done():
+			return nil, nil
+		}
+	}
 }

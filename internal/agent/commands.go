@@ -19,6 +19,7 @@ type command struct {
 	keyCount int
 	flags    commandFlags
 	// run writes the reply to connection.reply, starts a pending reply, or returns an error.
+	// If no reply is pending, it may write to connection.output instead.
 	run func(c *connection, arguments [][]byte) error
 }
 
@@ -31,46 +32,60 @@ const (
 	flagAsync
 	// flagBarrier starts a command after all earlier ones are complete.
 	flagBarrier
+	// flagRead allows a command to be queued in a transaction.
+	flagRead
+	// flagImmediate runs a command inside a transaction, instead of queueing it.
+	flagImmediate
 )
 
-var commands = map[string]command{
-	"GET":      {1, 1, 1, 0, newReadCommand(writeSingleValue)},
-	"MGET":     {1, unlimited, unlimited, 0, newReadCommand(writeValues)},
-	"EXISTS":   {1, unlimited, unlimited, 0, newReadCommand(writeFoundCount)},
-	"RKV.GET":  {1, 1, 1, 0, newReadCommand(writeSingleItem)},
-	"RKV.MGET": {1, unlimited, unlimited, 0, newReadCommand(writeItems)},
-	"SCAN":     {1, unlimited, 0, flagBarrier, (*connection).runScan},
+// commands is set by init, because EXEC refers to it.
+var commands map[string]*command
 
-	"RKV.WATCH":   {1, 1, 0, flagBarrier, (*connection).runWatch},
-	"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
-	"RKV.CHANGES": {0, 0, 0, flagBarrier, (*connection).runChanges},
+func init() { commands = listCommands() }
 
-	"SET":          {2, unlimited, 1, flagAsync, (*connection).runSet},
-	"DEL":          {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
-	"UNLINK":       {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
-	"RKV.SETASYNC": {2, 2, 1, flagAsync, (*connection).runSetAsync},
-	"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
-	"RKV.RELEASE":  {2, 2, 1, 0, (*connection).runRelease},
-	"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
-	"RKV.OPEN":     {1, 3, 0, flagBarrier, (*connection).runOpen},
-	"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
+func listCommands() map[string]*command {
+	return map[string]*command{
+		"GET":       {1, 1, 1, flagRead, newReadCommand(formatValue)},
+		"MGET":      {1, unlimited, unlimited, flagRead, newReadCommand(formatValues)},
+		"EXISTS":    {1, unlimited, unlimited, flagRead, newReadCommand(formatFoundCount)},
+		"RKV.GET":   {1, 2, 1, flagRead, (*connection).runGetItem},
+		"RKV.MGET":  {1, unlimited, unlimited, flagRead, newReadCommand(formatItems)},
+		"RKV.ITEMS": {1, unlimited, unlimited, flagRead, newReadCommand(formatOwnedItems)},
+		"SCAN":      {1, unlimited, 0, flagBarrier, (*connection).runScan},
+		"RKV.OWNED": {1, unlimited, 0, flagBarrier, (*connection).runScanOwned},
 
-	"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
-	"HELLO":   {0, unlimited, 0, flagPublic, (*connection).runHello},
-	"QUIT":    {0, unlimited, 0, flagPublic | flagBarrier, (*connection).runQuit},
-	"PING":    {0, 1, 0, 0, (*connection).runPing},
-	"ECHO":    {1, 1, 0, 0, (*connection).runPing},
-	"SELECT":  {1, 1, 0, 0, (*connection).runSelect},
-	"CLIENT":  {1, unlimited, 0, 0, (*connection).runClient},
-	"COMMAND": {0, unlimited, 0, 0, (*connection).runCommand},
-	"CONFIG":  {1, unlimited, 0, 0, (*connection).runConfig},
-	"INFO":    {0, unlimited, 0, 0, (*connection).runInfo},
+		"MULTI":   {0, 0, 0, 0, (*connection).runMulti},
+		"EXEC":    {0, 0, 0, flagImmediate | flagBarrier, (*connection).runExec},
+		"DISCARD": {0, 0, 0, flagImmediate, (*connection).runDiscard},
+
+		"RKV.WATCH":   {1, 1, 0, flagBarrier, (*connection).runWatch},
+		"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
+		"RKV.CHANGES": {0, 3, 0, flagBarrier, (*connection).runChanges},
+
+		"SET":          {2, unlimited, 1, flagAsync, (*connection).runSet},
+		"DEL":          {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
+		"UNLINK":       {1, unlimited, unlimited, flagAsync, (*connection).runDelete},
+		"RKV.SETASYNC": {2, 2, 1, flagAsync, (*connection).runSetAsync},
+		"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
+		"RKV.RELEASE":  {1, 2, 1, 0, (*connection).runRelease},
+		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
+		"RKV.OPEN":     {1, 3, 0, flagBarrier, (*connection).runOpen},
+		"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
+
+		"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
+		"HELLO":   {0, unlimited, 0, flagPublic | flagBarrier, (*connection).runHello},
+		"QUIT":    {0, unlimited, 0, flagPublic | flagImmediate | flagBarrier, (*connection).runQuit},
+		"PING":    {0, 1, 0, flagRead, (*connection).runPing},
+		"ECHO":    {1, 1, 0, flagRead, (*connection).runPing},
+		"SELECT":  {1, 1, 0, 0, (*connection).runSelect},
+		"CLIENT":  {1, unlimited, 0, 0, (*connection).runClient},
+		"COMMAND": {0, unlimited, 0, 0, (*connection).runCommand},
+		"CONFIG":  {1, unlimited, 0, 0, (*connection).runConfig},
+		"INFO":    {0, unlimited, 0, 0, (*connection).runInfo},
+	}
 }
 
-var (
-	errSyntax      = errors.New("syntax error")
-	errTransaction = errors.New("transactions are not supported: ringkv has no atomicity across keys, and no command from MULTI to EXEC has any effect")
-)
+var errSyntax = errors.New("syntax error")
 
 func (c *connection) dispatchCommand(next request) error {
 	if next.err != nil {
@@ -79,15 +94,14 @@ func (c *connection) dispatchCommand(next request) error {
 	name, arguments := convertToUpper(next.arguments[0]), next.arguments[1:]
 	found, isKnown := commands[string(name)]
 	switch {
-	case found.flags&flagPublic == 0 && !c.isAuthenticated:
+	case !c.isAuthenticated && (!isKnown || found.flags&flagPublic == 0):
 		return errNoAuth
-	case (c.isInTransaction || string(name) == "MULTI") && string(name) != "QUIT":
-		c.isInTransaction = string(name) != "EXEC" && string(name) != "DISCARD"
-		return errTransaction
 	case !isKnown:
 		return fmt.Errorf("unknown command %.64q: the ringkv agent does not support it", name)
 	case len(arguments) < found.minArguments || len(arguments) > found.maxArguments:
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
+	case c.transaction.isOpen() && found.flags&flagImmediate == 0:
+		return c.queueRequest(next, found.flags)
 	}
 	c.keys = c.keys[:0]
 	for _, key := range arguments[:min(found.keyCount, len(arguments))] {

@@ -31,18 +31,21 @@ type connection struct {
 	identity        *security.Identity
 	isAuthenticated bool
 
-	id   int64
-	name string
-	// isInTransaction is set from a refused MULTI until its EXEC or DISCARD.
-	isInTransaction bool
+	id          int64
+	name        string
+	transaction transaction
 	// writer is the server's, until RKV.OPEN.
 	writer *ringkv.Writer
 	// subscription is nil until RKV.WATCH.
 	subscription *subscription
+	// tracker is nil until CLIENT TRACKING ON.
+	tracker *tracker
 
 	// reply holds the reply to the current command, and output the unsent replies.
 	reply, output replyBuffer
 	pipeline      pipeline
+	// reservedBytes is the connection's part of the server's replyBudget.
+	reservedBytes int64
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
 	// keys and items are scratch space for the current command.
@@ -62,6 +65,8 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
+	c.pipeline.expectedValueBytes = ringkv.MaxValueBytes
+	c.output.writeLargeValue = c.sendLargeValue
 	c.input = newInput(secured, func() { s.writeOrder.addDraining(c.id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
@@ -73,6 +78,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c.calls.Wait()
 	c.input.stopReporting()
 	s.writeOrder.removeDraining(c.id)
+	c.stopTracking()
 	c.closeSubscription()
 	c.closeWriter()
 }
@@ -103,6 +109,7 @@ func (c *connection) executeRequests() {
 // to a pipeline leave together.
 func (c *connection) Read(buffer []byte) (int, error) {
 	for c.ctx.Err() == nil {
+		c.outputInvalidations()
 		byteCount, isReadingAhead, err := c.input.takeBuffered(buffer)
 		switch {
 		case byteCount > 0 || err != nil:
@@ -110,6 +117,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		case len(c.output.bytes) > 0 && len(c.pipeline.replies) == 0:
 			c.flushOutput()
 		case isReadingAhead || len(c.pipeline.replies) > 0:
+			c.waitForProgress(c.input.ready)
+		case c.tracker != nil:
+			// An invalidation must be able to end the wait.
+			c.input.readAhead()
 			c.waitForProgress(c.input.ready)
 		default:
 			return c.socket.Read(buffer)
@@ -122,6 +133,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) executeRequest(next request) {
 	err := c.dispatchCommand(next)
 	if err != nil {
+		c.transaction.abortIfOpen()
 		c.reply.reset()
 		c.reply.writeError(err)
 	}
@@ -136,18 +148,37 @@ func (c *connection) prepareToBlock() {
 }
 
 func (c *connection) flushOutput() {
-	if len(c.output.bytes) == 0 {
+	c.sendBytes(c.output.bytes)
+	c.output.reset()
+}
+
+// flushFullOutput sends the output if it has reached flushBytes, and reports whether the connection is open.
+func (c *connection) flushFullOutput() bool {
+	if len(c.output.bytes) < flushBytes {
+		return true
+	}
+	c.flushOutput()
+	return c.ctx.Err() == nil
+}
+
+// sendLargeValue sends value after the output, without copying it.
+func (c *connection) sendLargeValue(value []byte) {
+	c.flushOutput()
+	c.sendBytes(value)
+}
+
+func (c *connection) sendBytes(bytes []byte) {
+	if len(bytes) == 0 {
 		return
 	}
 	c.input.readAheadIfBlocked()
 	err := c.socket.SetWriteDeadline(time.Now().Add(sendTimeout))
 	if err == nil {
-		_, err = c.socket.Write(c.output.bytes)
+		_, err = c.socket.Write(bytes)
 	}
 	if err != nil {
 		c.cancel()
 	}
-	c.output.reset()
 }
 
 // newCallContext bounds one call to the cluster.

@@ -61,7 +61,10 @@ func (c *connection) runHello(arguments [][]byte) error {
 	if !c.isAuthenticated {
 		return errNoAuth
 	}
-	c.reply.isRESP3, c.name = isRESP3, name
+	if !isRESP3 && c.tracker != nil {
+		return errors.New("CLIENT TRACKING is on, and needs RESP3")
+	}
+	c.reply.isRESP3, c.output.isRESP3, c.name = isRESP3, isRESP3, name
 	c.writeHelloReply()
 	return nil
 }
@@ -92,9 +95,14 @@ func (c *connection) runQuit([][]byte) error {
 }
 
 func (c *connection) runPing(arguments [][]byte) error {
-	if len(arguments) == 0 {
+	switch {
+	case len(arguments) == 0:
 		c.reply.writeStatus("PONG")
-	} else {
+	case c.pipeline.encodedBytes+len(arguments[0]) > maxEncodedBytes:
+		c.finishPendingReplies()
+		c.output.writeBytes(arguments[0])
+		c.flushFullOutput()
+	default:
 		c.reply.writeBytes(arguments[0])
 	}
 	return nil
@@ -119,7 +127,9 @@ func (c *connection) runClient(arguments [][]byte) error {
 		c.reply.writeNull()
 	case subcommand == "GETNAME":
 		c.reply.writeString(c.name)
-	case subcommand == "SETINFO" && len(arguments) == 3:
+	case subcommand == "TRACKING" && len(arguments) >= 2:
+		return c.runTracking(arguments[1:])
+	case subcommand == "SETINFO" && len(arguments) == 3, subcommand == "CACHING" && len(arguments) == 2:
 		c.reply.writeOK()
 	default:
 		return fmt.Errorf("unknown subcommand or wrong number of arguments for CLIENT %.32q", subcommand)
@@ -191,7 +201,7 @@ func (s *server) listInfoSections() []infoSection {
 			{"uptime_in_seconds", int64(time.Since(s.startedAt).Seconds())},
 		}},
 		{"Clients", []infoField{{"connected_clients", s.connectionCount.Load()}, {"maxclients", s.config.MaxConnections}}},
-		{"Memory", []infoField{{"used_memory", s.cache.view.GetBytes()}, {"maxmemory", s.config.MaxBytes}}},
+		{"Memory", []infoField{{"used_memory", s.cache.view.GetBytes() + s.cache.replyBytes.Load()}, {"maxmemory", s.config.MaxBytes}}},
 		{"Persistence", []infoField{{"loading", 0}}},
 		{"Stats", []infoField{{"keyspace_misses", s.cache.missCount.Load()}, {"evicted_keys", s.cache.evictionCount.Load()}}},
 		{"Replication", []infoField{{"role", "master"}, {"connected_slaves", 0}}},

@@ -20,7 +20,7 @@ const (
 // pipeline before it reads any reply. See journal/agent.md.
 type input struct {
 	socket io.Reader
-	// ready signals that buffered has grown, or that err is set.
+	// ready signals that buffered has grown, that err is set, or that the connection has a change to send.
 	ready chan struct{}
 	// chunk is the buffer of the goroutine that reads ahead.
 	chunk []byte
@@ -126,9 +126,21 @@ func (i *input) fillBuffer() {
 		isReading = i.shouldReadAhead()
 		i.isReadingAhead = isReading
 		i.mutex.Unlock()
-		select {
-		case i.ready <- struct{}{}:
-		default:
-		}
+		i.signalReady()
 	}
+}
+
+// signalReady wakes the connection's goroutine, if it waits for ready. Any goroutine may call it.
+func (i *input) signalReady() {
+	select {
+	case i.ready <- struct{}{}:
+	default:
+	}
+}
+
+// hasEnded reports whether reading ahead has met the end of the input.
+func (i *input) hasEnded() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.err != nil
 }

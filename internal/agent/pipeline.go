@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,12 +15,34 @@ const (
 	maxPendingBytes   = 32 << 20
 )
 
+const (
+	// maxEncodedBytes bounds the values in a connection's finished replies that wait for an earlier one.
+	maxEncodedBytes = 1 << 20
+	// minExpectedValueBytes is the least that a key of unknown size counts toward maxPendingBytes.
+	minExpectedValueBytes = 16 << 10
+)
+
+// closedChannel is the done of a call that has nothing to wait for.
+var closedChannel = func() chan struct{} {
+	channel := make(chan struct{})
+	close(channel)
+	return channel
+}()
+
 // pipeline holds the replies that wait for the cluster, or for an earlier reply, in
 // command order. Their commands run concurrently, except on the same key.
 type pipeline struct {
-	replies   []*pendingReply
-	byteCount int
-	keyUses   map[string]keyUse
+	replies []*pendingReply
+	// byteCount is the sum of their byteCount, and encodedBytes the length of their encoded.
+	byteCount, encodedBytes int
+	keyUses                 map[string]keyUse
+	// expectedValueBytes estimates a value that has yet to arrive from the cluster. It
+	// starts at the maximum, so that a connection's concurrency grows only with small values.
+	expectedValueBytes int
+}
+
+func (p *pipeline) observeValue(byteCount int) {
+	p.expectedValueBytes = max(p.expectedValueBytes/2, byteCount, minExpectedValueBytes)
 }
 
 // keyUse counts the pending replies for one key. The Writer keeps asynchronous writes
@@ -30,9 +53,13 @@ type keyUse struct {
 
 // pendingReply is a finished reply, a call, or a list of writes.
 type pendingReply struct {
-	// reply is complete when done is closed, or done is nil.
-	reply     replyBuffer
+	// encoded is a finished reply. Otherwise output writes the reply to connection.output
+	// when its turn comes, unless the call or a write has failed.
+	encoded []byte
+	output  func() error
+	// done is nil except for a call. It is closed once err is set.
 	done      chan struct{}
+	err       error
 	keys      []string
 	byteCount int
 
@@ -40,8 +67,6 @@ type pendingReply struct {
 	futures       []*ringkv.Future
 	completeCount int
 	deadline      time.Time
-	// writeReply builds the reply once every future has succeeded.
-	writeReply func(reply *replyBuffer, futures []*ringkv.Future)
 }
 
 // getWaitChannel returns a channel to wait on, or nil if the reply is complete.
@@ -85,6 +110,7 @@ func (p *pipeline) countKeyUses(pending *pendingReply, delta int) {
 		}
 	}
 	p.byteCount += delta * pending.byteCount
+	p.encodedBytes += delta * len(pending.encoded)
 }
 
 func (c *connection) pushPendingReply(pending *pendingReply) {
@@ -93,7 +119,7 @@ func (c *connection) pushPendingReply(pending *pendingReply) {
 }
 
 func (p *pipeline) isFull() bool {
-	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes
+	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes || p.encodedBytes > maxEncodedBytes
 }
 
 // queueReply moves the reply to the current command, if it has one yet, behind the earlier ones.
@@ -104,37 +130,34 @@ func (c *connection) queueReply() {
 	case len(c.pipeline.replies) == 0:
 		c.writeOutput(c.reply.bytes)
 	default:
-		c.pushPendingReply(&pendingReply{reply: replyBuffer{bytes: slices.Clone(c.reply.bytes)}, byteCount: len(c.reply.bytes)})
+		c.pushPendingReply(&pendingReply{encoded: slices.Clone(c.reply.bytes)})
 	}
 }
 
 func (c *connection) writeOutput(reply []byte) {
-	if c.output.bytes = append(c.output.bytes, reply...); len(c.output.bytes) >= flushBytes {
-		c.flushOutput()
-	}
+	c.output.bytes = append(c.output.bytes, reply...)
+	c.flushFullOutput()
 }
 
-// startWrites makes the current command's reply wait for futures, which write keys.
-func (c *connection) startWrites(keys []string, byteCount int, futures []*ringkv.Future, writeReply func(*replyBuffer, []*ringkv.Future)) {
+// startWrites makes the current command's reply wait for futures, which write its keys.
+func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) {
 	c.pushPendingReply(&pendingReply{
-		keys:       slices.Clone(keys),
-		byteCount:  byteCount,
-		futures:    futures,
-		deadline:   time.Now().Add(c.server.config.WriteTimeout),
-		writeReply: writeReply,
+		keys:      slices.Clone(c.keys),
+		byteCount: byteCount,
+		futures:   futures,
+		deadline:  time.Now().Add(c.server.config.WriteTimeout),
+		output:    output,
 	})
 }
 
-// startCall has call produce the current command's reply on a goroutine of its own.
-func (c *connection) startCall(pending *pendingReply, call func(ctx context.Context, reply *replyBuffer) error) {
-	pending.keys, pending.done, pending.reply.isRESP3 = slices.Clone(pending.keys), make(chan struct{}), c.reply.isRESP3
+// startCall makes the current command's reply wait for call, which gets a goroutine of its own.
+func (c *connection) startCall(pending *pendingReply, call func(ctx context.Context) error) {
+	pending.done = make(chan struct{})
 	c.calls.Go(func() {
 		defer close(pending.done)
 		ctx, cancel := c.newCallContext()
 		defer cancel()
-		if err := call(ctx, &pending.reply); err != nil {
-			pending.reply.writeError(err)
-		}
+		pending.err = call(ctx)
 	})
 	c.pushPendingReply(pending)
 }
@@ -211,14 +234,32 @@ func (c *connection) outputCompleteReplies() bool {
 		first := c.pipeline.replies[0]
 		c.pipeline.replies[0], c.pipeline.replies = nil, c.pipeline.replies[1:]
 		c.pipeline.countKeyUses(first, -1)
-		if err := joinWriteErrors(first.futures); err != nil {
-			first.reply.writeError(err)
-		} else if first.writeReply != nil {
-			first.writeReply(&first.reply, first.futures)
-		}
-		c.writeOutput(first.reply.bytes)
+		c.outputReply(first)
 	}
 	return len(c.pipeline.replies) < initialCount
+}
+
+func (c *connection) outputReply(complete *pendingReply) {
+	if complete.output == nil {
+		c.writeOutput(complete.encoded)
+		return
+	}
+	// A client that caches must drop the old value before it learns that its write is saved.
+	c.outputInvalidations()
+	err := cmp.Or(complete.err, joinWriteErrors(complete.futures))
+	if err == nil {
+		err = complete.output()
+	}
+	if err != nil {
+		c.output.writeError(err)
+	}
+	c.flushFullOutput()
+}
+
+// outputOK is the output of a command whose reply is OK.
+func (c *connection) outputOK() error {
+	c.output.writeOK()
+	return nil
 }
 
 // cancelPendingReplies withdraws the writes that no node has, and collects their errors

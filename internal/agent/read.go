@@ -8,64 +8,172 @@ import (
 	"github.com/helmsgate/ringkv"
 )
 
-// maxReplyBytes bounds the values in one reply.
-const maxReplyBytes = 256 << 20
+const (
+	// maxFetchKeys bounds the keys of one request for values that the view has no room for.
+	maxFetchKeys = 32
+	// maxScratchItems bounds the scratch space that a connection keeps between commands.
+	maxScratchItems = 1 << 12
+)
 
-// newReadCommand returns a command that reads its keys and replies through writeReply.
-func newReadCommand(writeReply func(*replyBuffer, []ringkv.Item)) func(*connection, [][]byte) error {
-	writeBoundedReply := func(reply *replyBuffer, items []ringkv.Item) error {
-		byteCount := 0
-		for _, item := range items {
-			byteCount += len(item.Value)
+// readFormat describes the reply to a read.
+type readFormat struct {
+	isArray bool
+	// writeItem writes one item. If it is nil, the reply is the number of items that are found.
+	writeItem func(*replyBuffer, *ringkv.Item)
+}
+
+var (
+	formatValue      = readFormat{writeItem: (*replyBuffer).writeValue}
+	formatValues     = readFormat{writeItem: (*replyBuffer).writeValue, isArray: true}
+	formatItem       = readFormat{writeItem: (*replyBuffer).writeItem}
+	formatItems      = readFormat{writeItem: (*replyBuffer).writeItem, isArray: true}
+	formatOwnedItem  = readFormat{writeItem: (*replyBuffer).writeOwnedItem}
+	formatOwnedItems = readFormat{writeItem: (*replyBuffer).writeOwnedItem, isArray: true}
+	formatFoundCount = readFormat{}
+)
+
+// newReadCommand returns a command that reads its keys and replies in format.
+func newReadCommand(format readFormat) func(*connection, [][]byte) error {
+	return func(c *connection, _ [][]byte) error { return c.startRead(format) }
+}
+
+// runGetItem implements RKV.GET key [WITHOWNER].
+func (c *connection) runGetItem(arguments [][]byte) error {
+	if len(arguments) == 1 {
+		return c.startRead(formatItem)
+	}
+	if parseKeyword(arguments[1]) != "WITHOWNER" {
+		return fmt.Errorf("%w: got %.16q, expected WITHOWNER", errSyntax, arguments[1])
+	}
+	return c.startRead(formatOwnedItem)
+}
+
+// startRead answers a read of connection.keys. A reply that must wait holds no value: it
+// loads the keys into the view, and reads them when its turn comes.
+func (c *connection) startRead(format readFormat) error {
+	items, isComplete := c.server.cache.appendCachedItems(c.items[:0], c.keys)
+	defer c.recycleItems(items)
+	if isComplete && c.tracker == nil {
+		if len(c.pipeline.replies) == 0 {
+			return c.outputItems(items, format)
 		}
-		if byteCount > maxReplyBytes {
-			return fmt.Errorf("%w: values of %d bytes exceed the limit of %d for one command", ringkv.ErrTooLarge, byteCount, maxReplyBytes)
+		// A small reply is encoded now, so that a later write of its keys need not wait for it.
+		if c.pipeline.encodedBytes+int(countReplyBytes(items, format)) <= maxEncodedBytes {
+			writeItems(&c.reply, items, format, func() bool { return true })
+			return nil
 		}
-		writeReply(reply, items)
+	}
+	keys := slices.Clone(c.keys)
+	pending := &pendingReply{keys: keys, done: closedChannel, output: func() error { return c.outputRead(keys, format) }}
+	if isComplete {
+		c.pushPendingReply(pending)
 		return nil
 	}
-	return func(c *connection, _ [][]byte) error {
-		var isComplete bool
-		c.items, isComplete = c.server.cache.getCachedItems(c.items[:0], c.keys)
-		defer clear(c.items)
-		if isComplete {
-			return writeBoundedReply(&c.reply, c.items)
+	pending.byteCount = len(keys) * c.pipeline.expectedValueBytes
+	c.startCall(pending, func(ctx context.Context) error { return c.server.cache.loadKeys(ctx, keys) })
+	return nil
+}
+
+func (c *connection) recycleItems(items []ringkv.Item) {
+	if clear(items); cap(items) <= maxScratchItems {
+		c.items = items
+	}
+}
+
+// outputRead sends the present items of keys, from the view or else from the cluster.
+func (c *connection) outputRead(keys []string, format readFormat) error {
+	c.trackKeys(keys)
+	items := c.server.cache.view.AppendItems(c.items[:0], keys...)
+	defer c.recycleItems(items)
+	defer c.releaseReply()
+	if err := c.fetchUnwatchedItems(items, format); err != nil {
+		return err
+	}
+	for index := range items {
+		c.pipeline.observeValue(len(items[index].Value))
+	}
+	return c.outputItems(items, format)
+}
+
+// fetchUnwatchedItems reads the items that the view lacks from the cluster. Their sizes are
+// unknown, so each request covers about one maximal value, going by the earlier ones.
+func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat) error {
+	var indexes []int
+	for index := range items {
+		if items[index].Lag == ringkv.UnwatchedLag {
+			indexes = append(indexes, index)
 		}
-		keys := slices.Clone(c.keys)
-		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * estimatedItemBytes}, func(ctx context.Context, reply *replyBuffer) error {
-			items, err := c.server.cache.loadItems(ctx, keys)
-			if err != nil {
-				return err
+	}
+	heldBytes := countReplyBytes(items, format)
+	for len(indexes) > 0 {
+		keys := make([]string, min(len(indexes), ringkv.MaxValueBytes/c.pipeline.expectedValueBytes, maxFetchKeys))
+		for position := range keys {
+			keys[position] = items[indexes[position]].Key
+		}
+		fetched, err := c.fetchItems(keys, heldBytes+int64(len(keys)*c.pipeline.expectedValueBytes))
+		if err != nil {
+			return err
+		}
+		for position, item := range fetched {
+			if c.pipeline.observeValue(len(item.Value)); format.writeItem == nil {
+				item.Value = nil
 			}
-			return writeBoundedReply(reply, items)
-		})
-		return nil
+			items[indexes[position]], heldBytes = item, heldBytes+int64(len(item.Value))
+		}
+		indexes = indexes[len(keys):]
+		// No change of these keys will be announced, so the client must not cache them.
+		c.invalidateKeys(keys)
 	}
+	return nil
 }
 
-func writeSingleValue(reply *replyBuffer, items []ringkv.Item) { reply.writeValue(items[0]) }
-func writeSingleItem(reply *replyBuffer, items []ringkv.Item)  { reply.writeItem(items[0]) }
-
-func writeValues(reply *replyBuffer, items []ringkv.Item) {
-	reply.writeArray(len(items))
-	for _, item := range items {
-		reply.writeValue(item)
+func (c *connection) fetchItems(keys []string, reservedBytes int64) ([]ringkv.Item, error) {
+	if err := c.reserveReply(reservedBytes); err != nil {
+		return nil, err
 	}
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	return c.server.client.GetMany(ctx, keys...)
 }
 
-func writeItems(reply *replyBuffer, items []ringkv.Item) {
-	reply.writeArray(len(items))
-	for _, item := range items {
-		reply.writeItem(item)
+// outputItems sends items as it encodes them. Every earlier reply must have been output.
+func (c *connection) outputItems(items []ringkv.Item, format readFormat) error {
+	if err := c.reserveReply(countReplyBytes(items, format)); err != nil {
+		return err
 	}
+	writeItems(&c.output, items, format, c.flushFullOutput)
+	c.releaseReply()
+	return nil
 }
 
-func writeFoundCount(reply *replyBuffer, items []ringkv.Item) {
+// writeItems calls proceed after each item, and stops if that returns false.
+func writeItems(reply *replyBuffer, items []ringkv.Item, format readFormat, proceed func() bool) {
+	if format.isArray {
+		reply.writeArray(len(items))
+	}
 	var foundCount int64
-	for _, item := range items {
-		if item.Found {
+	for index := range items {
+		if format.writeItem != nil {
+			if format.writeItem(reply, &items[index]); !proceed() {
+				return
+			}
+		} else if items[index].Found {
 			foundCount++
 		}
 	}
-	reply.writeInteger(foundCount)
+	if format.writeItem == nil {
+		reply.writeInteger(foundCount)
+	}
+}
+
+// countReplyBytes returns the bytes of the values that the reply keeps in memory while it is sent.
+func countReplyBytes(items []ringkv.Item, format readFormat) (byteCount int64) {
+	if format.writeItem == nil {
+		return 0
+	}
+	for index := range items {
+		byteCount += int64(len(items[index].Value))
+	}
+	return byteCount
 }

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/tidwall/redcon"
 
@@ -31,6 +32,8 @@ var errorCodes = []struct {
 type replyBuffer struct {
 	bytes   []byte
 	isRESP3 bool
+	// writeLargeValue, if set, must consume bytes, and then value, which is at least flushBytes long.
+	writeLargeValue func(value []byte)
 }
 
 // reset empties the buffer, and frees one that a large reply has grown.
@@ -43,9 +46,18 @@ func (r *replyBuffer) reset() {
 func (r *replyBuffer) writeOK()                { r.bytes = redcon.AppendOK(r.bytes) }
 func (r *replyBuffer) writeStatus(text string) { r.bytes = redcon.AppendString(r.bytes, text) }
 func (r *replyBuffer) writeString(text string) { r.bytes = redcon.AppendBulkString(r.bytes, text) }
-func (r *replyBuffer) writeBytes(value []byte) { r.bytes = redcon.AppendBulk(r.bytes, value) }
 func (r *replyBuffer) writeInteger(n int64)    { r.bytes = redcon.AppendInt(r.bytes, n) }
 func (r *replyBuffer) writeArray(length int)   { r.bytes = redcon.AppendArray(r.bytes, length) }
+
+func (r *replyBuffer) writeBytes(value []byte) {
+	if len(value) < flushBytes || r.writeLargeValue == nil {
+		r.bytes = redcon.AppendBulk(r.bytes, value)
+		return
+	}
+	r.bytes = fmt.Appendf(r.bytes, "$%d\r\n", len(value))
+	r.writeLargeValue(value)
+	r.bytes = append(r.bytes, "\r\n"...)
+}
 
 func (r *replyBuffer) writeMap(pairCount int) {
 	if !r.isRESP3 {
@@ -80,7 +92,7 @@ func (r *replyBuffer) writeError(err error) {
 	r.bytes = redcon.AppendError(r.bytes, code+" "+err.Error())
 }
 
-func (r *replyBuffer) writeValue(item ringkv.Item) {
+func (r *replyBuffer) writeValue(item *ringkv.Item) {
 	if item.Found {
 		r.writeBytes(item.Value)
 	} else {
@@ -89,12 +101,42 @@ func (r *replyBuffer) writeValue(item ringkv.Item) {
 }
 
 // writeItem writes [value or nil, version, lag in microseconds].
-func (r *replyBuffer) writeItem(item ringkv.Item) {
+func (r *replyBuffer) writeItem(item *ringkv.Item) {
 	r.writeArray(3)
 	r.writeItemFields(item)
 }
 
-func (r *replyBuffer) writeItemFields(item ringkv.Item) {
+// writeOwnedItem writes the fields of writeItem, and then the owner or nil.
+func (r *replyBuffer) writeOwnedItem(item *ringkv.Item) {
+	r.writeArray(4)
+	r.writeItemFields(item)
+	r.writeOwner(item)
+}
+
+// writeChange writes the key, and then the fields of writeItem.
+func (r *replyBuffer) writeChange(item *ringkv.Item) {
+	r.writeArray(4)
+	r.writeString(item.Key)
+	r.writeItemFields(item)
+}
+
+// writeOwnedChange writes the fields of writeChange, and then the owner or nil.
+func (r *replyBuffer) writeOwnedChange(item *ringkv.Item) {
+	r.writeArray(5)
+	r.writeString(item.Key)
+	r.writeItemFields(item)
+	r.writeOwner(item)
+}
+
+func (r *replyBuffer) writeOwner(item *ringkv.Item) {
+	if item.Owner == "" {
+		r.writeNull()
+	} else {
+		r.writeString(item.Owner)
+	}
+}
+
+func (r *replyBuffer) writeItemFields(item *ringkv.Item) {
 	r.writeValue(item)
 	r.writeString(item.Version.String())
 	// Rounding up keeps the lag an upper bound.

@@ -21,21 +21,31 @@ const (
 	maxCursors = 64
 )
 
-var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern")
+var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern or writer")
 
-// cursor is an unfinished Client.Scan. Its ID is good for one SCAN, on any connection.
+// scanSource identifies what a cursor lists: the keys under prefix that writer owns, or all of them if it is nil.
+type scanSource struct {
+	prefix string
+	writer *ringkv.Writer
+}
+
+// cursor is an unfinished Client.Scan or Writer.Scan. Its ID is good for one command, on any connection.
 type cursor struct {
 	id     uint64
-	prefix string
+	source scanSource
 	next   func() (ringkv.Item, error, bool)
 	cancel context.CancelFunc
 	stop   func()
 }
 
-func newCursor(client *ringkv.Client, prefix string) *cursor {
+func newCursor(client *ringkv.Client, source scanSource) *cursor {
+	scan := client.Scan
+	if source.writer != nil {
+		scan = source.writer.Scan
+	}
 	ctx, cancel := context.WithCancel(context.Background())
-	next, stop := iter.Pull2(client.Scan(ctx, prefix))
-	return &cursor{prefix: prefix, next: next, cancel: cancel, stop: stop}
+	next, stop := iter.Pull2(scan(ctx, source.prefix))
+	return &cursor{source: source, next: next, cancel: cancel, stop: stop}
 }
 
 func (c *cursor) close() {
@@ -63,10 +73,10 @@ func (t *cursorTable) putCursor(idle *cursor) uint64 {
 	return idle.id
 }
 
-func (t *cursorTable) takeCursor(id uint64, prefix string) (*cursor, error) {
+func (t *cursorTable) takeCursor(id uint64, source scanSource) (*cursor, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	index := slices.IndexFunc(t.cursors, func(idle *cursor) bool { return idle.id == id && idle.prefix == prefix })
+	index := slices.IndexFunc(t.cursors, func(idle *cursor) bool { return idle.id == id && idle.source == source })
 	if index < 0 {
 		return nil, errInvalidCursor
 	}
@@ -117,7 +127,18 @@ func parseScanOptions(arguments [][]byte) (scanOptions, error) {
 }
 
 // runScan reads the cluster, not the view, and watches nothing.
-func (c *connection) runScan(arguments [][]byte) error {
+func (c *connection) runScan(arguments [][]byte) error { return c.scanKeys(arguments, nil) }
+
+// runScanOwned is SCAN over the keys that the connection's writer owns, which it acquires.
+func (c *connection) runScanOwned(arguments [][]byte) error {
+	writer, err := c.getWriter()
+	if err != nil {
+		return err
+	}
+	return c.scanKeys(arguments, writer)
+}
+
+func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	options, err := parseScanOptions(arguments)
 	if err != nil {
 		return err
@@ -127,9 +148,10 @@ func (c *connection) runScan(arguments [][]byte) error {
 		return err
 	}
 	var scan *cursor
+	source := scanSource{prefix, writer}
 	if options.cursorID == 0 {
-		scan = newCursor(c.server.client, prefix)
-	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, prefix); err != nil {
+		scan = newCursor(c.server.client, source)
+	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}
 	c.prepareToBlock()

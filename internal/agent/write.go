@@ -23,7 +23,7 @@ func (c *connection) runSet(arguments [][]byte) error {
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
 		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1])}
-		c.startWrites(c.keys, len(arguments[1]), futures, func(reply *replyBuffer, _ []*ringkv.Future) { reply.writeOK() })
+		c.startWrites(len(arguments[1]), futures, c.outputOK)
 	})
 }
 
@@ -35,18 +35,20 @@ func (c *connection) runDelete([][]byte) error {
 			futures[index] = writer.DeleteAsync(key)
 			byteCount += len(key)
 		}
-		c.startWrites(c.keys, byteCount, futures, writeDeletedCount)
+		c.startWrites(byteCount, futures, func() error {
+			c.output.writeInteger(countDeletedKeys(futures))
+			return nil
+		})
 	})
 }
 
-func writeDeletedCount(reply *replyBuffer, futures []*ringkv.Future) {
-	var deletedCount int64
+func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
 	for _, future := range futures {
 		if future.WasFound() {
 			deletedCount++
 		}
 	}
-	reply.writeInteger(deletedCount)
+	return deletedCount
 }
 
 // joinWriteErrors waits for the writes of one command. Its error is definite only if
@@ -92,24 +94,29 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 	}
 	key := c.keys[0]
 	return c.submitWrite(func(writer *ringkv.Writer) {
-		c.startCall(&pendingReply{keys: c.keys}, func(ctx context.Context, reply *replyBuffer) error {
-			item, err := writer.Acquire(ctx, key, options...)
-			if err == nil {
-				reply.writeItem(item)
-			}
+		var item ringkv.Item
+		output := func() error {
+			c.pipeline.observeValue(len(item.Value))
+			c.output.writeItem(&item)
+			return nil
+		}
+		c.startCall(&pendingReply{keys: []string{key}, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) (err error) {
+			item, err = writer.Acquire(ctx, key, options...)
 			return err
 		})
 	})
 }
 
+// runRelease implements RKV.RELEASE key [value]. Without a value, the key keeps its own.
 func (c *connection) runRelease(arguments [][]byte) error {
-	key, value := c.keys[0], arguments[1]
+	var value []byte
+	if len(arguments) == 2 {
+		value = append([]byte{}, arguments[1]...)
+	}
+	key := c.keys[0]
 	return c.submitWrite(func(writer *ringkv.Writer) {
-		c.startCall(&pendingReply{keys: c.keys, byteCount: len(value)}, func(ctx context.Context, reply *replyBuffer) error {
+		c.startCall(&pendingReply{keys: []string{key}, byteCount: len(value), output: c.outputOK}, func(ctx context.Context) error {
 			_, err := writer.Release(ctx, key, value)
-			if err == nil {
-				reply.writeOK()
-			}
 			return err
 		})
 	})
@@ -121,7 +128,7 @@ func (c *connection) runFlush([][]byte) error {
 		c.prepareToBlock()
 		err = c.flushWriter(writer)
 	}
-	if err == nil {
+	if c.outputInvalidations(); err == nil {
 		c.reply.writeOK()
 	}
 	return err

@@ -1,0 +1,153 @@
+package agent_test
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+)
+
+func putValue(t *testing.T, writer *ringkv.Writer, key, value string) {
+	t.Helper()
+	_, err := writer.Put(t.Context(), key, []byte(value))
+	require.NoError(t, err)
+}
+
+func waitForValue(t *testing.T, client *redis.Client, key, expected string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return client.Get(t.Context(), key).Val() == expected }, testTimeout, pollInterval)
+}
+
+func testBlockingChanges(t *testing.T, config agent.Config) {
+	connection, writer := connectRaw(t, startAgent(t, config)), openWriter(t, config.Client, "blocking")
+	connection.send("RKV.WATCH blocking/\r\nGET other\r\nRKV.CHANGES BLOCK 1\r\nRKV.CHANGES BLOCK -1\r\nRKV.CHANGES BLOCK 0 WITHOWNER\r\nPING\r\n")
+	connection.requireLines("+OK", "$-1", "*0", "-ERR syntax")
+	putValue(t, writer, "other", "watched, but not under the prefix")
+	putValue(t, writer, "blocking/1", "a")
+	connection.requireLines("*1", "*5", "$10", "blocking/1", "$1", "a", "$", "", ":", "$8", "blocking", "+PONG")
+
+	connection.send("RKV.WATCH blocking/1\r\nRKV.UNWATCH blocking/1\r\nRKV.UNWATCH blocking/\r\nRKV.CHANGES BLOCK 0\r\n")
+	require.NoError(t, connection.CloseWrite())
+	connection.requireLines("+OK", "+OK", "+OK", "*0")
+	connection.requireClosed()
+}
+
+func testOwners(t *testing.T, config agent.Config) {
+	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	putValue(t, openWriter(t, config.Client, "neighbor"), "owned/theirs", "1")
+	waitForValue(t, client, "owned/theirs", "1")
+	var expected []any
+	for index := range 25 {
+		expected = append(expected, fmt.Sprintf("owned/%02d", index))
+		requireReply(t, client, "OK", "SET", expected[index], "2")
+	}
+	requireReply(t, client, "OK", "SET", "owned/released", "3")
+	requireReply(t, client, "OK", "RKV.RELEASE", "owned/released")
+	require.Regexp(t, `^\[1 \S+ \d+ neighbor\]$`, fmt.Sprint(client.Do(t.Context(), "RKV.GET", "owned/theirs", "withowner").Val()))
+	require.Regexp(t, `^\[\[2 \S+ \d+ agent\] \[3 \S+ \d+ <nil>\]\]$`, fmt.Sprint(client.Do(t.Context(), "RKV.ITEMS", "owned/00", "owned/released").Val()))
+	require.Regexp(t, `^NOTOWNER .*"neighbor"`, client.Set(t.Context(), "owned/theirs", "", 0).Err())
+
+	var listed []any
+	for cursor := any("0"); listed == nil || cursor != "0"; {
+		page, err := client.Do(t.Context(), "RKV.OWNED", cursor, "MATCH", "owned/*").Slice()
+		require.NoError(t, err)
+		if cursor, listed = page[0], append(listed, page[1].([]any)...); cursor != "0" {
+			requireErrorCode(t, client, "ERR", "SCAN", cursor, "MATCH", "owned/*")
+		}
+	}
+	require.Equal(t, expected, listed)
+}
+
+func testTransactions(t *testing.T, config agent.Config) {
+	connection := connectRaw(t, startAgent(t, config))
+	connection.send("SET multi 1\r\nMULTI\r\nGET multi\r\nPING\r\nMGET never multi\r\nEXEC\r\n")
+	connection.requireLines("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3", "$1", "1", "+PONG", "*2", "$-1", "$1", "1")
+	for _, refused := range []string{"SET multi 2", "DEL multi", "INCR multi", "GET", "MULTI"} {
+		connection.send("MULTI\r\nGET multi\r\n" + refused + "\r\nSET multi 3\r\nEXEC\r\n")
+		connection.requireLines("+OK", "+QUEUED", "-ERR", "-ERR SET is not allowed in MULTI", "-EXECABORT")
+	}
+	connection.send("MULTI\r\nSET multi 4\r\nDISCARD\r\nEXEC\r\nRKV.ACQUIRE multi\r\n")
+	connection.requireLines("+OK", "-ERR", "+OK", "-ERR EXEC without MULTI", "*3", "$1", "1")
+}
+
+func testTracking(t *testing.T, config agent.Config) {
+	config.MaxBytes = 100_000
+	connection, writer := connectRaw(t, startAgent(t, config)), openWriter(t, config.Client, "tracked")
+	requireInvalidation := func(key string) {
+		t.Helper()
+		connection.requireLines(">2", "$10", "invalidate", "*1", "$", key+"\r")
+	}
+	other := connectRedis(t, redis.Options{Addr: connection.RemoteAddr().String()})
+	putValue(t, writer, "tracked/a", "1")
+	waitForValue(t, other, "tracked/a", "1")
+	connection.send("CLIENT TRACKING ON\r\nHELLO 3\r\nCLIENT TRACKING ON BCAST\r\nCLIENT TRACKING ON\r\nRKV.ACQUIRE tracked/own\r\n")
+	connection.requireLines(slices.Concat([]string{"-ERR CLIENT TRACKING needs RESP3", "%7"}, make([]string, 25), []string{"-ERR", "+OK", "*3", "_", "$", "", ":"})...)
+
+	connection.send("RKV.WATCH tracked/a\r\nGET tracked/a\r\nGET tracked/own\r\n")
+	connection.requireLines("+OK", "$1", "1", "_")
+	putValue(t, writer, "tracked/a", "2")
+	requireInvalidation("tracked/a")
+	connection.send("SET tracked/own 1\r\n")
+	requireInvalidation("tracked/own")
+	connection.requireLines("+OK")
+
+	// A key that leaves the view, or never enters it, must not stay in the client's cache.
+	connection.send("GET tracked/absent\r\n")
+	connection.requireLines("_")
+	connection.send("RKV.UNWATCH tracked/a\r\n")
+	connection.requireLines("+OK")
+	requireInvalidation("tracked/absent")
+	requireReply(t, other, "OK", "SET", "tracked/large", strings.Repeat("x", 200_000))
+	connection.send("GET tracked/large\r\n")
+	connection.requireLines("$200000", "x")
+	requireInvalidation("tracked/large")
+	requireReply(t, other, "OK", "SET", "tracked/evicting", strings.Repeat("x", 90_000))
+	connection.send("GET tracked/own\r\n")
+	connection.requireLines("$1", "1")
+	// The first pass of the clock spares the key that was used.
+	for range 2 {
+		requireReply(t, other, 1, "EXISTS", "tracked/evicting")
+	}
+	requireInvalidation("tracked/own")
+}
+
+// testReplyMemory has one client leave a large reply unread, while others read.
+func testReplyMemory(t *testing.T, config agent.Config) {
+	const valueBytes, maxBytes = 1 << 20, 40 << 20
+	config.MaxBytes, config.WriteTimeout = maxBytes, 2*time.Second
+	address := startAgent(t, config)
+	client := connectRedis(t, redis.Options{Addr: address})
+	command, values := []any{"MGET"}, []any{}
+	for index := range 48 {
+		command, values = append(command, fmt.Sprint("memory/", index)), append(values, strings.Repeat(string(rune('0'+index)), valueBytes))
+		requireReply(t, client, "OK", "SET", command[index+1], values[index])
+	}
+	getUsedBytes := func() int {
+		usedBytes, err := strconv.Atoi(client.InfoMap(t.Context(), "memory").Item("Memory", "used_memory"))
+		require.NoError(t, err)
+		return usedBytes
+	}
+	requireErrorCode(t, client, "OVERLOADED", command...)
+	requireReply(t, client, 48, append([]any{"EXISTS"}, command[1:]...)...)
+	requireReply(t, client, values[16:32], append([]any{"MGET"}, command[17:33]...)...)
+	requireReply(t, client, values[32:], append([]any{"MGET"}, command[33:]...)...)
+
+	stalled := connectRaw(t, address)
+	require.NoError(t, stalled.SetReadBuffer(64<<10))
+	stalled.send(strings.Repeat(fmt.Sprintln(command[:17]...), 3))
+	stalled.requireLines("*16")
+	require.LessOrEqual(t, getUsedBytes(), maxBytes)
+	require.Greater(t, getUsedBytes(), 32*valueBytes, "the unread reply counts")
+	requireReply(t, client, values[0], "GET", "memory/0")
+	requireErrorCode(t, client, "OVERLOADED", command[:17]...)
+	require.NoError(t, stalled.Close())
+	requireReply(t, client, values[:16], command[:17]...)
+}

@@ -1,0 +1,15 @@
+"""Checks redis-py's pipelines against the agent at HOST:PORT, the first argument."""
+import sys
+
+import redis
+
+client = redis.Redis.from_url(f"redis://{sys.argv[1]}", socket_timeout=20)
+assert client.pipeline(transaction=False).set("python/a", 1).set("python/b", 2).execute() == [True, True]
+assert client.pipeline().get("python/a").mget("python/b", "python/c").execute() == [b"1", [b"2", None]]
+try:
+    client.pipeline().set("python/a", 3).set("python/b", 4).execute()
+except redis.ResponseError as error:
+    assert "pipeline(transaction=False)" in str(error), error
+else:
+    raise AssertionError("a transaction with writes succeeded")
+assert client.mget("python/a", "python/b") == [b"1", b"2"]

@@ -1,0 +1,140 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// maxTrackedKeys bounds the keys of one tracker. At the limit its client drops its whole cache.
+const maxTrackedKeys = 1 << 18
+
+// tracker implements Redis's client-side caching for one connection: a key that it has read is
+// invalidated once, at its next change or when it leaves the view. The feed's mutex guards it.
+type tracker struct {
+	keys map[string]struct{}
+	// invalidatedKeys and isFlushDue are the messages that have not been output.
+	invalidatedKeys []string
+	isFlushDue      bool
+	wake            func()
+}
+
+func (t *tracker) invalidateKey(key string) {
+	if _, isTracked := t.keys[key]; isTracked {
+		delete(t.keys, key)
+		t.invalidatedKeys = append(t.invalidatedKeys, key)
+		t.wake()
+	}
+}
+
+// handleUnwatch invalidates what may have left the view, whose changes are no longer seen.
+func (f *changeFeed) handleUnwatch(keys, prefixes []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for target := range f.trackers {
+		for _, key := range keys {
+			target.invalidateKey(key)
+		}
+		if len(prefixes) == 0 {
+			continue
+		}
+		for key := range target.keys {
+			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+				target.invalidateKey(key)
+			}
+		}
+	}
+}
+
+// runTracking implements CLIENT TRACKING ON|OFF. With OPTIN, OPTOUT and NOLOOP it still
+// tracks every read, which only sends invalidations that the client does not need.
+func (c *connection) runTracking(arguments [][]byte) error {
+	for _, option := range arguments[1:] {
+		if !slices.Contains([]string{"OPTIN", "OPTOUT", "NOLOOP"}, parseKeyword(option)) {
+			return fmt.Errorf("CLIENT TRACKING option %.16q is not supported: use the default mode, or RKV.WATCH for a prefix", option)
+		}
+	}
+	c.finishPendingReplies()
+	switch feed := c.server.changes; parseKeyword(arguments[0]) {
+	case "OFF":
+		c.stopTracking()
+	case "ON":
+		if !c.reply.isRESP3 {
+			return errors.New("CLIENT TRACKING needs RESP3: send HELLO 3")
+		}
+		if c.tracker == nil {
+			c.tracker = &tracker{keys: map[string]struct{}{}, wake: c.input.signalReady}
+			feed.listenerCount.Add(1)
+			feed.mutex.Lock()
+			feed.trackers[c.tracker] = struct{}{}
+			feed.mutex.Unlock()
+		}
+	default:
+		return fmt.Errorf("%w, expected CLIENT TRACKING ON or OFF", errSyntax)
+	}
+	c.reply.writeOK()
+	return nil
+}
+
+func (c *connection) stopTracking() {
+	if feed := c.server.changes; c.tracker != nil {
+		feed.listenerCount.Add(-1)
+		feed.mutex.Lock()
+		defer feed.mutex.Unlock()
+		delete(feed.trackers, c.tracker)
+		c.tracker = nil
+	}
+}
+
+// trackKeys must precede the read of keys, with no outputInvalidations before its reply.
+func (c *connection) trackKeys(keys []string) {
+	if c.tracker == nil {
+		return
+	}
+	feed, target := c.server.changes, c.tracker
+	feed.mutex.Lock()
+	defer feed.mutex.Unlock()
+	// An earlier change, such as the first load, must not invalidate this read.
+	feed.distributeChanges()
+	if len(target.keys)+len(target.invalidatedKeys)+len(keys) > maxTrackedKeys {
+		target.keys, target.invalidatedKeys, target.isFlushDue = map[string]struct{}{}, nil, true
+	}
+	for _, key := range keys {
+		target.keys[strings.Clone(key)] = struct{}{}
+	}
+}
+
+func (c *connection) invalidateKeys(keys []string) {
+	if c.tracker != nil {
+		c.server.changes.mutex.Lock()
+		defer c.server.changes.mutex.Unlock()
+		for _, key := range keys {
+			c.tracker.invalidateKey(key)
+		}
+	}
+}
+
+// outputInvalidations outputs a push message for each change so far. Call it between replies only.
+func (c *connection) outputInvalidations() {
+	if c.tracker == nil || c.transaction.state == transactionExecuting {
+		return
+	}
+	feed, target := c.server.changes, c.tracker
+	feed.mutex.Lock()
+	feed.distributeChanges()
+	keys, isFlushDue := target.invalidatedKeys, target.isFlushDue
+	target.invalidatedKeys, target.isFlushDue = nil, false
+	feed.mutex.Unlock()
+	const header = ">2\r\n$10\r\ninvalidate\r\n"
+	if isFlushDue {
+		c.output.bytes = append(c.output.bytes, header...)
+		c.output.writeNull()
+	}
+	for _, key := range keys {
+		c.output.bytes = append(c.output.bytes, header...)
+		c.output.writeArray(1)
+		c.output.writeString(key)
+		c.flushFullOutput()
+	}
+}
