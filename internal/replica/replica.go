@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/replica/admission"
 	"github.com/helmsgate/ringkv/internal/replica/antientropy"
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/replica/paxos"
@@ -69,6 +70,8 @@ type Config struct {
 	BatchKeyCount int
 	// CreditBytes limits the proposals that a neighbor has not stored yet.
 	CreditBytes int
+	// Admission limits the requests of writers.
+	Admission admission.Limits
 	// StageBytes is the size above which a value reaches the other voters before it is proposed.
 	StageBytes int
 }
@@ -89,12 +92,14 @@ func (c *Config) applyDefaults() {
 
 type (
 	writeStats       = paxos.Stats
+	admissionStats   = admission.Stats
 	antiEntropyStats = antientropy.Stats
 )
 
 // Stats holds the counters and gauges of a replica's parts.
 type Stats struct {
 	writeStats
+	admissionStats
 	antiEntropyStats
 	// Suspicions counts the times that a neighbor stopped answering.
 	Suspicions uint64
@@ -102,10 +107,11 @@ type Stats struct {
 
 // Replica is the replication state of one node.
 type Replica struct {
-	config Config
-	node   role.Node
-	voter  *paxos.Voter
-	engine *antientropy.Engine
+	config    Config
+	node      role.Node
+	voter     *paxos.Voter
+	admission *admission.Controller
+	engine    *antientropy.Engine
 	// startTime is the loop time of New.
 	startTime time.Duration
 	diskID    uint64
@@ -133,6 +139,7 @@ func New(config Config) *Replica {
 		Node: &r.node, RunBarrier: r.RunBarrier, RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
 		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
+	r.admission = admission.New(config.Loop, r.voter, config.Admission)
 	r.engine = antientropy.New(antientropy.Config{
 		Node: &r.node, WritePath: r.voter, Logger: config.Logger, OnCaughtUp: config.Host.HandleProgress, OnSourceChange: r.updateRelations,
 		OnRestored:   r.checkVerification,
@@ -161,13 +168,13 @@ func (r *Replica) GetRing() *ring.Ring { return r.node.Ring }
 
 // GetStats returns the current counters.
 func (r *Replica) GetStats() Stats {
-	return Stats{r.voter.GetStats(), r.engine.GetStats(), r.node.Peers.GetSuspicionCount()}
+	return Stats{r.voter.GetStats(), r.admission.GetStats(), r.engine.GetStats(), r.node.Peers.GetSuspicionCount()}
 }
 
 // AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
 func (r *Replica) AddRoutes(router *eventloop.Router) {
-	eventloop.AddRoute(router, r.voter.HandleWrite)
-	eventloop.AddRoute(router, r.voter.HandlePrepare)
+	eventloop.AddRoute(router, r.admission.HandleWrite)
+	eventloop.AddRoute(router, r.admission.HandlePrepare)
 	eventloop.AddRoute(router, r.voter.HandleFence)
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
 	router.AddRoutes(func(kind wire.Kind) bool {
@@ -182,6 +189,7 @@ func (r *Replica) HandleMessage(connection eventloop.Connection, message wire.Me
 
 // HandleClose handles the end of any connection.
 func (r *Replica) HandleClose(connection eventloop.Connection) {
+	r.admission.HandleClose(connection)
 	r.node.Peers.HandleClose(connection, nil)
 }
 

@@ -119,6 +119,10 @@ func addStateMetrics(c *collector) {
 func addReplicaMetrics(c *collector) {
 	c.AddCounter("saved_writes", "Writes that this node originated and saved.", func(s *snapshot) float64 { return float64(s.replica.WritesSaved) })
 	c.AddHistogram("save_seconds", "Time from append to saved of those writes.", func(s *snapshot) *latency.Histogram { return &s.replica.SaveLatency })
+	c.AddCounter("queued_requests", "Writers' requests that waited for admission.", func(s *snapshot) float64 { return float64(s.replica.RequestsQueued) })
+	c.AddCounter("shed_requests", "Writers' requests that found the admission queue full, or expired in it.", func(s *snapshot) float64 { return float64(s.replica.RequestsShed) })
+	c.AddGauge("admission_queue_bytes", "Cost of the requests that wait for admission: 4 KiB each, plus their values.", func(s *snapshot) float64 { return float64(s.replica.QueuedCost) })
+	c.AddGauge("admission_limit_bytes", "Cost of the requests that may be open at once.", func(s *snapshot) float64 { return float64(s.replica.OpenCostLimit) })
 	c.AddCounter("refused_writes", "Writes that this node did not append.", func(s *snapshot) float64 { return float64(s.replica.WritesRefused) })
 	c.AddCounter("prepares", "Ownership requests that this node completed.", func(s *snapshot) float64 { return float64(s.replica.Prepares) })
 	c.AddCounter("recoveries", "Pending records that this node began to settle.", func(s *snapshot) float64 { return float64(s.replica.Recoveries) })

@@ -101,13 +101,26 @@ func (s *Session) NewRequestID() uint64 {
 // Send sends message to node id, dialing it if necessary. While the node is in
 // backoff, message is dropped and HandleDisconnect follows when the backoff ends.
 func (s *Session) Send(id ring.NodeID, message wire.Message) {
+	if connection := s.getConnection(id); connection != nil {
+		connection.Send(message)
+	}
+}
+
+// SendBulk is Send on the connection's bulk stream, which later messages overtake.
+func (s *Session) SendBulk(id ring.NodeID, message wire.Message) {
+	if connection := s.getConnection(id); connection != nil {
+		connection.SendBulk(message)
+	}
+}
+
+// getConnection returns the connection for a message to node id, or nil if it must be dropped.
+func (s *Session) getConnection(id ring.NodeID) eventloop.Connection {
 	target := s.getPeer(id)
 	target.connect()
 	if target.connection == nil {
 		target.hasDroppedMessage = true
-		return
 	}
-	target.connection.Send(message)
+	return target.connection
 }
 
 // Connect dials node id, unless it has a connection or is in backoff.

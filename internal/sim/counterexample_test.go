@@ -102,7 +102,7 @@ func TestReplayAfterPurgeRevivesNoKey(t *testing.T) {
 			var reply wire.Message
 			s.operator.sendRequest(origin.address, created.request, func(message wire.Message) { reply = message })
 			s.requireThat("the reply", func() bool { return reply != nil })
-			require.Equal(s.t, &wire.WriteReply{RequestID: 1, Status: wire.StatusPreempted}, reply)
+			require.Equal(s.t, wire.StatusPreempted, reply.(*wire.WriteReply).Status)
 		}
 		s.requireFinalContent(history.Content{})
 		require.Greater(s.t, s.acquireVersion(s.b, secondWriter).Generation, next.Generation)

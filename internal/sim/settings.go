@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/replica"
+	"github.com/helmsgate/ringkv/internal/replica/admission"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
@@ -149,6 +150,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 		PurgeDelay:         pickElement(random, millisecond, 10*millisecond, 40*millisecond),
 		ComparisonInterval: pickElement(random, 400*millisecond, time.Hour, time.Hour),
 		BatchKeyCount:      pickElement(random, 1, 2, 64, 64),
+		Admission:          admission.Limits{MinOpenCost: pickElement(random, 1, 500, 0, 0), MaxQueuedCost: pickElement(random, 40<<10, 0)},
 		CreditBytes:        pickElement(random, 200, 1<<20, 1<<20),
 		StageBytes:         pickElement(random, 1, 100, 1<<20, 1<<20),
 	}
@@ -168,7 +170,7 @@ func (s *settings) drawClientTuning(random *rand.Rand) {
 	s.writer = writer.Config{
 		MinHedgeDelay: pickElement(random, 500*microsecond, 5*millisecond), MaxHedgeDelay: 100 * millisecond,
 		MaxRetryDelay: 30 * millisecond, RequestTimeout: pickElement(random, 100*millisecond, time.Second),
-		FenceTimeout: pickElement(random, 10*millisecond, 100*millisecond), MaxNodeRequests: pickElement(random, 2, 64, 64),
+		FenceTimeout: pickElement(random, 10*millisecond, 100*millisecond), MaxWindow: pickElement(random, 1, 1<<20, 1<<20),
 	}
 	s.view = view.Config{
 		ReadTimeout: 200 * millisecond, MinHedgeDelay: pickElement(random, millisecond, 10*millisecond),

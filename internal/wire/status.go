@@ -11,7 +11,7 @@ const (
 	StatusUnknown
 	// StatusWrongNode means that the node does not serve the slot now.
 	StatusWrongNode
-	// StatusUnavailable means that the node reaches no second voter, or that its disk is full.
+	// StatusUnavailable means that the node reaches no second voter.
 	StatusUnavailable
 	// StatusOverloaded means that the node has too many open requests.
 	StatusOverloaded
@@ -25,4 +25,6 @@ const (
 	StatusInvalid
 	// StatusDenied means that the credential does not allow the request.
 	StatusDenied
+	// StatusNoSpace means that the node's disk or index is full. It may still take other changes.
+	StatusNoSpace
 )

@@ -50,6 +50,8 @@ type PrepareReply struct {
 	// Newest is the newest record, saved or pending. StatusNotOwner sets it too.
 	Newest record.Header
 	Value  []byte
+	// Window is as in WriteReply.
+	Window int
 }
 
 // Kind implements Message.
@@ -63,6 +65,7 @@ func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.Floor)
 	c.Header(&m.Newest)
 	c.Bytes(&m.Value)
+	Integer(c, &m.Window)
 }
 
 // Write asks a voter to run phase 2 for a record. Repeating it is harmless.
@@ -88,6 +91,9 @@ func (m *Write) Transcode(c *Codec) {
 type WriteReply struct {
 	RequestID uint64
 	Status    Status
+	// Window, if positive, is the cost of requests like this one at which the client should
+	// send no more until a reply arrives. See GetRequestCost.
+	Window int
 }
 
 // Kind implements Message.
@@ -97,6 +103,7 @@ func (*WriteReply) Kind() Kind { return 8 }
 func (m *WriteReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
+	Integer(c, &m.Window)
 }
 
 // Fence makes a node refuse, durably, every lower epoch of Writer's name.

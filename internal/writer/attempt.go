@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -16,6 +15,8 @@ const (
 	// prepareHedgeFactor lengthens the hedge delay of phase 1, which takes longer
 	// than phase 2 and whose duplicate preempts the original.
 	prepareHedgeFactor = 2
+	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
+	maxHedgeBackoff = time.Second
 )
 
 // startRound disowns the outstanding attempts. Their replies still count toward uncertainCount.
@@ -52,98 +53,109 @@ func (q *keyQueue) advance() {
 		w.releaseQueue(q)
 		return
 	}
-	now := d.loop.Now()
-	target, targetHealth := d.chooseOrigin(q, now)
+	now, way, requestLane := d.loop.Now(), d.getRoute(q.key.slot), chooseLane(q.getValueBytes())
+	target := way.chooseOrigin(q, requestLane, now)
 	switch {
 	case q.attemptCount > 0:
-		if target != nil && q.attemptCount < len(q.attempts) && !d.isFull(target) && q.allowHedge(targetHealth, now) {
+		if target.origin != nil && q.attemptCount < len(q.attempts) && q.allowHedge(target, requestLane, now) {
 			d.stats.Hedges++
-			q.sendAttempt(target)
+			q.sendAttempt(target, now)
 		}
 		q.hedgeCount++
 		d.schedule.setDeadline(q, now+q.getHedgeDelay())
-	case target == nil:
-		q.failureCount++
-		q.scheduleRetry(now)
-	case d.isFull(target):
-		d.schedule.clearDeadline(q)
-		target.waitingQueues.pushBack(&q.waitingLink, q)
-	default:
+	case target.canSend(requestLane):
 		d.hedging.addFirstAttempt()
-		q.sendAttempt(target)
+		q.sendAttempt(target, now)
 		d.schedule.setDeadline(q, now+q.getHedgeDelay())
+	default:
+		d.schedule.clearDeadline(q)
+		way.addWaitingKey(q, requestLane, now)
+	}
+}
+
+// getValueBytes returns the size of the value that the next attempt carries.
+func (q *keyQueue) getValueBytes() int {
+	switch {
+	case q.key.version.IsZero():
+		return 0
+	case q.batchTail != nil || q.head.Kind.rewritesNewest():
+		return len(q.record.Value)
+	default:
+		return len(q.findBatchTail().Value)
 	}
 }
 
 // allowHedge permits a move from silent nodes to a responsive one freely: that is a
 // failover, and adds no load. A hedge of a node that still answers is charged to the budget.
-func (q *keyQueue) allowHedge(targetHealth health, now time.Duration) bool {
+// Only a failover from nodes that the session suspects may exceed the window of target, or
+// repeat a large value, which on a slow link waits for seconds at a healthy node.
+func (q *keyQueue) allowHedge(target choice, requestLane lane, now time.Duration) bool {
 	d := q.writer.dispatcher
-	isFailover := targetHealth < healthSuspected
+	isFailover, isConfirmed := target.health < healthSuspected, true
 	for _, id := range q.attempts[:q.attemptCount] {
 		isFailover = isFailover && d.getHealth(d.getOrigin(id), now) >= healthSuspected
+		isConfirmed = isConfirmed && d.session.IsSuspected(id)
+	}
+	if target.origin.isFull(requestLane) || requestLane == laneLargeValue {
+		return isFailover && isConfirmed
 	}
 	return isFailover || d.hedging.spendBudget()
 }
 
 func (q *keyQueue) getHedgeDelay() time.Duration {
 	d := q.writer.dispatcher
-	delay := d.hedging.getDelay() + time.Duration(len(q.record.Value))*transferTimePerByte
+	delay := d.hedging.getDelay()
 	if q.key.version.IsZero() {
 		delay *= prepareHedgeFactor
 	}
-	return min(delay<<min(q.hedgeCount/2, 16), d.config.MaxHedgeDelay)
-}
-
-func (q *keyQueue) scheduleRetry(now time.Duration) {
-	d := q.writer.dispatcher
-	delay := eventloop.DrawBackoff(d.loop, time.Millisecond, d.config.MaxRetryDelay, max(q.failureCount-immediateRetryCount, 0))
-	d.schedule.setDeadline(q, now+delay)
+	return max(delay, min(delay<<min(q.hedgeCount/2, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
 }
 
 // retry follows an attempt that target refused with status, or lost.
 func (q *keyQueue) retry(target *origin, status wire.Status) {
 	d := q.writer.dispatcher
-	now := d.loop.Now()
 	d.stats.Retries++
 	q.failureCount++
-	if status == wire.StatusUnavailable || status == wire.StatusOverloaded {
-		target.refusedUntil = now + refusalPenalty
-	}
 	if status == wire.StatusPreempted {
 		// The preferred origin is the likeliest to hold the batch's record.
 		clear(q.refusers[:])
 	} else {
 		q.addRefuser(target.id)
 	}
-	if q.failureCount <= immediateRetryCount && status != wire.StatusOverloaded || q.writer.stopCause != nil {
+	if q.failureCount <= immediateRetryCount || q.writer.stopCause != nil {
 		q.advance()
 	} else {
-		q.scheduleRetry(now)
+		d.schedule.setDeadline(q, d.loop.Now()+d.drawBackoff(q.failureCount-immediateRetryCount))
 	}
 }
 
-func (q *keyQueue) sendAttempt(target *origin) {
-	w, d := q.writer, q.writer.dispatcher
+func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
+	w, d, id := q.writer, q.writer.dispatcher, target.origin.id
 	isPrepare := q.key.version.IsZero()
 	if !isPrepare && q.batchTail == nil {
-		q.formBatch()
+		q.formBatch(now)
 	}
-	q.attempts[q.attemptCount] = target.id
+	q.attempts[q.attemptCount] = id
 	q.attemptCount++
+	sent := d.addRequest(target.origin, q.getValueBytes(), now)
+	sent.key, sent.round, sent.breaker = q.key, q.round, target.breaker
+	if target.breaker.probeAt != 0 {
+		d.delayProbe(target.breaker, sent.valueBytes, now)
+	}
 	incarnation := d.session.GetRing().Incarnation
 	if isPrepare {
-		sent := d.addRequest(target, len(q.key.name))
-		sent.key, sent.round = q.key, q.round
 		d.stats.Prepares++
-		d.session.Send(target.id, q.newPrepare(sent.id, incarnation))
+		d.session.Send(id, q.newPrepare(sent.id, incarnation))
 		return
 	}
-	sent := d.addRequest(target, len(q.key.name)+len(q.record.Value))
-	sent.key, sent.round, sent.batchID = q.key, q.round, q.batchID
+	sent.batchID = q.batchID
 	q.uncertainCount++
 	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record}
-	d.session.Send(target.id, &d.write)
+	if sent.lane == laneLargeValue {
+		d.session.SendBulk(id, &d.write)
+	} else {
+		d.session.Send(id, &d.write)
+	}
 	d.write.Record.Value = nil
 }
 
@@ -168,8 +180,6 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	q.attempts[slices.Index(q.attempts[:], answered.origin.id)] = q.attempts[q.attemptCount]
 	switch {
 	case status == wire.StatusOK && isWriteReply:
-		d := q.writer.dispatcher
-		d.hedging.addSample(d.loop.Now() - answered.sentAt)
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
 		if q.handlePrepared(prepareReply) {
@@ -200,6 +210,9 @@ func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
 		}
 		q.key.version = record.Version{}
 		q.startRound()
+		q.retry(answered.origin, status)
+	case wire.StatusNoSpace:
+		q.fullNode = answered.origin.id
 		q.retry(answered.origin, status)
 	default:
 		q.retry(answered.origin, status)

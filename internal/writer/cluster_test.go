@@ -35,6 +35,8 @@ type scriptedCluster struct {
 	registers map[string]*register
 	epochs    map[string]uint64
 	lastEpoch uint64
+	// window is what the nodes grant in each WriteReply.
+	window int
 	// writes holds every Write that a node has received.
 	writes []receivedWrite
 	// intercept, if it returns true, handles a message in place of the node.
@@ -189,7 +191,7 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 	case *wire.Prepare:
 		reply = n.applyPrepare(message)
 	case *wire.Write:
-		reply = &wire.WriteReply{RequestID: message.RequestID, Status: n.applyWrite(message)}
+		reply = &wire.WriteReply{RequestID: message.RequestID, Status: n.applyWrite(message), Window: c.window}
 	default:
 		return
 	}

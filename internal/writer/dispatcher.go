@@ -2,8 +2,9 @@
 // retries and hedging.
 //
 // An Operation enters at [Writer.Submit] and joins its key's queue (queue.go). The
-// queue sends it (attempt.go) to a chosen voter (origin.go), after phase 1 if the key
-// has no generation (ownership.go). The reply completes it (acknowledgement.go).
+// queue sends it (attempt.go) to a chosen voter (route.go) once that node's window has
+// room (origin.go), after phase 1 if the key has no generation (ownership.go). The reply
+// completes it (acknowledgement.go).
 //
 // It is a deterministic state machine. Call every method on the loop, except
 // [Writer.Reserve].
@@ -31,16 +32,16 @@ type Config struct {
 	// was first sent. The record's operations complete when it calls done.
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 
-	// MinHedgeDelay (2 ms) and MaxHedgeDelay (1 s) bound the wait for an origin.
+	// MinHedgeDelay (2 ms) and MaxHedgeDelay (5 s) bound the wait for an origin, which follows the measured latency.
 	MinHedgeDelay, MaxHedgeDelay time.Duration
 	// MaxRetryDelay (200 ms) bounds the backoff after refusals.
 	MaxRetryDelay time.Duration
-	// RequestTimeout (10 s) is when a request that a live node ignores counts as lost.
+	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes.
 	FenceTimeout time.Duration
-	// MaxNodeRequests (1,024) and MaxNodeBytes (8 MiB) bound what is outstanding at one node.
-	MaxNodeRequests, MaxNodeBytes int
+	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
+	MaxWindow int
 }
 
 // Stats is a snapshot of a Dispatcher's counters.
@@ -72,9 +73,10 @@ type Dispatcher struct {
 	requests map[uint64]*request
 	schedule schedule
 	hedging  hedgePolicy
-	// arcs holds the planned arcs of arcRing.
-	arcs    map[ring.NodeID]ring.Arc
-	arcRing *ring.Ring
+	// routes holds the ranges of routeRing that have been written to, and arcs its planned arcs.
+	routes    map[*ring.Range]*route
+	arcs      map[ring.NodeID]ring.Arc
+	routeRing *ring.Ring
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
 	// unannouncedNodes have lost the connection that told them of the open writers.
@@ -94,21 +96,29 @@ type Dispatcher struct {
 const (
 	// checkInterval is the period of checkOrigins.
 	checkInterval = 50 * time.Millisecond
+	// timeoutFactor multiplies the hedge delay of a request to give its timeout.
+	timeoutFactor = 4
+	// maxTransferTimePerByte lets a large value cross a shared 10 Mbit/s link several times before its timeout.
+	maxTransferTimePerByte = 8 * time.Microsecond
 	// maxFreeObjects bounds each free list.
 	maxFreeObjects = 4096
 )
 
 // request is a message that awaits its reply.
 type request struct {
-	link   link[request]
-	id     uint64
-	origin *origin
-	sentAt time.Duration
-	bytes  int
+	link       link[request]
+	id         uint64
+	origin     *origin
+	sentAt     time.Duration
+	lane       lane
+	valueBytes int
+	// transferBytes is the cost that the node had outstanding in laneLargeValue, with this request.
+	transferBytes int
 	// done receives the reply to a request that is not for a key, or nil if it was lost.
 	done func(reply wire.Message)
 
-	key *keyState
+	key     *keyState
+	breaker *circuitBreaker
 	// round is the keyQueue.round that the request belongs to.
 	round uint64
 	// batchID is the keyQueue.batchID of a Write, and zero for a Prepare.
@@ -118,17 +128,17 @@ type request struct {
 // NewDispatcher returns a Dispatcher that listens to config.Session.
 func NewDispatcher(config Config) *Dispatcher {
 	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 2*time.Millisecond)
-	config.MaxHedgeDelay = cmp.Or(config.MaxHedgeDelay, time.Second)
+	config.MaxHedgeDelay = cmp.Or(config.MaxHedgeDelay, 5*time.Second)
 	config.MaxRetryDelay = cmp.Or(config.MaxRetryDelay, 200*time.Millisecond)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
-	config.MaxNodeRequests = cmp.Or(config.MaxNodeRequests, 1024)
-	config.MaxNodeBytes = cmp.Or(config.MaxNodeBytes, 8<<20)
+	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
 	d := &Dispatcher{
 		config:   config,
 		loop:     config.Loop,
 		session:  config.Session,
 		origins:  map[ring.NodeID]*origin{},
+		routes:   map[*ring.Range]*route{},
 		requests: map[uint64]*request{},
 		schedule: schedule{loop: config.Loop},
 		hedging:  newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
@@ -156,13 +166,17 @@ func (d *Dispatcher) Close() {
 	}
 }
 
-// addRequest registers a request of byteCount bytes to target. The caller sends it.
-func (d *Dispatcher) addRequest(target *origin, byteCount int) *request {
+// addRequest registers a request with a value of valueBytes to target. The caller sends it.
+func (d *Dispatcher) addRequest(target *origin, valueBytes int, now time.Duration) *request {
 	added := takeFreeObject(&d.freeRequests)
-	added.id, added.origin, added.sentAt, added.bytes = d.session.NewRequestID(), target, d.loop.Now(), byteCount
+	added.id, added.origin, added.sentAt = d.session.NewRequestID(), target, now
+	added.lane, added.valueBytes = chooseLane(valueBytes), valueBytes
 	d.requests[added.id] = added
-	target.requests.pushBack(&added.link, added)
-	target.outstandingBytes += byteCount
+	target.getRequestList(added.lane).pushBack(&added.link, added)
+	target.outstandingCosts[added.lane] += wire.GetRequestCost(valueBytes)
+	if added.lane == laneLargeValue {
+		added.transferBytes = target.outstandingCosts[laneLargeValue]
+	}
 	if d.checkTimer == nil {
 		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
 	}
@@ -171,7 +185,7 @@ func (d *Dispatcher) addRequest(target *origin, byteCount int) *request {
 
 // sendRequest sends the message that build returns. done gets the reply, or nil if it is lost.
 func (d *Dispatcher) sendRequest(id ring.NodeID, build func(requestID uint64) wire.Message, done func(reply wire.Message)) {
-	added := d.addRequest(d.getOrigin(id), 0)
+	added := d.addRequest(d.getOrigin(id), 0, d.loop.Now())
 	added.done = done
 	d.session.Send(id, build(added.id))
 }
@@ -180,10 +194,11 @@ func (d *Dispatcher) sendRequest(id ring.NodeID, build func(requestID uint64) wi
 func (d *Dispatcher) finishRequest(finished *request, reply wire.Message) {
 	delete(d.requests, finished.id)
 	finished.link.unlink()
-	finished.origin.outstandingBytes -= finished.bytes
+	finished.origin.outstandingCosts[finished.lane] -= wire.GetRequestCost(finished.valueBytes)
 	// Waiting keys go first, so that a hot key cannot keep the capacity that it frees.
 	if reply != nil {
-		d.resumeWaitingQueues(finished.origin)
+		d.applyFlowControl(finished, reply)
+		resumeRoutes(finished.origin, finished.lane)
 	}
 	if finished.done != nil {
 		finished.done(reply)
@@ -191,6 +206,41 @@ func (d *Dispatcher) finishRequest(finished *request, reply wire.Message) {
 		queue.handleReply(finished, reply)
 	}
 	putFreeObject(&d.freeRequests, finished)
+}
+
+// applyFlowControl takes the window, the state of the circuit breaker and a latency sample from reply.
+func (d *Dispatcher) applyFlowControl(answered *request, reply wire.Message) {
+	status, window := wire.StatusUnknown, 0
+	switch reply := reply.(type) {
+	case *wire.WriteReply:
+		status, window = reply.Status, reply.Window
+	case *wire.PrepareReply:
+		status, window = reply.Status, reply.Window
+	}
+	if answered.key == nil {
+		return
+	}
+	target, now := answered.origin, answered.origin.lastReplyAt
+	if window > 0 {
+		target.windows[answered.lane] = min(window, d.config.MaxWindow)
+	}
+	switch status {
+	case wire.StatusUnavailable, wire.StatusWrongNode, wire.StatusOverloaded:
+		if answered.breaker.probeAt == 0 {
+			d.delayProbe(answered.breaker, answered.valueBytes, now)
+		}
+	case wire.StatusNoSpace:
+		// A node with a full index still takes changes of the keys that it has.
+		if answered.batchID != 0 && answered.breaker.probeAt == 0 && answered.valueBytes > 0 {
+			d.delayProbe(answered.breaker, answered.valueBytes, now)
+		}
+	case wire.StatusUnknown:
+	default:
+		*answered.breaker = circuitBreaker{}
+	}
+	if status == wire.StatusOK && answered.lane != laneLargeValue {
+		d.hedging.addSample(answered.sentAt, now)
+	}
 }
 
 // HandleMessage implements session.Listener.
@@ -221,10 +271,10 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 	d.scheduleAnnouncement(id)
 	if target := d.origins[id]; target != nil {
-		for _, lost := range target.requests.listElements() {
+		for _, lost := range target.listRequests() {
 			d.finishRequest(lost, nil)
 		}
-		d.redirectWaitingQueues(target)
+		redirectWaitingKeys(target)
 	}
 }
 
@@ -234,12 +284,18 @@ func (d *Dispatcher) HandleSuspicion(id ring.NodeID) {
 	if target == nil {
 		return
 	}
-	for _, outstanding := range target.requests.listElements() {
+	for _, outstanding := range target.listRequests() {
 		if key := outstanding.key; key != nil && key.queue != nil && key.queue.round == outstanding.round {
 			key.queue.advance()
 		}
 	}
-	d.redirectWaitingQueues(target)
+	redirectWaitingKeys(target)
+}
+
+func redirectWaitingKeys(target *origin) {
+	for _, affected := range target.routes {
+		affected.resumeTask.Defer()
+	}
 }
 
 // HandleRing implements session.Listener.
@@ -261,19 +317,24 @@ func (d *Dispatcher) checkOrigins() {
 	now := d.loop.Now()
 	for _, id := range slices.Sorted(maps.Keys(d.origins)) {
 		target := d.origins[id]
-		for oldest := target.requests.getFirst(); oldest != nil && now-oldest.sentAt > d.config.RequestTimeout; oldest = target.requests.getFirst() {
-			d.finishRequest(oldest, nil)
+		for _, requests := range []*list[request]{&target.requests, &target.largeRequests} {
+			for oldest := requests.getFirst(); oldest != nil && now-oldest.sentAt > d.getTimeout(oldest); oldest = requests.getFirst() {
+				d.finishRequest(oldest, nil)
+			}
+			if target.getSilence(requests, now) >= checkInterval {
+				d.session.Probe(id)
+			}
 		}
-		if target.getSilence(now) >= checkInterval {
-			d.session.Probe(id)
-			d.redirectWaitingQueues(target)
-		}
-		d.resumeWaitingQueues(target)
 	}
 	d.checkTimer = nil
 	if len(d.requests) > 0 && !d.isClosed {
 		d.checkTimer = d.loop.After(checkInterval, d.checkOrigins)
 	}
+}
+
+// getTimeout returns the age at which outstanding counts as lost.
+func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
+	return max(d.config.RequestTimeout, timeoutFactor*d.hedging.getDelay()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
 }
 
 func takeFreeObject[T any](free *[]*T) *T {

@@ -1,6 +1,8 @@
 package writer
 
-import "time"
+import (
+	"time"
+)
 
 const (
 	// hedgeDelayFactor multiplies the 90th percentile of latency to give the hedge delay.
@@ -12,8 +14,8 @@ const (
 	hedgeCost = 20
 	// maxHedgeBudget allows a burst of 32 hedges.
 	maxHedgeBudget = 32 * hedgeCost
-	// transferTimePerByte adds to the delay of a large request, at 100 MB/s.
-	transferTimePerByte = 10 * time.Nanosecond
+	// A sample under 1/fastFallRatio of the estimate lowers it by 1/riseDivisor, so that a stall is soon forgotten.
+	fastFallRatio = 4
 )
 
 // hedgePolicy decides when a request is sent to a second voter. See journal/hedging.md.
@@ -21,7 +23,9 @@ type hedgePolicy struct {
 	minDelay, maxDelay time.Duration
 	// latency estimates the 90th percentile of successful writes.
 	latency time.Duration
-	budget  int
+	// slowSince is when a sample first exceeded the hedge delay since the last that did not, or zero.
+	slowSince, firstSlowLatency time.Duration
+	budget                      int
 }
 
 func newHedgePolicy(minDelay, maxDelay time.Duration) hedgePolicy {
@@ -30,12 +34,27 @@ func newHedgePolicy(minDelay, maxDelay time.Duration) hedgePolicy {
 
 func (p *hedgePolicy) getDelay() time.Duration { return hedgeDelayFactor * p.latency }
 
-func (p *hedgePolicy) addSample(latency time.Duration) {
-	if latency > p.latency {
-		p.latency = min(p.latency+p.latency/riseDivisor, p.maxDelay/hedgeDelayFactor)
-	} else {
-		p.latency = max(p.latency-p.latency/fallDivisor, p.minDelay/hedgeDelayFactor)
+// addSample records a request without a large value that succeeded at now.
+func (p *hedgePolicy) addSample(sentAt, now time.Duration) {
+	latency := now - sentAt
+	switch {
+	case latency <= p.getDelay():
+		p.slowSince = 0
+	case p.slowSince == 0:
+		p.slowSince, p.firstSlowLatency = now, latency
+	case sentAt >= p.slowSince:
+		// Two round trips in sequence were slow, which one stall cannot explain.
+		p.latency, p.slowSince = max(p.latency, min(latency, p.firstSlowLatency)), 0
 	}
+	switch {
+	case latency > p.latency:
+		p.latency += p.latency / riseDivisor
+	case latency < p.latency/fastFallRatio:
+		p.latency -= p.latency / riseDivisor
+	default:
+		p.latency -= p.latency / fallDivisor
+	}
+	p.latency = min(max(p.latency, p.minDelay/hedgeDelayFactor), p.maxDelay/hedgeDelayFactor)
 }
 
 func (p *hedgePolicy) addFirstAttempt() { p.budget = min(p.budget+1, maxHedgeBudget) }

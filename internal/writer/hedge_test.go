@@ -106,7 +106,7 @@ func TestSlowClusterIsNotFloodedWithHedges(t *testing.T) {
 }
 
 func TestOutstandingRequestsAreBounded(t *testing.T) {
-	c := newScriptedCluster(t, writer.Config{MaxNodeRequests: 4})
+	c := newScriptedCluster(t, writer.Config{MaxWindow: 2 * wire.GetRequestCost(0)})
 	w := c.openWriter("zone", writer.Options{})
 	c.world.OnDeliver = func(string, string, wire.Message) {
 		require.LessOrEqual(t, c.dispatcher.GetStats().OutstandingRequests, 12)

@@ -64,7 +64,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
 		// record precedes the batch, and so must precede its coalesced operations.
 		keepsOrder := q.uncertainCount > 0 && q.isCopyOfRecord(newest)
-		q.assignVersion()
+		q.assignVersion(q.writer.dispatcher.loop.Now())
 		if !keepsOrder {
 			q.orderingVersion = q.record.Version
 		}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -44,6 +45,8 @@ type keyQueue struct {
 	refusers [ring.ReplicaCount - 1]ring.NodeID
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
+	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
+	fullNode ring.NodeID
 
 	// deadline is zero unless the queue is in the schedule, at heapIndex.
 	deadline                time.Duration
@@ -97,7 +100,7 @@ func (q *keyQueue) findBatchTail() *Operation {
 }
 
 // formBatch builds the record for the leading operations. Phase 1 must have succeeded.
-func (q *keyQueue) formBatch() {
+func (q *keyQueue) formBatch(now time.Duration) {
 	last := q.findBatchTail()
 	q.batchTail, q.batchID, q.batchSize = last, q.writer.newSequence(), 1
 	for operation := q.head; operation != last; operation = operation.next {
@@ -106,7 +109,7 @@ func (q *keyQueue) formBatch() {
 	if !last.Kind.rewritesNewest() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 	}
-	q.assignVersion()
+	q.assignVersion(now)
 	q.firstVersion, q.orderingVersion = q.record.Version, q.record.Version
 }
 
@@ -120,9 +123,9 @@ func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
 }
 
 // assignVersion gives each operation of the batch a counter, and the record the last.
-func (q *keyQueue) assignVersion() {
+func (q *keyQueue) assignVersion(now time.Duration) {
 	q.key.version.Counter += q.batchSize
-	q.record.Version, q.versionAssignedAt = q.key.version, q.writer.dispatcher.loop.Now()
+	q.record.Version, q.versionAssignedAt = q.key.version, now
 	if !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
 	}
@@ -139,7 +142,7 @@ func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 		q.key.version = record.Version{}
 	}
 	q.clearBatch()
-	q.failureCount, q.refusers = 0, [len(q.refusers)]ring.NodeID{}
+	q.failureCount, q.fullNode, q.refusers = 0, 0, [len(q.refusers)]ring.NodeID{}
 	q.startRound()
 }
 
@@ -196,6 +199,9 @@ func (q *keyQueue) canWithdraw(operation *Operation) bool {
 }
 
 func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
+	if q.fullNode != 0 {
+		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, q.fullNode)
+	}
 	if !q.canWithdraw(operation) {
 		q.writer.completeOperation(operation, Result{Err: newUnknownError(cause)})
 		if q.isInBatch(operation) && !q.hasIncompleteBatchOperation() {

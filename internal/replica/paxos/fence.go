@@ -90,20 +90,36 @@ func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.L
 		if reply.Status != wire.StatusOK {
 			return
 		}
-		isOwned := func(header record.Header) bool { return header.Owner.Name == request.Writer.Name }
-		budget := 4 * v.config.BatchKeyCount
-		v.store.ScanKeys(max(request.StartKey, request.Prefix), func(key string, slot ring.Slot, held record.State) bool {
-			if !strings.HasPrefix(key, request.Prefix) {
-				return false
-			}
-			if budget--; budget < 0 {
-				reply.NextKey, reply.HasMore = key, true
-				return false
-			}
-			if state.Contains(slot) && (isOwned(held.Saved) || slices.ContainsFunc(held.Pending, isOwned)) {
-				reply.Keys = append(reply.Keys, key)
-			}
-			return true
-		})
+		v.listOwnedKeys(state, request, reply)
 	})
+}
+
+// listOwnedKeys fills reply with one page. The owner index has the saved records, and the
+// unsettled keys, which are few, have the pending ones.
+func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ListOwnedReply) {
+	startKey, name, budget := max(request.StartKey, request.Prefix), request.Writer.Name, 4*v.config.BatchKeyCount
+	v.store.ScanOwner(name, startKey, func(key string, slot ring.Slot, _ record.State) bool {
+		if !strings.HasPrefix(key, request.Prefix) {
+			return false
+		}
+		if budget--; budget < 0 {
+			reply.NextKey, reply.HasMore = key, true
+			return false
+		}
+		if state.Contains(slot) {
+			reply.Keys = append(reply.Keys, key)
+		}
+		return true
+	})
+	v.store.ScanUnsettled(func(key string) {
+		isInPage := key >= startKey && strings.HasPrefix(key, request.Prefix) && (!reply.HasMore || key < reply.NextKey)
+		if !isInPage || !state.Contains(ring.HashKey(key)) {
+			return
+		}
+		held, _ := v.store.Get(key)
+		if held.Saved.Owner.Name != name && slices.ContainsFunc(held.Pending, func(pending record.Header) bool { return pending.Owner.Name == name }) {
+			reply.Keys = append(reply.Keys, key)
+		}
+	})
+	slices.Sort(reply.Keys)
 }

@@ -33,7 +33,7 @@ func (v *Voter) checkOrigin(state *rangeState) wire.Status {
 func (v *Voter) checkChange(state *rangeState, key string, valueBytes int) wire.Status {
 	status := v.checkOrigin(state)
 	if status == wire.StatusOK && v.store.CheckSpace(key, valueBytes) != nil {
-		return wire.StatusUnavailable
+		return wire.StatusNoSpace
 	}
 	return status
 }

@@ -36,7 +36,7 @@ var mutations = []mutation{
 	newMutation("phase-one-ignores-pending-record", "replica/paxos/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
 	disableCondition("origin-appends-superseded-write", "replica/paxos/writer_requests.go", "version.Generation < held.Promise"),
 	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
-	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isOwned)"),
+	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "held.Saved.Owner.Name != name"),
 	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "c.accepted.At(savedCount).proposalID <= c.originDurableID", "true"),
 
 	// Barriers and pulls.
@@ -74,6 +74,7 @@ var mutations = []mutation{
 
 	// Clients.
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
+	newMutation("recovered-tombstone-proves-too-much", "writer/ownership.go", "reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation", "reply.Newest.Deleted"),
 	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "false"),
 	newMutation("coalesced-write-precedes-older-value", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "true"),
 	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),

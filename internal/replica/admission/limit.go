@@ -1,0 +1,139 @@
+package admission
+
+import "time"
+
+const (
+	// targetQueueDelay is added to twice the base latency to give the target latency.
+	targetQueueDelay = 20 * time.Millisecond
+	// minRoundDuration is the least time between two changes of the limit.
+	minRoundDuration = 20 * time.Millisecond
+	// baseRiseDivisor damps the rise of the base latency, so that the start of a spike barely moves it.
+	baseRiseDivisor = 32
+	// initialLimitFactor and maxLimitFactor multiply Limits.MinOpenCost.
+	initialLimitFactor, maxLimitFactor = 16, 128
+	// A probe multiplies the limit by probeFactor. It follows cutsBeforeProbe cuts that left the
+	// latency above the target, or cutsAfterFailedProbe if the last probe found a queue.
+	probeFactor                           = 3
+	cutsBeforeProbe, cutsAfterFailedProbe = 2, 32
+)
+
+// limiter sets the cost that may be open at once: enough to saturate the slowest resource on
+// a write's path, whichever it is, and too little to build a long queue there. See journal/overload.md.
+//
+// A latency above the target cuts the limit. If cuts do not help, the path may have become slow
+// and have no queue. A probe decides that: it raises the limit, which lengthens only a queue.
+type limiter struct {
+	limit, minLimit int
+	// baseLatency is the lowest of any round, and rises while no request waits. probedLatency is
+	// the lowest since the last probe that found no queue.
+	baseLatency, probedLatency time.Duration
+	// lastLatency is that of the last round.
+	lastLatency time.Duration
+	round       round
+	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
+	changeTime        time.Duration
+	remainingCutCount int
+	// probe is zero unless the current round is one.
+	probe probe
+}
+
+// round is the period over which throughput and mean latency are measured.
+type round struct {
+	startTime, firstSampleTime time.Duration
+	savedCost, sampleCount     int
+	totalLatency               time.Duration
+	// isLimited is set if a request had to wait.
+	isLimited bool
+}
+
+// probe holds the limit before its last increase, and the latency before its first.
+type probe struct {
+	previousLimit   int
+	previousLatency time.Duration
+}
+
+func newLimiter(minLimit int) limiter {
+	return limiter{limit: initialLimitFactor * minLimit, minLimit: minLimit, remainingCutCount: cutsBeforeProbe}
+}
+
+func (l *limiter) getTargetLatency() time.Duration {
+	return max(2*l.baseLatency+targetQueueDelay, l.probedLatency*4/3)
+}
+
+// addSample records a request of cost that succeeded at now.
+func (l *limiter) addSample(cost int, admittedAt, now time.Duration) {
+	r := &l.round
+	if r.savedCost == 0 {
+		// An idle period must not count against throughput.
+		r.startTime = max(r.startTime, admittedAt)
+	}
+	r.savedCost += cost
+	if admittedAt < l.changeTime {
+		return
+	}
+	if r.sampleCount++; r.sampleCount == 1 {
+		r.firstSampleTime = now
+	}
+	r.totalLatency += now - admittedAt
+	if duration := now - r.firstSampleTime; duration >= minRoundDuration && duration*time.Duration(r.sampleCount) >= r.totalLatency {
+		l.endRound(max(r.totalLatency/time.Duration(r.sampleCount), 1), now)
+		l.round = round{startTime: now}
+	}
+}
+
+func (l *limiter) endRound(latency, now time.Duration) {
+	if l.baseLatency == 0 || latency < l.baseLatency {
+		l.baseLatency = latency
+	} else if !l.round.isLimited {
+		l.baseLatency += (latency - l.baseLatency) / baseRiseDivisor
+	}
+	lastLatency := l.lastLatency
+	l.probedLatency, l.lastLatency = min(l.probedLatency, latency), latency
+	switch target := l.getTargetLatency(); {
+	case l.probe.previousLimit != 0:
+		l.endProbe(latency, now)
+	case latency <= target:
+		l.remainingCutCount = max(l.remainingCutCount, cutsBeforeProbe)
+		if !l.round.isLimited {
+			l.remainingCutCount = cutsBeforeProbe
+		}
+		if l.round.isLimited || l.limit < initialLimitFactor*l.minLimit {
+			l.setLimit(scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit)
+		}
+	case !l.round.isLimited:
+	case l.remainingCutCount == 0 && latency > target*5/4:
+		// A neighbor's probe may have lengthened one of the two rounds.
+		l.probe.previousLatency = min(latency, lastLatency)
+		l.startProbe(now)
+	default:
+		// By Little's law, this cost gives the target latency at the measured throughput. The
+		// added minimum gives equal shares to nodes that meet at one resource.
+		l.limit = min(l.limit, scaleCost(l.round.savedCost, target, now-l.round.startTime)+l.minLimit)
+		l.changeTime, l.remainingCutCount = now, max(l.remainingCutCount-1, 0)
+	}
+}
+
+func (l *limiter) startProbe(now time.Duration) {
+	// The first requests of a probe meet no queue yet.
+	l.probe.previousLimit, l.changeTime = l.limit, now+l.probe.previousLatency/2
+	l.setLimit(probeFactor * l.limit)
+}
+
+func (l *limiter) endProbe(latency, now time.Duration) {
+	if latency > l.probe.previousLatency*6/5 {
+		l.limit, l.changeTime, l.remainingCutCount, l.probe = l.probe.previousLimit, now, cutsAfterFailedProbe, probe{}
+		return
+	}
+	l.probedLatency = latency
+	if l.round.isLimited && l.limit < maxLimitFactor*l.minLimit {
+		l.startProbe(now)
+	} else {
+		l.remainingCutCount, l.probe = cutsBeforeProbe, probe{}
+	}
+}
+
+func (l *limiter) setLimit(limit int) { l.limit = min(limit, maxLimitFactor*l.minLimit) }
+
+func scaleCost(cost int, numerator, denominator time.Duration) int {
+	return int(float64(cost) * float64(numerator) / float64(denominator))
+}

@@ -1,0 +1,186 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// minPollInterval is the least time between two checks for a usable voter that no reply has caused.
+const minPollInterval = time.Millisecond
+
+// route is the way to one range: its voters, and the keys that wait until one of them takes
+// a request. A waiting key has no timer and sends nothing, and its writes coalesce.
+type route struct {
+	dispatcher *Dispatcher
+	placement  *ring.Range
+	voters     []*origin
+	// arcs holds the planned arc of each of voters.
+	arcs  []ring.Arc
+	lanes [laneCount]routeLane
+	// resumeTask runs resumeWaitingKeys when time alone may have made a voter usable.
+	resumeTask *eventloop.Task
+}
+
+type routeLane struct {
+	// breakers has one element for each of route.voters.
+	breakers [ring.ReplicaCount]circuitBreaker
+	waiting  fairQueue
+	// pollCount is the number of times in sequence that the first waiting key found no usable voter.
+	pollCount int
+}
+
+// circuitBreaker limits the requests to a voter that has refused one to a single probe
+// for each backoff, however many keys wait. The zero circuitBreaker is closed, and allows all.
+type circuitBreaker struct {
+	// probeAt is the earliest time of the next probe, or zero.
+	probeAt    time.Duration
+	probeCount int
+}
+
+// choice is a voter for one request. The zero choice means that none is usable.
+type choice struct {
+	origin  *origin
+	breaker *circuitBreaker
+	health  health
+}
+
+func (c choice) canSend(requestLane lane) bool {
+	return c.origin != nil && !c.origin.isFull(requestLane)
+}
+
+// getRoute returns the route of slot in the current ring.
+func (d *Dispatcher) getRoute(slot ring.Slot) *route {
+	current := d.session.GetRing()
+	if current != d.routeRing {
+		clear(d.routes)
+		for _, target := range d.origins {
+			target.routes = nil
+		}
+		d.routeRing, d.arcs = current, current.GetTargetArcs()
+	}
+	placement := current.FindRange(slot)
+	found := d.routes[placement]
+	if found == nil {
+		found = &route{dispatcher: d, placement: placement}
+		found.resumeTask = eventloop.NewTask(d.loop, found.resumeWaitingKeys)
+		for _, id := range placement.Voters {
+			voter := d.getOrigin(id)
+			voter.routes = append(voter.routes, found)
+			found.voters, found.arcs = append(found.voters, voter), append(found.arcs, d.arcs[id])
+		}
+		d.routes[placement] = found
+	}
+	return found
+}
+
+// findCentralVoter returns the index of the voter in whose arc slot lies most centrally.
+// All clients then use one origin for a slot, so that a node exchanges proposals
+// and votes with two neighbors instead of four. See journal/write-path.md.
+func (r *route) findCentralVoter(slot ring.Slot) (bestIndex int) {
+	bestMargin := -2
+	for offset := range r.arcs {
+		index := (int(slot) + offset) % len(r.arcs)
+		if margin := r.arcs[index].GetMargin(slot); margin > bestMargin {
+			bestIndex, bestMargin = index, margin
+		}
+	}
+	return bestIndex
+}
+
+// chooseOrigin returns the best connected voter at which queue has no attempt
+// outstanding and whose circuit breaker allows one. Among equals the slot decides.
+//
+// Only a node that has answered on its connection is chosen, so a write that
+// reaches no node fails definitely.
+func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duration) (best choice) {
+	d, preference := r.dispatcher, r.findCentralVoter(queue.key.slot)
+	// The direction alternates, so that both other voters share a failed node's load.
+	step := 1
+	if queue.key.slot%2 == 1 && len(r.voters) == ring.ReplicaCount {
+		step = ring.ReplicaCount - 1
+	}
+	bestRank := 0
+	for offset := range r.voters {
+		index := (preference + offset*step) % len(r.voters)
+		candidate := choice{origin: r.voters[index], breaker: &r.lanes[requestLane].breakers[index]}
+		id := candidate.origin.id
+		if !d.session.IsConnected(id) {
+			d.session.Connect(id)
+			continue
+		}
+		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 {
+			continue
+		}
+		candidate.health = d.getHealth(candidate.origin, now)
+		rank := 2 * (int(candidate.health) + int(healthCount)*queue.countRefusals(id))
+		if candidate.origin.isFull(requestLane) {
+			rank++
+		}
+		if rank == 0 {
+			return candidate
+		}
+		if best.origin == nil || rank < bestRank {
+			best, bestRank = candidate, rank
+		}
+	}
+	return best
+}
+
+// delayProbe opens breaker, or keeps it open, for the next backoff after a request of byteCount.
+func (d *Dispatcher) delayProbe(breaker *circuitBreaker, byteCount int, now time.Duration) {
+	backoff := d.drawBackoff(breaker.probeCount)
+	// The bytes of the probes stay under 20 MB/s.
+	breaker.probeAt = now + backoff + time.Duration(byteCount)*50*time.Nanosecond
+	breaker.probeCount++
+}
+
+func (d *Dispatcher) drawBackoff(failureCount int) time.Duration {
+	return eventloop.DrawBackoff(d.loop, time.Millisecond, d.config.MaxRetryDelay, failureCount)
+}
+
+// addWaitingKey makes queue advance once it has its turn and a voter takes requests of requestLane.
+func (r *route) addWaitingKey(queue *keyQueue, requestLane lane, now time.Duration) {
+	waiting := &r.lanes[requestLane].waiting
+	if waiting.getFirst() == nil {
+		r.resumeTask.RunAt(now + minPollInterval)
+	}
+	waiting.add(queue)
+}
+
+func (r *route) resumeWaitingKeys() {
+	for index := range laneCount {
+		r.resumeLane(index)
+	}
+}
+
+// resumeLane sends for the waiting keys of requestLane, until the first finds no voter.
+func (r *route) resumeLane(requestLane lane) {
+	d, state := r.dispatcher, &r.lanes[requestLane]
+	for first := state.waiting.getFirst(); first != nil; first = state.waiting.getFirst() {
+		now := d.loop.Now()
+		if first.writer.stopCause == nil && !r.chooseOrigin(first, requestLane, now).canSend(requestLane) {
+			// A connection, the end of a backoff and the silence of a full voter have no event.
+			r.resumeTask.RunAt(now + minPollInterval + d.drawBackoff(state.pollCount)/4)
+			state.pollCount++
+			return
+		}
+		state.pollCount = 0
+		state.waiting.endTurn()
+		first.advance()
+	}
+}
+
+// resumeRoutes follows a change in the capacity of target for requestLane.
+func resumeRoutes(target *origin, requestLane lane) {
+	// The first route changes with each call, so that none keeps the capacity for itself.
+	for range target.routes {
+		target.nextRouteIndex = (target.nextRouteIndex + 1) % len(target.routes)
+		if next := target.routes[target.nextRouteIndex]; next.lanes[requestLane].waiting.getFirst() != nil {
+			if next.resumeLane(requestLane); target.isFull(requestLane) {
+				return
+			}
+		}
+	}
+}
