@@ -30,6 +30,8 @@ type cluster struct {
 	options
 	group *server.Group
 	admin *admin.Client
+	// ring is the newest one seen. A node that has just resumed answers with an old one.
+	ring *ring.Ring
 	// directories are removed at the end.
 	directories []string
 	// passCount is the number of times that every key was written.
@@ -118,8 +120,11 @@ func (c *cluster) countVotingSlots(ctx context.Context, node *server.Process) (s
 	if err != nil {
 		return 0, err
 	}
-	member := current.FindNodeByAddress(node.Addresses[0])
-	for _, placed := range current.Ranges {
+	if c.ring == nil || current.Version > c.ring.Version {
+		c.ring = current
+	}
+	member := c.ring.FindNodeByAddress(node.Addresses[0])
+	for _, placed := range c.ring.Ranges {
 		if member != nil && slices.Contains(placed.Voters, member.ID) {
 			slotCount += placed.CountSlots()
 		}
