@@ -84,6 +84,7 @@ func (p *partition) getWatermark() int64 { return p.view.table.Load().watermarks
 
 func (p *partition) setWatermark(watermark int64) {
 	p.view.table.Load().watermarks[p.index].Store(watermark)
+	p.view.reportWatermark()
 }
 
 func (p *partition) isEmpty() bool { return p.entryCount == 0 && len(p.view.prefixes) == 0 }

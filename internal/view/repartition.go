@@ -31,6 +31,7 @@ func (v *View) repartition() {
 		v.partitions = append(v.partitions, p)
 	}
 	v.table.Store(changed)
+	v.reportWatermark()
 	for _, p := range previous {
 		if p.route.isReplaced {
 			p.closeStream()

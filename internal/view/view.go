@@ -52,6 +52,8 @@ type View struct {
 
 	reader  *Reader
 	options Options
+	// observer may be nil.
+	observer Observer
 	// partitions is parallel to reader.routes.
 	partitions []*partition
 	prefixes   []*prefixWatch
@@ -222,6 +224,7 @@ func (v *View) reserve(entryCount int) *table {
 func (v *View) insertEntry(p *partition, added *entry, state keyState) *keyState {
 	current := v.reserve(1)
 	p.entryCount++
+	v.reportEntry(added)
 	state.slot = ring.HashKey(added.getKey())
 	v.totalBytes.Add(added.getBytes())
 	return &current.states[current.insert(hashKey(added.getKey())|uint64(p.index), added, state)]
@@ -231,6 +234,7 @@ func (v *View) insertEntry(p *partition, added *entry, state keyState) *keyState
 func (v *View) replaceEntry(cellIndex int, replacement *entry) {
 	current := v.table.Load()
 	previous := current.cells[cellIndex].entry.Swap(replacement)
+	v.reportEntry(previous)
 	v.totalBytes.Add(replacement.getBytes() - previous.getBytes())
 	if replacement == nil {
 		current.entryCount--
