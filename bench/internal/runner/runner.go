@@ -40,6 +40,8 @@ type Config struct {
 	// Target is passed to Start, after Run has set its Workload and Servers.
 	Target            target.Config
 	ServerEnvironment []string
+	// ServerCPUList is server.GroupConfig.CPUList.
+	ServerCPUList string
 	// Directory is the parent of the run's temporary directory.
 	Directory string
 	// ProfileDirectory receives CPU profiles, unless it is empty.
@@ -104,6 +106,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	r.servers = server.NewGroup(server.GroupConfig{
 		Directory:    directory,
 		Environment:  config.ServerEnvironment,
+		CPUList:      config.ServerCPUList,
 		IsIdentified: r.firewall != nil,
 		HasVolumes:   config.Workload.HasAction(workload.ActionPowerLoss),
 	})

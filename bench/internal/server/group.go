@@ -27,6 +27,8 @@ type GroupConfig struct {
 	Directory string
 	// Environment is added to the environment of every process.
 	Environment []string
+	// CPUList confines all processes to the CPUs in a list such as "0-5", unless it is empty.
+	CPUList string
 	// IsIdentified runs each process under its own group ID, which a Firewall matches.
 	IsIdentified bool
 	// HasVolumes gives each storage node its own file system, which PowerOff needs.
@@ -65,7 +67,7 @@ func (g *Group) AddAuxiliary(name string) (*Process, error) {
 func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasVolume bool) (*Process, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	process := &Process{Index: len(*list), environment: g.config.Environment}
+	process := &Process{Index: len(*list), environment: g.config.Environment, cpuList: g.config.CPUList}
 	process.Directory = filepath.Join(g.config.Directory, name+strconv.Itoa(process.Index))
 	process.DataDirectory = filepath.Join(process.Directory, "data")
 	if g.config.IsIdentified {

@@ -23,6 +23,7 @@ type Process struct {
 	Command []string
 
 	environment []string
+	cpuList     string
 	groupID     uint32
 	volume      *volume
 
@@ -58,6 +59,9 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
+	if p.cpuList != "" {
+		command = exec.Command("taskset", append([]string{"--cpu-list", p.cpuList}, p.Command...)...)
+	}
 	command.Dir, command.Env = p.Directory, append(os.Environ(), p.environment...)
 	command.Env = append(command.Env, clockVariable+"="+p.getClockPath())
 	command.Stdout, command.Stderr = log, log

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // Usage is the resources that one or more processes have consumed.
@@ -44,62 +46,47 @@ func (p *Process) GetStoredBytes() (size int64) {
 	return size
 }
 
-func (p *Process) sampleUsage() {
+// listMembers returns the running process and its children. It requires mutex.
+func (p *Process) listMembers() (members []procfs.Proc) {
 	if p.running == nil {
-		return
+		return nil
 	}
-	const (
-		clockTick = 10 * time.Millisecond
-		// The fields utime, stime, cutime and cstime, counted from the state field.
-		firstTimeField, timeFieldCount = 11, 4
-	)
-	directory := fmt.Sprintf("/proc/%d/", p.running.Pid)
-	fields := readStatFields(directory + "stat")
-	if len(fields) < firstTimeField+timeFieldCount {
-		return
+	// procfs has no reader of this file. A process that has just ended lists nothing.
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.running.Pid))
+	for _, field := range append(strings.Fields(string(children)), strconv.Itoa(p.running.Pid)) {
+		pid, _ := strconv.Atoi(field)
+		if member, err := procfs.NewProc(pid); err == nil {
+			members = append(members, member)
+		}
 	}
-	var cpuTime time.Duration
-	for _, field := range fields[firstTimeField:][:timeFieldCount] {
-		tickCount, _ := strconv.ParseInt(field, 10, 64)
-		cpuTime += time.Duration(tickCount) * clockTick
+	return members
+}
+
+// sampleUsage requires mutex. A read fails only for a process that has just ended, which keeps its last sample.
+func (p *Process) sampleUsage() {
+	var sum Usage
+	for _, member := range p.listMembers() {
+		stat, _ := member.Stat()
+		transfers, _ := member.IO()
+		status, _ := member.NewStatus()
+		sum.CPUTime += time.Duration(stat.CPUTime() * float64(time.Second))
+		sum.DiskWrittenBytes += int64(transfers.WriteBytes)
+		sum.MaxResidentBytes += int64(status.VmHWM)
 	}
-	p.currentUsage = Usage{
-		CPUTime:          cpuTime,
-		DiskWrittenBytes: max(p.currentUsage.DiskWrittenBytes, readNamedNumber(directory+"io", "write_bytes:")),
-		MaxResidentBytes: max(p.currentUsage.MaxResidentBytes, readNamedNumber(directory+"status", "VmHWM:")<<10),
-	}
+	last := p.currentUsage
+	p.currentUsage = Usage{max(last.CPUTime, sum.CPUTime), max(last.DiskWrittenBytes, sum.DiskWrittenBytes), max(last.MaxResidentBytes, sum.MaxResidentBytes)}
 }
 
 func (p *Process) hasRunningThread() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.running == nil {
-		return false
-	}
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.running.Pid))
-	for _, path := range paths {
-		if fields := readStatFields(path); len(fields) > 0 && fields[0] != "T" {
-			return true
+	for _, member := range p.listMembers() {
+		threads, _ := procfs.AllThreads(member.PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && stat.State != "T" && stat.State != "Z" {
+				return true
+			}
 		}
 	}
 	return false
-}
-
-// readStatFields returns the fields after the command name, or none if the process has ended.
-func readStatFields(path string) []string {
-	data, _ := os.ReadFile(path)
-	text := string(data)
-	return strings.Fields(text[strings.LastIndexByte(text, ')')+1:])
-}
-
-// readNamedNumber returns the number that follows name at the start of a line, or 0.
-func readNamedNumber(path, name string) int64 {
-	data, _ := os.ReadFile(path)
-	for line := range strings.Lines(string(data)) {
-		if fields := strings.Fields(line); len(fields) >= 2 && fields[0] == name {
-			number, _ := strconv.ParseInt(fields[1], 10, 64)
-			return number
-		}
-	}
-	return 0
 }

@@ -1,11 +1,10 @@
 // Package etcd runs etcd as a benchmark target: one 3-member cluster for each
-// shard, writes batched into transactions, and one watch for each key or prefix.
+// shard, writes batched into transactions, and one watch for each key or prefix, on a follower.
 package etcd
 
 import (
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"net/http"
@@ -29,14 +28,16 @@ type driver struct {
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
-	tuning := sharded.Config{Config: config, ShardsPerGroup: 1, ProbeInterval: 20 * time.Millisecond}
+	tuning := sharded.Config{
+		Config: config, ShardsPerGroup: 1, ReadableCount: sharded.ReplicaCount,
+		ProbeInterval: 20 * time.Millisecond, MaxLaneCount: 2, MaxInFlightCount: 1,
+	}
 	// A short timeout can only harm a run without faults, through needless elections.
 	electionTimeout := time.Second
 	if len(config.Workload.Faults) > 0 {
 		electionTimeout = 200 * time.Millisecond
 	}
-	options := flag.NewFlagSet("etcd", flag.ContinueOnError)
-	options.IntVar(&tuning.MaxLaneCount, "lanes", 2, "most connections of one writer to one shard")
+	options := tuning.NewOptions("etcd")
 	options.DurationVar(&electionTimeout, "election-timeout", electionTimeout, "Raft election timeout, which is 10 heartbeats")
 	processorCount := options.Int("processors", 4, "GOMAXPROCS of each server")
 	if err := config.Options.Apply(options); err != nil {
@@ -87,19 +88,22 @@ func listFlags(node *server.Process, group []*server.Process, electionTimeout ti
 	}
 }
 
-func (d *driver) getStatus(ctx context.Context, node *server.Process) (*etcdserverpb.StatusResponse, error) {
+func (d *driver) fetchMemberStatus(ctx context.Context, node *server.Process) (*etcdserverpb.StatusResponse, error) {
 	return etcdserverpb.NewMaintenanceClient(d.monitors[node.Index]).Status(ctx, &etcdserverpb.StatusRequest{})
 }
 
-func (d *driver) IsLeader(ctx context.Context, _ int, node *server.Process) bool {
-	status, err := d.getStatus(ctx, node)
-	return err == nil && status.Leader == status.Header.MemberId
+func (d *driver) GetStatus(ctx context.Context, _ int, node *server.Process) (sharded.Status, error) {
+	status, err := d.fetchMemberStatus(ctx, node)
+	if err != nil {
+		return sharded.Status{}, err
+	}
+	return sharded.Status{IsLeader: status.Leader == status.Header.MemberId, IsReadable: true}, nil
 }
 
 func (d *driver) CheckShard(ctx context.Context, _ int, nodes []*server.Process) error {
 	var revisions []int64
 	for _, node := range nodes {
-		status, err := d.getStatus(ctx, node)
+		status, err := d.fetchMemberStatus(ctx, node)
 		if err != nil {
 			return err
 		}

@@ -10,12 +10,13 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/helmsgate/ringkv/bench/internal/server"
-	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/sharded"
 )
 
@@ -38,11 +39,12 @@ func dialNode(node *server.Process, dialer *net.Dialer) (*grpc.ClientConn, error
 
 type writer struct {
 	connection *grpc.ClientConn
+	onResult   func(error)
 	// fence fails a transaction of an earlier connection that a paused member forwards late.
 	fence []*etcdserverpb.Compare
 }
 
-func (d *driver) DialWriter(ctx context.Context, endpoint sharded.Endpoint, config target.WriterConfig) (sharded.BatchWriter, error) {
+func (d *driver) DialWriter(ctx context.Context, endpoint sharded.Endpoint, config sharded.WriterConfig) (sharded.BatchWriter, error) {
 	connection, err := dialNode(endpoint.Node, endpoint.Dialer)
 	if err != nil {
 		return nil, err
@@ -52,13 +54,14 @@ func (d *driver) DialWriter(ctx context.Context, endpoint sharded.Endpoint, conf
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &writer{connection, []*etcdserverpb.Compare{{
+	return &writer{connection, config.OnResult, []*etcdserverpb.Compare{{
 		Key: fenceKey, Target: etcdserverpb.Compare_MOD, Result: etcdserverpb.Compare_EQUAL,
 		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: response.Header.Revision},
 	}}}, nil
 }
 
-func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
+// Send waits for the result, because concurrent transactions have no order.
+func (w *writer) Send(ctx context.Context, entries []sharded.Entry) error {
 	request := &etcdserverpb.TxnRequest{Compare: w.fence}
 	for _, entry := range entries {
 		operation := &etcdserverpb.RequestOp{}
@@ -73,6 +76,7 @@ func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
 	if err == nil && !response.Succeeded {
 		err = errors.New("the writer's fence key has changed")
 	}
+	w.onResult(err)
 	return err
 }
 
@@ -100,6 +104,8 @@ func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, appl
 		return nil, err
 	}
 	r := &reader{connection: connection, done: make(chan struct{}), watchIDs: map[string]int64{}, createdChanged: make(chan struct{})}
+	// A member that is cut off from its leader ends the stream.
+	ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader)
 	if r.stream, err = etcdserverpb.NewWatchClient(connection).Watch(ctx); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
@@ -190,7 +196,7 @@ func (r *reader) Unsubscribe(key string) {
 	}
 }
 
-// Read is serializable: the leader answers from its own state, without a round of Raft.
+// Read is serializable: the member answers from its own state, without a round of Raft.
 func (r *reader) Read(ctx context.Context, keys []string) ([]sharded.Entry, error) {
 	request := &etcdserverpb.TxnRequest{}
 	for _, key := range keys {

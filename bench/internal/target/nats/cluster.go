@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -54,10 +53,9 @@ func formatBucket(shard int) string              { return "shard" + strconv.Itoa
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
-	tuning := sharded.Config{Config: config, ProbeInterval: 200 * time.Millisecond}
-	options := flag.NewFlagSet("nats", flag.ContinueOnError)
+	tuning := sharded.Config{Config: config, ReadableCount: 1, ProbeInterval: 200 * time.Millisecond, MaxLaneCount: 2, MaxInFlightCount: 1}
+	options := tuning.NewOptions("nats")
 	options.IntVar(&tuning.ShardsPerGroup, "buckets", 4, "buckets in each cluster of 3 servers")
-	options.IntVar(&tuning.MaxLaneCount, "lanes", 2, "most connections of one writer to one bucket")
 	processorCount := options.Int("processors", 4, "GOMAXPROCS of each server")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
@@ -141,9 +139,11 @@ func (d *driver) getReplication(ctx context.Context, shard int, node *server.Pro
 	return stream.CachedInfo().Cluster, nil
 }
 
-func (d *driver) IsLeader(ctx context.Context, shard int, node *server.Process) bool {
+// GetStatus keeps readers on the leader, which is the server that republishes.
+func (d *driver) GetStatus(ctx context.Context, shard int, node *server.Process) (sharded.Status, error) {
 	replication, err := d.getReplication(ctx, shard, node)
-	return err == nil && replication != nil && replication.Leader == formatNodeName(node)
+	isLeader := err == nil && replication != nil && replication.Leader == formatNodeName(node)
+	return sharded.Status{IsLeader: isLeader, IsReadable: isLeader}, err
 }
 
 func (d *driver) CheckShard(ctx context.Context, shard int, nodes []*server.Process) error {

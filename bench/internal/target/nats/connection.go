@@ -11,11 +11,10 @@ import (
 
 	"github.com/nats-io/nats.go"
 	"github.com/nats-io/nats.go/jetstream"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/sharded"
-	"github.com/helmsgate/ringkv/bench/internal/workload"
 )
 
 const (
@@ -66,17 +65,18 @@ func (c *connection) Close() { go c.Conn.Close() }
 
 type writer struct {
 	*connection
+	onResult      func(error)
 	setsMessageID bool
 	inbox         string
 	replies       chan *nats.Msg
 }
 
-func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, _ target.WriterConfig) (sharded.BatchWriter, error) {
+func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, config sharded.WriterConfig) (sharded.BatchWriter, error) {
 	dialed, err := dialEndpoint(endpoint)
 	if err != nil {
 		return nil, err
 	}
-	w := &writer{dialed, d.expectsFaults, nats.NewInbox(), make(chan *nats.Msg, sharded.MaxBatchCount)}
+	w := &writer{dialed, config.OnResult, d.expectsFaults, nats.NewInbox(), make(chan *nats.Msg, sharded.MaxBatchCount)}
 	if _, err := w.ChanSubscribe(w.inbox, w.replies); err != nil {
 		w.Close()
 		return nil, err
@@ -84,14 +84,15 @@ func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, _ targ
 	return w, nil
 }
 
-func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
+// Send waits for the result. Otherwise a write that a failing leader dropped could be retried after a later one.
+func (w *writer) Send(ctx context.Context, entries []sharded.Entry) error {
 	for _, entry := range entries {
 		message := &nats.Msg{Subject: formatStorePrefix(w.shard) + formatSubject(entry.Key), Reply: w.inbox, Data: entry.Value, Header: nats.Header{}}
 		if entry.Value == nil {
 			message.Header.Set("KV-Operation", "DEL")
 		}
 		if w.setsMessageID {
-			message.Header.Set(nats.MsgIdHdr, fmt.Sprintf("%s@%x", entry.Key, entry.Value[:min(len(entry.Value), workload.ValueHeaderBytes)]))
+			message.Header.Set(nats.MsgIdHdr, fmt.Sprintf("%s@%x", entry.Key, xxh3.Hash(entry.Value)))
 		}
 		if err := w.PublishMsg(message); err != nil {
 			return err
@@ -114,6 +115,7 @@ func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
 			return ctx.Err()
 		}
 	}
+	w.onResult(nil)
 	return nil
 }
 

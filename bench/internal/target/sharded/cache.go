@@ -13,10 +13,10 @@ import (
 // convertEntry takes the version from the value's write number, as an application
 // would embed a counter. A workload never writes a deleted key, so a delete is newest.
 func convertEntry(entry Entry) target.Item {
-	item := target.Item{Key: entry.Key, Value: entry.Value, Found: entry.Value != nil}
+	item := target.Item{Key: entry.Key, Value: decodeValue(entry.Value), Found: entry.Value != nil}
 	item.Version.Counter = math.MaxUint64
-	if len(entry.Value) >= workload.ValueHeaderBytes {
-		item.Version.Counter = workload.ParseWriteNumber(entry.Value) + 1
+	if len(item.Value) >= workload.ValueHeaderBytes {
+		item.Version.Counter = workload.ParseWriteNumber(item.Value) + 1
 	}
 	return item
 }

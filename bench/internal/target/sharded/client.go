@@ -14,7 +14,7 @@ import (
 
 const readBatchSize = 256
 
-var errDisconnected = errors.New("not connected to the shard's leader")
+var errDisconnected = errors.New("not connected to a replica of the shard")
 
 type client struct {
 	cluster *cluster
@@ -43,8 +43,10 @@ func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 	connected.lifetime, connected.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for shard := range c.routes {
 		go func() {
-			for connected.runReader(shard); waitForRetry(connected.lifetime, retryInterval); {
-				connected.runReader(shard)
+			// Each attempt selects the next replica.
+			for selector := config.NodeIndex; connected.lifetime.Err() == nil; selector++ {
+				connected.runReader(shard, selector)
+				waitForRetry(connected.lifetime, retryInterval)
 			}
 		}()
 	}
@@ -54,13 +56,6 @@ func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 func (c *client) GetCounters() map[string]float64 { return nil }
 
 func (c *client) Close() { c.cancel() }
-
-// findEndpoint returns the leader of shard, and a context that ends when it changes or the client closes.
-func (c *client) findEndpoint(shard int) (Endpoint, context.Context, context.CancelFunc) {
-	route := c.cluster.getRoute(shard)
-	ctx, cancel := mergeContexts(c.lifetime, route.context)
-	return Endpoint{shard, route.leader, c.dialer}, ctx, cancel
-}
 
 // mergeContexts returns a context that ends with either argument.
 func mergeContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
@@ -72,11 +67,15 @@ func mergeContexts(parent, other context.Context) (context.Context, context.Canc
 	}
 }
 
-// runReader keeps one connection to shard until it fails or the leader changes.
-func (c *client) runReader(shard int) {
-	endpoint, ctx, cancel := c.findEndpoint(shard)
+// runReader keeps one connection to shard until it fails or its replica stops being readable.
+func (c *client) runReader(shard, selector int) {
+	route, isReadable := c.cluster.selectReadRoute(shard, selector)
+	if !isReadable {
+		return
+	}
+	ctx, cancel := mergeContexts(c.lifetime, route.context)
 	defer cancel()
-	reader, err := c.cluster.driver.DialReader(ctx, endpoint, c.cache.applyEntry)
+	reader, err := c.cluster.driver.DialReader(ctx, Endpoint{shard, route.node, c.dialer}, c.cache.applyEntry)
 	if err != nil {
 		return
 	}

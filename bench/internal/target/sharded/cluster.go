@@ -7,6 +7,7 @@ package sharded
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net"
 	"slices"
@@ -25,10 +26,9 @@ const ReplicaCount = 3
 const (
 	retryInterval = 10 * time.Millisecond
 	dialTimeout   = 2 * time.Second
-	probeTimeout  = 250 * time.Millisecond
 )
 
-// Entry is a key and its value, which is nil for an absent key or a delete.
+// Entry is a key and its stored value, which is nil for an absent key or a delete.
 type Entry struct {
 	Key   string
 	Value []byte
@@ -43,21 +43,30 @@ type Endpoint struct {
 
 // Driver is the part of a target that is specific to one store.
 type Driver interface {
-	// IsLeader reports whether node is the current leader of shard.
-	IsLeader(ctx context.Context, shard int, node *server.Process) bool
+	GetStatus(ctx context.Context, shard int, node *server.Process) (Status, error)
 	// CheckShard returns nil if nodes, which start with the leader, have applied the same writes.
 	CheckShard(ctx context.Context, shard int, nodes []*server.Process) error
 	GetPeerSentBytes(ctx context.Context, node *server.Process) (float64, error)
-	DialWriter(context.Context, Endpoint, target.WriterConfig) (BatchWriter, error)
+	// DialWriter connects to the leader. The context ends when the connection is abandoned.
+	DialWriter(context.Context, Endpoint, WriterConfig) (BatchWriter, error)
 	// DialReader returns a connection that passes each change to a subscribed key to apply.
 	DialReader(ctx context.Context, endpoint Endpoint, apply func(Entry)) (Reader, error)
 	Close()
 }
 
+// WriterConfig describes one connection for writes.
+type WriterConfig struct {
+	target.WriterConfig
+	// Reader is the client's connection to the same shard, if Config.ConfirmsThroughReader is set.
+	Reader Reader
+	// OnResult is called for each batch in order, with nil once it is durable on 2 of 3 replicas.
+	OnResult func(error)
+}
+
 // BatchWriter is one connection for writes.
 type BatchWriter interface {
-	// Save returns nil once the entries, whose keys differ, are durable on 2 of 3 replicas.
-	Save(context.Context, []Entry) error
+	// Send starts to save entries, whose keys differ. Batches apply in the order of the calls.
+	Send(context.Context, []Entry) error
 	Close()
 }
 
@@ -79,27 +88,37 @@ type Config struct {
 	target.Config
 	// ShardsPerGroup is the number of shards that share the same 3 servers.
 	ShardsPerGroup int
-	// ProbeInterval is how often leaders are checked in a run with faults.
+	// ReadableCount is the number of readable replicas of a healthy shard.
+	ReadableCount int
+	// ProbeInterval is how often each replica is checked in a run with faults.
 	ProbeInterval time.Duration
 	// MaxLaneCount bounds the connections of one busy writer to one shard.
 	MaxLaneCount int
+	// MaxInFlightCount bounds the unconfirmed batches of one connection.
+	MaxInFlightCount int
+	// ConfirmsThroughReader ties each connection for writes to the client's Reader of its shard.
+	ConfirmsThroughReader bool
+	IsCompressed          bool
 }
 
-// route is the leader of a shard. Its context ends when the leader changes.
-type route struct {
-	leader  *server.Process
-	context context.Context
-	cancel  context.CancelFunc
+// NewOptions returns the options that all stores share. The current fields of c are the defaults.
+func (c *Config) NewOptions(storeName string) *flag.FlagSet {
+	options := flag.NewFlagSet(storeName, flag.ContinueOnError)
+	options.BoolVar(&c.IsCompressed, "compression", true, "compress values in the client, as ringkv does")
+	options.IntVar(&c.MaxLaneCount, "lanes", c.MaxLaneCount, "most connections of one writer to one shard")
+	return options
 }
 
-// cluster tracks the leaders once for all clients, which is the best case for the store.
+// cluster tracks the replicas' roles once for all clients, which is the best case for the store.
 type cluster struct {
 	Config
 	driver Driver
-	cancel context.CancelFunc
+	// lifetime ends with Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
 
 	mutex  sync.Mutex
-	routes []route
+	routes []shardRoutes
 }
 
 // AddNodes creates the storage nodes of config. Each run of 3 is one replication group.
@@ -116,24 +135,19 @@ func AddNodes(config target.Config, addressCount int) ([]*server.Process, error)
 	return config.Servers.GetNodes(), nil
 }
 
-// NewCluster returns once every shard has a leader. It takes ownership of driver.
+// NewCluster returns once every shard is healthy. It takes ownership of driver.
 func NewCluster(ctx context.Context, config Config, driver Driver) (target.Cluster, error) {
-	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	c := &cluster{Config: config, driver: driver, cancel: cancel}
-	c.routes = make([]route, config.Workload.StorageNodeCount/ReplicaCount*config.ShardsPerGroup)
-	if len(config.Workload.Faults) == 0 {
-		c.ProbeInterval = time.Second
-	}
+	c := &cluster{Config: config, driver: driver}
+	c.lifetime, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	c.routes = make([]shardRoutes, config.Workload.StorageNodeCount/ReplicaCount*config.ShardsPerGroup)
 	for shard := range c.routes {
-		if err := target.RetryUntilSuccess(ctx, retryInterval, func() error { return c.updateRoute(lifetime, shard) }); err != nil {
+		for _, node := range c.getReplicas(shard) {
+			go c.monitorReplica(shard, node)
+		}
+		if err := target.RetryUntilSuccess(ctx, retryInterval, func() error { return c.checkRoutes(shard) }); err != nil {
 			c.Close()
 			return nil, err
 		}
-		go func() {
-			for waitForRetry(lifetime, c.ProbeInterval) {
-				_ = c.updateRoute(lifetime, shard) // The route stays until there is a new leader.
-			}
-		}()
 	}
 	return c, nil
 }
@@ -153,52 +167,10 @@ func (c *cluster) findShard(key string) int { return int(xxh3.HashString(key) % 
 func (c *cluster) getReplicas(shard int) []*server.Process {
 	first := shard / c.ShardsPerGroup * ReplicaCount
 	nodes := c.Servers.GetNodes()[first : first+ReplicaCount]
-	if index := slices.Index(nodes, c.getRoute(shard).leader); index > 0 {
+	if index := slices.Index(nodes, c.getLeaderRoute(shard).node); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
 	return nodes
-}
-
-func (c *cluster) getRoute(shard int) route {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.routes[shard]
-}
-
-// updateRoute asks all replicas at once, so that a silent one delays nothing.
-func (c *cluster) updateRoute(lifetime context.Context, shard int) error {
-	ctx, cancel := context.WithTimeout(lifetime, probeTimeout)
-	defer cancel()
-	answers := make(chan *server.Process, ReplicaCount)
-	for _, node := range c.getReplicas(shard) {
-		go func() {
-			if !c.driver.IsLeader(ctx, shard, node) {
-				node = nil
-			}
-			answers <- node
-		}()
-	}
-	for range ReplicaCount {
-		if leader := <-answers; leader != nil {
-			c.setLeader(lifetime, shard, leader)
-			return nil
-		}
-	}
-	return fmt.Errorf("shard %d has no leader", shard)
-}
-
-func (c *cluster) setLeader(lifetime context.Context, shard int, leader *server.Process) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	current := &c.routes[shard]
-	if current.leader == leader {
-		return
-	}
-	if current.cancel != nil {
-		current.cancel()
-	}
-	current.leader = leader
-	current.context, current.cancel = context.WithCancel(lifetime)
 }
 
 func (c *cluster) GetPlacement(context.Context) (*target.Placement, error) {
@@ -228,7 +200,7 @@ func (c *cluster) CheckConvergence(ctx context.Context) (err error) {
 	return err
 }
 
-// VerifyValues has nothing to add: the runner's final read checks the leaders' values.
+// VerifyValues has nothing to add: the runner's final read checks the values.
 func (c *cluster) VerifyValues(context.Context) error { return nil }
 
 func (c *cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {

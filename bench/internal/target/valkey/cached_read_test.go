@@ -32,8 +32,9 @@ func startCachingClient(b *testing.B) localReader {
 	b.Cleanup(func() { require.NoError(b, group.Close()) })
 	node, err := group.AddNode(1)
 	require.NoError(b, err)
-	writer, err := new(driver).startProcess(b.Context(), node, `save ""`)
+	clients, err := new(driver).startServers(b.Context(), node, []string{`save ""`})
 	require.NoError(b, err)
+	writer := clients[0]
 	b.Cleanup(writer.Close)
 	reader, err := valkey.NewClient(valkey.ClientOption{InitAddress: node.Addresses, ForceSingleClient: true})
 	require.NoError(b, err)

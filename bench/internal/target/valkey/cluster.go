@@ -1,11 +1,10 @@
 // Package valkey runs Valkey as a benchmark target: one primary and two replicas
-// for each shard, fsync on every write, WAITAOF, publish after the save, and Sentinel.
+// for each shard, fsync on every write, subscribers on the replicas, and Sentinel.
 package valkey
 
 import (
 	"cmp"
 	"context"
-	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -22,7 +21,8 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target/sharded"
 )
 
-const serverConfiguration = `save ""
+const (
+	serverConfiguration = `save ""
 appendonly yes
 appendfsync always
 auto-aof-rewrite-percentage 0
@@ -31,26 +31,31 @@ repl-backlog-size 256mb
 client-output-buffer-limit replica 4gb 0 0
 client-output-buffer-limit pubsub 1gb 0 0
 `
+	// nodeScript runs one server for each address, with the executable $0 and the flags $@. It ends with the first of them.
+	nodeScript = `for file in valkey*.conf; do setpriv --pdeathsig KILL "$0" "$PWD/$file" "$@" & done; wait -n`
+)
 
+// driver runs ShardsPerGroup servers on each storage node, one for each shard of the node's group.
 type driver struct {
-	target.Config
-	sendsWait bool
-	// monitors has a connection to each storage node, and sentinels one to each Sentinel.
-	monitors, sentinels []valkey.Client
+	sharded.Config
+	// monitors maps the address of each server to a connection.
+	monitors  map[string]valkey.Client
+	sentinels []valkey.Client
 }
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
-	d, tuning := &driver{Config: config}, sharded.Config{Config: config, ShardsPerGroup: 1, ProbeInterval: 20 * time.Millisecond}
-	options := flag.NewFlagSet("valkey", flag.ContinueOnError)
-	options.BoolVar(&d.sendsWait, "wait", true, "send WAIT before WAITAOF; without it, an idle replica acknowledges up to 1 s late")
-	options.IntVar(&tuning.MaxLaneCount, "lanes", 1, "most connections of one writer to one shard")
-	ioThreadCount := options.Int("io-threads", 1, "I/O threads of each server")
+	d := &driver{monitors: map[string]valkey.Client{}, Config: sharded.Config{
+		Config: config, ReadableCount: sharded.ReplicaCount - 1, ProbeInterval: 20 * time.Millisecond, MaxLaneCount: 1, ConfirmsThroughReader: true,
+	}}
+	options := d.NewOptions("valkey")
+	options.IntVar(&d.ShardsPerGroup, "primaries", 1, "primaries on each 3 storage nodes; each node runs this many servers")
+	options.IntVar(&d.MaxInFlightCount, "in-flight", 3, "most unconfirmed batches of one connection")
 	downAfter := options.Duration("down-after", 500*time.Millisecond, "Sentinel's failure detection time")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
 	}
-	err := d.startNodes(ctx, *ioThreadCount)
+	err := d.startNodes(ctx)
 	if err == nil && len(config.Workload.Faults) > 0 {
 		err = d.startSentinels(ctx, *downAfter)
 	}
@@ -58,77 +63,105 @@ func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 		d.Close()
 		return nil, err
 	}
-	return sharded.NewCluster(ctx, tuning, d)
+	return sharded.NewCluster(ctx, d.Config, d)
 }
 
-// formatAddress returns the address of process as the two words of a configuration line.
-func formatAddress(process *server.Process) string {
-	return strings.Replace(process.Addresses[0], ":", " ", 1)
+func (d *driver) getAddress(shard int, node *server.Process) string {
+	return node.Addresses[shard%d.ShardsPerGroup]
 }
 
-func (d *driver) startProcess(ctx context.Context, process *server.Process, configuration string, flags ...string) (client valkey.Client, err error) {
-	path := filepath.Join(process.Directory, "valkey.conf")
-	host, port, _ := strings.Cut(process.Addresses[0], ":")
-	configuration = fmt.Sprintf("bind %s\nport %s\ndir %q\n%s", host, port, process.DataDirectory, configuration)
-	if err := os.WriteFile(path, []byte(configuration), 0o600); err != nil {
-		return nil, err
+func (d *driver) countShards() int {
+	return d.Workload.StorageNodeCount / sharded.ReplicaCount * d.ShardsPerGroup
+}
+
+// getFirstPrimary returns the address of the primary that shard starts with. A group's primaries rotate over its nodes.
+func (d *driver) getFirstPrimary(shard int) string {
+	group, position := shard/d.ShardsPerGroup, shard%d.ShardsPerGroup
+	return d.getAddress(shard, d.Servers.GetNodes()[group*sharded.ReplicaCount+position%sharded.ReplicaCount])
+}
+
+// formatAddress returns address as the two words of a configuration line.
+func formatAddress(address string) string { return strings.Replace(address, ":", " ", 1) }
+
+// startServers starts one server for each of configurations, at the addresses of process, and connects to them.
+func (d *driver) startServers(ctx context.Context, process *server.Process, configurations []string, flags ...string) (clients []valkey.Client, err error) {
+	for index, configuration := range configurations {
+		host, port, _ := strings.Cut(process.Addresses[index], ":")
+		configuration = fmt.Sprintf("bind %s\nport %s\ndir %q\nappenddirname log%[4]d\ndbfilename dump%[4]d.rdb\n%s",
+			host, port, process.DataDirectory, index, configuration)
+		if err := os.WriteFile(filepath.Join(process.Directory, fmt.Sprintf("valkey%d.conf", index)), []byte(configuration), 0o600); err != nil {
+			return nil, err
+		}
 	}
-	process.Command = append([]string{cmp.Or(d.Binary, "valkey-server"), path}, flags...)
+	process.Command = append([]string{"bash", "-c", nodeScript, cmp.Or(d.Binary, "valkey-server")}, flags...)
 	if err := process.Start(); err != nil {
 		return nil, err
 	}
-	err = target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error {
-		client, err = dialNode(process, &net.Dialer{Timeout: time.Second})
-		return err
-	})
-	return client, err
+	for _, address := range process.Addresses {
+		if err := target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error {
+			client, err := dialServer(address, &net.Dialer{Timeout: time.Second})
+			if err == nil {
+				clients = append(clients, client)
+			}
+			return err
+		}); err != nil {
+			return clients, err
+		}
+	}
+	return clients, nil
 }
 
-func (d *driver) startNodes(ctx context.Context, ioThreadCount int) error {
-	nodes, err := sharded.AddNodes(d.Config, 1)
+func (d *driver) startNodes(ctx context.Context) error {
+	nodes, err := sharded.AddNodes(d.Config.Config, d.ShardsPerGroup)
 	if err != nil {
 		return err
 	}
-	for group := range slices.Chunk(nodes, sharded.ReplicaCount) {
-		for _, node := range group {
-			configuration := serverConfiguration + fmt.Sprintf("io-threads %d\n", ioThreadCount)
-			if node != group[0] {
-				configuration += "replicaof " + formatAddress(group[0]) + "\n"
+	for _, node := range nodes {
+		configurations := make([]string, d.ShardsPerGroup)
+		for position := range configurations {
+			configurations[position] = serverConfiguration
+			if primary := d.getFirstPrimary(node.Index/sharded.ReplicaCount*d.ShardsPerGroup + position); primary != node.Addresses[position] {
+				configurations[position] += "replicaof " + formatAddress(primary) + "\n"
 			}
-			monitor, err := d.startProcess(ctx, node, configuration, d.ServerFlags...)
-			if err != nil {
-				return err
-			}
-			d.monitors = append(d.monitors, monitor)
 		}
-		if err := target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error { return d.CheckShard(ctx, 0, group) }); err != nil {
+		monitors, err := d.startServers(ctx, node, configurations, d.ServerFlags...)
+		for position, monitor := range monitors {
+			d.monitors[node.Addresses[position]] = monitor
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	// A Sentinel learns of the replicas only every 10 s, so they must be connected before it starts.
+	return target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error {
+		for shard := range d.countShards() {
+			if info, err := d.getInfo(ctx, d.getFirstPrimary(shard), "replication"); info["connected_slaves"] != "2" {
+				return fmt.Errorf("the primary of shard %d has %q replicas, expected 2: %w", shard, info["connected_slaves"], err)
+			}
+		}
+		return nil
+	})
 }
 
 func (d *driver) startSentinels(ctx context.Context, downAfter time.Duration) error {
-	nodes, configuration := d.Servers.GetNodes(), ""
-	shardCount := len(nodes) / sharded.ReplicaCount
-	for shard := range shardCount {
+	var configuration string
+	for shard := range d.countShards() {
 		configuration += fmt.Sprintf("sentinel monitor shard%[1]d %[2]s 2\nsentinel down-after-milliseconds shard%[1]d %[3]d\nsentinel failover-timeout shard%[1]d 2000\n",
-			shard, formatAddress(nodes[shard*sharded.ReplicaCount]), downAfter.Milliseconds())
+			shard, formatAddress(d.getFirstPrimary(shard)), downAfter.Milliseconds())
 	}
 	for range sharded.ReplicaCount {
 		process, err := d.Servers.AddAuxiliary("sentinel")
 		if err != nil {
 			return err
 		}
-		sentinel, err := d.startProcess(ctx, process, configuration, "--sentinel")
-		if err != nil {
+		clients, err := d.startServers(ctx, process, []string{configuration}, "--sentinel")
+		if d.sentinels = append(d.sentinels, clients...); err != nil {
 			return err
 		}
-		d.sentinels = append(d.sentinels, sentinel)
 	}
 	return target.RetryUntilSuccess(ctx, 100*time.Millisecond, func() error {
 		for _, sentinel := range d.sentinels {
-			if info, _ := runCommand(ctx, sentinel, "INFO", "sentinel").ToString(); strings.Count(info, "slaves=2,sentinels=3") < shardCount {
+			if info, _ := runCommand(ctx, sentinel, "INFO", "sentinel").ToString(); strings.Count(info, "slaves=2,sentinels=3") < d.countShards() {
 				return fmt.Errorf("a Sentinel has not discovered every replica: %s", info)
 			}
 		}
@@ -140,8 +173,8 @@ func runCommand(ctx context.Context, client valkey.Client, words ...string) valk
 	return client.Do(ctx, client.B().Arbitrary(words...).Build())
 }
 
-func (d *driver) getInfo(ctx context.Context, node *server.Process, section string) (map[string]string, error) {
-	text, err := runCommand(ctx, d.monitors[node.Index], "INFO", section).ToString()
+func (d *driver) getInfo(ctx context.Context, address string, sections ...string) (map[string]string, error) {
+	text, err := runCommand(ctx, d.monitors[address], append([]string{"INFO"}, sections...)...).ToString()
 	fields := map[string]string{}
 	for line := range strings.Lines(text) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
@@ -150,42 +183,71 @@ func (d *driver) getInfo(ctx context.Context, node *server.Process, section stri
 	return fields, err
 }
 
-func (d *driver) IsLeader(ctx context.Context, shard int, node *server.Process) bool {
-	if len(d.sentinels) == 0 {
-		return node.Index%sharded.ReplicaCount == 0
+// findPrimary returns the address of the primary of shard in the newest configuration of any Sentinel.
+func (d *driver) findPrimary(ctx context.Context, shard int) (address string, err error) {
+	address, newestEpoch := d.getFirstPrimary(shard), 0
+	name := "shard" + strconv.Itoa(shard)
+	for _, sentinel := range d.sentinels {
+		builder := sentinel.B()
+		// During a failover, only the second command already returns the promoted replica.
+		results := sentinel.DoMulti(ctx, builder.Arbitrary("SENTINEL", "PRIMARY", name).Build(),
+			builder.Arbitrary("SENTINEL", "GET-PRIMARY-ADDR-BY-NAME", name).Build())
+		state, stateError := results[0].AsStrMap()
+		hostAndPort, addressError := results[1].AsStrSlice()
+		if err := cmp.Or(stateError, addressError); err != nil {
+			return "", err
+		}
+		if epoch, _ := strconv.Atoi(state["config-epoch"]); epoch > newestEpoch {
+			address, newestEpoch = strings.Join(hostAndPort, ":"), epoch
+		}
 	}
-	address, err := runCommand(ctx, d.sentinels[0], "SENTINEL", "GET-MASTER-ADDR-BY-NAME", "shard"+strconv.Itoa(shard)).AsStrSlice()
-	return err == nil && strings.Join(address, ":") == node.Addresses[0]
+	return address, nil
 }
 
-func (d *driver) CheckShard(ctx context.Context, _ int, nodes []*server.Process) error {
+// GetStatus reports a replica as readable while it follows the primary and appends to a complete log.
+func (d *driver) GetStatus(ctx context.Context, shard int, node *server.Process) (sharded.Status, error) {
+	primary, err := d.findPrimary(ctx, shard)
+	address := d.getAddress(shard, node)
+	if err != nil || primary == address {
+		return sharded.Status{IsLeader: err == nil}, err
+	}
+	info, err := d.getInfo(ctx, address, "replication", "persistence")
+	return sharded.Status{IsReadable: info["master_host"]+":"+info["master_port"] == primary && info["master_link_status"] == "up" &&
+		info["aof_rewrite_in_progress"] == "0" && info["aof_rewrite_scheduled"] == "0"}, err
+}
+
+func (d *driver) CheckShard(ctx context.Context, shard int, nodes []*server.Process) error {
 	var positions []string
 	for _, node := range nodes {
-		info, err := d.getInfo(ctx, node, "replication")
+		info, err := d.getInfo(ctx, d.getAddress(shard, node), "replication")
 		if err != nil {
 			return err
 		}
 		if node != nodes[0] && info["master_link_status"] != "up" {
-			return fmt.Errorf("node %d is not replicating", node.Index)
+			return fmt.Errorf("node %d is not replicating shard %d", node.Index, shard)
 		}
 		positions = append(positions, info["master_replid"]+"@"+info["master_repl_offset"])
 	}
 	if len(slices.Compact(slices.Clone(positions))) > 1 {
-		return fmt.Errorf("replication offsets differ: %v", positions)
+		return fmt.Errorf("replication offsets of shard %d differ: %v", shard, positions)
 	}
 	return nil
 }
 
-func (d *driver) GetPeerSentBytes(ctx context.Context, node *server.Process) (float64, error) {
-	info, err := d.getInfo(ctx, node, "stats")
-	if err != nil {
-		return 0, err
+func (d *driver) GetPeerSentBytes(ctx context.Context, node *server.Process) (sentBytes float64, err error) {
+	for _, address := range node.Addresses {
+		info, infoError := d.getInfo(ctx, address, "stats")
+		byteCount, parseError := strconv.ParseFloat(info["total_net_repl_output_bytes"], 64)
+		sentBytes, err = sentBytes+byteCount, cmp.Or(err, infoError, parseError)
 	}
-	return strconv.ParseFloat(info["total_net_repl_output_bytes"], 64)
+	return sentBytes, err
 }
 
 func (d *driver) Close() {
-	for _, client := range slices.Concat(d.monitors, d.sentinels) {
+	for _, client := range d.monitors {
+		client.Close()
+	}
+	for _, client := range d.sentinels {
 		client.Close()
 	}
 }

@@ -2,21 +2,20 @@ package valkey
 
 import (
 	"context"
-	"fmt"
 	"net"
+	"strings"
+	"sync"
 
 	"github.com/valkey-io/valkey-go"
 
-	"github.com/helmsgate/ringkv/bench/internal/server"
-	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/sharded"
 )
 
 const connectionBufferBytes = 64 << 10
 
-func dialNode(node *server.Process, dialer *net.Dialer) (valkey.Client, error) {
+func dialServer(address string, dialer *net.Dialer) (valkey.Client, error) {
 	client, err := valkey.NewClient(valkey.ClientOption{
-		InitAddress: node.Addresses[:1], Dialer: *dialer,
+		InitAddress: []string{address}, Dialer: *dialer,
 		ForceSingleClient: true, PipelineMultiplex: -1, AlwaysPipelining: true, DisableCache: true, DisableRetry: true,
 		ReadBufferEachConn: connectionBufferBytes, WriteBufferEachConn: connectionBufferBytes, RingScaleEachConn: 8,
 	})
@@ -26,93 +25,17 @@ func dialNode(node *server.Process, dialer *net.Dialer) (valkey.Client, error) {
 	return client, err
 }
 
-// findError returns the first error of results.
-func findError(results []valkey.ValkeyResult) error {
-	for _, result := range results {
-		if err := result.Error(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type writer struct {
-	client    valkey.Client
-	sendsWait bool
-	// publisher is nil for keys without subscribers. It is a second connection,
-	// so that a PUBLISH never waits behind the next batch's WAITAOF.
-	publisher valkey.Client
-}
-
-func (d *driver) DialWriter(_ context.Context, endpoint sharded.Endpoint, config target.WriterConfig) (sharded.BatchWriter, error) {
-	client, err := dialNode(endpoint.Node, endpoint.Dialer)
-	if err != nil {
-		return nil, err
-	}
-	w := &writer{client: client, sendsWait: d.sendsWait}
-	if config.HasSubscribers {
-		if w.publisher, err = dialNode(endpoint.Node, endpoint.Dialer); err != nil {
-			client.Close()
-			return nil, err
-		}
-	}
-	return w, nil
-}
-
-func (w *writer) Save(ctx context.Context, entries []sharded.Entry) error {
-	builder := w.client.B()
-	commands := make([]valkey.Completed, 0, len(entries)+2)
-	for _, entry := range entries {
-		if entry.Value == nil {
-			commands = append(commands, builder.Del().Key(entry.Key).Build())
-		} else {
-			commands = append(commands, builder.Set().Key(entry.Key).Value(valkey.BinaryString(entry.Value)).Build())
-		}
-	}
-	// Arbitrary keeps these on the same connection; the typed builders mark them as blocking.
-	if w.sendsWait {
-		commands = append(commands, builder.Arbitrary("WAIT", "1", "0").Build())
-	}
-	results := w.client.DoMulti(ctx, append(commands, builder.Arbitrary("WAITAOF", "1", "1", "0").Build())...)
-	if err := findError(results); err != nil {
-		return err
-	}
-	if counts, _ := results[len(results)-1].AsIntSlice(); len(counts) != 2 || counts[0] < 1 || counts[1] < 1 {
-		return fmt.Errorf("WAITAOF returned %v, expected the primary and at least 1 replica", counts)
-	}
-	if w.publisher != nil {
-		go w.publishEntries(ctx, entries)
-	}
-	return nil
-}
-
-// publishEntries sends an empty message for a delete. It fails only if the primary
-// does, and subscribers then reload their keys.
-func (w *writer) publishEntries(ctx context.Context, entries []sharded.Entry) {
-	commands := make([]valkey.Completed, len(entries))
-	for index, entry := range entries {
-		commands[index] = w.publisher.B().Publish().Channel(entry.Key).Message(valkey.BinaryString(entry.Value)).Build()
-	}
-	w.publisher.DoMulti(ctx, commands...)
-}
-
-// Close does not wait, because closing a connection to a silent server blocks.
-func (w *writer) Close() {
-	go w.client.Close()
-	if w.publisher != nil {
-		go w.publisher.Close()
-	}
-}
-
 type reader struct {
 	client     valkey.Client
 	subscriber valkey.DedicatedClient
 	context    context.Context
 	cancel     context.CancelCauseFunc
+	// confirmationHandlers maps the channel of each writer to a func(message string).
+	confirmationHandlers sync.Map
 }
 
 func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, apply func(sharded.Entry)) (sharded.Reader, error) {
-	client, err := dialNode(endpoint.Node, endpoint.Dialer)
+	client, err := dialServer(d.getAddress(endpoint.Shard, endpoint.Node), endpoint.Dialer)
 	if err != nil {
 		return nil, err
 	}
@@ -120,6 +43,13 @@ func (d *driver) DialReader(ctx context.Context, endpoint sharded.Endpoint, appl
 	r.context, r.cancel = context.WithCancelCause(ctx)
 	r.subscriber, _ = client.Dedicate()
 	failure := r.subscriber.SetPubSubHooks(valkey.PubSubHooks{OnMessage: func(message valkey.PubSubMessage) {
+		if strings.HasPrefix(message.Channel, confirmationPrefix) {
+			stored, _ := r.confirmationHandlers.Load(message.Channel)
+			if handle, isOpen := stored.(func(string)); isOpen {
+				handle(message.Message)
+			}
+			return
+		}
 		entry := sharded.Entry{Key: message.Channel}
 		if message.Message != "" {
 			entry.Value = []byte(message.Message)
