@@ -65,6 +65,7 @@ func (c *testCluster) requireHealthMatchesWrites(writer *ringkv.Writer, observer
 	require.Equal(t, failedCount, strings.Count(page, `<path class="unavailable"`))
 	if expectsFailures {
 		require.Contains(t, status.Problems[0], "cannot save writes: start or reconnect")
+		require.NotContains(t, strings.Join(status.Problems, "\n"), "stop it")
 	}
 	return status
 }
@@ -86,7 +87,8 @@ func TestHealthMatchesTheResultsOfWrites(t *testing.T) {
 		waitUntil(t, "both nodes are down", func() bool {
 			return len(slices.DeleteFunc(c.getStatus().Nodes, func(member wire.NodeStatus) bool { return member.State != ring.NodeDown })) == 2
 		})
-		c.requireHealthMatchesWrites(writer, voters[2], true)
+		status := c.requireHealthMatchesWrites(writer, voters[2], true)
+		require.NotContains(t, strings.Join(status.Problems, "\n"), "ringkv leave")
 		voters[1].sendSignal(syscall.SIGCONT)
 		waitUntil(t, "every range is writable", func() bool {
 			return !slices.ContainsFunc(c.getStatus().Ranges, func(current wire.RangeStatus) bool { return !current.IsWritable })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/health"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -87,7 +88,7 @@ func (l *leader) finishStatusRound() {
 	}
 	cluster := describeRing(l.getRing())
 	cluster.Leader = l.config.Address
-	cluster.Problems = slices.Concat(l.describeNodes(cluster), l.describeRanges(cluster), l.listReplicaProblems())
+	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.IsHealthy = len(cluster.Problems) == 0; cluster.IsHealthy {
 		cluster.Problems = []string{}
 	}
@@ -128,8 +129,26 @@ func describeRing(current *ring.Ring) *wire.ClusterStatus {
 	return cluster
 }
 
+// markWritableRanges sets IsWritable in the ranges of cluster. It returns the nodes that must be neither
+// stopped nor removed: the voters and learners of a range that cannot save a write without them.
+func (l *leader) markWritableRanges(cluster *wire.ClusterStatus) (neededNodes map[ring.NodeID]bool) {
+	reports, neededNodes := health.Reports{}, map[ring.NodeID]bool{}
+	for _, node := range cluster.Nodes {
+		if answer := l.findAnswer(node.ID); answer != nil {
+			reports[node.ID] = answer.Report.Accepting
+		}
+	}
+	for index, current := range l.getRing().Ranges {
+		cluster.Ranges[index].IsWritable = reports.IsWritable(current.Span, current.Voters)
+		for _, id := range slices.Concat(current.Voters, current.Previous, current.Learners) {
+			neededNodes[id] = neededNodes[id] || !reports.IsWritableWithout(current.Span, current.Voters, id)
+		}
+	}
+	return neededNodes
+}
+
 // describeNodes adds the reports to the nodes of cluster, and returns their problems.
-func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) {
+func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring.NodeID]bool) (problems []string) {
 	rangesByEpoch := map[uint64]*ring.Range{}
 	for index := range l.getRing().Ranges {
 		rangesByEpoch[l.getRing().Ranges[index].Epoch] = &l.getRing().Ranges[index]
@@ -145,7 +164,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) 
 				}
 			}
 		}
-		if problem := l.findNodeProblem(node); problem != "" {
+		if problem := l.findNodeProblem(node, neededNodes[node.ID]); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
 	}
@@ -161,7 +180,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus) (problems []string) 
 	return problems
 }
 
-func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
+func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	switch record := l.getRecord(node.ID); {
 	case l.detector.isReporting(record) && !l.isAdmitted(record.session):
 		return "runs with an empty or outdated data directory, and a range still needs its previous one: " +
@@ -178,6 +197,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 		return "is leaving"
 	case node.State == ring.NodeMaintenance:
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
+	case node.State == ring.NodeDown && isNeeded:
+		return "is down, and holds a range that cannot save writes: start it with its data directory"
 	case node.State == ring.NodeDown && record.liveness.isExpired:
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
 			"or a disk would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
@@ -187,6 +208,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus) string {
 		return "did not answer with a confirmed disk"
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
+	case node.Lag > l.config.DemoteAfter && isNeeded:
+		return fmt.Sprintf("lags by %v, and a range needs it: keep it running, and start or reconnect its neighbors", node.Lag.Round(time.Second))
 	case node.Lag > l.config.DemoteAfter:
 		return fmt.Sprintf("lags by %v", node.Lag.Round(time.Second))
 	default:

@@ -246,7 +246,7 @@ func (n *Node) GetReport() controller.Report {
 	stats := n.store.GetStats()
 	report := controller.Report{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsFull(),
-		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes,
+		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(),
 	}
 	for _, status := range n.replica.GetRangeStatuses() {
 		report.Ranges = append(report.Ranges, controller.RangeReport{

@@ -33,6 +33,8 @@ type NodeReport struct {
 	StoredBytes, FreeBytes int64
 	// Ranges has one element for each range in which the node is a voter or a learner.
 	Ranges []RangeReport
+	// Accepting lists the ranges in which the node can vote for a write now.
+	Accepting []AcceptingRange
 }
 
 // RangeReport is a node's progress in one range epoch.
@@ -94,6 +96,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.Report.StoredBytes)
 	Integer(c, &m.Report.FreeBytes)
 	List(c, &m.Report.Ranges, transcodeRangeReport)
+	List(c, &m.Report.Accepting, transcodeAcceptingRange)
 }
 
 // HeartbeatReply goes to a node when the leader has news for it, and otherwise
