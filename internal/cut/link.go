@@ -16,6 +16,7 @@ var (
 	ErrRefused = errors.New("refused")
 	// errNoSnapshot reports a node that will never serve the snapshot.
 	errNoSnapshot = errors.New("no snapshot")
+	errUnreadable = errors.New("a value is unreadable")
 )
 
 // minProgressBytes is more than the replies to commands add up to within a timeout.
@@ -101,7 +102,7 @@ func convertStatus(reply *wire.SnapshotReply) error {
 	case wire.StatusWrongNode:
 		return fmt.Errorf("%w: %s", errNoSnapshot, reply.Reason)
 	case wire.StatusUnavailable:
-		return errors.New("a value is unreadable")
+		return errUnreadable
 	case wire.StatusOverloaded:
 		return errors.New("busy with another export")
 	default:

@@ -166,7 +166,9 @@ func (r *reader) deliverPage(source *cursor, page Page) {
 func (r *reader) handleFailure(source *cursor, voter *link, cause error) {
 	now := r.config.Loop.Now()
 	source.stallStart = cmp.Or(source.stallStart, now)
-	if errors.Is(cause, errNoSnapshot) {
+	// A node repairs a corrupt value only while it is current, and only if a neighbor has it.
+	isBeyondRepair := errors.Is(cause, errUnreadable) && now-source.stallStart >= r.config.RequestTimeout
+	if errors.Is(cause, errNoSnapshot) || isBeyondRepair {
 		source.voters = excludeLinks(source.voters, []*link{voter})
 	}
 	switch {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/cut"
 	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -48,5 +50,36 @@ func TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved(t *testing.T) {
 		s.advanceTime(microsecond)
 		s.stopNode(s.a, killProcess)
 		startExporter(s.cluster).finishBackups()
+	})
+}
+
+// TestCutIsLostWithItsOnlyCopyOfAValue makes an export start over instead of retrying for ever.
+func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		version := s.acquireVersion(s.a, firstWriter)
+		putValue := func() manualWrite {
+			write := s.startWrite(s.a, firstWriter, history.Put, version)
+			s.requireThat("the write", func() bool { return write.Outcome == history.Saved })
+			version.Counter++
+			return write
+		}
+		s.Partition([]string{s.c.address}, []string{s.a.address, s.b.address})
+		overwritten := putValue()
+		process := s.StartProcess("exporter")
+		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 100 * millisecond})
+		defer coordinator.Close()
+		var results []error
+		addResult := func(err error) { results = append(results, err) }
+		coordinator.TakeCut(addResult)
+		s.requireThat("the cut", func() bool { return len(results) == 1 })
+		require.NoError(s.t, results[0])
+
+		putValue()
+		require.NoError(s.t, s.a.disk.corruptValue(overwritten.Content.Value))
+		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
+		s.stopNode(s.b, killProcess)
+		s.startNode(s.b)
+		s.requireThat("the end of the read", func() bool { return len(results) == 2 })
+		require.ErrorIs(s.t, results[1], cut.ErrLost)
 	})
 }
