@@ -8,11 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/backup"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/security"
 )
 
 const (
@@ -89,53 +87,4 @@ A complete export replaces an existing FILE, but not another cluster's backup.`,
 		})
 	}
 	return command
-}
-
-func newImportCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "import FILE",
-		Short: "Write the keys of a backup, with their owners, to a cluster of any size",
-		Long: `Check the whole file against the cluster, then write its keys under their owners' names.
-Existing keys that the file has are overwritten, and others are kept. The same command
-resumes an interrupted import.`,
-		Args: requireBackupFile("input"),
-	}
-	cluster := newClusterFlags(command, defaultPageTimeout, "writing one page of keys")
-	maxResumeAge := addResumeFlag(command)
-	isForced := command.Flags().Bool("force", false, "fence live processes that hold an owner's name, take keys from other owners, and restore a retired owner's keys as released")
-	prefix := command.Flags().String("prefix", "", "import only the keys that start with `PREFIX`")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runBackup(command.Context(), cluster, func(adminClient *admin.Client, current *ring.Ring) error {
-			config := backup.ImportConfig{
-				Path:         arguments[0],
-				Cluster:      getBackupHeader(current),
-				MaxResumeAge: *maxResumeAge,
-				PageTimeout:  cluster.timeout,
-				Prefix:       *prefix,
-				Logger:       newWarningLogger(),
-			}
-			credentials, err := security.Load(cluster.credentialsPath, nil)
-			if err != nil {
-				return err
-			}
-			return cluster.runClient(command.Context(), func(client *ringkv.Client) error {
-				config.Destination = backup.NewClusterDestination(backup.DestinationConfig{
-					Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: *isForced,
-				})
-				return importFile(command.Context(), config)
-			})
-		})
-	}
-	return command
-}
-
-func importFile(ctx context.Context, config backup.ImportConfig) error {
-	bar := newProgressBar("import")
-	config.OnProgress = bar.update
-	summary, err := backup.Import(ctx, config)
-	bar.clear()
-	if err == nil {
-		printSummary("imported", config.Path, summary)
-	}
-	return err
 }

@@ -75,11 +75,8 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		summary.KeyCount += uint64(len(entries))
 		return config.Destination.CheckEntries(ctx, entries)
 	})
-	if err == nil && summary.KeyCount == 0 && config.Prefix != "" {
-		err = fmt.Errorf("no key starts with %q", config.Prefix)
-	}
 	if err == nil {
-		err = runWithTimeout(ctx, config.PageTimeout, config.Destination.CheckCluster)
+		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, summary.KeyCount)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
@@ -106,6 +103,14 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	return summary, progress.remove()
+}
+
+// checkBeforeWrites makes the last checks, once destination has checked the keyCount keys under prefix.
+func checkBeforeWrites(ctx context.Context, destination Destination, timeout time.Duration, prefix string, keyCount uint64) error {
+	if keyCount == 0 && prefix != "" {
+		return fmt.Errorf("no key starts with %q", prefix)
+	}
+	return runWithTimeout(ctx, timeout, destination.CheckCluster)
 }
 
 // runWithTimeout calls run with a context that ends after timeout, unless that is zero.

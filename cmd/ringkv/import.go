@@ -1,0 +1,125 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"github.com/spf13/cobra"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/backup"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+// redisPasswordVariable is the one that redis-cli and valkey-cli read.
+const redisPasswordVariable = "REDISCLI_AUTH"
+
+type importFlags struct {
+	cluster                       *clusterFlags
+	maxResumeAge                  *time.Duration
+	isForced                      bool
+	prefix, sourceURL, writerName string
+}
+
+func newImportCommand() *cobra.Command {
+	var options importFlags
+	command := &cobra.Command{
+		Use:   "import FILE | --from redis://HOST:PORT --writer NAME",
+		Short: "Write the keys of a backup, or of Redis or Valkey, to a cluster of any size",
+		Long: `Check the whole source against the cluster, then write its keys under their owners' names.
+Existing keys that the source has are overwritten, and others are kept. The same command
+resumes an interrupted import of a file.`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("from") {
+				return requireArguments(0, 0)(command, arguments)
+			}
+			return requireBackupFile("input")(command, arguments)
+		},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return options.importRedis(command.Context())
+			}
+			return options.importFile(command.Context(), arguments[0])
+		},
+	}
+	options.cluster, options.maxResumeAge = newClusterFlags(command, defaultPageTimeout, "writing one page of keys"), addResumeFlag(command)
+	flags := command.Flags()
+	flags.BoolVar(&options.isForced, "force", false,
+		"fence live processes that hold an owner's name, take keys from other owners, and restore a retired owner's keys as released")
+	flags.StringVar(&options.prefix, "prefix", "", "import only the keys that start with `PREFIX`")
+	flags.StringVar(&options.sourceURL, "from", "",
+		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB], with the password in $"+redisPasswordVariable)
+	flags.StringVar(&options.writerName, "writer", "", "`NAME` of the writer that gets the keys of --from")
+	command.MarkFlagsRequiredTogether("from", "writer")
+	return command
+}
+
+// runImport calls run with the cluster as a destination.
+func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination, *ring.Ring) error) error {
+	credentials, err := security.Load(f.cluster.credentialsPath, nil)
+	if err != nil {
+		return err
+	}
+	return runBackup(ctx, f.cluster, func(adminClient *admin.Client, current *ring.Ring) error {
+		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
+			return run(backup.NewClusterDestination(backup.DestinationConfig{
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced,
+			}), current)
+		})
+	})
+}
+
+func (f *importFlags) importFile(ctx context.Context, path string) error {
+	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
+		bar := newProgressBar("import")
+		summary, err := backup.Import(ctx, backup.ImportConfig{
+			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix,
+			MaxResumeAge: *f.maxResumeAge, PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
+		})
+		bar.clear()
+		if err == nil {
+			printSummary("imported", path, summary)
+		}
+		return err
+	})
+}
+
+func (f *importFlags) importRedis(ctx context.Context) error {
+	if f.writerName == "" || len(f.writerName) > ringkv.MaxWriterNameBytes || !utf8.ValidString(f.writerName) {
+		return fmt.Errorf("--writer must be 1 to %d bytes of UTF-8", ringkv.MaxWriterNameBytes)
+	}
+	trimPadding(&f.sourceURL)
+	source, err := redis.ParseURL(f.sourceURL)
+	if _, isSyntaxError := errors.AsType[*url.Error](err); isSyntaxError {
+		return errors.New("--from is no URL, expected redis://HOST:PORT") // err would repeat a password.
+	} else if err != nil {
+		return fmt.Errorf("--from: %w", err)
+	}
+	source.Password = cmp.Or(source.Password, os.Getenv(redisPasswordVariable))
+	logging.Disable()
+	return f.runImport(ctx, func(destination backup.Destination, _ *ring.Ring) error {
+		summary, err := backup.ImportRedis(ctx, backup.RedisConfig{
+			Source: source, Owner: f.writerName, Prefix: f.prefix, Destination: destination, PageTimeout: f.cluster.timeout,
+		})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(stdout, "imported %d keys from %s\n", summary.KeyCount, source.Addr)
+		for _, keyType := range slices.Sorted(maps.Keys(summary.SkippedCounts)) {
+			fmt.Fprintf(stdout, "skipped %d keys of type %s\n", summary.SkippedCounts[keyType], keyType)
+		}
+		return nil
+	})
+}

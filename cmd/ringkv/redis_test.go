@@ -1,0 +1,93 @@
+package main
+
+import (
+	"maps"
+	"net"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const valkeyPassword = "secret"
+
+func startValkey(t *testing.T, arguments ...string) *redis.Client {
+	path, err := exec.LookPath("valkey-server")
+	if err != nil {
+		t.Skip("the test needs valkey-server, which .ci/run installs")
+	}
+	address := allocateAddresses(1)[0]
+	host, port, _ := net.SplitHostPort(address)
+	server := exec.CommandContext(t.Context(), path,
+		append([]string{"--bind", host, "--port", port, "--save", "", "--dir", t.TempDir(), "--requirepass", valkeyPassword}, arguments...)...)
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The end of the context kills it.
+	client := redis.NewClient(&redis.Options{Addr: address, Password: valkeyPassword})
+	t.Cleanup(func() { _ = client.Close() })
+	waitUntil(t, "Valkey answers", func() bool { return client.Ping(t.Context()).Err() == nil })
+	return client
+}
+
+func TestImportFromValkey(t *testing.T) {
+	t.Parallel()
+	source, ctx := startValkey(t), t.Context()
+	cluster, expected := startCluster(t, 3, ""), map[string][2]string{}
+	values := map[string]string{"": "empty key", "empty": "", "\x00\xff[*]": "\xff\x00", "largest": strings.Repeat("x", ringkv.MaxValueBytes)}
+	for index := range 2500 {
+		values["player:"+strconv.Itoa(index)] = strconv.Itoa(index)
+	}
+	for key, value := range values {
+		expected[key] = [2]string{"zone", value}
+	}
+	require.NoError(t, source.MSet(ctx, values).Err())
+	require.NoError(t, source.HSet(ctx, "hash", "field", "value").Err())
+	url := "redis://:" + valkeyPassword + "@" + source.Options().Addr
+	runImport := func(arguments ...string) *process {
+		return cluster.run(append([]string{"import", "--writer", "zone", "--from", url}, arguments...)...)
+	}
+
+	cluster.run("import", "--writer", "zone", "--from", "redis://"+source.Options().Addr).requireFailure("NOAUTH")
+	cluster.run("import", "--from", url).requireFailure("writer")
+	for key, expectedText := range map[string]string{"session": "has an expiry", strings.Repeat("k", ringkv.MaxKeyBytes+1): "too large"} {
+		require.NoError(t, source.Set(ctx, key, "value", time.Hour).Err())
+		runImport().requireFailure(expectedText)
+		require.NoError(t, source.Del(ctx, key).Err())
+	}
+	require.Empty(t, cluster.readAll())
+
+	runImport("--prefix", "[p]*").requireFailure("no key starts with")
+	require.Contains(t, runImport("--prefix", "player:249").requireSuccess(), "imported 11 keys")
+	require.Equal(t, "imported 2504 keys from "+source.Options().Addr+"\nskipped 1 keys of type hash\n", runImport().requireSuccess())
+	cluster.requireConvergence()
+	require.True(t, maps.Equal(expected, cluster.readAll()), "the imported keys differ from those of the source")
+}
+
+func TestImportFromValkeyClusterReadsEveryShard(t *testing.T) {
+	t.Parallel()
+	ctx, busAddresses := t.Context(), allocateAddresses(2)
+	var shards []*redis.Client
+	for index, busAddress := range busAddresses {
+		_, busPort, _ := net.SplitHostPort(busAddress)
+		shard := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", busPort)
+		require.NoError(t, shard.ClusterAddSlotsRange(ctx, index*8192, index*8192+8191).Err())
+		if shards = append(shards, shard); index > 0 {
+			host, port, _ := net.SplitHostPort(shard.Options().Addr)
+			require.NoError(t, shards[0].Do(ctx, "cluster", "meet", host, port, busPort).Err())
+		}
+	}
+	// The slot of "b" is 3300, and that of "a" 15495.
+	waitUntil(t, "the shards take writes", func() bool {
+		return shards[0].Set(ctx, "b", "0", 0).Err() == nil && shards[1].Set(ctx, "a", "1", 0).Err() == nil
+	})
+	cluster := startCluster(t, 3, "")
+	startProcess(t, []string{redisPasswordVariable + "=" + valkeyPassword},
+		"import", "--cluster", cluster.addresses[0], "--writer", "zone", "--from", "redis://"+shards[0].Options().Addr).requireSuccess()
+	cluster.requireConvergence()
+	require.Equal(t, map[string][2]string{"a": {"zone", "1"}, "b": {"zone", "0"}}, cluster.readAll())
+}

@@ -1,0 +1,177 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+const redisScanCount = 1000
+
+// RedisConfig configures ImportRedis.
+type RedisConfig struct {
+	// Source describes a Redis or Valkey server, or any node of a cluster of them.
+	Source *redis.Options
+	// Owner is the writer name that gets the keys, and Prefix selects them.
+	Owner, Prefix string
+	Destination   Destination
+	// PageTimeout bounds the time to read and then check or write one page, unless it is zero.
+	PageTimeout time.Duration
+}
+
+// RedisSummary describes a finished ImportRedis. It may count a key twice if the source changed meanwhile.
+type RedisSummary struct {
+	KeyCount uint64
+	// SkippedCounts holds the number of keys of each type other than string.
+	SkippedCounts map[string]int
+}
+
+// ImportRedis checks every string key of the source, and then reads them again and writes
+// them. It only reads the source, and takes no snapshot of it.
+func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) {
+	var shards []*redis.Client
+	var closeShards func() error
+	err := runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) (err error) {
+		shards, closeShards, err = connectRedis(ctx, config.Source)
+		return err
+	})
+	defer func() { _ = closeShards() }() // The source is only read.
+	var checked RedisSummary
+	if err == nil {
+		checked, err = visitRedisPages(ctx, config, shards, config.Destination.CheckEntries)
+	}
+	if err == nil {
+		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, checked.KeyCount)
+	}
+	if err != nil {
+		return RedisSummary{}, fmt.Errorf("%s: %w; nothing was imported", config.Source.Addr, err)
+	}
+	summary, err := visitRedisPages(ctx, config, shards, config.Destination.WriteEntries)
+	if err != nil {
+		return RedisSummary{}, fmt.Errorf("%s: %w; the import is incomplete, and can be repeated", config.Source.Addr, err)
+	}
+	return summary, nil
+}
+
+// connectRedis returns a client of each primary. The caller must call closeShards, also after an error.
+func connectRedis(ctx context.Context, options *redis.Options) (shards []*redis.Client, closeShards func() error, err error) {
+	options.ContextTimeoutEnabled = true
+	server := redis.NewClient(options)
+	info, err := server.Info(ctx, "cluster").Result()
+	if err != nil || !strings.Contains(info, "cluster_enabled:1") {
+		return []*redis.Client{server}, server.Close, err
+	}
+	cluster := redis.NewClusterClient(&redis.ClusterOptions{
+		Addrs: []string{options.Addr}, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig, ContextTimeoutEnabled: true,
+	})
+	var mutex sync.Mutex
+	err = cluster.ForEachMaster(ctx, func(_ context.Context, shard *redis.Client) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		shards = append(shards, shard)
+		return nil
+	})
+	return shards, func() error { return errors.Join(cluster.Close(), server.Close()) }, err
+}
+
+var globCharacter = regexp.MustCompile(`[\\*?\[\]]`)
+
+// visitRedisPages passes the selected string keys of all shards to visit, in pages of bounded size.
+func visitRedisPages(ctx context.Context, config RedisConfig, shards []*redis.Client, visit func(context.Context, []Entry) error) (RedisSummary, error) {
+	reader := redisReader{owner: config.Owner, visit: visit, summary: RedisSummary{SkippedCounts: map[string]int{}}}
+	pattern := globCharacter.ReplaceAllString(config.Prefix, `\$0`) + "*"
+	for _, reader.shard = range shards {
+		for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+			err := runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error {
+				keys, nextCursor, err := reader.shard.Scan(ctx, cursor, pattern, redisScanCount).Result()
+				if cursor = nextCursor; err != nil {
+					return err
+				}
+				return reader.readKeys(ctx, keys)
+			})
+			if err != nil {
+				return RedisSummary{}, err
+			}
+		}
+	}
+	return reader.summary, nil
+}
+
+type redisReader struct {
+	shard   *redis.Client
+	owner   string
+	visit   func(context.Context, []Entry) error
+	summary RedisSummary
+}
+
+// readKeys reads the types and sizes of keys, and then their values, one page at a time.
+func (r *redisReader) readKeys(ctx context.Context, keys []string) error {
+	types, lengths, pipeline := make([]*redis.StatusCmd, len(keys)), make([]*redis.IntCmd, len(keys)), r.shard.Pipeline()
+	for index, key := range keys {
+		types[index], lengths[index] = pipeline.Type(ctx, key), pipeline.StrLen(ctx, key)
+	}
+	_, _ = pipeline.Exec(ctx) // Each command has its own error, and that of STRLEN is expected for another type.
+	var pageKeys []string
+	var pageBytes int64
+	for index, key := range keys {
+		keyType, err := types[index].Result()
+		switch length := lengths[index].Val(); {
+		case err != nil:
+			return err
+		case keyType == "none":
+		case keyType != "string":
+			r.summary.SkippedCounts[keyType]++
+		case length > record.MaxValueBytes:
+			return newOversizeError(key, length)
+		default:
+			pageKeys, pageBytes = append(pageKeys, key), pageBytes+length
+		}
+		if pageBytes >= targetPageBytes || index == len(keys)-1 {
+			if err := r.readValues(ctx, pageKeys); err != nil {
+				return err
+			}
+			pageKeys, pageBytes = nil, 0
+		}
+	}
+	return nil
+}
+
+func newOversizeError(key string, valueBytes int64) error {
+	return fmt.Errorf("key %.64q is too large: it has %d bytes and a value of %d, and the limits are %d and %d",
+		key, len(key), valueBytes, record.MaxKeyBytes, record.MaxValueBytes)
+}
+
+func (r *redisReader) readValues(ctx context.Context, keys []string) error {
+	values, lifetimes, pipeline := make([]*redis.StringCmd, len(keys)), make([]*redis.DurationCmd, len(keys)), r.shard.Pipeline()
+	for index, key := range keys {
+		values[index], lifetimes[index] = pipeline.Get(ctx, key), pipeline.PTTL(ctx, key)
+	}
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	// PTTL returns these for a key that never expires, and for one that does not exist.
+	const persistent, absent = -1, -2
+	var entries []Entry
+	for index, key := range keys {
+		value, err := values[index].Bytes()
+		switch lifetime, lifetimeErr := lifetimes[index].Result(); {
+		case errors.Is(err, redis.Nil) || lifetime == absent:
+		case err != nil || lifetimeErr != nil:
+			return fmt.Errorf("read key %.64q: %w", key, errors.Join(err, lifetimeErr))
+		case len(key) > record.MaxKeyBytes || len(value) > record.MaxValueBytes:
+			return newOversizeError(key, int64(len(value)))
+		case lifetime != persistent:
+			return fmt.Errorf("key %.64q has an expiry, which ringkv cannot keep: remove it with PERSIST, or leave the key out with --prefix", key)
+		default:
+			entries = append(entries, Entry{Key: key, Owner: r.owner, Value: value})
+		}
+	}
+	r.summary.KeyCount += uint64(len(entries))
+	return r.visit(ctx, entries)
+}
