@@ -33,6 +33,7 @@ type Config struct {
 	// shows it. Otherwise the first node that answers decides. A client never changes its cluster.
 	ClusterID uint64
 	// Logger, if set, receives a warning when a connection to a node fails or is refused.
+	// Its handler runs on the callback goroutine.
 	Logger *slog.Logger
 	// CredentialsFile is the path of a credential from "ringkv credentials". If it is
 	// empty, the client uses neither TLS nor authentication.

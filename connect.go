@@ -8,13 +8,13 @@ import (
 	"net"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/transport"
 	"github.com/helmsgate/ringkv/internal/view"
 	"github.com/helmsgate/ringkv/internal/wire"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // Connect returns a client once a node has sent it the ring. It retries while the
@@ -35,12 +35,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
-		c.session = session.New(session.Config{
-			Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID,
-			Logger: config.Logger, OnDiscoveryError: watcher.handleError,
+		core := client.New(client.Config{
+			Session: session.Config{
+				Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID,
+				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
+			},
+			View: view.Config{ReadTimeout: config.Timeout},
 		})
-		c.reader = view.NewReader(view.Config{Loop: c.loop, Session: c.session, ReadTimeout: config.Timeout})
-		c.dispatcher = writer.NewDispatcher(writer.Config{Loop: c.loop, Session: c.session, OnSaved: c.reader.HandleOwnWrite})
+		c.session, c.reader, c.dispatcher = core.Session, core.Reader, core.Dispatcher
 		c.session.AddListener(watcher)
 	})
 	ctx, cancel := c.applyTimeout(ctx)

@@ -17,7 +17,21 @@ const (
 
 // Version orders the values of one key: by Generation, then by Counter. The zero
 // Version means that the key has no record.
-type Version = record.Version
+type Version struct {
+	// Generation rises when a writer acquires the key.
+	Generation uint64
+	// Counter rises with each write within Generation.
+	Counter uint64
+}
+
+// Compare returns -1, 0 or 1 as v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int { return record.Version(v).Compare(record.Version(other)) }
+
+// IsZero reports whether v is the zero Version.
+func (v Version) IsZero() bool { return v == Version{} }
+
+// String returns "generation.counter".
+func (v Version) String() string { return record.Version(v).String() }
 
 // Item is the state of one key.
 type Item struct {

@@ -62,7 +62,7 @@ func TestEachDataDirectoryHoldsEveryKey(t *testing.T) {
 				require.Equal(t, strings.HasSuffix(saved.Key, "/compressed"), saved.Compressed, "key %q", saved.Key)
 				value, err := record.DecompressValue(saved.Header, saved.Value)
 				require.NoError(t, err)
-				actual[saved.Key] = expectedKey{ring.HashKey(saved.Key), saved.Version, saved.Owner.Name, hashValue(value, saved.IsLive())}
+				actual[saved.Key] = expectedKey{ring.HashKey(saved.Key), ringkv.Version(saved.Version), saved.Owner.Name, hashValue(value, saved.IsLive())}
 			}
 			require.Equal(t, expected.Keys, actual, "node %d", index)
 		}

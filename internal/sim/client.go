@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	clientcore "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -13,7 +14,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-// client is one application process, wired as the root package wires it. Its
+// client is one application process. Its
 // methods record their calls in the history.
 type client struct {
 	cluster    *cluster
@@ -45,17 +46,13 @@ func (c *cluster) startClient() *client {
 	address := fmt.Sprint("c", len(c.clients)+1)
 	process := c.StartProcess(address)
 	started := &client{cluster: c, address: address, process: process, savedVersions: map[keyVersion]bool{}, ownedKeys: map[string]bool{}}
-	sessionConfig, viewConfig, writerConfig := c.settings.session, c.settings.view, c.settings.writer
+	sessionConfig := c.settings.session
 	sessionConfig.Loop, sessionConfig.Network, sessionConfig.Addresses = process, process, c.listAddresses()
-	started.session = session.New(sessionConfig)
-	viewConfig.Loop, viewConfig.Session = process, started.session
-	started.reader = view.NewReader(viewConfig)
-	writerConfig.Loop, writerConfig.Session = process, started.session
-	writerConfig.OnSaved = func(saved record.Record, startTime time.Duration, done func()) {
-		started.savedVersions[keyVersion{saved.Key, saved.Version}] = true
-		started.reader.HandleOwnWrite(saved, startTime, done)
-	}
-	started.dispatcher = writer.NewDispatcher(writerConfig)
+	core := clientcore.New(clientcore.Config{
+		Session: sessionConfig, View: c.settings.view, Writer: c.settings.writer,
+		OnSaved: func(saved record.Record) { started.savedVersions[keyVersion{saved.Key, saved.Version}] = true },
+	})
+	started.session, started.reader, started.dispatcher = core.Session, core.Reader, core.Dispatcher
 	for range pickElement(c.random, 1, 1, 2) {
 		started.addView()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	clientcore "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
@@ -89,9 +90,8 @@ func startLatencyRun(t *testing.T, chosen latencySettings) *latencyRun {
 func (r *latencyRun) addClient(index int, chosen latencySettings) {
 	address := fmt.Sprint("c", index)
 	process := r.StartProcess(address)
-	shared := session.New(session.Config{Loop: process, Network: process, Addresses: r.listAddresses()})
-	reader := view.NewReader(view.Config{Loop: process, Session: shared})
-	dispatcher := writer.NewDispatcher(writer.Config{Loop: process, Session: shared, OnSaved: reader.HandleOwnWrite})
+	core := clientcore.New(clientcore.Config{Session: session.Config{Loop: process, Network: process, Addresses: r.listAddresses()}})
+	shared, reader, dispatcher := core.Session, core.Reader, core.Dispatcher
 	r.addresses, r.readers, r.dispatchers = append(r.addresses, address), append(r.readers, reader), append(r.dispatchers, dispatcher)
 
 	r.waitUntil("the ring", func() bool { return shared.GetRing() != nil })

@@ -85,21 +85,29 @@ func (q *keyQueue) getValueBytes() int {
 	}
 }
 
-// allowHedge permits a move from silent nodes to a responsive one freely: that is a
-// failover, and adds no load. A hedge of a node that still answers is charged to the budget.
+// allowHedge decides on a further attempt at target. A move from silent nodes to a responsive one
+// is a failover, which adds no load, and is charged to the budget only if a silent node answers after all.
 // Only a failover from nodes that the session suspects may exceed the window of target, or
 // repeat a large value, which on a slow link waits for seconds at a healthy node.
 func (q *keyQueue) allowHedge(target choice, requestLane lane, now time.Duration) bool {
 	d := q.writer.dispatcher
 	isFailover, isConfirmed := target.health < healthSuspected, true
 	for _, id := range q.attempts[:q.attemptCount] {
-		isFailover = isFailover && d.getHealth(d.getOrigin(id), now) >= healthSuspected
-		isConfirmed = isConfirmed && d.session.IsSuspected(id)
+		previous, isSuspected := d.getOrigin(id), d.session.IsSuspected(id)
+		isFailover = isFailover && (isSuspected || previous.getSilence(&previous.requests, now) >= d.hedging.getFailoverDelay())
+		isConfirmed = isConfirmed && isSuspected
 	}
-	if target.origin.isFull(requestLane) || requestLane == laneLargeValue {
-		return isFailover && isConfirmed
+	switch {
+	case isFailover && isConfirmed:
+		return true
+	case target.origin.isFull(requestLane) || requestLane == laneLargeValue:
+		return false
+	case isFailover:
+		d.getOrigin(q.attempts[0]).failoverCount++
+		return true
+	default:
+		return d.hedging.spendBudget()
 	}
-	return isFailover || d.hedging.spendBudget()
 }
 
 func (q *keyQueue) getHedgeDelay() time.Duration {

@@ -261,7 +261,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		return false
 	}
 	if answered := d.requests[requestID]; answered != nil && answered.origin.id == id {
-		answered.origin.lastReplyAt = d.loop.Now()
+		d.hedging.chargeFalseFailovers(answered.origin.failoverCount)
+		answered.origin.lastReplyAt, answered.origin.failoverCount = d.loop.Now(), 0
 		d.finishRequest(answered, message)
 	}
 	return true

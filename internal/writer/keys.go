@@ -3,8 +3,6 @@ package writer
 import (
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -31,7 +29,7 @@ func (w *Writer) forgetGenerations() {
 	for w.idleKeys.length > 0 {
 		w.removeKey(w.idleKeys.getFirst())
 	}
-	clear(w.evictedOwnedKeys)
+	w.evictedKeys = newEvictedKeys()
 	for _, queue := range w.activeQueues.listElements() {
 		queue.key.version, queue.key.wasOwned = record.Version{}, false
 		queue.startRound()
@@ -42,18 +40,14 @@ func (w *Writer) addKey(name string) *keyState {
 	// The copy keeps the cache from holding a larger string that contains the key.
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
-	if len(w.evictedOwnedKeys) > 0 {
-		hash := xxh3.HashString(name)
-		_, key.wasOwned = w.evictedOwnedKeys[hash]
-		delete(w.evictedOwnedKeys, hash)
-	}
+	key.wasOwned = w.evictedKeys.take(name)
 	return key
 }
 
 // evictKey forgets all of an idle key except wasOwned.
 func (w *Writer) evictKey(key *keyState) {
 	if key.wasOwned {
-		w.evictedOwnedKeys[xxh3.HashString(key.name)] = struct{}{}
+		w.rememberEvictedKey(key.name)
 	}
 	w.removeKey(key)
 }

@@ -43,7 +43,9 @@ type origin struct {
 	// routes holds the routes of the current ring in which the node votes.
 	routes         []*route
 	nextRouteIndex int
-	lastReplyAt    time.Duration
+	// failoverCount is the number of requests that have left the node for its silence since lastReplyAt.
+	failoverCount int
+	lastReplyAt   time.Duration
 }
 
 // health orders origins from the best choice to the worst.

@@ -14,9 +14,10 @@ import (
 type listing struct {
 	writer *Writer
 	prefix string
+	// visit receives each page. A key can be in several.
+	visit func(keys []string)
 	// done is nil once it has been called.
-	done    func(keys []string, err error)
-	keys    []string
+	done    func(err error)
 	timeout time.Duration
 	// progressAt is when the last page arrived.
 	progressAt time.Duration
@@ -45,7 +46,19 @@ type listCursor struct {
 // The listing fails with ErrUnavailable if no page arrives for timeout, and with
 // cause if cancel is called first.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	l := &listing{writer: w, prefix: prefix, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
+	var keys []string
+	return w.startListing(prefix, timeout, func(page []string) { keys = append(keys, page...) }, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		slices.Sort(keys)
+		done(slices.Compact(keys), nil)
+	})
+}
+
+func (w *Writer) startListing(prefix string, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
+	l := &listing{writer: w, prefix: prefix, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
 	l.addRanges(ring.Span{Last: ring.SlotCount - 1})
 	w.dispatcher.loop.Defer(l.requestMissingPages)
 	return l.finish
@@ -70,17 +83,10 @@ func (l *listing) removeRange(removed *rangeListing) {
 }
 
 func (l *listing) finish(err error) {
-	done := l.done
-	if done == nil {
-		return
+	if done := l.done; done != nil {
+		l.done = nil
+		done(err)
 	}
-	l.done = nil
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	slices.Sort(l.keys)
-	done(slices.Compact(l.keys), nil)
 }
 
 // requestMissingPages runs periodically. It restarts ranges whose epoch has ended,
@@ -140,7 +146,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 		return
 	}
 	l.progressAt = l.writer.dispatcher.loop.Now()
-	l.keys = append(l.keys, reply.Keys...)
+	l.visit(reply.Keys)
 	if reply.HasMore {
 		cursor.startKey = reply.NextKey
 		l.requestPage(listed, cursor)

@@ -32,9 +32,8 @@ type Writer struct {
 	options    Options
 	keys       map[string]*keyState
 	// idleKeys holds the keys with no operation, least recently used first.
-	idleKeys list[keyState]
-	// evictedOwnedKeys holds the hashes of the keys that left keys with wasOwned set.
-	evictedOwnedKeys map[uint64]struct{}
+	idleKeys    list[keyState]
+	evictedKeys *evictedKeys
 
 	activeQueues list[keyQueue]
 	pendingBytes atomic.Int64
@@ -49,7 +48,7 @@ type Writer struct {
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
-	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedOwnedKeys: map[uint64]struct{}{}}
+	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	dispatcher.writers = append(dispatcher.writers, writer)
 	return writer
 }
@@ -123,7 +122,7 @@ func (w *Writer) Close() {
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
-	w.keys, w.idleKeys, w.evictedOwnedKeys = map[string]*keyState{}, list[keyState]{}, map[uint64]struct{}{}
+	w.keys, w.idleKeys, w.evictedKeys = map[string]*keyState{}, list[keyState]{}, newEvictedKeys()
 	for _, node := range d.session.GetRing().Nodes {
 		if d.session.IsConnected(node.ID) {
 			d.session.Send(node.ID, &wire.CloseWriter{Writer: w.identity})
