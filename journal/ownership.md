@@ -68,3 +68,10 @@ The age of the write would decide it, because a purge takes 10 s, but that would
 A duplicate used to waste an epoch harmlessly. With a condition it would refuse its own caller, and a duplicate of an earlier plain open would
 move the name past its live writer. Each open therefore has a random ID, and the controller keeps the epochs of the last 4,096 IDs. One ID
 for each name was not enough: a late duplicate of the predecessor's open would still have advanced the name.
+
+## Remembering lost keys
+
+A writer keeps a hash of each evicted key that it has owned, so that `Put` does not create a key that another owner took and deleted. It is not told of
+a forced acquisition, so it kept those hashes for ever. No bounded memory can keep the rule for every key. A Bloom filter would refuse new keys,
+and a fixed number of hashes would drop the rule for keys that the writer still owns. Instead, when the set has doubled, the writer lists its
+name's keys through the owner index, and forgets the rest one sweep later. After 100,000 such keys with a cache of 1,000, the heap had grown by 2 bytes for each.
