@@ -16,6 +16,7 @@ func newNodeCommand() *cobra.Command {
 	var config server.Config
 	var logging logFlags
 	var credentialsPath string
+	var batchInterval time.Duration
 	command := &cobra.Command{
 		Use:   "node --data-dir DIR --listen HOST:PORT --join HOST:PORT,...",
 		Short: "Run a storage node",
@@ -28,6 +29,9 @@ node and stop it.`,
 			trimPadding(&config.ListenAddress, &config.AdvertiseAddress, &config.HTTPAddress, &config.Rack)
 			if config.ReplaceAfter == 0 {
 				return errors.New("--replace-after is 0, expected a positive duration")
+			}
+			if command.Flags().Changed("batch-interval") {
+				config.BatchInterval = &batchInterval
 			}
 			if config.Logger, err = logging.newLogger(); err != nil {
 				return err
@@ -48,6 +52,8 @@ node and stop it.`,
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
+	flags.DurationVar(&batchInterval, "batch-interval", 0,
+		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 4ms, by load)")
 	flags.BoolVar(&config.IsDiskTrusted, "trust-copied-directory", false,
 		"start without waiting for absent nodes to confirm --data-dir; an outdated copy or snapshot then loses saved writes")
 	addCredentialsFlag(flags, &credentialsPath)

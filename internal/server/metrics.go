@@ -23,8 +23,8 @@ type snapshot struct {
 	feed    feed.Stats
 	network transport.Stats
 
-	isReady, isDiskFull bool
-	loopDelay, lag      time.Duration
+	isReady, isDiskFull           bool
+	loopDelay, lag, batchInterval time.Duration
 	// ring is nil before the node has joined.
 	ring        *ring.Ring
 	nodeID      ring.NodeID
@@ -55,14 +55,15 @@ func (s *Server) newCollector() prometheus.Collector {
 
 func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 	current := snapshot{
-		loopDelay:  s.loop.Now() - requestTime,
-		replica:    s.node.GetReplica().GetStats(),
-		storage:    s.node.GetStore().GetStats(),
-		feed:       s.node.GetFeed().GetStats(),
-		network:    s.network.GetStats(),
-		nodeID:     s.node.GetID(),
-		isReady:    s.findReadinessProblem() == nil,
-		isDiskFull: s.node.GetStore().IsFull(),
+		loopDelay:     s.loop.Now() - requestTime,
+		batchInterval: s.loop.GetBatchInterval(),
+		replica:       s.node.GetReplica().GetStats(),
+		storage:       s.node.GetStore().GetStats(),
+		feed:          s.node.GetFeed().GetStats(),
+		network:       s.network.GetStats(),
+		nodeID:        s.node.GetID(),
+		isReady:       s.findReadinessProblem() == nil,
+		isDiskFull:    s.node.GetStore().IsFull(),
 	}
 	for _, status := range s.node.GetReplica().GetRangeStatuses() {
 		if status.IsVoter {
@@ -155,6 +156,7 @@ func addStorageMetrics(c *collector) {
 }
 
 func addTrafficMetrics(c *collector) {
+	c.AddGauge("batch_interval_seconds", "Time for which client requests now collect into one batch.", func(s *snapshot) float64 { return s.batchInterval.Seconds() })
 	c.AddGauge("connections", "Established connections.", func(s *snapshot) float64 { return float64(s.network.ConnectionCount) })
 	c.AddCounter("refused_connections", "Failed handshakes, invalid frames and connections past the limit.",
 		func(s *snapshot) float64 { return float64(s.network.RefusedConnections) })

@@ -25,6 +25,8 @@ const (
 	drainPeriod = 300 * time.Millisecond
 	// loopTimeout is how long an HTTP request waits for the event loop.
 	loopTimeout = 5 * time.Second
+	// maxBatchInterval is well under the silence after which clients leave a node.
+	maxBatchInterval = 20 * time.Millisecond
 )
 
 // Config configures a Server. Zero tuning fields select the defaults of the node.
@@ -43,6 +45,8 @@ type Config struct {
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
 	CacheBytes        int64
+	// BatchInterval is the time between two reads of the clients' sockets. If nil, the node chooses it from its load.
+	BatchInterval *time.Duration
 	// SegmentBytes has no flag. It keeps the data directories of test fixtures small.
 	SegmentBytes int64
 
@@ -99,6 +103,7 @@ func Start(config Config) (*Server, error) {
 }
 
 func (s *Server) openNode() error {
+	s.loop.PaceClients(s.config.BatchInterval)
 	opened, err := node.New(node.Config{
 		Loop:          s.loop,
 		Network:       s.network,
@@ -215,6 +220,9 @@ func (c *Config) validate() error {
 	if c.ReplaceAfter < 0 || c.LogRetentionBytes < 0 || c.CacheBytes < 0 {
 		return fmt.Errorf("--replace-after (%v), --log-retention-bytes (%d) and --cache-bytes (%d) must not be negative",
 			c.ReplaceAfter, c.LogRetentionBytes, c.CacheBytes)
+	}
+	if c.BatchInterval != nil && (*c.BatchInterval < 0 || *c.BatchInterval > maxBatchInterval) {
+		return fmt.Errorf("--batch-interval is %v, expected 0 to %v", *c.BatchInterval, maxBatchInterval)
 	}
 	if c.HTTPAddress != "" {
 		if err := c.Credentials.CheckListenAddress(c.HTTPAddress, c.IsInsecure); err != nil {

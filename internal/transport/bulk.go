@@ -79,6 +79,11 @@ func (b *bulkStream) getUnsentBytes() int {
 	return int(b.queuedBytes - b.sentBytes)
 }
 
+// isActive reports whether a bulk message is partly sent or partly received.
+func (b *bulkStream) isActive() bool {
+	return b.getUnsentBytes() > 0 || b != nil && b.parser.partialFrame != nil
+}
+
 // queueFragments moves bulk bytes to the send queue as far as the window allows. A closed connection
 // gets no acknowledgement, and has no other message to send.
 func (c *Connection) queueFragments() {
@@ -91,6 +96,7 @@ func (c *Connection) queueFragments() {
 		bulk.sentBytes += uint64(len(fragment))
 		bulk.inFlight.PushBack(sentFragment{bulk.sentBytes, readClock()})
 		bulk.unsentOffset += len(fragment)
+		c.loop.pacer.isBulkBatch = true
 		if bulk.unsentOffset == len(frame) {
 			c.loop.buffers.returnBuffer(bulk.unsent.PopFront())
 			bulk.unsentOffset = 0
@@ -132,6 +138,7 @@ func (b *bulkStream) resizeWindow(acknowledgedBytes int, roundTrip time.Duration
 func (c *Connection) handleFragment(data []byte) {
 	bulk := c.getBulkStream()
 	bulk.unacknowledgedBytes += len(data)
+	c.loop.pacer.isBulkBatch = true
 	c.parseFrames(&bulk.parser, data)
 }
 

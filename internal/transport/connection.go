@@ -37,6 +37,8 @@ type Connection struct {
 
 	// isClosed ends Send and the delivery of messages.
 	isClosed, isWriteClosed, isUnflushed bool
+	// isClient marks an accepted connection on which a client's Hello has arrived.
+	isClient bool
 	// refusal is the Refusal that the peer sent, as an error.
 	refusal error
 
@@ -223,6 +225,13 @@ func (c *Connection) establish(result handshakeResult) {
 		})
 	}
 	c.handleBytes(nil) // the TLS handshake may have read past its last record
+}
+
+func (c *Connection) markClient() {
+	if !c.isClient && c.listener != nil {
+		c.isClient = true
+		c.socket.pace()
+	}
 }
 
 func (c *Connection) scheduleFlush() {

@@ -116,8 +116,11 @@ func (c *Connection) deliverMessage(encoded []byte) {
 		return
 	}
 	c.network.stats.ReceivedMessages++
-	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
-		c.refusal = fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	switch m := message.(type) {
+	case *wire.Refusal:
+		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	case *wire.Hello:
+		c.markClient()
 	}
 	c.handler.HandleMessage(c, message)
 }

@@ -42,6 +42,7 @@ type Loop struct {
 	buffers     bufferPool
 	connections map[*Connection]struct{}
 	unflushed   []*Connection
+	pacer       pacer
 	// plaintext receives decrypted bytes, for every connection in turn.
 	plaintext []byte
 }
@@ -105,9 +106,16 @@ func (l *Loop) runBatchAndUnlock(callback func()) bool {
 	if l.isClosed.Load() {
 		return false
 	}
+	var start time.Duration
+	if l.pacer.isAutomatic {
+		start = readClock()
+	}
 	l.runPosted()
 	callback()
 	l.finishBatch()
+	if start != 0 {
+		l.pacer.recordBatch(start, readClock())
+	}
 	return true
 }
 
@@ -161,9 +169,14 @@ func (l *Loop) finishBatch() {
 		clear(l.deferred)
 		l.deferred = l.deferred[:0]
 		l.dispatchJobs()
-		for _, connection := range l.unflushed {
-			connection.isUnflushed = false
-			connection.flush()
+		// Proposals and votes go first, since more writes wait for them than for any one client's output.
+		for _, isClient := range [...]bool{false, true} {
+			for _, connection := range l.unflushed {
+				if connection.isClient == isClient {
+					connection.isUnflushed = false
+					connection.flush()
+				}
+			}
 		}
 		clear(l.unflushed)
 		l.unflushed = l.unflushed[:0]

@@ -31,12 +31,15 @@ type epollPoller struct {
 	events     [256]unix.EpollEvent
 	eventCount int
 	readBuffer []byte
+	// paced is nil until the first socket is paced.
+	paced *pacedSockets
 }
 
 // Event IDs that are not sockets.
 const (
 	wakeEventID  = -1
 	timerEventID = -2
+	pacedEventID = -3
 )
 
 const (
@@ -76,8 +79,8 @@ func newEpollPoller(loop *Loop, isNested bool) poller {
 	}
 	// Both are edge-triggered, so neither is ever read.
 	if errors.Join(outerErr, epollErr, wakeErr, timerErr, unix.SetNonblock(outerDescriptor, true), p.setBlocking(false),
-		p.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, wakeEventID),
-		p.control(unix.EPOLL_CTL_ADD, timerDescriptor, unix.EPOLLIN|unix.EPOLLET, timerEventID)) != nil {
+		controlEpoll(epollDescriptor, unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET, wakeEventID),
+		controlEpoll(epollDescriptor, unix.EPOLL_CTL_ADD, timerDescriptor, unix.EPOLLIN|unix.EPOLLET, timerEventID)) != nil {
 		closeDescriptors(outerDescriptor, epollDescriptor, wakeDescriptor, timerDescriptor)
 		return newPortablePoller(loop)
 	}
@@ -94,9 +97,9 @@ func closeDescriptors(descriptors ...int) {
 	}
 }
 
-func (p *epollPoller) control(operation, descriptor int, events uint32, id int32) error {
+func controlEpoll(epollDescriptor, operation, descriptor int, events uint32, id int32) error {
 	event := unix.EpollEvent{Events: events, Fd: id}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &event))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epollDescriptor, operation, descriptor, &event))
 }
 
 // setBlocking takes epollDescriptor out of the outer instance, so that its events
@@ -136,6 +139,9 @@ func (p *epollPoller) run() {
 		p.eventCount = max(count, 0)
 	}
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
+	if p.paced != nil {
+		closeDescriptors(p.paced.descriptor)
+	}
 	_ = p.file.Close()
 	if !p.isNested {
 		blockingPollerCount.Add(-1)
@@ -144,23 +150,32 @@ func (p *epollPoller) run() {
 
 // pollEvents collects the ready events without blocking. It reports false if there are none.
 func (p *epollPoller) pollEvents() bool {
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epollDescriptor),
-		uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
-	if errno == 0 {
-		p.eventCount = int(count)
-	}
+	count := pollEpoll(p.epollDescriptor, p.events[:])
+	p.eventCount = max(count, 0)
 	return count != 0
+}
+
+// pollEpoll fills events without blocking, and returns their count, or -1 after an error.
+func pollEpoll(epollDescriptor int, events []unix.EpollEvent) int {
+	count, _, _ := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor),
+		uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return int(count)
 }
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.
 func (p *epollPoller) handleEvents() {
-	hasTimerExpired := false
+	hasTimerExpired, hasPacedEvent := false, false
 	for _, event := range p.events[:p.eventCount] {
 		if event.Fd == timerEventID {
 			hasTimerExpired = true
+		} else if event.Fd == pacedEventID {
+			hasPacedEvent = true
 		} else if ready := p.sockets[event.Fd]; ready != nil {
 			ready.handleEvent(event.Events)
 		}
+	}
+	if hasPacedEvent {
+		p.servePacedSockets()
 	}
 	if hasTimerExpired {
 		p.loop.runExpiredTimers()
@@ -185,7 +200,7 @@ func (p *epollPoller) attach(stream *net.TCPConn, connection *Connection) (socke
 	if err != nil {
 		return nil, err
 	}
-	attached := &epollSocket{poller: p, connection: connection}
+	attached := &epollSocket{poller: p, connection: connection, epollDescriptor: p.epollDescriptor}
 	controlErr := raw.Control(func(descriptor uintptr) {
 		attached.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
@@ -196,7 +211,7 @@ func (p *epollPoller) attach(stream *net.TCPConn, connection *Connection) (socke
 		p.lastID = max(p.lastID+1, 0)
 	}
 	attached.id = p.lastID
-	if err := p.control(unix.EPOLL_CTL_ADD, attached.descriptor, unix.EPOLLIN, attached.id); err != nil {
+	if err := attached.control(unix.EPOLL_CTL_ADD); err != nil {
 		closeDescriptors(attached.descriptor)
 		return nil, err
 	}
@@ -207,23 +222,26 @@ func (p *epollPoller) attach(stream *net.TCPConn, connection *Connection) (socke
 // epollSocket makes raw system calls: they never block, so the Go scheduler need
 // not know of them.
 type epollSocket struct {
-	poller           *epollPoller
-	connection       *Connection
-	descriptor       int
+	poller     *epollPoller
+	connection *Connection
+	descriptor int
+	// epollDescriptor is the instance that watches the socket.
+	epollDescriptor  int
 	id               int32
 	isAwaitingOutput bool
 }
 
-func (s *epollSocket) handleEvent(events uint32) {
+// handleEvent reports whether the socket should be served again without delay.
+func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if events&unix.EPOLLOUT != 0 {
 		s.connection.scheduleFlush()
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
-			return
+			return false
 		}
 	}
 	if events&^unix.EPOLLOUT == 0 {
-		return
+		return true
 	}
 	buffer := s.poller.readBuffer
 	length, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.descriptor),
@@ -236,16 +254,25 @@ func (s *epollSocket) handleEvent(events uint32) {
 		s.connection.handleSocketError(io.EOF)
 	default:
 		s.connection.handleBytes(buffer[:length])
+		return int(length) == len(buffer) || s.connection.bulk.isActive()
 	}
+	return false
 }
 
 func (s *epollSocket) setAwaitingOutput(isAwaiting bool) error {
 	s.isAwaitingOutput = isAwaiting
-	events := uint32(unix.EPOLLIN)
-	if isAwaiting {
-		events |= unix.EPOLLOUT
+	return s.control(unix.EPOLL_CTL_MOD)
+}
+
+func (s *epollSocket) getEvents() uint32 {
+	if s.isAwaitingOutput {
+		return unix.EPOLLIN | unix.EPOLLOUT
 	}
-	return s.poller.control(unix.EPOLL_CTL_MOD, s.descriptor, events, s.id)
+	return unix.EPOLLIN
+}
+
+func (s *epollSocket) control(operation int) error {
+	return controlEpoll(s.epollDescriptor, operation, s.descriptor, s.getEvents(), s.id)
 }
 
 // write takes about one chunk in a batch, so that a range copy on a fast network
@@ -274,6 +301,6 @@ func (s *epollSocket) closeWrite() {
 func (s *epollSocket) close() {
 	delete(s.poller.sockets, s.id)
 	// Closing alone leaves the registration while a forked child shares the socket.
-	_ = s.poller.control(unix.EPOLL_CTL_DEL, s.descriptor, 0, s.id)
+	_ = s.control(unix.EPOLL_CTL_DEL)
 	closeDescriptors(s.descriptor)
 }

@@ -126,4 +126,6 @@ func (s *portableSocket) closeWrite() {
 	}
 }
 
+func (*portableSocket) pace() {}
+
 func (s *portableSocket) close() { _ = s.stream.Close() }
