@@ -55,7 +55,9 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 	switch {
 	case slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool { return slices.Contains(state.OtherVoters, neighbor) }):
 		return peer.RelationVoter
-	case r.engine.IsFollowing(neighbor):
+	// An outgoing voter stays connected, as a witness of the others' disks and they of its own.
+	case r.engine.IsFollowing(neighbor),
+		slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool { return state.IsOutgoing && state.HasVoter(neighbor.ID) }):
 		return peer.RelationSource
 	case slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool {
 		return state.HasVoter(neighbor.ID) || slices.Contains(state.Learners, neighbor.ID) || slices.Contains(state.Previous, neighbor.ID)

@@ -25,17 +25,20 @@ type RangeStatus struct {
 
 // GetRangeStatuses returns the status of each range in which this node votes or learns.
 func (r *Replica) GetRangeStatuses() []RangeStatus {
-	statuses := make([]RangeStatus, len(r.node.Ranges))
-	for index, state := range r.node.Ranges {
+	statuses := make([]RangeStatus, 0, len(r.node.Ranges))
+	for _, state := range r.node.Ranges {
+		if state.IsOutgoing {
+			continue
+		}
 		progress, start := r.engine.GetProgress(state), state.Barriers.GetStart().Time
 		if !state.IsVoter {
 			start = progress.LastDrain
 		}
-		statuses[index] = RangeStatus{
+		statuses = append(statuses, RangeStatus{
 			Range: state.Range, IsVoter: state.IsVoter, IsCaughtUp: progress.IsCaughtUp,
 			IsServing: state.IsVoter && start != 0, CopiedBytes: progress.CopiedBytes,
 			Lag: r.node.Loop.Now() - max(start, r.startTime),
-		}
+		})
 	}
 	return statuses
 }
@@ -58,13 +61,14 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	for index := range current.Ranges {
 		descriptor := &current.Ranges[index]
 		isVoter := descriptor.HasVoter(self)
-		if !isAdmitted || !isVoter && !slices.Contains(descriptor.Learners, self) {
+		_, outgoing := descriptor.FindSwap()
+		if !isAdmitted || !isVoter && outgoing != self && !slices.Contains(descriptor.Learners, self) {
 			continue
 		}
 		state := role.FindEpoch(previousRanges, descriptor.Epoch)
 		if state == nil || state.IsVoter != isVoter {
 			state = node.NewRange(descriptor)
-			if isVoter {
+			if isVoter || state.IsOutgoing {
 				r.inheritTrust(state, previousRanges)
 			}
 			if isVoter && previous != nil && previous.Incarnation == current.Incarnation {

@@ -74,6 +74,13 @@ func (r *Replica) checkVerification() {
 			state.Trust, hasChanged = role.TrustFull, true
 			r.engine.RequestPulls(state)
 		}
+		if state.IsOutgoing && state.Trust == role.TrustNone && r.maySkipAbsentVoters() {
+			state.Trust, hasChanged = role.TrustFull, true
+		}
+		if state.IsIncoming && r.engine.HasDrainedPrevious(state) {
+			state.IsIncoming, hasChanged = false, true
+			r.engine.RequestPulls(state)
+		}
 	}
 	if hasChanged {
 		r.announceRing()
@@ -89,7 +96,7 @@ func (r *Replica) maySkipAbsentVoters() bool {
 func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 	hasAllVoters := !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool { return !neighbor.HasConfirmedDisk })
 	// With two voters, this node alone could have been the source of later ones, and the other voter would not know.
-	isRingCurrent := len(state.Voters) == ring.ReplicaCount || r.verification.isConfirmedByController && len(state.Previous) == 0
+	isRingCurrent := len(state.Previous) == 0 && (len(state.Voters) == ring.ReplicaCount || r.verification.isConfirmedByController)
 	return hasAllVoters && isRingCurrent || r.maySkipAbsentVoters()
 }
 

@@ -86,8 +86,8 @@ type Range struct {
 	// It changes with Span, Voters or Joining, and when Previous becomes non-empty.
 	Epoch  uint64   `json:"Epoch"`
 	Voters []NodeID `json:"Voters"`
-	// Previous holds the intact voters from before a removal, until the two
-	// remaining voters have drained each other. Its members keep their data.
+	// Previous holds the intact voters from before a removal, until the two remaining voters have drained
+	// each other, or from before a swap, until the incoming voter has drained two. Its members keep their data.
 	Previous []NodeID `json:"Previous"`
 	// Learners copy the range from one voter, and neither vote nor serve.
 	Learners []NodeID `json:"Learners"`
@@ -99,6 +99,22 @@ type Range struct {
 
 // HasVoter reports whether id votes in r.
 func (r *Range) HasVoter(id NodeID) bool { return slices.Contains(r.Voters, id) }
+
+// FindSwap returns the voter that is replacing another, and that other. Both are zero unless a swap is under way.
+func (r *Range) FindSwap() (incoming, outgoing NodeID) {
+	incomingIndex := slices.IndexFunc(r.Voters, func(id NodeID) bool { return !slices.Contains(r.Previous, id) })
+	outgoingIndex := slices.IndexFunc(r.Previous, func(id NodeID) bool { return !r.HasVoter(id) })
+	if incomingIndex < 0 || outgoingIndex < 0 {
+		return 0, 0
+	}
+	return r.Voters[incomingIndex], r.Previous[outgoingIndex]
+}
+
+// IsSwapping reports whether one voter is replacing another.
+func (r *Range) IsSwapping() bool {
+	incoming, _ := r.FindSwap()
+	return incoming != 0
+}
 
 // IsChanging reports whether a voter change is under way. Voters purge nothing meanwhile.
 func (r *Range) IsChanging() bool { return len(r.Previous) > 0 || r.Joining != 0 }

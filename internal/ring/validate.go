@@ -83,8 +83,12 @@ func (r *Ring) validateRoles(current *Range) error {
 			return fmt.Errorf("learner %d is also a voter or a previous voter", id)
 		}
 	}
+	incoming, _ := current.FindSwap()
+	if incoming != 0 && len(current.Voters)+len(current.Previous) != 2*ReplicaCount {
+		return fmt.Errorf("a swap from the previous voters %v to %v needs %d of each", current.Previous, current.Voters, ReplicaCount)
+	}
 	for _, id := range current.Voters {
-		if len(current.Previous) > 0 && !slices.Contains(current.Previous, id) {
+		if len(current.Previous) > 0 && id != incoming && !slices.Contains(current.Previous, id) {
 			return fmt.Errorf("voter %d is not among the previous voters %v", id, current.Previous)
 		}
 	}

@@ -34,7 +34,7 @@ func TestValidateRejectsBrokenRings(t *testing.T) {
 		"voters: node 1":         func(r *Ring) { r.Ranges[2].Voters = []NodeID{1, 1} },
 		"4 nodes exceed":         func(r *Ring) { r.Ranges[2].Voters = []NodeID{1, 2, 3, 4} },
 		"learner 3 is also":      func(r *Ring) { r.Ranges[0].Learners = []NodeID{3} },
-		"voter 4 is not among":   func(r *Ring) { r.Ranges[0].Voters[1] = 4 },
+		"needs 3 of each":        func(r *Ring) { r.Ranges[0].Voters[1] = 4 },
 		"joining node 4":         func(r *Ring) { r.Ranges[1].Joining = 4 },
 	} {
 		broken := newValidRing()

@@ -415,7 +415,7 @@ func TestWipedVoterFormsNoQuorumWithStaleOne(t *testing.T) {
 	})
 }
 
-// The controller hears such a voter, and so does not demote it.
+// The controller still hears such a voter.
 func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
 	runDirected(t, 7, func(s *scenario) {
 		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
@@ -432,14 +432,16 @@ func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
 		s.saveThroughClient(cl, history.Put, s.key)
 		s.Partition([]string{s.a.address}, []string{s.b.address, s.c.address})
 		s.advanceTime(3 * s.settings.node.Controller.DemoteAfter)
-		require.True(s.t, s.getRange().HasVoter(s.getID(s.a)))
+		require.ElementsMatch(s.t, []*machine{s.b, s.c}, s.listVoters(s.key))
 
 		saved := s.saveThroughClient(cl, history.Put, s.key)
 		item, _ := cl.views[0].Get(s.key)
 		require.Equal(s.t, saved.Content, getItemContent(item))
 		require.Less(s.t, item.Lag, history.MaxHealthyLag)
 		s.operator.awaitHealth(func() {})
-		s.requireThat("a status that names the voter", func() bool { return strings.Contains(s.operator.lastProblem, "node "+s.a.address+" lags") })
+		s.requireThat("a status that names the voter", func() bool {
+			return strings.Contains(s.operator.lastProblem, "node "+s.a.address+" counts as down, because it is cut off")
+		})
 		s.stopNode(s.a, killProcess)
 		s.awaitRemoval(s.a)
 	})

@@ -44,6 +44,7 @@ const (
 	CorruptValues
 	DelayedStarts
 	AvailabilityChecks
+	FailuresDuringMoves
 	OverriddenWaits
 	AcceptedLosses
 	Backups
@@ -57,7 +58,7 @@ var counterNames = [counterCount]string{
 	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
-	"corrupt values", "starts delayed by a full disk", "availability checks", "overridden waits for witnesses",
+	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
 	"recoveries with data loss", "backups", "resumed backups", "events", "simulated ms",
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 
-	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -45,13 +44,7 @@ func (f *injector) checkAvailability() {
 	}
 	prober := f.startWriter("prober")
 	for _, key := range f.settings.keys {
-		// An open operation of another client may take the key back between the two writes.
-		for isSaved := false; !isSaved && f.err == nil; {
-			prober.submitWrite(history.Force, key, 0)
-			write := prober.submitWrite(history.Put, key, 0)
-			f.waitUntil(fmt.Sprintf("a write of key %q despite the %s fault of %s", key, name, target.address), func() bool { return prober.openCount == 0 })
-			isSaved = write.Outcome == history.Saved
-		}
+		f.saveProbe(prober, key, fmt.Sprintf("despite the %s fault of %s", name, target.address))
 	}
 	f.logf("end of the lasting fault")
 	f.brokenMachine = nil

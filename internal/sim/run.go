@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // Options selects what a run logs. Logging does not change the run.
@@ -46,6 +48,8 @@ func Run(seed uint64, options Options) Result {
 			faults.checkAvailability()
 		case choice == 4 && c.settings.allowsVoterChanges():
 			faults.loseQuorum()
+		case choice >= 24 && c.settings.nodeCount > ring.ReplicaCount:
+			faults.checkPlannedMove()
 		}
 		c.checkConvergence(faults.hasEnded)
 	})

@@ -219,15 +219,19 @@ func (o *opening) awaitsReachableNode() bool {
 	})
 }
 
+func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
+	fencedCount := 0
+	for _, id := range voters {
+		if o.fenceStates[id] == fenceDone {
+			fencedCount++
+		}
+	}
+	return fencedCount >= ring.QuorumSize
+}
+
 func (o *opening) hasQuorums() bool {
 	for _, placement := range o.dispatcher.session.GetRing().Ranges {
-		fencedCount := 0
-		for _, id := range placement.Voters {
-			if o.fenceStates[id] == fenceDone {
-				fencedCount++
-			}
-		}
-		if fencedCount < ring.QuorumSize {
+		if !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
 			return false
 		}
 	}

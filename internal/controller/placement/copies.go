@@ -116,6 +116,9 @@ func getTarget(current *ring.Range) []ring.NodeID { return current.Target }
 
 // ListHolders returns the nodes that hold or copy current, once each.
 func ListHolders(current *ring.Range) []ring.NodeID {
+	if _, outgoing := current.FindSwap(); outgoing != 0 {
+		return slices.Concat(current.Voters, []ring.NodeID{outgoing}, current.Learners)
+	}
 	if len(current.Previous) > 0 {
 		return slices.Concat(current.Previous, current.Learners)
 	}

@@ -93,11 +93,19 @@ func (m *placementModel) listRunning(ids []ring.NodeID) []ring.NodeID {
 	return running
 }
 
+// listVoting returns the voters of current, without an incoming one that has not drained.
+func (m *placementModel) listVoting(current *ring.Range) []ring.NodeID {
+	if incoming, _ := current.FindSwap(); incoming != 0 && !m.getNode(incoming).caughtUpEpochs[current.Epoch] {
+		return removeID(current.Voters, incoming)
+	}
+	return current.Voters
+}
+
 // saveWrites saves one write in each sampled slot, on just two of its voters.
 func (m *placementModel) saveWrites() {
 	m.writeCount++
 	for sample := range sampleCount {
-		if voters := m.listRunning(m.current.Ring.FindRange(getSampleSlot(sample)).Voters); len(voters) >= ring.QuorumSize {
+		if voters := m.listRunning(m.listVoting(m.current.Ring.FindRange(getSampleSlot(sample)))); len(voters) >= ring.QuorumSize {
 			for _, writes := range []*big.Int{&m.saved[sample], &m.getNode(voters[0]).writes[sample], &m.getNode(voters[1]).writes[sample]} {
 				writes.SetBit(writes, m.writeCount, 1)
 			}
@@ -107,7 +115,10 @@ func (m *placementModel) saveWrites() {
 
 // catchUp copies the least that the protocol guarantees before a node reports an epoch.
 func (m *placementModel) catchUp(id ring.NodeID, current *ring.Range) {
-	sources, sourceCount := m.listRunning(removeID(current.Voters, id)), 1
+	sources, sourceCount := m.listRunning(removeID(m.listVoting(current), id)), 1
+	if incoming, _ := current.FindSwap(); id == incoming {
+		sources, sourceCount = m.listRunning(current.Previous), ring.QuorumSize
+	}
 	isLearner := !current.HasVoter(id)
 	if isLearner && (len(current.Voters) == ring.ReplicaCount || len(current.Previous) > 0) {
 		sourceCount = ring.QuorumSize
@@ -185,7 +196,9 @@ func (m *placementModel) requireSavedWrites() {
 	for sample := range sampleCount {
 		current := m.current.Ring.FindRange(getSampleSlot(sample))
 		members, needsPair := current.Voters, len(current.Voters) == ring.ReplicaCount
-		if len(current.Previous) > 0 {
+		if current.IsSwapping() {
+			members = m.listVoting(current)
+		} else if len(current.Previous) > 0 {
 			members, needsPair = current.Previous, true
 		}
 		members = FilterIDs(members, m.isIntact)

@@ -18,7 +18,7 @@ func (d *draft) hasOtherDisk(node *ring.Node) bool {
 // needsDisk reports whether the disk of id may hold a saved write of current that no live voter is known to hold.
 func (d *draft) needsDisk(current *ring.Range, id ring.NodeID) bool {
 	if len(current.Previous) > 0 {
-		return slices.Contains(current.Previous, id)
+		return slices.Contains(current.Previous, id) || current.HasVoter(id)
 	}
 	// In a committed set of two, each voter holds every saved write.
 	return current.HasVoter(id) && (len(current.Voters) == ring.ReplicaCount || len(d.listLiveNodes(removeID(current.Voters, id))) == 0)

@@ -10,6 +10,8 @@ import (
 // HasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
 func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	switch {
+	case current.IsSwapping():
+		return min(len(FilterIDs(current.Voters, isUsable)), len(FilterIDs(current.Previous, isUsable))) < ring.QuorumSize
 	case len(current.Previous) > 0:
 		return len(FilterIDs(current.Previous, isUsable)) < ring.QuorumSize
 	case len(current.Voters) == ring.ReplicaCount:
@@ -69,7 +71,8 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 
 // chooseRecoverySource returns the live node with the best copy of current, and what it may lack.
 func (d *draft) chooseRecoverySource(current *ring.Range, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
-	if voters := d.listLiveNodes(slices.Concat(current.Voters, current.Previous)); len(voters) > 0 {
+	incoming, _ := current.FindSwap()
+	if voters := d.listLiveNodes(slices.Concat(removeID(current.Voters, incoming), current.Previous, current.Voters)); len(voters) > 0 {
 		return voters[0], "the last writes, if only the lost voters had saved them"
 	}
 	sourceBytes := int64(-1)

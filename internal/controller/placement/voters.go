@@ -14,16 +14,24 @@ import (
 //
 // Addition: a learner that has caught up becomes Joining, under a new epoch. Once
 // it has caught up in that epoch too, it becomes a voter, under another.
+//
+// A planned move is a swap instead, which swap.go describes.
 
 // advanceRange takes the next step toward three live voters, then toward Target.
 func (d *draft) advanceRange(current *ring.Range) {
 	switch {
+	case current.IsSwapping():
+		d.advanceSwap(current)
 	case len(current.Previous) > 0:
 		d.advanceRemoval(current)
+	case current.Joining != 0 && len(current.Voters) == ring.ReplicaCount:
+		d.startSwap(current)
 	case current.Joining != 0:
 		d.advanceAddition(current)
-	case len(current.Voters) == ring.ReplicaCount:
+	case len(current.Voters) == ring.ReplicaCount && d.findFailedVoter(current.Voters) != 0:
 		d.startRemoval(current)
+	case len(current.Voters) == ring.ReplicaCount:
+		d.prepareSwap(current)
 	case len(current.Voters) > 0:
 		d.startAddition(current)
 	}
@@ -84,32 +92,8 @@ func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool 
 	})
 }
 
-// findReplaceableVoter returns a voter outside Target whose successor has caught up, or zero.
-// It prefers one whose replacement leaves no two voters in a rack.
-func (d *draft) findReplaceableVoter(current *ring.Range) (fallback ring.NodeID) {
-	successors := FilterIDs(current.Learners, func(id ring.NodeID) bool {
-		return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood && d.isCaughtUp(id, current)
-	})
-	for _, id := range current.Voters {
-		if len(successors) == 0 || slices.Contains(current.Target, id) || !d.areCurrent(removeID(current.Voters, id), current) {
-			continue
-		}
-		if len(d.listInOtherRacks(successors, removeID(current.Voters, id))) > 0 {
-			return id
-		}
-		if !d.awaitsOtherRack(current, removeID(current.Voters, id)) {
-			fallback = cmp.Or(fallback, id)
-		}
-	}
-	return fallback
-}
-
 func (d *draft) startRemoval(current *ring.Range) {
-	removed := d.findFailedVoter(current.Voters)
-	if removed == 0 {
-		removed = d.findReplaceableVoter(current)
-	}
-	if removed != 0 {
+	if removed := d.findFailedVoter(current.Voters); removed != 0 {
 		current.Previous, current.Voters = current.Voters, removeID(current.Voters, removed)
 		d.renewEpoch(current)
 	}
@@ -196,6 +180,9 @@ func (d *draft) advanceAddition(current *ring.Range) {
 // If fewer than two intact members of an unfinished removal remain, the range
 // cannot go on: none of them alone is known to hold every saved write.
 func (d *draft) removeLostDisk(current *ring.Range, id ring.NodeID) {
+	if current.IsSwapping() {
+		d.removeLostDiskFromSwap(current, id)
+	}
 	switch {
 	case slices.Contains(current.Previous, id):
 		current.Previous = removeID(current.Previous, id)

@@ -37,7 +37,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnCaughtUp reports that a range has caught up in its epoch.
 	OnCaughtUp func()
-	// OnRestored reports a change in the result of GetRestoration.
+	// OnRestored reports a change in the result of GetRestoration or HasDrainedPrevious.
 	OnRestored func()
 	// OnSourceChange reports that a learner follows another neighbor.
 	OnSourceChange func()
@@ -94,8 +94,9 @@ type Engine struct {
 type rangeState struct {
 	*role.Range
 	// streams has one element for each other voter or, on a learner, for its source.
+	// The incoming voter of a swap also has one for the outgoing voter.
 	streams []*stream
-	// isCaughtUp says that every stream was drained in this epoch, durably.
+	// isCaughtUp says that every stream, or two of three, was drained in this epoch, durably.
 	isCaughtUp  bool
 	resyncCount int
 	copiedBytes int64
@@ -157,6 +158,20 @@ func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isResto
 	return s.isRestored, source.IsUsable() && !s.isRefused
 }
 
+// HasDrainedPrevious reports whether the incoming voter of a swap has drained a quorum of the previous voters in this epoch.
+func (e *Engine) HasDrainedPrevious(current *role.Range) bool {
+	return role.FindEpoch(e.ranges, current.Epoch).countDrainedStreams() >= ring.QuorumSize
+}
+
+func (state *rangeState) countDrainedStreams() (count int) {
+	for _, s := range state.streams {
+		if s.drained.Time != 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // RequestPulls makes a pull due on each stream of one of the node's ranges.
 func (e *Engine) RequestPulls(current *role.Range) {
 	for _, s := range role.FindEpoch(e.ranges, current.Epoch).streams {
@@ -200,10 +215,14 @@ func (e *Engine) HandleRanges() {
 func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
 	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}}
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
-	if !current.IsVoter && len(current.Voters) > 0 {
+	if !current.IsVoter && !current.IsOutgoing && len(current.Voters) > 0 {
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Voters, previousRanges), record.Position{})}
 	}
-	for _, neighbor := range current.OtherVoters {
+	sources := current.OtherVoters
+	if _, outgoing := current.FindSwap(); current.IsIncoming {
+		sources = append(slices.Clip(sources), e.node.Peers.FindOrCreate(outgoing))
+	}
+	for _, neighbor := range sources {
 		cursor, isTranslated := stored.findCursor(current.Span, neighbor.ID)
 		if isTranslated {
 			e.stats.TranslatedCursors++

@@ -54,7 +54,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 func (s *stream) hasSlowSource() bool { return s.hasSlowWrites && s.peer.IsReachable() }
 
 func (state *rangeState) canServe(request *wire.PeerRequest) bool {
-	return state.CanVote() || state.Trust == role.TrustWitnessed && request.IsRestoring
+	return state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull || state.Trust != role.TrustNone && request.IsRestoring
 }
 
 // isWithinSpan reports whether span has every slot and key that request names.

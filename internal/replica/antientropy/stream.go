@@ -265,12 +265,13 @@ func (s *stream) endResyncIfDone() {
 // handleDrain starts a barrier, and reports the range as caught up once every stream is drained.
 func (e *Engine) handleDrain(drainedStream *stream) {
 	state := drainedStream.state
-	if state.CanVote() {
+	if state.CanVote() && state.HasVoter(drainedStream.peer.ID) {
 		state.Barriers.HandleDrain(drainedStream.drained)
 	}
-	isDrained := func() bool {
-		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.drained.Time == 0 })
+	if state.IsIncoming {
+		e.loop.Defer(e.config.OnRestored)
 	}
+	isDrained := func() bool { return state.countDrainedStreams() >= min(len(state.streams), ring.QuorumSize) }
 	if !state.isCaughtUp && isDrained() {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
 		e.store.Sync(func() {
@@ -284,7 +285,7 @@ func (e *Engine) handleDrain(drainedStream *stream) {
 
 // replaceSilentSource moves a learner to the next voter if its source does not answer.
 func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
-	if state.IsVoter || len(state.Voters) < 2 {
+	if state.IsVoter || state.IsOutgoing || len(state.Voters) < 2 {
 		return
 	}
 	current, timeout := state.streams[0], e.config.RequestTimeout

@@ -48,7 +48,11 @@ type Range struct {
 	*ring.Range
 	node    *Node
 	IsVoter bool
-	Trust   Trust
+	// IsOutgoing marks the voter that a swap replaces. It neither votes nor pulls, and serves the incoming voter's drain.
+	IsOutgoing bool
+	// IsIncoming marks the voter that a swap adds, until it has drained two of Previous.
+	IsIncoming bool
+	Trust      Trust
 	// IsClosed marks a Range that a later ring has replaced.
 	IsClosed bool
 	// IsEpochDurable says that the ring with this epoch is durable, so that the node can
@@ -62,16 +66,22 @@ type Range struct {
 // NewRange returns the node's part in descriptor. It does not add it to Ranges.
 func (n *Node) NewRange(descriptor *ring.Range) *Range {
 	created := &Range{Range: descriptor, node: n, IsVoter: descriptor.HasVoter(n.ID), Barriers: barrier.NewTracker(&n.Clock, n.Store)}
+	incoming, outgoing := descriptor.FindSwap()
+	created.IsIncoming, created.IsOutgoing = incoming == n.ID, outgoing == n.ID
 	for _, id := range descriptor.Voters {
 		if created.IsVoter && id != n.ID {
 			created.OtherVoters = append(created.OtherVoters, n.Peers.FindOrCreate(id))
+		} else if created.IsOutgoing {
+			n.Peers.FindOrCreate(id)
 		}
 	}
 	return created
 }
 
 // CanVote reports whether this node counts toward a quorum of r.
-func (r *Range) CanVote() bool { return r.Trust == TrustFull && !r.IsClosed }
+func (r *Range) CanVote() bool {
+	return r.Trust == TrustFull && r.IsVoter && !r.IsIncoming && !r.IsClosed
+}
 
 // HasSuspectedVoter reports whether another voter of r is suspected.
 func (r *Range) HasSuspectedVoter() bool {

@@ -67,6 +67,13 @@ var mutations = []mutation{
 	skipStatement("wiped-voter-keeps-voting", "controller/placement/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
 	disableCondition("delayed-command-undoes-later-one", "controller/placement/commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
+	// Planned moves.
+	newMutation("incoming-voter-skips-drain", "replica/role/role.go", " && !r.IsIncoming", ""),
+	newMutation("incoming-voter-drains-one-voter", "replica/antientropy/antientropy.go", "countDrainedStreams() >= ring.QuorumSize", "countDrainedStreams() >= 1"),
+	newMutation("outgoing-voter-serves-no-drain", "replica/antientropy/source.go", "state.IsOutgoing && state.Trust == role.TrustFull", "false"),
+	newMutation("barrier-drains-outgoing-voter", "replica/antientropy/stream.go", " && state.HasVoter(drainedStream.peer.ID)", ""),
+	newMutation("swap-ends-without-drain", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
+
 	// Identity.
 	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),
 	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),

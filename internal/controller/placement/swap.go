@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// A planned move swaps one voter for another, and never passes through two voters:
+//
+//  1. The caught-up learner becomes Joining beside the three voters, under a new epoch.
+//  2. Once it has caught up in that epoch, a new epoch has it in Voters, and the old three in Previous.
+//     The two that stay save writes at once. The incoming voter takes part once it has drained any two of
+//     Previous in this epoch: those have stopped the old epoch, and hold every write that it saved.
+//  3. Once it reports that, a new epoch clears Previous.
+//
+// So whichever node fails, the others form a quorum without the controller. journal/planned-moves.md has the reasons.
+
+// canStay reports whether ids are fit to remain as voters during a swap. A full disk qualifies,
+// although it may lag: it still serves its data, and only a move can free its space.
+func (d *draft) canStay(ids []ring.NodeID, current *ring.Range) bool {
+	return d.areCurrent(FilterIDs(ids, func(id ring.NodeID) bool { return d.getHealth(id) != healthFull }), current)
+}
+
+// findOutgoingVoter returns a voter outside Target that successor can replace now, or zero.
+// It prefers one whose replacement leaves no two voters in a rack, and reports whether it found one.
+func (d *draft) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (outgoing ring.NodeID, isSpread bool) {
+	for _, id := range current.Voters {
+		staying := removeID(current.Voters, id)
+		if slices.Contains(current.Target, id) || !d.getHealth(id).isLive() || !d.canStay(staying, current) {
+			continue
+		}
+		if len(d.listInOtherRacks([]ring.NodeID{successor}, staying)) > 0 {
+			return id, true
+		}
+		if !d.awaitsOtherRack(current, staying) {
+			outgoing = cmp.Or(outgoing, id)
+		}
+	}
+	return outgoing, false
+}
+
+func (d *draft) canSucceed(id ring.NodeID, current *ring.Range) bool {
+	return slices.Contains(current.Target, id) && d.getHealth(id) == healthGood
+}
+
+// prepareSwap makes a learner that can replace a voter Joining, if there is one.
+func (d *draft) prepareSwap(current *ring.Range) {
+	var successor ring.NodeID
+	for _, id := range current.Learners {
+		if !d.canSucceed(id, current) || !d.isCaughtUp(id, current) {
+			continue
+		}
+		if outgoing, isSpread := d.findOutgoingVoter(current, id); isSpread || outgoing != 0 && successor == 0 {
+			successor = id
+		}
+	}
+	if successor != 0 {
+		current.Joining = successor
+		d.renewEpoch(current)
+	}
+}
+
+// startSwap puts Joining in the place of a voter, or gives up if the swap is no longer possible.
+func (d *draft) startSwap(current *ring.Range) {
+	joining := current.Joining
+	outgoing, _ := d.findOutgoingVoter(current, joining)
+	switch {
+	case d.findFailedVoter(current.Voters) != 0 || !d.canSucceed(joining, current) || outgoing == 0 && d.areCurrent(current.Voters, current):
+		current.Joining = 0
+		d.renewEpoch(current)
+		d.startRemoval(current)
+	case outgoing != 0 && d.isCaughtUp(joining, current):
+		current.Previous, current.Voters = current.Voters, addID(removeID(current.Voters, outgoing), joining)
+		current.Joining, current.Learners = 0, removeID(current.Learners, joining)
+		d.renewEpoch(current)
+	}
+}
+
+// advanceSwap ends a swap once its incoming voter has drained, or has failed while the two that stay have not.
+func (d *draft) advanceSwap(current *ring.Range) {
+	incoming, outgoing := current.FindSwap()
+	staying := removeID(current.Voters, incoming)
+	hasFailed := d.getHealth(incoming) == healthDown || d.getHealth(incoming) == healthFull
+	switch {
+	case d.isCaughtUp(incoming, current):
+		current.Previous = nil
+	// The incoming voter may have voted, so the old three cannot simply return. Each quorum of
+	// either epoch has one of the two that stay, which continue as after a removal.
+	case hasFailed && !slices.ContainsFunc(staying, func(id ring.NodeID) bool { return !d.getHealth(id).isLive() }):
+		current.Voters, current.Previous, current.Learners = staying, staying, addID(current.Learners, outgoing)
+	default:
+		return
+	}
+	d.renewEpoch(current)
+}
+
+// removeLostDiskFromSwap reduces a swap to the nodes that stay. It does nothing unless id is part of it.
+func (d *draft) removeLostDiskFromSwap(current *ring.Range, id ring.NodeID) {
+	incoming, outgoing := current.FindSwap()
+	switch {
+	case id != outgoing && !current.HasVoter(id):
+		return
+	case d.isCaughtUp(incoming, current):
+		current.Previous = nil
+	default:
+		current.Voters = removeID(current.Voters, incoming)
+		current.Previous = current.Voters
+	}
+	d.renewEpoch(current)
+}
