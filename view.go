@@ -135,6 +135,15 @@ func convertItems(items iter.Seq[view.Item]) iter.Seq[Item] {
 	}
 }
 
+// SetTick trades latency between ticks for fewer messages. It tells the storage nodes that the
+// application reads the view at tickTime plus multiples of interval. Each then sends one message
+// for each tick, to arrive about 2 ms before it, and at least one every 200 ms. Call it again if
+// the ticks shift. A zero interval, the default, asks for each change at once.
+func (v *View) SetTick(tickTime time.Time, interval time.Duration) {
+	loopTime := v.client.loop.Now() + time.Until(tickTime)%max(interval, 1)
+	v.client.loop.Call(func() { v.core.SetTick(loopTime, max(interval, 0)) })
+}
+
 // Lag returns the highest lag of any watched key, or zero if there is none.
 func (v *View) Lag() time.Duration { return v.core.GetLag() }
 

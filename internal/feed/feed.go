@@ -1,9 +1,10 @@
 // Package feed is a node's side of the read path. It answers plain reads, and
 // streams saved changes to views.
 //
-// A stream holds a bounded set of changed keys, never values, and reads each key
-// when it sends it. A slow view therefore gets the newest versions and slows no
-// other. Changes have priority over loads, which run in short slices.
+// A stream (stream.go) holds a bounded queue of changed keys, never values, and reads each
+// key when it sends it (delivery.go, batch.go). A slow view therefore gets the newest versions
+// and slows no other. Changes have priority over large values (large.go), and over loads
+// (load.go), which run in short slices.
 //
 // It is a deterministic state machine: call every method on the loop.
 package feed
@@ -13,17 +14,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // Store is the part of a node's storage that a Feed reads.
 type Store interface {
-	Get(key string) (record.State, bool)
-	// PeekValue returns a value only if it is in memory.
-	PeekValue(key string, version record.Version) ([]byte, bool)
+	// PeekSaved returns the saved record of key, with its value if that is in memory.
+	PeekSaved(handle storage.Handle, key string) (saved record.Record, hasValue bool)
+	// GetHead returns the end of the node's change log.
+	GetHead() record.Position
 	// ReadValues fills in the Value of each record, and then calls done on the loop.
 	ReadValues(records []record.Record, done func(errors []error))
 	// ScanKeys visits keys in order, from startKey, until visit returns false.
@@ -38,6 +43,10 @@ type Replica interface {
 	GetBarrierStart(slot ring.Slot) (start time.Duration, isServing bool)
 	// RunBarrier calls done after a barrier that starts after this call.
 	RunBarrier(slot ring.Slot, done func(ok bool))
+	// ListLogPositions returns a position that each voter of slot has already reached.
+	ListLogPositions(slot ring.Slot) []wire.LogPosition
+	// ListVotedSpans returns the slots for which the node calls HandleSaved.
+	ListVotedSpans() []ring.Span
 }
 
 // Config configures a Feed. A zero tuning field selects its default.
@@ -45,13 +54,18 @@ type Config struct {
 	Loop    eventloop.Loop
 	Store   Store
 	Replica Replica
+	// OnDelivery, unless nil, sees each record that is being sent to a view.
+	OnDelivery func(connection eventloop.Connection, key string, byteCount int)
 
-	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half.
+	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half. Large
+	// values may use twice as much besides.
 	CreditBytes int
+	// LargeValueBytes (wire.BulkValueBytes) is the stored size above which small changes overtake a value.
+	LargeValueBytes int
 	// MaxChangedKeys (65,536) limits the unsent changes of one stream. Past it the
 	// stream ends, and the view reconciles.
 	MaxChangedKeys int
-	// ReplayLength (16,384) is the number of recent changes kept for views that fail over.
+	// ReplayLength (65,536) is the number of recent changes kept for views that fail over.
 	ReplayLength int
 	// SliceKeys (256) limits the keys handled before the loop gets control back.
 	SliceKeys int
@@ -87,23 +101,27 @@ type Feed struct {
 	subscriptions subscriptionIndex
 	history       changeHistory
 
-	// changedClients have changes to send, and loadingStreams have loads to run.
-	changedClients []*client
-	loadingStreams []*stream
-	// subscribingStreams has one element for each request whose subscription is not yet applied.
-	subscribingStreams []*stream
+	// changedClients have changes to send, largeValueStreams large values, and loadingStreams have loads to run.
+	changedClients                    deque.Deque[*client]
+	largeValueStreams, loadingStreams deque.Deque[*stream]
+	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
+	subscribingLoads    deque.Deque[*load]
+	subscribingKeyCount int
 	// closedStreams still have entries in subscriptions.
 	closedStreams []*stream
 
-	flushTask, loadTask, heartbeatTask *eventloop.Task
+	flushTask, largeValueTask, loadTask, heartbeatTask *eventloop.Task
 	// nextFlushTime is the earliest time at which changes are sent again.
 	nextFlushTime time.Duration
 	// loadYieldTime is when loads yielded the loop with work left, or zero.
 	loadYieldTime time.Duration
 
-	// batch and records are scratch space for the message under construction.
-	batch   wire.FeedBatch
-	records []record.Record
+	round round
+	// batch is the message under construction, and records holds the Records of its updates.
+	// largeValue follows it, if it has a Value.
+	batch      wire.FeedBatch
+	records    []byte
+	largeValue wire.FeedValue
 
 	// openReads and openReadBytes count the plain reads that wait for a barrier or the disk.
 	openReads, openReadBytes int
@@ -113,7 +131,8 @@ type Feed struct {
 func New(config Config) *Feed {
 	config.CreditBytes = cmp.Or(config.CreditBytes, 1<<20)
 	config.MaxChangedKeys = cmp.Or(config.MaxChangedKeys, 1<<16)
-	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<14)
+	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<16)
+	config.LargeValueBytes = cmp.Or(config.LargeValueBytes, wire.BulkValueBytes)
 	config.SliceKeys = cmp.Or(config.SliceKeys, 256)
 	config.MinHeartbeat = cmp.Or(config.MinHeartbeat, 10*time.Millisecond)
 	config.MaxHeartbeat = cmp.Or(config.MaxHeartbeat, 200*time.Millisecond)
@@ -125,8 +144,10 @@ func New(config Config) *Feed {
 		history:             changeHistory{limit: config.ReplayLength},
 	}
 	f.flushTask = eventloop.NewTask(f.loop, f.flushChanges)
+	f.largeValueTask = eventloop.NewTask(f.loop, f.sendLargeValues)
 	f.loadTask = eventloop.NewTask(f.loop, f.runLoadSlice)
 	f.heartbeatTask = eventloop.NewTask(f.loop, f.sendHeartbeats)
+	f.startRound()
 	return f
 }
 
@@ -152,6 +173,10 @@ func (f *Feed) HandleMessage(connection eventloop.Connection, message wire.Messa
 		if target := f.findStream(connection, message.StreamID); target != nil {
 			f.closeStream(target)
 		}
+	case *wire.SetTick:
+		if target := f.findStream(connection, message.StreamID); target != nil {
+			f.setTick(target, message.TickTime, message.Interval)
+		}
 	case *wire.FeedPull:
 		if sender := f.clientsByConnection[connection]; sender != nil {
 			f.handlePull(sender, message)
@@ -171,26 +196,14 @@ func (f *Feed) HandleClose(connection eventloop.Connection) {
 	for len(closed.streams) > 0 {
 		f.closeStream(closed.streams[0])
 	}
+	closed.tickTask.Stop()
 	delete(f.clientsByConnection, connection)
 	f.clients = removeElement(f.clients, closed)
 }
 
-// HandleSaved reports that the saved record of key has changed. The node must
-// call it before it completes a barrier that covers the change.
-func (f *Feed) HandleSaved(slot ring.Slot, key string) {
-	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now()})
-	if f.subscriptions.count == 0 {
-		return
-	}
-	f.subscriptions.visitStreams(key, func(subscriber *stream) {
-		if subscriber.span.Contains(slot) {
-			f.markChanged(subscriber, key)
-		}
-	})
-}
-
 // HandleRing ends the streams that the node's new ring does not let it serve.
 func (f *Feed) HandleRing() {
+	f.history.setVotedSpans(f.replica.ListVotedSpans(), f.replica.GetRing().Incarnation, f.store.GetHead().Entry)
 	for _, subscriber := range f.clients {
 		for _, candidate := range slices.Clone(subscriber.streams) {
 			if _, isServing := f.getBarrierStart(candidate.incarnation, candidate.span); !isServing {
@@ -213,20 +226,6 @@ func (f *Feed) getBarrierStart(incarnation uint64, span ring.Span) (start time.D
 func (f *Feed) runBarrier(span ring.Span, mode wire.BarrierMode, done func(mayServe bool)) {
 	f.stats.Barriers++
 	f.replica.RunBarrier(span.First, func(ok bool) { done(ok || mode == wire.BarrierOptional) })
-}
-
-func (f *Feed) getSaved(key string) record.Record {
-	state, _ := f.store.Get(key)
-	return record.Record{Key: key, Header: state.Saved}
-}
-
-// peekValue fills in the value of saved, and reports false if that needs a disk read.
-func (f *Feed) peekValue(saved *record.Record) (isComplete bool) {
-	if saved.ValueLength == 0 {
-		return true
-	}
-	saved.Value, isComplete = f.store.PeekValue(saved.Key, saved.Version)
-	return isComplete
 }
 
 // recordOverheadBytes approximates an encoded record without its key and value.

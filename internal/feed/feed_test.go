@@ -16,7 +16,10 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-var wholeRing = ring.Span{Last: ring.SlotCount - 1}
+var (
+	wholeRing = ring.Span{Last: ring.SlotCount - 1}
+	everyKey  = []wire.KeyVersion{{Key: ""}}
+)
 
 // rawClient speaks the wire protocol to the first node of a ring with one range.
 type rawClient struct {
@@ -52,7 +55,15 @@ func (c *rawClient) HandleMessage(_ eventloop.Connection, message wire.Message) 
 		c.batchCount++
 		c.lastBatch = message
 		for _, update := range message.Updates {
-			c.status, c.records = update.Status, append(c.records, update.Records...)
+			c.status = update.Status
+			for data := update.Records; len(data) > 0; {
+				var saved record.Record
+				var err error
+				if _, data, err = wire.ParseFeedRecord(data, &saved); err != nil {
+					panic(err)
+				}
+				c.records = append(c.records, saved)
+			}
 		}
 		if message.NeedsPull && c.returnsCredit {
 			c.connection.Send(&wire.FeedPull{ReceivedBytes: message.SentBytes})
@@ -70,7 +81,7 @@ func (c *rawClient) send(messages ...wire.Message) {
 }
 
 func (c *rawClient) watchEverything() {
-	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing}, &wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefix})
+	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing}, &wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefixes, Keys: everyKey})
 }
 
 func TestInvalidRequestsGetAStatus(t *testing.T) {
@@ -221,7 +232,7 @@ func TestLoadCatchesUpAfterALongLoopIteration(t *testing.T) {
 		c.Put(fmt.Sprint(index), nil)
 	}
 	c.send(&wire.OpenStream{StreamID: 1, Span: wholeRing})
-	c.connection.Send(&wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefix})
+	c.connection.Send(&wire.StreamRequest{StreamID: 1, RequestID: 1, Operation: wire.WatchPrefixes, Keys: everyKey})
 	node := c.Nodes[0]
 	waitForMoreRecords := func() {
 		sentCount := node.Feed.GetStats().SentRecords
@@ -240,8 +251,9 @@ func TestLoadCatchesUpAfterALongLoopIteration(t *testing.T) {
 // discardingConnection lets a test pass several requests to a Feed within one batch.
 type discardingConnection struct{ eventloop.Connection }
 
-func (discardingConnection) Send(wire.Message)   {}
-func (discardingConnection) GetQueuedBytes() int { return 0 }
+func (discardingConnection) Send(wire.Message)               {}
+func (discardingConnection) GetProgress() eventloop.Progress { return eventloop.Progress{} }
+func (discardingConnection) GetQueuedBytes() int             { return 0 }
 
 func TestSubscriptionsDoNotWaitForOtherLoads(t *testing.T) {
 	const sliceKeys, streamCount = 4, 50
@@ -255,7 +267,7 @@ func TestSubscriptionsDoNotWaitForOtherLoads(t *testing.T) {
 		serving.HandleMessage(discardingConnection{}, &wire.OpenStream{StreamID: streamID, Span: wholeRing})
 		for index, prefix := range prefixes {
 			serving.HandleMessage(discardingConnection{}, &wire.StreamRequest{
-				StreamID: streamID, RequestID: uint64(index + 1), Operation: wire.ReconcilePrefix, Prefix: prefix,
+				StreamID: streamID, RequestID: uint64(index + 1), Operation: wire.WatchPrefixes, Keys: []wire.KeyVersion{{Key: prefix}},
 			})
 		}
 	}

@@ -5,31 +5,40 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// load is the unfinished work of one request. Keys holds the keys not yet compared.
+// load is the unfinished work of one request. Keys holds the keys or prefixes not yet done.
 type load struct {
 	*wire.StreamRequest
+	stream            *stream
 	arrivalTime       time.Duration
 	isAwaitingBarrier bool
-	// nextKey is where the listing of a prefix continues, if hasMoreToList.
-	nextKey       string
-	hasMoreToList bool
+	// nextKey is where the listing of the first prefix continues.
+	nextKey string
+	// A ListChanges has yet to examine the history from nextSequence up to endSequence.
+	nextSequence, endSequence uint64
+	// largeValueCount counts the keys of the load in stream.largeValues.
+	largeValueCount int
 }
 
-func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.hasMoreToList }
+func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.nextSequence < l.endSequence }
 
-func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
-	added := &load{
-		StreamRequest:     request,
-		arrivalTime:       f.loop.Now(),
-		isAwaitingBarrier: request.Barrier != wire.BarrierNone,
-		hasMoreToList:     request.Operation == wire.WatchPrefix || request.Operation == wire.ReconcilePrefix,
+func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
+	if status := f.checkStreamRequest(s, request); status != wire.StatusOK {
+		f.failStream(s, status)
+		return
 	}
-	s.loads, f.subscribingStreams = append(s.loads, added), append(f.subscribingStreams, s)
+	added := &load{StreamRequest: request, stream: s, arrivalTime: f.loop.Now()}
+	f.subscribingLoads.PushBack(added)
+	f.subscribingKeyCount += max(len(request.Keys), 1)
 	f.loadTask.Defer()
-	if !added.isAwaitingBarrier {
+	if request.Operation.IsSubscriptionOnly() {
+		return
+	}
+	s.openRequestCount++
+	if added.isAwaitingBarrier = request.Barrier != wire.BarrierNone; !added.isAwaitingBarrier {
 		return
 	}
 	f.runBarrier(s.span, request.Barrier, func(mayServe bool) {
@@ -44,12 +53,71 @@ func (f *Feed) addLoad(s *stream, request *wire.StreamRequest) {
 	})
 }
 
+func (f *Feed) checkStreamRequest(s *stream, request *wire.StreamRequest) wire.Status {
+	operation := request.Operation
+	if !operation.IsValid() || len(request.Keys) > wire.MaxKeysPerRequest || operation == wire.ListChanges && len(request.Keys) > 0 ||
+		!operation.IsSubscriptionOnly() && s.openRequestCount >= wire.MaxOpenStreamRequests {
+		return wire.StatusInvalid
+	}
+	isOutsideSpan := func(held wire.KeyVersion) bool { return !s.span.Contains(ring.HashKey(held.Key)) }
+	if !operation.HasPrefixes() && slices.ContainsFunc(request.Keys, isOutsideSpan) {
+		return wire.StatusInvalid
+	}
+	if !operation.IsRemoval() && f.subscriptions.count+f.subscribingKeyCount >= maxSubscriptions {
+		return wire.StatusOverloaded
+	}
+	return wire.StatusOK
+}
+
+// applySubscription changes what the stream of request watches, and queues the replay that it asks for.
+func (f *Feed) applySubscription(request *load) {
+	s := request.stream
+	f.startRound()
+	for _, held := range request.Keys {
+		switch request.Operation {
+		case wire.WatchKeys, wire.SubscribeKeys:
+			f.subscriptions.addKey(s, held.Key)
+		case wire.UnwatchKeys:
+			f.subscriptions.removeKey(s, held.Key)
+		case wire.WatchPrefixes, wire.SubscribePrefixes:
+			f.subscriptions.addPrefix(s, held.Key)
+		case wire.UnwatchPrefixes:
+			f.subscriptions.removePrefix(s, held.Key)
+		case wire.LoadKeys, wire.ListVersions, wire.ListChanges:
+		}
+	}
+	if request.Operation.IsRemoval() {
+		request.Keys = nil
+	}
+	if !request.Operation.IsSubscriptionOnly() {
+		s.loads = append(s.loads, request)
+		f.scheduleLoad(s)
+	}
+	if request.ReplayAge <= 0 {
+		return
+	}
+	startTime := request.arrivalTime - request.ReplayAge
+	first := f.history.findSequence(func(recent *recentChange) bool { return recent.time >= startTime })
+	// The replay is optional, so it must not overflow the stream.
+	for sequence := f.history.nextSequence; sequence > first && len(s.changes)+s.largeValues.Len() < f.config.MaxChangedKeys/2; sequence-- {
+		if recent := f.history.get(sequence - 1); f.isWatched(s, recent) {
+			f.markChanged(s, change{key: recent.key, sequence: sequence - 1})
+		}
+	}
+}
+
+func (f *Feed) isWatched(s *stream, recent *recentChange) bool {
+	return s.span.Contains(recent.slot) && f.subscriptions.isWatching(s, recent.key)
+}
+
 // getLoadCredit leaves half of a client's credit to changes.
-func (f *Feed) getLoadCredit(c *client) int { return c.getCredit((f.config.CreditBytes + 1) / 2) }
+func (f *Feed) getLoadCredit(c *client) int {
+	return c.credit.getRemaining((f.config.CreditBytes + 1) / 2)
+}
 
 // canLoad reports whether s has a first load that waits for nothing.
 func (f *Feed) canLoad(s *stream) bool {
-	if s.subscribedCount == 0 || s.loads[0].isAwaitingBarrier {
+	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier || s.loads[0].largeValueCount > 0 {
 		return false
 	}
 	if s.loads[0].hasWork() {
@@ -59,13 +127,13 @@ func (f *Feed) canLoad(s *stream) bool {
 }
 
 func (s *stream) isReadingFor(target *load) bool {
-	return slices.ContainsFunc(s.diskReads, func(read *diskRead) bool { return read.load == target })
+	return slices.ContainsFunc(s.diskReads, func(read *purpose) bool { return read.load == target })
 }
 
 func (f *Feed) scheduleLoad(s *stream) {
 	if !s.isLoading && f.canLoad(s) {
 		s.isLoading = true
-		f.loadingStreams = append(f.loadingStreams, s)
+		f.loadingStreams.PushBack(s)
 		f.loadTask.Defer()
 	}
 }
@@ -87,29 +155,27 @@ func (f *Feed) runLoadSlice() {
 	f.loadYieldTime = 0
 	remainingKeys, sentBytes := sliceCount*f.config.SliceKeys, f.stats.SentBytes
 	// Subscriptions go first, so that a view that fails over gets changes while it waits for its loads.
-	for ; remainingKeys > 0 && len(f.subscribingStreams) > 0; f.subscribingStreams = f.subscribingStreams[1:] {
-		if s := f.subscribingStreams[0]; f.refreshBarrier(s) {
-			next := s.loads[s.subscribedCount]
-			s.subscribedCount++
+	for remainingKeys > 0 && f.subscribingLoads.Len() > 0 {
+		next := f.subscribingLoads.PopFront()
+		f.subscribingKeyCount -= max(len(next.Keys), 1)
+		if f.refreshBarrier(next.stream) {
 			remainingKeys -= max(len(next.Keys), 1)
-			f.applySubscription(s, next)
-			f.scheduleLoad(s)
+			f.applySubscription(next)
 		}
 	}
-	for remainingKeys > 0 && f.stats.SentBytes-sentBytes < uint64(f.config.CreditBytes) && len(f.loadingStreams) > 0 {
-		s := f.loadingStreams[0]
-		f.loadingStreams = f.loadingStreams[1:]
+	for remainingKeys > 0 && f.stats.SentBytes-sentBytes < uint64(f.config.CreditBytes) && f.loadingStreams.Len() > 0 {
+		s := f.loadingStreams.PopFront()
 		if f.canLoad(s) && f.refreshBarrier(s) {
 			remainingKeys -= f.advanceLoad(s)
 		}
 		if s.isLoading = f.canLoad(s); s.isLoading {
-			f.loadingStreams = append(f.loadingStreams, s)
+			f.loadingStreams.PushBack(s)
 		}
 	}
 	if len(f.closedStreams) > 0 && f.subscriptions.removeSome(f.closedStreams[0], f.config.SliceKeys) {
 		f.closedStreams = slices.Delete(f.closedStreams, 0, 1)
 	}
-	if len(f.subscribingStreams) > 0 || len(f.loadingStreams) > 0 || len(f.closedStreams) > 0 {
+	if f.subscribingLoads.Len() > 0 || f.loadingStreams.Len() > 0 || len(f.closedStreams) > 0 {
 		f.loadYieldTime = f.loop.Now()
 		f.loadTask.Yield()
 	}
@@ -118,58 +184,81 @@ func (f *Feed) runLoadSlice() {
 // advanceLoad sends the next page of the first load of s. It returns the cost in keys.
 func (f *Feed) advanceLoad(s *stream) (cost int) {
 	current := s.loads[0]
-	s.startedRequest = current.RequestID
-	// A page is a fraction of the credit, so that the client applies one while the next is read.
-	selected := f.startSelection(min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1))
-	if current.hasMoreToList {
-		f.selectPrefixPage(s, current, &selected)
-		cost = f.config.SliceKeys
-	}
-	for ; len(current.Keys) > 0 && cost < f.config.SliceKeys && selected.remainingBytes > 0; cost++ {
-		held := current.Keys[0]
-		current.Keys = current.Keys[1:]
-		if saved := f.getSaved(held.Key); held.Version.IsZero() || held.Version != saved.Version {
-			f.selectRecord(&selected, saved)
+	if current.Operation == wire.ListChanges && s.startedRequest != current.RequestID {
+		first, isComplete := f.history.findPosition(current.Since, f.store.GetHead())
+		if s.isHistoryLost = !isComplete; isComplete {
+			current.nextSequence, current.endSequence = first, f.history.nextSequence
 		}
 	}
-	f.startDiskRead(s, selected.missing, diskRead{load: current})
-	if isComplete := s.completeLoad(); isComplete || len(f.records) > 0 {
-		f.addUpdate(s, f.records)
-		f.sendBatch(s.client)
+	s.startedRequest = current.RequestID
+	// A page is a fraction of the credit, so that the client applies one while the next is read.
+	selected := f.startSelection(s, min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1), purpose{load: current})
+	for current.hasWork() && cost < f.config.SliceKeys && selected.remainingBytes > 0 {
+		switch {
+		case current.Operation == wire.ListChanges:
+			f.selectRecentChange(current, &selected)
+		case current.Operation.HasPrefixes():
+			cost += f.selectPrefixPage(current, &selected, f.config.SliceKeys-cost)
+		default:
+			held := current.Keys[0]
+			current.Keys = current.Keys[1:]
+			if saved, hasValue := f.store.PeekSaved(0, held.Key); held.Version.IsZero() || held.Version != saved.Version {
+				f.selectRecord(&selected, &saved, hasValue)
+			}
+		}
+		cost++
 	}
+	f.sendSelection(&selected)
 	return max(cost, 1)
 }
 
-func (f *Feed) selectPrefixPage(s *stream, current *load, selected *selection) {
-	var page []record.Record
-	remainingBytes := selected.remainingBytes
-	needsValues := current.Operation == wire.WatchPrefix
-	current.nextKey, current.hasMoreToList = f.scanPage(s.span, current.Prefix, current.nextKey, func(saved record.Record) bool {
-		if needsValues {
-			page = append(page, saved)
-			remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
+func (f *Feed) selectRecentChange(current *load, selected *selection) {
+	if current.nextSequence < f.history.getFirstSequence() {
+		current.stream.isHistoryLost, current.nextSequence = true, current.endSequence
+		return
+	}
+	if recent := f.history.get(current.nextSequence); f.isWatched(current.stream, recent) {
+		saved, _ := f.store.PeekSaved(0, recent.key)
+		f.addRecord(selected, &saved, wire.ValueOmitted)
+	}
+	current.nextSequence++
+}
+
+// selectPrefixPage examines up to maxKeyCount keys under the first prefix of current, and returns their number.
+func (f *Feed) selectPrefixPage(current *load, selected *selection, maxKeyCount int) int {
+	var keys []string
+	valueBytes := 0
+	page := f.scanPage(current.stream.span, current.Keys[0].Key, current.nextKey, maxKeyCount, func(saved record.Record) bool {
+		if current.Operation == wire.ListVersions {
+			f.addRecord(selected, &saved, wire.ValueOmitted)
 		} else {
-			f.records = append(f.records, saved)
-			remainingBytes -= computeRecordBytes(saved.Key, 0)
+			keys = append(keys, saved.Key)
+			valueBytes += computeRecordBytes(saved.Key, saved.ValueLength)
 		}
-		return remainingBytes > 0
+		return valueBytes < selected.remainingBytes
 	})
 	// Values are looked up after the scan, during which the store must not change.
-	for _, saved := range page {
-		f.selectRecord(selected, saved)
+	for _, key := range keys {
+		saved, hasValue := f.store.PeekSaved(0, key)
+		f.selectRecord(selected, &saved, hasValue)
 	}
+	if current.nextKey = page.nextKey; !page.hasMore {
+		current.Keys = current.Keys[1:]
+	}
+	return page.examinedCount
 }
 
 // completeLoad removes the first load of s if it has started and sent everything.
 func (s *stream) completeLoad() bool {
-	if s.subscribedCount == 0 {
+	if len(s.loads) == 0 {
 		return false
 	}
 	first := s.loads[0]
-	if first.RequestID != s.startedRequest || first.hasWork() || s.isReadingFor(first) {
+	if first.RequestID != s.startedRequest || first.hasWork() || first.largeValueCount > 0 || s.isReadingFor(first) {
 		return false
 	}
 	s.completedRequest = first.RequestID
-	s.loads, s.subscribedCount = slices.Delete(s.loads, 0, 1), s.subscribedCount-1
+	s.loads = slices.Delete(s.loads, 0, 1)
+	s.openRequestCount--
 	return true
 }

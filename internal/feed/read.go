@@ -90,10 +90,11 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		return remainingBytes > 0
 	}
 	if request.IsScan {
-		reply.NextKey, reply.HasMore = f.scanPage(request.Span, request.Prefix, request.StartKey, addRecord)
+		page := f.scanPage(request.Span, request.Prefix, request.StartKey, f.config.SliceKeys, addRecord)
+		reply.NextKey, reply.HasMore = page.nextKey, page.hasMore
 	} else {
 		for _, key := range request.Keys {
-			if !addRecord(f.getSaved(key)) {
+			if saved, _ := f.store.PeekSaved(0, key); !addRecord(saved) {
 				break
 			}
 		}
@@ -101,27 +102,40 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 	f.sendWithValues(connection, reply)
 }
 
-// scanPage visits the saved records of span under prefix, from startKey, until
-// visit returns false or a slice's worth of keys has been examined.
-func (f *Feed) scanPage(
-	span ring.Span, prefix, startKey string, visit func(record.Record) bool,
-) (nextKey string, hasMore bool) {
-	remainingKeys := f.config.SliceKeys
+// scanResult says where a scan continues, if hasMore.
+type scanResult struct {
+	nextKey       string
+	hasMore       bool
+	examinedCount int
+}
+
+// scanPage visits the saved records of span under prefix, without their values, from
+// startKey, until visit returns false or maxKeyCount keys have been examined.
+func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int, visit func(record.Record) bool) (page scanResult) {
 	f.store.ScanKeys(max(prefix, startKey), func(key string, slot ring.Slot, state record.State) bool {
 		if !strings.HasPrefix(key, prefix) {
 			return false
 		}
-		if remainingKeys == 0 {
-			nextKey, hasMore = key, true
+		if page.examinedCount >= maxKeyCount {
+			page.nextKey, page.hasMore = key, true
 			return false
 		}
-		remainingKeys--
+		page.examinedCount++
 		if span.Contains(slot) && !state.Saved.Version.IsZero() && !visit(record.Record{Key: key, Header: state.Saved}) {
-			remainingKeys = 0
+			maxKeyCount = 0
 		}
 		return true
 	})
-	return nextKey, hasMore
+	return page
+}
+
+// sendReply lets other messages overtake a reply with a large value.
+func (f *Feed) sendReply(connection eventloop.Connection, reply *wire.ReadReply, valueBytes int) {
+	if valueBytes > f.config.LargeValueBytes {
+		connection.SendBulk(reply)
+	} else {
+		connection.Send(reply)
+	}
 }
 
 func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadReply) {
@@ -131,12 +145,16 @@ func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadR
 	for index := range reply.Records {
 		saved := &reply.Records[index]
 		replyBytes += int(saved.ValueLength)
-		if !f.peekValue(saved) {
+		hasValue := len(saved.Value) == int(saved.ValueLength)
+		if !hasValue {
+			*saved, hasValue = f.store.PeekSaved(0, saved.Key)
+		}
+		if !hasValue {
 			missing, missingIndexes = append(missing, *saved), append(missingIndexes, index)
 		}
 	}
 	if len(missing) == 0 {
-		connection.Send(reply)
+		f.sendReply(connection, reply, replyBytes)
 		return
 	}
 	f.stats.DiskReads += uint64(len(missing))
@@ -150,10 +168,11 @@ func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadR
 		}
 		switch {
 		case errors != nil:
-			reply = &wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusUnavailable}
+			connection.Send(&wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusUnavailable})
 		case connection.GetQueuedBytes() >= maxQueuedReplyBytes:
-			reply = &wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusOverloaded}
+			connection.Send(&wire.ReadReply{RequestID: reply.RequestID, Status: wire.StatusOverloaded})
+		default:
+			f.sendReply(connection, reply, replyBytes)
 		}
-		connection.Send(reply)
 	})
 }

@@ -3,8 +3,10 @@ package feed
 import (
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/clock"
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -15,79 +17,52 @@ const (
 	maxSubscriptions    = 1 << 24
 )
 
-// client is a connection that has opened a stream. Its streams share its credit.
-type client struct {
-	connection  eventloop.Connection
-	streams     []*stream
-	streamsByID map[uint64]*stream
-
-	// sentBytes is the credit used so far. The client has been asked to return it
-	// up to requestedBytes, and has returned it up to receivedBytes.
-	sentBytes, requestedBytes, receivedBytes uint64
-	// readingBytes is the credit reserved for disk reads.
-	readingBytes int
-
-	// The client's clock had passed clientTime when the loop's was at pullTime.
-	clientTime, pullTime time.Duration
-	pullRequestTime      time.Duration
-
-	heartbeatInterval, heartbeatDeadline time.Duration
-	// progressTime is when a batch last had an update for every stream.
-	progressTime time.Duration
-	// isChanged is set while the client is in Feed.changedClients.
-	isChanged bool
-}
-
 // stream feeds one view the changes of one span.
 type stream struct {
-	client      *client
-	id          uint64
-	incarnation uint64
-	span        ring.Span
-	isClosed    bool
-
-	keys, prefixes map[string]bool
-
-	// changes queues the changed keys once each, oldest first. changedKeys holds those
-	// that were queued behind unindexedChangeCount others.
-	changes     []change
-	changedKeys map[string]bool
-	// hasIndexedChanges saves the cache miss of looking into an empty changedKeys.
-	hasIndexedChanges bool
-	diskReads         []*diskRead
+	client   *client
+	span     ring.Span
+	isClosed bool
+	// changes queues the changed keys, oldest first. While isIndexed, changedKeys holds
+	// them too, and no key is added twice. A stream that keeps up needs no index.
+	isIndexed bool
+	changes   []change
 	// barrierStart is the replica's barrier when the stream last looked. Every
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
+	changedKeys  map[string]bool
+	// tickTime and tickInterval are those of the last SetTick.
+	tickTime, tickInterval time.Duration
 
-	// loads holds the open requests. The first subscribedCount have changed the subscriptions.
+	id, incarnation uint64
+	keys, prefixes  map[string]bool
+
+	diskReads []*purpose
+	// largeValues wait for the client's credit for them. largeChanges holds the keys of those that are changes.
+	largeValues  deque.Deque[largeValue]
+	largeChanges map[string]bool
+	// isSendingLargeValues is set while the stream is in Feed.largeValueStreams.
+	isSendingLargeValues bool
+
+	// cursors are the positions of the voters' logs at cursorTime. They are sent, and become
+	// nil, once the watermark has passed that time.
+	cursors       []wire.LogPosition
+	cursorTime    time.Duration
+	isHistoryLost bool
+
+	// loads holds the open requests whose subscriptions have been applied. openRequestCount includes the others.
 	loads                            []*load
-	subscribedCount                  int
+	openRequestCount                 int
 	startedRequest, completedRequest uint64
 	// isLoading is set while the stream is in Feed.loadingStreams.
 	isLoading bool
 }
 
-// unindexedChangeCount is the length up to which searching a queue beats hashing.
-// A stream that keeps up rarely has more changes.
-const unindexedChangeCount = 8
-
-// change is a key that waits to be sent.
-type change struct {
-	key string
-	// barrierStart is the start of a barrier that completed before the key changed.
-	// Until the key is sent, the stream's watermark must not pass it.
+// purpose says why a record that was not ready at once is sent.
+type purpose struct {
+	// load is the load that needs the record, or nil if it is a change.
+	load *load
+	// barrierStart is that of the oldest such change.
 	barrierStart time.Duration
-}
-
-// getCredit returns the bytes that may be sent to c, if limit may be in flight.
-func (c *client) getCredit(limit int) int {
-	return limit - int(c.sentBytes-c.receivedBytes) - c.readingBytes
-}
-
-// convertTime returns a time on the client's clock that is no later than loopTime.
-func (c *client) convertTime(loopTime time.Duration) time.Duration {
-	offset := loopTime - c.pullTime
-	return c.clientTime + offset - clock.GetDurationError(offset)
 }
 
 // getWatermark returns the start of the last barrier whose changes have all been sent.
@@ -101,7 +76,26 @@ func (s *stream) getWatermark() time.Duration {
 			watermark = min(watermark, read.barrierStart)
 		}
 	}
+	for index := range s.largeValues.Len() {
+		if waiting := s.largeValues.At(index); waiting.load == nil {
+			return min(watermark, waiting.barrierStart)
+		}
+	}
 	return watermark
+}
+
+// takeCursors returns the cursors that watermark has made valid, if there are new ones.
+// A write that a voter exposed before its log reached a position that this node had seen at
+// cursorTime was saved before that time, so any barrier that started later covers it.
+func (f *Feed) takeCursors(s *stream, watermark time.Duration) (valid []wire.LogPosition) {
+	if watermark > s.cursorTime {
+		valid, s.cursors = s.cursors, nil
+	}
+	if s.cursors == nil && s.client.progressTime-s.cursorTime >= f.config.MaxHeartbeat/2 {
+		s.cursors = f.replica.ListLogPositions(s.span.First)
+		s.cursorTime = f.loop.Now()
+	}
+	return valid
 }
 
 func (f *Feed) findStream(connection eventloop.Connection, id uint64) *stream {
@@ -112,20 +106,16 @@ func (f *Feed) findStream(connection eventloop.Connection, id uint64) *stream {
 }
 
 func (f *Feed) openStream(connection eventloop.Connection, request *wire.OpenStream) {
-	owner := f.clientsByConnection[connection]
-	if owner == nil {
-		owner = &client{connection: connection, streamsByID: map[uint64]*stream{}}
-		f.clientsByConnection[connection] = owner
-		f.clients = append(f.clients, owner)
-	}
+	owner := f.findOrAddClient(connection)
 	if duplicate := owner.streamsByID[request.StreamID]; duplicate != nil {
 		f.failStream(duplicate, wire.StatusInvalid)
 		return
 	}
-	owner.clientTime, owner.pullTime = request.ClientTime, f.loop.Now()
+	now := f.loop.Now()
+	owner.clientTime, owner.pullTime = request.ClientTime, now
 	opened := &stream{
 		client: owner, id: request.StreamID, incarnation: request.Incarnation, span: request.Span,
-		keys: map[string]bool{}, prefixes: map[string]bool{}, changedKeys: map[string]bool{},
+		keys: map[string]bool{}, prefixes: map[string]bool{}, changedKeys: map[string]bool{}, largeChanges: map[string]bool{},
 	}
 	owner.streams = append(owner.streams, opened)
 	owner.streamsByID[opened.id] = opened
@@ -133,15 +123,17 @@ func (f *Feed) openStream(connection eventloop.Connection, request *wire.OpenStr
 	if len(owner.streams) > maxStreamsPerClient {
 		f.failStream(opened, wire.StatusOverloaded)
 	} else if f.refreshBarrier(opened) {
-		owner.heartbeatInterval = f.getMinHeartbeat()
-		f.addUpdate(opened, nil)
+		opened.cursors = f.replica.ListLogPositions(opened.span.First)
+		opened.cursorTime = f.loop.Now()
+		owner.heartbeatInterval = f.getMinHeartbeat(owner)
+		f.addUpdate(new(f.startSelection(opened, 0, purpose{})))
 		f.sendBatch(owner)
 	}
 }
 
-// refreshBarrier updates s.barrierStart, or ends s and reports false if the node
-// no longer serves it. No batch may be under construction.
+// refreshBarrier updates s.barrierStart, or ends s and reports false if the node no longer serves it.
 func (f *Feed) refreshBarrier(s *stream) bool {
+	invariant.Check(len(f.batch.Updates) == 0, "barrier of a stream refreshed with unsent updates")
 	if s.isClosed {
 		return false
 	}
@@ -166,7 +158,9 @@ func (f *Feed) failStream(s *stream, status wire.Status) {
 // closeStream leaves the subscriptions of s, which may be many, to later slices.
 func (f *Feed) closeStream(s *stream) {
 	s.isClosed = true
-	s.changes, s.changedKeys, s.loads, s.subscribedCount = nil, nil, nil, 0
+	s.changes, s.changedKeys, s.largeChanges, s.loads = nil, nil, nil, nil
+	s.largeValues.Clear()
+	f.setTick(s, 0, 0)
 	s.client.streams = removeElement(s.client.streams, s)
 	delete(s.client.streamsByID, s.id)
 	f.stats.Streams--
@@ -174,97 +168,38 @@ func (f *Feed) closeStream(s *stream) {
 	f.loadTask.Defer()
 }
 
-func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
-	if status := f.checkStreamRequest(s, request); status != wire.StatusOK {
-		f.failStream(s, status)
+// markChanged queues changed, whose barrierStart it sets, for s.
+func (f *Feed) markChanged(s *stream, changed change) {
+	if s.isClosed {
 		return
 	}
-	f.addLoad(s, request)
-}
-
-// applySubscription changes what s watches, and queues the replay that request asks for.
-func (f *Feed) applySubscription(s *stream, request *load) {
-	switch request.Operation {
-	case wire.WatchKeys:
-		for _, held := range request.Keys {
-			f.subscriptions.addKey(s, held.Key)
-		}
-	case wire.UnwatchKeys:
-		for _, held := range request.Keys {
-			f.subscriptions.removeKey(s, held.Key)
-		}
-		request.Keys = nil
-	case wire.WatchPrefix, wire.ReconcilePrefix:
-		f.subscriptions.addPrefix(s, request.Prefix)
-	case wire.UnwatchPrefix:
-		f.subscriptions.removePrefix(s, request.Prefix)
-	case wire.LoadKeys:
-	}
-	if request.ReplayAge > 0 {
-		f.history.visitSince(request.arrivalTime-request.ReplayAge, s.span, func(key string) {
-			// The replay is optional, so it must not overflow the stream.
-			if len(s.changes) < f.config.MaxChangedKeys/2 && f.subscriptions.isWatching(s, key) {
-				f.markChanged(s, key)
-			}
-		})
-	}
-}
-
-func (f *Feed) checkStreamRequest(s *stream, request *wire.StreamRequest) wire.Status {
-	if request.Operation > wire.UnwatchPrefix || len(request.Keys) > wire.MaxKeysPerRequest ||
-		len(s.loads) >= wire.MaxOpenStreamRequests {
-		return wire.StatusInvalid
-	}
-	for _, held := range request.Keys {
-		if !s.span.Contains(ring.HashKey(held.Key)) {
-			return wire.StatusInvalid
-		}
-	}
-	isRemoval := request.Operation == wire.UnwatchKeys || request.Operation == wire.UnwatchPrefix
-	if !isRemoval && f.subscriptions.count >= maxSubscriptions {
-		return wire.StatusOverloaded
-	}
-	return wire.StatusOK
-}
-
-func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
-	sender.receivedBytes = min(max(sender.receivedBytes, pull.ReceivedBytes), sender.sentBytes)
-	sender.clientTime, sender.pullTime = pull.ClientTime, f.loop.Now()
-	f.resumeStreams(sender)
-}
-
-// resumeStreams schedules the work of c that may have waited for credit.
-func (f *Feed) resumeStreams(c *client) {
-	for _, s := range c.streams {
-		if len(s.changes) > 0 {
-			f.scheduleFlush(c)
-		}
-		f.scheduleLoad(s)
-	}
-}
-
-func (s *stream) isChanged(key string) bool {
-	for _, queued := range s.changes[:min(len(s.changes), unindexedChangeCount)] {
-		if queued.key == key {
-			return true
-		}
-	}
-	return s.hasIndexedChanges && s.changedKeys[key]
-}
-
-func (f *Feed) markChanged(s *stream, key string) {
-	if s.isClosed || len(s.changes) > 0 && s.isChanged(key) {
+	queuedCount := len(s.changes)
+	if queuedCount > 0 && (s.isIndexed || !s.client.isFlushScheduled || queuedCount >= f.config.SliceKeys) && !s.indexChange(changed.key) {
 		return
 	}
-	if len(s.changes) >= f.config.MaxChangedKeys {
+	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys {
 		f.stats.Overflows++
 		f.failStream(s, wire.StatusOverloaded)
 		return
 	}
-	if len(s.changes) >= unindexedChangeCount {
-		s.changedKeys[key] = true
-		s.hasIndexedChanges = true
+	changed.barrierStart = s.barrierStart
+	s.changes = append(s.changes, changed)
+	if queuedCount == 0 || queuedCount+1 == f.config.SliceKeys {
+		f.scheduleDelivery(s)
 	}
-	s.changes = append(s.changes, change{key: key, barrierStart: s.barrierStart})
-	f.scheduleFlush(s.client)
+}
+
+// indexChange reports whether key is not queued yet, and then adds it to the index.
+func (s *stream) indexChange(key string) bool {
+	if !s.isIndexed {
+		s.isIndexed = true
+		for _, queued := range s.changes {
+			s.changedKeys[queued.key] = true
+		}
+	}
+	if s.changedKeys[key] {
+		return false
+	}
+	s.changedKeys[key] = true
+	return true
 }

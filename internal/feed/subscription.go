@@ -1,48 +1,48 @@
 package feed
 
 import (
-	"slices"
-	"time"
+	"iter"
 
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/prefixes"
 )
 
 // subscriptionIndex finds the streams that watch a key, directly or by prefix.
 type subscriptionIndex struct {
 	streamsByKey, streamsByPrefix map[string][]*stream
-	// prefixLengths lists the distinct lengths of the watched prefixes, in
-	// increasing order, and prefixCounts counts the subscriptions of each length.
-	prefixLengths []int
-	prefixCounts  map[int]int
-	count         int
+	prefixLengths                 prefixes.Lengths
+	count                         int
 }
 
 func newSubscriptionIndex() subscriptionIndex {
-	return subscriptionIndex{
-		streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]*stream{}, prefixCounts: map[int]int{},
-	}
+	return subscriptionIndex{streamsByKey: map[string][]*stream{}, streamsByPrefix: map[string][]*stream{}}
 }
 
-// visitStreams calls visit for each subscription that covers key, whatever its span.
-func (x *subscriptionIndex) visitStreams(key string, visit func(*stream)) {
-	for _, subscriber := range x.streamsByKey[key] {
-		visit(subscriber)
-	}
-	for _, length := range x.prefixLengths {
-		if length > len(key) {
-			return
+// listStreams yields the stream of each subscription that covers key, whatever its span.
+func (x *subscriptionIndex) listStreams(key string) iter.Seq[*stream] {
+	return func(yield func(*stream) bool) {
+		for _, subscriber := range x.streamsByKey[key] {
+			if !yield(subscriber) {
+				return
+			}
 		}
-		for _, subscriber := range x.streamsByPrefix[key[:length]] {
-			visit(subscriber)
+		for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
+			for _, subscriber := range x.streamsByPrefix[prefix] {
+				if !yield(subscriber) {
+					return
+				}
+			}
 		}
 	}
 }
 
 // isWatching reports whether subscriber watches key, directly or by prefix.
 func (x *subscriptionIndex) isWatching(subscriber *stream, key string) bool {
-	return subscriber.keys[key] || slices.ContainsFunc(x.prefixLengths, func(length int) bool {
-		return length <= len(key) && subscriber.prefixes[key[:length]]
-	})
+	for prefix := range x.prefixLengths.GetList().ListCandidates(key) {
+		if subscriber.prefixes[prefix] {
+			return true
+		}
+	}
+	return subscriber.keys[key]
 }
 
 func (x *subscriptionIndex) addKey(subscriber *stream, key string) {
@@ -54,21 +54,14 @@ func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
 }
 
 func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {
-	if !x.add(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
-		return
-	}
-	x.prefixCounts[len(prefix)]++
-	if index, isListed := slices.BinarySearch(x.prefixLengths, len(prefix)); !isListed {
-		x.prefixLengths = slices.Insert(x.prefixLengths, index, len(prefix))
+	if x.add(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
+		x.prefixLengths.Add(prefix)
 	}
 }
 
 func (x *subscriptionIndex) removePrefix(subscriber *stream, prefix string) {
-	if !x.remove(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
-		return
-	}
-	if x.prefixCounts[len(prefix)]--; x.prefixCounts[len(prefix)] == 0 {
-		x.prefixLengths = removeElement(x.prefixLengths, len(prefix))
+	if x.remove(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
+		x.prefixLengths.Remove(prefix)
 	}
 }
 
@@ -112,43 +105,4 @@ func (x *subscriptionIndex) removeSome(closed *stream, limit int) (isDone bool) 
 		x.removeKey(closed, key)
 	}
 	return true
-}
-
-type recentChange struct {
-	key  string
-	time time.Duration
-	slot ring.Slot
-}
-
-// changeHistory is a ring buffer of the last changes of the node.
-type changeHistory struct {
-	changes []recentChange
-	limit   int
-	// oldestIndex is also where the next change goes, once changes is full.
-	oldestIndex int
-}
-
-func (h *changeHistory) add(change recentChange) {
-	if len(h.changes) < h.limit {
-		h.changes = append(h.changes, change)
-		return
-	}
-	h.changes[h.oldestIndex] = change
-	if h.oldestIndex++; h.oldestIndex == h.limit {
-		h.oldestIndex = 0
-	}
-}
-
-// visitSince visits the retained changes of span from startTime on, newest first.
-func (h *changeHistory) visitSince(startTime time.Duration, span ring.Span, visit func(key string)) {
-	for _, part := range [][]recentChange{h.changes[:h.oldestIndex], h.changes[h.oldestIndex:]} {
-		for _, change := range slices.Backward(part) {
-			if change.time < startTime {
-				return
-			}
-			if span.Contains(change.slot) {
-				visit(change.key)
-			}
-		}
-	}
 }

@@ -51,7 +51,7 @@ func (h host) Fail(cause error) {
 	}
 }
 
-func (h host) HandleSaved(slot ring.Slot, key string) { h.feed.HandleSaved(slot, key) }
+func (h host) HandleSaved(slot ring.Slot, key string) { h.feed.HandleSaved(slot, key, 0) }
 
 func (h host) HandleSuspicion(suspect ring.NodeID) {
 	h.clients.broadcast(&wire.Suspicion{Node: suspect})

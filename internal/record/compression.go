@@ -34,22 +34,46 @@ func CompressValue(value []byte) (stored []byte, isCompressed bool) {
 	return bytes.Clone(*buffer), true
 }
 
+// GetValueLength returns the length, at most MaxValueBytes, of the value that stored holds under header.
+func GetValueLength(header Header, stored []byte) (int, error) {
+	if !header.Compressed {
+		return len(stored), nil
+	}
+	length, err := s2.DecodedLen(stored)
+	if err != nil {
+		return 0, fmt.Errorf("decompress version %v: %w", header.Version, err)
+	}
+	if length > MaxValueBytes {
+		return 0, fmt.Errorf("decompress version %v: length %d exceeds the limit of %d bytes", header.Version, length, MaxValueBytes)
+	}
+	return length, nil
+}
+
+// CopyValue fills value, whose length is that of GetValueLength, with the value that stored holds under header.
+func CopyValue(value []byte, header Header, stored []byte) error {
+	if !header.Compressed {
+		copy(value, stored)
+		return nil
+	}
+	if _, err := s2.Decode(value, stored); err != nil {
+		return fmt.Errorf("decompress version %v: %w", header.Version, err)
+	}
+	return nil
+}
+
 // DecompressValue returns the value that stored holds under header. For an
 // uncompressed record that is stored itself. It allocates at most MaxValueBytes.
 func DecompressValue(header Header, stored []byte) ([]byte, error) {
 	if !header.Compressed {
 		return stored, nil
 	}
-	length, err := s2.DecodedLen(stored)
+	length, err := GetValueLength(header, stored)
 	if err != nil {
-		return nil, fmt.Errorf("decompress version %v: %w", header.Version, err)
+		return nil, err
 	}
-	if length > MaxValueBytes {
-		return nil, fmt.Errorf("decompress version %v: length %d exceeds the limit of %d bytes", header.Version, length, MaxValueBytes)
-	}
-	value, err := s2.Decode(nil, stored)
-	if err != nil {
-		return nil, fmt.Errorf("decompress version %v: %w", header.Version, err)
+	value := make([]byte, length)
+	if err := CopyValue(value, header, stored); err != nil {
+		return nil, err
 	}
 	return value, nil
 }

@@ -157,7 +157,7 @@ func (s *settings) drawNodeTuning(random *rand.Rand) {
 	s.node.Controller = controller.Config{MaxCopiesPerNode: pickElement(random, 1, 3), SnapshotEntryCount: pickElement(random, 4, 64)}
 	s.node.Feed = feed.Config{
 		CreditBytes: pickElement(random, 256, 1<<20), MaxChangedKeys: pickElement(random, 2, 64, 64),
-		ReplayLength: pickElement(random, 2, 32), SliceKeys: pickElement(random, 1, 64),
+		ReplayLength: pickElement(random, 2, 32, 256), LargeValueBytes: pickElement(random, 50, 1<<16), SliceKeys: pickElement(random, 1, 64),
 		MinHeartbeat: pullInterval, MaxHeartbeat: 2 * pullInterval, StaleAfter: 8 * pullInterval,
 	}
 }
@@ -175,6 +175,7 @@ func (s *settings) drawClientTuning(random *rand.Rand) {
 	s.view = view.Config{
 		ReadTimeout: 200 * millisecond, MinHedgeDelay: pickElement(random, millisecond, 10*millisecond),
 		SilenceMargin: pickElement(random, millisecond, 15*millisecond), AvoidDuration: pickElement(random, 20*millisecond, 200*millisecond),
+		BackgroundValueBytes: pickElement(random, 50, 1<<16), StepKeys: pickElement(random, 1, 64),
 		RebalanceInterval: 100 * millisecond, TombstoneRetention: pickElement(random, millisecond, 100*millisecond),
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // Versions order two records of a key, but nothing orders a record against the
@@ -28,116 +26,105 @@ type tombstone struct {
 	arrivalTime time.Duration
 }
 
-// applyRecord applies the source's current record of a key.
-func (p *partition) applyRecord(saved *record.Record) error {
-	current := p.view.table.Load()
-	found, index, _ := current.find(saved.Key)
+// applyRecord applies the record that the source had when its stream was at startedRequest.
+// decoded, unless nil, is the entry for it. saved may be borrowed memory.
+func (p *partition) applyRecord(saved *record.Record, decoded *entry, startedRequest uint64) (err error) {
+	found := p.view.table.lookUp(saved.Key)
 	var state *keyState
-	if found != nil {
-		state = &current.states[index]
+	if found.entry != nil {
+		state = found.getState()
 	}
-	isCurrent := state != nil && p.hasStarted(state.minRequestID) || p.isListing(saved.Key)
+	isCurrent := state != nil && hasStarted(startedRequest, state.minRequestID) || p.isListing(saved.Key, startedRequest)
 	switch {
-	case state == nil && !p.route.span.Contains(ring.HashKey(saved.Key)):
+	case !p.route.span.Contains(found.tag.getSlot()):
 		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
 	case saved.Version.IsZero():
-		p.applyAbsence(saved.Key, found, index)
+		p.applyAbsence(&found)
 		return nil
-	case !isCurrent && (state == nil || getHeldVersion(found, state).IsZero()):
+	case !isCurrent && (state == nil || getHeldVersion(&found).IsZero()):
 		return nil
 	}
 
 	if state != nil {
-		state.listedRequestID = p.startedRequest
-		if order := saved.Version.Compare(found.version); order <= 0 && !state.isObsolete {
+		state.confirmedRequestID = max(state.confirmedRequestID, startedRequest)
+		if order := saved.Version.Compare(found.entry.version); order <= 0 && !state.isObsolete {
 			state.isOverlay = state.isOverlay && order < 0
-			p.revealEntry(found, index)
+			p.revealEntry(&found)
 			return nil
 		}
 	}
-	if len(saved.Value) != int(saved.ValueLength) {
-		p.markVerification(p.queueKey(wire.LoadKeys, saved.Key, record.Version{}))
-		return nil
+	if decoded == nil {
+		if len(saved.Value) != int(saved.ValueLength) {
+			p.queueVerification(strings.Clone(saved.Key), record.Version{})
+			return nil
+		}
+		if decoded, err = newRecordEntry(saved, 0); err != nil {
+			return err
+		}
 	}
-	replacement, err := newRecordEntry(saved, 0)
-	if err != nil {
-		return fmt.Errorf("key %q: %w", saved.Key, err)
-	}
-	state = p.storeEntry(saved.Key, replacement, found, index)
-	state.isOverlay, state.listedRequestID = false, p.startedRequest
-	p.view.announceChange(saved.Key)
+	state = p.storeEntry(&found, decoded)
+	state.isOverlay, state.confirmedRequestID = false, max(state.confirmedRequestID, startedRequest)
+	p.view.announceChange(p, decoded)
 	return nil
 }
 
-// storeEntry replaces previous, which may be nil, with a newer record's entry.
-func (p *partition) storeEntry(key string, replacement, previous *entry, index int) (state *keyState) {
-	if previous == nil {
-		state = p.view.insertEntry(p, replacement, keyState{})
+// storeEntry replaces the entry of found, which may be nil, with a newer record's.
+func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
+	if found.entry == nil {
+		*found = p.view.insertEntry(p, found.tag, replacement, keyState{})
 	} else {
-		p.view.replaceEntry(index, replacement)
-		state = &p.view.table.Load().states[index]
-		state.isObsolete = false
+		p.view.replaceEntry(found, replacement)
 	}
+	state := found.getState()
+	state.isObsolete = false
 	if state.referenceCount == 0 && replacement.isPurgeable() {
-		p.view.queueTombstone(key, replacement.version)
+		p.view.queueTombstone(replacement.getKey(), replacement.version)
 	}
 	return state
 }
 
 // revealEntry makes readable a hidden overlay that is no older than the source's record.
-func (p *partition) revealEntry(found *entry, index int) {
-	if !found.isVisible() {
-		key := strings.Clone(found.getKey())
-		p.view.replaceEntry(index, newEntry(key, found.version, found.getOwner(), found.getValue(), found.flags&^entryHidden))
-		p.view.announceChange(key)
+func (p *partition) revealEntry(found *lookup) {
+	if hidden := found.entry; !hidden.isVisible() {
+		p.view.replaceEntry(found, newEntry(hidden.getKey(), hidden.version, hidden.getOwner(), hidden.getValue(), hidden.flags&^entryHidden))
+		p.view.announceChange(p, found.entry)
 	}
 }
 
-// applyAbsence applies the news that the source has no record of key.
-func (p *partition) applyAbsence(key string, found *entry, index int) {
-	v, now := p.view, p.view.loop.Now()
-	if found == nil {
+// applyAbsence applies the news that the source has no record of a key.
+func (p *partition) applyAbsence(found *lookup) {
+	v, now, previous := p.view, p.view.loop.Now(), found.entry
+	if previous == nil {
 		p.absenceTime = now
 		return
 	}
-	state := &v.table.Load().states[index]
+	key, state := previous.getKey(), found.getState()
 	if state.isOverlay {
 		state.isOverlay, state.minRequestID = false, p.queueRefresh(key)
 		return
 	}
-	if !p.hasStarted(state.minRequestID) {
-		// That request will repeat the news. A readable entry is stale until then.
+	if !hasStarted(p.startedRequest, state.minRequestID) {
+		// That request, or the stream's reconcile, will repeat the news. A readable entry is stale until then.
 		for _, queued := range p.requests {
-			if queued.RequestID == state.minRequestID && found.isVisible() {
+			if queued.RequestID == state.minRequestID && previous.isVisible() {
 				p.markVerification(queued)
 			}
 		}
 		return
 	}
-	state.absenceTime, state.listedRequestID, state.isObsolete = now, p.startedRequest, false
+	state.absenceTime, state.confirmedRequestID, state.isObsolete = now, p.startedRequest, false
 	switch {
 	case state.referenceCount == 0 && v.isPrefixLoaded(key):
 		p.absenceTime = now
-		v.replaceEntry(index, nil)
-	case !found.isVisible() || !found.version.IsZero():
-		v.replaceEntry(index, newAbsentEntry(key, 0))
+		v.removeEntry(found)
+	case !previous.isVisible() || !previous.version.IsZero():
+		v.replaceEntry(found, newAbsentEntry(key, 0))
 		if state.referenceCount == 0 {
 			v.queueTombstone(key, record.Version{})
 		}
 	}
-	if found.isVisible() && (found.isFound() || found.ownerLength > 0) {
-		v.announceChange(strings.Clone(key))
-	}
-}
-
-// removeUnlisted applies the absence of every key that a completed listing lacked.
-func (p *partition) removeUnlisted(listing *request) {
-	p.absenceTime = p.view.loop.Now()
-	current := p.view.table.Load()
-	for index, found := range current.listPartition(p.index) {
-		if current.states[index].listedRequestID < listing.RequestID && strings.HasPrefix(found.getKey(), listing.Prefix) {
-			p.applyAbsence(found.getKey(), found, index)
-		}
+	if previous.isVisible() && (previous.isFound() || previous.ownerLength > 0) {
+		v.announceChange(p, newAbsentEntry(key, 0))
 	}
 }
 
@@ -145,27 +132,26 @@ func (p *partition) removeUnlisted(listing *request) {
 // startTime has returned. It reports false if it cannot tell whether saved has
 // been purged, or belongs to an earlier incarnation.
 func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool {
-	current := v.table.Load()
-	found, index, _ := current.find(saved.Key)
-	if found == nil && !v.isCovered(saved.Key) {
+	found := v.table.lookUp(saved.Key)
+	if found.entry == nil && v.findCoveringWatch(saved.Key) == nil {
 		return true
 	}
 	if startTime <= v.reader.incarnationTime {
 		return false
 	}
-	if found != nil && !current.states[index].isObsolete && saved.Version.Compare(found.version) <= 0 {
+	if found.entry != nil && !found.getState().isObsolete && saved.Version.Compare(found.entry.version) <= 0 {
 		return true
 	}
-	p := v.findPartition(saved.Key)
+	p := v.findPartition(found.tag)
 	var flags entryFlags
 	var absenceTime time.Duration
 	switch {
-	case found.isVisible():
-		if found.version.IsZero() {
-			absenceTime = current.states[index].absenceTime
+	case found.entry.isVisible():
+		if found.entry.version.IsZero() {
+			absenceTime = found.getState().absenceTime
 		}
 	case p.isListed(saved.Key, listingSent):
-		absenceTime = p.absenceTime
+		absenceTime = p.getAbsenceTime(saved.Key)
 	default:
 		flags = entryHidden
 	}
@@ -176,35 +162,24 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 	if err != nil {
 		return false
 	}
-	state := p.storeEntry(saved.Key, replacement, found, index)
-	state.isOverlay = true
-	if flags == entryHidden && found == nil {
-		// Only a listing can load this key.
-		state.minRequestID = p.findLastListingID(saved.Key)
-	}
-	if flags != entryHidden {
-		v.announceChange(saved.Key)
+	state := p.storeEntry(&found, replacement)
+	if state.isOverlay = flags != entryHidden; state.isOverlay {
+		v.announceChange(p, replacement)
+	} else {
+		// A listing that lacks the key would not say whether it is behind the write, or past a purge.
+		state.wasHiddenOverlay, state.minRequestID = true, p.queueRefresh(saved.Key)
 	}
 	return true
-}
-
-// findLastListingID returns the last request of p that lists a prefix of key.
-func (p *partition) findLastListingID(key string) (requestID uint64) {
-	for _, watch := range p.view.prefixes {
-		if strings.HasPrefix(key, watch.prefix) {
-			requestID = max(requestID, p.listings[watch].requestID)
-		}
-	}
-	return requestID
 }
 
 // refreshKey loads key after a new barrier, and calls done once the view reflects that.
 func (v *View) refreshKey(key string, done func()) {
 	v.reader.stats.Refreshes++
-	v.findPartition(key).queueRefresh(key)
+	keyTag := computeTag(key)
+	v.findPartition(keyTag).queueRefresh(key)
 	v.addWaiter(&waiter{
 		isReady: func() bool {
-			p := v.findPartition(key)
+			p := v.findPartition(keyTag)
 			return p.isEmpty() || p.isVerified()
 		},
 		done: func(error) { done() },
@@ -221,21 +196,20 @@ func (v *View) expireTombstones(now time.Duration) {
 	for len(v.tombstones) > 0 && now-v.tombstones[0].arrivalTime > v.reader.config.TombstoneRetention {
 		oldest := v.tombstones[0]
 		v.tombstones = v.tombstones[1:]
-		current := v.table.Load()
-		found, index, _ := current.find(oldest.key)
-		if found == nil || found.version != oldest.version || current.states[index].referenceCount > 0 {
+		found := v.table.lookUp(oldest.key)
+		if found.entry == nil || found.entry.version != oldest.version || found.getState().referenceCount > 0 {
 			continue
 		}
-		p, state := v.partitions[current.getPartitionIndex(index)], &current.states[index]
+		p, state := v.findPartition(found.tag), found.getState()
 		if state.isOverlay && p.source != nil {
 			state.isOverlay, state.minRequestID = false, p.queueRefresh(oldest.key)
 		}
 		// Until the stream has passed the tombstone, it may still send an older value.
-		if !p.isVerified() || !found.isVisible() || !v.isPrefixLoaded(oldest.key) {
+		if !p.isVerified() || !found.entry.isVisible() || !v.isPrefixLoaded(oldest.key) {
 			v.queueTombstone(oldest.key, oldest.version)
 			continue
 		}
 		p.absenceTime = max(p.absenceTime, oldest.arrivalTime, state.absenceTime)
-		v.replaceEntry(index, nil)
+		v.removeEntry(&found)
 	}
 }

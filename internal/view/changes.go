@@ -2,8 +2,12 @@ package view
 
 import (
 	"iter"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/clock"
 )
 
 // Changes yields the current state of each watched key that has changed since the
@@ -55,14 +59,21 @@ func (s *changeSet) takeAll() []string {
 	return keys
 }
 
-// announceChange reports that key has become readable in a new state.
-func (v *View) announceChange(key string) {
-	if v.changes.isEnabled.Load() {
+// announceChange reports that changed has become readable.
+func (v *View) announceChange(p *partition, changed *entry) {
+	isListed, onChange := v.changes.isEnabled.Load(), v.options.OnChange
+	if !isListed && onChange == nil {
+		return
+	}
+	// A key that the application retains must not keep an old value in memory.
+	key := strings.Clone(changed.getKey())
+	if isListed {
 		v.changes.add(key)
 	}
-	if v.options.OnChange != nil {
-		if item, ok := v.Get(key); ok {
-			v.options.OnChange(item)
-		}
+	if watermark := p.getWatermark(); onChange != nil && watermark != noWatermark {
+		onChange(Item{
+			Key: key, Value: changed.getValue(), Found: changed.isFound(), Version: changed.version, Owner: changed.getOwner(),
+			Lag: clock.ComputeAge(time.Duration(watermark), v.loop.Now()),
+		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -25,7 +26,34 @@ type testClient struct {
 	t       testing.TB
 	process *simnet.Process
 	reader  *Reader
+	values  *valueGate
 }
+
+// valueGate stands in for a slow bulk stream: it keeps large values from the reader until it is opened.
+type valueGate struct {
+	reader   *Reader
+	isClosed bool
+	held     []func()
+}
+
+func (g *valueGate) HandleMessage(id ring.NodeID, message wire.Message) bool {
+	value, isValue := message.(*wire.FeedValue)
+	if isValue && g.isClosed {
+		g.held = append(g.held, func() { g.reader.handleValue(id, value) })
+	}
+	return isValue && g.isClosed
+}
+
+func (g *valueGate) open() {
+	g.isClosed = false
+	for _, deliver := range g.held {
+		deliver()
+	}
+}
+
+func (*valueGate) HandleDisconnect(ring.NodeID) {}
+func (*valueGate) HandleSuspicion(ring.NodeID)  {}
+func (*valueGate) HandleRing(_, _ *ring.Ring)   {}
 
 // advancingLoop has a clock that, like a real one, advances within a callback.
 type advancingLoop struct {
@@ -44,7 +72,10 @@ func startClient(t testing.TB, cluster *feedtest.Cluster, address string, config
 	process := cluster.World.StartProcess(address)
 	config.Loop = &advancingLoop{Process: process}
 	config.Session = session.New(session.Config{Loop: process, Network: process, Addresses: cluster.GetAddresses()})
-	return &testClient{Cluster: cluster, t: t, process: process, reader: NewReader(config)}
+	values := &valueGate{}
+	config.Session.AddListener(values)
+	values.reader = NewReader(config)
+	return &testClient{Cluster: cluster, t: t, process: process, reader: values.reader, values: values}
 }
 
 // startDefaultClient returns a client of 3 nodes that have completed a barrier.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"fmt"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -32,32 +33,42 @@ const entryHeaderBytes = int(unsafe.Sizeof(entry{}))
 // entryOverheadBytes approximates the table space of one key.
 const entryOverheadBytes = 128
 
-func newEntry(key string, version record.Version, owner string, value []byte, flags entryFlags) *entry {
+// allocateEntry returns an entry, and its value for the caller to fill in.
+func allocateEntry(key string, version record.Version, owner string, valueLength int, flags entryFlags) (created *entry, value []byte) {
 	// The extra byte keeps a pointer to an empty last field inside the allocation.
-	size := entryHeaderBytes + len(key) + len(owner) + len(value) + 1
+	size := entryHeaderBytes + len(key) + len(owner) + valueLength + 1
 	words := make([]uint64, (size+7)/8)
-	created := (*entry)(unsafe.Pointer(unsafe.SliceData(words)))
+	created = (*entry)(unsafe.Pointer(unsafe.SliceData(words)))
 	*created = entry{
 		version: version, flags: flags,
-		valueLength: uint32(len(value)), keyLength: uint16(len(key)), ownerLength: uint8(len(owner)),
+		valueLength: uint32(valueLength), keyLength: uint16(len(key)), ownerLength: uint8(len(owner)),
 	}
 	data := unsafe.Slice(created.getData(0), size-entryHeaderBytes)
 	data = data[copy(data, key):]
 	data = data[copy(data, owner):]
-	copy(data, value)
+	return created, data[:valueLength:valueLength]
+}
+
+func newEntry(key string, version record.Version, owner string, value []byte, flags entryFlags) *entry {
+	created, copied := allocateEntry(key, version, owner, len(value), flags)
+	copy(copied, value)
 	return created
 }
 
-// newRecordEntry returns the entry for saved, whose value may be compressed.
+// newRecordEntry returns the entry for saved, whose value it decompresses in place if need be.
 func newRecordEntry(saved *record.Record, flags entryFlags) (*entry, error) {
-	value, err := record.DecompressValue(saved.Header, saved.Value)
+	length, err := record.GetValueLength(saved.Header, saved.Value)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("key %q: %w", saved.Key, err)
 	}
 	if saved.IsLive() {
 		flags |= entryFound
 	}
-	return newEntry(saved.Key, saved.Version, saved.Owner.Name, value, flags), nil
+	created, value := allocateEntry(saved.Key, saved.Version, saved.Owner.Name, length, flags)
+	if err := record.CopyValue(value, saved.Header, saved.Value); err != nil {
+		return nil, fmt.Errorf("key %q: %w", saved.Key, err)
+	}
+	return created, nil
 }
 
 func newAbsentEntry(key string, flags entryFlags) *entry {
@@ -87,10 +98,7 @@ func (e *entry) isVisible() bool { return e != nil && e.flags&entryHidden == 0 }
 // isPurgeable reports whether e is a tombstone that replicas will forget.
 func (e *entry) isPurgeable() bool { return !e.isFound() && e.ownerLength == 0 && !e.version.IsZero() }
 
-// getBytes returns the memory that e counts for, which is zero for a nil entry.
+// getBytes returns the memory that e counts for.
 func (e *entry) getBytes() int64 {
-	if e == nil {
-		return 0
-	}
 	return int64(entryOverheadBytes+entryHeaderBytes) + int64(e.keyLength) + int64(e.ownerLength) + int64(e.valueLength)
 }

@@ -216,20 +216,30 @@ func TestIgnoredAbsenceHoldsBackTheWatermark(t *testing.T) {
 	v := c.reader.NewView(Options{})
 	v.WatchPrefix("k", func(error) {})
 	v.sendRequests()
-	p := v.findPartition("key")
+	p := v.findPartition(computeTag("key"))
 	listingID := p.requests[len(p.requests)-1].RequestID
 	v.Watch([]string{"key"}, func(error) {})
 	v.sendRequests()
 
 	oldWatermark := c.process.Now() - time.Minute
-	update := wire.StreamUpdate{StartedRequest: listingID, CompletedRequest: listingID, Watermark: oldWatermark}
-	update.Records = []record.Record{c.Put("key", []byte("value"))}
+	update := wire.StreamUpdate{StartedRequest: listingID, StreamProgress: wire.StreamProgress{CompletedRequest: listingID, Watermark: oldWatermark}}
+	update.Records = wire.AppendFeedRecord(nil, new(c.Put("key", []byte("value"))), wire.ValueIncluded)
 	require.NoError(t, p.handleUpdate(&update))
-	update.Records, update.Watermark = []record.Record{{Key: "key"}}, c.process.Now()
+	update.Records, update.Watermark = wire.AppendFeedRecord(nil, &record.Record{Key: "key"}, wire.ValueIncluded), c.process.Now()
 	require.NoError(t, p.handleUpdate(&update))
 	item, _ := v.Get("key")
 	require.True(t, item.Found)
 	require.GreaterOrEqual(t, item.Lag, time.Minute)
+}
+
+func TestKeyUnwatchedWhileLoadingLeavesNoEntry(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v, completedCount := c.reader.NewView(Options{}), 0
+	v.WatchPrefix("k", func(error) { completedCount++ })
+	v.Watch([]string{"key"}, func(error) { completedCount++ })
+	v.Unwatch([]string{"key"})
+	c.waitUntil("both watches complete", func() bool { return completedCount == 2 })
+	require.Zero(t, v.GetBytes())
 }
 
 func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {

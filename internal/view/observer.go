@@ -2,28 +2,32 @@ package view
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // Observer learns of every change to a view's table, so that it can keep a copy. Its methods run
-// on the loop, in the middle of a change, so they may only note it and defer their work.
+// on the loop, in the middle of a change, so they may only read the view, or defer their work.
 type Observer interface {
-	// HandleEntry reports that the entry of key is inserted, replaced or removed.
+	// HandleEntry reports that the entry of key has been inserted, replaced or removed.
+	// Retaining key keeps its value in memory.
 	HandleEntry(key string)
 	// HandleWatermark reports that a watermark or the partitioning has changed.
 	HandleWatermark()
 }
 
-// SetObserver must precede the first watch.
-func (v *View) SetObserver(observer Observer) { v.observer = observer }
+// AddObserver makes observer see all later changes.
+func (v *View) AddObserver(observer Observer) { v.observers = append(v.observers, observer) }
+
+// RemoveObserver undoes AddObserver.
+func (v *View) RemoveObserver(observer Observer) {
+	v.observers = slices.DeleteFunc(v.observers, func(other Observer) bool { return other == observer })
+}
 
 // HasEntry reports whether key has a loaded entry. A key that is absent under a prefix may have none.
-func (v *View) HasEntry(key string) bool {
-	found, _, _ := v.table.Load().find(key)
-	return found.isVisible()
-}
+func (v *View) HasEntry(key string) bool { return v.table.lookUp(key).entry.isVisible() }
 
 // ListWatermarks yields the span and the watermark of each partition whose keys are readable.
 func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
@@ -36,14 +40,14 @@ func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 	}
 }
 
-func (v *View) reportEntry(changed *entry) {
-	if v.observer != nil {
-		v.observer.HandleEntry(changed.getKey())
+func (v *View) reportEntry(key string) {
+	for _, observer := range v.observers {
+		observer.HandleEntry(key)
 	}
 }
 
-func (v *View) reportWatermark() {
-	if v.observer != nil {
-		v.observer.HandleWatermark()
+func (v *View) reportWatermarks() {
+	for _, observer := range v.observers {
+		observer.HandleWatermark()
 	}
 }

@@ -60,6 +60,7 @@ func TestRandomHistories(t *testing.T) {
 			s := runScenario(t, seed)
 			stats := s.reader.GetStats()
 			total.Reconciles += stats.Reconciles
+			total.Comparisons += stats.Comparisons
 			total.Refreshes += stats.Refreshes
 			total.HedgedReads += stats.HedgedReads
 			purges += s.purges
@@ -67,9 +68,10 @@ func TestRandomHistories(t *testing.T) {
 			return
 		}
 	}
-	t.Logf("%d reconciles, %d refreshes, %d hedged reads, %d purges", total.Reconciles, total.Refreshes, total.HedgedReads, purges)
+	t.Logf("%d reconciles, %d comparisons, %d refreshes, %d hedged reads, %d purges",
+		total.Reconciles, total.Comparisons, total.Refreshes, total.HedgedReads, purges)
 	if *seedCount >= 100 {
-		require.NotZero(t, min(total.Reconciles, total.Refreshes, total.HedgedReads, uint64(purges)))
+		require.NotZero(t, min(total.Reconciles-total.Comparisons, total.Comparisons, total.Refreshes, total.HedgedReads, uint64(purges)))
 	}
 }
 
@@ -82,18 +84,21 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 func runScenario(t *testing.T, seed uint64) *scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	cluster := feedtest.NewCluster(seed, 3+random.IntN(2), feed.Config{
-		CreditBytes: pick(random, 1, 200, 0), MaxChangedKeys: pick(random, 2, 0), ReplayLength: pick(random, 3, 0),
-		SliceKeys: pick(random, 1, 3, 0), StaleAfter: pick(random, 100*time.Millisecond, 0),
+		CreditBytes: pick(random, 1, 200, 0), MaxChangedKeys: pick(random, 2, 0), ReplayLength: pick(random, 3, 30, 0), LargeValueBytes: pick(random, 2, 0),
+		MaxHeartbeat: pick(random, 20*time.Millisecond, 0),
+		SliceKeys:    pick(random, 1, 3, 0), StaleAfter: pick(random, 100*time.Millisecond, 0),
 	})
 	drawDelay := func() simnet.Delay {
 		return simnet.Delay{Maximum: time.Millisecond, TailProbability: pick(random, 0, 0.05, 0.5), Tail: 40 * time.Millisecond}
 	}
 	cluster.ReplicationDelay, cluster.DiskDelay, cluster.DiskReadShare = drawDelay(), drawDelay(), pick(random, 0, 0.3, 1)
 	cluster.BarrierInterval = pick(random, 5*time.Millisecond, 50*time.Millisecond)
+	cluster.World.Config.BlockingDelay = drawDelay()
 	cluster.World.Config.NetworkDelay = simnet.Delay{Maximum: pick(random, 200*time.Microsecond, 4*time.Millisecond)}
 	s := &scenario{random: random, seen: positions{}, testClient: startClient(t, cluster, clientAddress, Config{
 		TombstoneRetention: pick(random, time.Millisecond, 0), RebalanceInterval: 100 * time.Millisecond,
 		AvoidDuration: pick(random, 50*time.Millisecond, 0), MinHedgeDelay: pick(random, time.Millisecond, 0),
+		BackgroundValueBytes: pick(random, 1, 100, 0), StepKeys: pick(random, 1, 0),
 	})}
 	if *isTracing {
 		cluster.World.OnDeliver = func(from, to string, message wire.Message) {
@@ -101,7 +106,7 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 		}
 	}
 	for index := range pick(random, 2, 6, 12) {
-		s.keys = append(s.keys, fmt.Sprintf("%s%d", pick(random, "a/", "a/b/", "c/"), index))
+		s.keys = append(s.keys, fmt.Sprintf("%s%d", pick(random, "a/", "a/b/", "c/", "c/{t}/"), index))
 	}
 	for range 1 + random.IntN(2) {
 		added := &checkedView{seen: positions{}, announced: map[string]Item{}}
@@ -109,6 +114,7 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 			s.checkViewItem(added, item)
 			added.announced[item.Key] = item
 		}})
+		added.SetTick(0, pick(random, 0, 0, 10*time.Millisecond))
 		s.views = append(s.views, added)
 	}
 
@@ -261,7 +267,7 @@ func (s *scenario) scan() {
 }
 
 func (s *scenario) watch() {
-	v, name := pick(s.random, s.views...), pick(s.random, pick(s.random, s.keys...), pick(s.random, "a/", "a/b/", "c/"))
+	v, name := pick(s.random, s.views...), pick(s.random, pick(s.random, s.keys...), pick(s.random, "a/", "a/b/", "c/", "c/{t}/"))
 	if len(v.watched) > 4 {
 		return
 	}

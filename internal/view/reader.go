@@ -8,7 +8,8 @@
 //
 // A change arrives in a batch from the source (source.go), goes to the view's partition
 // of its range (partition.go), and is applied (apply.go) to the table (table.go) that
-// [View.Get] reads. Plain reads (get.go, scan.go) are made of calls (call.go).
+// [View.Get] reads. A new source first catches the view up (reconcile.go).
+// Plain reads (get.go, scan.go) are made of calls (call.go).
 //
 // It is a deterministic state machine: call every method on the loop, except
 // where [View] says otherwise.
@@ -48,6 +49,10 @@ type Config struct {
 	// TombstoneRetention (10 s) is how long a view keeps the version of a deleted
 	// key that only a prefix covers.
 	TombstoneRetention time.Duration
+	// BackgroundValueBytes (256 KiB) is the size from which a value is decompressed or copied off the loop.
+	BackgroundValueBytes int
+	// StepKeys (2,048) is about how many keys a large watch or a failover handles before other events get a turn.
+	StepKeys int
 }
 
 // Stats is a snapshot of a Reader's counters.
@@ -56,6 +61,8 @@ type Stats struct {
 	SourceChanges uint64
 	// Reconciles counts the streams that were opened for keys already loaded.
 	Reconciles uint64
+	// Comparisons counts those that had to compare every key, for want of a cursor in the source's history.
+	Comparisons uint64
 	// FalseAlarms counts the sources that were left for silence, and then sent a batch.
 	FalseAlarms uint64
 	HedgedReads uint64
@@ -97,6 +104,8 @@ type Reader struct {
 	rebalanceTime time.Duration
 	// typicalWatermarkAge is a moving average over the updates that carry records.
 	typicalWatermarkAge time.Duration
+	// backgroundValueCount counts the values that are being decoded off the loop.
+	backgroundValueCount int
 
 	calls       map[uint64]*call
 	attempts    map[uint64]*attempt
@@ -112,9 +121,11 @@ func NewReader(config Config) *Reader {
 	config.AvoidDuration = cmp.Or(config.AvoidDuration, time.Second)
 	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, time.Second)
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
+	config.BackgroundValueBytes = cmp.Or(config.BackgroundValueBytes, 256<<10)
+	config.StepKeys = cmp.Or(config.StepKeys, 2048)
 	r := &Reader{
 		config: config, loop: config.Loop, session: config.Session,
-		routes:             []*route{{span: ring.Span{Last: ring.SlotCount - 1}}},
+		routes:             []*route{{span: allSlots}},
 		placementSeed:      config.Loop.Random().Uint64(),
 		partitionsByStream: map[uint64]*partition{},
 		silenceMargin:      config.SilenceMargin,
@@ -198,6 +209,8 @@ func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.FeedBatch:
 		r.handleBatch(id, message)
+	case *wire.FeedValue:
+		r.handleValue(id, message)
 	case *wire.ReadReply:
 		r.handleReadReply(id, message)
 	default:

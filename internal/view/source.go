@@ -139,7 +139,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		r.typicalWatermarkAge += (age - r.typicalWatermarkAge) / watermarkAgeSampleCount
 	}
 	if batch.NeedsPull {
-		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now})
+		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: max(now-batch.SentTime, 1)})
 	}
 	if sender.wasSilent {
 		r.stats.FalseAlarms++

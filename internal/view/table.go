@@ -2,9 +2,8 @@ package view
 
 import (
 	"iter"
-	"math"
 	"math/bits"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,87 +12,131 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-// table is an open-addressing hash table that the loop writes and any goroutine
-// reads. A cell serves one key for the life of its table. To grow, the loop
-// publishes a new table and never writes to the old one again, so a reader always
-// sees entries and watermarks that belong together.
+// table is a hash table that the loop writes and any goroutine reads. It is split by slot,
+// so that growing it and visiting the keys of one range take short steps.
 type table struct {
-	cells []cell
-	// lastSlots holds the last slot of each partition, and watermarks its watermark.
-	lastSlots  []ring.Slot
-	watermarks []atomic.Int64
+	shards [shardCount]atomic.Pointer[shard]
+}
 
+const (
+	shardCount    = 64
+	slotsPerShard = ring.SlotCount / shardCount
+	minCellCount  = 8
+)
+
+// shard is an open-addressing hash table. To grow, the loop publishes a new shard
+// and never writes to the old one again.
+type shard struct {
+	cells []cell
 	// Only the loop uses the fields below. The padding keeps its writes off the
 	// cache line that readers share.
-	_ [64]byte
+	_ [40]byte
 	// states is parallel to cells.
 	states []keyState
 	// usedCount includes the cells of removed keys; entryCount does not.
 	usedCount, entryCount int
+	_                     [24]byte
 }
 
 type cell struct {
-	// tag is zero for an unused cell. Otherwise it is the key's hash, with the low
-	// bits replaced by tagUsedBit and the index of the key's partition.
+	// tag is zero for an unused cell.
 	tag atomic.Uint64
-	// entry is nil once the key has been removed.
+	// entry is nil once the key has been removed. Another key may then take the cell.
 	entry atomic.Pointer[entry]
 }
 
-const (
-	tagPartitionMask = ring.SlotCount - 1
-	tagUsedBit       = ring.SlotCount
-	tagHashShift     = 17
-	minCellCount     = 16
-)
+// tag is a positive hash of a key, whose highest 16 bits are the key's slot.
+type tag uint64
 
-// noWatermark is the watermark of a partition with nothing readable.
-const noWatermark = math.MaxInt64
+const tagSlotShift = 48
+
+// computeTag relies on ring.HashKey taking the same bits of the same hash, for a key without a {tag}.
+func computeTag(key string) tag {
+	hash := xxh3.HashString(key) | 1
+	if strings.IndexByte(key, '{') >= 0 {
+		hash = hash&(1<<tagSlotShift-1) | uint64(ring.HashKey(key))<<tagSlotShift
+	}
+	return tag(hash)
+}
+
+func (t tag) getSlot() ring.Slot { return ring.Slot(t >> tagSlotShift) }
+
+func getShardIndex(slot ring.Slot) int { return int(slot) / slotsPerShard }
 
 // keyState is what the loop knows about an entry.
 type keyState struct {
-	// minRequestID is the request that must have started before the stream's word on
-	// the key counts. Zero means any request.
+	// minRequestID is the request that must have started before a record or an absence
+	// from the stream is conclusive. Zero means any request.
 	minRequestID uint64
-	// listedRequestID is the last request to have started when the stream last sent the key.
-	listedRequestID uint64
+	// confirmedRequestID is the last request to have started when a stream last sent the key.
+	confirmedRequestID uint64
 	// absenceTime is when the stream last reported the key absent, or zero.
 	absenceTime time.Duration
-	// referenceCount counts the Watch calls that name the key. Without one, a prefix covers it.
-	referenceCount int32
+	// referenceCount counts the Watch calls that name the key. Without one, the key is
+	// at memberIndex in the members of the prefix watchID.
+	referenceCount       int32
+	watchID, memberIndex uint32
 	// isOverlay marks a record that came from outside the stream, which may be behind it.
 	isOverlay bool
+	// wasHiddenOverlay marks an entry that may be a hidden record, without a cache miss on the entry.
+	wasHiddenOverlay bool
 	// isObsolete marks a record of an earlier incarnation, whose version orders nothing.
 	isObsolete bool
-	// slot spares a change of partitions a cache miss on each entry.
-	slot ring.Slot
 }
 
-func newTable(entryCount int, lastSlots []ring.Slot) *table {
-	cellCount := 1 << bits.Len(uint(max(entryCount*5/2, minCellCount-1)))
-	return &table{
-		cells: make([]cell, cellCount), states: make([]keyState, cellCount),
-		lastSlots: lastSlots, watermarks: make([]atomic.Int64, len(lastSlots)),
+// lookup is the result of a search on the loop. It is valid until the next insertion.
+type lookup struct {
+	tag tag
+	// entry is nil if the table lacks the key. index is then meaningless.
+	entry *entry
+	shard *shard
+	index int
+}
+
+func (l *lookup) getState() *keyState { return &l.shard.states[l.index] }
+
+// emptyShard has no room, so nothing writes to it.
+var emptyShard = &shard{cells: make([]cell, 1)}
+
+func (t *table) clear() {
+	for index := range t.shards {
+		t.shards[index].Store(emptyShard)
 	}
 }
 
-func hashKey(key string) uint64 { return xxh3.HashString(key)&^tagPartitionMask | tagUsedBit }
+func (t *table) getShard(keyTag tag) *shard { return t.shards[getShardIndex(keyTag.getSlot())].Load() }
 
-// find returns the entry of key and its cell index, or nil. It reads the
-// watermark before the entry, so the watermark never overstates the entry.
-func (t *table) find(key string) (found *entry, index int, watermark int64) {
-	hash, mask := hashKey(key), len(t.cells)-1
-	for index = int(hash>>tagHashShift) & mask; ; index = (index + 1) & mask {
-		candidate := &t.cells[index]
-		tag := candidate.tag.Load()
-		if tag == 0 {
-			return nil, -1, noWatermark
-		}
-		if tag&^tagPartitionMask == hash {
-			watermark = t.watermarks[tag&tagPartitionMask].Load()
+func (s *shard) getHomeIndex(keyTag tag) int { return int(keyTag>>1) & (len(s.cells) - 1) }
+
+// find returns the entry of key and its cell index, or nil.
+func (s *shard) find(keyTag tag, key string) (found *entry, index int) {
+	for index = s.getHomeIndex(keyTag); ; index = (index + 1) & (len(s.cells) - 1) {
+		candidate := &s.cells[index]
+		switch tag(candidate.tag.Load()) {
+		case 0:
+			return nil, index
+		case keyTag:
 			if found = candidate.entry.Load(); found != nil && found.getKey() == key {
-				return found, index, watermark
+				return found, index
 			}
+		}
+	}
+}
+
+func (t *table) lookUp(key string) (result lookup) {
+	result.tag = computeTag(key)
+	result.shard = t.getShard(result.tag)
+	result.entry, result.index = result.shard.find(result.tag, key)
+	return result
+}
+
+// lookUpMember returns the entry with keyTag that is at memberIndex of the prefix watchID. It must exist.
+func (t *table) lookUpMember(keyTag tag, watchID uint32, memberIndex int) lookup {
+	s := t.getShard(keyTag)
+	for index := s.getHomeIndex(keyTag); ; index = (index + 1) & (len(s.cells) - 1) {
+		state, found := &s.states[index], s.cells[index].entry.Load()
+		if found != nil && state.watchID == watchID && int(state.memberIndex) == memberIndex {
+			return lookup{tag: keyTag, entry: found, shard: s, index: index}
 		}
 	}
 }
@@ -103,112 +146,105 @@ const prefetchCount = 16
 
 // prefetch loads the cells and then the entries of up to prefetchCount keys, so that
 // their cache misses overlap. Atomic loads serve because the compiler keeps them.
-func (t *table) prefetch(keys []string) {
-	var cells [prefetchCount]*cell
-	for index, key := range keys {
-		cells[index] = &t.cells[int(hashKey(key)>>tagHashShift)&(len(t.cells)-1)]
-	}
+func (t *table) prefetch(tags []tag) {
 	var entries [prefetchCount]*entry
-	for index := range keys {
-		entries[index] = cells[index].entry.Load()
+	for index, keyTag := range tags {
+		s := t.getShard(keyTag)
+		entries[index] = s.cells[s.getHomeIndex(keyTag)].entry.Load()
 	}
-	for _, found := range entries[:len(keys)] {
+	for _, found := range entries[:len(tags)] {
 		if found != nil {
 			atomic.LoadUint32(&found.valueLength)
 		}
 	}
 }
 
-func (t *table) findPartitionIndex(key string) int {
-	index, _ := slices.BinarySearch(t.lastSlots, ring.HashKey(key))
-	return index
-}
-
-func (t *table) getPartitionIndex(cellIndex int) int {
-	return int(t.cells[cellIndex].tag.Load() & tagPartitionMask)
-}
-
-func (t *table) hasRoom(entryCount int) bool { return (t.usedCount+entryCount)*2 <= len(t.cells) }
-
-// insert adds an entry whose key t lacks, and returns its cell index. t must have room.
-func (t *table) insert(tag uint64, added *entry, state keyState) int {
-	mask := len(t.cells) - 1
-	index := int(tag>>tagHashShift) & mask
-	for t.cells[index].tag.Load() != 0 {
-		index = (index + 1) & mask
+// insert adds an entry whose key t lacks.
+func (t *table) insert(keyTag tag, added *entry, state keyState) lookup {
+	s := t.getShard(keyTag)
+	if (s.usedCount+1)*2 > len(s.cells) {
+		s = s.copyWithRoom()
+		t.shards[getShardIndex(keyTag.getSlot())].Store(s)
 	}
-	t.states[index] = state
-	t.cells[index].entry.Store(added)
-	t.cells[index].tag.Store(tag)
-	t.usedCount++
-	t.entryCount++
+	return lookup{tag: keyTag, entry: added, shard: s, index: s.insert(keyTag, added, state)}
+}
+
+// insert takes the first free cell, so a key that comes and goes does not lengthen any search.
+func (s *shard) insert(keyTag tag, added *entry, state keyState) (index int) {
+	for index = s.getHomeIndex(keyTag); s.cells[index].entry.Load() != nil; {
+		index = (index + 1) & (len(s.cells) - 1)
+	}
+	if s.cells[index].tag.Load() == 0 {
+		s.usedCount++
+	}
+	s.entryCount++
+	s.states[index] = state
+	s.cells[index].entry.Store(added)
+	s.cells[index].tag.Store(uint64(keyTag))
 	return index
 }
 
-// listEntries yields each cell index and entry. The caller may replace or remove
-// entries meanwhile, but not insert any.
-func (t *table) listEntries() iter.Seq2[int, *entry] {
-	return func(yield func(int, *entry) bool) {
-		for index := range t.cells {
-			if current := t.cells[index].entry.Load(); current != nil && !yield(index, current) {
+// remove frees the cell at index, and makes unused the free cells that end a run.
+func (s *shard) remove(index int) {
+	mask := len(s.cells) - 1
+	s.cells[index].entry.Store(nil)
+	s.entryCount--
+	if s.cells[(index+1)&mask].tag.Load() != 0 {
+		return
+	}
+	for ; s.cells[index].tag.Load() != 0 && s.cells[index].entry.Load() == nil; index = (index - 1) & mask {
+		s.cells[index].tag.Store(0)
+		s.usedCount--
+	}
+}
+
+func (s *shard) copyWithRoom() *shard {
+	cellCount := 1 << bits.Len(uint(max((s.entryCount+1)*5/2, minCellCount-1)))
+	copied := &shard{cells: make([]cell, cellCount), states: make([]keyState, cellCount)}
+	for found := range s.listEntries(allSlots) {
+		copied.insert(found.tag, found.entry, *found.getState())
+	}
+	return copied
+}
+
+var allSlots = ring.Span{Last: ring.SlotCount - 1}
+
+// listEntries yields the entries in span. The caller may replace or remove entries meanwhile, but not insert any.
+func (s *shard) listEntries(span ring.Span) iter.Seq[lookup] {
+	return func(yield func(lookup) bool) {
+		for index := range s.cells {
+			keyTag, found := tag(s.cells[index].tag.Load()), s.cells[index].entry.Load()
+			if found != nil && span.Contains(keyTag.getSlot()) && !yield(lookup{tag: keyTag, entry: found, shard: s, index: index}) {
 				return
 			}
 		}
 	}
 }
 
-// listPartition is listEntries for one partition. It touches no other partition's entries.
-func (t *table) listPartition(partitionIndex int) iter.Seq2[int, *entry] {
-	return func(yield func(int, *entry) bool) {
-		for index, current := range t.listEntries() {
-			if t.getPartitionIndex(index) == partitionIndex && !yield(index, current) {
-				return
+// listEntries is shard.listEntries for each shard of span.
+func (t *table) listEntries(span ring.Span) iter.Seq[lookup] {
+	return func(yield func(lookup) bool) {
+		for shardIndex := getShardIndex(span.First); shardIndex <= getShardIndex(span.Last); shardIndex++ {
+			for found := range t.shards[shardIndex].Load().listEntries(span) {
+				if !yield(found) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// resize returns a copy of t with room for extraCount more entries.
-func (t *table) resize(extraCount int) *table {
-	resized := newTable(t.entryCount+extraCount, t.lastSlots)
-	for index := range t.watermarks {
-		resized.watermarks[index].Store(t.watermarks[index].Load())
-	}
-	for index, current := range t.listEntries() {
-		resized.insert(t.cells[index].tag.Load(), current, t.states[index])
-	}
-	return resized
-}
-
-// repartition returns a copy of t for other partitions, with the entry count of each.
-// The copy takes over the states of t. The caller sets its watermarks.
-func (t *table) repartition(lastSlots []ring.Slot) (changed *table, entryCounts []int) {
-	changed = &table{
-		cells: slices.Clone(t.cells), lastSlots: lastSlots, watermarks: make([]atomic.Int64, len(lastSlots)),
-		states: t.states, usedCount: t.usedCount, entryCount: t.entryCount,
-	}
-	entryCounts = make([]int, len(lastSlots))
-	// Only the keys of a partition that was split need a search.
-	firstIndexes := make([]int, len(t.lastSlots))
-	for index, lastSlot := range t.lastSlots[:len(t.lastSlots)-1] {
-		firstIndexes[index+1], _ = slices.BinarySearch(lastSlots, lastSlot+1)
-	}
-	for index := range changed.cells {
-		current := &changed.cells[index]
-		tag := current.tag.Load()
-		if tag == 0 {
+// countEntries examines only the shards that span covers in part.
+func (t *table) countEntries(span ring.Span) (count int) {
+	for shardIndex := getShardIndex(span.First); shardIndex <= getShardIndex(span.Last); shardIndex++ {
+		s, first := t.shards[shardIndex].Load(), ring.Slot(shardIndex*slotsPerShard)
+		if span.Contains(first) && span.Contains(first+slotsPerShard-1) {
+			count += s.entryCount
 			continue
 		}
-		partitionIndex := firstIndexes[tag&tagPartitionMask]
-		for lastSlots[partitionIndex] < t.states[index].slot {
-			partitionIndex++
-		}
-		if changedTag := tag&^tagPartitionMask | uint64(partitionIndex); changedTag != tag {
-			current.tag.Store(changedTag)
-		}
-		if current.entry.Load() != nil {
-			entryCounts[partitionIndex]++
+		for range s.listEntries(span) {
+			count++
 		}
 	}
-	return changed, entryCounts
+	return count
 }

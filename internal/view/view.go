@@ -10,8 +10,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/prefixes"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // Item is the result of reading one key.
@@ -40,27 +40,30 @@ type Options struct {
 // goroutine, provided that the loop's Now is. The other methods may be called
 // only on the loop.
 type View struct {
-	loop  eventloop.Loop
-	table atomic.Pointer[table]
-	// loadedPrefixes holds the prefixes under which a missing key is known to be absent.
-	loadedPrefixes atomic.Pointer[[]string]
-	// The padding keeps the loop's writes off the cache line that Get reads.
+	loop   eventloop.Loop
+	layout atomic.Pointer[layout]
+	table  table
+	// loadedPrefixes has an entry for each prefix under which a missing key is known to be absent.
+	loadedPrefixes      table
+	loadedPrefixLengths atomic.Pointer[prefixes.List]
+	// The padding keeps the loop's writes off the cache lines that Get reads.
 	_ [64]byte
 
 	totalBytes atomic.Int64
 	changes    changeSet
 
-	reader  *Reader
-	options Options
-	// observer may be nil.
-	observer Observer
+	reader    *Reader
+	options   Options
+	observers []Observer
 	// partitions is parallel to reader.routes.
 	partitions []*partition
-	prefixes   []*prefixWatch
+	prefixes   prefixSet
 	waiters    []*waiter
 	// tombstones queues the purgeable tombstones of keys that only a prefix covers, oldest first.
 	tombstones    []tombstone
 	lastRequestID uint64
+	// tickTime and tickInterval are those of the last SetTick.
+	tickTime, tickInterval time.Duration
 	// sendTask sends queued requests, and completes waiters.
 	sendTask *eventloop.Task
 	isClosed bool
@@ -78,21 +81,40 @@ func (r *Reader) NewView(options Options) *View {
 }
 
 func (v *View) reset() {
-	v.partitions, v.prefixes, v.tombstones = nil, nil, nil
-	v.publishPrefixes()
+	v.partitions, v.prefixes, v.tombstones = nil, newPrefixSet(), nil
+	v.loadedPrefixLengths.Store(new(prefixes.List))
+	v.layout.Store(newLayout(v.reader.routes))
+	v.loadedPrefixes.clear()
+	v.table.clear()
 	v.totalBytes.Store(0)
-	empty := newTable(0, v.reader.listLastSlots())
 	for index, current := range v.reader.routes {
 		v.partitions = append(v.partitions, newPartition(v, current, index))
-		empty.watermarks[index].Store(noWatermark)
 	}
-	v.table.Store(empty)
+}
+
+// SetTick lets sources hold changes until just before the loop time tickTime plus a multiple
+// of interval, and send them in one message. A zero interval asks for every change at once.
+func (v *View) SetTick(tickTime, interval time.Duration) {
+	v.tickTime, v.tickInterval = tickTime, interval
+	for _, p := range v.partitions {
+		if p.source != nil {
+			p.sendTick()
+		}
+	}
 }
 
 // Close unwatches everything, and fails the watches in progress.
 func (v *View) Close() {
 	v.stop()
+	var removed []string
+	if len(v.observers) > 0 {
+		removed = v.listKeys(func(*entry) bool { return true })
+	}
 	v.reset()
+	for _, key := range removed {
+		v.reportEntry(key)
+	}
+	v.reportWatermarks()
 }
 
 // stop ends the view's streams and waiters, and keeps its contents.
@@ -117,9 +139,14 @@ func (v *View) Get(key string) (item Item, ok bool) {
 
 // ReadItem is Get with the lag as of the loop time now. It sets every field of item.
 func (v *View) ReadItem(key string, now time.Duration, item *Item) bool {
-	found, _, watermark := v.table.Load().find(key)
+	return v.readItem(computeTag(key), key, now, item)
+}
+
+func (v *View) readItem(keyTag tag, key string, now time.Duration, item *Item) bool {
+	watermark := v.layout.Load().getWatermark(keyTag.getSlot())
+	found, _ := v.table.getShard(keyTag).find(keyTag, key)
 	if !found.isVisible() || watermark == noWatermark {
-		if found, watermark = v.findUnderPrefix(key); watermark == noWatermark {
+		if found, watermark = v.findUnderPrefix(keyTag, key); watermark == noWatermark {
 			*item = Item{Key: key, Lag: UnwatchedLag}
 			return false
 		}
@@ -135,11 +162,16 @@ const UnwatchedLag = time.Duration(math.MaxInt64)
 
 // ReadItems is ReadItem for each key, into the item that getItem returns for its index.
 func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index int) *Item) {
-	for index, key := range keys {
-		if index%prefetchCount == 0 {
-			v.table.Load().prefetch(keys[index:min(index+prefetchCount, len(keys))])
+	var tags [prefetchCount]tag
+	for start := 0; start < len(keys); start += prefetchCount {
+		group := keys[start:min(start+prefetchCount, len(keys))]
+		for index, key := range group {
+			tags[index] = computeTag(key)
 		}
-		v.ReadItem(key, now, getItem(index))
+		v.table.prefetch(tags[:len(group)])
+		for index, key := range group {
+			v.readItem(tags[index], key, now, getItem(start+index))
+		}
 	}
 }
 
@@ -147,11 +179,10 @@ var absentEntry = newAbsentEntry("", 0)
 
 // findUnderPrefix is the slow path of a read. It repeats the lookup after reading
 // the prefixes and the watermark, which therefore cannot be newer than its result.
-func (v *View) findUnderPrefix(key string) (found *entry, watermark int64) {
+func (v *View) findUnderPrefix(keyTag tag, key string) (found *entry, watermark int64) {
 	isCovered := v.isPrefixLoaded(key)
-	current := v.table.Load()
-	watermark = current.watermarks[current.findPartitionIndex(key)].Load()
-	found, _, _ = current.find(key)
+	watermark = v.layout.Load().getWatermark(keyTag.getSlot())
+	found, _ = v.table.getShard(keyTag).find(keyTag, key)
 	switch {
 	case found.isVisible():
 		return found, watermark
@@ -164,7 +195,12 @@ func (v *View) findUnderPrefix(key string) (found *entry, watermark int64) {
 }
 
 func (v *View) isPrefixLoaded(key string) bool {
-	return slices.ContainsFunc(*v.loadedPrefixes.Load(), func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+	for prefix := range v.loadedPrefixLengths.Load().ListCandidates(key) {
+		if v.loadedPrefixes.lookUp(prefix).entry != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Scan yields the watched keys under prefix that have a value, in key order. It
@@ -184,8 +220,8 @@ func (v *View) Scan(prefix string) iter.Seq[Item] {
 
 func (v *View) listKeys(isIncluded func(*entry) bool) []string {
 	var keys []string
-	for _, current := range v.table.Load().listEntries() {
-		if current.isVisible() && isIncluded(current) {
+	for found := range v.table.listEntries(allSlots) {
+		if current := found.entry; current.isVisible() && isIncluded(current) {
 			// A key that the caller retains must not keep an old value in memory.
 			keys = append(keys, strings.Clone(current.getKey()))
 		}
@@ -197,7 +233,7 @@ func (v *View) listKeys(isIncluded func(*entry) bool) []string {
 // GetLag returns the highest lag of any loaded key, or zero if there is none.
 func (v *View) GetLag() time.Duration {
 	now, oldest := v.loop.Now(), int64(noWatermark)
-	watermarks := v.table.Load().watermarks
+	watermarks := v.layout.Load().watermarks
 	for index := range watermarks {
 		oldest = min(oldest, watermarks[index].Load())
 	}
@@ -210,34 +246,35 @@ func (v *View) GetLag() time.Duration {
 // GetBytes returns the memory that counts against Options.MaxBytes.
 func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
 
-// reserve makes room for entryCount more entries. It may change every cell index.
-func (v *View) reserve(entryCount int) *table {
-	current := v.table.Load()
-	if !current.hasRoom(entryCount) {
-		current = current.resize(entryCount)
-		v.table.Store(current)
-	}
-	return current
-}
-
-// insertEntry returns the state of the added entry, which is valid until the next insertion.
-func (v *View) insertEntry(p *partition, added *entry, state keyState) *keyState {
-	current := v.reserve(1)
+// insertEntry adds an entry whose key the view lacks.
+func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyState) lookup {
 	p.entryCount++
-	v.reportEntry(added)
-	state.slot = ring.HashKey(added.getKey())
 	v.totalBytes.Add(added.getBytes())
-	return &current.states[current.insert(hashKey(added.getKey())|uint64(p.index), added, state)]
+	inserted := v.table.insert(keyTag, added, state)
+	if state.referenceCount == 0 {
+		v.findCoveringWatch(added.getKey()).addMember(&inserted)
+	}
+	v.reportEntry(added.getKey())
+	return inserted
 }
 
-// replaceEntry removes the key if replacement is nil.
-func (v *View) replaceEntry(cellIndex int, replacement *entry) {
-	current := v.table.Load()
-	previous := current.cells[cellIndex].entry.Swap(replacement)
-	v.reportEntry(previous)
-	v.totalBytes.Add(replacement.getBytes() - previous.getBytes())
-	if replacement == nil {
-		current.entryCount--
-		v.partitions[current.getPartitionIndex(cellIndex)].entryCount--
+func (v *View) replaceEntry(found *lookup, replacement *entry) {
+	if difference := replacement.getBytes() - found.entry.getBytes(); difference != 0 {
+		v.totalBytes.Add(difference)
 	}
+	found.entry = replacement
+	found.shard.cells[found.index].entry.Store(replacement)
+	v.reportEntry(replacement.getKey())
+}
+
+func (v *View) removeEntry(found *lookup) {
+	v.removeMember(found)
+	found.shard.remove(found.index)
+	v.totalBytes.Add(-found.entry.getBytes())
+	v.findPartition(found.tag).entryCount--
+	v.reportEntry(found.entry.getKey())
+}
+
+func (v *View) findPartition(keyTag tag) *partition {
+	return v.partitions[v.layout.Load().findPartitionIndex(keyTag.getSlot())]
 }

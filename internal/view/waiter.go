@@ -32,19 +32,13 @@ func (v *View) completeWaiter(completed *waiter, err error) {
 	v.loop.Defer(func() { completed.done(err) })
 }
 
+func (v *View) isOverLimit() bool { return v.options.MaxBytes > 0 && v.GetBytes() > v.options.MaxBytes }
+
 // checkWaiters completes the waiters that are ready, and fails the newest watches
 // while the view is too large.
 func (v *View) checkWaiters() {
-	for _, watch := range v.prefixes {
-		if !watch.isLoaded && !slices.ContainsFunc(v.partitions, func(p *partition) bool {
-			return p.listings[watch].phase != listingComplete
-		}) {
-			watch.isLoaded = true
-			v.publishPrefixes()
-		}
-	}
 	for index, waiting := range slices.Backward(v.waiters) {
-		if size := v.GetBytes(); v.options.MaxBytes > 0 && size > v.options.MaxBytes && waiting.canOverflow {
+		if size := v.GetBytes(); v.isOverLimit() && waiting.canOverflow {
 			v.waiters = slices.Delete(v.waiters, index, index+1)
 			waiting.undo()
 			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, size, v.options.MaxBytes))

@@ -3,8 +3,6 @@ package view
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -15,13 +13,6 @@ import (
 var ErrFull = errors.New("view is full")
 
 var errViewClosed = fmt.Errorf("view is %w", session.ErrClosed)
-
-type prefixWatch struct {
-	prefix         string
-	referenceCount int
-	// isLoaded is set once every partition has listed the prefix.
-	isLoaded bool
-}
 
 func checkKeys(keys ...string) error {
 	for _, key := range keys {
@@ -51,134 +42,70 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	if v.rejectWatch(keys, done) {
 		return func(error) {}
 	}
-	previousCount := v.table.Load().entryCount
-	for index, key := range keys {
-		v.watchKey(key, len(keys)-index)
+	addedCount, loadedCount := 0, 0
+	waiting := &waiter{done: done, undo: func() { v.Unwatch(keys[:addedCount]) }}
+	addKeys := func() {
+		for end := min(addedCount+v.reader.config.StepKeys, len(keys)); addedCount < end; addedCount++ {
+			waiting.canOverflow = v.watchKey(keys[addedCount]) || waiting.canOverflow
+		}
 	}
-	unloaded := keys
-	return v.addWaiter(&waiter{
-		isReady: func() bool {
-			for ; len(unloaded) > 0; unloaded = unloaded[1:] {
-				if found, _, _ := v.table.Load().find(unloaded[0]); found != nil && !found.isVisible() {
-					return false
-				}
+	waiting.isReady = func() bool {
+		for ; loadedCount < addedCount; loadedCount++ {
+			if found := v.table.lookUp(keys[loadedCount]).entry; found != nil && !found.isVisible() {
+				break
 			}
-			return true
-		},
-		undo: func() { v.Unwatch(keys) }, canOverflow: v.table.Load().entryCount > previousCount, done: done,
-	})
+		}
+		if addedCount < len(keys) {
+			addKeys()
+			v.sendTask.Yield()
+		}
+		return loadedCount == len(keys)
+	}
+	addKeys()
+	return v.addWaiter(waiting)
 }
 
-func (v *View) watchKey(key string, remainingCount int) {
-	current := v.table.Load()
-	found, index, _ := current.find(key)
-	if found != nil {
-		if current.states[index].referenceCount++; current.states[index].referenceCount == 1 {
-			v.partitions[current.getPartitionIndex(index)].queueKey(wire.WatchKeys, key, getHeldVersion(found, &current.states[index]))
+func (v *View) watchKey(key string) (isAdded bool) {
+	found := v.table.lookUp(key)
+	p := v.findPartition(found.tag)
+	if found.entry != nil {
+		state := found.getState()
+		if state.referenceCount++; state.referenceCount == 1 {
+			v.removeMember(&found)
+			p.queueWatch(key, getHeldVersion(&found))
 		}
-		return
+		return false
 	}
-	p := v.findPartition(key)
-	v.reserve(remainingCount)
-	requestID := p.queueKey(wire.WatchKeys, key, record.Version{}).RequestID
+	requestID := p.queueWatch(key, record.Version{})
 	if p.isListed(key, listingComplete) {
-		v.insertEntry(p, newAbsentEntry(key, 0), keyState{referenceCount: 1, absenceTime: p.absenceTime})
+		v.insertEntry(p, found.tag, newAbsentEntry(key, 0), keyState{referenceCount: 1, absenceTime: p.getAbsenceTime(key)})
 	} else {
-		v.insertEntry(p, newAbsentEntry(key, entryHidden), keyState{referenceCount: 1, minRequestID: requestID})
+		v.insertEntry(p, found.tag, newAbsentEntry(key, entryHidden), keyState{referenceCount: 1, minRequestID: requestID})
 	}
+	return true
 }
 
 // Unwatch releases one reference to each key. It ignores a key that has none.
 func (v *View) Unwatch(keys []string) {
-	current := v.table.Load()
 	for _, key := range keys {
-		found, index, _ := current.find(key)
-		if found == nil || current.states[index].referenceCount == 0 {
+		found := v.table.lookUp(key)
+		if found.entry == nil || found.getState().referenceCount == 0 {
 			continue
 		}
-		if current.states[index].referenceCount--; current.states[index].referenceCount > 0 {
+		if found.getState().referenceCount--; found.getState().referenceCount > 0 {
 			continue
 		}
-		p := v.partitions[current.getPartitionIndex(index)]
-		p.queueKey(wire.UnwatchKeys, key, record.Version{})
-		switch {
-		case !v.isCovered(key):
-			v.replaceEntry(index, nil)
-		case found.isPurgeable() || found.version.IsZero():
-			v.queueTombstone(key, found.version)
+		v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
+		watch := v.findCoveringWatch(key)
+		if watch == nil || !found.entry.isVisible() && found.entry.version.IsZero() {
+			v.removeEntry(&found)
+			continue
+		}
+		watch.addMember(&found)
+		if found.entry.isPurgeable() || found.entry.version.IsZero() {
+			v.queueTombstone(key, found.entry.version)
 		}
 	}
-}
-
-// WatchPrefix is Watch for every present and future key under prefix.
-func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause error)) {
-	if v.rejectWatch([]string{prefix}, done) {
-		return func(error) {}
-	}
-	watch := v.findPrefixWatch(prefix)
-	if watch == nil {
-		watch = &prefixWatch{prefix: prefix}
-		v.prefixes = append(v.prefixes, watch)
-		for _, p := range v.partitions {
-			p.queuePrefix(wire.WatchPrefix, watch)
-		}
-	}
-	watch.referenceCount++
-	return v.addWaiter(&waiter{
-		isReady: func() bool { return watch.isLoaded || watch.referenceCount == 0 },
-		undo:    func() { v.UnwatchPrefix(prefix) }, canOverflow: !watch.isLoaded, done: done,
-	})
-}
-
-// UnwatchPrefix releases one reference to prefix, if it has any.
-func (v *View) UnwatchPrefix(prefix string) {
-	watch := v.findPrefixWatch(prefix)
-	if watch == nil {
-		return
-	}
-	if watch.referenceCount--; watch.referenceCount > 0 {
-		return
-	}
-	v.prefixes = slices.DeleteFunc(v.prefixes, func(other *prefixWatch) bool { return other == watch })
-	v.publishPrefixes()
-	for _, p := range v.partitions {
-		delete(p.listings, watch)
-		p.queueRequest(wire.UnwatchPrefix).Prefix = prefix
-	}
-	current := v.table.Load()
-	for index, found := range current.listEntries() {
-		if current.states[index].referenceCount == 0 && !v.isCovered(found.getKey()) {
-			v.replaceEntry(index, nil)
-		}
-	}
-}
-
-func (v *View) findPrefixWatch(prefix string) *prefixWatch {
-	for _, watch := range v.prefixes {
-		if watch.prefix == prefix {
-			return watch
-		}
-	}
-	return nil
-}
-
-// isCovered reports whether key is under a watched prefix, loaded or not.
-func (v *View) isCovered(key string) bool {
-	return slices.ContainsFunc(v.prefixes, func(watch *prefixWatch) bool { return strings.HasPrefix(key, watch.prefix) })
-}
-
-func (v *View) findPartition(key string) *partition {
-	return v.partitions[v.table.Load().findPartitionIndex(key)]
-}
-
-func (v *View) publishPrefixes() {
-	var loaded []string
-	for _, watch := range v.prefixes {
-		if watch.isLoaded {
-			loaded = append(loaded, watch.prefix)
-		}
-	}
-	v.loadedPrefixes.Store(&loaded)
 }
 
 // sendRequests lets every partition open, close or feed its stream.
@@ -186,8 +113,12 @@ func (v *View) sendRequests() {
 	if v.isClosed {
 		return
 	}
+	remainingKeys := v.reader.config.StepKeys
 	for _, p := range v.partitions {
-		p.advance()
+		p.advanceStream(&remainingKeys)
+	}
+	if remainingKeys <= 0 {
+		v.sendTask.Yield()
 	}
 	v.checkWaiters()
 }

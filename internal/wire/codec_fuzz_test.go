@@ -52,7 +52,7 @@ func generateEncodings() (encodings [][]byte) {
 }
 
 // FuzzDecode checks that any input is refused as malformed, or decodes to a message
-// that shares no memory with it and survives a round trip.
+// that survives a round trip and, unless it is a FeedBatch, shares no memory with it.
 func FuzzDecode(f *testing.F) {
 	for _, encoded := range generateEncodings() {
 		f.Add(encoded)
@@ -67,7 +67,9 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		encoded := codec.Encode(nil, message)
-		clear(input)
+		if _, isBorrowed := message.(*FeedBatch); !isBorrowed {
+			clear(input)
+		}
 		require.Equal(t, encoded, codec.Encode(nil, message))
 		decoded, err := codec.Decode(encoded)
 		require.NoError(t, err)

@@ -11,8 +11,7 @@ func init() {
 	register[OpenStream]()
 	register[StreamRequest]()
 	register[CloseStream]()
-	register[FeedPull]()
-	register[FeedBatch]()
+	register[SetTick]()
 }
 
 // MaxOpenStreamRequests is the limit on the requests of one stream that are sent
@@ -51,13 +50,36 @@ const (
 	LoadKeys
 	// UnwatchKeys ends the subscriptions to Keys.
 	UnwatchKeys
-	// WatchPrefix subscribes to Prefix, and sends every saved record under it.
-	WatchPrefix
-	// ReconcilePrefix is WatchPrefix with the values omitted.
-	ReconcilePrefix
-	// UnwatchPrefix ends the subscription to Prefix.
-	UnwatchPrefix
+	// WatchPrefixes subscribes to the prefixes in Keys, and sends every saved record under them.
+	WatchPrefixes
+	// ListVersions sends every saved record under the prefixes in Keys, without its value.
+	ListVersions
+	// UnwatchPrefixes ends the subscriptions to the prefixes in Keys.
+	UnwatchPrefixes
+	// ListChanges sends, without its value, the saved record of each watched key that has
+	// changed since the node's log reached Since, or else sets StreamUpdate.IsHistoryLost.
+	ListChanges
+	// SubscribeKeys and SubscribePrefixes only subscribe. They have no RequestID and no
+	// barrier, are never reported complete, and do not count toward MaxOpenStreamRequests.
+	SubscribeKeys
+	SubscribePrefixes
 )
+
+// IsValid reports whether o is one of the operations above.
+func (o StreamOperation) IsValid() bool { return o <= SubscribePrefixes }
+
+// HasPrefixes reports whether the Keys of a request with operation o are prefixes.
+func (o StreamOperation) HasPrefixes() bool {
+	return o == WatchPrefixes || o == ListVersions || o == UnwatchPrefixes || o == SubscribePrefixes
+}
+
+// IsRemoval reports whether o ends subscriptions.
+func (o StreamOperation) IsRemoval() bool { return o == UnwatchKeys || o == UnwatchPrefixes }
+
+// IsSubscriptionOnly reports whether o is SubscribeKeys or SubscribePrefixes.
+func (o StreamOperation) IsSubscriptionOnly() bool {
+	return o == SubscribeKeys || o == SubscribePrefixes
+}
 
 // KeyVersion is the version of a key that a view holds. A zero Version matches
 // nothing, not even an absent key.
@@ -75,7 +97,8 @@ type StreamRequest struct {
 	Operation StreamOperation
 	Barrier   BarrierMode
 	Keys      []KeyVersion
-	Prefix    string
+	// Since is for ListChanges.
+	Since record.Position
 	// ReplayAge asks for the watched keys that changed within that time, ahead of
 	// every barrier and load. The replay may be incomplete.
 	ReplayAge time.Duration
@@ -94,7 +117,7 @@ func (m *StreamRequest) Transcode(c *Codec) {
 		c.Key(&held.Key)
 		c.Version(&held.Version)
 	})
-	c.Key(&m.Prefix)
+	c.Position(&m.Since)
 	Integer(c, &m.ReplayAge)
 }
 
@@ -109,71 +132,20 @@ func (*CloseStream) Kind() Kind { return 17 }
 // Transcode implements Message.
 func (m *CloseStream) Transcode(c *Codec) { Integer(c, &m.StreamID) }
 
-// FeedPull answers a FeedBatch with NeedsPull. It returns byte credit to the
-// streams of its connection.
-type FeedPull struct {
-	// ReceivedBytes echoes FeedBatch.SentBytes.
-	ReceivedBytes uint64
-	// ClientTime is the client's clock. The node never compares it with its own: it
-	// adds a duration and returns the sum as a watermark.
-	ClientTime time.Duration
-}
-
-// Kind implements Message.
-func (*FeedPull) Kind() Kind { return 18 }
-
-// Transcode implements Message.
-func (m *FeedPull) Transcode(c *Codec) {
-	Integer(c, &m.ReceivedBytes)
-	Integer(c, &m.ClientTime)
-}
-
-// StreamUpdate is one stream's part of a FeedBatch.
-type StreamUpdate struct {
+// SetTick lets a stream hold its changes until just before the client's next tick. It has no reply.
+type SetTick struct {
 	StreamID uint64
-	// Status other than StatusOK ends the stream, and leaves the other fields zero.
-	Status Status
-	// StartedRequest is the last request whose barrier ended before Records were
-	// read. CompletedRequest is the last one whose records have all been sent.
-	StartedRequest, CompletedRequest uint64
-	// Watermark is a time on the client's clock. The stream has delivered every
-	// write saved before it, to the keys that the stream has loaded.
-	Watermark time.Duration
-	// IsStale reports that the replica has completed no recent barrier.
-	IsStale bool
-	// Records holds each key's saved record at the moment of sending, so a later
-	// update is never older. An absent key has a zero version.
-	Records []record.Record
-}
-
-// FeedBatch carries changes and progress for the streams of one connection.
-type FeedBatch struct {
-	Updates []StreamUpdate
-	// SentBytes is the credit used on this connection so far.
-	SentBytes uint64
-	NeedsPull bool
-	// NextBatchDelay is the longest time until the node sends another FeedBatch.
-	NextBatchDelay time.Duration
-	// SentTime is the node's lower bound on the client's clock, by which it computed the watermarks.
-	SentTime time.Duration
+	// The client's ticks are at TickTime on its clock, plus any multiple of Interval.
+	// A zero Interval asks for every change at once.
+	TickTime, Interval time.Duration
 }
 
 // Kind implements Message.
-func (*FeedBatch) Kind() Kind { return 19 }
+func (*SetTick) Kind() Kind { return 21 }
 
 // Transcode implements Message.
-func (m *FeedBatch) Transcode(c *Codec) {
-	List(c, &m.Updates, func(c *Codec, update *StreamUpdate) {
-		Integer(c, &update.StreamID)
-		Integer(c, &update.Status)
-		Integer(c, &update.StartedRequest)
-		Integer(c, &update.CompletedRequest)
-		Integer(c, &update.Watermark)
-		c.Flags(&update.IsStale)
-		List(c, &update.Records, (*Codec).Record)
-	})
-	Integer(c, &m.SentBytes)
-	c.Flags(&m.NeedsPull)
-	Integer(c, &m.NextBatchDelay)
-	Integer(c, &m.SentTime)
+func (m *SetTick) Transcode(c *Codec) {
+	Integer(c, &m.StreamID)
+	Integer(c, &m.TickTime)
+	Integer(c, &m.Interval)
 }

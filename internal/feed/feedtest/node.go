@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -28,6 +29,8 @@ type Node struct {
 	IsDiskFailing bool
 	// ExtraBarrierDelay slows every barrier.
 	ExtraBarrierDelay time.Duration
+	// LookupCount counts the calls of PeekSaved.
+	LookupCount int
 
 	cluster     *Cluster
 	ring        *ring.Ring
@@ -36,6 +39,7 @@ type Node struct {
 	// drainedCount is the length of Cluster.writeOrder that barriers have exposed.
 	drainedCount int
 	barrierStart time.Duration
+	head         record.Position
 }
 
 // position is how much of a key's history a node has exposed.
@@ -50,6 +54,9 @@ func (n *Node) Start() {
 	config := n.cluster.feedConfig
 	config.Loop, config.Store, config.Replica = n.Process, n, n
 	n.Feed, n.ring, n.connections, n.barrierStart = feed.New(config), n.cluster.Ring, nil, 0
+	n.head.LogEpoch++
+	n.Feed.HandleRing()
+	n.head.Entry++
 	n.Process.Listen(n)
 	var repeatBarrier func()
 	repeatBarrier = func() {
@@ -75,6 +82,7 @@ func (n *Node) runAfter(delay simnet.Delay, callback func()) {
 func (n *Node) adoptRing() {
 	n.ring = n.cluster.Ring
 	n.Feed.HandleRing()
+	n.head.Entry++
 	for _, connection := range n.connections {
 		connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
 	}
@@ -85,8 +93,9 @@ func (n *Node) expose(key string, writeCount int) {
 		return
 	}
 	n.positions[key] = position{writeCount: writeCount}
+	n.head.Entry++
 	if slot := ring.HashKey(key); n.ring != nil && n.ring.FindRange(slot).HasVoter(n.ID) {
-		n.Feed.HandleSaved(slot, key)
+		n.Feed.HandleSaved(slot, key, 0)
 	}
 }
 
@@ -131,8 +140,28 @@ func (n *Node) RunBarrier(_ ring.Slot, done func(ok bool)) {
 	})
 }
 
-// Get implements feed.Store.
-func (n *Node) Get(key string) (record.State, bool) {
+// GetHead implements feed.Store. Each exposed record is one entry.
+func (n *Node) GetHead() record.Position { return n.head }
+
+// ListLogPositions implements feed.Replica.
+func (n *Node) ListLogPositions(slot ring.Slot) (positions []wire.LogPosition) {
+	for _, id := range n.ring.FindRange(slot).Voters {
+		positions = append(positions, wire.LogPosition{Node: id, Position: n.cluster.Nodes[id-1].head})
+	}
+	return positions
+}
+
+// ListVotedSpans implements feed.Replica.
+func (n *Node) ListVotedSpans() (spans []ring.Span) {
+	for _, current := range n.ring.Ranges {
+		if current.HasVoter(n.ID) {
+			spans = append(spans, current.Span)
+		}
+	}
+	return spans
+}
+
+func (n *Node) getState(key string) (record.State, bool) {
 	held := n.positions[key]
 	if held.writeCount == 0 || held.isPurged {
 		return record.State{}, false
@@ -144,12 +173,15 @@ func (n *Node) getValue(key string) []byte {
 	return n.cluster.History[key][n.positions[key].writeCount-1].Value
 }
 
-// PeekValue implements feed.Store.
-func (n *Node) PeekValue(key string, _ record.Version) ([]byte, bool) {
-	if n.cluster.World.Random().Float64() < n.cluster.DiskReadShare {
-		return nil, false
+// PeekSaved implements feed.Store.
+func (n *Node) PeekSaved(_ storage.Handle, key string) (saved record.Record, hasValue bool) {
+	n.LookupCount++
+	state, _ := n.getState(key)
+	saved = record.Record{Key: key, Header: state.Saved}
+	if saved.ValueLength > 0 && n.cluster.World.Random().Float64() >= n.cluster.DiskReadShare {
+		saved.Value = n.getValue(key)
 	}
-	return n.getValue(key), true
+	return saved, len(saved.Value) == int(saved.ValueLength)
 }
 
 // ReadValues implements feed.Store.
@@ -169,7 +201,7 @@ func (n *Node) ReadValues(records []record.Record, done func(errors []error)) {
 func (n *Node) ScanKeys(startKey string, visit func(key string, slot ring.Slot, state record.State) bool) {
 	firstIndex, _ := slices.BinarySearch(n.cluster.keys, startKey)
 	for _, key := range n.cluster.keys[firstIndex:] {
-		if state, isHeld := n.Get(key); isHeld && !visit(key, ring.HashKey(key), state) {
+		if state, isHeld := n.getState(key); isHeld && !visit(key, ring.HashKey(key), state) {
 			return
 		}
 	}

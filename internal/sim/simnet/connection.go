@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -83,7 +84,7 @@ func (e *endpoint) sendMessage(message wire.Message, enqueue func(packet)) {
 	}
 	world := e.world
 	world.buffer = world.codec.Encode(world.buffer[:0], message)
-	decoded, err := world.codec.Decode(world.buffer)
+	decoded, err := world.codec.Decode(bytes.Clone(world.buffer)) // The message may refer to its encoding.
 	if err != nil || len(world.buffer) > wire.MaxMessageBytes {
 		panic(fmt.Sprintf("simnet: %s sent an invalid %T of %d bytes: %v", e.localAddress, message, len(world.buffer), err))
 	}

@@ -1,0 +1,170 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/clock"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// pullInterval is the longest time for which one reading of a client's clock is used.
+const pullInterval = time.Second
+
+// The silence allowed after a change grows with a node's clients, and with the nodes
+// that a client may hear from. A node thus sends, and a client receives, at most about
+// 4,000 such heartbeats per second. journal/scale.md has the measurements.
+const (
+	heartbeatDelayPerClient = 250 * time.Microsecond
+	heartbeatDelayPerNode   = 100 * time.Microsecond
+)
+
+// tickMargin is how long before a client's tick its changes should have been applied.
+const tickMargin = 2 * time.Millisecond
+
+// client is a connection that has opened a stream. Its streams share its credit.
+type client struct {
+	connection  eventloop.Connection
+	streams     []*stream
+	streamsByID map[uint64]*stream
+
+	// Large values have their own credit, so that they never hold up small ones.
+	credit, largeCredit credit
+	// requestedBytes is the part of credit that the client has been asked to return.
+	requestedBytes uint64
+
+	// The client's clock had passed clientTime when the loop's was at pullTime.
+	clientTime, pullTime time.Duration
+	pullRequestTime      time.Duration
+	// transitTime follows the recent peaks of FeedPull.TransitTime.
+	transitTime time.Duration
+
+	heartbeatInterval, heartbeatDeadline time.Duration
+	// progressTime is when a batch last had an update for every stream.
+	progressTime time.Duration
+	// isFlushScheduled is set while the client is in Feed.changedClients.
+	isFlushScheduled bool
+
+	// alignedCount counts the streams that hold their changes until tickTask runs.
+	alignedCount int
+	tickTask     *eventloop.Task
+}
+
+// credit limits the bytes in flight to a client.
+type credit struct {
+	// sentBytes have been sent so far, and the client has confirmed receivedBytes of them.
+	sentBytes, receivedBytes uint64
+	// readingBytes are reserved for disk reads.
+	readingBytes int
+}
+
+// getRemaining returns the bytes that may be sent, if limit may be in flight.
+func (c *credit) getRemaining(limit int) int {
+	return limit - int(c.sentBytes-c.receivedBytes) - c.readingBytes
+}
+
+func (c *credit) confirm(receivedBytes uint64) {
+	c.receivedBytes = min(max(c.receivedBytes, receivedBytes), c.sentBytes)
+}
+
+// convertTime returns a time on the client's clock that is no later than loopTime.
+func (c *client) convertTime(loopTime time.Duration) time.Duration {
+	offset := loopTime - c.pullTime
+	return c.clientTime + offset - clock.GetDurationError(offset)
+}
+
+func (f *Feed) findOrAddClient(connection eventloop.Connection) *client {
+	found := f.clientsByConnection[connection]
+	if found == nil {
+		found = &client{connection: connection, streamsByID: map[uint64]*stream{}}
+		found.tickTask = eventloop.NewTask(f.loop, func() { f.scheduleFlush(found) })
+		f.clientsByConnection[connection] = found
+		f.clients = append(f.clients, found)
+	}
+	return found
+}
+
+func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
+	sender.credit.confirm(pull.ReceivedBytes)
+	sender.largeCredit.confirm(pull.ReceivedLargeBytes)
+	sender.clientTime, sender.pullTime = pull.ClientTime, f.loop.Now()
+	if pull.TransitTime > 0 {
+		sender.transitTime = min(max(pull.TransitTime, sender.transitTime*3/4), f.config.MaxHeartbeat)
+	}
+	f.resumeStreams(sender)
+}
+
+// resumeStreams schedules the work of c that may have waited for credit.
+func (f *Feed) resumeStreams(c *client) {
+	for _, s := range c.streams {
+		if len(s.changes) > 0 {
+			f.scheduleDelivery(s)
+		}
+		f.scheduleLargeValues(s)
+		f.scheduleLoad(s)
+	}
+}
+
+func (f *Feed) setTick(s *stream, tickTime, interval time.Duration) {
+	if s.tickInterval > 0 {
+		s.client.alignedCount--
+	}
+	if s.tickTime, s.tickInterval = tickTime, max(interval, 0); s.tickInterval > 0 {
+		s.client.alignedCount++
+	}
+	if len(s.changes) > 0 {
+		f.scheduleDelivery(s)
+	}
+}
+
+// scheduleDelivery has the changes of s sent at once, or just in time for its client's next tick.
+func (f *Feed) scheduleDelivery(s *stream) {
+	c := s.client
+	if s.tickInterval == 0 || len(s.changes) >= f.config.SliceKeys {
+		f.scheduleFlush(c)
+		return
+	}
+	now := f.loop.Now()
+	delay := (s.tickTime - c.convertTime(now) - c.transitTime - tickMargin) % s.tickInterval
+	if delay < 0 {
+		delay += s.tickInterval
+	}
+	c.tickTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
+}
+
+// getMinHeartbeat returns the silence allowed after a change to c.
+func (f *Feed) getMinHeartbeat(c *client) time.Duration {
+	interval := max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatDelayPerClient)
+	if current := f.replica.GetRing(); current != nil {
+		interval = max(interval, time.Duration(len(current.Nodes))*heartbeatDelayPerNode)
+	}
+	if c.alignedCount > 0 && c.alignedCount == len(c.streams) {
+		// A heartbeat may be a quarter early, and must not precede the next tick's batch.
+		interval = max(interval, min(c.streams[0].tickInterval, f.config.MaxHeartbeat)*3/2)
+	}
+	return min(interval, f.config.MaxHeartbeat)
+}
+
+// sendHeartbeats serves every client whose deadline is near, so that one timer
+// expiry covers many.
+func (f *Feed) sendHeartbeats() {
+	now := f.loop.Now()
+	f.startRound()
+	for _, c := range f.clients {
+		if len(c.streams) == 0 {
+			continue
+		}
+		if now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
+			c.heartbeatInterval = min(2*c.heartbeatInterval, f.config.MaxHeartbeat)
+			c.heartbeatDeadline = now + c.heartbeatInterval
+			progress := c.connection.GetProgress()
+			if c.connection.GetQueuedBytes()-int(progress.BulkQueuedBytes-progress.BulkDeliveredBytes) < f.config.CreditBytes {
+				c.progressTime = now - f.config.MinHeartbeat
+				if _, hasMore := f.flushClient(c, now); hasMore {
+					f.scheduleFlush(c)
+				}
+			}
+		}
+		f.heartbeatTask.RunAt(c.heartbeatDeadline)
+	}
+}

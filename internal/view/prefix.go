@@ -1,0 +1,251 @@
+package view
+
+import (
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/prefixes"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// prefixWatch is one watched prefix.
+type prefixWatch struct {
+	prefix string
+	// id is its positive index in prefixSet.watchesByID.
+	id uint32
+	// span holds the slots that keys under the prefix can have.
+	span           ring.Span
+	referenceCount int
+	// listingCount counts the partitions that have yet to list the prefix.
+	listingCount int
+	// absenceTime is when a listing last showed which keys do not exist.
+	absenceTime time.Duration
+	// members holds the tags of the entries that no Watch names, and that leave the view
+	// with this prefix unless another covers them.
+	members []tag
+}
+
+// prefixSet holds the watched prefixes of a view.
+type prefixSet struct {
+	watchesByPrefix map[string]*prefixWatch
+	// watchesByID is nil at index zero and at freeIDs.
+	watchesByID            []*prefixWatch
+	freeIDs                []uint32
+	lengths, loadedLengths prefixes.Lengths
+}
+
+func newPrefixSet() prefixSet {
+	return prefixSet{watchesByPrefix: map[string]*prefixWatch{}, watchesByID: []*prefixWatch{nil}}
+}
+
+func (s *prefixSet) add(prefix string) *prefixWatch {
+	added := &prefixWatch{prefix: prefix, id: uint32(len(s.watchesByID)), span: findPrefixSpan(prefix)}
+	if last := len(s.freeIDs) - 1; last >= 0 {
+		added.id, s.freeIDs = s.freeIDs[last], s.freeIDs[:last]
+		s.watchesByID[added.id] = added
+	} else {
+		s.watchesByID = append(s.watchesByID, added)
+	}
+	s.watchesByPrefix[prefix] = added
+	s.lengths.Add(prefix)
+	return added
+}
+
+func (s *prefixSet) remove(removed *prefixWatch) {
+	delete(s.watchesByPrefix, removed.prefix)
+	s.watchesByID[removed.id], s.freeIDs = nil, append(s.freeIDs, removed.id)
+	s.lengths.Remove(removed.prefix)
+}
+
+// findPrefixSpan returns a single slot for a prefix that contains a whole {tag}.
+func findPrefixSpan(prefix string) ring.Span {
+	if _, rest, hasBrace := strings.Cut(prefix, "{"); hasBrace && strings.IndexByte(rest, '}') > 0 {
+		slot := ring.HashKey(prefix)
+		return ring.Span{First: slot, Last: slot}
+	}
+	return allSlots
+}
+
+// listCoveringWatches yields the watched prefixes of key, loaded or not, shortest first.
+func (v *View) listCoveringWatches(key string) iter.Seq[*prefixWatch] {
+	return func(yield func(*prefixWatch) bool) {
+		for prefix := range v.prefixes.lengths.GetList().ListCandidates(key) {
+			if watch := v.prefixes.watchesByPrefix[prefix]; watch != nil && !yield(watch) {
+				return
+			}
+		}
+	}
+}
+
+// findCoveringWatch returns the shortest watched prefix of key, or nil.
+func (v *View) findCoveringWatch(key string) *prefixWatch {
+	for watch := range v.listCoveringWatches(key) {
+		return watch
+	}
+	return nil
+}
+
+func (v *View) listPartitions(span ring.Span) []*partition {
+	current := v.layout.Load()
+	return v.partitions[current.findPartitionIndex(span.First) : current.findPartitionIndex(span.Last)+1]
+}
+
+func (w *prefixWatch) addMember(added *lookup) {
+	state := added.getState()
+	state.watchID, state.memberIndex = w.id, uint32(len(w.members))
+	w.members = append(w.members, added.tag)
+}
+
+// removeMember takes an entry out of the members of its prefix, if it has one.
+func (v *View) removeMember(removed *lookup) {
+	state := removed.getState()
+	if state.watchID == 0 {
+		return
+	}
+	watch := v.prefixes.watchesByID[state.watchID]
+	last := len(watch.members) - 1
+	moved := v.table.lookUpMember(watch.members[last], watch.id, last)
+	watch.members[state.memberIndex], moved.getState().memberIndex = moved.tag, state.memberIndex
+	watch.members, state.watchID = watch.members[:last], 0
+}
+
+// WatchPrefix is Watch for every present and future key under prefix.
+func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause error)) {
+	if v.rejectWatch([]string{prefix}, done) {
+		return func(error) {}
+	}
+	watch := v.prefixes.watchesByPrefix[prefix]
+	if watch == nil {
+		watch = v.prefixes.add(prefix)
+		for _, p := range v.listPartitions(watch.span) {
+			p.prefixCount++
+			watch.listingCount++
+			p.queueListing(wire.WatchPrefixes, watch)
+		}
+	}
+	watch.referenceCount++
+	return v.addWaiter(&waiter{
+		isReady: func() bool { return watch.listingCount == 0 || watch.referenceCount == 0 },
+		undo:    func() { v.UnwatchPrefix(prefix) }, canOverflow: watch.listingCount > 0, done: done,
+	})
+}
+
+// UnwatchPrefix releases one reference to prefix, if it has any.
+func (v *View) UnwatchPrefix(prefix string) {
+	watch := v.prefixes.watchesByPrefix[prefix]
+	if watch == nil {
+		return
+	}
+	if watch.referenceCount--; watch.referenceCount > 0 {
+		return
+	}
+	v.prefixes.remove(watch)
+	if loaded := v.loadedPrefixes.lookUp(prefix); loaded.entry != nil {
+		loaded.shard.remove(loaded.index)
+		v.prefixes.loadedLengths.Remove(prefix)
+		v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
+	}
+	for _, p := range v.listPartitions(watch.span) {
+		p.prefixCount--
+		p.absenceTime = max(p.absenceTime, watch.absenceTime)
+		delete(p.listings, watch)
+		p.queueKey(wire.UnwatchPrefixes, prefix)
+	}
+	for memberIndex, keyTag := range watch.members {
+		member := v.table.lookUpMember(keyTag, watch.id, memberIndex)
+		member.getState().watchID = 0
+		if other := v.findCoveringWatch(member.entry.getKey()); other != nil {
+			other.addMember(&member)
+		} else {
+			v.removeEntry(&member)
+		}
+	}
+}
+
+// publishPrefix makes the missing keys under the prefix of watch read as absent.
+func (v *View) publishPrefix(watch *prefixWatch) {
+	v.prefixes.loadedLengths.Add(watch.prefix)
+	v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
+	v.loadedPrefixes.insert(computeTag(watch.prefix), newAbsentEntry(watch.prefix, 0), keyState{})
+}
+
+// listing is the state of one prefix in a partition that has not finished listing it.
+type listing struct {
+	// requestID is the request that lists the prefix on the current stream.
+	requestID uint64
+	// phase only advances, whatever happens to the stream.
+	phase listingPhase
+}
+
+type listingPhase uint8
+
+const (
+	listingPending listingPhase = iota
+	// listingSent means that a stream has named every key, though some values may be missing.
+	listingSent
+	// listingComplete means that a key with no entry is absent. Such a prefix has no listing.
+	listingComplete
+)
+
+// isListed reports whether a listing that has reached phase covers key.
+func (p *partition) isListed(key string, phase listingPhase) bool {
+	for watch := range p.view.listCoveringWatches(key) {
+		if current, isOpen := p.listings[watch]; !isOpen || current.phase >= phase {
+			return true
+		}
+	}
+	return false
+}
+
+// isListing reports whether the stream, once at startedRequest, had started or finished a listing that covers key.
+func (p *partition) isListing(key string, startedRequest uint64) bool {
+	for watch := range p.view.listCoveringWatches(key) {
+		if hasStarted(startedRequest, p.listings[watch].requestID) {
+			return true
+		}
+	}
+	return false
+}
+
+// getAbsenceTime returns the last time at which the view may have learned that key, which has no entry, is absent.
+func (p *partition) getAbsenceTime(key string) time.Duration {
+	absenceTime := p.absenceTime
+	for watch := range p.view.listCoveringWatches(key) {
+		absenceTime = max(absenceTime, watch.absenceTime)
+	}
+	return absenceTime
+}
+
+func (p *partition) queueListing(operation wire.StreamOperation, watch *prefixWatch) {
+	current := listing{phase: p.listings[watch].phase}
+	if target := p.queueKey(operation, watch.prefix); target != nil {
+		target.watches, target.ownWriteClock = append(target.watches, watch), p.route.ownWriteClock
+		current.requestID = target.RequestID
+	}
+	p.listings[watch] = current
+}
+
+// finishListing follows the last record of the listing of watch.
+func (p *partition) finishListing(watch *prefixWatch) {
+	if current, isOpen := p.listings[watch]; isOpen {
+		watch.absenceTime, current.phase = p.view.loop.Now(), listingSent
+		p.listings[watch], p.sentListings = current, append(p.sentListings, watch)
+	}
+}
+
+// completeListings follows the arrival of every value that the finished listings named.
+func (p *partition) completeListings() {
+	for _, watch := range p.sentListings {
+		if _, isOpen := p.listings[watch]; !isOpen {
+			continue
+		}
+		delete(p.listings, watch)
+		if watch.listingCount--; watch.listingCount == 0 {
+			p.view.publishPrefix(watch)
+		}
+		p.view.sendTask.Defer()
+	}
+	p.sentListings = nil
+}
