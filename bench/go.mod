@@ -5,7 +5,9 @@ go 1.26.0
 replace github.com/helmsgate/ringkv => ../
 
 require (
+	github.com/HdrHistogram/hdrhistogram-go v1.4.0
 	github.com/google/pprof v0.0.0-20261213200306-ca7c90aa472b
+	github.com/hanwen/go-fuse/v2 v2.12.1
 	github.com/helmsgate/ringkv v0.0.0-00010101000000-000000000000
 	github.com/klauspost/compress v1.20.5
 	github.com/nats-io/nats.go v1.56.0

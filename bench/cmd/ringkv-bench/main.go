@@ -57,6 +57,8 @@ type benchmark struct {
 	storageNodeCount int
 	dataShare        float64
 	durationSeconds  float64
+	warmupSeconds    float64
+	seed             int64
 	serverFlags      string
 }
 
@@ -96,6 +98,10 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.IntVar(&b.storageNodeCount, "storage-nodes", 0, "scale the workload to `N` storage nodes")
 	flags.Float64Var(&b.dataShare, "data-share", 1, "scale the inactive keys by this `SHARE` in (0, 1]")
 	flags.Float64Var(&b.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
+	flags.Float64Var(&b.warmupSeconds, "warmup", 0, "run the load for `SECONDS` more before the measurement")
+	flags.Int64Var(&b.seed, "seed", 0, "replace the workload's seed by `N`")
+	flags.DurationVar(&b.FsyncTime, "fsync", 0, "make each flush of every node's disk take this long")
+	flags.DurationVar(&b.RoundTrip, "round-trip", 0, "add this to the round trip of every connection")
 	flags.StringVar(&b.Target.Binary, "binary", "", "server executable `FILE` (default: build ringkv, or search PATH for another store)")
 	flags.StringVar(&b.serverFlags, "node-flags", "", "extra `FLAGS` of every storage process, separated by spaces")
 	flags.StringArrayVar(&b.ServerEnvironment, "node-env", nil, "extra environment variable `NAME=VALUE` of every server process; repeatable")
@@ -119,8 +125,11 @@ func (b *benchmark) loadWorkload() (err error) {
 	if b.skipsFaults || b.findsCapacity {
 		w.Faults = nil
 	}
-	b.Workload, err = w.Scale(cmp.Or(b.storageNodeCount, w.StorageNodeCount), b.dataShare, cmp.Or(b.durationSeconds, w.DurationSeconds))
-	return err
+	w.Seed = cmp.Or(b.seed, w.Seed)
+	if b.Workload, err = w.Scale(cmp.Or(b.storageNodeCount, w.StorageNodeCount), b.dataShare, cmp.Or(b.durationSeconds, w.DurationSeconds)); err != nil {
+		return err
+	}
+	return b.Workload.AddWarmup(b.warmupSeconds)
 }
 
 func (b *benchmark) execute(ctx context.Context) (err error) {
@@ -152,7 +161,7 @@ func (b *benchmark) execute(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if runner.NeedsNamespace(b.Workload) && !server.IsInNamespace() {
+	if b.NeedsNamespace() && !server.IsInNamespace() {
 		code, err := server.RunInNamespace("--binary", b.Target.Binary)
 		if err != nil {
 			return b.printOutcome(nil, fmt.Errorf("%w: %w", runner.ErrUnsupported, err))

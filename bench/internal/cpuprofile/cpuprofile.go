@@ -17,6 +17,8 @@ const (
 	modulePrefix    = "github.com/helmsgate/ringkv"
 	benchmarkPrefix = modulePrefix + "/bench/"
 	driverPrefix    = benchmarkPrefix + "internal/target"
+	// fusePrefix is the library behind the slow disks.
+	fusePrefix = "github.com/hanwen/"
 	// nanosecondsIndex is the position of the CPU time among the values of a sample.
 	nanosecondsIndex = 1
 )
@@ -73,7 +75,7 @@ func trimTypeArguments(function string) string {
 func (s Sample) FindComponent() Component {
 	component := Runtime
 	for _, function := range s.Functions {
-		if strings.HasPrefix(function, benchmarkPrefix) && !strings.HasPrefix(function, driverPrefix) {
+		if strings.HasPrefix(function, benchmarkPrefix) && !strings.HasPrefix(function, driverPrefix) || strings.HasPrefix(function, fusePrefix) {
 			return Generator
 		}
 		if strings.HasPrefix(function, modulePrefix) {

@@ -1,58 +1,51 @@
-// Package histogram computes quantiles of durations in constant memory.
+// Package histogram adapts HdrHistogram to durations.
 package histogram
 
 import (
-	"math"
-	"math/bits"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 )
 
 const (
-	// precisionBits bounds the relative error of a quantile to 1/128.
-	precisionBits = 7
-	// maxValueBits covers 78 hours in nanoseconds.
-	maxValueBits = 48
+	maxValue = 72 * time.Hour
+	// significantDigitCount bounds the relative error of a quantile to 1/128.
+	significantDigitCount = 2
 )
 
-// Histogram counts durations in log-linear buckets. The zero value is empty. It
-// is not safe for concurrent use.
-type Histogram struct {
-	counts  [(maxValueBits - precisionBits + 1) << precisionBits]uint32
-	count   int64
-	maximum time.Duration
+// Histogram counts durations in microseconds. The zero value is empty. It is not safe for concurrent use.
+type Histogram struct{ counts *hdrhistogram.Histogram }
+
+func (h *Histogram) getCounts() *hdrhistogram.Histogram {
+	if h.counts == nil {
+		h.counts = hdrhistogram.New(1, maxValue.Microseconds(), significantDigitCount)
+	}
+	return h.counts
 }
 
 // Record adds one sample. A negative value counts as zero.
 func (h *Histogram) Record(value time.Duration) {
-	value = min(max(value, 0), 1<<maxValueBits-1)
-	shift := max(0, bits.Len64(uint64(value))-precisionBits-1)
-	h.counts[shift<<precisionBits+int(value>>shift)]++
-	h.count++
-	h.maximum = max(h.maximum, value)
+	_ = h.getCounts().RecordValue(min(max(value, 0), maxValue).Microseconds()) // It fails only outside that interval.
 }
 
 // Merge adds the samples of other.
-func (h *Histogram) Merge(other *Histogram) {
-	for index, count := range &other.counts {
-		h.counts[index] += count
-	}
-	h.count += other.count
-	h.maximum = max(h.maximum, other.maximum)
-}
+func (h *Histogram) Merge(other *Histogram) { h.getCounts().Merge(other.getCounts()) }
 
 // GetCount returns the number of samples.
-func (h *Histogram) GetCount() int64 { return h.count }
+func (h *Histogram) GetCount() int64 { return h.getCounts().TotalCount() }
 
-// GetQuantileMilliseconds returns an upper bound of quantile, which is in (0, 1],
-// rounded to a microsecond. It is 0 for an empty histogram.
+// GetQuantileMilliseconds returns an upper bound of quantile, which is in (0, 1]. It is 0 for an empty histogram.
 func (h *Histogram) GetQuantileMilliseconds(quantile float64) float64 {
-	remaining := int64(math.Ceil(quantile * float64(h.count)))
-	for index, count := range &h.counts {
-		if remaining -= int64(count); remaining <= 0 {
-			shift := max(0, index>>precisionBits-1)
-			upperBound := time.Duration(index-shift<<precisionBits+1)<<shift - 1
-			return math.Round(float64(min(upperBound, h.maximum))/1e3) / 1e3
-		}
-	}
-	return 0
+	return float64(h.getCounts().ValueAtPercentile(100*quantile)) / 1000
+}
+
+// MarshalBinary returns HdrHistogram's compressed encoding.
+func (h *Histogram) MarshalBinary() ([]byte, error) {
+	return h.getCounts().Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (h *Histogram) UnmarshalBinary(data []byte) (err error) {
+	h.counts, err = hdrhistogram.Decode(data)
+	return err
 }

@@ -110,6 +110,9 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 	fault.earlierCatchUpBytes = f.counters.sumCatchUpBytes(fault.nodeIndexes)
 
 	fault.outer = interval{f.clock.getTime(), check.Never}
+	if fault.Action == workload.ActionOverload {
+		fault.outer.start = workload.ToDuration(fault.AtSeconds)
+	}
 	end, err := f.applyFault(ctx, fault)
 	if err != nil {
 		return err
@@ -196,12 +199,26 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	case workload.ActionRestoreDisk:
 		server.KillAll(nodes)
 		return restart, visitNodes((*server.Process).RestoreDisk)
-	case workload.ActionPowerLoss:
+	case workload.ActionPowerLoss, workload.ActionSilentKill:
 		heal, err := f.firewall.IsolateNodes(ruleName, nodes, true, true)
 		if err != nil {
 			return nil, err
 		}
-		return func() error { return errors.Join(heal(), restart()) }, server.PowerOff(nodes)
+		if fault.Action == workload.ActionPowerLoss {
+			err = server.PowerOff(nodes)
+		}
+		server.KillAll(nodes)
+		return func() error { return errors.Join(heal(), restart()) }, err
+	case workload.ActionOverload:
+		// The schedule already has the additional writes.
+		return func() error { return nil }, nil
+	case workload.ActionSlowDisk:
+		setFlushTime := func(flushTime time.Duration) error {
+			return visitNodes(func(node *server.Process) error { return node.SetFlushTime(flushTime) })
+		}
+		return func() error { return setFlushTime(f.FsyncTime) }, setFlushTime(workload.ToDuration(fault.FsyncMilliseconds / 1000))
+	case workload.ActionSlowLink:
+		return f.firewall.SlowLinks(ruleName, nodes, int64(fault.MegabitsPerSecond*1e6))
 	case workload.ActionPause:
 		return func() error {
 			for _, node := range nodes {

@@ -32,7 +32,8 @@ func (f *faultRunner) isHealthy(at time.Duration) bool {
 // stopsReplication reports whether the target of the fault can be part of no quorum.
 func (f *fault) stopsReplication() bool {
 	switch f.Action {
-	case workload.ActionJoin, workload.ActionLeave, workload.ActionClockJump:
+	case workload.ActionJoin, workload.ActionLeave, workload.ActionClockJump,
+		workload.ActionOverload, workload.ActionSlowDisk, workload.ActionSlowLink:
 		return false
 	default:
 		return f.IsolateFrom != workload.IsolateApplication

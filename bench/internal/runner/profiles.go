@@ -33,8 +33,8 @@ func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, r.Workload.GetDuration()+requestTimeout)
 			defer cancel()
-			r.clock.sleepUntil(ctx, 0)
-			data, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds)))
+			r.clock.sleepUntil(ctx, r.getWarmup())
+			data, err := profiler.FetchProfile(ctx, node.Index, max(1, int(r.Workload.DurationSeconds-r.Workload.WarmupSeconds)))
 			if err != nil {
 				r.Logger.Printf("no CPU profile of node %d: %v", node.Index, err)
 				return nil
@@ -45,6 +45,7 @@ func (r *runner) startProfiles(ctx context.Context, group *errgroup.Group) {
 }
 
 func (r *runner) profileClient(ctx context.Context) error {
+	r.clock.sleepUntil(ctx, r.getWarmup()-startDelay)
 	var data bytes.Buffer
 	if err := pprof.StartCPUProfile(&data); err != nil {
 		r.Logger.Printf("the clients' CPU time is not split into generator and library: %v", err)

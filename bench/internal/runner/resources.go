@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
@@ -21,6 +23,12 @@ type resources struct {
 	clientCounters  map[string]float64
 	clientCPUTime   time.Duration
 	collectionCount uint32
+	machine         procfs.CPUStat
+}
+
+// sumBusySeconds includes the time for which a virtual CPU waited for the host.
+func sumBusySeconds(stat procfs.CPUStat) float64 {
+	return stat.User + stat.Nice + stat.System + stat.IRQ + stat.SoftIRQ + stat.Steal
 }
 
 func (r *runner) sampleResources(ctx context.Context) (sample resources) {
@@ -28,6 +36,10 @@ func (r *runner) sampleResources(ctx context.Context) (sample resources) {
 		sample.servers = sample.servers.Add(node.GetUsage())
 	}
 	sample.clientCPUTime = getProcessCPUTime()
+	if files, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := files.Stat() // An error leaves the steal time at zero.
+		sample.machine = stat.CPUTotal
+	}
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	sample.collectionCount = memory.NumGC

@@ -23,6 +23,7 @@ type Result struct {
 	TickP99               float64 `json:"tick_p99_ms"`
 	ColdReadP99           float64 `json:"cold_read_p99_ms"`
 	GeneratorLatenessP99  float64 `json:"generator_lateness_p99_ms"`
+	HostStealPercent      float64 `json:"host_steal_percent"`
 
 	OfferedWritesPerSecond float64 `json:"offered_writes_per_s"`
 	SavedWritesPerSecond   float64 `json:"saved_writes_per_s"`
@@ -79,10 +80,12 @@ type FaultResult struct {
 	Description  string  `json:"description"`
 	StartSeconds float64 `json:"start_s"`
 	// EndSeconds is 0 for a permanent fault.
-	EndSeconds   float64 `json:"end_s,omitempty"`
-	VisibleP99   float64 `json:"visible_p99_ms"`
-	ChangedBytes int64   `json:"changed_bytes"`
-	CatchUpBytes int64   `json:"catch_up_bytes"`
+	EndSeconds           float64 `json:"end_s,omitempty"`
+	VisibleP99           float64 `json:"visible_p99_ms"`
+	SavedWritesPerSecond float64 `json:"saved_writes_per_s"`
+	RecoverySeconds      float64 `json:"recovery_s"`
+	ChangedBytes         int64   `json:"changed_bytes"`
+	CatchUpBytes         int64   `json:"catch_up_bytes"`
 }
 
 func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }
@@ -111,9 +114,9 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 	result.TickP99, result.ColdReadP99 = tickLatency.GetQuantileMilliseconds(0.99), coldReadLatency.GetQuantileMilliseconds(0.99)
 
 	seconds, savedCount, savedBytes := r.Workload.DurationSeconds, float64(statistics.savedCount), float64(statistics.savedBytes)
-	result.OfferedWritesPerSecond = divideRounded(float64(statistics.issuedCount), seconds)
-	result.SavedWritesPerSecond = divideRounded(savedCount, max(seconds, statistics.lastSavedAt.Seconds()))
-	result.FailedWrites = statistics.issuedCount - statistics.savedCount
+	result.OfferedWritesPerSecond = divideRounded(float64(statistics.issuedCount), seconds-r.Workload.WarmupSeconds)
+	result.SavedWritesPerSecond = divideRounded(savedCount, max(seconds, statistics.lastSavedAt.Seconds())-r.Workload.WarmupSeconds)
+	result.FailedWrites = statistics.failedCount
 	result.ReadsPerSecond = divideRounded(float64(localReadCount+coldReadLatency.GetCount()), seconds)
 	result.DeliveriesPerSecond = divideRounded(float64(statistics.deliveryCount), seconds)
 
@@ -121,6 +124,7 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 	result.ClientCPUPerWrite = divideRounded(float64((after.clientCPUTime - before.clientCPUTime).Microseconds()), savedCount)
 	r.fillProfileResults(result, statistics.savedCount)
 	result.ServerMessagesPerWrite = divideRounded(after.counters[target.SentMessages]-before.counters[target.SentMessages], savedCount)
+	result.HostStealPercent = divideRounded(100*(after.machine.Steal-before.machine.Steal), sumBusySeconds(after.machine)-sumBusySeconds(before.machine))
 	result.ClientCollectionCount = after.collectionCount - before.collectionCount
 	result.ServerMaxResidentBytes = final.servers.MaxResidentBytes
 	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)

@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	startTimeout   = 2 * time.Minute
+	startTimeout = 2 * time.Minute
+	// startDelay lets every goroutine of the load start before its first operation.
+	startDelay     = 200 * time.Millisecond
 	requestTimeout = 10 * time.Second
 	// drainTimeout is how long the last writes may take before they count as failed.
 	drainTimeout = 30 * time.Second
@@ -42,6 +44,10 @@ type Config struct {
 	ServerEnvironment []string
 	// ServerCPUList is server.GroupConfig.CPUList.
 	ServerCPUList string
+	// FsyncTime, unless it is zero, is the duration of each flush of every node's disk during the load.
+	FsyncTime time.Duration
+	// RoundTrip is added to that of every connection.
+	RoundTrip time.Duration
 	// Directory is the parent of the run's temporary directory.
 	Directory string
 	// ProfileDirectory receives CPU profiles, unless it is empty.
@@ -54,14 +60,20 @@ type Config struct {
 	Logger *log.Logger
 }
 
-// NeedsNamespace reports whether the faults of w need server.RunInNamespace.
-func NeedsNamespace(w *workload.Workload) bool {
+// NeedsNamespace reports whether the run needs server.RunInNamespace.
+func (c *Config) NeedsNamespace() bool {
+	w := c.Workload
 	for index := range w.Faults {
 		if w.TargetsApplication(index) {
 			return true
 		}
 	}
-	return w.HasAction(workload.ActionPartition, workload.ActionPowerLoss)
+	return c.RoundTrip > 0 || c.hasSlowVolumes() ||
+		w.HasAction(workload.ActionPartition, workload.ActionPowerLoss, workload.ActionSilentKill, workload.ActionSlowLink)
+}
+
+func (c *Config) hasSlowVolumes() bool {
+	return c.FsyncTime > 0 || c.Workload.HasAction(workload.ActionSlowDisk)
 }
 
 // class is the state of one workload class that all application nodes share.
@@ -104,11 +116,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		return nil, err
 	}
 	r.servers = server.NewGroup(server.GroupConfig{
-		Directory:    directory,
-		Environment:  config.ServerEnvironment,
-		CPUList:      config.ServerCPUList,
-		IsIdentified: r.firewall != nil,
-		HasVolumes:   config.Workload.HasAction(workload.ActionPowerLoss),
+		Directory:      directory,
+		Environment:    config.ServerEnvironment,
+		CPUList:        config.ServerCPUList,
+		IsIdentified:   r.firewall != nil,
+		HasSlowVolumes: config.hasSlowVolumes(),
+		HasVolumes:     config.Workload.HasAction(workload.ActionPowerLoss),
 	})
 	result, err := r.runCluster(ctx)
 	if err != nil {
@@ -124,8 +137,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 }
 
 func (r *runner) prepare() (err error) {
-	if NeedsNamespace(r.Workload) {
-		if r.firewall, err = server.NewFirewall(); err != nil {
+	if r.NeedsNamespace() {
+		if err := r.prepareNetwork(); err != nil {
 			return fmt.Errorf("%w: %w", ErrUnsupported, err)
 		}
 	}
@@ -143,6 +156,16 @@ func (r *runner) prepare() (err error) {
 		r.applications = append(r.applications, newApplication(r, index))
 	}
 	return nil
+}
+
+func (r *runner) prepareNetwork() (err error) {
+	if r.firewall, err = server.NewFirewall(); err != nil || r.RoundTrip == 0 {
+		return err
+	}
+	if r.Workload.HasAction(workload.ActionSlowLink) {
+		return errors.New("slow_link cannot be combined with an added round trip")
+	}
+	return r.firewall.AddRoundTrip(r.RoundTrip)
 }
 
 func (r *runner) runCluster(ctx context.Context) (*Result, error) {
@@ -165,8 +188,15 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	prefaultHeap()
-	before := r.sampleResources(ctx)
-	if err := r.generateLoad(ctx); err != nil {
+	if r.FsyncTime > 0 {
+		for _, node := range r.servers.GetNodes() {
+			if err := node.SetFlushTime(r.FsyncTime); err != nil {
+				return nil, err
+			}
+		}
+	}
+	before, err := r.generateLoad(ctx)
+	if err != nil {
 		return nil, err
 	}
 	after := r.sampleResources(ctx)
@@ -231,16 +261,23 @@ func (r *runner) closeApplications() {
 	group.Wait()
 }
 
-// generateLoad runs the schedule and its faults, and waits for the last writes.
-func (r *runner) generateLoad(ctx context.Context) error {
+// generateLoad runs the schedule and its faults, and waits for the last writes. It
+// returns the resources used before the measured part of the run.
+func (r *runner) generateLoad(ctx context.Context) (before resources, err error) {
+	before = r.sampleResources(ctx)
 	r.Logger.Printf("running for %v at load factor %g", r.Workload.GetDuration(), r.LoadFactor)
-	r.clock.scheduleStart(200 * time.Millisecond)
+	r.clock.scheduleStart(startDelay)
 	group, groupContext := errgroup.WithContext(ctx)
 	r.startApplications(groupContext, group)
 	r.faults.start(groupContext, group)
 	r.startProfiles(groupContext, group)
-	return r.waitForLoad(ctx, groupContext, group)
+	if warmup := r.getWarmup(); warmup > 0 && r.clock.sleepUntil(groupContext, warmup) {
+		before = r.sampleResources(ctx)
+	}
+	return before, r.waitForLoad(ctx, groupContext, group)
 }
+
+func (r *runner) getWarmup() time.Duration { return workload.ToDuration(r.Workload.WarmupSeconds) }
 
 func (r *runner) startApplications(groupContext context.Context, group *errgroup.Group) {
 	for _, class := range r.classes {

@@ -168,7 +168,7 @@ func TestRunDetectsDefectiveStore(t *testing.T) {
 			require.NoError(t, err)
 			require.Positive(t, result.ViolationCounts[expected], "%v", result.ViolationCounts)
 			if result.FailedWrites > 0 {
-				require.InDelta(t, 2000, result.VisibleP99, 0, "a failed write counts as the length of the run")
+				require.InEpsilon(t, 2000, result.VisibleP99, 1.0/128, "a failed write counts as the length of the run")
 			}
 		})
 	}

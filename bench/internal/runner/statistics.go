@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
@@ -18,16 +19,21 @@ type statistics struct {
 	// healthy is indexed by class, and timeline by second.
 	healthy, timeline []latencies
 	faultWindows      map[faultWindow]*histogram.Histogram
+	// faultSavedCounts holds the writes acknowledged during each fault.
+	faultSavedCounts []int64
 
-	issuedCount, savedCount, savedBytes, deliveryCount int64
-	lastSavedAt                                        time.Duration
+	// issuedCount, savedCount and savedBytes leave out the warmup.
+	issuedCount, savedCount, savedBytes int64
+	failedCount, deliveryCount          int64
+	lastSavedAt                         time.Duration
 }
 
 func (r *runner) computeStatistics() *statistics {
 	s := &statistics{
-		healthy:      make([]latencies, len(r.classes)),
-		timeline:     make([]latencies, int(r.Workload.DurationSeconds)+1),
-		faultWindows: map[faultWindow]*histogram.Histogram{},
+		healthy:          make([]latencies, len(r.classes)),
+		timeline:         make([]latencies, int(r.Workload.DurationSeconds)+1),
+		faultSavedCounts: make([]int64, len(r.faults.list)),
+		faultWindows:     map[faultWindow]*histogram.Histogram{},
 	}
 	for _, class := range r.classes {
 		windows := map[int32][]faultWindow{}
@@ -53,19 +59,29 @@ func (s *statistics) addWrite(r *runner, class *class, number int) {
 	if state == check.Unissued {
 		return
 	}
-	s.issuedCount++
 	issuedAt, completedAt := class.GetTimes(number)
 	second, latency := &s.timeline[at/time.Second], completedAt-at
-	if state == check.Saved {
-		s.savedCount++
-		s.savedBytes += int64(class.GetValueSize(number))
-		s.lastSavedAt = max(s.lastSavedAt, completedAt)
-	} else {
+	if state != check.Saved {
+		s.failedCount++
 		second.failedCount++
 		latency = r.Workload.GetDuration()
 	}
 	second.save.Record(latency)
 	second.lateness.Record(issuedAt - at)
+	if at < r.getWarmup() {
+		return
+	}
+	s.issuedCount++
+	if state == check.Saved {
+		s.savedCount++
+		s.savedBytes += int64(class.GetValueSize(number))
+		s.lastSavedAt = max(s.lastSavedAt, completedAt)
+		for index, fault := range r.faults.list {
+			if fault.outer.contains(completedAt) {
+				s.faultSavedCounts[index]++
+			}
+		}
+	}
 	if r.faults.isHealthy(at) {
 		s.healthy[class.index].save.Record(latency)
 		s.healthy[class.index].lateness.Record(issuedAt - at)
@@ -85,7 +101,7 @@ func (s *statistics) addSample(r *runner, class *class, sample check.Sample, win
 	}
 	s.timeline[class.Writes[sample.Number].At/time.Second].visible.Record(latency)
 	sampleWindows, isDuringFault := windows[sample.Number]
-	if !isDuringFault {
+	if !isDuringFault && class.Writes[sample.Number].At >= r.getWarmup() {
 		s.healthy[class.index].visible.Record(latency)
 	}
 	for _, window := range sampleWindows {
@@ -115,17 +131,19 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 	result.SaveP50, result.SaveP99 = save.GetQuantileMilliseconds(0.5), save.GetQuantileMilliseconds(0.99)
 	result.GeneratorLatenessP99 = lateness.GetQuantileMilliseconds(0.99)
 
-	for second := range s.timeline {
+	for second := int(r.Workload.WarmupSeconds); second < len(s.timeline); second++ {
 		result.WorstSecondVisibleP99 = max(result.WorstSecondVisibleP99, s.timeline[second].visible.GetQuantileMilliseconds(0.99))
 	}
 
-	for _, fault := range r.faults.list {
+	for index, fault := range r.faults.list {
 		entry := FaultResult{Description: fault.String(), StartSeconds: roundNumber(fault.outer.start.Seconds())}
 		entry.ChangedBytes = r.faults.sumChangedBytes(fault)
 		entry.CatchUpBytes = r.counters.sumCatchUpBytes(fault.nodeIndexes) - fault.earlierCatchUpBytes
 		if fault.outer.end != check.Never {
 			entry.EndSeconds = roundNumber(fault.outer.end.Seconds())
+			entry.RecoverySeconds = s.computeRecoverySeconds(r, fault)
 		}
+		entry.SavedWritesPerSecond = divideRounded(float64(s.faultSavedCounts[index]), (min(fault.outer.end, s.lastSavedAt) - fault.outer.start).Seconds())
 		result.Faults = append(result.Faults, entry)
 	}
 	for window, visible := range s.faultWindows {
@@ -133,6 +151,22 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 		entry.VisibleP99 = max(entry.VisibleP99, visible.GetQuantileMilliseconds(0.99))
 		result.FaultVisibleP99 = max(result.FaultVisibleP99, entry.VisibleP99)
 	}
+}
+
+// computeRecoverySeconds returns the time from the end of fault to the first whole second whose
+// visible p99 is at most twice that of the median second before the first fault, or else to the end of the run.
+func (s *statistics) computeRecoverySeconds(r *runner, fault *fault) float64 {
+	var quantiles []float64
+	for second := range s.timeline {
+		quantiles = append(quantiles, s.timeline[second].visible.GetQuantileMilliseconds(0.99))
+	}
+	earlier := slices.Sorted(slices.Values(quantiles[:max(1, int(r.Workload.Faults[0].AtSeconds))]))
+	end := fault.outer.end.Seconds()
+	second := int(end)
+	for second < int(r.Workload.DurationSeconds) && quantiles[second] > 2*earlier[len(earlier)/2] {
+		second++
+	}
+	return roundNumber(max(0, float64(second)-end))
 }
 
 // printTimeline logs one row for the writes scheduled in each second. Times are in milliseconds.

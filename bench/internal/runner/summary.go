@@ -18,13 +18,13 @@ func (r *Result) FormatSummary() string {
 	fmt.Fprintf(&text, "%s %s saved/s=%.0f p50=%.2f p99=%.2f save_p99=%.2f worst_second=%.1f", r.Target, r.Workload,
 		r.SavedWritesPerSecond, r.VisibleP50, r.VisibleP99, r.SaveP99, r.WorstSecondVisibleP99)
 	if len(r.Faults) > 0 {
-		fmt.Fprintf(&text, " fault_p99=%.1f", r.FaultVisibleP99)
+		fmt.Fprintf(&text, " fault_p99=%.1f fault_saved/s=%.0f recovery_s=%.1f", r.FaultVisibleP99, r.Faults[0].SavedWritesPerSecond, r.Faults[0].RecoverySeconds)
 	}
 	fmt.Fprintf(&text, " server_us=%.0f library_us=%.0f runtime_us=%.0f generator_us=%.0f",
 		r.ServerCPUPerWrite, r.LibraryCPUPerWrite, r.RuntimeCPUPerWrite, r.GeneratorCPUPerWrite)
 	if r.ServerMessagesPerWrite > 0 {
 		fmt.Fprintf(&text, " messages=%.2f", r.ServerMessagesPerWrite)
 	}
-	fmt.Fprintf(&text, " late_p99=%.2f failed=%d violations=%d", r.GeneratorLatenessP99, r.FailedWrites, r.Violations)
+	fmt.Fprintf(&text, " late_p99=%.2f steal=%.0f%% failed=%d violations=%d", r.GeneratorLatenessP99, r.HostStealPercent, r.FailedWrites, r.Violations)
 	return text.String()
 }

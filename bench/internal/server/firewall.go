@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 )
 
@@ -48,7 +49,7 @@ func RunInNamespace(extraArguments ...string) (int, error) {
 
 // Firewall drops the packets of selected connections. It marks each connection
 // with the group ID of the process that opened it, and identifies the other end by its port.
-type Firewall struct{}
+type Firewall struct{ shaperOnce sync.Once }
 
 // NewFirewall prepares the namespace of RunInNamespace for identified processes.
 func NewFirewall() (*Firewall, error) {
@@ -62,10 +63,10 @@ func NewFirewall() (*Firewall, error) {
 	for groupID := firstGroupID; groupID <= lastGroupID; groupID++ {
 		marks = append(marks, fmt.Sprintf("%d : %[1]d", groupID))
 	}
-	return &Firewall{}, runNft(`add table ip origin
+	return &Firewall{}, runScript("nft", `add table ip origin
 flush table ip origin
 table ip origin { chain output { type filter hook output priority 0
-tcp flags == syn ct mark set meta skgid map { ` + strings.Join(marks, ", ") + " }\n}\n}")
+tcp flags == syn ct mark set meta skgid map { `+strings.Join(marks, ", ")+" }\n}\n}")
 }
 
 // FormatClientAddress returns the loopback source address of the client that
@@ -79,41 +80,53 @@ func FormatClientAddress(nodeIndex, restartCount int) string {
 func (f *Firewall) IsolateNodes(name string, nodes []*Process, fromServers, fromClients bool) (heal func() error, err error) {
 	var rules []string
 	for _, node := range nodes {
-		var ports []string
-		for _, address := range node.Addresses {
-			ports = append(ports, address[strings.LastIndexByte(address, ':')+1:])
-		}
-		incoming := fmt.Sprintf("ct original proto-dst { %s }", strings.Join(ports, ", "))
+		incoming := matchAcceptedConnections(node) + " "
 		serverMarks := fmt.Sprintf("%d-%d", firstGroupID, lastGroupID)
 		if fromServers {
-			rules = append(rules, fmt.Sprintf("ct mark %d", node.groupID), incoming+" ct mark "+serverMarks)
+			rules = append(rules, matchOpenedConnections(node)+" drop", incoming+"ct mark "+serverMarks+" drop")
 		}
 		if fromClients {
-			rules = append(rules, incoming+" ct mark != "+serverMarks)
+			rules = append(rules, incoming+"ct mark != "+serverMarks+" drop")
 		}
 	}
-	return addRules(name, rules)
+	// On input a drop is silent. On output it returns an error to the sender.
+	return addRules(name, "input", rules)
+}
+
+func matchOpenedConnections(node *Process) string { return fmt.Sprintf("ct mark %d", node.groupID) }
+
+func matchAcceptedConnections(node *Process) string {
+	var ports []string
+	for _, address := range node.Addresses {
+		ports = append(ports, address[strings.LastIndexByte(address, ':')+1:])
+	}
+	return fmt.Sprintf("ct original proto-dst { %s }", strings.Join(ports, ", "))
 }
 
 // IsolateClient drops the packets of the client at address until heal is called.
 func (f *Firewall) IsolateClient(name, address string) (heal func() error, err error) {
-	return addRules(name, []string{"ct original ip saddr " + address})
+	return addRules(name, "input", []string{"ct original ip saddr " + address + " drop"})
 }
 
-// addRules filters on input, where a drop is silent: on output it returns an error to the sender.
-func addRules(table string, rules []string) (heal func() error, err error) {
-	script := fmt.Sprintf("table ip %s { chain input { type filter hook input priority 0\n", table)
+// addRules applies rules to the TCP packets at a netfilter hook.
+func addRules(table, hook string, rules []string) (remove func() error, err error) {
+	script := fmt.Sprintf("table ip %s { chain rules { type filter hook %s priority 0\n", table, hook)
 	for _, rule := range rules {
-		script += "meta l4proto tcp " + rule + " drop\n"
+		script += "meta l4proto tcp " + rule + "\n"
 	}
-	return func() error { return runNft("delete table ip " + table) }, runNft(script + "}\n}")
+	return func() error { return runScript("nft", "delete table ip "+table) }, runScript("nft", script+"}\n}")
 }
 
-func runNft(script string) error {
-	command := exec.Command("nft", "-f", "-")
+// runScript runs the lines of script with program, which is nft, ip or tc.
+func runScript(program, script string) error {
+	scriptFlag := "-batch"
+	if program == "nft" {
+		scriptFlag = "-f"
+	}
+	command := exec.Command(program, scriptFlag, "-")
 	command.Stdin = strings.NewReader(script + "\n")
 	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("nft: %w: %s", err, output)
+		return fmt.Errorf("%s: %w: %s", program, err, output)
 	}
 	return nil
 }

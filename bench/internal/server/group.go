@@ -33,6 +33,8 @@ type GroupConfig struct {
 	IsIdentified bool
 	// HasVolumes gives each storage node its own file system, which PowerOff needs.
 	HasVolumes bool
+	// HasSlowVolumes does so too, on disks that SetFlushTime can delay.
+	HasSlowVolumes bool
 }
 
 // Group owns the processes of one cluster.
@@ -56,7 +58,7 @@ func (g *Group) GetDirectory() string { return g.config.Directory }
 // AddNode creates a storage node with addressCount free addresses. The caller
 // sets its Command and starts it.
 func (g *Group) AddNode(addressCount int) (*Process, error) {
-	return g.addProcess(&g.nodes, "node", addressCount, g.config.HasVolumes)
+	return g.addProcess(&g.nodes, "node", addressCount, g.config.HasVolumes || g.config.HasSlowVolumes)
 }
 
 // AddAuxiliary creates a process that stores no data and is not a fault target.
@@ -88,7 +90,7 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 	}
 	if hasVolume {
 		var err error
-		if process.volume, err = createVolume(process.Directory); err != nil {
+		if process.volume, err = createVolume(process.Directory, g.config.HasSlowVolumes); err != nil {
 			return nil, err
 		}
 	}

@@ -19,21 +19,34 @@ const (
 
 // volume is an ext4 file system on a loop device, mounted in the private mount
 // namespace of the run. Its page cache can be discarded without affecting other files.
-type volume struct{ imagePath, mountPath string }
+type volume struct {
+	imagePath, mountPath string
+	// slowImage is nil if the loop device uses imagePath directly.
+	slowImage *slowImage
+}
 
-func createVolume(mountPath string) (*volume, error) {
-	v := &volume{imagePath: mountPath + ".image", mountPath: mountPath}
+func createVolume(mountPath string, isSlow bool) (v *volume, err error) {
+	v = &volume{imagePath: mountPath + ".image", mountPath: mountPath}
 	if err := errors.Join(os.WriteFile(v.imagePath, nil, 0o600), os.Truncate(v.imagePath, volumeBytes)); err != nil {
 		return nil, err
 	}
 	if err := runCommand("mkfs.ext4", "-q", "-E", "lazy_journal_init=1", v.imagePath); err != nil {
 		return nil, err
 	}
+	if isSlow {
+		if v.slowImage, err = mountSlowImage(v.imagePath); err != nil {
+			return nil, err
+		}
+	}
 	return v, v.mount()
 }
 
 func (v *volume) mount() error {
-	return runCommand("mount", "-o", "loop,noinit_itable", v.imagePath, v.mountPath)
+	source := v.imagePath
+	if v.slowImage != nil {
+		source = v.slowImage.path
+	}
+	return runCommand("mount", "-t", "ext4", "-o", "loop,noinit_itable", source, v.mountPath)
 }
 
 // discardUnsyncedWrites stops all I/O of the file system without writing back its data or journal.
@@ -63,5 +76,9 @@ func (v *volume) remount() error {
 }
 
 func (v *volume) destroy() error {
-	return errors.Join(runCommand("umount", v.mountPath), os.Remove(v.imagePath))
+	err := runCommand("umount", v.mountPath)
+	if v.slowImage != nil {
+		err = errors.Join(err, v.slowImage.unmount())
+	}
+	return errors.Join(err, os.Remove(v.imagePath))
 }

@@ -18,7 +18,7 @@ func getFactor(factor *float64) float64 {
 	return *factor
 }
 
-// GetWriteRate returns perSecond multiplied by the write factors of the bursts of class.
+// GetWriteRate returns perSecond multiplied by the write factors of the overloads and of the bursts of class.
 func (w *Workload) GetWriteRate(class *Class, perSecond float64) Rate {
 	return w.buildRate(class, perSecond, func(burst Burst) *float64 { return burst.WriteFactor })
 }
@@ -35,6 +35,11 @@ func (w *Workload) GetChurnRate(class *Class, perSecond float64) Rate {
 
 func (w *Workload) buildRate(class *Class, perSecond float64, selectFactor func(Burst) *float64) Rate {
 	bursts := slices.DeleteFunc(slices.Clone(w.Bursts), func(burst Burst) bool { return burst.Prefix != class.Prefix })
+	for _, fault := range w.Faults {
+		if fault.Action == ActionOverload {
+			bursts = append(bursts, Burst{AtSeconds: fault.AtSeconds, DurationSeconds: fault.DurationSeconds, WriteFactor: &fault.WriteFactor})
+		}
+	}
 	boundaries := []float64{0, w.DurationSeconds}
 	for _, burst := range bursts {
 		boundaries = append(boundaries,

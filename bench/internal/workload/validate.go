@@ -95,7 +95,10 @@ func (w *Workload) validateClass(p *problems, index int) {
 func (w *Workload) validateFault(p *problems, index int) {
 	fault := w.Faults[index]
 	applicationActions := []string{ActionKill, ActionPause, ActionPartition, ActionClockJump}
-	actions := append([]string{ActionRestart, ActionPowerLoss, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave}, applicationActions...)
+	actions := append([]string{
+		ActionRestart, ActionPowerLoss, ActionSilentKill, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave,
+		ActionOverload, ActionSlowDisk, ActionSlowLink,
+	}, applicationActions...)
 	targets := []string{
 		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetApplication,
 		TargetCopySource, TargetCopyReceiver, TargetControllerLeader,
@@ -124,6 +127,14 @@ func (w *Workload) validateFault(p *problems, index int) {
 	case ActionPartition:
 		sides := []string{IsolateStorage, IsolateApplication, IsolateAll}
 		p.require(slices.Contains(sides, fault.IsolateFrom), "isolate_from is %q, expected one of %v", fault.IsolateFrom, sides)
+	case ActionOverload:
+		p.require(fault.Target == TargetAll, "target is %q, expected %q for an overload", fault.Target, TargetAll)
+		p.require(fault.WriteFactor > 1 && fault.DurationSeconds > 0,
+			"write_factor is %v and duration_s is %v, expected more than 1 and more than 0", fault.WriteFactor, fault.DurationSeconds)
+	case ActionSlowDisk:
+		p.require(fault.FsyncMilliseconds > 0, "fsync_ms is %v, expected a positive number", fault.FsyncMilliseconds)
+	case ActionSlowLink:
+		p.require(fault.MegabitsPerSecond > 0, "mbit_per_s is %v, expected a positive number", fault.MegabitsPerSecond)
 	case ActionRestoreDisk:
 		p.require(fault.AgeSeconds > 0 && fault.AgeSeconds <= fault.AtSeconds,
 			"age_s is %v, expected a value in (0, at_s %v]", fault.AgeSeconds, fault.AtSeconds)

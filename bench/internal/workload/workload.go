@@ -3,11 +3,9 @@
 package workload
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"time"
 )
@@ -26,6 +24,8 @@ type Workload struct {
 	Classes              []Class `json:"classes"`
 	Bursts               []Burst `json:"bursts"`
 	Faults               []Fault `json:"faults"`
+	// WarmupSeconds is the start of the run that the figures leave out. AddWarmup sets it.
+	WarmupSeconds float64 `json:"-"`
 }
 
 // Class is a set of keys with one traffic pattern.
@@ -85,13 +85,16 @@ type Burst struct {
 
 // Fault is one action on a target. A DurationSeconds of zero means permanent.
 type Fault struct {
-	AtSeconds       float64 `json:"at_s"`
-	Action          string  `json:"action"`
-	Target          string  `json:"target"`
-	DurationSeconds float64 `json:"duration_s"`
-	IsolateFrom     string  `json:"isolate_from"`
-	AgeSeconds      float64 `json:"age_s"`
-	OffsetSeconds   float64 `json:"offset_s"`
+	AtSeconds         float64 `json:"at_s"`
+	Action            string  `json:"action"`
+	Target            string  `json:"target"`
+	DurationSeconds   float64 `json:"duration_s"`
+	IsolateFrom       string  `json:"isolate_from"`
+	AgeSeconds        float64 `json:"age_s"`
+	OffsetSeconds     float64 `json:"offset_s"`
+	WriteFactor       float64 `json:"write_factor"`
+	FsyncMilliseconds float64 `json:"fsync_ms"`
+	MegabitsPerSecond float64 `json:"mbit_per_s"`
 }
 
 // HasRelativeTarget reports whether the target depends on that of the preceding fault.
@@ -111,6 +114,10 @@ const (
 	ActionClockJump   = "clock_jump"
 	ActionJoin        = "join"
 	ActionLeave       = "leave"
+	ActionSilentKill  = "silent_kill"
+	ActionOverload    = "overload"
+	ActionSlowDisk    = "slow_disk"
+	ActionSlowLink    = "slow_link"
 )
 
 // The values of Fault.Target.
@@ -137,38 +144,6 @@ const (
 // ToDuration converts a number of seconds from a workload file.
 func ToDuration(seconds float64) time.Duration {
 	return time.Duration(math.Round(seconds * float64(time.Second)))
-}
-
-// Load reads and validates the workload file at path.
-func Load(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read workload: %w", err)
-	}
-	workload, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("workload %s: %w", path, err)
-	}
-	return workload, nil
-}
-
-// Parse decodes and validates a workload. An unknown field is an error.
-func Parse(data []byte) (*Workload, error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	var workload Workload
-	if err := decoder.Decode(&workload); err != nil {
-		return nil, err
-	}
-	for index := range workload.Classes {
-		if class := &workload.Classes[index]; class.PrefixCount == 0 {
-			class.PrefixCount = 1
-		}
-	}
-	if err := workload.validate(); err != nil {
-		return nil, err
-	}
-	return &workload, nil
 }
 
 // GetDuration returns the length of the run.
@@ -237,4 +212,20 @@ func (w *Workload) Scale(storageNodeCount int, dataShare, durationSeconds float6
 		fault.AgeSeconds *= timeFactor
 	}
 	return &scaled, scaled.validate()
+}
+
+// AddWarmup inserts seconds of the normal traffic before the bursts and faults.
+func (w *Workload) AddWarmup(seconds float64) error {
+	if seconds < 0 {
+		return fmt.Errorf("warmup is %v s, expected at least 0", seconds)
+	}
+	w.WarmupSeconds += seconds
+	w.DurationSeconds += seconds
+	for index := range w.Bursts {
+		w.Bursts[index].AtSeconds += seconds
+	}
+	for index := range w.Faults {
+		w.Faults[index].AtSeconds += seconds
+	}
+	return nil
 }
