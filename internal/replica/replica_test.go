@@ -31,11 +31,12 @@ func TestAcknowledgedWriteSurvivesPowerLossOfAllNodes(t *testing.T) {
 	}
 }
 
-func TestRecordIsNotSavedBeforeItsOriginSyncs(t *testing.T) {
+func TestRecordOnOneDiskIsNotSaved(t *testing.T) {
 	c := startCluster(t, Config{})
 	generation := c.put(1, "key", []byte("old"))
 	c.world.RunFor(time.Second)
 	c.nodes[1].process.ExtraBlockingDelay = time.Minute
+	c.world.Partition([]string{getAddress(1)}, []string{getAddress(3)})
 	c.client.Dial(getAddress(1), c).Send(c.buildWrite("key", generation, 2, []byte("new")))
 	c.world.RunFor(50 * time.Millisecond)
 	held, _ := c.nodes[2].store.Get("key")

@@ -66,7 +66,9 @@ func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer
 
 // Proposal is a log entry that the sender originated.
 type Proposal struct {
-	ID         uint64
+	ID uint64
+	// PreviousID is, in phase 2, the ID of the origin's last earlier record in the range epoch, or zero.
+	PreviousID uint64
 	RangeEpoch uint64
 	// Proposer is zero for a voter's own recovery.
 	Proposer record.Writer
@@ -76,6 +78,32 @@ type Proposal struct {
 	Record  record.Record
 	// StageID, unless zero, names the StagedValue that is the value of Record.
 	StageID uint64
+}
+
+// ProposalRun is every record from FirstID to LastID that one process of an origin proposed in one range epoch.
+type ProposalRun struct {
+	// LogEpoch identifies the origin's process.
+	LogEpoch        uint64
+	FirstID, LastID uint64
+}
+
+// Extend adds the record with id. The run starts anew unless previousID, the Proposal.PreviousID, is its last.
+func (r *ProposalRun) Extend(previousID, id uint64) {
+	if r.LastID == 0 || previousID != r.LastID {
+		r.FirstID = id
+	}
+	r.LastID = id
+}
+
+// Contains reports whether r has the record with id from the origin process that has logEpoch.
+func (r ProposalRun) Contains(logEpoch, id uint64) bool {
+	return id != 0 && logEpoch == r.LogEpoch && r.FirstID <= id && id <= r.LastID
+}
+
+func transcodeProposalRun(c *Codec, run *ProposalRun) {
+	Integer(c, &run.LogEpoch)
+	Integer(c, &run.FirstID)
+	Integer(c, &run.LastID)
 }
 
 // Vote answers a Proposal. An acceptance is sent only once it is durable.
@@ -120,6 +148,7 @@ func (*Exchange) Kind() Kind { return 43 }
 func (m *Exchange) Transcode(c *Codec) {
 	List(c, &m.Proposals, func(c *Codec, proposal *Proposal) {
 		Integer(c, &proposal.ID)
+		Integer(c, &proposal.PreviousID)
 		Integer(c, &proposal.RangeEpoch)
 		c.Writer(&proposal.Proposer)
 		Integer(c, &proposal.Promise)

@@ -49,6 +49,8 @@ type Pull struct {
 	After record.Position
 	// Held is the position up to which the puller holds every change durably.
 	Held record.Position
+	// HeldRuns are the proposals whose records the puller has, and which the reply need not list.
+	HeldRuns []ProposalRun
 }
 
 // Kind implements Message.
@@ -62,6 +64,7 @@ func (m *Pull) Transcode(c *Codec) {
 	m.transcode(c)
 	c.Position(&m.After)
 	c.Position(&m.Held)
+	List(c, &m.HeldRuns, transcodeProposalRun)
 }
 
 // HeldKey names a key and the versions whose values the sender has.

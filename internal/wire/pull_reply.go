@@ -54,6 +54,8 @@ type PullReply struct {
 	Cursor    record.Position
 	// SourceCursors holds the source's cursors in the other voters' logs, for a learner.
 	SourceCursors []Cursor
+	// DurableRuns are the proposals that the source has accepted durably.
+	DurableRuns []ProposalRun
 }
 
 // Kind implements Message.
@@ -65,6 +67,7 @@ func (m *PullReply) Transcode(c *Codec) {
 	List(c, &m.States, transcodeKeyState)
 	c.Flags(&m.IsCursorLost, &m.IsDrained)
 	c.Position(&m.Cursor)
+	List(c, &m.DurableRuns, transcodeProposalRun)
 	List(c, &m.SourceCursors, func(c *Codec, cursor *Cursor) {
 		Integer(c, &cursor.Node)
 		c.Position(&cursor.Position)

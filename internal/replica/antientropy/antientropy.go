@@ -25,7 +25,10 @@ import (
 // WritePath is what an Engine needs of paxos.Voter.
 type WritePath interface {
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
-	IsHeldBy(entry uint64, holder ring.NodeID) bool
+	ListHeldRuns(current *role.Range) []wire.ProposalRun
+	IsCoveredBy(entry uint64, runs []wire.ProposalRun) bool
+	ListDurableRuns(current *role.Range) []wire.ProposalRun
+	HandleDurableRuns(current *role.Range, runs []wire.ProposalRun)
 	HasClientWrites() bool
 	GetSaveLatency() *latency.Histogram
 }

@@ -108,7 +108,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	keyLimit := e.config.BatchKeyCount << page.doublingCount
 	var listedKeys map[string]bool
 	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
-		if reverse != nil && e.config.WritePath.IsHeldBy(entry, neighbor.ID) || listedKeys[key] {
+		if e.config.WritePath.IsCoveredBy(entry, pull.HeldRuns) || listedKeys[key] {
 			return true
 		}
 		if len(reply.States) == keyLimit {
@@ -122,6 +122,9 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
+	if reply.IsDrained && state.CanVote() {
+		reply.DurableRuns = e.config.WritePath.ListDurableRuns(state.Range)
+	}
 	delete(state.pullPages, neighbor.ID)
 	if !reply.IsDrained {
 		state.pullPages[neighbor.ID] = page

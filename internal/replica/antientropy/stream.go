@@ -170,7 +170,8 @@ func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
 	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
-	startBatch(e, s, &wire.Pull{After: s.cursor, Held: s.heldCursor}, func(reply *wire.PullReply, current *batch) {
+	pull := &wire.Pull{After: s.cursor, Held: s.heldCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
+	startBatch(e, s, pull, func(reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsDrained || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
 		}
@@ -178,6 +179,7 @@ func (e *Engine) sendPull(s *stream) {
 			current.onComplete = func() { e.startResync(s, reply.Cursor) }
 			return
 		}
+		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
 		current.states = reply.States
 		if len(reply.States) > 0 && s.state.IsVoter && reply.IsDrained {
 			// A missing value is probably on its way from its origin.

@@ -3,36 +3,49 @@ package paxos
 import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 )
 
-// appendedRecord locates a record in this node's log and among its range's unsettled records.
+// appendedRecord is what this node needs to mark a record of the write path saved.
 type appendedRecord struct {
-	state *rangeState
-	// pendingEntry and savedEntry are entry numbers. They are zero for a tombstone.
-	pendingEntry, savedEntry uint64
-	trackedNumber            int
+	key     string
+	version record.Version
+	slot    ring.Slot
+	handle  storage.Handle
+	// state is the range in which the record is number trackedNumber of Barriers. It is nil if the store held the record already.
+	state         *rangeState
+	trackedNumber int
+	// source is zero for a tombstone.
+	source proposalSource
 }
 
-func (v *Voter) appendPending(state *rangeState, pending record.Record) appendedRecord {
-	trackedNumber := state.AppendPending(pending)
-	if trackedNumber == 0 {
-		return appendedRecord{}
-	}
-	appended := appendedRecord{state: state, trackedNumber: trackedNumber}
+// appendPending stores the record that source proposed. handle is that of its key.
+func (v *Voter) appendPending(state *rangeState, handle storage.Handle, slot ring.Slot, pending *record.Record, source proposalSource) appendedRecord {
+	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: slot}
 	if !pending.Deleted {
-		appended.pendingEntry = v.store.GetHead().Entry
+		appended.source = source
+	}
+	var isNew bool
+	appended.handle, isNew = v.store.AppendPendingAt(handle, *pending)
+	if isNew {
+		appended.state, appended.trackedNumber = state, state.Barriers.TrackPending(pending.Key, pending.Version)
+		v.sources.setSource(v.store.GetHead().Entry, appended.source)
 	}
 	return appended
 }
 
-// markAppendedSaved exposes a record of the write path, and updates appended.
-func (v *Voter) markAppendedSaved(state *rangeState, appended *appendedRecord, slot ring.Slot, key string, version record.Version) {
+// markSaved exposes a record in state, the present range of its slot.
+func (v *Voter) markSaved(state *rangeState, appended *appendedRecord) {
 	v.lastSave = v.lastTick
-	if !state.MarkSaved(slot, key, version) || appended.state != state {
+	previousEntry := v.store.GetHead().Entry
+	if !v.store.MarkSavedAt(appended.handle, appended.key, appended.version) {
 		return
 	}
-	if appended.pendingEntry != 0 {
-		appended.savedEntry = v.store.GetHead().Entry
+	if entry := v.store.GetHead().Entry; entry != previousEntry {
+		v.sources.setSource(entry, appended.source)
 	}
-	state.Barriers.MarkSaved(appended.trackedNumber)
+	if appended.state == state {
+		state.Barriers.MarkSaved(appended.trackedNumber)
+	}
+	state.PublishSaved(appended.slot, appended.key)
 }

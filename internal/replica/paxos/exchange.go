@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gammazero/deque"
-
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -26,17 +24,6 @@ type channel struct {
 	// to hear that lastSentID is durable.
 	usedCreditBytes           int
 	lastSentID, sentDurableID uint64
-	// sentRecords holds the phase 2 proposals whose votes are due, which come in order.
-	sentRecords deque.Deque[sentRecord]
-
-	// As acceptor: the votes and credit that the next Sync covers.
-	unsyncedVotes       []wire.Vote
-	unsyncedCreditBytes int
-	// accepted holds the accepted records that are not yet marked saved. Of all
-	// ever added to it, the first syncedAcceptedCount are durable here.
-	accepted                           deque.Deque[acceptedRecord]
-	acceptedCount, syncedAcceptedCount int
-	originDurableID                    uint64
 
 	stages channelStages
 	// commitTime is the neighbor's longest recent commit.
@@ -48,6 +35,7 @@ func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
 	c := v.findChannel(neighbor)
 	c.commitTime = exchange.CommitTime
 	v.handleProposals(c, exchange)
+	v.handleOriginDurable(exchange.Durable.LogEpoch, exchange.DurableID)
 	v.handleVotes(c, exchange)
 	v.handleStageUpdates(c, exchange)
 }
@@ -68,12 +56,12 @@ func (v *Voter) scheduleFlush() {
 // proposals and votes, and sends each neighbor one Exchange.
 func (v *Voter) flushBatch() {
 	v.isFlushScheduled = false
-	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID {
-		v.syncingID = lastID
-		v.syncLog(func() { v.handleDurable(lastID) })
+	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID || v.newVoteCount > 0 {
+		v.syncs.PushBack(syncPoint{start: v.loop.Now(), lastProposalID: lastID, voteCount: v.newVoteCount})
+		v.syncingID, v.newVoteCount = lastID, 0
+		v.store.Sync(v.syncCallback)
 	}
 	for _, c := range v.channels {
-		v.syncVotes(c)
 		for _, state := range v.ranges {
 			if queue := state.findOutbox(c.peer); queue != nil {
 				v.sendProposals(c, queue)
@@ -85,27 +73,50 @@ func (v *Voter) flushBatch() {
 	}
 }
 
+// syncPoint is what one Sync makes durable.
+type syncPoint struct {
+	start          time.Duration
+	lastProposalID uint64
+	voteCount      int
+}
+
+// handleSync ends the oldest Sync.
+func (v *Voter) handleSync() {
+	synced, now := v.syncs.PopFront(), v.loop.Now()
+	v.commitTime.Add(now, v.limitSample(now-synced.start))
+	v.scheduleFlush()
+	v.sendVotes(synced.voteCount)
+	v.handleDurable(synced.lastProposalID)
+}
+
 // sendProposals empties a subscribed outbox, as far as the neighbor's credit goes. A
 // proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
 	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.config.CreditBytes {
-		p := queue.proposals.PopFront()
-		sent := p.Proposal
-		if p.stage != nil {
-			if !p.stage.takeHolder(c) {
-				continue
-			}
-			sent.StageID, sent.Record.Value = p.stage.id, nil
+		p := queue.takeProposal()
+		if p.stage == nil || p.stage.takeHolder(c) {
+			v.sendProposal(c, p)
 		}
-		c.outgoing.Proposals = append(c.outgoing.Proposals, sent)
-		if p.Promise == 0 {
-			c.sentRecords.PushBack(sentRecord{p.ID, p})
-		}
-		c.addUsedCredit(getProposalBytes(&p.Proposal))
-		c.lastSentID = max(c.lastSentID, p.ID)
-		c.peer.ExpectAnswer()
-		v.addOutgoingBytes(c, getProposalBytes(&sent))
+		v.recycleIfUnused(p)
 	}
+}
+
+func (v *Voter) sendProposal(c *channel, p *proposal) {
+	c.outgoing.Proposals = append(c.outgoing.Proposals, p.Proposal)
+	sent := &c.outgoing.Proposals[len(c.outgoing.Proposals)-1]
+	if p.stage != nil {
+		sent.StageID, sent.Record.Value = p.stage.id, nil
+	}
+	c.addUsedCredit(getProposalBytes(&p.Proposal))
+	c.lastSentID = max(c.lastSentID, p.ID)
+	c.peer.ExpectAnswer()
+	v.addOutgoingBytes(c, getProposalBytes(sent))
+}
+
+func (o *outbox) takeProposal() *proposal {
+	p := o.proposals.PopFront()
+	p.outboxCount--
+	return p
 }
 
 func (c *channel) addUsedCredit(byteCount int) {

@@ -2,7 +2,7 @@
 //
 // A write enters at an origin (writer_requests.go), which appends and proposes it (proposal.go).
 // One Exchange for each batch (exchange.go) takes it to the other voters (vote.go). It is saved
-// once the origin and one other voter hold it durably.
+// once any two voters hold it durably, which the origin learns from votes and the others as in inbox.go.
 package paxos
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // Config holds a Voter's environment and tuning. See replica.Config.
@@ -63,13 +64,21 @@ type Voter struct {
 	// Proposals up to syncingID are covered by a Sync, and those up to durableID are durable.
 	syncingID, durableID uint64
 	openProposalBytes    int
-	isFlushScheduled     bool
-	flushCallback        func()
-	holders              holderTable
+	spareProposals       []*proposal
+	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
 	stages               stageQueue
-	// syncStarts holds the start of each Sync that has not ended.
-	syncStarts               deque.Deque[time.Duration]
+
+	inboxes []*inbox
+	// unsyncedVotes is in order of creation. No Sync covers the last newVoteCount yet.
+	unsyncedVotes deque.Deque[unsyncedVote]
+	newVoteCount  int
+	sources       sourceTable
+
+	isFlushScheduled            bool
+	flushCallback, syncCallback func()
+	// syncs holds each Sync that has not ended.
+	syncs                    deque.Deque[syncPoint]
 	commitTime, proposalTime latency.Peak
 	// lastTick is the time of the last call of HandleTick, and lastSave its value at the last saved write.
 	lastTick, lastSave time.Duration
@@ -80,6 +89,8 @@ type rangeState struct {
 	*role.Range
 	// outboxes has one element for each of OtherVoters.
 	outboxes []*outbox
+	// proposed is the records that this node has proposed.
+	proposed wire.ProposalRun
 	// recoveryBackoffs has only keys that had a pending record at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
 }
@@ -99,7 +110,7 @@ func New(config Config) *Voter {
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
 	}
 	v.commitTime.Window, v.proposalTime.Window = config.RequestTimeout, config.RequestTimeout
-	v.flushCallback = v.flushBatch
+	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
 	v.loadWriterEpochs()
 	return v
 }
@@ -118,7 +129,7 @@ func (v *Voter) HasClientWrites() bool {
 // HandleRanges adopts the ranges of the node.
 func (v *Voter) HandleRanges() {
 	role.UpdateStates(&v.ranges, v.node.Ranges, func(current *role.Range) *rangeState {
-		state := &rangeState{Range: current}
+		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}}
 		for _, neighbor := range current.OtherVoters {
 			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
 		}
@@ -162,6 +173,7 @@ func (v *Voter) HandleTick(now, lateness time.Duration) {
 		v.proposalTime.Reset()
 	}
 	v.advanceStages()
+	v.expireInboxes(now)
 	v.expireProposals(now)
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)

@@ -9,22 +9,23 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// proposal is the origin's state for one promise or record. It succeeds when it
-// is durable here and one other voter has accepted it.
+// proposal is the origin's state for one promise or record. A promise succeeds when it is durable here and
+// at one other voter. A record succeeds when it is durable at any two voters.
 type proposal struct {
 	wire.Proposal
 	state *rangeState
 	slot  ring.Slot
 	start time.Duration
-	// outstandingVoteCount is the number of voters that may still accept.
-	outstandingVoteCount int
-	isAccepted, isEnded  bool
-	// appended locates a record, and acceptor is the first voter that accepted it.
-	appended appendedRecord
-	acceptor ring.NodeID
+	// outstandingVoteCount is the number of voters that may still accept, and acceptedCount of those that have.
+	outstandingVoteCount, acceptedCount int
+	// outboxCount is the number of outboxes that hold the proposal. It is reused when it has ended and is in none.
+	outboxCount int
+	isEnded     bool
+	appended    appendedRecord
 	// stage is set if the other voters got the value before the proposal.
 	stage *stage
 
@@ -33,15 +34,30 @@ type proposal struct {
 	requestID uint64
 	// onEnd receives StatusOK, StatusPreempted or StatusUnknown.
 	onEnd func(status wire.Status)
-	// acceptorRecord is the accepting voter's newest record, if newer than the origin's.
+	// acceptorRecord is the first accepting voter's newest record, if newer than the origin's.
 	acceptorRecord *record.Record
 	acceptorFloor  uint64
 }
 
-// sentRecord is a proposal with the ID that it had when it was sent.
-type sentRecord struct {
-	id       uint64
-	proposal *proposal
+// maxSpareProposals covers the batches of a saturated node.
+const maxSpareProposals = 4096
+
+// newProposal returns a zero proposal.
+func (v *Voter) newProposal() *proposal {
+	lastIndex := len(v.spareProposals) - 1
+	if lastIndex < 0 {
+		return new(proposal)
+	}
+	p := v.spareProposals[lastIndex]
+	v.spareProposals = v.spareProposals[:lastIndex]
+	return p
+}
+
+func (v *Voter) recycleIfUnused(p *proposal) {
+	if p.isEnded && p.outboxCount == 0 && len(v.spareProposals) < maxSpareProposals {
+		*p = proposal{}
+		v.spareProposals = append(v.spareProposals, p)
+	}
 }
 
 // prepareResult is the outcome of phase 1.
@@ -58,10 +74,10 @@ func getProposalBytes(sent *wire.Proposal) int {
 	return headerBytes + len(sent.Record.Key) + len(sent.Record.Value)
 }
 
-// proposeRecord runs phase 2. The caller has checked that the record is not superseded.
-func (v *Voter) proposeRecord(state *rangeState, p *proposal) {
-	p.appended = v.appendPending(state, p.Record)
+// proposeRecord runs phase 2. The caller has checked that the record is not superseded. handle is that of its key.
+func (v *Voter) proposeRecord(state *rangeState, handle storage.Handle, p *proposal) {
 	v.startProposal(state, p)
+	p.appended = v.appendPending(state, handle, p.slot, &p.Record, proposalSource{state.proposed.LogEpoch, p.ID})
 }
 
 // proposePromise runs phase 1 for the next generation of key.
@@ -69,10 +85,9 @@ func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Wr
 	held, _ := v.store.Get(key)
 	generation := held.Promise + 1
 	v.store.AppendPromise(key, generation)
-	p := &proposal{
-		Proposal: wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}},
-		slot:     ring.HashKey(key),
-	}
+	p := v.newProposal()
+	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}
+	p.slot = ring.HashKey(key)
 	p.onEnd = func(status wire.Status) {
 		held, _ := v.store.Get(key)
 		result := prepareResult{generation: generation, newest: record.Record{Key: key, Header: held.GetNewest()}}
@@ -121,12 +136,17 @@ func (v *Voter) startProposal(state *rangeState, p *proposal) {
 // enqueueProposal gives p a new ID, so that only votes in the epoch of state count.
 func (v *Voter) enqueueProposal(state *rangeState, p *proposal) {
 	p.ID, p.RangeEpoch = v.firstProposalID+uint64(v.proposals.Len()), state.Epoch
-	p.state, p.outstandingVoteCount, p.isAccepted, p.acceptorRecord = state, 0, false, nil
+	p.state, p.outstandingVoteCount, p.acceptedCount, p.acceptorRecord = state, 0, 0, nil
+	if p.Promise == 0 {
+		p.PreviousID = state.proposed.LastID
+		state.proposed.Extend(p.PreviousID, p.ID)
+	}
 	v.proposals.PushBack(p)
 	for _, queue := range state.outboxes {
 		if queue.peer.IsReachable() && (p.stage == nil || p.stage.isHeldBy(queue.peer)) {
 			queue.proposals.PushBack(p)
 			p.outstandingVoteCount++
+			p.outboxCount++
 		}
 	}
 	v.scheduleFlush()
@@ -160,23 +180,27 @@ func (v *Voter) findProposal(id uint64) *proposal {
 	return v.proposals.At(int(id - v.firstProposalID))
 }
 
-// getProposalKey returns the key of an open proposal, or "".
-func (v *Voter) getProposalKey(id uint64) string {
+// getProposalHandle returns the key handle of an open proposal, or zero.
+func (v *Voter) getProposalHandle(id uint64) storage.Handle {
 	if p := v.findProposal(id); p != nil {
-		return p.Record.Key
+		return p.appended.handle
 	}
-	return ""
+	return 0
+}
+
+// isSuccessful reports whether p has its quorum.
+func (v *Voter) isSuccessful(p *proposal) bool {
+	return p.acceptedCount > 0 && p.ID <= v.durableID || p.Promise == 0 && p.acceptedCount >= ring.QuorumSize
 }
 
 // handleDurable completes the accepted proposals up to lastID, which are now durable here.
 func (v *Voter) handleDurable(lastID uint64) {
 	for v.durableID < lastID {
 		v.durableID++
-		if p := v.findProposal(v.durableID); p != nil && p.isAccepted {
+		if p := v.findProposal(v.durableID); p != nil && p.acceptedCount > 0 {
 			v.endProposal(p, wire.StatusOK)
 		}
 	}
-	v.scheduleFlush()
 }
 
 // HandleBulkVote counts a vote that carries a large value.
@@ -189,22 +213,20 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 		c.addUsedCredit(-exchange.CreditBytes)
 		v.scheduleFlush()
 	}
-	v.store.PrefetchKeysForChange(len(exchange.Votes), func(index int) string { return v.getProposalKey(exchange.Votes[index].ID) })
+	v.store.PrefetchHandles(len(exchange.Votes), func(index int) storage.Handle { return v.getProposalHandle(exchange.Votes[index].ID) })
 	for _, vote := range exchange.Votes {
-		if sent := &c.sentRecords; sent.Len() > 0 && sent.Front().id == vote.ID {
-			if p := sent.PopFront().proposal; vote.IsAccepted {
-				v.holders.addHolder(&p.appended, c.peer.ID)
-			}
-		}
 		p := v.findProposal(vote.ID)
 		switch {
-		case p == nil || p.isAccepted:
+		case p == nil:
 		case vote.IsAccepted:
-			p.isAccepted, p.acceptor = true, c.peer.ID
-			p.acceptorRecord, p.acceptorFloor = vote.NewestRecord, vote.GenerationFloor
-			if p.ID <= v.durableID {
+			p.acceptedCount++
+			if p.acceptedCount == 1 {
+				p.acceptorRecord, p.acceptorFloor = vote.NewestRecord, vote.GenerationFloor
+			}
+			if v.isSuccessful(p) {
 				v.endProposal(p, wire.StatusOK)
 			}
+		case p.acceptedCount > 0:
 		default:
 			p.outstandingVoteCount--
 			isQuorumUnlikely := p.outstandingVoteCount == 0 || p.state.HasSuspectedVoter()
@@ -229,7 +251,7 @@ func (v *Voter) expireProposals(now time.Duration) {
 		for _, queue := range state.outboxes {
 			// The neighbor fetches what it misses, at the newest version.
 			for queue.proposals.Len() > 0 && queue.proposals.Front().isEnded && !v.isFlushScheduled {
-				queue.proposals.PopFront()
+				v.recycleIfUnused(queue.takeProposal())
 			}
 		}
 	}
@@ -244,8 +266,8 @@ func (v *Voter) trimProposals() {
 
 func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	invariant.Check(!p.isEnded, "proposal %d ended twice", p.ID)
-	invariant.Check(status != wire.StatusOK || p.isAccepted && p.ID <= v.durableID,
-		"proposal %d succeeded with isAccepted %t and durableID %d", p.ID, p.isAccepted, v.durableID)
+	invariant.Check(status != wire.StatusOK || v.isSuccessful(p),
+		"proposal %d succeeded with %d acceptances and durableID %d", p.ID, p.acceptedCount, v.durableID)
 	p.isEnded = true
 	v.proposals.Set(int(p.ID-v.firstProposalID), nil)
 	v.trimProposals()
@@ -261,15 +283,16 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	} else if status == wire.StatusOK {
 		v.stats.WritesSaved++
 		v.stats.SaveLatency.Add(now - p.start)
-		v.markAppendedSaved(p.state, &p.appended, p.slot, p.Record.Key, p.Record.Version)
-		v.holders.addHolder(&p.appended, p.acceptor)
+		v.markSaved(p.state, &p.appended)
 	}
 	if p.onEnd != nil {
 		p.onEnd(status)
-		return
+	} else {
+		if status != wire.StatusOK {
+			status = wire.StatusUnknown // The record is appended, so a recovery may still save it.
+		}
+		v.reply = wire.WriteReply{RequestID: p.requestID, Status: status}
+		p.client.Send(&v.reply)
 	}
-	if status != wire.StatusOK {
-		status = wire.StatusUnknown // The record is appended, so a recovery may still save it.
-	}
-	p.client.Send(&wire.WriteReply{RequestID: p.requestID, Status: status})
+	v.recycleIfUnused(p)
 }

@@ -71,12 +71,15 @@ func (v *Voter) recoverKey(state *rangeState, key string) {
 
 func (v *Voter) proposeRecovered(state *rangeState, rewritten record.Record, staged *stage) {
 	onEnd := func(status wire.Status) { v.endRecovery(state, rewritten.Key, status) }
-	if held, _ := v.store.Get(rewritten.Key); !state.canVote() || isSuperseded(held, rewritten.Version) {
+	handle, held := v.store.Find(rewritten.Key)
+	if !state.canVote() || isSuperseded(held, rewritten.Version) {
 		v.releaseStage(staged)
 		onEnd(wire.StatusUnavailable)
 		return
 	}
-	v.proposeRecord(state, &proposal{Proposal: wire.Proposal{Record: rewritten}, slot: ring.HashKey(rewritten.Key), stage: staged, onEnd: onEnd})
+	p := v.newProposal()
+	p.Record, p.slot, p.stage, p.onEnd = rewritten, ring.HashKey(rewritten.Key), staged, onEnd
+	v.proposeRecord(state, handle, p)
 }
 
 func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {

@@ -12,16 +12,6 @@ const (
 	maxSampleFactor = 2
 )
 
-// syncLog runs done once the log is durable, and measures that wait.
-func (v *Voter) syncLog(done func()) {
-	v.syncStarts.PushBack(v.loop.Now())
-	v.store.Sync(func() {
-		now := v.loop.Now()
-		v.commitTime.Add(now, v.limitSample(now-v.syncStarts.PopFront()))
-		done()
-	})
-}
-
 func (v *Voter) limitSample(duration time.Duration) time.Duration {
 	return min(duration, maxSampleFactor*v.config.RequestTimeout)
 }
@@ -40,8 +30,8 @@ func (v *Voter) GetRequestTimeout() time.Duration {
 // still running counts too, since a disk may have slowed down only now.
 func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
 	stepTime := v.getStepTime(now)
-	if v.syncStarts.Len() > 0 {
-		stepTime = max(stepTime, v.limitSample(now-v.syncStarts.Front()))
+	if v.syncs.Len() > 0 {
+		stepTime = max(stepTime, v.limitSample(now-v.syncs.Front().start))
 	}
 	return max(v.config.RecoveryDelay, recoveryDelayFactor*stepTime)
 }

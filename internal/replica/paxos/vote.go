@@ -7,126 +7,113 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// acceptedRecord is saved once it is durable both here and at its origin.
-type acceptedRecord struct {
-	proposalID uint64
-	state      *rangeState
-	key        string
-	version    record.Version
-	appended   appendedRecord
+// unsyncedVote is a vote that is sent once the log is durable.
+type unsyncedVote struct {
+	wire.Vote
+	channel     *channel
+	creditBytes int
+	// inbox is set for an accepted record, which belongs to the run that starts at runFirstID.
+	inbox      *inbox
+	runFirstID uint64
 }
 
 // handleProposals votes on the proposals of the origin at the other end of c.
 func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
-	if len(exchange.Proposals) > 0 {
-		isUsable := c.peer.IsUsable()
-		v.store.PrefetchKeysForChange(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
-		for index := range exchange.Proposals {
-			received := &exchange.Proposals[index]
-			if received.StageID != 0 {
-				received.Record.Value = c.stages.takeValue(received.StageID)
-			}
-			c.unsyncedCreditBytes += getProposalBytes(received)
-			state := role.FindEpoch(v.ranges, received.RangeEpoch)
-			if !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
-				received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
-				v.store.CheckSpace(received.Record.Key, len(received.Record.Value)) != nil {
-				c.unsyncedVotes = append(c.unsyncedVotes, wire.Vote{ID: received.ID})
-			} else if received.Promise != 0 {
-				v.voteOnPromise(c, received)
-			} else {
-				v.voteOnRecord(c, state, received)
-			}
-		}
-		v.scheduleFlush()
-		v.node.MarkActive()
+	if len(exchange.Proposals) == 0 {
+		return
 	}
-	c.originDurableID = exchange.DurableID
-	v.markAcceptedSaved(c)
+	isUsable := c.peer.IsUsable()
+	v.store.PrefetchKeysForChange(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
+	for index := range exchange.Proposals {
+		received := &exchange.Proposals[index]
+		if received.StageID != 0 {
+			received.Record.Value = c.stages.takeValue(received.StageID)
+		}
+		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: getProposalBytes(received)}
+		switch state := role.FindEpoch(v.ranges, received.RangeEpoch); {
+		case !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
+			received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
+			v.store.CheckSpace(received.Record.Key, len(received.Record.Value)) != nil:
+		case received.Promise != 0:
+			v.voteOnPromise(vote, received)
+			continue
+		default:
+			v.voteOnRecord(&vote, state, received, exchange.Durable.LogEpoch)
+		}
+		v.queueVote(vote)
+	}
+	v.node.MarkActive()
+}
+
+func (v *Voter) queueVote(vote unsyncedVote) {
+	v.unsyncedVotes.PushBack(vote)
+	v.newVoteCount++
+	v.scheduleFlush()
 }
 
 // voteOnRecord stores only a record that it accepts. A rejected one arrives by
 // pull if it is still pending at its origin.
-func (v *Voter) voteOnRecord(c *channel, state *rangeState, received *wire.Proposal) {
-	vote := wire.Vote{ID: received.ID}
-	held, _ := v.store.Get(received.Record.Key)
-	switch {
-	case received.Record.Version.Generation < held.Promise:
+func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64) {
+	proposed := &received.Record
+	handle, held := v.store.Find(proposed.Key)
+	if proposed.Version.Generation < held.Promise {
 		vote.PromisedGeneration = held.Promise
-	case !received.Record.Describes(received.Record.Value):
-	default:
-		vote.IsAccepted = true
-		appended := v.appendPending(state, received.Record)
-		c.accepted.PushBack(acceptedRecord{received.ID, state, received.Record.Key, received.Record.Version, appended})
-		c.acceptedCount++
+		return
 	}
-	c.unsyncedVotes = append(c.unsyncedVotes, vote)
+	if !proposed.Describes(proposed.Value) {
+		return
+	}
+	accepting := v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch)
+	accepting.accepted.Extend(received.PreviousID, received.ID)
+	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{originLogEpoch, received.ID})
+	accepting.records.PushBack(acceptedRecord{received.ID, appended})
+	vote.IsAccepted, vote.inbox, vote.runFirstID = true, accepting, accepting.accepted.FirstID
 }
 
 // voteOnPromise grants each generation once, and returns the newest record if the origin lacks it.
-func (v *Voter) voteOnPromise(c *channel, received *wire.Proposal) {
+func (v *Voter) voteOnPromise(vote unsyncedVote, received *wire.Proposal) {
 	key := received.Record.Key
 	held, _ := v.store.Get(key)
 	if received.Promise <= held.Promise {
-		c.unsyncedVotes = append(c.unsyncedVotes, wire.Vote{ID: received.ID, PromisedGeneration: held.Promise})
+		vote.PromisedGeneration = held.Promise
+		v.queueVote(vote)
 		return
 	}
 	v.store.AppendPromise(key, received.Promise)
 	newest := record.Record{Key: key, Header: held.GetNewest()}
 	if newest.Version.Compare(received.Record.Version) <= 0 {
-		c.unsyncedVotes = append(c.unsyncedVotes, wire.Vote{ID: received.ID, IsAccepted: true, GenerationFloor: v.store.GetFloor(ring.HashKey(key))})
+		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))
+		v.queueVote(vote)
 		return
 	}
 	v.readRecord(newest, func(newest record.Record, err error) {
-		vote := wire.Vote{ID: received.ID}
+		completed := vote
 		if err == nil {
-			vote.IsAccepted, vote.NewestRecord = true, &newest
+			completed.IsAccepted, completed.NewestRecord = true, &newest
 		}
-		c.unsyncedVotes = append(c.unsyncedVotes, vote)
-		v.scheduleFlush()
+		v.queueVote(completed)
 	})
 }
 
-// syncVotes sends the votes collected for c once they are durable.
-func (v *Voter) syncVotes(c *channel) {
-	votes, creditBytes, acceptedCount := c.unsyncedVotes, c.unsyncedCreditBytes, c.acceptedCount
-	if len(votes) == 0 && creditBytes == 0 {
-		return
+// sendVotes sends the oldest voteCount votes, which are now durable, and exposes what they have saved.
+func (v *Voter) sendVotes(voteCount int) {
+	for range voteCount {
+		vote := v.unsyncedVotes.PopFront()
+		if vote.inbox != nil {
+			vote.inbox.durable = wire.ProposalRun{LogEpoch: vote.inbox.accepted.LogEpoch, FirstID: vote.runFirstID, LastID: vote.ID}
+		}
+		c := vote.channel
+		c.outgoing.CreditBytes += vote.creditBytes
+		if vote.NewestRecord != nil && v.needsStaging(vote.NewestRecord.Value) {
+			c.link.SendBulk(&wire.BulkVote{Vote: vote.Vote})
+			continue
+		}
+		c.outgoing.Votes = append(c.outgoing.Votes, vote.Vote)
+		if vote.NewestRecord != nil {
+			v.addOutgoingBytes(c, len(vote.NewestRecord.Value))
+		}
 	}
-	c.unsyncedVotes, c.unsyncedCreditBytes = nil, 0
-	v.syncLog(func() {
-		for _, vote := range votes {
-			if vote.NewestRecord != nil && v.needsStaging(vote.NewestRecord.Value) {
-				c.link.SendBulk(&wire.BulkVote{Vote: vote})
-				continue
-			}
-			c.outgoing.Votes = append(c.outgoing.Votes, vote)
-			if vote.NewestRecord != nil {
-				v.addOutgoingBytes(c, len(vote.NewestRecord.Value))
-			}
-		}
-		c.outgoing.CreditBytes += creditBytes
-		c.syncedAcceptedCount = acceptedCount
-		v.markAcceptedSaved(c)
-		v.scheduleFlush()
-	})
-}
-
-func (v *Voter) markAcceptedSaved(c *channel) {
-	savedCount, syncedCount := 0, c.accepted.Len()-(c.acceptedCount-c.syncedAcceptedCount)
-	for savedCount < syncedCount && c.accepted.At(savedCount).proposalID <= c.originDurableID {
-		savedCount++
-	}
-	v.store.PrefetchKeysForChange(savedCount, func(index int) string { return c.accepted.At(index).key })
-	for range savedCount {
-		accepted := c.accepted.PopFront()
-		slot := ring.HashKey(accepted.key)
-		if accepted.state.IsClosed {
-			accepted.state = role.FindSlot(v.ranges, slot)
-		}
-		if accepted.state.canVote() {
-			v.markAppendedSaved(accepted.state, &accepted.appended, slot, accepted.key, accepted.version)
-			v.holders.addHolder(&accepted.appended, c.peer.ID)
-		}
+	for _, received := range v.inboxes {
+		v.markRunSaved(received, 0, received.originDurableID)
 	}
 }

@@ -67,7 +67,7 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Write, staged *stage) {
 	written, slot := &request.Record, ring.HashKey(request.Record.Key)
 	state := v.findWriterRange(slot, request.Incarnation)
-	held, _ := v.store.Get(written.Key)
+	handle, held := v.store.Find(written.Key)
 	status := wire.StatusOK
 	if isSaved := state.canVote() && held.Saved.Version == written.Version; !isSaved {
 		switch status = v.checkWrite(state, request, held); {
@@ -75,10 +75,10 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 		case staged != nil && len(staged.holders) == 0:
 			status = wire.StatusUnavailable
 		case staged != nil || !v.needsStaging(written.Value):
-			v.proposeRecord(state, &proposal{
-				Proposal: wire.Proposal{Proposer: request.Writer, Record: *written},
-				slot:     slot, stage: staged, client: connection, requestID: request.RequestID,
-			})
+			p := v.newProposal()
+			p.Proposer, p.Record, p.slot, p.stage = request.Writer, *written, slot, staged
+			p.client, p.requestID = connection, request.RequestID
+			v.proposeRecord(state, handle, p)
 			return
 		case v.stageValue(state, written.Value, func(finished *stage) { v.proposeWrite(connection, request, finished) }):
 			return

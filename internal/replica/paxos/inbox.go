@@ -1,0 +1,99 @@
+package paxos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gammazero/deque"
+
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// inbox holds the records that this node accepted in one range epoch from one process of an
+// origin, until it knows them to be saved. It outlives the link on which they came.
+type inbox struct {
+	state    *rangeState
+	originID ring.NodeID
+	// accepted is the last run that this node appended, and durable the last that it has synced.
+	accepted, durable wire.ProposalRun
+	// originDurableID is the last Exchange.DurableID of the origin.
+	originDurableID uint64
+	// records is in the order of proposal IDs.
+	records deque.Deque[acceptedRecord]
+	// retirementTime is set once the range has closed or the origin has restarted.
+	retirementTime time.Duration
+}
+
+type acceptedRecord struct {
+	proposalID uint64
+	appendedRecord
+}
+
+// findOrCreateInbox returns the inbox for proposals in state by the process of originID that has logEpoch.
+func (v *Voter) findOrCreateInbox(state *rangeState, originID ring.NodeID, logEpoch uint64) *inbox {
+	for _, received := range v.inboxes {
+		if received.state == state && received.accepted.LogEpoch == logEpoch {
+			return received
+		}
+	}
+	for _, received := range v.inboxes {
+		if received.originID == originID && received.accepted.LogEpoch != logEpoch && received.retirementTime == 0 {
+			received.retirementTime = v.loop.Now()
+		}
+	}
+	created := &inbox{state: state, originID: originID, accepted: wire.ProposalRun{LogEpoch: logEpoch}}
+	v.inboxes = append(v.inboxes, created)
+	return created
+}
+
+// expireInboxes leaves what remains in a retired inbox to recovery.
+func (v *Voter) expireInboxes(now time.Duration) {
+	for _, received := range v.inboxes {
+		if received.state.IsClosed && received.retirementTime == 0 {
+			received.retirementTime = now
+		}
+	}
+	v.inboxes = slices.DeleteFunc(v.inboxes, func(received *inbox) bool {
+		return received.retirementTime != 0 && now-received.retirementTime > v.config.RequestTimeout
+	})
+}
+
+// handleOriginDurable applies the DurableID of the origin process that has logEpoch.
+func (v *Voter) handleOriginDurable(logEpoch, durableID uint64) {
+	for _, received := range v.inboxes {
+		if received.accepted.LogEpoch == logEpoch && durableID > received.originDurableID {
+			received.originDurableID = durableID
+			v.markRunSaved(received, 0, durableID)
+		}
+	}
+}
+
+// markRunSaved exposes the records from firstID to lastID, which another voter holds durably, as far as they are durable here.
+func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
+	records, start, end := &received.records, 0, 0
+	for lastID = min(lastID, received.durable.LastID); end < records.Len() && records.At(end).proposalID <= lastID; end++ {
+		if records.At(end).proposalID < firstID {
+			start = end + 1
+		}
+	}
+	if start == end {
+		return
+	}
+	v.store.PrefetchHandles(end-start, func(index int) storage.Handle { return records.At(start + index).handle })
+	for index := start; index < end; index++ {
+		accepted, state := records.At(index), received.state
+		if state.IsClosed {
+			state = role.FindSlot(v.ranges, accepted.slot)
+		}
+		if state.canVote() {
+			v.markSaved(state, &accepted.appendedRecord)
+		}
+	}
+	// The records before start stay only while there are some; marking a record twice is harmless.
+	for ; start == 0 && end > 0; end-- {
+		records.PopFront()
+	}
+}

@@ -1,0 +1,92 @@
+package paxos
+
+import (
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// A voter describes what the write path gave it by runs: one wire.ProposalRun for each origin of a
+// range. A Pull carries the puller's runs, and its reply leaves out the log entries that they cover.
+// So while all voters get every proposal, a pull lists next to nothing.
+//
+// The puller may hold such a record only as pending. That is enough for a barrier and
+// for a drain, but not for a purge, so the entries of tombstones are always listed.
+
+// sourceTableLength covers the entries between two pulls at any sustainable rate.
+const sourceTableLength = 1 << 14
+
+// proposalSource identifies a proposal in the whole cluster. The zero proposalSource means none.
+type proposalSource struct {
+	// logEpoch is that of the origin, which is new at each of its starts.
+	logEpoch, id uint64
+}
+
+// sourceTable remembers which proposal caused each recent log entry.
+type sourceTable struct {
+	elements []entrySource
+}
+
+type entrySource struct {
+	entry uint64
+	proposalSource
+}
+
+func (t *sourceTable) setSource(entry uint64, source proposalSource) {
+	index := int(entry % sourceTableLength)
+	if index >= len(t.elements) {
+		t.elements = append(t.elements, make([]entrySource, index+1-len(t.elements))...)
+	}
+	t.elements[index] = entrySource{entry, source}
+}
+
+// IsCoveredBy reports whether a voter with runs holds the record of one of this node's log entries.
+func (v *Voter) IsCoveredBy(entry uint64, runs []wire.ProposalRun) bool {
+	index := int(entry % sourceTableLength)
+	if index >= len(v.sources.elements) || v.sources.elements[index].entry != entry {
+		return false
+	}
+	source := v.sources.elements[index].proposalSource
+	for _, run := range runs {
+		if run.Contains(source.logEpoch, source.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListHeldRuns returns the runs of a range that this node has appended, as origin or as acceptor.
+func (v *Voter) ListHeldRuns(current *role.Range) []wire.ProposalRun {
+	state := role.FindEpoch(v.ranges, current.Epoch)
+	var runs []wire.ProposalRun
+	if state.proposed.LastID != 0 {
+		runs = append(runs, state.proposed)
+	}
+	for _, received := range v.inboxes {
+		if received.state == state {
+			runs = append(runs, received.accepted)
+		}
+	}
+	return runs
+}
+
+// ListDurableRuns returns the runs of a range that this node has accepted durably.
+func (v *Voter) ListDurableRuns(current *role.Range) (runs []wire.ProposalRun) {
+	for _, received := range v.inboxes {
+		if received.state.Range == current && received.durable.LastID != 0 {
+			runs = append(runs, received.durable)
+		}
+	}
+	return runs
+}
+
+// HandleDurableRuns takes the result of ListDurableRuns on another voter. What both have accepted durably
+// is saved, whatever became of its origin. So the failure of an origin leaves few records to recover.
+func (v *Voter) HandleDurableRuns(current *role.Range, runs []wire.ProposalRun) {
+	for _, received := range v.inboxes {
+		for _, run := range runs {
+			if received.state.Range == current && run.LogEpoch == received.accepted.LogEpoch {
+				v.markRunSaved(received, run.FirstID, run.LastID)
+			}
+		}
+	}
+}

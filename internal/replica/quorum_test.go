@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func TestTwoAcceptorsSaveWithoutTheirOriginsDisk(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.nodes[1].process.ExtraBlockingDelay = time.Minute
+	require.Equal(t, wire.StatusOK, c.write(1, "key", 1, 1, testValue))
+
+	// Both lose the news of the save, and the origin loses the record.
+	c.cutPower(1)
+	for _, id := range []ring.NodeID{2, 3} {
+		c.startNode(id, c.cutPower(id))
+		c.nodes[id].replica.ConfirmDisk()
+	}
+	c.waitUntil("the record", func() bool { return c.getSaved(2, "key").ValueLength > 0 && c.getSaved(3, "key").ValueLength > 0 })
+}
+
+func TestAcceptorsSettleTheRecordsOfADeadOriginWithoutRecovery(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.nodes[1].process.ExtraBlockingDelay = time.Minute
+	write := c.buildWrite("key", 1, 1, testValue)
+	require.Equal(t, wire.StatusOK, c.call(1, write).(*wire.WriteReply).Status)
+	c.cutPower(1)
+	for _, id := range []ring.NodeID{2, 3} {
+		require.True(t, c.runBarrier(id))
+		require.Equal(t, write.Record.Header, c.getSaved(id, "key"))
+		require.Zero(t, c.nodes[id].replica.GetStats().Recoveries)
+	}
+}
+
+func TestPullsListOnlyWhatTheWritePathMissed(t *testing.T) {
+	c := startCluster(t, Config{})
+	listedKeys := map[string]bool{}
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if reply, isPullReply := message.(*wire.PullReply); isPullReply {
+			for _, state := range reply.States {
+				listedKeys[state.Key] = true
+			}
+		}
+	}
+	const writeCount = 600
+	for index := range writeCount {
+		require.Equal(t, wire.StatusOK, c.write(ring.NodeID(index%3+1), fmt.Sprint("key", index), 1, 1, testValue))
+	}
+	// Only a proposal that is on its way during a pull is listed.
+	require.Less(t, len(listedKeys), writeCount/10)
+
+	// Node 3 rejects one record in the middle of a run, and still gets it.
+	c.nodes[3].store.AppendPromise("rejected", 2)
+	for _, key := range []string{"before", "rejected", "after"} {
+		c.client.Dial(getAddress(1), c).Send(c.buildWrite(key, 1, 1, testValue))
+	}
+	c.waitUntil("the rejected record", func() bool { return c.getSaved(3, "rejected").ValueLength > 0 })
+	require.True(t, listedKeys["rejected"])
+}
