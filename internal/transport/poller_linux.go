@@ -138,6 +138,10 @@ func (p *epollPoller) run() {
 		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
 		p.eventCount = max(count, 0)
 	}
+	p.closeFiles()
+}
+
+func (p *epollPoller) closeFiles() {
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	if p.paced != nil {
 		closeDescriptors(p.paced.descriptor)
