@@ -54,6 +54,29 @@ func TestHintMovesAViewBeforeItsSourceIsStale(t *testing.T) {
 	c.waitForValue(v, "key", "after")
 }
 
+func TestHintMovesAViewWithinMilliseconds(t *testing.T) {
+	faults := map[string]func(*feedtest.Node){
+		"cut off by peers": func(source *feedtest.Node) { source.IsIsolated = true },
+		"power loss":       func(source *feedtest.Node) { source.Process.PowerOff() },
+	}
+	for name, injectFault := range faults {
+		c := startDefaultClient(t, feed.Config{})
+		v := c.startView("key")
+		// Heartbeats are far apart by now.
+		c.World.RunFor(2 * time.Second)
+		source := c.findSourceNode("key")
+		injectFault(source)
+		c.Put("key", []byte("after"))
+		for _, neighbor := range c.Nodes {
+			if neighbor != source {
+				neighbor.SendHint(source.ID)
+			}
+		}
+		c.World.RunFor(10 * time.Millisecond)
+		require.Equal(t, "after", readValue(v, "key"), name)
+	}
+}
+
 // A barrier can wait for a dead node's pending records. Changes to loaded keys must not.
 func TestNewSourceDeliversChangesBeforeItsBarrierEnds(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{StaleAfter: time.Hour})

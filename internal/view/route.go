@@ -52,7 +52,18 @@ type voter struct {
 	failureTime, staleTime time.Duration
 	// isProbed is set while a read tests whether it could be the source.
 	isProbed bool
+	// testPhase is the state of the last barrier that it was asked for as a suspected source, at testTime.
+	testPhase testPhase
+	testTime  time.Duration
 }
+
+type testPhase uint8
+
+const (
+	testNone testPhase = iota
+	testOpen
+	testPassed
+)
 
 func (t *route) findVoter(id ring.NodeID) *voter {
 	for _, candidate := range t.voters {
