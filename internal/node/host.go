@@ -5,6 +5,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -51,7 +52,9 @@ func (h host) Fail(cause error) {
 	}
 }
 
-func (h host) HandleSaved(slot ring.Slot, key string) { h.feed.HandleSaved(slot, key, 0) }
+func (h host) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
+	h.feed.HandleSaved(slot, key, handle)
+}
 
 func (h host) HandleSuspicion(suspect ring.NodeID) {
 	h.clients.broadcast(&wire.Suspicion{Node: suspect})

@@ -32,8 +32,8 @@ type Host interface {
 	AdoptRing(received *ring.Ring)
 	// InvalidateDisk receives evidence that the disk was rolled back.
 	InvalidateDisk(cause error)
-	// HandleSaved reports a new saved record in a range where this node votes.
-	HandleSaved(slot ring.Slot, key string)
+	// HandleSaved reports a new saved record in a range where this node votes. handle may be zero.
+	HandleSaved(slot ring.Slot, key string, handle storage.Handle)
 	// HandleSuspicion reports a voter that has stopped answering, or this node if it is cut off or its disk stalls.
 	HandleSuspicion(suspect ring.NodeID)
 	// HandleProgress reports that a range has caught up in its epoch.

@@ -47,5 +47,5 @@ func (v *Voter) markSaved(state *rangeState, appended *appendedRecord) {
 	if appended.state == state {
 		state.Barriers.MarkSaved(appended.trackedNumber)
 	}
-	state.PublishSaved(appended.slot, appended.key)
+	state.PublishSaved(appended.slot, appended.key, appended.handle)
 }

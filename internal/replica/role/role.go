@@ -20,7 +20,7 @@ type Node struct {
 	Peers *peer.Set
 	Clock barrier.Clock
 	// OnSaved reports a new saved record in a range where this node votes.
-	OnSaved func(slot ring.Slot, key string)
+	OnSaved func(slot ring.Slot, key string, handle storage.Handle)
 	// MarkActive keeps the replica's timeouts at their fine resolution, which an idle node does without.
 	MarkActive func()
 
@@ -107,20 +107,20 @@ func (r *Range) MarkSaved(slot ring.Slot, key string, version record.Version) bo
 	if !r.node.Store.MarkSaved(key, version) {
 		return false
 	}
-	r.PublishSaved(slot, key)
+	r.PublishSaved(slot, key, 0)
 	return true
 }
 
 // AppendSaved stores and exposes a record that a neighbor knows to be saved.
 func (r *Range) AppendSaved(slot ring.Slot, saved record.Record) {
 	r.node.Store.AppendSaved(saved)
-	r.PublishSaved(slot, saved.Key)
+	r.PublishSaved(slot, saved.Key, 0)
 }
 
-// PublishSaved exposes a record that the caller has stored as saved.
-func (r *Range) PublishSaved(slot ring.Slot, key string) {
+// PublishSaved exposes a record that the caller has stored as saved. handle may be zero.
+func (r *Range) PublishSaved(slot ring.Slot, key string, handle storage.Handle) {
 	if r.IsVoter {
-		r.node.OnSaved(slot, key)
+		r.node.OnSaved(slot, key, handle)
 		r.Barriers.HandleSaved(key)
 	}
 }

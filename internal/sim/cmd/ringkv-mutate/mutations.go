@@ -27,17 +27,20 @@ func skipStatement(name, file, statement string) mutation {
 
 var mutations = []mutation{
 	// The write path.
-	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "if p.ID <= v.durableID {", "if true {"),
-	newMutation("voter-accepts-before-sync", "replica/paxos/vote.go", "v.syncLog(func() {", "v.loop.Defer(func() {"),
+	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
+	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
 	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
-	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "received.Record.Version.Generation < held.Promise"),
+	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "proposed.Version.Generation < held.Promise"),
 	newMutation("generation-is-granted-twice", "replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
 	disableCondition("phase-one-ignores-voter-record", "replica/paxos/proposal.go", "p.acceptorRecord != nil"),
 	newMutation("phase-one-ignores-pending-record", "replica/paxos/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
 	disableCondition("origin-appends-superseded-write", "replica/paxos/writer_requests.go", "version.Generation < held.Promise"),
 	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
 	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "held.Saved.Owner.Name != name"),
-	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "c.accepted.At(savedCount).proposalID <= c.originDurableID", "true"),
+	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "received, 0, received.originDurableID", "received, 0, received.durable.LastID"),
+	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "lastID = min(lastID, received.durable.LastID)", ""),
+	disableCondition("run-continues-over-gap", "wire/peer.go", "previousID != r.LastID"),
+	newMutation("durable-run-includes-unsynced-records", "replica/paxos/runs.go", "append(runs, received.durable)", "append(runs, received.accepted)"),
 
 	// Barriers and pulls.
 	disableCondition("barrier-ignores-pending-records", "replica/barrier/barrier.go", "settledCount < barrier.trackedCount"),
