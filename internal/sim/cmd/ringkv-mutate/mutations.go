@@ -91,7 +91,10 @@ var mutations = []mutation{
 	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
 	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
 	newMutation("clock-follows-slew", "clock/clock.go", "c.slew + c.suspend - c.initialDifference", "c.suspend - c.suspend"),
-	skipStatement("view-keeps-purged-key", "view/partition.go", "p.removeUnlisted(completed)"),
+	disableCondition("view-keeps-purged-key", "view/reconcile.go", "found.getState().confirmedRequestID < p.firstRequestID"),
+	disableCondition("view-ignores-lost-history", "view/reconcile.go", "p.phase == phaseResuming && isHistoryLost"),
+	newMutation("cursor-precedes-its-barrier", "feed/stream.go", "if watermark > s.cursorTime {", "if s.cursors = f.replica.ListLogPositions(s.span.First); true {"),
+	newMutation("progress-overtakes-large-value", "view/partition.go", "len(p.pendingValues) - 1; last >= 0", "len(p.pendingValues) - 1; false"),
 
 	// Backups.
 	newMutation("cut-holds-no-input", "cut/gate.go", "; isCommand {", "; isCommand || true {"),
