@@ -51,7 +51,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Processes", newDevCommand(), newNodeCommand(), newAgentCommand())
 	addGroup(root, "Data", newPutCommand(), newDeleteCommand(), newReleaseCommand(), newGetCommand(), newScanCommand(), newWatchCommand(),
 		newExportCommand(), newImportCommand())
-	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newVerifyCommand(), newLeaveCommand(),
+	addGroup(root, "Operations", newInitCommand(), newStatusCommand(), newTopCommand(), newClientsCommand(), newVerifyCommand(), newLeaveCommand(),
 		newMaintenanceCommand(), newWriterCommand(), newRecoverCommand(), newCredentialsCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,10 +23,10 @@ import (
 )
 
 const (
-	maxConnections = 256
-	readTimeout    = 10 * time.Second
-	writeTimeout   = time.Minute
-	idleTimeout    = 2 * time.Minute
+	defaultMaxConnections = 256
+	readTimeout           = 10 * time.Second
+	writeTimeout          = time.Minute
+	idleTimeout           = 2 * time.Minute
 )
 
 // Config configures a Server.
@@ -41,6 +42,8 @@ type Config struct {
 	CheckHealth, CheckReady func(context.Context) error
 	// StatusPage serves /, unless it is nil.
 	StatusPage http.Handler
+	// MaxConnections (256) limits the open connections. Further ones wait.
+	MaxConnections int
 }
 
 // Server is a running HTTP port.
@@ -60,7 +63,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Registry: newRegistry(config.Credentials), listener: netutil.LimitListener(listener, maxConnections)}
+	s := &Server{Registry: newRegistry(config.Credentials), listener: netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))}
 	if tlsConfig := config.Credentials.GetHTTPTLS(); tlsConfig != nil {
 		s.listener = tls.NewListener(s.listener, tlsConfig)
 	}

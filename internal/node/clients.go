@@ -1,6 +1,9 @@
 package node
 
 import (
+	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,14 +16,20 @@ import (
 type clientSet struct {
 	connections []eventloop.Connection
 	indexes     map[eventloop.Connection]int
+	// ids holds the Hello.ClientID of the connections that have one.
+	ids          map[eventloop.Connection]uint64
+	refusedCount uint64
 }
 
-func (s *clientSet) add(connection eventloop.Connection) {
+func (s *clientSet) add(connection eventloop.Connection, id uint64) {
 	if _, exists := s.indexes[connection]; exists {
 		return
 	}
 	if s.indexes == nil {
-		s.indexes = map[eventloop.Connection]int{}
+		s.indexes, s.ids = map[eventloop.Connection]int{}, map[eventloop.Connection]uint64{}
+	}
+	if id != 0 {
+		s.ids[connection] = id
 	}
 	s.indexes[connection] = len(s.connections)
 	s.connections = append(s.connections, connection)
@@ -37,6 +46,7 @@ func (s *clientSet) remove(connection eventloop.Connection) {
 	s.connections[lastIndex] = nil
 	s.connections = s.connections[:lastIndex]
 	delete(s.indexes, connection)
+	delete(s.ids, connection)
 }
 
 func (s *clientSet) broadcast(message wire.Message) {
@@ -44,6 +54,15 @@ func (s *clientSet) broadcast(message wire.Message) {
 		connection.Send(message)
 	}
 }
+
+// Clients yields the connection and the ID of each client, but not of operator commands.
+func (n *Node) Clients() iter.Seq2[eventloop.Connection, uint64] { return maps.All(n.clients.ids) }
+
+// GetClientID returns the ID of the client of connection, or zero.
+func (n *Node) GetClientID(connection eventloop.Connection) uint64 { return n.clients.ids[connection] }
+
+// GetRefusedClientCount returns the number of connections that Config.MaxClients has refused.
+func (n *Node) GetRefusedClientCount() uint64 { return n.clients.refusedCount }
 
 func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	var clusterID uint64
@@ -57,7 +76,13 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	if hello.IsCheckOnly {
 		return
 	}
-	n.clients.add(connection)
+	if limit := n.config.MaxClients; limit > 0 && len(n.clients.ids) >= limit && hello.ClientID != 0 && n.clients.ids[connection] == 0 {
+		n.refuse(connection, &wire.Refusal{Reason: fmt.Sprintf(
+			"node %s has its limit of %d clients; raise its limit on open files (ulimit -n)", n.config.Address, limit)})
+		n.clients.refusedCount++
+		return
+	}
+	n.clients.add(connection, hello.ClientID)
 	if n.ring == nil {
 		return // announceRing answers once the node has joined.
 	}

@@ -39,7 +39,9 @@ type Config struct {
 	JoinAddresses []string
 	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
 	IsDiskTrusted bool
-	Logger        *slog.Logger
+	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
+	MaxClients int
+	Logger     *slog.Logger
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
 

@@ -106,7 +106,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.Role == RoleNode
 	}
 	switch message := message.(type) {
-	case *wire.Hello, *wire.Refusal, *wire.InspectHealth:
+	case *wire.Hello, *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity:
 		return true
 	case *wire.Command:
 		return i.CanOperate() || message.Action == wire.ActionStatus

@@ -11,12 +11,14 @@ type handler struct {
 	node       *node.Node
 	inspector  inspector
 	writers    connectedWriters
+	activity   *activityRecorder
 	isDraining bool
 }
 
-func newHandler(served *node.Node) *handler {
+func newHandler(served *node.Node, recorder *activityRecorder) *handler {
 	return &handler{
 		node:      served,
+		activity:  recorder,
 		inspector: inspector{node: served},
 		writers:   newConnectedWriters(),
 	}
@@ -25,6 +27,13 @@ func newHandler(served *node.Node) *handler {
 // HandleMessage implements eventloop.Handler.
 func (h *handler) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if h.isDraining && h.redirectClient(connection, message) {
+		return
+	}
+	switch request := message.(type) {
+	case *wire.Write:
+		h.activity.writes.AddRecord(connection, request.Record.Key, len(request.Record.Key)+len(request.Record.Value))
+	case *wire.InspectActivity:
+		h.activity.handleRequest(connection, request)
 		return
 	}
 	if !h.writers.handleMessage(connection, message) && !h.inspector.handleMessage(connection, message) {

@@ -3,7 +3,10 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
+	"net/url"
 
+	"github.com/helmsgate/ringkv/internal/activity"
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -13,18 +16,43 @@ import (
 func (s *Server) startHTTP() (err error) {
 	s.adminClient = admin.NewClient([]string{s.config.ListenAddress}, s.config.Credentials)
 	s.monitor, err = monitor.Start(monitor.Config{
-		Address:     s.config.HTTPAddress,
-		Credentials: s.config.Credentials,
-		IsInsecure:  s.config.IsInsecure,
-		Logger:      s.config.Logger,
-		CheckHealth: s.checkHealth,
-		CheckReady:  s.checkReady,
-		StatusPage:  statuspage.NewHandler(s.config.AdvertiseAddress, s.adminClient.GetStatus),
+		Address:        s.config.HTTPAddress,
+		Credentials:    s.config.Credentials,
+		IsInsecure:     s.config.IsInsecure,
+		Logger:         s.config.Logger,
+		CheckHealth:    s.checkHealth,
+		CheckReady:     s.checkReady,
+		StatusPage:     statuspage.NewHandler(statuspage.Config{Address: s.config.AdvertiseAddress, GetStatus: s.adminClient.GetStatus, GetActivity: s.getActivity}),
+		MaxConnections: s.descriptors.httpCount,
 	})
 	if err != nil {
 		return err
 	}
 	return s.monitor.Registry.Register(s.newCollector())
+}
+
+// getPageURL returns the address at which others reach the status page, or "" if there is none.
+func (s *Server) getPageURL() string {
+	host, port, err := net.SplitHostPort(s.config.HTTPAddress)
+	if err != nil {
+		return ""
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(s.config.AdvertiseAddress)
+	}
+	page := url.URL{Scheme: "http", Host: net.JoinHostPort(host, port), Path: "/"}
+	if s.config.Credentials != nil {
+		page.Scheme = "https"
+	}
+	return page.String()
+}
+
+func (s *Server) getActivity(ctx context.Context, maxClientCount int) (activity.Summary, error) {
+	current, err := readNode(ctx, s, s.node.GetRing)
+	if current == nil {
+		return activity.Summary{}, err
+	}
+	return s.adminClient.GetActivity(ctx, current, maxClientCount)
 }
 
 // checkHealth succeeds while the event loop responds.

@@ -26,10 +26,11 @@ type snapshot struct {
 	isReady, isDiskFull           bool
 	loopDelay, lag, batchInterval time.Duration
 	// ring is nil before the node has joined.
-	ring        *ring.Ring
-	nodeID      ring.NodeID
-	ringVersion uint64
-	copiedBytes int64
+	ring               *ring.Ring
+	nodeID             ring.NodeID
+	ringVersion        uint64
+	copiedBytes        int64
+	refusedClientCount uint64
 	// The first two counts are of this node's ranges, and the others of the whole ring.
 	voterRangeCount, learnerRangeCount                       int
 	degradedRangeCount, unavailableRangeCount, downNodeCount int
@@ -55,15 +56,16 @@ func (s *Server) newCollector() prometheus.Collector {
 
 func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 	current := snapshot{
-		loopDelay:     s.loop.Now() - requestTime,
-		batchInterval: s.loop.GetBatchInterval(),
-		replica:       s.node.GetReplica().GetStats(),
-		storage:       s.node.GetStore().GetStats(),
-		feed:          s.node.GetFeed().GetStats(),
-		network:       s.network.GetStats(),
-		nodeID:        s.node.GetID(),
-		isReady:       s.findReadinessProblem() == nil,
-		isDiskFull:    s.node.GetStore().IsFull(),
+		loopDelay:          s.loop.Now() - requestTime,
+		batchInterval:      s.loop.GetBatchInterval(),
+		replica:            s.node.GetReplica().GetStats(),
+		storage:            s.node.GetStore().GetStats(),
+		feed:               s.node.GetFeed().GetStats(),
+		network:            s.network.GetStats(),
+		refusedClientCount: s.node.GetRefusedClientCount(),
+		nodeID:             s.node.GetID(),
+		isReady:            s.findReadinessProblem() == nil,
+		isDiskFull:         s.node.GetStore().IsFull(),
 	}
 	for _, status := range s.node.GetReplica().GetRangeStatuses() {
 		if status.IsVoter {
@@ -108,6 +110,7 @@ func addStateMetrics(c *collector) {
 	c.AddFlag("ready", "Whether /ready succeeds.", func(s *snapshot) bool { return s.isReady })
 	c.AddGauge("lag_seconds", "Highest lag of the ranges in which the node votes.", func(s *snapshot) float64 { return s.lag.Seconds() })
 	c.AddGauge("loop_delay_seconds", "Time for which this scrape waited for the event loop.", func(s *snapshot) float64 { return s.loopDelay.Seconds() })
+	c.AddCounter("refused_clients", "Connections of clients that were refused at the limit that the limit on open files sets.", func(s *snapshot) float64 { return float64(s.refusedClientCount) })
 	c.AddGauge("ring_version", "Version of the node's ring.", func(s *snapshot) float64 { return float64(s.ringVersion) })
 	c.AddGauge("voter_ranges", "Ranges in which the node votes.", func(s *snapshot) float64 { return float64(s.voterRangeCount) })
 	c.AddGauge("learner_ranges", "Ranges that the node is copying.", func(s *snapshot) float64 { return float64(s.learnerRangeCount) })

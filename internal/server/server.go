@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/security"
@@ -59,9 +60,10 @@ type Config struct {
 
 // Server is a running storage node.
 type Server struct {
-	config  Config
-	loop    *transport.Loop
-	network *transport.Network
+	config      Config
+	descriptors descriptorBudget
+	loop        *transport.Loop
+	network     *transport.Network
 	// node and handler belong to the loop, until it is closed.
 	node    *node.Node
 	handler *handler
@@ -85,11 +87,12 @@ func Start(config Config) (*Server, error) {
 	if err := CheckAddressesFree(config.ListenAddress, config.HTTPAddress); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, loop: transport.NewLoop(), failures: make(chan error, 1)}
+	s := &Server{config: config, descriptors: getDescriptorBudget(), loop: transport.NewLoop(), failures: make(chan error, 1)}
 	s.network = transport.NewNetwork(s.loop, transport.Config{
-		ClientTLS: config.Credentials.GetClientTLS(),
-		ServerTLS: config.Credentials.GetServerTLS(),
-		Logger:    config.Logger,
+		ClientTLS:      config.Credentials.GetClientTLS(),
+		ServerTLS:      config.Credentials.GetServerTLS(),
+		Logger:         config.Logger,
+		MaxConnections: s.descriptors.acceptedCount,
 	})
 	var err error
 	s.loop.Call(func() { err = s.openNode() })
@@ -104,6 +107,7 @@ func Start(config Config) (*Server, error) {
 
 func (s *Server) openNode() error {
 	s.loop.PaceClients(s.config.BatchInterval)
+	recorder := newActivityRecorder(s.loop, s.getPageURL())
 	opened, err := node.New(node.Config{
 		Loop:          s.loop,
 		Network:       s.network,
@@ -114,17 +118,20 @@ func (s *Server) openNode() error {
 		JoinAddresses: s.config.JoinAddresses,
 		IsDiskTrusted: s.config.IsDiskTrusted,
 		Logger:        s.config.Logger,
+		MaxClients:    s.descriptors.clientCount,
+		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord},
 		OnFailure:     s.reportFailure,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
-			MaxOpenFiles: getMaxOpenFiles(),
+			MaxOpenFiles: s.descriptors.segmentFileCount,
 		},
 		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
 	if err != nil {
 		return err
 	}
-	s.handler = newHandler(opened)
+	s.handler = newHandler(opened, recorder)
+	recorder.start(opened, &s.handler.writers)
 	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(s.handler, s.config.Logger)); err != nil {
 		return errors.Join(err, opened.Close())
 	}

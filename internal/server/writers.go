@@ -90,3 +90,13 @@ func (w *connectedWriters) listNames(onlyName string) []string {
 	}
 	return slices.Sorted(maps.Keys(names))
 }
+
+// listConnectionNames returns up to maxCount of the names that connection uses, except fenced ones.
+func (w *connectedWriters) listConnectionNames(connection eventloop.Connection, maxCount int) (names []string) {
+	for name, epoch := range w.epochs[connection] {
+		if epoch >= w.highestEpochs[name] && len(names) < maxCount {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -11,7 +11,7 @@ import (
 
 // newHello returns the Hello that only node id accepts, or any node of the cluster if id is zero.
 func (s *Session) newHello(id ring.NodeID) *wire.Hello {
-	hello := &wire.Hello{ClusterID: s.config.ClusterID, Node: id}
+	hello := &wire.Hello{ClusterID: s.config.ClusterID, Node: id, ClientID: s.clientID}
 	if s.ring != nil {
 		hello.RingVersion = s.ring.Version
 	}

@@ -61,6 +61,7 @@ type Stats struct {
 type Session struct {
 	config    Config
 	loop      eventloop.Loop
+	clientID  uint64
 	ring      *ring.Ring
 	listeners []Listener
 	peers     map[ring.NodeID]*peer
@@ -80,7 +81,7 @@ func New(config Config) *Session {
 	config.SuspectAfter = cmp.Or(config.SuspectAfter, 200*time.Millisecond)
 	config.ProbeTimeout = cmp.Or(config.ProbeTimeout, 5*time.Second)
 	config.SuspicionDuration = cmp.Or(config.SuspicionDuration, 450*time.Millisecond)
-	s := &Session{config: config, loop: config.Loop, peers: map[ring.NodeID]*peer{}}
+	s := &Session{config: config, loop: config.Loop, clientID: config.Loop.Random().Uint64() | 1, peers: map[ring.NodeID]*peer{}}
 	s.discovery = discovery{session: s, nextIndex: s.loop.Random().IntN(len(config.Addresses))}
 	s.discovery.start()
 	return s

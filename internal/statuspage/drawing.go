@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/printable"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -52,12 +53,12 @@ func (a arc) overlaps(other arc) bool {
 
 func drawRing(status *wire.ClusterStatus) drawing {
 	var result drawing
-	for _, current := range status.Ranges {
-		condition := admin.GetRangeCondition(current)
+	for index, condition := range getConditions(status) {
+		current := status.Ranges[index]
 		result.Ranges = append(result.Ranges, shape{
 			Path:  formatArcPath(rangeRadius, int(current.FirstSlot), int(current.LastSlot)+1),
 			Class: string(condition),
-			Title: fmt.Sprintf("slots %d-%d, %s, voters: %s", current.FirstSlot, current.LastSlot, condition, strings.Join(current.Voters, ", ")),
+			Title: fmt.Sprintf("slots %d-%d, %s, voters: %s", current.FirstSlot, current.LastSlot, condition, printable.Quote(strings.Join(current.Voters, ", "))),
 		})
 	}
 	for laneIndex, lane := range slices.Concat(assignLanes(findArcs(status, false)), assignLanes(findArcs(status, true))) {
@@ -74,7 +75,7 @@ func drawArc(placed arc, radius float64) shape {
 	if placed.isLearner {
 		role, drawn.Class = "learner", drawn.Class+" learner"
 	}
-	drawn.Title = fmt.Sprintf("%s, %s, %s of slots %d-%d", placed.node.Address, admin.DescribeNodeState(placed.node),
+	drawn.Title = fmt.Sprintf("%s, %s, %s of slots %d-%d", printable.Quote(placed.node.Address), admin.DescribeNodeState(placed.node),
 		role, placed.start, (placed.end-1)%ring.SlotCount)
 	if placed.end-placed.start >= minLabeledSlots {
 		drawn.Label = strconv.Itoa(int(placed.node.ID))

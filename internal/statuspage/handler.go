@@ -1,10 +1,13 @@
-// Package statuspage renders a cluster's status as one HTML page with a drawing of the ring.
+// Package statuspage renders a cluster's state as one HTML page, which a script updates in place.
 package statuspage
 
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
+	"fmt"
 	"html/template"
 	"net/http"
 	"sync"
@@ -12,19 +15,39 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/helmsgate/ringkv/internal/activity"
 	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/printable"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// cacheLifetime bounds the load on the controller, which probes every node for a status.
+// cacheLifetime bounds the load on the cluster: one rendering asks every node.
 const cacheLifetime = time.Second
 
-//go:embed page.html
-var pageSource string
+var (
+	//go:embed page.html
+	pageSource string
+	//go:embed page.css
+	styleSource string
+	//go:embed page.js
+	scriptSource string
+
+	scriptHash     = sha256.Sum256([]byte(scriptSource))
+	securityPolicy = fmt.Sprintf("default-src 'none'; style-src 'unsafe-inline'; img-src data:; connect-src 'self'; script-src 'sha256-%s'",
+		base64.StdEncoding.EncodeToString(scriptHash[:]))
+)
+
+func formatBytes(count float64) string { return humanize.IBytes(uint64(max(count, 0))) }
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"formatBytes":            func(count int64) string { return humanize.IBytes(uint64(max(count, 0))) },
+	"getStyle":               func() template.CSS { return template.CSS(styleSource) },
+	"getScript":              func() template.HTML { return template.HTML("<script>" + scriptSource + "</script>") },
+	"quote":                  printable.Quote,
+	"quoteBytes":             func(text []byte) string { return printable.Quote(string(text)) },
+	"formatBytes":            func(count int64) string { return formatBytes(float64(count)) },
+	"formatByteRate":         formatBytes,
+	"formatRate":             activity.FormatRate,
 	"roundLag":               func(lag time.Duration) time.Duration { return lag.Round(time.Millisecond) },
 	"getSharePercent":        func(slotCount int) float64 { return 100 * float64(slotCount) / ring.SlotCount },
 	"describeNodeState":      admin.DescribeNodeState,
@@ -32,29 +55,28 @@ var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 	"getNodeClass":           getNodeClass,
 }).Parse(pageSource))
 
-// pageData is the input of pageTemplate. It has Status or Failure.
-type pageData struct {
-	Address  string
-	Failure  error
-	Status   *wire.ClusterStatus
-	Drawing  drawing
-	Handoffs []handoff
+// Config configures the page of one node. Its functions must bound their own duration.
+type Config struct {
+	Address     string
+	GetStatus   func(context.Context) (*wire.ClusterStatus, error)
+	GetActivity func(ctx context.Context, maxClientCount int) (activity.Summary, error)
 }
 
 type handler struct {
-	address   string
-	getStatus func(context.Context) (*wire.ClusterStatus, error)
+	config Config
 
 	mutex      sync.Mutex
 	page       []byte
 	statusCode int
 	renderTime time.Time
 	handoffs   handoffTracker
+	// pageURLs keeps the last known page of each node, also while it does not answer.
+	pageURLs map[ring.NodeID]string
 }
 
-// NewHandler returns the page of the node at address. getStatus must bound its own duration.
-func NewHandler(address string, getStatus func(context.Context) (*wire.ClusterStatus, error)) http.Handler {
-	return &handler{address: address, getStatus: getStatus}
+// NewHandler returns the page that config describes.
+func NewHandler(config Config) http.Handler {
+	return &handler{config: config, pageURLs: map[ring.NodeID]string{}}
 }
 
 // ServeHTTP implements http.Handler.
@@ -65,7 +87,7 @@ func (h *handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 		return
 	}
 	response.Header().Set("Content-Type", "text/html; charset=utf-8")
-	response.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:")
+	response.Header().Set("Content-Security-Policy", securityPolicy)
 	response.Header().Set("Cache-Control", "no-store")
 	response.WriteHeader(statusCode)
 	_, _ = response.Write(page) // A failed write means that the client has gone.
@@ -77,10 +99,15 @@ func (h *handler) getPage(ctx context.Context) (page []byte, statusCode int, err
 	if time.Since(h.renderTime) < cacheLifetime {
 		return h.page, h.statusCode, nil
 	}
-	data, statusCode := pageData{Address: h.address}, http.StatusServiceUnavailable
-	if data.Status, data.Failure = h.getStatus(ctx); data.Failure == nil {
-		data.Drawing, data.Handoffs = drawRing(data.Status), h.handoffs.update(data.Status, time.Now())
-		statusCode = http.StatusOK
+	var summary activity.Summary
+	var group sync.WaitGroup
+	// Without a summary the page still has the status, and shows that its figures are missing.
+	group.Go(func() { summary, _ = h.config.GetActivity(ctx, maxTableRows) })
+	status, failure := h.config.GetStatus(ctx)
+	group.Wait()
+	data, statusCode := pageData{Address: h.config.Address, Failure: failure}, http.StatusServiceUnavailable
+	if failure == nil {
+		data, statusCode = h.newPageData(status, summary), http.StatusOK
 	}
 	var buffer bytes.Buffer
 	if err := pageTemplate.Execute(&buffer, data); err != nil {
@@ -88,16 +115,4 @@ func (h *handler) getPage(ctx context.Context) (page []byte, statusCode int, err
 	}
 	h.page, h.statusCode, h.renderTime = buffer.Bytes(), statusCode, time.Now()
 	return h.page, h.statusCode, nil
-}
-
-// getNodeClass returns the CSS class that colors a node.
-func getNodeClass(status wire.NodeStatus) string {
-	switch {
-	case status.State == ring.NodeMaintenance || status.State == ring.NodeLeaving:
-		return "planned"
-	case status.State != ring.NodeUp || !status.HasAnswered || status.IsDiskFull:
-		return "failed"
-	default:
-		return "up"
-	}
 }

@@ -1,60 +1,79 @@
 package statuspage
 
 import (
+	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxEstimateSeconds keeps the estimate of a stalled copy within a time.Duration.
-const maxEstimateSeconds = 1e9
+const (
+	// maxEstimateSeconds keeps the estimate of a stalled copy within a time.Duration.
+	maxEstimateSeconds = 1e9
+	// maxSampleGap is the time without a rendering after which another handoff may have begun.
+	maxSampleGap = time.Minute
+)
 
-// handoff is one learner's copy of one range.
+// handoff is the sum of all copies that are under way or planned.
 type handoff struct {
-	wire.CopyStatus
-	FirstSlot, LastSlot ring.Slot
+	CopyCount                   int
+	CopiedBytes, RemainingBytes int64
 	// RemainingTime is an estimate, or zero if there is none.
 	RemainingTime time.Duration
 }
 
-// GetTotalBytes returns the size of the whole copy.
-func (h handoff) GetTotalBytes() int64 { return h.CopiedBytes + h.RemainingBytes }
+// GetTotalBytes returns the size of the whole handoff, which is positive.
+func (h *handoff) GetTotalBytes() int64 { return max(h.CopiedBytes+h.RemainingBytes, 1) }
 
-type handoffKey struct {
-	firstSlot ring.Slot
-	address   string
-}
+// GetPercent returns the finished part.
+func (h *handoff) GetPercent() int64 { return 100 * h.CopiedBytes / h.GetTotalBytes() }
 
-type handoffSample struct {
-	time           time.Time
-	remainingBytes int64
-}
-
-// handoffTracker estimates remaining times from the mean rate since it first saw each copy.
-type handoffTracker struct {
-	firstSamples map[handoffKey]handoffSample
-}
-
-func (t *handoffTracker) update(status *wire.ClusterStatus, now time.Time) []handoff {
-	var handoffs []handoff
-	samples := map[handoffKey]handoffSample{}
+// sumCopies returns the copies that status shows. A node that does not answer receives none.
+func sumCopies(status *wire.ClusterStatus) (sum handoff) {
+	hasAnswered := map[string]bool{}
+	for _, member := range status.Nodes {
+		hasAnswered[member.Address] = member.HasAnswered
+	}
 	for _, current := range status.Ranges {
-		for _, progress := range current.Copies {
-			key := handoffKey{current.FirstSlot, progress.Address}
-			first, isKnown := t.firstSamples[key]
-			if !isKnown || progress.RemainingBytes > first.remainingBytes {
-				first = handoffSample{now, progress.RemainingBytes}
+		for _, address := range current.Target {
+			if slices.Contains(current.Voters, address) || !hasAnswered[address] {
+				continue
 			}
-			samples[key] = first
-			added := handoff{CopyStatus: progress, FirstSlot: current.FirstSlot, LastSlot: current.LastSlot}
-			if movedBytes := first.remainingBytes - progress.RemainingBytes; movedBytes > 0 {
-				seconds := now.Sub(first.time).Seconds() * float64(progress.RemainingBytes) / float64(movedBytes)
-				added.RemainingTime = time.Duration(min(seconds, maxEstimateSeconds)+1) * time.Second
+			progress := wire.CopyStatus{RemainingBytes: current.StoredBytes}
+			if index := slices.IndexFunc(current.Copies, func(copied wire.CopyStatus) bool { return copied.Address == address }); index >= 0 {
+				progress = current.Copies[index]
 			}
-			handoffs = append(handoffs, added)
+			sum.CopyCount++
+			sum.CopiedBytes += progress.CopiedBytes
+			sum.RemainingBytes += progress.RemainingBytes
 		}
 	}
-	t.firstSamples = samples
-	return handoffs
+	return sum
+}
+
+// handoffTracker adds the copies that have finished since it first saw a handoff, which a
+// status no longer shows, and estimates the remaining time from the mean rate since then.
+type handoffTracker struct {
+	// totalBytes is the highest sum so far. The times are zero while there is no handoff.
+	totalBytes, firstCopiedBytes int64
+	firstTime, lastTime          time.Time
+}
+
+// update returns the handoff of status, or nil if there is none.
+func (t *handoffTracker) update(status *wire.ClusterStatus, now time.Time) *handoff {
+	current := sumCopies(status)
+	if current.CopyCount == 0 || status.Leader == "" {
+		*t = handoffTracker{}
+		return nil
+	}
+	if now.Sub(t.lastTime) > maxSampleGap {
+		*t = handoffTracker{firstCopiedBytes: current.CopiedBytes, firstTime: now}
+	}
+	t.totalBytes, t.lastTime = max(t.totalBytes, current.CopiedBytes+current.RemainingBytes), now
+	current.CopiedBytes = t.totalBytes - current.RemainingBytes
+	if movedBytes := current.CopiedBytes - t.firstCopiedBytes; movedBytes > 0 {
+		seconds := now.Sub(t.firstTime).Seconds() * float64(current.RemainingBytes) / float64(movedBytes)
+		current.RemainingTime = time.Duration(min(seconds, maxEstimateSeconds)+1) * time.Second
+	}
+	return &current
 }

@@ -3,40 +3,41 @@ package statuspage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/activity"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// newStatus returns 4 nodes, each of which votes in 3 adjacent quarters of the ring.
-func newStatus() *wire.ClusterStatus {
-	status := &wire.ClusterStatus{}
-	addresses := []string{"a:1", "b:1", "c:1", "d:1", "a:1", "b:1"}
-	for index := range 4 {
-		status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: addresses[index], State: ring.NodeUp})
+// newStatus returns healthy nodes, each of which votes in 3 adjacent ranges.
+func newStatus(nodeCount int) *wire.ClusterStatus {
+	status := &wire.ClusterStatus{IsHealthy: true, Leader: formatAddress(0), ClusterID: 1 << 63}
+	for index := range nodeCount {
+		status.Nodes = append(status.Nodes, wire.NodeStatus{
+			ID: ring.NodeID(index + 1), Address: formatAddress(index), Rack: fmt.Sprint("rack-", index%3), State: ring.NodeUp, HasAnswered: true,
+			SlotCount: 3 * ring.SlotCount / nodeCount, StoredBytes: 100 << 30, FreeBytes: 150 << 30, Lag: 21 * time.Millisecond,
+		})
+		voters := []string{formatAddress(index), formatAddress((index + 1) % nodeCount), formatAddress((index + 2) % nodeCount)}
 		status.Ranges = append(status.Ranges, wire.RangeStatus{
-			FirstSlot: ring.Slot(index * ring.SlotCount / 4), LastSlot: ring.Slot((index+1)*ring.SlotCount/4 - 1),
-			Voters: addresses[index : index+3], Target: addresses[index : index+3],
+			FirstSlot: ring.Slot(index * ring.SlotCount / nodeCount), LastSlot: ring.Slot((index+1)*ring.SlotCount/nodeCount - 1),
+			Voters: voters, Target: slices.Clone(voters), IsWritable: true, StoredBytes: 1000,
 		})
 	}
 	return status
 }
 
-func getPage(status *wire.ClusterStatus, err error) *httptest.ResponseRecorder {
-	response := httptest.NewRecorder()
-	NewHandler("a:1", func(context.Context) (*wire.ClusterStatus, error) { return status, err }).
-		ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
-	return response
-}
+func formatAddress(index int) string { return fmt.Sprintf("ringkv-%d.example:7000", index) }
 
 func TestArcsJoinAcrossSlotZeroAndDoNotOverlap(t *testing.T) {
-	arcs := findArcs(newStatus(), false)
+	arcs := findArcs(newStatus(4), false)
 	require.Len(t, arcs, 4)
 	for _, found := range arcs {
 		require.Equal(t, 3*ring.SlotCount/4, found.end-found.start)
@@ -44,30 +45,36 @@ func TestArcsJoinAcrossSlotZeroAndDoNotOverlap(t *testing.T) {
 	require.Len(t, assignLanes(arcs), 4)
 }
 
-func TestPageEscapesText(t *testing.T) {
-	const markup = `<script>alert("x")</script>`
-	status := newStatus()
-	status.Nodes[0].Rack, status.Problems = markup, []string{markup}
-	status.Nodes[1].Address, status.Ranges[0].Voters = markup, []string{markup}
-	status.Ranges[1].Copies = []wire.CopyStatus{{Address: markup, RemainingBytes: 3 << 20}}
-	response := getPage(status, nil)
-	require.Equal(t, http.StatusOK, response.Code)
-	require.NotContains(t, response.Body.String(), "<script")
-	require.Contains(t, response.Body.String(), "&lt;script&gt;")
-	require.Contains(t, response.Body.String(), "3.0 MiB")
+func TestVerdictTellsAMoveFromLostRedundancyFromAnOutage(t *testing.T) {
+	status := newStatus(4)
+	require.Equal(t, "Writes work. The cluster is healthy", getVerdict(status).Text)
+	status.IsHealthy, status.Ranges[0].Learners = false, []string{formatAddress(3)}
+	require.Contains(t, getVerdict(status).Text, "routine move")
+	status.Nodes[0].HasAnswered = false
+	require.Equal(t, "Writes work, but 75% of keys have lost redundancy", getVerdict(status).Text)
+	status.Leader = ""
+	require.Contains(t, getVerdict(status).Text, "no leader")
+	status.Ranges[0].IsWritable = false
+	require.Equal(t, "Outage: writes fail for 25% of keys", getVerdict(status).Text)
+}
+
+func TestHandoffHasOneProgressForAllItsCopies(t *testing.T) {
+	var tracker handoffTracker
+	status, start := newStatus(4), time.Unix(0, 0)
+	require.Nil(t, tracker.update(status, start))
+	status.Ranges[0].Target[0], status.Ranges[1].Target[0] = formatAddress(3), formatAddress(0)
+	status.Ranges[0].Copies = []wire.CopyStatus{{Address: formatAddress(3), CopiedBytes: 200, RemainingBytes: 800}}
+	require.Equal(t, &handoff{CopyCount: 2, CopiedBytes: 200, RemainingBytes: 1800}, tracker.update(status, start))
+	status.Ranges[0].Voters, status.Ranges[0].Copies = status.Ranges[0].Target, nil
+	require.Equal(t, &handoff{1, 1000, 1000, 13 * time.Second}, tracker.update(status, start.Add(10*time.Second)))
 }
 
 func TestPageReportsMissingStatus(t *testing.T) {
-	response := getPage(nil, errors.New("the node has not joined"))
+	response := httptest.NewRecorder()
+	NewHandler(Config{
+		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return nil, errors.New("the node has not joined") },
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return activity.Summary{}, nil },
+	}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
 	require.Equal(t, http.StatusServiceUnavailable, response.Code)
 	require.Contains(t, response.Body.String(), "the node has not joined")
-}
-
-func TestRemainingTimeFollowsTheObservedRate(t *testing.T) {
-	var tracker handoffTracker
-	status, start := newStatus(), time.Unix(0, 0)
-	status.Ranges[0].Copies = []wire.CopyStatus{{Address: "d:1", RemainingBytes: 1000}}
-	require.Zero(t, tracker.update(status, start)[0].RemainingTime)
-	status.Ranges[0].Copies[0].RemainingBytes = 795
-	require.Equal(t, 39*time.Second, tracker.update(status, start.Add(10*time.Second))[0].RemainingTime)
 }

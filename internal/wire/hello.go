@@ -22,6 +22,8 @@ type Hello struct {
 	Node      ring.NodeID
 	// RingVersion is zero if the client has no ring.
 	RingVersion uint64
+	// ClientID is random, and the same on all connections of one client. It is zero for an operator command.
+	ClientID uint64
 	// IsCheckOnly asks for no RingUpdate.
 	IsCheckOnly bool
 }
@@ -34,6 +36,7 @@ func (m *Hello) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.Node)
 	Integer(c, &m.RingVersion)
+	Integer(c, &m.ClientID)
 	c.Flags(&m.IsCheckOnly)
 }
 

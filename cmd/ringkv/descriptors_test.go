@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// descriptorLimitVariable sets the RLIMIT_NOFILE of a command that a test starts.
+const descriptorLimitVariable = "RINGKV_TEST_DESCRIPTOR_LIMIT"
+
+func init() {
+	if limit, err := strconv.ParseUint(os.Getenv(descriptorLimitVariable), 10, 32); err == nil {
+		cobra.CheckErr(syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: limit}))
+	}
+}
+
+func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
+	t.Parallel()
+	const descriptorLimit, clientLimit = 128, 48
+	cluster := startCluster(t, 3, "")
+	restartNode := func(node *testNode) {
+		node.kill()
+		node.process = startProcess(t, []string{descriptorLimitVariable + "=128"}, node.command.Args[1:]...)
+		cluster.getStatus("--wait")
+	}
+	for _, node := range cluster.nodes {
+		restartNode(node)
+	}
+	finishLoad := cluster.startLoad()
+	var clients []*ringkv.Client
+	var refusal error
+	for refusal == nil {
+		require.Less(t, len(clients), 3*clientLimit, "a node with %d descriptors took too many clients", descriptorLimit)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: cluster.addresses})
+		if refusal = err; err == nil {
+			clients = append(clients, client)
+			t.Cleanup(func() { _ = client.Close() })
+			_, refusal = client.OpenWriter(ctx, "zone")
+		}
+		cancel()
+	}
+	require.ErrorContains(t, refusal, "has its limit of 48 clients")
+
+	// Neighbors and operators can still connect.
+	restartNode(cluster.nodes[0])
+	require.Contains(t, cluster.run("clients").requireSuccess(), "load")
+	for _, client := range clients {
+		require.NoError(t, client.Close())
+	}
+	finishLoad()
+}

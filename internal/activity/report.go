@@ -1,0 +1,122 @@
+package activity
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// MaxWriterNames limits the names that are listed for one client.
+const MaxWriterNames = 16
+
+// Client is one client process, as one node or the whole cluster sees it.
+type Client struct {
+	ID uint64 `json:"id,string"`
+	// Address is the remote address of one of its connections.
+	Address            string        `json:"address"`
+	Writers            []string      `json:"writers"`
+	WatchedKeyCount    int           `json:"watched_keys"`
+	WatchedPrefixCount int           `json:"watched_prefixes"`
+	BacklogKeyCount    int           `json:"backlog_keys"`
+	Lag                time.Duration `json:"lag_ns"`
+	Rates
+}
+
+// Report is what one node knows.
+type Report struct {
+	Node ring.NodeID
+	// PageURL is that of the node's status page, or empty.
+	PageURL        string
+	Total          Rates
+	Keys, Prefixes []Usage
+	Clients        []Client
+	// History is oldest first, and ends less than PointInterval ago.
+	History []Point
+}
+
+// AddSamples sets the rates of r and of its Clients, from samples taken during period.
+// It then keeps the maxClientCount busiest clients, and as many with the highest lag.
+func (r *Report) AddSamples(writes, deliveries []Sample, period time.Duration, maxClientCount int) {
+	keys, prefixes, clients := usageTable{}, usageTable{}, map[uint64]*Client{}
+	for index := range r.Clients {
+		clients[r.Clients[index].ID] = &r.Clients[index]
+	}
+	for index, sample := range slices.Concat(writes, deliveries) {
+		rate := float64(sample.Weight) / period.Seconds()
+		rates := Rates{Writes: rate, WrittenBytes: rate * float64(sample.Bytes)}
+		if index >= len(writes) {
+			rates = Rates{Deliveries: rate, DeliveredBytes: rate * float64(sample.Bytes)}
+		}
+		r.Total.add(rates)
+		keys.add(sample.Key, rates)
+		for _, prefix := range listPrefixes(sample.Key) {
+			prefixes.add(prefix, rates)
+		}
+		if client := clients[sample.ClientID]; client != nil {
+			client.add(rates)
+		}
+	}
+	r.Keys = SelectBusiest(keys.listUsages(), ByLargestShare, r.Total, maxUsageCount)
+	r.Prefixes = SelectBusiest(prefixes.listUsages(), ByLargestShare, r.Total, maxUsageCount)
+	if len(r.Clients) > maxClientCount {
+		sortByLag(r.Clients)
+		r.Clients = append(r.Clients[:maxClientCount], SelectBusiest(r.Clients[maxClientCount:], ByLargestShare, r.Total, maxClientCount)...)
+	}
+}
+
+func sortByLag(clients []Client) {
+	slices.SortFunc(clients, func(a, b Client) int { return cmp.Or(cmp.Compare(b.Lag, a.Lag), cmp.Compare(a.Address, b.Address)) })
+}
+
+// Summary is the merged reports of a cluster.
+type Summary struct {
+	Total          Rates
+	Keys, Prefixes []Usage
+	// Clients has the highest lag first.
+	Clients []Client
+	// History is oldest first.
+	History  []ClusterPoint
+	PageURLs map[ring.NodeID]string
+	// SilentNodes holds the addresses of the running nodes whose traffic is missing.
+	SilentNodes []string
+}
+
+// MergeReports returns the summary of reports.
+func MergeReports(reports []*Report) Summary {
+	summary := Summary{PageURLs: map[ring.NodeID]string{}, Clients: []Client{}, History: mergeHistories(reports)}
+	keys, prefixes, clientIndexes := usageTable{}, usageTable{}, map[uint64]int{}
+	for _, report := range reports {
+		summary.PageURLs[report.Node] = report.PageURL
+		summary.Total.add(report.Total)
+		for _, usage := range report.Keys {
+			keys.add(string(usage.Name), usage.Rates)
+		}
+		for _, usage := range report.Prefixes {
+			prefixes.add(string(usage.Name), usage.Rates)
+		}
+		for _, client := range report.Clients {
+			if _, isListed := clientIndexes[client.ID]; !isListed {
+				clientIndexes[client.ID] = len(summary.Clients)
+				summary.Clients = append(summary.Clients, Client{ID: client.ID, Address: client.Address, Writers: []string{}})
+			}
+			summary.Clients[clientIndexes[client.ID]].merge(client)
+		}
+	}
+	summary.Keys, summary.Prefixes = keys.listUsages(), prefixes.listUsages()
+	sortByLag(summary.Clients)
+	return summary
+}
+
+func (c *Client) merge(other Client) {
+	c.Writers = append(c.Writers, other.Writers...)
+	slices.Sort(c.Writers)
+	c.Writers = slices.Compact(c.Writers)
+	c.Writers = c.Writers[:min(len(c.Writers), MaxWriterNames)]
+	c.WatchedKeyCount += other.WatchedKeyCount
+	c.WatchedPrefixCount = max(c.WatchedPrefixCount, other.WatchedPrefixCount)
+	c.BacklogKeyCount += other.BacklogKeyCount
+	c.Lag = max(c.Lag, other.Lag)
+	c.add(other.Rates)
+}

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/activity"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	maxOpenActivityReports = 8
+	// maxReportedClients keeps a report within one message.
+	maxReportedClients = 8192
+)
+
+// activityRecorder samples a node's traffic and keeps the history of its load. It belongs to the loop.
+type activityRecorder struct {
+	loop    eventloop.Loop
+	pageURL string
+	// node and writers are set by start.
+	node    *node.Node
+	writers *connectedWriters
+
+	writes, deliveries *activity.Sampler
+	openReportCount    int
+
+	startTime, lastPointTime time.Duration
+	// lastSaveLatency is the node's histogram at lastPointTime.
+	lastSaveLatency latency.Histogram
+	history         []activity.Point
+}
+
+func newActivityRecorder(loop eventloop.Loop, pageURL string) *activityRecorder {
+	r := &activityRecorder{loop: loop, pageURL: pageURL}
+	getClientID := func(connection eventloop.Connection) uint64 { return r.node.GetClientID(connection) }
+	r.writes, r.deliveries = activity.NewSampler(loop, getClientID), activity.NewSampler(loop, getClientID)
+	return r
+}
+
+func (r *activityRecorder) start(observed *node.Node, writers *connectedWriters) {
+	r.node, r.writers, r.startTime, r.lastPointTime = observed, writers, r.loop.Now(), r.loop.Now()
+	r.loop.After(time.Second, r.handleTick)
+}
+
+func (r *activityRecorder) handleTick() {
+	r.loop.After(time.Second, r.handleTick)
+	r.writes.AdaptInterval()
+	r.deliveries.AdaptInterval()
+	if now := r.loop.Now(); now-r.lastPointTime > activity.PointInterval-time.Second/2 {
+		r.history = append(r.history[max(0, len(r.history)+1-activity.PointCount):], r.takePoint(now))
+	}
+}
+
+func (r *activityRecorder) takePoint(now time.Duration) (point activity.Point) {
+	total := r.node.GetReplica().GetStats().SaveLatency
+	recent := total.Subtract(&r.lastSaveLatency)
+	point.SavedWritesPerSecond, point.SaveP99 = float64(recent.GetCount())/(now-r.lastPointTime).Seconds(), recent.GetQuantileBound(0.99)
+	r.lastSaveLatency, r.lastPointTime = total, now
+	for connection := range r.node.Clients() {
+		point.ReaderLag = max(point.ReaderLag, r.node.GetFeed().GetClientStats(connection).Lag)
+	}
+	for _, status := range r.node.GetReplica().GetRangeStatuses() {
+		if status.IsServing {
+			size := activity.RangeSize{Span: status.Range.Span}
+			r.node.GetStore().ScanSlotSummaries(size.Span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+				size.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
+				size.LiveBytes += summary.LiveBytes
+				return true
+			})
+			point.Ranges = append(point.Ranges, size)
+		}
+	}
+	return point
+}
+
+func (r *activityRecorder) listClients() (clients []activity.Client) {
+	for connection, id := range r.node.Clients() {
+		stats := r.node.GetFeed().GetClientStats(connection)
+		client := activity.Client{
+			ID: id, Writers: r.writers.listConnectionNames(connection, activity.MaxWriterNames), Lag: stats.Lag,
+			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
+		}
+		if socket, isSocket := connection.(interface{ GetRemoteAddress() string }); isSocket {
+			client.Address = socket.GetRemoteAddress()
+		}
+		clients = append(clients, client)
+	}
+	return clients
+}
+
+// handleRequest copies the state on the loop, and aggregates and encodes it elsewhere.
+func (r *activityRecorder) handleRequest(connection eventloop.Connection, request *wire.InspectActivity) {
+	if r.openReportCount == maxOpenActivityReports {
+		connection.Send(&wire.InspectActivityReply{Status: wire.StatusOverloaded})
+		return
+	}
+	r.openReportCount++
+	report := activity.Report{Node: r.node.GetID(), PageURL: r.pageURL, Clients: r.listClients(), History: slices.Clone(r.history)}
+	writes, deliveries := r.writes.CopySamples(), r.deliveries.CopySamples()
+	period, maxClientCount := min(activity.Window, r.loop.Now()-r.startTime), min(max(request.MaxClientCount, 0), maxReportedClients)
+	var reply wire.InspectActivityReply
+	r.loop.RunBlocking(func() {
+		report.AddSamples(writes, deliveries, period, maxClientCount)
+		var err error
+		if reply.Report, err = json.Marshal(report); err != nil || len(reply.Report) >= wire.MaxMessageBytes/2 {
+			reply = wire.InspectActivityReply{Status: wire.StatusOverloaded}
+		}
+	}, func() {
+		r.openReportCount--
+		connection.SendBulk(&reply)
+	})
+}
