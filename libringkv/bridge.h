@@ -1,0 +1,76 @@
+/* The functions that the Go half of the library calls. The native half never calls Go: it queues
+ * requests, so no thread of the host program runs Go code. See journal/c-library.md. */
+#ifndef RINGKV_BRIDGE_H
+#define RINGKV_BRIDGE_H
+
+#include "ringkv.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+enum {
+    BRIDGE_MAX_KEY_BYTES = 1 << 10,
+    BRIDGE_MAX_VALUE_BYTES = 4 << 20,
+    /* A table keeps one watermark for each of this many equal parts of the ring. */
+    BRIDGE_BUCKET_COUNT = 256
+};
+
+typedef enum bridge_operation {
+    BRIDGE_CONNECT,     /* arguments: addresses, credentials file; numbers: cluster ID, timeout, disable_compression */
+    BRIDGE_CLOSE,
+    BRIDGE_FETCH,       /* arguments: keys */
+    BRIDGE_OPEN_VIEW,   /* numbers: max_bytes */
+    BRIDGE_CLOSE_VIEW,
+    BRIDGE_WATCH,       /* arguments: keys, or one prefix; numbers: whether it is a prefix */
+    BRIDGE_UNWATCH,     /* as BRIDGE_WATCH */
+    BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch */
+    BRIDGE_CLOSE_WRITER,
+    BRIDGE_PUT,         /* arguments: key, value */
+    BRIDGE_DELETE,      /* arguments: key */
+    BRIDGE_RELEASE,     /* arguments: key, and optionally the value */
+    BRIDGE_ACQUIRE,     /* arguments: key; numbers: is_forced */
+    BRIDGE_LOAD_OWN,    /* arguments: prefix */
+    BRIDGE_FLUSH
+} bridge_operation;
+
+typedef struct bridge_request {
+    bridge_operation operation;
+    /* The cgo.Handle of the client, view or writer. */
+    uintptr_t target;
+    int64_t numbers[3];
+    const ringkv_bytes *arguments;
+    size_t argument_count;
+    /* NULL, or a future that bridge_complete must get exactly once. */
+    ringkv_future *future;
+} bridge_request;
+
+/* Blocks for the next request, which is valid until the next call. One goroutine calls it. */
+const bridge_request *bridge_take_request(void);
+
+/* Copies an item into the result of an incomplete future. The pointers of header are ignored. */
+void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner);
+/* Sets the outcome of an open: the handle, and the writer's epoch or the view's table. */
+typedef struct bridge_table bridge_table;
+void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table);
+void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length);
+
+/* A table is the native copy of a view. One goroutine at a time may call the functions below on it. */
+bridge_table *bridge_create_table(int64_t max_bytes);
+/* Makes every key unwatched. The memory is freed with the table's last reader. */
+void bridge_close_table(bridge_table *table);
+/* Returns the clock of the watermarks, which never runs slower than true time. */
+int64_t bridge_read_clock(void);
+/* watermarks has BRIDGE_BUCKET_COUNT times, or INT64_MAX for a bucket with no readable key. Lower
+ * them before setting the items that they cover, and set them afterwards. */
+void bridge_lower_watermarks(bridge_table *table, const int64_t *watermarks);
+void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks);
+void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner);
+void bridge_remove_key(bridge_table *table, const char *key, size_t length);
+/* Sets whether a key under prefix that the table lacks is known to be absent. */
+void bridge_set_prefix(bridge_table *table, const char *prefix, size_t length, int is_loaded);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,123 @@
+// The functions of ringkv.h that the Go half executes.
+#include "future.hh"
+#include "queue.hh"
+#include "table.hh"
+
+using namespace ringkv;
+
+struct ringkv_client {
+    uintptr_t handle;
+};
+
+struct ringkv_writer {
+    uintptr_t handle;
+    uint64_t epoch;
+};
+
+namespace {
+
+template <typename Target>
+bridge_request make_request(bridge_operation operation, const Target *target, const ringkv_bytes *arguments = nullptr, size_t argument_count = 0, int64_t number = 0) {
+    return {operation, target == nullptr ? 0 : target->handle, {number}, arguments, argument_count, nullptr};
+}
+
+// Runs request, and on success passes its complete future to handle_result.
+template <typename ResultHandler>
+ringkv_status run_request(const bridge_request &request, ResultHandler handle_result) {
+    ringkv_future *future;
+    ringkv_status status = submit_request(request, &future);
+    if (status == RINGKV_OK) status = ringkv_wait(future, -1);
+    if (status == RINGKV_OK) handle_result(*future);
+    ringkv_free_future(future);
+    return status;
+}
+
+// Sets *opened to what create returns, or to NULL on an error.
+template <typename Handle, typename Factory>
+ringkv_status open_handle(const bridge_request &request, Handle **opened, Factory create) {
+    if (opened == nullptr) return report_error(RINGKV_INVALID, "the pointer for the new handle is NULL");
+    *opened = nullptr;
+    return run_request(request, [&](const ringkv_future &future) { *opened = create(future); });
+}
+
+template <typename Handle>
+ringkv_status close_handle(bridge_operation operation, Handle *closed) {
+    if (closed == nullptr) return RINGKV_OK;
+    ringkv_status status = run_request(make_request(operation, closed), [](const ringkv_future &) {});
+    delete closed;
+    return status;
+}
+
+ringkv_bytes convert_text(const char *text) { return to_bytes(text == nullptr ? "" : text); }
+
+}  // namespace
+
+ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client) {
+    const ringkv_config settings = config == nullptr ? ringkv_config{} : *config;
+    const ringkv_bytes arguments[] = {convert_text(settings.addresses), convert_text(settings.credentials_file)};
+    bridge_request request{BRIDGE_CONNECT, 0, {static_cast<int64_t>(settings.cluster_id), settings.timeout_milliseconds, settings.disable_compression}, arguments, 2, nullptr};
+    return open_handle(request, client, [](const ringkv_future &future) { return new ringkv_client{future.handle}; });
+}
+
+ringkv_status ringkv_close(ringkv_client *client) { return close_handle(BRIDGE_CLOSE, client); }
+
+ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size_t count, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_FETCH, client, keys, count), future);
+}
+
+ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view) {
+    return open_handle(make_request(BRIDGE_OPEN_VIEW, client, nullptr, 0, max_bytes), view,
+                       [](const ringkv_future &future) { return new ringkv_view{future.handle, future.table->self}; });
+}
+
+void ringkv_close_view(ringkv_view *view) { close_handle(BRIDGE_CLOSE_VIEW, view); }
+
+ringkv_status ringkv_watch(ringkv_view *view, const ringkv_bytes *keys, size_t count, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_WATCH, view, keys, count, false), future);
+}
+
+ringkv_status ringkv_watch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_WATCH, view, &prefix, 1, true), future);
+}
+
+ringkv_status ringkv_unwatch(ringkv_view *view, const ringkv_bytes *keys, size_t count, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_UNWATCH, view, keys, count, false), future);
+}
+
+ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_UNWATCH, view, &prefix, 1, true), future);
+}
+
+ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, uint64_t if_epoch, ringkv_writer **writer) {
+    const ringkv_bytes argument = convert_text(name);
+    return open_handle(make_request(BRIDGE_OPEN_WRITER, client, &argument, 1, static_cast<int64_t>(if_epoch)), writer,
+                       [](const ringkv_future &future) { return new ringkv_writer{future.handle, future.epoch}; });
+}
+
+uint64_t ringkv_get_epoch(ringkv_writer *writer) { return writer->epoch; }
+
+ringkv_status ringkv_close_writer(ringkv_writer *writer) { return close_handle(BRIDGE_CLOSE_WRITER, writer); }
+
+ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future) {
+    const ringkv_bytes arguments[] = {key, value};
+    return submit_request(make_request(BRIDGE_PUT, writer, arguments, 2), future);
+}
+
+ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_DELETE, writer, &key, 1), future);
+}
+
+ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future) {
+    const ringkv_bytes arguments[] = {key, final_value == nullptr ? ringkv_bytes{} : *final_value};
+    return submit_request(make_request(BRIDGE_RELEASE, writer, arguments, final_value == nullptr ? 1 : 2), future);
+}
+
+ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_ACQUIRE, writer, &key, 1, is_forced), future);
+}
+
+ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_LOAD_OWN, writer, &prefix, 1), future);
+}
+
+ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future) { return submit_request(make_request(BRIDGE_FLUSH, writer), future); }

@@ -1,0 +1,62 @@
+//go:build linux && cgo
+
+package main
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"context"
+	"math"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/viewhook"
+)
+
+// client is the target of a ringkv_client.
+type client struct{ *ringkv.Client }
+
+func startConnect(next request) {
+	const maxMilliseconds = math.MaxInt64 / int64(time.Millisecond) / 4
+	config := ringkv.Config{
+		Addresses:          strings.FieldsFunc(next.copyString(0), func(letter rune) bool { return letter == ',' || unicode.IsSpace(letter) }),
+		CredentialsFile:    next.copyString(1),
+		ClusterID:          uint64(next.numbers[0]),
+		Timeout:            time.Duration(min(max(int64(next.numbers[1]), -maxMilliseconds), maxMilliseconds)) * time.Millisecond,
+		DisableCompression: next.numbers[2] != 0,
+	}
+	go func() {
+		if connected, err := ringkv.Connect(context.Background(), config); err != nil {
+			next.future.complete(err)
+		} else {
+			next.future.completeOpen(client{connected}, 0, nil)
+		}
+	}()
+}
+
+func (c client) startOperation(operation C.bridge_operation, next request) {
+	arguments := next.copyStrings()
+	go func() {
+		switch operation {
+		case C.BRIDGE_CLOSE:
+			next.future.complete(c.Close())
+		case C.BRIDGE_FETCH:
+			items, err := c.GetMany(context.Background(), arguments...)
+			next.future.complete(err, items...)
+		case C.BRIDGE_OPEN_VIEW:
+			c.openView(int64(next.numbers[0]), next.future)
+		case C.BRIDGE_OPEN_WRITER:
+			c.openWriter(arguments[0], uint64(next.numbers[0]), next.future)
+		default:
+			invariant.Check(false, "operation %d is not a client's", operation)
+		}
+	}()
+}
+
+// waitForMirrors returns once the tables have what the client's views had at the call.
+// A mirror publishes at the end of the loop's batch, which a call on the loop waits for.
+func (c client) waitForMirrors() { viewhook.GetLoop(c.Client).Call(func() {}) }

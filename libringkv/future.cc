@@ -1,0 +1,70 @@
+#include "future.hh"
+
+#include <algorithm>
+#include <chrono>
+
+#include "queue.hh"
+
+using namespace ringkv;
+
+namespace {
+
+thread_local char last_error[512];
+// A longer timeout would overflow the clock's representation.
+constexpr int64_t kMaxTimeoutMilliseconds = int64_t{1} << 40;
+
+}  // namespace
+
+ringkv_status ringkv::report_error(ringkv_status status, std::string_view message) {
+    last_error[message.copy(last_error, sizeof last_error - 1)] = '\0';
+    return status;
+}
+
+const char *ringkv_get_last_error(void) { return last_error; }
+
+ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
+    if (future == nullptr) return report_error(RINGKV_INVALID, "future is NULL");
+    auto is_complete = [&] { return future->status != RINGKV_PENDING; };
+    if (!is_complete() && is_forked_process()) return report_error(RINGKV_OUTCOME_UNKNOWN, "the operation belongs to the parent of this process");
+    if (!is_complete() && timeout_milliseconds != 0) {
+        auto timeout = timeout_milliseconds < 0 ? kMaxTimeoutMilliseconds : std::min(timeout_milliseconds, kMaxTimeoutMilliseconds);
+        std::unique_lock lock(future->mutex);
+        future->completed.wait_for(lock, std::chrono::milliseconds(timeout), is_complete);
+    }
+    ringkv_status status = future->status;
+    if (status == RINGKV_OK) return status;
+    return report_error(status, status == RINGKV_PENDING ? std::string_view("the operation is not complete") : future->message);
+}
+
+const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
+    *count = future != nullptr && future->status == RINGKV_OK ? future->items.size() : 0;
+    return *count == 0 ? nullptr : future->items.data();
+}
+
+void ringkv_free_future(ringkv_future *future) {
+    if (future != nullptr && --future->reference_count == 0) delete future;
+}
+
+void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner) {
+    auto copy_bytes = [&](const char *data, size_t length) { return to_bytes(future->buffers.emplace_back(std::string_view(data, length))); };
+    header.key = copy_bytes(key, header.key.length);
+    header.value = copy_bytes(value, header.value.length);
+    header.owner = copy_bytes(owner, header.owner.length);
+    future->items.push_back(header);
+}
+
+void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table) {
+    future->handle = handle;
+    future->epoch = epoch;
+    future->table = table;
+}
+
+void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length) {
+    future->message = std::string_view(message, message_length);
+    {
+        std::lock_guard lock(future->mutex);
+        future->status = status;
+    }
+    future->completed.notify_all();
+    ringkv_free_future(future);
+}

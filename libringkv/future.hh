@@ -1,0 +1,27 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "status.hh"
+
+// The outcome of a request. The caller and the Go half each hold one reference.
+struct ringkv_future {
+    std::atomic<int> reference_count{2};
+    std::mutex mutex;
+    std::condition_variable completed;
+    // The Go half writes the fields below status before it sets status, and never afterwards.
+    std::atomic<ringkv_status> status{RINGKV_PENDING};
+    std::string message;
+    std::vector<ringkv_item> items;
+    // Holds the bytes of items.
+    std::deque<std::string> buffers;
+    // The outcome of an open.
+    uintptr_t handle = 0;
+    uint64_t epoch = 0;
+    bridge_table *table = nullptr;
+};

@@ -1,0 +1,209 @@
+//go:build linux && cgo
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/server"
+)
+
+const (
+	programTimeout = 3 * time.Minute
+	nodeCount      = 4
+)
+
+// fixture holds the built library and the ringkv command.
+type fixture struct{ directory string }
+
+func TestLibrary(t *testing.T) {
+	f := fixture{t.TempDir()}
+	f.run(t, "go", "build", "-buildmode=c-shared", "-o", f.getPath("libringkv.so"), ".")
+	f.run(t, "go", "build", "-o", f.getPath("ringkv"), "../cmd/ringkv")
+	for name, test := range map[string]func(*testing.T){
+		"calls":      f.testCalls,
+		"guarantees": f.testGuarantees,
+		"C++ zones": func(t *testing.T) {
+			f.testZones(t, f.compileNative(t, "c++", "-std=c++17", "../examples/zones-cpp/zones.cc"))
+		},
+		"C# zones":       func(t *testing.T) { f.testZones(t, "mono", f.compileManaged(t, "../examples/zones-csharp/Zones.cs")) },
+		"managed heap":   f.testManagedRuntimes,
+		"table, address": func(t *testing.T) { f.testTable(t, "address,undefined") },
+		"table, thread":  func(t *testing.T) { f.testTable(t, "thread") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+}
+
+func (f fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f fixture) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), programTimeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "LD_LIBRARY_PATH="+f.directory)
+	return command
+}
+
+func (f fixture) run(t *testing.T, arguments ...string) {
+	t.Helper()
+	output, err := f.newCommand(t, arguments...).CombinedOutput()
+	require.NoError(t, err, "%q: %s", arguments, output)
+}
+
+func (f fixture) compileNative(t *testing.T, compiler ...string) string {
+	path := filepath.Join(t.TempDir(), "program")
+	f.run(t, append(compiler, "-O1", "-Wall", "-Wextra", "-Wpedantic", "-Werror", "-pthread", "-I.", "-o", path, "-L"+f.directory, "-lringkv")...)
+	return path
+}
+
+func (f fixture) compileManaged(t *testing.T, source string) string {
+	if _, err := exec.LookPath("mcs"); err != nil {
+		t.Skip("mcs is not installed; .ci/run installs it")
+	}
+	path := filepath.Join(t.TempDir(), "program.exe")
+	f.run(t, "mcs", "-unsafe", "-warnaserror", "-out:"+path, "RingKV.cs", source)
+	return path
+}
+
+// program is a running command whose output is read by line.
+type program struct {
+	*exec.Cmd
+	input  io.Closer
+	lines  *bufio.Scanner
+	output strings.Builder
+}
+
+func (f fixture) start(t *testing.T, arguments ...string) *program {
+	started := &program{Cmd: f.newCommand(t, arguments...)}
+	output, err := started.StdoutPipe()
+	require.NoError(t, err)
+	started.input, err = started.StdinPipe()
+	require.NoError(t, err)
+	started.Stderr, started.lines = started.Stdout, bufio.NewScanner(output)
+	require.NoError(t, started.Start())
+	return started
+}
+
+// waitForLine returns the next line that starts with prefix.
+func (p *program) waitForLine(t *testing.T, prefix string) string {
+	t.Helper()
+	for p.lines.Scan() {
+		if fmt.Fprintln(&p.output, p.lines.Text()); strings.HasPrefix(p.lines.Text(), prefix) {
+			return p.lines.Text()
+		}
+	}
+	require.FailNow(t, "the program ended early", "expected %q; %v:\n%s", prefix, p.Wait(), &p.output)
+	return ""
+}
+
+// finish ends the program's input, and returns its output once it has succeeded.
+func (p *program) finish(t *testing.T) string {
+	t.Helper()
+	require.NoError(t, p.input.Close())
+	for p.lines.Scan() {
+		fmt.Fprintln(&p.output, p.lines.Text())
+	}
+	require.NoError(t, p.Wait(), "%s", &p.output)
+	return p.output.String()
+}
+
+// startCluster runs "ringkv dev", and returns its addresses and the process ID of each node.
+func (f fixture) startCluster(t *testing.T) (addresses string, processIDs []int) {
+	var ports []string
+	for len(ports) == 0 || server.CheckAddressesFree(ports...) != nil {
+		ports = nil
+		for port := 2000 + 10*rand.IntN(480); len(ports) <= 2*nodeCount; port++ {
+			ports = append(ports, "127.0.0.1:"+strconv.Itoa(port))
+		}
+	}
+	cluster := f.start(t, f.getPath("ringkv"), "dev", "--nodes", strconv.Itoa(nodeCount), "--base-port", strings.TrimPrefix(ports[0], "127.0.0.1:"), "--data-dir", t.TempDir())
+	t.Cleanup(func() { _ = cluster.Wait() })
+	for range nodeCount {
+		words := strings.Fields(cluster.waitForLine(t, "started node"))
+		processID, err := strconv.Atoi(words[len(words)-1])
+		require.NoError(t, err)
+		processIDs = append(processIDs, processID)
+	}
+	cluster.waitForLine(t, "ready")
+	return strings.Join(ports[:nodeCount], ","), processIDs
+}
+
+func (f fixture) testCalls(t *testing.T) {
+	path := f.compileNative(t, "cc", "-std=c99", "testdata/calls.c")
+	addresses, _ := f.startCluster(t)
+	f.run(t, path, addresses)
+}
+
+func (f fixture) testTable(t *testing.T, sanitizers string) {
+	path := filepath.Join(t.TempDir(), "table")
+	f.run(t, "c++", "-std=c++17", "-O1", "-g", "-fsanitize="+sanitizers, "-fno-sanitize-recover=all", "-I.", "-o", path,
+		"testdata/table.cc", "table.cc", "reader.cc", "reclaimer.cc", "future.cc", "queue.cc")
+	// These sanitizers need an address space that some kernels' randomization does not leave.
+	f.run(t, "setarch", "--addr-no-randomize", path)
+}
+
+func (f fixture) testGuarantees(t *testing.T) {
+	path := f.compileNative(t, "c++", "-std=c++17", "testdata/guarantees.cc")
+	addresses, processIDs := f.startCluster(t)
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: strings.Split(addresses, ",")})
+	require.NoError(t, err)
+	defer client.Close()
+	waitForRounds := func() {
+		getCount := func() (count int) {
+			item, _ := client.Get(t.Context(), "checked/key/0")
+			_, _ = fmt.Sscan(string(item.Value), &count)
+			return count
+		}
+		initialCount := getCount()
+		require.Eventually(t, func() bool { return getCount() > initialCount+50 }, time.Minute, 10*time.Millisecond)
+	}
+	checker := f.start(t, path, addresses)
+	checker.waitForLine(t, "running")
+	defer checker.finish(t)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT, syscall.SIGKILL} {
+		require.NoError(t, syscall.Kill(processIDs[0], signal))
+		waitForRounds()
+	}
+}
+
+func (f fixture) testZones(t *testing.T, command ...string) {
+	addresses, processIDs := f.startCluster(t)
+	zones := f.start(t, append(command, addresses, "10")...)
+	zones.waitForLine(t, "kill a storage node")
+	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))
+	output := zones.finish(t)
+	require.Contains(t, output, "released at step 10, acquired at step 10")
+	// The last reports show changes that were written after the kill.
+	require.Regexp(t, `zone-3 restarts\n  zone-1: 19 players, [1-9]\d+ market.*\n  zone-2: 21 players, [1-9]\d+ market.*\n  zone-3: 20 players.*\n\nevery write was saved`, output)
+}
+
+// testManagedRuntimes runs on Mono, and on .NET if it is installed.
+func (f fixture) testManagedRuntimes(t *testing.T) {
+	path := f.compileManaged(t, "testdata/Runtime.cs")
+	addresses, _ := f.startCluster(t)
+	f.run(t, "mono", path, addresses, "100")
+	if _, err := exec.LookPath("dotnet"); err == nil {
+		config := `{"runtimeOptions": {"rollForward": "LatestMajor", "framework": {"name": "Microsoft.NETCore.App", "version": "6.0.0"}, "configProperties": {"System.Globalization.Invariant": true}}}`
+		require.NoError(t, os.WriteFile(strings.TrimSuffix(path, "exe")+"runtimeconfig.json", []byte(config), 0o600))
+		f.run(t, "dotnet", path, addresses, "500")
+	}
+}

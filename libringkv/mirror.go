@@ -1,0 +1,147 @@
+//go:build linux && cgo
+
+package main
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"math"
+	"sync"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/clock"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/transport"
+	internalview "github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/viewhook"
+)
+
+const (
+	slotsPerBucket = ring.SlotCount / C.BRIDGE_BUCKET_COUNT
+	// maxRetainedKeys bounds the capacity that changedKeys keeps after a large batch.
+	maxRetainedKeys = 1 << 12
+)
+
+// mirror copies a view into a native table at the end of each batch of the client's loop.
+// It decides nothing: which state a key has, and its lag, are the view's.
+type mirror struct {
+	source *ringkv.View
+	core   *internalview.View
+	loop   *transport.Loop
+
+	// Only the loop uses the fields of this group.
+	publishTask *eventloop.Task
+	changedKeys map[string]struct{}
+	watermarks  *[C.BRIDGE_BUCKET_COUNT]C.int64_t
+
+	mutex sync.Mutex
+	// table is nil after close.
+	table            *C.bridge_table
+	prefixReferences map[string]int
+}
+
+func openMirror(client *ringkv.Client, maxBytes int64) (*mirror, error) {
+	source, err := client.NewView(ringkv.ViewConfig{MaxBytes: maxBytes})
+	if err != nil {
+		return nil, err
+	}
+	m := &mirror{
+		source: source, core: viewhook.GetCore(source), loop: viewhook.GetLoop(client),
+		changedKeys: map[string]struct{}{}, watermarks: new([C.BRIDGE_BUCKET_COUNT]C.int64_t), prefixReferences: map[string]int{},
+		table: C.bridge_create_table(C.int64_t(cmp.Or(maxBytes, ringkv.DefaultViewMaxBytes))),
+	}
+	m.loop.Call(func() {
+		m.publishTask = eventloop.NewTask(m.loop, m.publishChanges)
+		m.core.AddObserver(m)
+	})
+	return m, nil
+}
+
+// HandleEntry implements view.Observer.
+func (m *mirror) HandleEntry(key string) {
+	m.changedKeys[key] = struct{}{}
+	m.publishTask.Defer()
+}
+
+// HandleWatermark implements view.Observer.
+func (m *mirror) HandleWatermark() { m.publishTask.Defer() }
+
+// publishChanges keeps each watermark of the table true for its keys at every step.
+func (m *mirror) publishChanges() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.table == nil {
+		return
+	}
+	m.computeWatermarks()
+	if len(m.changedKeys) > 0 {
+		C.bridge_lower_watermarks(m.table, &m.watermarks[0])
+		m.publishEntries()
+	}
+	C.bridge_set_watermarks(m.table, &m.watermarks[0])
+}
+
+// computeWatermarks gives each bucket the oldest watermark of its partitions, on the table's clock.
+func (m *mirror) computeWatermarks() {
+	// A delay between these two readings only raises the lag.
+	nativeNow, now := C.bridge_read_clock(), m.loop.GetTimeUpperBound()
+	for bucket := range m.watermarks {
+		m.watermarks[bucket] = math.MaxInt64
+	}
+	for span, watermark := range m.core.ListWatermarks() {
+		converted := nativeNow - C.int64_t(clock.ComputeAge(watermark, now))
+		for bucket := int(span.First) / slotsPerBucket; bucket <= int(span.Last)/slotsPerBucket; bucket++ {
+			m.watermarks[bucket] = min(m.watermarks[bucket], converted)
+		}
+	}
+}
+
+func (m *mirror) publishEntries() {
+	var unreadableKeys []string
+	for key := range m.changedKeys {
+		item, isReadable := m.source.Get(key)
+		hasEntry := m.core.HasEntry(key)
+		if isReadable && hasEntry {
+			bucket := C.uint32_t(int(ring.HashKey(key)) / slotsPerBucket)
+			C.bridge_set_item(m.table, bucket, getHeader(item), getStringData(key), getValueData(item), getStringData(item.Owner))
+			continue
+		}
+		C.bridge_remove_key(m.table, getStringData(key), C.size_t(len(key)))
+		if hasEntry {
+			// The key becomes readable with its partition's first watermark.
+			unreadableKeys = append(unreadableKeys, key)
+		}
+	}
+	if len(m.changedKeys) > maxRetainedKeys {
+		m.changedKeys = map[string]struct{}{}
+	}
+	clear(m.changedKeys)
+	for _, key := range unreadableKeys {
+		m.changedKeys[key] = struct{}{}
+	}
+}
+
+// countPrefixReference adds delta to the watches of prefix that the table has every key for.
+func (m *mirror) countPrefixReference(prefix string, delta int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previousCount := m.prefixReferences[prefix]
+	count := max(previousCount+delta, 0)
+	if m.prefixReferences[prefix] = count; count == 0 {
+		delete(m.prefixReferences, prefix)
+	}
+	if m.table != nil && (previousCount == 0) != (count == 0) {
+		C.bridge_set_prefix(m.table, getStringData(prefix), C.size_t(len(prefix)), C.int(count))
+	}
+}
+
+func (m *mirror) close() {
+	m.mutex.Lock()
+	C.bridge_close_table(m.table)
+	m.table = nil
+	m.mutex.Unlock()
+	m.source.Close()
+}

@@ -1,0 +1,207 @@
+// The readers' side of a table.
+#include <time.h>
+
+#include <algorithm>
+
+#include "table.hh"
+
+using namespace ringkv;
+
+struct ringkv_reader {
+    Reservation reservation;
+    std::shared_ptr<bridge_table> table;
+    // The result of the last ringkv_take_changes.
+    std::unordered_set<std::string> changed_keys;
+    std::vector<ringkv_item> changes;
+};
+
+// CLOCK_BOOTTIME counts suspend and needs no system call, but NTP may slow it by 10%, which the factor of 9/8 covers.
+int64_t bridge_read_clock(void) {
+    timespec now;
+    clock_gettime(CLOCK_BOOTTIME, &now);
+    int64_t nanoseconds = now.tv_sec * int64_t{1'000'000'000} + now.tv_nsec;
+    return nanoseconds + nanoseconds / 8;
+}
+
+namespace {
+
+// About the number of cache misses that a core can have outstanding.
+constexpr size_t kPrefetchCount = 16;
+constexpr Record kAbsentRecord{};
+
+struct Lookup {
+    const Record *record = nullptr;
+    int64_t watermark = kNoWatermark;
+};
+
+// Makes one attempt at find_record. It fails if the table has changed in a way that the result could miss.
+inline bool try_find_record(ringkv_reader &reader, uint64_t tag, std::string_view key, Lookup &result) {
+    bridge_table &table = *reader.table;
+    CellArray *cells = table.cells;
+    if (!table.reclaimer.validate(reader.reservation)) return false;
+    for (size_t index = tag >> kTagHashShift;; index++) {
+        Cell &cell = cells->get_cell(index);
+        uint64_t cell_tag = cell.tag;
+        if (cell_tag == 0) {
+            result = {};
+            return true;
+        }
+        if ((cell_tag ^ tag) > kTagBucketMask) continue;
+        // The first load cannot be ahead of the record. The second covers a key that was just watched again.
+        const auto &watermark = table.watermarks[cell_tag & kTagBucketMask];
+        int64_t earlier_watermark = watermark;
+        const Record *record = cell.record;
+        // The watermarks advance past a replaced array.
+        if (!table.reclaimer.validate(reader.reservation) || table.cells != cells) return false;
+        if (record != nullptr && record->get_key() == key) {
+            result = {record, std::min(earlier_watermark, watermark.load())};
+            return true;
+        }
+    }
+}
+
+inline Lookup find_record(ringkv_reader &reader, uint64_t tag, std::string_view key) {
+    Lookup result;
+    while (!try_find_record(reader, tag, key, result)) {
+    }
+    return result;
+}
+
+// The slow path of a read. A key is absent only if one watch of a prefix spans the lookup that misses it.
+Lookup find_under_prefix(ringkv_reader &reader, uint64_t tag, std::string_view key) {
+    bridge_table &table = *reader.table;
+    for (size_t word = 0; key.size() <= BRIDGE_MAX_KEY_BYTES && word <= key.size() / 64; word++) {
+        for (uint64_t bits = table.prefix_lengths[word]; bits != 0; bits &= bits - 1) {
+            size_t length = 64 * word + __builtin_ctzll(bits);
+            if (length > key.size()) break;
+            std::string_view prefix = key.substr(0, length);
+            uint64_t prefix_tag = table.hash_key(prefix) | kTagPrefix;
+            const Record *watch = find_record(reader, prefix_tag, prefix).record;
+            if (watch == nullptr) continue;
+            int64_t watermark = table.oldest_watermark;
+            if (Lookup found = find_record(reader, tag, key); found.record != nullptr) return found;
+            if (find_record(reader, prefix_tag, prefix).record == watch) return {&kAbsentRecord, watermark};
+        }
+    }
+    return {};
+}
+
+void set_unwatched(ringkv_bytes key, ringkv_item &item) {
+    item = {};
+    item.key = key;
+    item.lag_nanoseconds = INT64_MAX;
+}
+
+// Sets every field of item, with the lag as of now, and reports whether key is watched.
+inline bool read_item(ringkv_reader &reader, uint64_t tag, ringkv_bytes key, int64_t now, ringkv_item &item) {
+    Lookup found = find_record(reader, tag, to_string_view(key));
+    if (found.record == nullptr) found = find_under_prefix(reader, tag, to_string_view(key));
+    if (found.watermark == kNoWatermark || reader.table->is_closed.load(std::memory_order_relaxed)) {
+        set_unwatched(key, item);
+        return false;
+    }
+    const Record &record = *found.record;
+    const char *owner = record.get_data() + record.key_length;
+    item = {key, {owner + record.owner_length, record.value_length}, {owner, record.owner_length},
+            record.generation, record.counter, std::max<int64_t>(now - found.watermark, 0), record.is_found};
+    return true;
+}
+
+ringkv_status report_refusal() {
+    return report_error(RINGKV_OVERLOADED, "the reader keeps more replaced values than the view's max_bytes: call ringkv_end_tick after each tick");
+}
+
+ringkv_status report_unwatched() { return report_error(RINGKV_NOT_WATCHED, "a key is not watched, or not yet loaded"); }
+
+// Computes the tags of keys, and loads their cells and then their records, so that the cache misses overlap.
+void prefetch_records(ringkv_reader &reader, const ringkv_bytes *keys, size_t count, uint64_t *tags) {
+    CellArray *cells;
+    do {
+        cells = reader.table->cells;
+    } while (!reader.table->reclaimer.validate(reader.reservation));
+    for (size_t index = 0; index < count; index++) {
+        tags[index] = reader.table->hash_key(to_string_view(keys[index]));
+        __builtin_prefetch(&cells->get_cell(tags[index] >> kTagHashShift));
+    }
+    for (size_t index = 0; index < count; index++) {
+        auto address = reinterpret_cast<uintptr_t>(cells->get_cell(tags[index] >> kTagHashShift).record.load(std::memory_order_relaxed));
+        __builtin_prefetch(reinterpret_cast<const void *>(address));
+        __builtin_prefetch(reinterpret_cast<const void *>(address + kCacheLineBytes));
+    }
+}
+
+// Marks every key with a version as changed, unless that has been done.
+void start_tracking_changes(bridge_table &table) {
+    std::lock_guard lock(table.write_mutex);
+    if (table.is_tracking_changes.exchange(true)) return;
+    CellArray *cells = table.cells;
+    for (size_t index = 0; index <= cells->mask; index++) {
+        const Record *record = cells->get_cell(index).record;
+        if (record != nullptr && record->has_version()) table.mark_changed(record->get_key());
+    }
+}
+
+}  // namespace
+
+ringkv_status ringkv_open_reader(ringkv_view *view, ringkv_reader **reader) {
+    if (view == nullptr || reader == nullptr) return report_error(RINGKV_INVALID, "view or reader is NULL");
+    *reader = new ringkv_reader{{}, view->table, {}, {}};
+    view->table->reclaimer.add_reservation(&(*reader)->reservation);
+    return RINGKV_OK;
+}
+
+void ringkv_close_reader(ringkv_reader *reader) {
+    if (reader != nullptr) reader->table->reclaimer.remove_reservation(&reader->reservation);
+    delete reader;
+}
+
+ringkv_status ringkv_get(ringkv_reader *reader, ringkv_bytes key, ringkv_item *item) {
+    if (reader->reservation.is_refused()) {
+        set_unwatched(key, *item);
+        return report_refusal();
+    }
+    return read_item(*reader, reader->table->hash_key(to_string_view(key)), key, bridge_read_clock(), *item) ? RINGKV_OK : report_unwatched();
+}
+
+ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, size_t count, ringkv_item *items) {
+    if (reader->reservation.is_refused()) {
+        for (size_t index = 0; index < count; index++) set_unwatched(keys[index], items[index]);
+        return report_refusal();
+    }
+    int64_t now = bridge_read_clock();
+    bool are_all_watched = true;
+    for (size_t start = 0; start < count; start += kPrefetchCount) {
+        uint64_t tags[kPrefetchCount];
+        size_t batch_count = std::min(kPrefetchCount, count - start);
+        prefetch_records(*reader, keys + start, batch_count, tags);
+        for (size_t index = 0; index < batch_count; index++) {
+            are_all_watched &= read_item(*reader, tags[index], keys[start + index], now, items[start + index]);
+        }
+    }
+    return are_all_watched ? RINGKV_OK : report_unwatched();
+}
+
+ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **items, size_t *count) {
+    *items = nullptr;
+    *count = 0;
+    if (reader->reservation.is_refused()) return report_refusal();
+    bridge_table &table = *reader->table;
+    if (!table.is_tracking_changes) start_tracking_changes(table);
+    reader->changed_keys.clear();
+    reader->changes.clear();
+    {
+        std::lock_guard lock(table.changes_mutex);
+        reader->changed_keys.swap(table.changed_keys);
+    }
+    int64_t now = bridge_read_clock();
+    for (const std::string &key : reader->changed_keys) {
+        if (ringkv_item item; read_item(*reader, table.hash_key(key), to_bytes(key), now, item)) reader->changes.push_back(item);
+    }
+    *items = reader->changes.data();
+    *count = reader->changes.size();
+    return RINGKV_OK;
+}
+
+void ringkv_end_tick(ringkv_reader *reader) { reader->reservation.release(); }
+
+int64_t ringkv_get_lag(ringkv_view *view) { return std::max<int64_t>(bridge_read_clock() - view->table->oldest_watermark, 0); }

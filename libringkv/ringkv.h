@@ -1,0 +1,160 @@
+/* The ringkv client for C, C++ and C#. docs/c-library.md is its manual.
+ *
+ * Every function is thread-safe, except that one thread at a time may use a ringkv_reader.
+ * Functions copy their arguments. A handle is invalid once its close or free function is called.
+ */
+#ifndef RINGKV_H
+#define RINGKV_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+/* After any failure but RINGKV_OUTCOME_UNKNOWN, a write was not applied and never will be. */
+typedef enum ringkv_status {
+    RINGKV_OK = 0,
+    RINGKV_PENDING = 1,         /* ringkv_wait timed out, and the operation goes on. */
+    RINGKV_NOT_WATCHED = 2,     /* The key is not watched, or not yet loaded. */
+    RINGKV_UNAVAILABLE = 3,     /* Too few nodes could be reached. */
+    RINGKV_NOT_OWNER = 4,       /* The key belongs to another name, or needs ringkv_acquire. */
+    RINGKV_FENCED = 5,          /* The writer's name was opened again, or retired. */
+    RINGKV_OVERLOADED = 6,      /* A limit on memory was reached. */
+    RINGKV_TOO_LARGE = 7,       /* A key is over 1 KiB, or a value over 4 MiB. */
+    RINGKV_OUTCOME_UNKNOWN = 8, /* The write may have been applied, or may still be. */
+    RINGKV_DENIED = 9,          /* The credential does not allow the call. */
+    RINGKV_CLOSED = 10,         /* The client is closed, or this process is a fork. */
+    RINGKV_INVALID = 11         /* An argument or the configuration is wrong. */
+} ringkv_status;
+
+typedef struct ringkv_client ringkv_client;
+typedef struct ringkv_view ringkv_view;
+typedef struct ringkv_reader ringkv_reader;
+typedef struct ringkv_writer ringkv_writer;
+typedef struct ringkv_future ringkv_future;
+
+/* Arbitrary bytes, with no terminator. data may be NULL if length is 0. */
+typedef struct ringkv_bytes {
+    const char *data;
+    size_t length;
+} ringkv_bytes;
+
+/* The state of one key. The library owns the memory that it points to. */
+typedef struct ringkv_item {
+    ringkv_bytes key, value;
+    /* The name of the writer that owns the key, or empty. */
+    ringkv_bytes owner;
+    /* The version: the values of one key are ordered by generation, then by counter. */
+    uint64_t generation, counter;
+    /* The item reflects every write saved more than this long ago. INT64_MAX if it is not watched. */
+    int64_t lag_nanoseconds;
+    /* 0 if the key is absent or deleted. An empty value is found. */
+    int32_t is_found;
+} ringkv_item;
+
+/* Describes the calling thread's last failure, until its next call of the library. */
+const char *ringkv_get_last_error(void);
+
+/* Futures.
+ *
+ * A function that takes a ringkv_future ** never waits for the network. On RINGKV_OK the operation
+ * has started, and *future is its outcome, which the caller frees. Otherwise *future is NULL.
+ * Pass NULL for an outcome that you do not need.
+ */
+
+/* Returns the outcome, or RINGKV_PENDING after timeout_milliseconds. 0 polls; -1 has no timeout. */
+ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds);
+/* Returns the items of a future that has succeeded, valid until it is freed. Otherwise *count is 0. */
+const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count);
+/* Does not cancel the operation. */
+void ringkv_free_future(ringkv_future *future);
+
+/* Clients. A process normally needs one. */
+
+/* Zero-initialize it: NULL and 0 select the defaults. */
+typedef struct ringkv_config {
+    /* HOST:PORT of one or more nodes, separated by commas. Required. */
+    const char *addresses;
+    /* A credential from "ringkv credentials". The default is no TLS. */
+    const char *credentials_file;
+    /* The only cluster to connect to. The default is the first that answers. */
+    uint64_t cluster_id;
+    /* Bounds the wait for an unavailable cluster. The default is 10,000. */
+    int64_t timeout_milliseconds;
+    /* Set it if the values are already compressed or encrypted. */
+    int32_t disable_compression;
+} ringkv_config;
+
+/* Blocks until a node has answered. */
+ringkv_status ringkv_connect(const ringkv_config *config, ringkv_client **client);
+/* Blocks until the writers are flushed, and returns their first error. Views keep their
+ * contents, with growing lag. Views and writers must still be closed, before or after. */
+ringkv_status ringkv_close(ringkv_client *client);
+/* Reads keys from the cluster, and watches nothing. The result has an item for each key, in order. */
+ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size_t count, ringkv_future **future);
+
+/* Views. The watches and unwatches of one key, or of one prefix, apply in call order. */
+
+/* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB. */
+ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view);
+/* Unwatches everything. Readers must still be closed, before or after. */
+void ringkv_close_view(ringkv_view *view);
+/* Adds one reference to each key, which need not exist. It succeeds once all are readable, or adds none. */
+ringkv_status ringkv_watch(ringkv_view *view, const ringkv_bytes *keys, size_t count, ringkv_future **future);
+/* Watches every present and future key under prefix. */
+ringkv_status ringkv_watch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv_future **future);
+/* Each removes one reference, if there is any. */
+ringkv_status ringkv_unwatch(ringkv_view *view, const ringkv_bytes *keys, size_t count, ringkv_future **future);
+ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv_future **future);
+/* Returns the highest lag of any watched key in nanoseconds, or 0 if there is none. */
+int64_t ringkv_get_lag(ringkv_view *view);
+
+/* Readers. Open one for each thread that reads a view.
+ *
+ * The items of a reader point into the view, and stay valid and unchanged until its next
+ * ringkv_end_tick. Until then it keeps replaced values in memory; once those exceed the view's
+ * max_bytes by 64 MiB, its reads fail with RINGKV_OVERLOADED. It never delays updates or other readers.
+ */
+
+ringkv_status ringkv_open_reader(ringkv_view *view, ringkv_reader **reader);
+void ringkv_close_reader(ringkv_reader *reader);
+/* Reads from memory, with no lock, allocation or system call. item->key is key. */
+ringkv_status ringkv_get(ringkv_reader *reader, ringkv_bytes key, ringkv_item *item);
+/* A faster ringkv_get for each key. On RINGKV_NOT_WATCHED the items of the watched keys are valid. */
+ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, size_t count, ringkv_item *items);
+/* Returns each watched key that has changed since the last call on this view, once, in its present
+ * state. The first call returns every key that has a version. The array and its keys are valid until
+ * the reader's next ringkv_take_changes or ringkv_end_tick. It never waits for the network. */
+ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **items, size_t *count);
+/* Invalidates the reader's items. Call it after each tick. */
+void ringkv_end_tick(ringkv_reader *reader);
+
+/* Writers. The operations on one key apply in call order. Once a future has succeeded, the
+ * client's views reflect its write. */
+
+/* Opens name and fences any earlier writer of it. If if_epoch is not 0, it instead fails with
+ * RINGKV_FENCED if the name was opened after that epoch. It blocks. */
+ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, uint64_t if_epoch, ringkv_writer **writer);
+uint64_t ringkv_get_epoch(ringkv_writer *writer);
+/* Blocks for a flush, and returns its error. The name keeps its keys. */
+ringkv_status ringkv_close_writer(ringkv_writer *writer);
+/* Each is retried until it is saved or ownership is lost. The result is one item, with key and version. */
+ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future);
+ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future);
+/* Gives up ownership, and saves *final_value. If final_value is NULL, the key keeps its value. */
+ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future);
+/* Takes a key that is absent, released or owned by this name; with is_forced, any key. The result is its newest item. */
+ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
+/* Acquires the keys under prefix that this name owns. The result has their items, in key order. */
+ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
+/* Completes after every earlier write, with the first error among those since the last flush. */
+ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

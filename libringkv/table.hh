@@ -1,0 +1,112 @@
+// The native copy of a view: a hash table that the Go half writes, and readers read without locks.
+#pragma once
+
+#include <cstring>
+#include <memory>
+#include <string>
+#include <unordered_set>
+
+#include "reclaimer.hh"
+#include "status.hh"
+
+namespace ringkv {
+
+constexpr int64_t kNoWatermark = INT64_MAX;
+
+// One immutable state of a key, or a loaded prefix. Its key, owner and value follow it.
+struct Record : Block {
+    uint64_t generation, counter;
+    uint32_t value_length;
+    uint16_t key_length;
+    uint8_t owner_length;
+    bool is_found;
+
+    const char *get_data() const { return reinterpret_cast<const char *>(this + 1); }
+    std::string_view get_key() const { return {get_data(), key_length}; }
+    size_t get_byte_count() const { return sizeof(Record) + key_length + owner_length + value_length; }
+    bool has_version() const { return generation != 0 || counter != 0; }
+};
+
+// A tag is the key's hash, with the low bits replaced by its bucket and these flags.
+constexpr uint64_t kTagBucketMask = BRIDGE_BUCKET_COUNT - 1, kTagUsed = 1 << 8, kTagPrefix = 1 << 9;
+constexpr int kTagHashShift = 10;
+
+struct Cell {
+    // 0 ends a probe sequence. A removed key leaves its tag, until another key takes the cell.
+    std::atomic<uint64_t> tag;
+    std::atomic<Record *> record;
+};
+
+// An open-addressing array, at most half used. Its mask + 1 cells follow it.
+struct CellArray : Block {
+    size_t mask;
+
+    Cell &get_cell(size_t index) { return reinterpret_cast<Cell *>(this + 1)[index & mask]; }
+    size_t get_byte_count() const { return sizeof(CellArray) + (mask + 1) * sizeof(Cell); }
+};
+
+}  // namespace ringkv
+
+struct bridge_table {
+    explicit bridge_table(size_t max_reserved_bytes);
+    ~bridge_table();
+
+    // Returns the tag of key, with bucket 0.
+    uint64_t hash_key(std::string_view key) const;
+
+    // The writer's methods. The caller holds write_mutex.
+    ringkv::Cell *find_cell(uint64_t tag, std::string_view key);
+    // Sets the record of key, or removes it if record is NULL. It returns the previous record, which is retired.
+    const ringkv::Record *replace_record(uint64_t tag, std::string_view key, ringkv::Record *record);
+    void resize_cells();
+    void mark_changed(std::string_view key);
+
+    // Readers load the fields of this group.
+    std::atomic<ringkv::CellArray *> cells{nullptr};
+    const uint64_t hash_seed;
+    std::atomic<bool> is_closed{false};
+    // Bit n is set while a prefix of n bytes is loaded.
+    std::atomic<uint64_t> prefix_lengths[BRIDGE_MAX_KEY_BYTES / 64 + 1] = {};
+    // A bucket's keys reflect every write that was saved before its watermark.
+    alignas(ringkv::kCacheLineBytes) std::atomic<int64_t> watermarks[BRIDGE_BUCKET_COUNT];
+    std::atomic<int64_t> oldest_watermark{ringkv::kNoWatermark};
+    ringkv::Reclaimer reclaimer;
+
+    std::mutex write_mutex;
+    // used_count includes the cells of removed keys; record_count does not.
+    size_t used_count = 0, record_count = 0;
+    uint32_t prefix_counts[BRIDGE_MAX_KEY_BYTES + 1] = {};
+    // Set, under write_mutex, by the first ringkv_take_changes.
+    std::atomic<bool> is_tracking_changes{false};
+    std::mutex changes_mutex;
+    std::unordered_set<std::string> changed_keys;
+
+    // The reference of the Go half, until bridge_close_table.
+    std::shared_ptr<bridge_table> self;
+};
+
+struct ringkv_view {
+    uintptr_t handle;
+    std::shared_ptr<bridge_table> table;
+};
+
+// A multiply-and-fold hash over 8-byte words, of which the last may overlap its predecessor.
+inline uint64_t bridge_table::hash_key(std::string_view key) const {
+    auto mix = [](uint64_t word) {
+        __uint128_t product = static_cast<__uint128_t>(word) * 0x9e3779b97f4a7c15;
+        return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+    };
+    auto load_word = [&](size_t offset) {
+        uint64_t word;
+        std::memcpy(&word, key.data() + offset, sizeof word);
+        return word;
+    };
+    uint64_t hash = hash_seed * (2 * key.size() + 1), last_word = 0;
+    if (key.size() >= 8) {
+        for (size_t offset = 0; offset + 8 < key.size(); offset += 8) hash = mix(hash ^ load_word(offset));
+        last_word = load_word(key.size() - 8);
+    } else {
+        for (unsigned char byte : key) last_word = last_word << 8 | byte;
+    }
+    return mix(mix(hash ^ last_word)) << ringkv::kTagHashShift | ringkv::kTagUsed;
+}

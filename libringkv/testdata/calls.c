@@ -1,0 +1,195 @@
+/* Checks every call of ringkv.h from C, against the cluster in the first argument. */
+#define _GNU_SOURCE
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "check.h"
+
+static ringkv_client *client;
+static ringkv_view *view;
+static ringkv_reader *reader;
+static ringkv_writer *writer;
+static ringkv_future *future;
+static ringkv_item item;
+
+#define RUN(function, ...) finish_operation(function(__VA_ARGS__, &future), &future)
+
+static int has_value(const char *key, const char *expected) {
+    CHECK(ringkv_get(reader, to_bytes(key), &item) == RINGKV_OK);
+    return expected == NULL ? !item.is_found : item.is_found && is_equal(item.value, expected);
+}
+
+static size_t count_changes(void) {
+    const ringkv_item *changes;
+    size_t count;
+    CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+    if (count > 0) item = changes[0];
+    return count;
+}
+
+static void test_bad_input(const char *addresses) {
+    ringkv_client *refused;
+    ringkv_writer *unnamed;
+    ringkv_view *negative;
+    ringkv_config config = {"portless", NULL, 0, 0, 0};
+    CHECK(ringkv_connect(NULL, &refused) == RINGKV_INVALID && refused == NULL);
+    CHECK(ringkv_connect(&config, &refused) == RINGKV_INVALID && strstr(ringkv_get_last_error(), "portless") != NULL);
+    config.addresses = addresses;
+    config.cluster_id = 2;
+    CHECK(ringkv_connect(&config, &refused) != RINGKV_OK && strstr(ringkv_get_last_error(), "cluster") != NULL);
+    CHECK(ringkv_open_writer(client, NULL, 0, &unnamed) == RINGKV_INVALID);
+    CHECK(ringkv_open_view(client, -1, &negative) == RINGKV_INVALID);
+    CHECK(ringkv_put(NULL, to_bytes("key"), to_bytes(""), &future) == RINGKV_INVALID && future == NULL);
+    ringkv_bytes large = {calloc(1, (4 << 20) + 1), (4 << 20) + 1};
+    CHECK(ringkv_put(writer, to_bytes("c/large"), large, NULL) == RINGKV_TOO_LARGE);
+    CHECK(ringkv_watch(view, &large, 1, NULL) == RINGKV_TOO_LARGE);
+    CHECK(ringkv_get(reader, large, &item) == RINGKV_NOT_WATCHED);
+
+    large.length--;
+    ringkv_view *small;
+    CHECK(RUN(ringkv_put, writer, to_bytes("large"), large) == RINGKV_OK && ringkv_open_view(client, 1000, &small) == RINGKV_OK);
+    CHECK(RUN(ringkv_watch_prefix, small, to_bytes("large")) == RINGKV_OVERLOADED);
+    ringkv_close_view(small);
+}
+
+static void test_reads(void) {
+    const ringkv_bytes keys[] = {to_bytes("c/key"), to_bytes("c/absent"), to_bytes("c/unwatched")};
+    CHECK(ringkv_get(reader, keys[0], &item) == RINGKV_NOT_WATCHED && item.lag_nanoseconds == INT64_MAX && ringkv_get_lag(view) == 0);
+    CHECK(RUN(ringkv_put, writer, keys[0], to_bytes("first")) == RINGKV_OK && RUN(ringkv_watch, view, keys, 2) == RINGKV_OK);
+    ringkv_item items[3];
+    CHECK(ringkv_get_many(reader, keys, 3, items) == RINGKV_NOT_WATCHED && items[2].lag_nanoseconds == INT64_MAX);
+    CHECK(is_equal(items[0].value, "first") && is_equal(items[0].owner, "c") && items[0].generation > 0 && !items[1].is_found);
+    CHECK(items[1].lag_nanoseconds > 0 && items[1].lag_nanoseconds < INT64_MAX && ringkv_get_lag(view) > 0);
+    CHECK(count_changes() == 1 && count_changes() == 0);
+
+    CHECK(ringkv_put(writer, keys[0], to_bytes("second"), NULL) == RINGKV_OK && ringkv_put(writer, keys[0], to_bytes(""), &future) == RINGKV_OK);
+    ringkv_future *last_write = future;
+    size_t count;
+    CHECK(RUN(ringkv_flush, writer) == RINGKV_OK && ringkv_wait(last_write, 0) == RINGKV_OK && has_value("c/key", ""));
+    CHECK(ringkv_get_result(last_write, &count)->counter == item.counter && count == 1 && is_equal(items[0].value, "first"));
+    ringkv_free_future(last_write);
+    CHECK(count_changes() == 1 && RUN(ringkv_delete, writer, keys[0]) == RINGKV_OK);
+    CHECK(count_changes() == 1 && !item.is_found && is_equal(item.key, "c/key"));
+
+    /* No call but the last is waited for, and the references still balance. */
+    for (int round = 0; round < 20; round++) {
+        CHECK(ringkv_watch(view, keys, 3, NULL) == RINGKV_OK && ringkv_unwatch(view, keys, 3, NULL) == RINGKV_OK);
+    }
+    CHECK(RUN(ringkv_unwatch, view, keys, 1) == RINGKV_OK && ringkv_get_many(reader, keys, 3, items) == RINGKV_NOT_WATCHED);
+    CHECK(items[0].lag_nanoseconds == INT64_MAX && items[1].lag_nanoseconds < INT64_MAX && items[2].lag_nanoseconds == INT64_MAX);
+}
+
+static void test_prefixes(void) {
+    CHECK(RUN(ringkv_put, writer, to_bytes("c/prefix/old"), to_bytes("1")) == RINGKV_OK);
+    for (int count = 0; count < 2; count++) CHECK(RUN(ringkv_watch_prefix, view, to_bytes("c/prefix/")) == RINGKV_OK);
+    CHECK(has_value("c/prefix/old", "1") && has_value("c/prefix/new", NULL) && has_value("c/prefix/", NULL) && count_changes() == 1);
+    CHECK(ringkv_get(reader, to_bytes("c/prefix"), &item) == RINGKV_NOT_WATCHED);
+    CHECK(RUN(ringkv_unwatch_prefix, view, to_bytes("c/prefix/")) == RINGKV_OK);
+    CHECK(RUN(ringkv_put, writer, to_bytes("c/prefix/new"), to_bytes("2")) == RINGKV_OK && has_value("c/prefix/new", "2"));
+    CHECK(RUN(ringkv_unwatch_prefix, view, to_bytes("c/prefix/")) == RINGKV_OK && count_changes() == 0);
+    CHECK(ringkv_get(reader, to_bytes("c/prefix/new"), &item) == RINGKV_NOT_WATCHED && ringkv_get(reader, to_bytes("c/prefix/x"), &item) == RINGKV_NOT_WATCHED);
+    CHECK(RUN(ringkv_watch_prefix, view, to_bytes("c/prefix/")) == RINGKV_OK);
+}
+
+static void test_ownership(void) {
+    const ringkv_bytes key = to_bytes("c/player");
+    ringkv_writer *other, *successor;
+    size_t count;
+    CHECK(ringkv_open_writer(client, "c other", 0, &other) == RINGKV_OK && RUN(ringkv_put, other, key, to_bytes("gold")) == RINGKV_OK);
+    CHECK(RUN(ringkv_acquire, writer, key, 0) == RINGKV_NOT_OWNER && strstr(ringkv_get_last_error(), "c other") != NULL);
+    CHECK(RUN(ringkv_release, other, key, NULL) == RINGKV_OK && ringkv_acquire(writer, key, 0, &future) == RINGKV_OK);
+    CHECK(ringkv_wait(future, -1) == RINGKV_OK && is_equal(ringkv_get_result(future, &count)->value, "gold"));
+    ringkv_free_future(future);
+    CHECK(ringkv_put(other, key, to_bytes("late"), NULL) == RINGKV_OK && RUN(ringkv_flush, other) == RINGKV_NOT_OWNER);
+    const ringkv_bytes empty = {NULL, 0};
+    CHECK(RUN(ringkv_acquire, other, key, 1) == RINGKV_OK && RUN(ringkv_release, other, key, &empty) == RINGKV_OK);
+    CHECK(ringkv_fetch(client, &key, 1, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    item = *ringkv_get_result(future, &count);
+    CHECK(item.is_found && item.value.length == 0 && item.owner.length == 0);
+    ringkv_free_future(future);
+
+    CHECK(ringkv_load_own_keys(writer, to_bytes("c/"), &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    const ringkv_item *owned = ringkv_get_result(future, &count);
+    CHECK(count == 2 && is_equal(owned[0].key, "c/prefix/new") && is_equal(owned[1].value, "1"));
+    ringkv_free_future(future);
+    const uint64_t epoch = ringkv_get_epoch(other);
+    CHECK(ringkv_open_writer(client, "c other", epoch, &successor) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "c other", epoch, &successor) == RINGKV_FENCED);
+    CHECK(ringkv_put(other, to_bytes("c/fenced"), empty, NULL) == RINGKV_OK && ringkv_close_writer(other) == RINGKV_FENCED);
+}
+
+/* Reads under a filter that kills the process at this thread's first system call, other than exit. */
+static void *read_without_system_calls(void *is_done) {
+    struct sock_filter filter[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_exit, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+    };
+    struct sock_fprog program = {sizeof filter / sizeof filter[0], filter};
+    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0);
+    const ringkv_bytes keys[] = {to_bytes("c/prefix/new"), to_bytes("c/prefix/absent"), to_bytes("unwatched")};
+    ringkv_item items[3];
+    do {
+        ringkv_end_tick(reader);
+        CHECK(ringkv_get_many(reader, keys, 3, items) == RINGKV_NOT_WATCHED && ringkv_get(reader, keys[0], items) == RINGKV_OK && ringkv_get_lag(view) > 0);
+    } while (!is_equal(items[0].value, "last"));
+    __atomic_store_n((int *)is_done, 1, __ATOMIC_SEQ_CST);
+    syscall(SYS_exit, 0);
+    return NULL;
+}
+
+static void test_system_calls(void) {
+    pthread_t thread;
+    int is_done = 0;
+    CHECK(pthread_create(&thread, NULL, read_without_system_calls, &is_done) == 0);
+    for (int round = 0; round < 100; round++) CHECK(RUN(ringkv_put, writer, to_bytes("c/prefix/new"), to_bytes(round < 99 ? "next" : "last")) == RINGKV_OK);
+    CHECK(pthread_join(thread, NULL) == 0 && is_done);
+}
+
+/* A signal that the host blocks after the library is loaded must stay pending. */
+static void test_signals_and_fork(void) {
+    sigset_t signals;
+    int number, status;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    CHECK(pthread_sigmask(SIG_BLOCK, &signals, NULL) == 0 && kill(getpid(), SIGTERM) == 0);
+    CHECK(RUN(ringkv_flush, writer) == RINGKV_OK && sigwait(&signals, &number) == 0);
+
+    pid_t child = fork();
+    if (child == 0) _exit(RUN(ringkv_flush, writer) != RINGKV_CLOSED || !has_value("c/prefix/old", "1"));
+    CHECK(waitpid(child, &status, 0) == child && status == 0);
+}
+
+static void test_close(void) {
+    CHECK(ringkv_put(writer, to_bytes("c/prefix/new"), to_bytes("flushed by close"), NULL) == RINGKV_OK && ringkv_close(client) == RINGKV_OK);
+    CHECK(has_value("c/prefix/new", "flushed by close"));
+    const int64_t lag = item.lag_nanoseconds;
+    usleep(20000);
+    CHECK(has_value("c/prefix/new", "flushed by close") && item.lag_nanoseconds >= lag + 20000000);
+    CHECK(RUN(ringkv_watch_prefix, view, to_bytes("more")) == RINGKV_CLOSED);
+    CHECK(ringkv_put(writer, to_bytes("c/key"), to_bytes("refused"), NULL) == RINGKV_OK && ringkv_close_writer(writer) == RINGKV_CLOSED);
+    const ringkv_item held = item;
+    ringkv_close_view(view);
+    CHECK(ringkv_get(reader, to_bytes("c/prefix/new"), &item) == RINGKV_NOT_WATCHED && is_equal(held.value, "flushed by close"));
+    ringkv_close_reader(reader);
+}
+
+int main(int argument_count, char **arguments) {
+    CHECK(argument_count == 2);
+    client = connect_client(arguments[1]);
+    CHECK(ringkv_open_writer(client, "c", 0, &writer) == RINGKV_OK);
+    CHECK(ringkv_open_view(client, 0, &view) == RINGKV_OK && ringkv_open_reader(view, &reader) == RINGKV_OK);
+    test_bad_input(arguments[1]);
+    test_reads();
+    test_prefixes();
+    test_ownership();
+    test_system_calls();
+    test_signals_and_fork();
+    test_close();
+}

@@ -1,0 +1,128 @@
+// Races readers against the writer of a table, without Go, so that a sanitizer can check it.
+#include <array>
+#include <random>
+#include <thread>
+
+#include "../table.hh"
+#include "check.h"
+
+namespace {
+
+constexpr size_t kKeyCount = 300, kStableKeyCount = 100, kStepCount = 30'000;
+// The keys from kStableKeyCount up are removed and added again. No prefix is loaded while they are.
+std::string get_key(size_t index) { return (index < kStableKeyCount ? "stable/" : "churn/") + std::to_string(index); }
+
+void set_item(bridge_table *table, const std::string &key, uint64_t counter, size_t value_length) {
+    const std::string value(value_length, static_cast<char>(counter));
+    bridge_set_item(table, key.back(), {{nullptr, key.size()}, {nullptr, value.size()}, {nullptr, 0}, 1, counter, 0, 1}, key.data(), value.data(), "");
+}
+
+void publish_watermarks(bridge_table *table) {
+    std::array<int64_t, BRIDGE_BUCKET_COUNT> watermarks;
+    watermarks.fill(bridge_read_clock());
+    bridge_set_watermarks(table, watermarks.data());
+}
+
+void check_value(const ringkv_item &item) {
+    CHECK(item.value.length == item.counter % 2000);
+    for (size_t offset = 0; offset < item.value.length; offset += 64) CHECK(item.value.data[offset] == static_cast<char>(item.counter));
+}
+
+void read_until_stopped(ringkv_view *view, unsigned seed, const std::atomic<bool> &is_stopped, const std::atomic<int64_t> *write_times) {
+    std::mt19937 random(seed);
+    ringkv_reader *reader;
+    CHECK(ringkv_open_reader(view, &reader) == RINGKV_OK);
+    std::array<uint64_t, kKeyCount> counters{};
+    while (!is_stopped) {
+        std::vector<ringkv_item> held;
+        for (size_t count = random() % 400; count > 0; count--) {
+            const size_t index = random() % kKeyCount;
+            const std::string key = get_key(index);
+            const ringkv_bytes name = to_bytes(key.c_str());
+            ringkv_item item;
+            const int64_t start_time = bridge_read_clock();
+            if ((random() % 2 ? ringkv_get(reader, name, &item) : ringkv_get_many(reader, &name, 1, &item)) != RINGKV_OK) {
+                CHECK(index >= kStableKeyCount);
+                continue;
+            }
+            CHECK(item.is_found && item.counter >= counters[index]);
+            counters[index] = item.counter;
+            // The next write of a stable key comes kKeyCount steps later. The lag must cover it.
+            const int64_t missed_time = index < kStableKeyCount ? write_times[item.counter + kKeyCount].load() : 0;
+            CHECK(missed_time == 0 || missed_time >= start_time - item.lag_nanoseconds);
+            held.push_back(item);
+        }
+        const ringkv_item *changes;
+        size_t change_count;
+        CHECK(ringkv_take_changes(reader, &changes, &change_count) == RINGKV_OK);
+        held.insert(held.end(), changes, changes + change_count);
+        for (const ringkv_item &item : held) check_value(item);
+        ringkv_end_tick(reader);
+    }
+    ringkv_close_reader(reader);
+}
+
+void test_concurrent_readers() {
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    static std::atomic<int64_t> write_times[kStepCount + kKeyCount];
+    for (size_t step = 0; step < kKeyCount; step++) set_item(table, get_key(step), step, step);
+    publish_watermarks(table);
+    std::atomic<bool> is_stopped{false};
+    std::vector<std::thread> readers;
+    for (unsigned seed = 0; seed < 3; seed++) readers.emplace_back([&, seed] { read_until_stopped(&view, seed, is_stopped, write_times); });
+    std::mt19937 random(7);
+    for (size_t step = kKeyCount; step < kStepCount; step++) {
+        const std::string key = get_key(step % kKeyCount), unique_key = "unique/" + std::to_string(step);
+        write_times[step] = bridge_read_clock();
+        if (step % kKeyCount >= kStableKeyCount && random() % 2) {
+            bridge_remove_key(table, key.data(), key.size());
+        } else {
+            set_item(table, key, step, step % 2000);
+        }
+        // Keys that come and go make the table replace its array, and the prefix covers no missing key.
+        set_item(table, unique_key, step, step % 2000);
+        bridge_remove_key(table, unique_key.data(), unique_key.size());
+        bridge_set_prefix(table, "stable/", 7, step % 2);
+        publish_watermarks(table);
+    }
+    is_stopped = true;
+    for (std::thread &reader : readers) reader.join();
+    CHECK(table->cells.load()->mask < 8 * kKeyCount);
+    bridge_close_table(table);
+}
+
+// A paused reader keeps one version. A reader that never ends its tick is refused at the limit.
+void test_memory_limit() {
+    constexpr size_t value_length = 1 << 20;
+    bridge_table *table = bridge_create_table(value_length);
+    ringkv_view view{0, table->self};
+    ringkv_reader *paused, *forgetful;
+    CHECK(ringkv_open_reader(&view, &paused) == RINGKV_OK && ringkv_open_reader(&view, &forgetful) == RINGKV_OK);
+    ringkv_item first{}, item;
+    uint64_t counter = 0;
+    do {
+        set_item(table, "key", ++counter, value_length);
+        publish_watermarks(table);
+        if (counter == 1) CHECK(ringkv_get(paused, to_bytes("key"), &first) == RINGKV_OK);
+        CHECK(counter < 100);
+    } while (ringkv_get(forgetful, to_bytes("key"), &item) == RINGKV_OK);
+    CHECK(counter > 64 && strstr(ringkv_get_last_error(), "ringkv_end_tick") != nullptr);
+    ringkv_end_tick(forgetful);
+    CHECK(ringkv_get(forgetful, to_bytes("key"), &item) == RINGKV_OK && item.counter == counter);
+    for (int step = 0; step < 200; step++) {
+        set_item(table, "key", ++counter, value_length);
+        publish_watermarks(table);
+    }
+    CHECK(first.value.data[value_length - 1] == 1 && ringkv_get(paused, to_bytes("key"), &item) == RINGKV_OK && item.counter == counter);
+    ringkv_close_reader(paused);
+    ringkv_close_reader(forgetful);
+    bridge_close_table(table);
+}
+
+}  // namespace
+
+int main() {
+    test_concurrent_readers();
+    test_memory_limit();
+}

@@ -1,0 +1,129 @@
+//go:build linux && cgo
+
+package main
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/invariant"
+)
+
+// writer is the target of a ringkv_writer.
+type writer struct {
+	*ringkv.Writer
+	client client
+	// completions counts the writes so far whose futures are incomplete. Each flush replaces it.
+	completions *sync.WaitGroup
+}
+
+func (c client) openWriter(name string, expectedEpoch uint64, result future) {
+	var options []ringkv.WriterOption
+	if expectedEpoch != 0 {
+		options = append(options, ringkv.IfEpoch(expectedEpoch))
+	}
+	opened, err := c.OpenWriter(context.Background(), name, options...)
+	if err != nil {
+		result.complete(err)
+		return
+	}
+	result.completeOpen(&writer{Writer: opened, client: c, completions: &sync.WaitGroup{}}, opened.Epoch(), nil)
+}
+
+func (w *writer) startOperation(operation C.bridge_operation, next request) {
+	var key string
+	if len(next.arguments) > 0 {
+		key = next.copyString(0)
+	}
+	switch operation {
+	case C.BRIDGE_PUT:
+		w.forwardOutcome(key, w.PutAsync(key, next.getBytes(1)), next.future)
+	case C.BRIDGE_DELETE:
+		w.forwardOutcome(key, w.DeleteAsync(key), next.future)
+	case C.BRIDGE_RELEASE:
+		var finalValue []byte
+		if len(next.arguments) == 2 {
+			finalValue = next.getBytes(1)
+		}
+		w.forwardOutcome(key, w.ReleaseAsync(key, finalValue), next.future)
+	case C.BRIDGE_ACQUIRE:
+		w.startAcquire(key, next.numbers[0] != 0, next.future)
+	case C.BRIDGE_LOAD_OWN:
+		go w.loadOwnKeys(key, next.future)
+	case C.BRIDGE_FLUSH:
+		w.startFlush(next.future, func() error { return w.Flush(context.Background()) })
+	case C.BRIDGE_CLOSE_WRITER:
+		// The flush reports the writes that were refused because the client had closed the writer.
+		w.startFlush(next.future, func() error { return cmp.Or(w.Close(), w.Flush(context.Background())) })
+	default:
+		invariant.Check(false, "operation %d is not a writer's", operation)
+	}
+}
+
+// forwardOutcome leaves a failure for Flush to report too, since the caller may never look at result.
+func (w *writer) forwardOutcome(key string, write *ringkv.Future, result future) {
+	if result.native == nil {
+		return
+	}
+	completions := w.completions
+	completions.Add(1)
+	write.OnDone(func(version ringkv.Version, err error) {
+		w.client.waitForMirrors()
+		result.complete(err, ringkv.Item{Key: key, Version: version})
+		completions.Done()
+	})
+}
+
+func (w *writer) startAcquire(key string, isForced bool, result future) {
+	var options []ringkv.AcquireOption
+	if isForced {
+		options = append(options, ringkv.Force())
+	}
+	acquisition := w.AcquireAsync(key, options...)
+	if result.native == nil {
+		return
+	}
+	w.completions.Go(func() {
+		item, err := acquisition.WaitItem(context.Background())
+		w.client.waitForMirrors()
+		result.complete(err, item)
+	})
+}
+
+func (w *writer) loadOwnKeys(prefix string, result future) {
+	var items []ringkv.Item
+	for item, err := range w.Scan(context.Background(), prefix) {
+		if err != nil {
+			result.complete(err)
+			return
+		}
+		items = append(items, item)
+	}
+	w.client.waitForMirrors()
+	result.complete(nil, items...)
+}
+
+// startFlush completes result after the futures of the earlier writes, unless flush gives up on them.
+func (w *writer) startFlush(result future, flush func() error) {
+	if result.native == nil {
+		// The errors that this flush would take remain for the next one.
+		return
+	}
+	earlier := w.completions
+	w.completions = &sync.WaitGroup{}
+	w.completions.Go(earlier.Wait)
+	go func() {
+		err := flush()
+		if !errors.Is(err, ringkv.ErrOutcomeUnknown) {
+			earlier.Wait()
+		}
+		w.client.waitForMirrors()
+		result.complete(err)
+	}()
+}
