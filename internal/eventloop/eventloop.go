@@ -7,9 +7,11 @@
 package eventloop
 
 import (
+	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -26,9 +28,27 @@ type Loop interface {
 	// RunBlocking runs work outside the loop, concurrently with callbacks and
 	// other work, and then runs done on the loop.
 	RunBlocking(work, done func())
+	// StartFileIO starts request with no thread to wait for it, and reports whether the platform
+	// could. If not, or if the result is [ErrIncomplete], the caller uses RunBlocking instead.
+	StartFileIO(request FileRequest) bool
+	// WaitForFileIO blocks until all requests of StartFileIO have ended. Unlike any other
+	// method, it runs their callbacks before it returns.
+	WaitForFileIO()
 	// Random returns the loop's only source of randomness.
 	Random() *rand.Rand
 }
+
+// FileRequest is a ReadAt or a WriteDurableAt. File and Buffer are in use until Done runs on the loop.
+type FileRequest struct {
+	File           vfs.File
+	IsDurableWrite bool
+	Buffer         []byte
+	Offset         int64
+	Done           func(error)
+}
+
+// ErrIncomplete ends a [FileRequest] that was cancelled or cut short, with no error of the disk.
+var ErrIncomplete = errors.New("file request is incomplete")
 
 // Timer is a callback scheduled by [Loop.After].
 type Timer interface {

@@ -33,6 +33,7 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
+	files fileQueue
 }
 
 // Event IDs that are not sockets.
@@ -40,6 +41,8 @@ const (
 	wakeEventID  = -1
 	timerEventID = -2
 	pacedEventID = -3
+	// fileEventID only starts a batch. Every batch looks for completed file I/O.
+	fileEventID = -4
 )
 
 const (
@@ -142,6 +145,7 @@ func (p *epollPoller) run() {
 }
 
 func (p *epollPoller) closeFiles() {
+	p.files.close()
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	if p.paced != nil {
 		closeDescriptors(p.paced.descriptor)
@@ -181,6 +185,7 @@ func (p *epollPoller) handleEvents() {
 	if hasPacedEvent {
 		p.servePacedSockets()
 	}
+	p.files.completeRequests()
 	if hasTimerExpired {
 		p.loop.runExpiredTimers()
 	}

@@ -65,7 +65,8 @@ func (OS) List(directory string) ([]string, error) {
 // Open implements [FS]. It uses buffered I/O if the file system refuses direct I/O.
 func (OS) Open(path string) (File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|directFlag, fileMode)
-	if errors.Is(err, unix.EINVAL) {
+	isRefused := errors.Is(err, unix.EINVAL)
+	if isRefused {
 		file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
 	}
 	if err != nil {
@@ -73,7 +74,10 @@ func (OS) Open(path string) (File, error) {
 	}
 	opened := &osFile{file: file, descriptor: int(file.Fd())}
 	opened.dropCleanPages()
-	return opened, nil
+	if isRefused || directFlag == 0 {
+		return opened, nil
+	}
+	return directFile{opened}, nil
 }
 
 // Rename implements [FS].
@@ -98,6 +102,10 @@ type osFile struct {
 	file       *os.File
 	descriptor int
 }
+
+type directFile struct{ *osFile }
+
+func (f directFile) GetDescriptor() int { return f.descriptor }
 
 func (f *osFile) ReadAt(buffer []byte, offset int64) error {
 	return readBlocks(buffer, offset, func(buffer []byte, offset int64) (count int, err error) {

@@ -55,6 +55,13 @@ type File interface {
 	Close() error
 }
 
+// DirectFile is a [File] of the operating system that bypasses the page cache.
+type DirectFile interface {
+	File
+	// GetDescriptor returns the file's descriptor, which is valid until Close.
+	GetDescriptor() int
+}
+
 // IsNoSpace reports whether err was caused by a full disk, an exhausted quota or a lack of descriptors.
 func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || IsOutOfDescriptors(err)

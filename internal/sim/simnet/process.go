@@ -21,11 +21,13 @@ type Process struct {
 	random      *rand.Rand
 	clockOffset time.Duration
 	// driftingClock is nil unless Config.HasClockDrift.
-	driftingClock *clock.Clock
-	listener      eventloop.Handler
-	endpoints     []*endpoint
-	deferred      []func()
-	batchEnd      event
+	driftingClock    *clock.Clock
+	listener         eventloop.Handler
+	endpoints        []*endpoint
+	deferred         []func()
+	batchEnd         event
+	fileRequests     []*fileRequest
+	fileRequestCount int
 	// backlog holds the events that fell due while the process was paused.
 	backlog             []*event
 	isPaused, isCrashed bool

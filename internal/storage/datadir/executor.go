@@ -52,6 +52,7 @@ func (e *Executor) Fail(action string, cause error) {
 func (e *Executor) Close() error {
 	e.state = stateClosed
 	e.Directory.stopWork()
+	e.Loop.WaitForFileIO()
 	return e.failure
 }
 

@@ -124,53 +124,85 @@ func (r *Reader) startReadJobs() {
 	for ; len(r.waiting) > 0 && r.runningCount < maxReadsInFlight; r.runningCount++ {
 		job := r.waiting[0]
 		r.waiting[0], r.waiting = readJob{}, r.waiting[1:]
-		r.executor.Loop.RunBlocking(func() {
-			// The only error is that of a closed store, which runs no callback.
-			_ = r.executor.Directory.RunUnlessStopped(func() error {
-				for reads := job.reads; len(reads) > 0; {
-					reads = reads[readAdjacentValues(r.executor.Directory, reads):]
-				}
-				return nil
-			})
-		}, func() {
-			if r.runningCount--; !r.executor.IsClosed() {
-				r.startReadJobs()
-				job.done()
+		if !r.startOnLoop(job) {
+			r.startOnWorker(job)
+		}
+	}
+}
+
+// startOnLoop starts a job that needs one small file read, and reports whether it could.
+func (r *Reader) startOnLoop(job readJob) bool {
+	count, start, size := planRead(r.executor.Directory, job.reads)
+	return count == len(job.reads) && r.executor.NewRequest(func(buffer []byte, err error) {
+		// A worker repeats a failed read, and knows what the end of the file means.
+		if err != nil {
+			r.startOnWorker(job)
+			return
+		}
+		extractValues(job.reads, buffer, start)
+		r.finishJob(job)
+	}).Start(job.reads[0].Segment.File, start, size, nil)
+}
+
+func (r *Reader) startOnWorker(job readJob) {
+	r.executor.Loop.RunBlocking(func() {
+		// The only error is that of a closed store, which runs no callback.
+		_ = r.executor.Directory.RunUnlessStopped(func() error {
+			for reads := job.reads; len(reads) > 0; {
+				reads = reads[readAdjacentValues(r.executor.Directory, reads):]
 			}
+			return nil
 		})
+	}, func() { r.finishJob(job) })
+}
+
+func (r *Reader) finishJob(job readJob) {
+	if r.runningCount--; !r.executor.IsClosed() {
+		r.startReadJobs()
+		job.done()
+	}
+}
+
+// planRead returns the length of the prefix of the sorted reads that shares one file read, and that read's blocks.
+func planRead(d *datadir.Directory, reads []Read) (count int, start, size int64) {
+	start, end := reads[0].Location.GetOffset()/d.GetBlockBytes()*d.GetBlockBytes(), reads[0].getEndOffset()
+	for count = 1; count < len(reads); count++ {
+		next := &reads[count]
+		if next.Segment != reads[0].Segment || next.Location.GetOffset() > end+maxReadGapBytes || next.getEndOffset() > start+maxReadBytes {
+			break
+		}
+		end = max(end, next.getEndOffset())
+	}
+	return count, start, d.AlignUp(end - start)
+}
+
+// extractValues completes reads from buffer, which holds the bytes of their segment from start on.
+func extractValues(reads []Read, buffer []byte, start int64) {
+	for index := range reads {
+		read := &reads[index]
+		if value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; IsValueIntact(&read.Header, value) {
+			read.Value = append(read.Value, value...)
+		} else {
+			read.Err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",
+				datadir.ErrCorrupt, len(value), read.Location.GetOffset(), read.Segment.ID.GetName())
+		}
 	}
 }
 
 // readAdjacentValues completes a prefix of the sorted reads with one file read, and returns its length.
 func readAdjacentValues(d *datadir.Directory, reads []Read) int {
-	source := reads[0].Segment
-	start, end := reads[0].Location.GetOffset()/d.GetBlockBytes()*d.GetBlockBytes(), reads[0].getEndOffset()
-	count := 1
-	for ; count < len(reads); count++ {
-		next := &reads[count]
-		if next.Segment != source || next.Location.GetOffset() > end+maxReadGapBytes || next.getEndOffset() > start+maxReadBytes {
-			break
-		}
-		end = max(end, next.getEndOffset())
-	}
+	count, start, size := planRead(d, reads)
 	reads = reads[:count]
-	err := d.WithBuffer(d.AlignUp(end-start), func(buffer []byte) error {
-		if err := source.File.ReadAt(buffer, start); err != nil {
-			return err
+	if err := d.WithBuffer(size, func(buffer []byte) error {
+		err := reads[0].Segment.File.ReadAt(buffer, start)
+		if err == nil {
+			extractValues(reads, buffer, start)
 		}
+		return err
+	}); err != nil {
 		for index := range reads {
-			read := &reads[index]
-			if value := buffer[read.Location.GetOffset()-start : read.getEndOffset()-start]; IsValueIntact(&read.Header, value) {
-				read.Value = append(read.Value, value...)
-			} else {
-				read.Err = fmt.Errorf("%w: %d bytes at offset %d of %s fail their checksum",
-					datadir.ErrCorrupt, len(value), read.Location.GetOffset(), source.ID.GetName())
-			}
+			reads[index].Err = err
 		}
-		return nil
-	})
-	for index := range reads {
-		reads[index].Err = cmp.Or(err, reads[index].Err)
 	}
 	return count
 }

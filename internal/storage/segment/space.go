@@ -32,8 +32,8 @@ const (
 type poolFile struct {
 	file      *datadir.File
 	fileBytes int64
-	// isRecycled marks a file that was a segment. A commit to it need not flush file system metadata.
-	isRecycled bool
+	// writtenBytes is the prefix whose blocks are written: with zeros, or all of a file that was a segment.
+	writtenBytes int64
 }
 
 // fileRequest is a segment that needs a file.
@@ -62,6 +62,8 @@ type Space struct {
 	freeBytes       int64
 	lastAssignTime  time.Duration
 	recycledCount   int64
+	pacer           prewritePacer
+	zeros           []byte
 
 	isFull bool
 	// isBusy is set during a step; the other flags, while a kind of step is delayed.
@@ -136,7 +138,7 @@ func (s *Space) RequestFile(target *Segment, done func()) {
 func (s *Space) RecycleFile(empty *Segment) {
 	if empty.File != nil {
 		s.recycledCount++
-		s.addToPool(&poolFile{file: empty.File, fileBytes: empty.FileBytes, isRecycled: true})
+		s.addToPool(&poolFile{file: empty.File, fileBytes: empty.FileBytes, writtenBytes: empty.FileBytes})
 	}
 }
 
@@ -148,9 +150,14 @@ func (s *Space) addToPool(added *poolFile) {
 	}
 }
 
-// takeFromPool removes and returns a file, if possible a recycled one or a new one.
-func (s *Space) takeFromPool(isRecycledPreferred bool) *poolFile {
-	best := max(0, slices.IndexFunc(s.pool, func(candidate *poolFile) bool { return candidate.isRecycled == isRecycledPreferred }))
+// takeFromPool removes and returns a file, that with the most written blocks or the fewest.
+func (s *Space) takeFromPool(isWrittenPreferred bool) *poolFile {
+	best := 0
+	for position, candidate := range s.pool {
+		if candidate.writtenBytes != s.pool[best].writtenBytes && candidate.writtenBytes > s.pool[best].writtenBytes == isWrittenPreferred {
+			best = position
+		}
+	}
 	taken := s.pool[best]
 	s.pool = slices.Delete(s.pool, best, best+1)
 	return taken
@@ -181,6 +188,8 @@ func (s *Space) StartNextStep() {
 	// A spare file must not take the reservation's space, but a checkpoint may be waiting for the log.
 	case len(s.pool) < reserveFileCount && (missingBytes == 0 || len(s.pool) == 0 || s.freeBytes >= s.table.segmentBytes+missingBytes):
 		s.allocateFile()
+	default:
+		s.prewriteIfDue()
 	}
 }
 
@@ -255,6 +264,12 @@ func (s *Space) assignFile(request fileRequest, taken *poolFile) {
 	s.isBusy, s.lastAssignTime = true, s.executor.Loop.Now()
 	s.executor.RunWork(func() error {
 		if taken.file.GetName() != name {
+			// A file with unsynced zeros would keep its descriptor.
+			if taken.writtenBytes > 0 && taken.writtenBytes < s.table.segmentBytes {
+				if err := taken.file.Sync(); err != nil {
+					return err
+				}
+			}
 			if err := taken.file.Rename(name); err != nil {
 				return err
 			}

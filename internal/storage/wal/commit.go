@@ -1,10 +1,13 @@
 package wal
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
@@ -16,7 +19,7 @@ const (
 	frameOpen framePhase = iota
 	// frameQueued is complete, and waits for a file or for earlier frames.
 	frameQueued
-	// frameWriting belongs to a worker, or waits to be written again on a full disk.
+	// frameWriting is in flight, or waits to be written again on a full disk.
 	frameWriting
 	// frameWritten is on the disk. It counts as durable once all earlier frames are.
 	frameWritten
@@ -37,7 +40,8 @@ type frame struct {
 	// err and isWritten are set off the loop, in frameWriting.
 	err       error
 	isWritten bool
-	// work and done are bound once, because frames are reused.
+	// request writes the frame from the loop, and work and done from a worker. They are bound once, because frames are reused.
+	request    *datadir.Request
 	work, done func()
 }
 
@@ -77,7 +81,26 @@ func (w *Writer) newFrame() *frame {
 	// The result is passed in the frame, under the gate, so that Close may read it too.
 	created.work = func() { _ = w.directory.RunUnlessStopped(write) }
 	created.done = func() { w.handleCommitDone(created) }
+	created.request = w.executor.NewRequest(func(_ []byte, err error) {
+		if !errors.Is(err, eventloop.ErrIncomplete) {
+			created.err, created.isWritten = err, err == nil
+			w.handleCommitDone(created)
+		} else if !w.executor.IsStopped() {
+			w.executor.Loop.RunBlocking(created.work, created.done)
+		}
+	})
 	return created
+}
+
+// startCommit starts the write of a frame that has a file.
+func (w *Writer) startCommit(commit *frame) {
+	size := GetFrameBytes(w.directory, commit.getBodyBytes())
+	if !commit.request.Start(commit.segment.File, commit.header.Offset, size, func(buffer []byte) {
+		encodeFrame(w.directory, buffer, &commit.header, commit.values, commit.operations)
+	}) {
+		w.executor.Loop.RunBlocking(commit.work, commit.done)
+	}
+	w.config.Space.CountCommit(size)
 }
 
 func (w *Writer) writeCommit(commit *frame) error {
@@ -128,7 +151,7 @@ func (w *Writer) flush() {
 		invariant.Check(next.phase == frameQueued, "a frame was started twice")
 		next.phase = frameWriting
 		w.startedCount++
-		w.executor.Loop.RunBlocking(next.work, next.done)
+		w.startCommit(next)
 	}
 }
 

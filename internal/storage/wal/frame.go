@@ -57,22 +57,27 @@ func GetRootBytes(d *datadir.Directory) int64 {
 // WriteFrame encodes a frame and passes it to write, with header.Offset.
 func WriteFrame(d *datadir.Directory, header FrameHeader, values [][]byte, operations []byte, write func([]byte, int64) error) error {
 	return d.WithBuffer(GetFrameBytes(d, header.valueBytes+int64(len(operations))), func(buffer []byte) error {
-		end := frameHeaderBytes
-		for _, value := range values {
-			end += copy(buffer[end:], value)
-		}
-		end += copy(buffer[end:], operations)
-		clear(buffer[end:])
-		binary.LittleEndian.PutUint64(buffer[8:], xxh3.Hash(buffer[frameHeaderBytes:end]))
-		binary.LittleEndian.PutUint64(buffer[16:], header.Sequence)
-		binary.LittleEndian.PutUint32(buffer[24:], header.FileID)
-		binary.LittleEndian.PutUint32(buffer[28:], uint32(header.Offset))
-		binary.LittleEndian.PutUint32(buffer[32:], uint32(header.valueBytes))
-		binary.LittleEndian.PutUint32(buffer[36:], uint32(len(operations)))
-		binary.LittleEndian.PutUint64(buffer[40:], uint64(header.Kind)|uint64(header.UndurableCount)<<8)
-		binary.LittleEndian.PutUint64(buffer, xxh3.HashSeed(buffer[8:frameHeaderBytes], d.GetSalt()))
+		encodeFrame(d, buffer, &header, values, operations)
 		return write(buffer, header.Offset)
 	})
+}
+
+// encodeFrame fills buffer, which has the size of the frame.
+func encodeFrame(d *datadir.Directory, buffer []byte, header *FrameHeader, values [][]byte, operations []byte) {
+	end := frameHeaderBytes
+	for _, value := range values {
+		end += copy(buffer[end:], value)
+	}
+	end += copy(buffer[end:], operations)
+	clear(buffer[end:])
+	binary.LittleEndian.PutUint64(buffer[8:], xxh3.Hash(buffer[frameHeaderBytes:end]))
+	binary.LittleEndian.PutUint64(buffer[16:], header.Sequence)
+	binary.LittleEndian.PutUint32(buffer[24:], header.FileID)
+	binary.LittleEndian.PutUint32(buffer[28:], uint32(header.Offset))
+	binary.LittleEndian.PutUint32(buffer[32:], uint32(header.valueBytes))
+	binary.LittleEndian.PutUint32(buffer[36:], uint32(len(operations)))
+	binary.LittleEndian.PutUint64(buffer[40:], uint64(header.Kind)|uint64(header.UndurableCount)<<8)
+	binary.LittleEndian.PutUint64(buffer, xxh3.HashSeed(buffer[8:frameHeaderBytes], d.GetSalt()))
 }
 
 // decodeFrameHeader decodes the block read at offset, and reports whether a frame starts there.
