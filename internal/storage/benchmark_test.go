@@ -224,32 +224,41 @@ func BenchmarkVoterWrites(b *testing.B) {
 	node, source := startRealStore(b, Config{Directory: b.TempDir()}), newRecordSource(300)
 	node.loadKeys(source, keyCount, formatKey)
 	store, batch, loopTime := node.store, make([]record.Record, batchCount), time.Duration(0)
-	runForBatch := func(step func(*record.Record)) {
-		node.loop.Call(func() {
+	handles := make([]Handle, batchCount)
+	runTimed := func(step func()) func() {
+		return func() {
 			start := time.Now()
-			store.PrefetchKeysForChange(len(batch), func(index int) string { return batch[index].Key })
-			for index := range batch {
-				step(&batch[index])
-			}
+			step()
 			loopTime += time.Since(start)
-		})
+		}
+	}
+	appendBatch := runTimed(func() {
+		store.PrefetchKeysForChange(len(batch), func(index int) string { return batch[index].Key })
+		for index := range batch {
+			handle, _ := store.Find(batch[index].Key)
+			handles[index], _ = store.AppendPendingAt(handle, batch[index])
+		}
+	})
+	markBatch := runTimed(func() {
+		store.PrefetchHandles(len(batch), func(index int) Handle { return handles[index] })
+		for index := range batch {
+			store.MarkSavedAt(handles[index], batch[index].Key, batch[index].Version)
+			store.PeekSaved(handles[index], batch[index].Key)
+		}
+	})
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = formatKey(index)
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
 	for range b.N/batchCount + 1 {
 		for index := range batch {
-			batch[index] = source.makeRecord(formatKey(rand.IntN(keyCount)))
+			batch[index] = source.makeRecord(keys[rand.IntN(keyCount)])
 		}
-		runForBatch(func(pending *record.Record) {
-			store.Get(pending.Key)
-			store.AppendPending(*pending)
-		})
+		node.loop.Call(appendBatch)
 		node.waitUntilDurable()
-		runForBatch(func(pending *record.Record) {
-			store.MarkSaved(pending.Key, pending.Version)
-			store.Get(pending.Key)
-			store.PeekValue(pending.Key, pending.Version)
-		})
+		node.loop.Call(markBatch)
 	}
 	b.ReportMetric(float64(loopTime.Nanoseconds())/float64(b.N), "loop-ns/op")
 }
