@@ -113,5 +113,6 @@ func (q *fileQueue) close() {
 		}
 		q.waitForRequests()
 		_ = q.ring.Close() // it has no request
+		*q = fileQueue{}
 	}
 }

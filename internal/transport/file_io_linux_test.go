@@ -61,6 +61,8 @@ func TestWaitForFileIOEndsEveryRequest(t *testing.T) {
 		loop.WaitForFileIO()
 		startedCount -= doneCount
 	})
+	loop.Close()
+	loop.WaitForFileIO() // a store may close after its loop
 	require.Zero(t, startedCount)
 	require.Equal(t, maxFileRequests, doneCount)
 }
