@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -108,29 +111,31 @@ func (o *owner) readApplicationView(ctx context.Context, random *rand.Rand, allK
 
 // application is a running application process.
 type application struct {
-	command        *exec.Cmd
+	process        *localcluster.Process
 	opened, exited chan struct{}
 }
 
 func (f *injector) startApplication(epoch int, keys []string) *application {
 	path, err := os.Executable()
 	requireNoError(err)
-	a := &application{exec.Command(path), make(chan struct{}), make(chan struct{})}
-	a.command.Env = append(os.Environ(), applicationVariable+"=1", "GOMAXPROCS=2")
-	a.command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	a.command.Stderr = os.Stderr
-	input, err := a.command.StdinPipe()
-	requireNoError(err)
-	output, err := a.command.StdoutPipe()
-	requireNoError(err)
-	requireNoError(a.command.Start())
 	h := f.history
-	requireNoError(gob.NewEncoder(input).Encode(applicationConfig{f.getAddresses(), keys, h.origin, epoch, f.seed, f.profileName}))
+	var input bytes.Buffer
+	requireNoError(gob.NewEncoder(&input).Encode(applicationConfig{f.getAddresses(), keys, h.origin, epoch, f.seed, f.profileName}))
+	reports, output, err := os.Pipe()
+	requireNoError(err)
+	defer output.Close()
+	command := exec.Command(path)
+	command.Env = append(os.Environ(), applicationVariable+"=1", "GOMAXPROCS=2")
+	command.Stdin, command.Stdout, command.Stderr = &input, output, os.Stderr
+	a := &application{opened: make(chan struct{}), exited: make(chan struct{})}
+	a.process, err = localcluster.Start(command)
+	requireNoError(err)
 	go func() {
 		defer close(a.exited)
-		a.receiveReports(h, gob.NewDecoder(output), epoch)
-		if err := a.command.Wait(); a.command.ProcessState.Exited() {
-			h.addViolation("process-exit", "", "application %d exited with %v", epoch, err)
+		defer reports.Close()
+		a.receiveReports(h, gob.NewDecoder(reports), epoch)
+		if state := a.process.WaitForExit(); state.Exited() {
+			h.addViolation("process-exit", "", "application %d ended with %v", epoch, state)
 		}
 	}()
 	return a
@@ -176,7 +181,7 @@ func (a *application) receiveReports(h *history, decoder *gob.Decoder, epoch int
 // sendSignal ignores a process that has exited, which startApplication reports.
 func (a *application) sendSignal(signal syscall.Signal) {
 	if a != nil {
-		_ = a.command.Process.Signal(signal)
+		a.process.SendSignal(signal)
 	}
 }
 

@@ -53,7 +53,7 @@ func (c *cluster) startExport(faultContext context.Context, random *rand.Rand) (
 // checkBackup imports the backup into a new cluster while a node of it is killed, and records its contents as reads.
 func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	destination := &cluster{options: options{binary: l.binary, nodeCount: 4, replaceAfter: time.Minute, logRetentionBytes: "1MiB"},
-		history: newHistory(), directory: filepath.Join(l.directory, "data", "destination"), hostCount: l.hostCount}
+		history: newHistory(), directory: filepath.Join(l.directory, "data", "destination")}
 	destination.history.eventLog = l.history.eventLog
 	destination.startNodes()
 	defer func() {

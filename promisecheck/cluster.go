@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -27,22 +28,24 @@ const (
 
 // process is a child process that can be started repeatedly. A fault holds mutex while it acts on it.
 type process struct {
-	mutex                  sync.Mutex
-	address, directory     string
-	logPath                string
-	arguments              []string
-	command                *exec.Cmd
-	proxy                  *proxy
-	exited                 chan struct{}
-	isStopping, isDeparted atomic.Bool
-	processID              atomic.Int64
+	mutex              sync.Mutex
+	address, directory string
+	logPath            string
+	// location and flags are those of a node.
+	location localcluster.Node
+	flags    []string
+	running  atomic.Pointer[localcluster.Process]
+	proxy    *proxy
+	// isExitExpected belongs to the current run. It is set by stop.
+	isExitExpected *atomic.Bool
+	isDeparted     atomic.Bool
 	// isPersistent exempts a node from every fault that ends its process.
 	isPersistent bool
 	// hasJoined is set once the cluster is known to have listed the node.
 	hasJoined bool
 }
 
-// cluster is a set of node processes on one private loopback subnet.
+// cluster is a set of node processes on loopback.
 type cluster struct {
 	options
 	history   *history
@@ -53,17 +56,12 @@ type cluster struct {
 	// runningCount counts node processes, paused ones included.
 	runningCount atomic.Int32
 	partition    atomic.Pointer[partition]
-	hostCount    int
 }
 
-// allocateAddress returns an address on which nothing listens. Its port is outside the ephemeral range.
 func (c *cluster) allocateAddress() string {
-	c.hostCount++
-	address := fmt.Sprintf("127.%d.%d.%d:%d", 100+os.Getpid()/256%100, os.Getpid()%256, 1+c.hostCount%250, 23917+c.hostCount/250)
-	listener, err := net.Listen("tcp", address)
+	addresses, err := localcluster.AllocateAddresses(1)
 	requireNoError(err)
-	requireNoError(listener.Close())
-	return address
+	return addresses[0]
 }
 
 // removeData deletes the data directories of the stopped nodes.
@@ -109,18 +107,17 @@ func (c *cluster) addNode(address string) *process {
 		node.directory = filepath.Join(node.directory, name)
 	}
 	node.isPersistent = c.isSoak && len(c.nodes) < 2
-	listenAddress := address
+	node.location = localcluster.Node{DataDirectory: node.directory, Address: address}
 	if c.hasNetworkFaults {
-		listenAddress = c.allocateAddress()
-		node.proxy = c.startProxy(node, listenAddress)
+		node.location.Address = c.allocateAddress()
+		node.proxy = c.startProxy(node, node.location.Address)
 	}
-	node.arguments = []string{"node", "--data-dir", node.directory, "--listen", listenAddress, "--advertise", address,
-		"--replace-after", c.replaceAfter.String()}
+	node.flags = []string{"--advertise", address, "--replace-after", c.replaceAfter.String()}
 	if !c.hasDefaultSettings {
-		node.arguments = append(node.arguments, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
+		node.flags = append(node.flags, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
 	}
 	if node.isPersistent {
-		node.arguments = append(node.arguments, "--http", c.allocateAddress())
+		node.location.HTTPAddress = c.allocateAddress()
 	}
 	c.startNode(node, append(c.getAddresses(), c.addresses...))
 	c.mutex.Lock()
@@ -157,7 +154,7 @@ func (c *cluster) startNode(node *process, joinAddresses []string) {
 			}
 		})
 	}
-	c.startProcess(node, "--join", strings.Join(joinAddresses, ","))
+	c.startProcess(node, node.location.ListArguments(joinAddresses, node.flags...)...)
 }
 
 func (c *cluster) stopNode(node *process, signal syscall.Signal) {
@@ -166,43 +163,34 @@ func (c *cluster) stopNode(node *process, signal syscall.Signal) {
 	}
 }
 
-func (c *cluster) startProcess(p *process, extraArguments ...string) {
-	logFile, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	requireNoError(err)
-	defer logFile.Close()
-	command := exec.Command(c.binary, append(p.arguments, extraArguments...)...)
-	command.Stdout, command.Stderr = logFile, logFile
+func (c *cluster) startProcess(p *process, arguments ...string) {
+	command := exec.Command(c.binary, arguments...)
 	if !c.hasDefaultSettings {
 		command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	}
-	// Setsid avoids the SIGHUP that an orphaned process group gets while a member is paused.
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	requireNoError(command.Start())
-	exited := make(chan struct{})
-	p.command, p.exited = command, exited
-	p.isStopping.Store(false)
-	p.processID.Store(int64(command.Process.Pid))
+	running, err := localcluster.StartWithLog(command, p.logPath)
+	requireNoError(err)
+	isExitExpected := new(atomic.Bool)
+	p.isExitExpected = isExitExpected
+	p.running.Store(running)
 	go func() {
-		defer close(exited)
-		err := command.Wait()
-		if !p.isStopping.Load() && (!p.isDeparted.Load() || err != nil) {
-			c.history.addViolation("process-exit", "", "%s exited at %v with %v; see %s", p.address, c.history.getTime(), err, p.logPath)
+		if state := running.WaitForExit(); !isExitExpected.Load() && (!p.isDeparted.Load() || !state.Success()) {
+			c.history.addViolation("process-exit", "", "%s exited at %v with %v; see %s", p.address, c.history.getTime(), state, p.logPath)
 		}
 	}()
 }
 
 // stop ends the process and waits for it. It returns false if it was already stopped.
 func (p *process) stop(signal syscall.Signal) bool {
-	if p.isStopping.Swap(true) {
+	if p.isExitExpected.Swap(true) {
 		return false
 	}
-	p.sendSignal(signal)
-	<-p.exited
+	localcluster.Stop(signal, p.running.Load())
 	return true
 }
 
 // sendSignal ignores a process that has exited, which startProcess reports.
-func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+func (p *process) sendSignal(signal syscall.Signal) { p.running.Load().SendSignal(signal) }
 
 // getListedAddresses returns the nodes that status lists, and marks them as joined.
 func (c *cluster) getListedAddresses() ([]string, error) {

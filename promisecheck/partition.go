@@ -8,11 +8,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -68,12 +67,10 @@ func getSocketInode(local, remote *net.TCPAddr) uint32 {
 }
 
 func (p *process) hasSocket(inode uint32) bool {
-	// Both calls fail only for a process or a descriptor that no longer exists.
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.processID.Load()))
-	return slices.ContainsFunc(paths, func(path string) bool {
-		target, _ := os.Readlink(path)
-		return target == fmt.Sprintf("socket:[%d]", inode)
-	})
+	// Both calls fail only for a process that no longer exists.
+	dialer, _ := procfs.NewProc(p.running.Load().GetID())
+	targets, _ := dialer.FileDescriptorTargets()
+	return slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode))
 }
 
 // injectPartition isolates up to half of the nodes, and then delivers the delayed data.

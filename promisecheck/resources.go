@@ -5,14 +5,14 @@ package main
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"runtime/metrics"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
 const (
@@ -31,27 +31,6 @@ type resourceSampler struct {
 	series map[string][]float64
 }
 
-// getProcessUsage returns zeros for a process that has exited.
-func getProcessUsage(processID int) (residentMebibytes, fileCount float64) {
-	var totalPages, residentPages int
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", processID))
-	_, _ = fmt.Sscan(string(content), &totalPages, &residentPages)
-	files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
-	return float64(residentPages*os.Getpagesize()) / mebibyte, float64(len(files))
-}
-
-// getDiskMebibytes skips the files that are deleted during the walk.
-func getDiskMebibytes(directory string) (total float64) {
-	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-		var status syscall.Stat_t
-		if syscall.Stat(path, &status) == nil {
-			total += float64(status.Blocks) * 512 / mebibyte
-		}
-		return nil
-	})
-	return total
-}
-
 // sampleResources also writes every sample to resources.csv, until ctx ends.
 func (s *resourceSampler) sampleResources(ctx context.Context) {
 	file, err := os.Create(filepath.Join(s.directory, "resources.csv"))
@@ -67,8 +46,11 @@ func (s *resourceSampler) sampleResources(ctx context.Context) {
 	for sleepUntilDone(ctx, sampleInterval) {
 		maxima := map[string]float64{}
 		for _, node := range s.getMembers() {
-			resident, fileCount := getProcessUsage(int(node.processID.Load()))
-			for name, value := range map[string]float64{"rss-mib": resident, "files": fileCount, "disk-mib": getDiskMebibytes(node.directory)} {
+			usage := node.running.Load().GetUsage()
+			for name, value := range map[string]float64{
+				"rss-mib": float64(usage.ResidentBytes) / mebibyte, "files": float64(usage.OpenFileCount),
+				"disk-mib": float64(localcluster.GetStoredBytes(node.directory)) / mebibyte,
+			} {
 				record(filepath.Base(node.directory)+" "+name, value, node.isPersistent)
 				maxima[name] = max(maxima[name], value)
 			}
@@ -76,10 +58,9 @@ func (s *resourceSampler) sampleResources(ctx context.Context) {
 		for name, value := range maxima {
 			record("node-maximum "+name, value, true)
 		}
-		for name, processID := range map[string]int{"agent": int(s.agent.processID.Load()), "clients": os.Getpid()} {
-			resident, fileCount := getProcessUsage(processID)
-			record(name+" rss-mib", resident, true)
-			record(name+" files", fileCount, true)
+		for name, usage := range map[string]localcluster.Usage{"agent": s.agent.running.Load().GetUsage(), "clients": localcluster.GetOwnUsage()} {
+			record(name+" rss-mib", float64(usage.ResidentBytes)/mebibyte, true)
+			record(name+" files", float64(usage.OpenFileCount), true)
 		}
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/sched/goroutines:goroutines"}}
 		metrics.Read(samples)

@@ -7,10 +7,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 
 	"github.com/spf13/cobra"
 
@@ -51,11 +52,7 @@ stops them all. A process that exits later is reported and not restarted.`,
 }
 
 func (d *devCluster) getAddresses(firstOffset, count int) []string {
-	addresses := make([]string, count)
-	for index := range addresses {
-		addresses[index] = "127.0.0.1:" + strconv.Itoa(d.basePort+firstOffset+index)
-	}
-	return addresses
+	return localcluster.FormatAddresses(d.basePort+firstOffset, count)
 }
 
 func (d *devCluster) run(ctx context.Context) (err error) {
@@ -76,8 +73,6 @@ func (d *devCluster) run(ctx context.Context) (err error) {
 	} else if err := os.MkdirAll(d.directory, 0o700); err != nil {
 		return err
 	}
-	// On Linux, the children are killed when the thread that started them ends.
-	runtime.LockOSThread()
 	children := newProcessGroup(d.directory, d.nodeCount+1)
 	defer children.stop()
 	if err := d.start(ctx, children); err != nil && ctx.Err() == nil {
@@ -98,8 +93,8 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	cluster, agent := strings.Join(nodes, ","), d.getAddresses(d.nodeCount, 1)[0]
 	for index, address := range nodes {
 		name := "node-" + strconv.Itoa(index)
-		err := children.start(name, address, "node", "--data-dir", filepath.Join(d.directory, name), "--http", pages[index], "--join", cluster)
-		if err != nil {
+		node := localcluster.Node{DataDirectory: filepath.Join(d.directory, name), Address: address, HTTPAddress: pages[index]}
+		if err := children.start(name, address, node.ListArguments(nodes)...); err != nil {
 			return err
 		}
 	}
@@ -108,7 +103,7 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return formCluster(ctx, nodes) }); err != nil {
 		return err
 	}
-	if err := children.start("agent", agent, "agent", "--cluster", cluster, "--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
+	if err := children.start("agent", agent, "agent", "--listen", agent, "--cluster", cluster, "--writer", devWriterName, "--take-over", "--state-dir", filepath.Join(d.directory, "agent")); err != nil {
 		return err
 	}
 	if err := children.runWhileAlive(ctx, func(ctx context.Context) error { return waitUntilListening(ctx, agent) }); err != nil {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,15 +13,15 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/localcluster"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/server"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -38,21 +37,16 @@ func TestMain(m *testing.M) {
 		main()
 		return
 	}
-	// The ports are below the ephemeral range and those of package ringkvtest.
-	nextPort.Store(int64(7500 + rand.IntN(4000)))
 	os.Exit(m.Run())
 }
 
-var nextPort atomic.Int64
-
 // allocateAddresses returns count free loopback addresses with consecutive ports.
 func allocateAddresses(count int) []string {
-	for {
-		block := devCluster{basePort: int(nextPort.Add(int64(count))) - count}
-		if addresses := block.getAddresses(0, count); server.CheckAddressesFree(addresses...) == nil {
-			return addresses
-		}
+	addresses, err := localcluster.AllocateAddresses(count)
+	if err != nil {
+		panic(err)
 	}
+	return addresses
 }
 
 type lockedBuffer struct {
@@ -74,26 +68,26 @@ func (b *lockedBuffer) String() string {
 
 // process is one run of the ringkv command. It is killed at the end of the test.
 type process struct {
+	*localcluster.Process
 	t              *testing.T
-	command        *exec.Cmd
+	arguments      []string
 	stdout, stderr lockedBuffer
-	exited         chan struct{}
 }
 
 func startProcess(t *testing.T, environment []string, arguments ...string) *process {
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	p := &process{t: t, command: exec.Command(executable, arguments...), exited: make(chan struct{})}
-	p.command.Env = append(append(os.Environ(), runMainVariable+"=1", credentialsVariable+"="), environment...)
-	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = &p.stdout, &p.stderr, newChildAttributes()
-	require.NoError(t, p.command.Start())
-	go func() {
-		_ = p.command.Wait() // ProcessState has the result.
-		close(p.exited)
-	}()
+	p, command := &process{t: t, arguments: arguments}, exec.Command(executable, arguments...)
+	command.Env = append(append(os.Environ(), runMainVariable+"=1", credentialsVariable+"="), environment...)
+	command.Stdout, command.Stderr = &p.stdout, &p.stderr
+	p.Process, err = localcluster.Start(command)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		p.kill()
+		if strings.Contains(p.stderr.String(), "WARNING: DATA RACE") {
+			t.Error("the race detector reported a race in a child process")
+		}
 		if t.Failed() && p.stderr.String() != "" {
 			t.Logf("standard error of %.200q:\n%s", arguments, p.stderr.String())
 		}
@@ -101,37 +95,39 @@ func startProcess(t *testing.T, environment []string, arguments ...string) *proc
 	return p
 }
 
+// sendSignal returns from a SIGSTOP once the process is paused.
 func (p *process) sendSignal(signal syscall.Signal) {
 	p.t.Helper()
-	require.NoError(p.t, p.command.Process.Signal(signal))
+	if signal == syscall.SIGSTOP {
+		require.NoError(p.t, p.Pause())
+	} else {
+		p.SendSignal(signal)
+	}
 }
 
-func (p *process) kill() {
-	_ = p.command.Process.Kill() // It fails only for a process that has ended.
-	<-p.exited
-}
+func (p *process) kill() { localcluster.Stop(syscall.SIGKILL, p.Process) }
 
 func (p *process) waitForExit() int {
 	p.t.Helper()
 	select {
-	case <-p.exited:
+	case <-p.Exited():
 	case <-time.After(waitTimeout):
-		p.t.Fatalf("%.200q did not exit within %v", p.command.Args[1:], waitTimeout)
+		p.t.Fatalf("%.200q did not exit within %v", p.arguments, waitTimeout)
 	}
-	return p.command.ProcessState.ExitCode()
+	return p.WaitForExit().ExitCode()
 }
 
 // requireSuccess waits for exit code 0 and returns the standard output.
 func (p *process) requireSuccess() string {
 	p.t.Helper()
-	require.Zero(p.t, p.waitForExit(), "%.200q printed %s%s", p.command.Args[1:], p.stdout.String(), p.stderr.String())
+	require.Zero(p.t, p.waitForExit(), "%.200q printed %s%s", p.arguments, p.stdout.String(), p.stderr.String())
 	return p.stdout.String()
 }
 
 // requireFailure waits for exitFailure, with expectedText in the error message.
 func (p *process) requireFailure(expectedText string) {
 	p.t.Helper()
-	require.Equal(p.t, exitFailure, p.waitForExit(), "%.200q printed %s%s", p.command.Args[1:], p.stdout.String(), p.stderr.String())
+	require.Equal(p.t, exitFailure, p.waitForExit(), "%.200q printed %s%s", p.arguments, p.stdout.String(), p.stderr.String())
 	require.Contains(p.t, p.stderr.String(), expectedText)
 }
 
@@ -188,8 +184,8 @@ func (c *testCluster) addNode(address string) *testNode {
 }
 
 func (c *testCluster) startNode(node *testNode) {
-	node.process = c.run("node", "--data-dir", node.directory, "--listen", node.address, "--http", node.httpAddress,
-		"--join", strings.Join(c.addresses, ","), "--credentials", c.getCredentials("node"))
+	location := localcluster.Node{DataDirectory: node.directory, Address: node.address, HTTPAddress: node.httpAddress}
+	node.process = c.run(location.ListArguments(c.addresses, "--credentials", c.getCredentials("node"))...)
 }
 
 // run starts a command against the cluster, as the operator.

@@ -6,23 +6,19 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"sync"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
-const (
-	// childStopTimeout is the time from SIGTERM to SIGKILL.
-	childStopTimeout = 8 * time.Second
-	maxLogTailBytes  = 1024
-)
+// childStopTimeout is the time from SIGTERM to SIGKILL.
+const childStopTimeout = 8 * time.Second
 
 // processGroup runs copies of this binary, each with a log file.
 type processGroup struct {
 	logDirectory string
-	processes    []*os.Process
-	running      sync.WaitGroup
+	processes    []*localcluster.Process
 	// exits describes each process that has ended.
 	exits chan error
 }
@@ -31,30 +27,21 @@ func newProcessGroup(logDirectory string, maxProcessCount int) *processGroup {
 	return &processGroup{logDirectory: logDirectory, exits: make(chan error, maxProcessCount)}
 }
 
-// start runs this binary with arguments, listening on address and without credentials.
+// start runs this binary with arguments and without credentials. It will listen on address.
 func (g *processGroup) start(name, address string, arguments ...string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	logFile, err := os.OpenFile(filepath.Join(g.logDirectory, name+".log"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	command := exec.Command(executable, arguments...)
+	command.Env = append(os.Environ(), credentialsVariable+"=")
+	process, err := localcluster.StartWithLog(command, filepath.Join(g.logDirectory, name+".log"))
 	if err != nil {
 		return err
 	}
-	command := exec.Command(executable, append(arguments, "--listen", address)...)
-	command.Env = append(os.Environ(), credentialsVariable+"=")
-	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newChildAttributes()
-	if err := command.Start(); err != nil {
-		_ = logFile.Close() // Nothing was written.
-		return fmt.Errorf("start %s: %w", name, err)
-	}
-	fmt.Fprintf(stderr, "started %s on %s, process %d\n", name, address, command.Process.Pid)
-	g.processes = append(g.processes, command.Process)
-	g.running.Go(func() {
-		_ = command.Wait() // ProcessState has the result.
-		g.exits <- fmt.Errorf("%s ended (%v); the last line of its log: %s", name, command.ProcessState, readLastLine(logFile))
-		_ = logFile.Close() // Only the child wrote to it.
-	})
+	fmt.Fprintf(stderr, "started %s on %s, process %d\n", name, address, process.GetID())
+	g.processes = append(g.processes, process)
+	go func() { g.exits <- fmt.Errorf("%s ended: %s", name, process.DescribeExit()) }()
 	return nil
 }
 
@@ -74,28 +61,7 @@ func (g *processGroup) runWhileAlive(ctx context.Context, step func(context.Cont
 
 // stop returns when every process has ended.
 func (g *processGroup) stop() {
-	g.signalAll(syscall.SIGTERM)
-	g.signalAll(syscall.SIGCONT)
-	timer := time.AfterFunc(childStopTimeout, func() { g.signalAll(syscall.SIGKILL) })
-	g.running.Wait()
+	timer := time.AfterFunc(childStopTimeout, func() { localcluster.Stop(syscall.SIGKILL, g.processes...) })
+	localcluster.Stop(syscall.SIGTERM, g.processes...)
 	timer.Stop()
-}
-
-func (g *processGroup) signalAll(signal os.Signal) {
-	for _, process := range g.processes {
-		_ = process.Signal(signal) // It fails only for a process that has ended.
-	}
-}
-
-func readLastLine(file *os.File) string {
-	info, err := file.Stat()
-	if err != nil {
-		return err.Error()
-	}
-	tail := make([]byte, min(info.Size(), maxLogTailBytes))
-	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
-		return err.Error()
-	}
-	text := strings.TrimSpace(string(tail))
-	return text[strings.LastIndexByte(text, '\n')+1:]
 }

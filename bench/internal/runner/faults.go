@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -125,8 +127,7 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 		close(fault.applied)
 	}
 
-	endsByItself := fault.Action == workload.ActionJoin || fault.Action == workload.ActionLeave || fault.Action == workload.ActionRestart
-	if !endsByItself {
+	if !fault.EndsByItself() {
 		if fault.DurationSeconds == 0 {
 			return nil
 		}
@@ -212,6 +213,13 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 	case workload.ActionOverload:
 		// The schedule already has the additional writes.
 		return func() error { return nil }, nil
+	case workload.ActionBackup:
+		exporter, canExport := f.cluster.(target.Exporter)
+		if !canExport {
+			return nil, fmt.Errorf("%w: backup is not implemented for %s", ErrUnsupported, f.TargetName)
+		}
+		path := filepath.Join(f.servers.GetDirectory(), ruleName+".backup")
+		return func() error { return errors.Join(exporter.ExportBackup(ctx, path), os.RemoveAll(path)) }, nil
 	case workload.ActionSlowDisk:
 		setFlushTime := func(flushTime time.Duration) error {
 			return visitNodes(func(node *server.Process) error { return node.SetFlushTime(flushTime) })

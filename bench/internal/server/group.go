@@ -4,21 +4,13 @@ package server
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
-)
 
-// Ports come from below the ephemeral range, so that no outgoing connection
-// takes the port of a stopped server.
-const (
-	firstPort = 10000
-	portCount = 20000
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
 // GroupConfig describes how processes are started.
@@ -42,14 +34,13 @@ type Group struct {
 	config GroupConfig
 
 	mutex     sync.Mutex
-	nextPort  int
 	nodes     []*Process
 	auxiliary []*Process
 }
 
 // NewGroup returns an empty group.
 func NewGroup(config GroupConfig) *Group {
-	return &Group{config: config, nextPort: rand.IntN(portCount)}
+	return &Group{config: config}
 }
 
 // GetDirectory returns the directory for the files of the run.
@@ -75,12 +66,9 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 	if g.config.IsIdentified {
 		process.groupID = firstGroupID + uint32(len(g.nodes)+len(g.auxiliary))
 	}
-	for range addressCount {
-		address, err := g.findFreeAddress()
-		if err != nil {
-			return nil, err
-		}
-		process.Addresses = append(process.Addresses, address)
+	var err error
+	if process.Addresses, err = localcluster.AllocateAddresses(addressCount); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(process.Directory, 0o750); err != nil {
 		return nil, err
@@ -89,26 +77,12 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 		return nil, err
 	}
 	if hasVolume {
-		var err error
 		if process.volume, err = createVolume(process.Directory, g.config.HasSlowVolumes); err != nil {
 			return nil, err
 		}
 	}
 	*list = append(*list, process)
 	return process, nil
-}
-
-func (g *Group) findFreeAddress() (string, error) {
-	var err error
-	for range 1000 {
-		g.nextPort = (g.nextPort + 1) % portCount
-		address := "127.0.0.1:" + strconv.Itoa(firstPort+g.nextPort)
-		var listener net.Listener
-		if listener, err = net.Listen("tcp", address); err == nil {
-			return address, listener.Close()
-		}
-	}
-	return "", fmt.Errorf("find a free port: %w", err)
 }
 
 // GetNodes returns the storage nodes by index.

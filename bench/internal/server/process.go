@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
 // Process is a server that can be stopped and started again with the same configuration.
@@ -27,8 +28,9 @@ type Process struct {
 	groupID     uint32
 	volume      *volume
 
-	mutex    sync.Mutex
-	running  *os.Process
+	mutex   sync.Mutex
+	running *localcluster.Process
+	// exited is closed once the end of running has been recorded.
 	exited   chan struct{}
 	isPaused bool
 	// isExitExpected is true from Kill or ExpectExit until the next Start.
@@ -53,52 +55,35 @@ func (p *Process) Start() error {
 	if err := os.MkdirAll(p.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(p.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	if p.cpuList != "" {
 		command = exec.Command("taskset", append([]string{"--cpu-list", p.cpuList}, p.Command...)...)
 	}
 	command.Dir, command.Env = p.Directory, append(os.Environ(), p.environment...)
 	command.Env = append(command.Env, clockVariable+"="+p.getClockPath())
-	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if p.groupID != 0 {
-		command.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Getuid()), Gid: p.groupID, NoSetGroups: true}
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(os.Getuid()), Gid: p.groupID, NoSetGroups: true}}
 	}
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", filepath.Base(p.Directory), err)
+	running, err := localcluster.StartWithLog(command, p.getLogPath())
+	if err != nil {
+		return err
 	}
-	p.running, p.exited, p.isExitExpected = command.Process, make(chan struct{}), false
+	p.running, p.exited, p.isExitExpected = running, make(chan struct{}), false
 	p.startCount++
-	go p.waitForExit(command)
+	go p.recordExit(running)
 	return nil
 }
 
-func (p *Process) waitForExit(command *exec.Cmd) {
-	_ = command.Wait() // ProcessState has the exit status.
+func (p *Process) recordExit(running *localcluster.Process) {
+	running.WaitForExit()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isExitExpected {
-		p.crashes = append(p.crashes, fmt.Errorf("%s ended with %v: %s", filepath.Base(p.Directory), command.ProcessState, p.readLogEnd()))
+		p.crashes = append(p.crashes, fmt.Errorf("%s ended: %s", filepath.Base(p.Directory), running.DescribeExit()))
 	}
 	p.finishedUsage, p.currentUsage = p.finishedUsage.Add(p.currentUsage), Usage{}
 	p.running, p.isPaused = nil, false
 	close(p.exited)
-}
-
-// readLogEnd returns the start of a Go panic, or else the last lines of the log.
-func (p *Process) readLogEnd() []byte {
-	const maxBytes = 1500
-	log, _ := os.ReadFile(p.getLogPath())
-	start := bytes.LastIndex(log, []byte("panic: "))
-	if start < 0 {
-		start = max(0, len(log)-maxBytes)
-	}
-	return log[start:min(len(log), start+maxBytes)]
 }
 
 // GetCrashes returns one error for each time that the process ended by itself.
@@ -132,7 +117,7 @@ func (p *Process) sendSignal(signal syscall.Signal) <-chan struct{} {
 	p.sampleUsage()
 	p.isPaused = signal != syscall.SIGCONT
 	p.isExitExpected = p.isExitExpected || signal == syscall.SIGKILL || signal == syscall.SIGTERM
-	_ = syscall.Kill(-p.running.Pid, signal) // It fails only if the process has just ended.
+	p.running.SendSignal(signal)
 	return p.exited
 }
 
@@ -156,14 +141,13 @@ func stopAll(processes []*Process, signal syscall.Signal) {
 
 // Pause sends SIGSTOP and waits until every thread has stopped.
 func (p *Process) Pause() error {
-	const timeout = 30 * time.Second
-	p.sendSignal(syscall.SIGSTOP)
-	for deadline := time.Now().Add(timeout); p.hasRunningThread(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			return fmt.Errorf("%s has a running thread %v after SIGSTOP", filepath.Base(p.Directory), timeout)
-		}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running == nil {
+		return nil
 	}
-	return nil
+	p.isPaused = true
+	return p.running.Pause()
 }
 
 // Resume sends SIGCONT.

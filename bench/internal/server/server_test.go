@@ -154,10 +154,14 @@ func main() {
 	node := startNode(t, GroupConfig{}, "exec "+executablePath)
 	require.False(t, node.CanShiftClock())
 	require.True(t, (&Process{Command: []string{executablePath}}).CanShiftClock())
-	require.Eventually(t, func() bool { return len(node.readLogEnd()) > 0 }, 10*time.Second, time.Millisecond)
+	readLog := func() []byte {
+		log, _ := os.ReadFile(node.getLogPath())
+		return log
+	}
+	require.Eventually(t, func() bool { return len(readLog()) > 0 }, 10*time.Second, time.Millisecond)
 	require.NoError(t, node.ShiftClock(24*time.Hour))
 	<-node.exited
-	fields := strings.Fields(string(node.readLogEnd()))
+	fields := strings.Fields(string(readLog()))
 	require.Equal(t, []string{"started", "0"}, fields[:2])
 	wallSeconds, err := strconv.ParseInt(fields[2], 10, 64)
 	require.NoError(t, err)

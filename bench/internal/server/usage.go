@@ -1,16 +1,9 @@
 package server
 
 import (
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
-	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
 // Usage is the resources that one or more processes have consumed.
@@ -34,59 +27,15 @@ func (p *Process) GetUsage() Usage {
 }
 
 // GetStoredBytes returns the disk space that the data directory occupies.
-func (p *Process) GetStoredBytes() (size int64) {
-	// The server deletes files concurrently, so errors only skip an entry.
-	_ = filepath.WalkDir(p.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-		var status syscall.Stat_t
-		if syscall.Lstat(path, &status) == nil {
-			size += status.Blocks * 512
-		}
-		return nil
-	})
-	return size
-}
+func (p *Process) GetStoredBytes() int64 { return localcluster.GetStoredBytes(p.DataDirectory) }
 
-// listMembers returns the running process and its children. It requires mutex.
-func (p *Process) listMembers() (members []procfs.Proc) {
-	if p.running == nil {
-		return nil
-	}
-	// procfs has no reader of this file. A process that has just ended lists nothing.
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%[1]d/task/%[1]d/children", p.running.Pid))
-	for _, field := range append(strings.Fields(string(children)), strconv.Itoa(p.running.Pid)) {
-		pid, _ := strconv.Atoi(field)
-		if member, err := procfs.NewProc(pid); err == nil {
-			members = append(members, member)
-		}
-	}
-	return members
-}
-
-// sampleUsage requires mutex. A read fails only for a process that has just ended, which keeps its last sample.
+// sampleUsage requires mutex. A process that has just ended keeps its last sample.
 func (p *Process) sampleUsage() {
-	var sum Usage
-	for _, member := range p.listMembers() {
-		stat, _ := member.Stat()
-		transfers, _ := member.IO()
-		status, _ := member.NewStatus()
-		sum.CPUTime += time.Duration(stat.CPUTime() * float64(time.Second))
-		sum.DiskWrittenBytes += int64(transfers.WriteBytes)
-		sum.MaxResidentBytes += int64(status.VmHWM)
+	if p.running == nil {
+		return
 	}
-	last := p.currentUsage
-	p.currentUsage = Usage{max(last.CPUTime, sum.CPUTime), max(last.DiskWrittenBytes, sum.DiskWrittenBytes), max(last.MaxResidentBytes, sum.MaxResidentBytes)}
-}
-
-func (p *Process) hasRunningThread() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, member := range p.listMembers() {
-		threads, _ := procfs.AllThreads(member.PID)
-		for _, thread := range threads {
-			if stat, err := thread.Stat(); err == nil && stat.State != "T" && stat.State != "Z" {
-				return true
-			}
-		}
+	last, sample := p.currentUsage, p.running.GetUsage()
+	p.currentUsage = Usage{
+		max(last.CPUTime, sample.CPUTime), max(last.DiskWrittenBytes, sample.DiskWrittenBytes), max(last.MaxResidentBytes, sample.MaxResidentBytes),
 	}
-	return false
 }

@@ -85,6 +85,11 @@ type ReadinessChecker interface {
 	CheckReady(ctx context.Context, nodeIndex int) error
 }
 
+// Exporter is a Cluster that can write a backup while it runs.
+type Exporter interface {
+	ExportBackup(ctx context.Context, path string) error
+}
+
 // Profiler is a Cluster whose nodes can record a CPU profile.
 type Profiler interface {
 	FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error)

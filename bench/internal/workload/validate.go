@@ -97,7 +97,7 @@ func (w *Workload) validateFault(p *problems, index int) {
 	applicationActions := []string{ActionKill, ActionPause, ActionPartition, ActionClockJump}
 	actions := append([]string{
 		ActionRestart, ActionPowerLoss, ActionSilentKill, ActionWipeDisk, ActionRestoreDisk, ActionJoin, ActionLeave,
-		ActionOverload, ActionSlowDisk, ActionSlowLink,
+		ActionOverload, ActionSlowDisk, ActionSlowLink, ActionBackup,
 	}, applicationActions...)
 	targets := []string{
 		TargetRandom, TargetHottest, TargetNeighbor, TargetPrevious, TargetNext, TargetAll, TargetApplication,
@@ -121,9 +121,10 @@ func (w *Workload) validateFault(p *problems, index int) {
 	if w.TargetsApplication(index) {
 		p.require(slices.Contains(applicationActions, fault.Action), "action %q does not apply to an application node", fault.Action)
 	}
+	p.require(!fault.EndsByItself() || fault.DurationSeconds == 0, "duration_s is %v, expected none for a %s", fault.DurationSeconds, fault.Action)
 	switch fault.Action {
-	case ActionJoin, ActionLeave, ActionRestart:
-		p.require(fault.DurationSeconds == 0, "duration_s is %v, expected none for a %s", fault.DurationSeconds, fault.Action)
+	case ActionBackup:
+		p.require(fault.Target == TargetAll, "target is %q, expected %q for a backup", fault.Target, TargetAll)
 	case ActionPartition:
 		sides := []string{IsolateStorage, IsolateApplication, IsolateAll}
 		p.require(slices.Contains(sides, fault.IsolateFrom), "isolate_from is %q, expected one of %v", fault.IsolateFrom, sides)

@@ -102,6 +102,11 @@ func (f Fault) HasRelativeTarget() bool {
 	return f.Target == TargetPrevious || f.Target == TargetNeighbor || f.Target == TargetNext
 }
 
+// EndsByItself reports whether the action is an operation, which takes no duration.
+func (f Fault) EndsByItself() bool {
+	return slices.Contains([]string{ActionJoin, ActionLeave, ActionRestart, ActionBackup}, f.Action)
+}
+
 // The values of Fault.Action.
 const (
 	ActionKill        = "kill"
@@ -117,6 +122,7 @@ const (
 	ActionSilentKill  = "silent_kill"
 	ActionOverload    = "overload"
 	ActionSlowDisk    = "slow_disk"
+	ActionBackup      = "backup"
 	ActionSlowLink    = "slow_link"
 )
 

@@ -17,6 +17,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/localcluster"
+
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
@@ -120,11 +122,9 @@ func (c *cluster) getCredentialsPath(role string) string {
 }
 
 func (c *cluster) startNode(node *server.Process, joinAddresses []string) error {
-	node.Command = []string{
-		c.Binary, "node", "--data-dir", node.DataDirectory, "--listen", node.Addresses[0], "--http", node.Addresses[1],
-		"--join", strings.Join(joinAddresses[:min(len(joinAddresses), maxJoinAddressCount)], ","),
-		"--credentials", c.getCredentialsPath("node"),
-	}
+	location := localcluster.Node{DataDirectory: node.DataDirectory, Address: node.Addresses[0], HTTPAddress: node.Addresses[1]}
+	joinAddresses = joinAddresses[:min(len(joinAddresses), maxJoinAddressCount)]
+	node.Command = append([]string{c.Binary}, location.ListArguments(joinAddresses, "--credentials", c.getCredentialsPath("node"))...)
 	if seconds := c.Workload.ReplaceAfterSeconds; seconds != 0 {
 		node.Command = append(node.Command, "--replace-after", workload.ToDuration(seconds).String())
 	}
@@ -262,6 +262,11 @@ func (c *cluster) AddNode() (int, error) {
 
 func (c *cluster) RemoveNode(ctx context.Context, nodeIndex int) error {
 	_, err := c.runClusterCommand(ctx, "leave", c.Servers.GetNodes()[nodeIndex].Addresses[0])
+	return err
+}
+
+func (c *cluster) ExportBackup(ctx context.Context, path string) error {
+	_, err := c.runClusterCommand(ctx, "export", path)
 	return err
 }
 
