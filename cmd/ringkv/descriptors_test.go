@@ -29,7 +29,7 @@ func TestClientsPastTheDescriptorLimitAreRefused(t *testing.T) {
 	cluster := startCluster(t, 3, "")
 	restartNode := func(node *testNode) {
 		node.kill()
-		node.process = startProcess(t, []string{descriptorLimitVariable + "=128"}, node.command.Args[1:]...)
+		node.process = startProcess(t, []string{descriptorLimitVariable + "=128"}, node.arguments...)
 		cluster.getStatus("--wait")
 	}
 	for _, node := range cluster.nodes {
