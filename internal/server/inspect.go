@@ -18,7 +18,7 @@ const (
 	maxReportedCorruptKeys = 10
 )
 
-// inspector answers the requests of verify and export. It belongs to the loop.
+// inspector answers the requests of verify. It belongs to the loop.
 type inspector struct {
 	node      *node.Node
 	openCount int
@@ -119,17 +119,7 @@ func (i *inspector) readRecords(request *wire.InspectRecords, reply replyFunc) {
 			reply(&wire.InspectRecordsReply{Status: status})
 			return
 		}
-		page := i.listPage(request)
-		if !request.NeedsValues {
-			reply(page)
-			return
-		}
-		i.node.GetStore().ReadValues(page.Records, func(errs []error) {
-			if errs != nil {
-				page = &wire.InspectRecordsReply{Status: wire.StatusUnavailable}
-			}
-			reply(page)
-		})
+		reply(i.listPage(request))
 	})
 }
 
@@ -148,9 +138,6 @@ func (i *inspector) listPage(request *wire.InspectRecords) *wire.InspectRecordsR
 			if state.Saved.IsLive() || state.Saved.Owner.Name != "" {
 				page.Records = append(page.Records, record.Record{Key: key, Header: state.Saved})
 				pageBytes += len(key) + len(state.Saved.Owner.Name)
-				if request.NeedsValues {
-					pageBytes += int(state.Saved.ValueLength)
-				}
 			}
 			return true
 		})

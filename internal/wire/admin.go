@@ -64,13 +64,12 @@ func (p *ScanPosition) transcode(c *Codec) {
 }
 
 // InspectRecords asks a voter to run a barrier and return one page of the saved
-// records of the range with RangeEpoch, from Start through LastSlot. Tombstones
+// records, without values, of the range with RangeEpoch, from Start through LastSlot. Tombstones
 // without an owner are omitted.
 type InspectRecords struct {
-	RangeEpoch  uint64
-	Start       ScanPosition
-	LastSlot    ring.Slot
-	NeedsValues bool
+	RangeEpoch uint64
+	Start      ScanPosition
+	LastSlot   ring.Slot
 }
 
 // Kind implements Message.
@@ -81,7 +80,6 @@ func (m *InspectRecords) Transcode(c *Codec) {
 	Integer(c, &m.RangeEpoch)
 	m.Start.transcode(c)
 	Integer(c, &m.LastSlot)
-	c.Flags(&m.NeedsValues)
 }
 
 // InspectRecordsReply answers InspectRecords.
