@@ -17,12 +17,7 @@ const activityTimeout = 1500 * time.Millisecond
 // GetActivity merges the reports of the running nodes of currentRing, each with its
 // maxClientCount busiest and slowest clients. It fails only if no node answers.
 func (c *Client) GetActivity(ctx context.Context, currentRing *ring.Ring, maxClientCount int) (activity.Summary, error) {
-	var addresses []string
-	for _, member := range currentRing.Nodes {
-		if member.State.IsRunning() {
-			addresses = append(addresses, member.Address)
-		}
-	}
+	addresses := listRunningAddresses(currentRing)
 	ctx, cancel := context.WithTimeout(ctx, activityTimeout)
 	defer cancel()
 	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*activity.Report, error) {
@@ -51,4 +46,14 @@ func (c *Client) GetActivity(ctx context.Context, currentRing *ring.Ring, maxCli
 	summary := activity.MergeReports(reports)
 	summary.SilentNodes = silentNodes
 	return summary, err
+}
+
+// listRunningAddresses returns the addresses of the nodes that are not known to be down.
+func listRunningAddresses(currentRing *ring.Ring) (addresses []string) {
+	for _, member := range currentRing.Nodes {
+		if member.State.IsRunning() {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	return addresses
 }

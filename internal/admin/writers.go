@@ -54,12 +54,7 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 	if err != nil {
 		return nil, err
 	}
-	var addresses []string
-	for _, member := range currentRing.Nodes {
-		if member.State.IsRunning() {
-			addresses = append(addresses, member.Address)
-		}
-	}
+	addresses := listRunningAddresses(currentRing)
 	ctx, cancel := context.WithTimeout(ctx, inspectWritersTimeout)
 	defer cancel()
 	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.InspectWritersReply, error) {
