@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/transport"
 )
 
 // callbackCloseTimeout bounds the wait of Client.Close for the queued callbacks, one of
@@ -19,9 +20,12 @@ type callbackFunc func()
 
 func (f callbackFunc) run() { f() }
 
-// callbackQueue runs a Client's callbacks in order, on a goroutine of its own, so that
-// none can delay the event loop. Each producer bounds what it has in the queue.
+// callbackQueue runs a Client's callbacks in order, on the loop's callback goroutine, so
+// that none can delay the loop. Each producer bounds what it has in the queue.
 type callbackQueue struct {
+	loop *transport.Loop
+	// taken holds the callbacks that are running. Only the callback goroutine uses it.
+	taken []callback
 	// batch holds the callbacks of the loop's current batch. Only the loop uses it.
 	batch       []callback
 	publishTask *eventloop.Task
@@ -29,17 +33,14 @@ type callbackQueue struct {
 	mutex sync.Mutex
 	// queued holds the callbacks that the goroutine has yet to take.
 	queued []callback
-	// ready has an element if queued may be non-empty. close closes it.
-	ready chan struct{}
-	// done is closed when the goroutine has run the last callback.
-	done chan struct{}
 }
 
-func newCallbackQueue(loop eventloop.Loop) *callbackQueue {
-	q := &callbackQueue{ready: make(chan struct{}, 1), done: make(chan struct{})}
-	q.publishTask = eventloop.NewTask(loop, q.publishBatch)
-	go q.runCallbacks()
-	return q
+// startLoop returns a new event loop, and the queue for its callbacks.
+func startLoop() (*transport.Loop, *callbackQueue) {
+	q := &callbackQueue{}
+	q.loop = transport.NewClientLoop(q.runCallbacks)
+	q.publishTask = eventloop.NewTask(q.loop, q.publishBatch)
+	return q.loop, q
 }
 
 // add queues added. Call it on the loop.
@@ -55,33 +56,23 @@ func (q *callbackQueue) publishBatch() {
 	q.mutex.Unlock()
 	clear(q.batch)
 	q.batch = q.batch[:0]
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	q.loop.RequestCallbacks()
 }
 
 func (q *callbackQueue) runCallbacks() {
-	defer close(q.done)
-	var taken []callback
-	for range q.ready {
-		q.mutex.Lock()
-		taken, q.queued = q.queued, taken[:0]
-		q.mutex.Unlock()
-		for _, next := range taken {
-			next.run()
-		}
-		clear(taken)
+	q.mutex.Lock()
+	q.taken, q.queued = q.queued, q.taken[:0]
+	q.mutex.Unlock()
+	for _, next := range q.taken {
+		next.run()
 	}
+	clear(q.taken)
 }
 
-// close ends the goroutine after the queued callbacks. The loop must be closed.
-func (q *callbackQueue) close() { close(q.ready) }
-
-// waitUntilDone waits for the goroutine to end, or for callbackCloseTimeout.
+// waitUntilDone waits for the last callbacks of a closed loop, or for callbackCloseTimeout.
 func (q *callbackQueue) waitUntilDone() {
 	select {
-	case <-q.done:
+	case <-q.loop.CallbacksDone():
 	case <-time.After(callbackCloseTimeout):
 	}
 }

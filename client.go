@@ -103,7 +103,6 @@ func (c *Client) Close() error {
 			c.session.Close()
 		})
 		c.loop.Close()
-		c.callbacks.close()
 	})
 	c.callbacks.waitUntilDone()
 	return err

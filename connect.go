@@ -30,8 +30,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.Addresses = slices.Compact(slices.Sorted(slices.Values(config.Addresses)))
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	c := &Client{config: config, loop: transport.NewLoop(), closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
-	c.callbacks = newCallbackQueue(c.loop)
+	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
+	c.loop, c.callbacks = startLoop()
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {

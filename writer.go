@@ -205,8 +205,13 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 }
 
 func (w *Writer) enqueueFuture(future *Future) error {
+	needsRun := false
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
+	defer func() {
+		if w.mutex.Unlock(); needsRun {
+			w.client.loop.RunPosted()
+		}
+	}()
 	if w.isClosed {
 		return errWriterClosed
 	}
@@ -215,7 +220,7 @@ func (w *Writer) enqueueFuture(future *Future) error {
 	}
 	// Posting under the mutex orders the write before any later Flush or Cancel.
 	if w.submitted = append(w.submitted, future); len(w.submitted) == 1 {
-		w.client.loop.Post(w.onSubmitted)
+		needsRun = w.client.loop.PostQuietly(w.onSubmitted)
 	}
 	return nil
 }

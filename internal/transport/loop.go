@@ -25,6 +25,10 @@ type Loop struct {
 	done   chan struct{}
 	// goroutines counts the goroutines that Close waits for.
 	goroutines sync.WaitGroup
+	// callbacks is nil except in a client loop.
+	callbacks *callbackRunner
+	// nextCallerBatchTime is when RunPosted may next run a batch itself.
+	nextCallerBatchTime atomic.Int64
 
 	postMutex sync.Mutex
 	posted    []func()
@@ -83,13 +87,18 @@ func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback
 func (l *Loop) Post(callback func()) {
 	l.postMutex.Lock()
 	defer l.postMutex.Unlock()
-	if l.isClosed.Load() {
-		return
-	}
-	l.posted = append(l.posted, callback)
-	if !l.hasPosted.Swap(true) {
+	if l.appendPosted(callback) {
 		l.poller.wake()
 	}
+}
+
+// appendPosted reports whether callback is the first that awaits a batch. The caller holds postMutex.
+func (l *Loop) appendPosted(callback func()) (isFirst bool) {
+	if l.isClosed.Load() {
+		return false
+	}
+	l.posted = append(l.posted, callback)
+	return !l.hasPosted.Swap(true)
 }
 
 // Call runs callback on the loop, after everything posted earlier, and waits for

@@ -3,3 +3,5 @@
 package transport
 
 func newPlatformPoller(loop *Loop) poller { return newPortablePoller(loop) }
+
+func newClientPoller(loop *Loop) poller { return newPortablePoller(loop) }

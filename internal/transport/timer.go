@@ -25,7 +25,7 @@ func (t *timer) Stop() {
 }
 
 // timerQueue is a heap ordered by deadline, then by creation. One operating
-// system timer serves all of it. That timer is only ever moved earlier, so
+// system timer serves all of it. A node only ever moves that timer earlier, so
 // starting and stopping a timeout normally costs no system call.
 type timerQueue struct {
 	timers       []*timer
@@ -93,11 +93,16 @@ func (l *Loop) runExpiredTimers() {
 
 func (l *Loop) armTimer() {
 	queue := &l.timers
-	if len(queue.timers) == 0 {
-		return
+	deadline := time.Duration(math.MaxInt64)
+	if len(queue.timers) > 0 {
+		deadline = queue.timers[0].deadline
 	}
-	if deadline := queue.timers[0].deadline; queue.armedDeadline == 0 || deadline < queue.armedDeadline {
-		queue.armedDeadline = deadline
-		l.poller.setTimer(max(deadline-readClock(), 1))
+	isLate := len(queue.timers) > 0 && (queue.armedDeadline == 0 || deadline < queue.armedDeadline)
+	isStale := l.callbacks != nil && queue.armedDeadline != 0 && queue.armedDeadline < deadline-time.Millisecond &&
+		queue.armedDeadline < readClockUpperBound()+staleTimerHorizon
+	if isLate || isStale {
+		now := readClock()
+		queue.armedDeadline = min(deadline, now+time.Hour)
+		l.poller.setTimer(max(queue.armedDeadline-now, 1))
 	}
 }
