@@ -241,19 +241,28 @@ func (c *Connection) scheduleFlush() {
 	}
 }
 
+// prepareWrite returns the bytes that the socket takes next. There are none if the queue is empty, or the connection has failed.
+func (c *Connection) prepareWrite() []byte {
+	if c.socket == nil {
+		return nil
+	}
+	if c.writeBuffer == nil {
+		c.queueFragments()
+		if c.queuedBytes == 0 {
+			return nil
+		}
+		if err := c.fillWriteBuffer(); err != nil {
+			c.fail(err)
+			return nil
+		}
+	}
+	return c.writeBuffer[c.writeOffset:]
+}
+
 // flush writes until the queue is empty or the socket is full.
 func (c *Connection) flush() {
-	if c.socket != nil {
-		c.queueFragments()
-	}
-	for c.socket != nil && c.queuedBytes > 0 {
-		if c.writeBuffer == nil {
-			if err := c.fillWriteBuffer(); err != nil {
-				c.fail(err)
-				return
-			}
-		}
-		length, err := c.socket.write(c.writeBuffer[c.writeOffset:])
+	for data := c.prepareWrite(); len(data) > 0; data = c.prepareWrite() {
+		length, err := c.socket.write(data)
 		if err != nil {
 			c.handleSocketError(err)
 			return

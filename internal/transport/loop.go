@@ -178,20 +178,31 @@ func (l *Loop) finishBatch() {
 		clear(l.deferred)
 		l.deferred = l.deferred[:0]
 		l.dispatchJobs()
-		// Proposals and votes go first, since more writes wait for them than for any one client's output.
-		for _, isClient := range [...]bool{false, true} {
-			for _, connection := range l.unflushed {
-				if connection.isClient == isClient {
-					connection.isUnflushed = false
-					connection.flush()
-				}
-			}
-		}
-		clear(l.unflushed)
-		l.unflushed = l.unflushed[:0]
+		l.flushConnections()
 		if len(l.deferred) == 0 {
 			break
 		}
 	}
 	l.armTimer()
+}
+
+// flushConnections sends proposals and votes first, since more writes wait for them than for any one client's output.
+func (l *Loop) flushConnections() {
+	clients := l.unflushed[:0]
+	for _, connection := range l.unflushed {
+		connection.isUnflushed = false
+		if connection.isClient {
+			clients = append(clients, connection)
+		} else {
+			connection.flush()
+		}
+	}
+	if writer, canWriteAhead := l.poller.(parallelWriter); canWriteAhead && l.pacer.needsMoreCores() {
+		writer.writeAhead(clients)
+	}
+	for _, connection := range clients {
+		connection.flush()
+	}
+	clear(l.unflushed)
+	l.unflushed = l.unflushed[:0]
 }

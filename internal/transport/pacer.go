@@ -13,9 +13,9 @@ const (
 	minBatchInterval = 150 * time.Microsecond
 	// After each loadWindow, the interval changes by intervalGain times the share of that window by
 	// which the loop was busier than targetBusyShare. The rest is kept for a failed neighbor's load.
-	loadWindow      = 20 * time.Millisecond
-	intervalGain    = time.Millisecond
-	targetBusyShare = 0.4
+	loadWindow         = 20 * time.Millisecond
+	intervalGain       = time.Millisecond
+	saturatedBusyShare = 0.75
 )
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
@@ -26,6 +26,8 @@ type pacer struct {
 	windowStart, busyTime time.Duration
 	// isBulkBatch says that the current batch has moved bulk data, whose cost no interval would lower.
 	isBulkBatch bool
+	// isSaturated says that the loop was busy for over saturatedBusyShare of the last window.
+	isSaturated bool
 }
 
 // PaceClients makes the loop read from accepted client connections only once in each interval. A nil
@@ -45,6 +47,12 @@ func (l *Loop) GetBatchInterval() time.Duration {
 	return l.pacer.interval
 }
 
+// needsMoreCores reports whether helper threads are worth their CPU time: while latency comes
+// first, and when the longest interval has not relieved the loop.
+func (p *pacer) needsMoreCores() bool {
+	return p.interval < minBatchInterval || p.isAutomatic && p.interval == maxAutomaticInterval && p.isSaturated
+}
+
 // recordBatch counts a batch that ran from start to end.
 func (p *pacer) recordBatch(start, end time.Duration) {
 	if !p.isBulkBatch {
@@ -56,6 +64,7 @@ func (p *pacer) recordBatch(start, end time.Duration) {
 		// One stall of the process must not look like several busy windows.
 		change := time.Duration(min(excessTime/float64(loadWindow), 1-targetBusyShare) * float64(intervalGain))
 		p.interval = min(max(p.interval+change, 0), maxAutomaticInterval)
+		p.isSaturated = float64(p.busyTime) > saturatedBusyShare*float64(elapsed)
 		p.windowStart, p.busyTime = end, 0
 	}
 }

@@ -22,6 +22,12 @@ type poller interface {
 	attach(stream *net.TCPConn, connection *Connection) (socket, error)
 }
 
+// parallelWriter is a poller that can make many socket writes at once.
+type parallelWriter interface {
+	// writeAhead may make the first socket write of each connection. The caller must then flush them all.
+	writeAhead(connections []*Connection)
+}
+
 // socket is a stream whose methods are called on the loop and never block.
 type socket interface {
 	// write returns how much of data it took. If that is not all, it has the

@@ -33,7 +33,9 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
-	files fileQueue
+	// fanOut is nil until the first long list of writes.
+	fanOut *fanOut
+	files  fileQueue
 }
 
 // Event IDs that are not sockets.
@@ -138,6 +140,13 @@ func (p *epollPoller) run() {
 		if !isBlocking && raw.Read(pollEvents) == nil {
 			continue
 		}
+		if spinMicroseconds > 0 && isBlocking {
+			for end := now + time.Duration(spinMicroseconds)*time.Microsecond; !p.pollEvents() && readClock() < end; {
+			}
+			if p.eventCount > 0 {
+				continue
+			}
+		}
 		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
 		p.eventCount = max(count, 0)
 	}
@@ -238,6 +247,8 @@ type epollSocket struct {
 	epollDescriptor  int
 	id               int32
 	isAwaitingOutput bool
+	// finishedWrite, if it has data, was made by writeAhead, and is the result of the next write.
+	finishedWrite socketWrite
 }
 
 // handleEvent reports whether the socket should be served again without delay.
@@ -290,15 +301,20 @@ func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
-	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor),
-		uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), 2*chunkBytes)), unix.MSG_NOSIGNAL, 0, 0)
+	call := s.finishedWrite
+	s.finishedWrite = socketWrite{}
+	if call.data == nil {
+		call = socketWrite{descriptor: s.descriptor, data: data}
+		call.run()
+	}
+	length, errno := call.length, call.errno
 	switch {
 	case errno == unix.EAGAIN || errno == unix.EINTR:
 		return 0, s.setAwaitingOutput(true)
 	case errno != 0:
 		return 0, os.NewSyscallError("write", errno)
-	case int(length) < len(data) || length >= chunkBytes:
-		return int(length), s.setAwaitingOutput(true)
+	case length < len(data) || length >= chunkBytes:
+		return length, s.setAwaitingOutput(true)
 	}
 	return len(data), nil
 }

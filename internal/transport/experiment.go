@@ -1,0 +1,19 @@
+package transport
+
+import (
+	"os"
+	"strconv"
+)
+
+func getExperiment(name string, fallback int) int {
+	if value, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return value
+	}
+	return fallback
+}
+
+var (
+	maxHelpers       = getExperiment("X_HELPERS", 3)
+	spinMicroseconds = getExperiment("X_SPIN", 0)
+	targetBusyShare  = float64(getExperiment("X_BUSY", 40)) / 100
+)
