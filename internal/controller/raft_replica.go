@@ -20,6 +20,8 @@ const (
 	ticksPerElectionTimeout = 3
 	// maxLogBytes triggers a compaction, whatever the number of entries.
 	maxLogBytes = 4 << 20
+	// maxSnapshotAmplification limits the bytes of snapshots written for each byte of entries.
+	maxSnapshotAmplification = 4
 )
 
 // raftReplica drives one member of the Raft group.
@@ -44,13 +46,13 @@ type raftReplica struct {
 
 	timer eventloop.Timer
 	// isTicking says whether timer is the leader's tick or the election timer.
-	isTicking               bool
-	leaderHeardAt           time.Duration
-	campaignAt              time.Duration
-	isRestarted             bool
-	firstLeaderAt           time.Duration
-	isReadyScheduled        bool
-	isPersisting, isStopped bool
+	isTicking                      bool
+	leaderHeardAt                  time.Duration
+	campaignAt                     time.Duration
+	isRestarted                    bool
+	firstLeaderAt                  time.Duration
+	isReadyScheduled, isCompacting bool
+	isPersisting, isStopped        bool
 }
 
 // newRaftReplica starts a replica. One that isRestarted takes no part until its
@@ -292,11 +294,27 @@ func (r *raftReplica) finishReady(ready *raft.Ready) {
 			r.node.ReportSnapshot(message.GetTo(), raft.SnapshotFinish)
 		}
 	}
-	if r.appliedIndex >= r.storage.snapshotIndex+uint64(r.config.SnapshotEntryCount) || r.logBytes > maxLogBytes {
-		r.storage.compactLog()
-		r.logBytes = 0
-	}
+	r.compactLogIfDue()
 	r.handleRaftChange()
+}
+
+// compactLogIfDue encodes a snapshot off the loop, which also serves data. A full writer table has megabytes.
+func (r *raftReplica) compactLogIfDue() {
+	hasManyEntries := r.appliedIndex >= r.storage.snapshotIndex+uint64(r.config.SnapshotEntryCount)
+	isWorthwhile := r.logBytes*maxSnapshotAmplification >= len(r.config.Store.GetMetadata(raftSnapshotName))
+	if isDue := hasManyEntries && isWorthwhile || r.logBytes > maxLogBytes; !isDue || r.isCompacting {
+		return
+	}
+	r.isCompacting, r.logBytes = true, 0
+	applied, index, term := r.state.clone(), r.appliedIndex, r.appliedTerm
+	var encoded []byte
+	r.config.Loop.RunBlocking(func() { encoded = encodeProto(buildSnapshot(applied, index, term)) }, func() {
+		r.isCompacting = false
+		// A leader's snapshot may have arrived meanwhile.
+		if !r.isStopped && index > r.storage.snapshotIndex {
+			r.storage.compactLog(index, encoded)
+		}
+	})
 }
 
 func (r *raftReplica) applyReady(ready *raft.Ready) error {

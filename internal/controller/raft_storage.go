@@ -157,15 +157,14 @@ func (s *raftStorage) conflictsWithCommitted(message *raftpb.Message) bool {
 		slices.ContainsFunc(message.GetEntries(), func(appended *raftpb.Entry) bool { return hasOtherTerm(appended.GetIndex(), appended.GetTerm()) }))
 }
 
-// compactLog stores the applied state and drops the entries in it. Memory keeps
-// those since the snapshot before, for followers that are slightly behind.
-func (s *raftStorage) compactLog() {
-	snapshot := s.buildSnapshot()
+// compactLog stores the encoded snapshot of an applied index, and drops the entries in it. Memory
+// keeps those since the snapshot before, for followers that are slightly behind.
+func (s *raftStorage) compactLog(index uint64, encoded []byte) {
 	if firstIndex, _ := s.FirstIndex(); s.snapshotIndex >= firstIndex {
 		checkInvariant(s.Compact(s.snapshotIndex))
 	}
-	s.snapshotIndex = snapshot.GetMetadata().GetIndex()
-	s.store.PutMetadata(raftSnapshotName, encodeProto(snapshot))
+	s.snapshotIndex = index
+	s.store.PutMetadata(raftSnapshotName, encoded)
 	s.deleteEntriesThrough(s.snapshotIndex)
 }
 

@@ -35,7 +35,10 @@ func TestRaftStorageSurvivesCrashAtEveryWrite(t *testing.T) {
 		logs [][]uint64
 	}{
 		{saveStep(1, 3, buildSnapshot(&state{}, 1, 1), newEntries(1, 2, 6)), [][]uint64{nil, {1, 1, 1, 1, 1, 1}}},
-		{stored.compactLog, [][]uint64{{1, 1, 1, 1, 1, 1}, {1, 1, 1, 1}}},
+		{func() {
+			snapshot := stored.buildSnapshot()
+			stored.compactLog(snapshot.GetMetadata().GetIndex(), encodeProto(snapshot))
+		}, [][]uint64{{1, 1, 1, 1, 1, 1}, {1, 1, 1, 1}}},
 		{saveStep(2, 3, nil, newEntries(2, 5, 8)), [][]uint64{{1, 1}, {1, 1, 2, 2, 2, 2}}},
 		{saveStep(4, 6, buildSnapshot(&state{}, 6, 3), newEntries(4, 7, 7)), [][]uint64{{1, 1, 2}, {3}, {3, 4}}},
 	} {

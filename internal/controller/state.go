@@ -63,6 +63,13 @@ func newState(initial *placement.Placement) *state {
 	return &state{Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Writers: map[string]writerEntry{}}
 }
 
+// clone returns a copy that later entries do not change. No entry modifies the elements of a slice.
+func (s *state) clone() *state {
+	copied := *s
+	copied.Positions, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Writers)
+	return &copied
+}
+
 // encodeJSON encodes a value of this package, which cannot fail.
 func encodeJSON(value any) []byte {
 	data, err := json.Marshal(value)

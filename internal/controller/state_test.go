@@ -19,3 +19,17 @@ func TestWriterTableIsBounded(t *testing.T) {
 	require.LessOrEqual(t, len(encodeJSON(applied.Writers)), maxWriterBytes)
 	require.Equal(t, wire.StatusFenced, applied.applyWriterChange(&writerChange{Name: "retired"}).Status)
 }
+
+func TestSnapshotBytesGrowLinearlyWithWriterNames(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	leader, snapshotBytes, lastIndex := c.getLeader(), 0, uint64(0)
+	for index := range 2000 {
+		c.sendAttempt(leader, wire.Command{Action: wire.ActionOpenWriter, Name: fmt.Sprintf("%0100d", index)})
+		if snapshotIndex := leader.controller.replica.storage.snapshotIndex; snapshotIndex != lastIndex {
+			lastIndex, snapshotBytes = snapshotIndex, snapshotBytes+len(leader.GetMetadata(raftSnapshotName))
+		}
+	}
+	tableBytes := leader.controller.replica.state.WriterBytes
+	require.Greater(t, snapshotBytes, tableBytes)
+	require.Less(t, snapshotBytes, 2*maxSnapshotAmplification*tableBytes)
+}

@@ -12,7 +12,7 @@ import (
 type peerHandler struct{ *Replica }
 
 func (h peerHandler) BuildHello() *wire.PeerHello {
-	return &wire.PeerHello{DiskID: h.diskID}
+	return &wire.PeerHello{WriterDigest: h.voter.GetWriterDigest(), DiskID: h.diskID}
 }
 
 func (h peerHandler) HandleOpen(neighbor *peer.Peer) {

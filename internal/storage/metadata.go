@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/btree"
+
 	"github.com/helmsgate/ringkv/internal/storage/wal"
 )
 
 // metadataTable is a sorted map of immutable values.
 type metadataTable struct {
-	items      []metadataItem
+	values     btree.Map[string, []byte]
 	totalBytes int64
 }
 
@@ -23,27 +25,30 @@ func (i metadataItem) getMaxBytes() int64 {
 	return int64(wal.MaxScalarBytes + len(i.name) + len(i.value))
 }
 
-func (t *metadataTable) findName(name string) (int, bool) {
-	return slices.BinarySearchFunc(t.items, name, func(item metadataItem, name string) int {
-		return strings.Compare(item.name, name)
+// items yields every item, in order of name.
+func (t *metadataTable) items(yield func(string, metadataItem) bool) {
+	t.values.Scan(func(name string, value []byte) bool { return yield(name, metadataItem{name, value}) })
+}
+
+// findFirst returns the first item whose name is at least start.
+func (t *metadataTable) findFirst(start string) (item metadataItem, isFound bool) {
+	t.values.Ascend(start, func(name string, value []byte) bool {
+		item, isFound = metadataItem{name, value}, true
+		return false
 	})
+	return item, isFound
 }
 
 func (t *metadataTable) putValue(name string, value []byte) {
-	position, isFound := t.findName(name)
-	if isFound {
-		t.totalBytes -= t.items[position].getMaxBytes()
-	} else {
-		t.items = slices.Insert(t.items, position, metadataItem{name: strings.Clone(name)})
+	if previous, isReplaced := t.values.Set(strings.Clone(name), value); isReplaced {
+		t.totalBytes -= metadataItem{name, previous}.getMaxBytes()
 	}
-	t.items[position].value = value
-	t.totalBytes += t.items[position].getMaxBytes()
+	t.totalBytes += metadataItem{name, value}.getMaxBytes()
 }
 
 func (t *metadataTable) deleteValue(name string) {
-	if position, isFound := t.findName(name); isFound {
-		t.totalBytes -= t.items[position].getMaxBytes()
-		t.items = slices.Delete(t.items, position, position+1)
+	if previous, isFound := t.values.Delete(name); isFound {
+		t.totalBytes -= metadataItem{name, previous}.getMaxBytes()
 	}
 }
 
@@ -60,31 +65,22 @@ func (s *Store) PutMetadata(name string, value []byte) {
 
 // DeleteMetadata removes name, if it is present.
 func (s *Store) DeleteMetadata(name string) {
-	if _, isFound := s.metadata.findName(name); isFound {
+	if _, isFound := s.metadata.values.Get(name); isFound {
 		s.commitOperation(&wal.Operation{Kind: wal.OperationDeleteMetadata, Name: name})
 	}
 }
 
 // GetMetadata returns the immutable value of name, or nil.
 func (s *Store) GetMetadata(name string) []byte {
-	if position, isFound := s.metadata.findName(name); isFound {
-		return s.metadata.items[position].value
-	}
-	return nil
+	value, _ := s.metadata.values.Get(name)
+	return value
 }
 
 // ScanMetadata visits the names that start with prefix, in order, until visit
 // returns false. visit may mutate the store.
 func (s *Store) ScanMetadata(prefix string, visit func(name string, value []byte) bool) {
-	position, _ := s.metadata.findName(prefix)
-	for position < len(s.metadata.items) {
-		item := s.metadata.items[position]
-		if !strings.HasPrefix(item.name, prefix) || !visit(item.name, item.value) {
-			return
-		}
-		var isFound bool
-		if position, isFound = s.metadata.findName(item.name); isFound {
-			position++
-		}
+	item, isFound := s.metadata.findFirst(prefix)
+	for isFound && strings.HasPrefix(item.name, prefix) && visit(item.name, item.value) {
+		item, isFound = s.metadata.findFirst(item.name + "\x00")
 	}
 }

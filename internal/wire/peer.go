@@ -18,6 +18,8 @@ func init() {
 type PeerHello struct {
 	ClusterID uint64
 	From, To  ring.NodeID
+	// WriterDigest summarizes the sender's table of writer epochs.
+	WriterDigest uint64
 	// Address is the sender's advertised address.
 	Address     string
 	DiskID      uint64
@@ -32,6 +34,7 @@ func (m *PeerHello) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
 	Integer(c, &m.From)
 	Integer(c, &m.To)
+	Integer(c, &m.WriterDigest)
 	c.String(&m.Address)
 	Integer(c, &m.DiskID)
 	Integer(c, &m.RingVersion)

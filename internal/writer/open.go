@@ -191,6 +191,8 @@ func (o *opening) sendFence(id ring.NodeID) {
 			o.fenceStates[id] = fenceDone
 		} else if isReply && reply.Status == wire.StatusFenced {
 			o.writer.markFenced()
+		} else if isReply && reply.Status == wire.StatusNoSpace && o.done != nil && o.writer.stopCause == nil {
+			o.writer.stopCause = fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id)
 		}
 		o.outstandingCount--
 		o.checkFences()

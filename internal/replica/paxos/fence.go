@@ -14,7 +14,7 @@ import (
 )
 
 // Every node keeps the highest epoch of every writer name. A connection between
-// neighbors starts with the whole table and carries each increase before any
+// neighbors starts with the whole table, unless both have the same, and carries each increase before any
 // later reply, so a node that has drained a neighbor also has its table.
 
 const (
@@ -35,10 +35,14 @@ func (v *Voter) loadWriterEpochs() {
 	v.writerEpochs = map[string]uint64{}
 	for _, writer := range v.listWriterEpochs() {
 		v.writerEpochs[writer.Name] = writer.Epoch
+		v.writerSummary.raiseEpoch(writer.Name, 0, writer.Epoch)
 	}
 }
 
 func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
+	if neighbor.Link.Hello.WriterDigest == v.writerSummary.digest {
+		return
+	}
 	for writers := range slices.Chunk(v.listWriterEpochs(), writersPerMessage) {
 		neighbor.Link.Send(&wire.WriterEpochs{Writers: writers})
 	}
@@ -48,7 +52,8 @@ func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
 func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
 	var raised []record.Writer
 	for _, writer := range writers {
-		if writer.Epoch > v.writerEpochs[writer.Name] {
+		if known := v.writerEpochs[writer.Name]; writer.Epoch > known {
+			v.writerSummary.raiseEpoch(writer.Name, known, writer.Epoch)
 			v.writerEpochs[writer.Name] = writer.Epoch
 			v.store.PutMetadata(writerMetadataPrefix+writer.Name, binary.BigEndian.AppendUint64(nil, writer.Epoch))
 			raised = append(raised, writer)
@@ -59,13 +64,15 @@ func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
 	}
 }
 
-// admitWriter records the epoch of writer, and returns StatusOK unless it is fenced or invalid.
+// admitWriter records the epoch of writer, and returns StatusOK unless it is fenced, invalid or one name too many.
 func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 	switch known := v.writerEpochs[writer.Name]; {
 	case writer.Name == "" || writer.Epoch == 0:
 		return wire.StatusInvalid
 	case writer.Epoch < known:
 		return wire.StatusFenced
+	case known == 0 && v.writerSummary.byteCount >= MaxWriterTableBytes:
+		return wire.StatusNoSpace
 	case writer.Epoch > known:
 		v.RaiseWriterEpochs(writer)
 	}

@@ -54,8 +54,9 @@ type Voter struct {
 
 	ranges []*rangeState
 	// channels has one element for each neighbor whose link is open.
-	channels     []*channel
-	writerEpochs map[string]uint64
+	channels      []*channel
+	writerEpochs  map[string]uint64
+	writerSummary writerSummary
 
 	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
 	// once that proposal has ended.
