@@ -111,9 +111,7 @@ session numbers, which the position check makes redundant in every schedule that
 
 ## Limits
 
-- Only the leader's view counts. A voter that reaches the leader but not its neighbors is not demoted, and `status` names it. The other two serve, so no promise
-  breaks (`sim.TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported`). I guessed that `leave` would remove it, but its ranges do not move until it is stopped.
-  Demoting by lag was rejected: it would also demote an overloaded voter, and the cut-off one could not copy as a learner either.
+- A voter that reached the leader but not its neighbors was at first not demoted. [impaired-voters.md](impaired-voters.md) says how it now is.
 - A new leader restarts the `--replace-after` timers.
 - A node with a full disk is demoted, but not replaced.
 - A command that got no answer may still take effect later, though never after a later one for the same node.

@@ -71,6 +71,10 @@ func (d *failureDetector) isReporting(node *nodeRecord) bool {
 	return node.session != nil && d.isRecentlyHeard(node)
 }
 
+func (d *failureDetector) isSuspected(node *nodeRecord) bool {
+	return !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil
+}
+
 // isSteady reports whether node has been reporting for long enough that its neighbors have probed it, and it them.
 func (d *failureDetector) isSteady(node *nodeRecord) bool {
 	return d.isReporting(node) && node.heardAt-node.reportingSince >= d.config.DemoteAfter
@@ -96,7 +100,7 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 		case node.id == 0 && node.session == nil && d.hasTimedOut(node):
 			delete(nodes, key)
 		case node.id == 0 || flags.IsReplaced:
-		case flags.IsDown || !d.isRecentlyHeard(node) || node.lastSession != 0 && node.session == nil:
+		case flags.IsDown || d.isSuspected(node):
 			nodeCount, suspectCount = nodeCount+1, suspectCount+1
 		default:
 			nodeCount++
@@ -142,5 +146,8 @@ func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placeme
 		}
 	}
 	hasTimedOut := d.hasTimedOut(node)
-	return placement.Observation{IsSilent: hasTimedOut && (node.liveness.isSilent || skipsGrace), IsExpired: hasTimedOut && node.liveness.isExpired}
+	return placement.Observation{
+		IsSuspected: d.isSuspected(node) && !d.isInGrace(node),
+		IsSilent:    hasTimedOut && (node.liveness.isSilent || skipsGrace), IsExpired: hasTimedOut && node.liveness.isExpired,
+	}
 }

@@ -306,8 +306,13 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 			writer.forgetGenerations()
 		}
 		for _, queue := range writer.activeQueues.listElements() {
-			if queue.attemptCount == 0 {
+			switch slot := queue.key.slot; {
+			case queue.attemptCount == 0:
 				queue.advance()
+			case previous != nil && !slices.Equal(previous.FindRange(slot).Voters, current.FindRange(slot).Voters):
+				// An attempt at a dead voter has backed off its hedges, and the range may just have regained its quorum.
+				queue.hedgeCount = 0
+				d.schedule.setDeadline(queue, d.loop.Now()+queue.getHedgeDelay())
 			}
 		}
 	}

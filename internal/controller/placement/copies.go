@@ -40,6 +40,9 @@ func (d *draft) startCopies() {
 		for _, current := range ranges {
 			d.startRangeCopies(current, &budget)
 		}
+		if isDegraded {
+			d.startRescueCopies(&budget)
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ type Observation struct {
 	IsReporting bool
 	// IsSteady means that it has been reporting for as long as a node may be silent.
 	IsSteady bool
+	// IsSuspected means that its session has ended, or its heartbeats are overdue.
+	IsSuspected bool
 	// IsSilent means that the node is to be demoted, and IsExpired that it is to be
 	// replaced, for its silence or impairment. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool

@@ -219,7 +219,7 @@ func (e *Engine) createRange(current *role.Range, stored progress, previousRange
 	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}}
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
 	if !current.IsVoter && !current.IsOutgoing && len(current.Voters) > 0 {
-		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Voters, previousRanges), record.Position{})}
+		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}
 	}
 	sources := current.OtherVoters
 	if _, outgoing := current.FindSwap(); current.IsIncoming {
@@ -235,8 +235,17 @@ func (e *Engine) createRange(current *role.Range, stored progress, previousRange
 	return state
 }
 
-// chooseSource returns a random one of the voters from which this node copies the fewest ranges.
-func (e *Engine) chooseSource(voters []ring.NodeID, previousRanges []*rangeState) ring.NodeID {
+// chooseSource keeps the source of the range's last epoch. Otherwise it returns a random one of the
+// voters from which this node copies the fewest ranges. It avoids the voters that are down.
+func (e *Engine) chooseSource(current *ring.Range, previousRanges []*rangeState) ring.NodeID {
+	voters := slices.DeleteFunc(slices.Clone(current.Voters), func(id ring.NodeID) bool { return !e.node.Ring.FindNode(id).State.IsRunning() })
+	if len(voters) == 0 {
+		voters = current.Voters
+	}
+	previous := role.FindSlot(previousRanges, current.First)
+	if previous != nil && !previous.IsVoter && len(previous.streams) > 0 && slices.Contains(voters, previous.streams[0].peer.ID) {
+		return previous.streams[0].peer.ID
+	}
 	ranges := slices.Concat(e.ranges, previousRanges)
 	countCopies := func(id ring.NodeID) (count int) {
 		for index, state := range ranges {

@@ -291,7 +291,7 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 		return
 	}
 	current, timeout := state.streams[0], e.config.RequestTimeout
-	if current.peer.Link == nil {
+	if !current.peer.IsOpen() {
 		timeout = min(timeout, e.config.IdlePullInterval)
 	}
 	if now-current.lastAnswer < timeout || e.store.IsFull() {

@@ -1,0 +1,46 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// startRescueCopies gives a learner outside Target to each range that has lost the second of two
+// voters. Its writes would otherwise wait until a failed node returns or is replaced. The learner
+// joins as any other, and is swapped out when the target's nodes are back.
+func (d *draft) startRescueCopies(budget *copyBudget) {
+	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
+	for index := range d.Ring.Ranges {
+		current := &d.Ring.Ranges[index]
+		if len(current.Voters) != ring.QuorumSize || !slices.ContainsFunc(current.Voters, isMissing) || !d.hasCopySource(current) ||
+			slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool { return d.getHealth(id) <= healthMaintenance }) {
+			continue
+		}
+		bytes, isKnown := d.estimateBytes(current.Span)
+		if spares := d.listSpares(current, bytes, budget); isKnown && len(spares) > 0 {
+			spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
+				return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.heldBytes[a], budget.heldBytes[b]))
+			})
+			current.Learners = addID(current.Learners, spare)
+			budget.addCopy(spare, current)
+			budget.heldBytes[spare] += bytes
+		}
+	}
+}
+
+// listSpares returns the nodes that can take a copy of current with bytes of data: if possible, those in another rack than its live voter.
+func (d *draft) listSpares(current *ring.Range, bytes int64, budget *copyBudget) (spares []ring.NodeID) {
+	holders := ListHolders(current)
+	for _, node := range d.Ring.Nodes {
+		if d.getHealth(node.ID) == healthGood && d.Members[node.ID].isPlanned() && !slices.Contains(holders, node.ID) &&
+			budget.receiving[node.ID] < d.inputs.MaxCopiesPerNode && d.hasCapacity(node.ID, budget.heldBytes[node.ID]+bytes) {
+			spares = append(spares, node.ID)
+		}
+	}
+	if spread := d.listInOtherRacks(spares, d.listLiveNodes(current.Voters)); len(spread) > 0 {
+		return spread
+	}
+	return spares
+}
