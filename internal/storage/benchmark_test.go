@@ -175,6 +175,33 @@ func BenchmarkCommitLatency(b *testing.B) {
 	}
 }
 
+// offerWrites makes writeCount writes, open loop, each a pending record, a Sync and a saved mark, and
+// waits for them. drawWrite returns a record and the function that takes its latency. Both run on the loop.
+func (n *realStore) offerWrites(writeCount, writesPerSecond int, drawWrite func() (record.Record, func(time.Duration))) {
+	var group sync.WaitGroup
+	group.Add(writeCount)
+	start, count := n.loop.Now(), 0
+	getDueTime := func() time.Duration { return start + time.Duration(count)*time.Second/time.Duration(writesPerSecond) }
+	var writeDueRecords func()
+	writeDueRecords = func() {
+		for ; count < writeCount && getDueTime() <= n.loop.Now(); count++ {
+			pending, addLatency := drawWrite()
+			dueTime := getDueTime()
+			n.store.AppendPending(pending)
+			n.store.Sync(func() {
+				addLatency(n.loop.Now() - dueTime)
+				n.store.MarkSaved(pending.Key, pending.Version)
+				group.Done()
+			})
+		}
+		if count < writeCount {
+			n.loop.After(getDueTime()-n.loop.Now(), writeDueRecords)
+		}
+	}
+	n.loop.Post(writeDueRecords)
+	group.Wait()
+}
+
 func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config) {
 	const valueBytes, writesPerSecond = 3300, 7500
 	latencies, nodes := make([]time.Duration, storeCount*b.N), make([]*realStore, storeCount)
@@ -183,27 +210,14 @@ func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config)
 		config.Directory = b.TempDir()
 		nodes[index] = startRealStore(b, config)
 	}
-	group.Add(len(latencies))
 	startCPU := getCPUTime(b)
 	for index, node := range nodes {
-		source, results, start, count := newRecordSource(valueBytes), latencies[index*b.N:], node.loop.Now(), 0
-		getDueTime := func() time.Duration { return start + time.Duration(count)*time.Second/writesPerSecond }
-		var writeDueRecords func()
-		writeDueRecords = func() {
-			for ; count < b.N && getDueTime() <= node.loop.Now(); count++ {
-				pending, dueTime, result := source.makeRecord(formatKey(drawSkewedIndex(keyCount))), getDueTime(), &results[count]
-				node.store.AppendPending(pending)
-				node.store.Sync(func() {
-					*result = node.loop.Now() - dueTime
-					node.store.MarkSaved(pending.Key, pending.Version)
-					group.Done()
-				})
-			}
-			if count < b.N {
-				node.loop.After(getDueTime()-node.loop.Now(), writeDueRecords)
-			}
-		}
-		node.loop.Post(writeDueRecords)
+		source, results := newRecordSource(valueBytes), latencies[index*b.N:index*b.N]
+		group.Go(func() {
+			node.offerWrites(b.N, writesPerSecond, func() (record.Record, func(time.Duration)) {
+				return source.makeRecord(formatKey(drawSkewedIndex(keyCount))), func(latency time.Duration) { results = append(results, latency) }
+			})
+		})
 	}
 	group.Wait()
 	b.StopTimer()
