@@ -53,6 +53,8 @@ func startSwap(s *scenario, holdsReport func(*ring.Range) bool) *swapScenario {
 	s.HoldMessages(swap.isHeld)
 	s.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: s.c.address}, func(*wire.CommandReply) {})
 	s.requireThat("the report of the incoming voter", func() bool { return swap.isReportHeld })
+	// The other voters drain each other in this epoch too, which the next step requires.
+	s.advanceTime(100 * millisecond)
 	return swap
 }
 
@@ -101,7 +103,6 @@ func TestIncomingVoterTakesNoBarrierFromOutgoingVoter(t *testing.T) {
 	runDirected(t, 4, func(s *scenario) {
 		_, version := s.createKey()
 		swap := startSwap(s, (*ring.Range).IsSwapping)
-		s.advanceTime(50 * millisecond)
 		swap.setCutLinks([2]*machine{s.a, swap.incoming}, [2]*machine{s.b, swap.incoming})
 		s.saveWrite(s.a, firstWriter, history.Put, version)
 		s.advanceTime(200 * millisecond)
