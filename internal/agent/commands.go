@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -32,7 +33,7 @@ const (
 	flagAsync
 	// flagBarrier starts a command after all earlier ones are complete.
 	flagBarrier
-	// flagRead allows a command to be queued in a transaction.
+	// flagRead allows a command to be queued in a transaction. It must copy the keys that it keeps.
 	flagRead
 	// flagImmediate runs a command inside a transaction, instead of queueing it.
 	flagImmediate
@@ -103,18 +104,25 @@ func (c *connection) dispatchCommand(next request) error {
 	case c.transaction.isOpen() && found.flags&flagImmediate == 0:
 		return c.queueRequest(next, found.flags)
 	}
-	c.keys = c.keys[:0]
+	clear(c.keys)
+	if c.keys = c.keys[:0]; cap(c.keys) > maxScratchItems {
+		c.keys = nil
+	}
 	for _, key := range arguments[:min(found.keyCount, len(arguments))] {
 		if len(key) > ringkv.MaxKeyBytes {
 			return fmt.Errorf("%w: key of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, len(key), ringkv.MaxKeyBytes)
 		}
-		c.keys = append(c.keys, string(key))
+		if found.flags&flagRead != 0 {
+			c.keys = append(c.keys, unsafe.String(unsafe.SliceData(key), len(key)))
+		} else {
+			c.keys = append(c.keys, string(key))
+		}
 	}
 	if found.flags&flagBarrier != 0 {
 		c.finishPendingReplies()
 	}
 	c.waitForKeys(c.keys, found.flags&flagAsync != 0)
-	if isClosed(c.ctx.Done()) {
+	if c.ctx.Err() != nil {
 		return nil
 	}
 	return found.run(c, arguments)

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"net"
@@ -48,7 +47,7 @@ type connection struct {
 	reservedBytes int64
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
-	// keys and items are scratch space for the current command.
+	// keys and items are scratch space for the current command. The keys of a read point into its request.
 	keys  []string
 	items []ringkv.Item
 }
@@ -85,13 +84,13 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 
 // executeRequests returns when the input or the connection has ended.
 func (c *connection) executeRequests() {
-	reader := bufio.NewReaderSize(c, readBufferBytes)
+	reader := newRequestReader(c)
 	for c.ctx.Err() == nil {
 		limits := unauthenticatedLimits
 		if c.isAuthenticated {
 			limits = authenticatedLimits
 		}
-		next, err := readRequest(reader, limits)
+		next, err := reader.readRequest(limits)
 		if errors.Is(err, errProtocol) {
 			c.executeRequest(request{err: err})
 		}

@@ -3,7 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
-	"slices"
+	"strings"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -63,7 +63,10 @@ func (c *connection) startRead(format readFormat) error {
 			return nil
 		}
 	}
-	keys := slices.Clone(c.keys)
+	keys := make([]string, len(c.keys))
+	for index, key := range c.keys {
+		keys[index] = strings.Clone(key)
+	}
 	pending := &pendingReply{keys: keys, done: closedChannel, output: func() error { return c.outputRead(keys, format) }}
 	if isComplete {
 		c.pushPendingReply(pending)

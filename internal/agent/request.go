@@ -16,6 +16,8 @@ import (
 const (
 	// readBufferBytes is also the limit on an inline command.
 	readBufferBytes = 16 << 10
+	// maxArenaBytes bounds the memory that a connection keeps for arguments between commands.
+	maxArenaBytes = 128 << 10
 	// argumentOverheadBytes approximates the memory of an argument beyond its bytes.
 	argumentOverheadBytes = 24
 )
@@ -42,12 +44,96 @@ type request struct {
 	err error
 }
 
+// requestReader reads commands without allocating for them. A request is valid until the next read.
+type requestReader struct {
+	*bufio.Reader
+	arguments [][]byte
+	// arena holds the small arguments of a command that was not buffered whole.
+	arena []byte
+}
+
+func newRequestReader(source io.Reader) *requestReader {
+	return &requestReader{Reader: bufio.NewReaderSize(source, readBufferBytes)}
+}
+
+// parseBuffered is the fast path of readRequest. It takes a well-formed array that is buffered
+// whole and within limits, with arguments that point into the buffer, and leaves anything else.
+func (r *requestReader) parseBuffered(limits requestLimits) (_ request, isParsed bool) {
+	buffered, _ := r.Peek(r.Buffered())
+	argumentCount, rest := cutLength(buffered, '*')
+	if argumentCount < 0 || argumentCount > limits.maxArgumentCount {
+		return request{}, false
+	}
+	arguments := r.arguments[:0]
+	for range argumentCount {
+		argument, remainder := cutArgument(rest, limits)
+		if argument == nil {
+			return request{}, false
+		}
+		arguments, rest = append(arguments, argument), remainder
+	}
+	consumedBytes := len(buffered) - len(rest)
+	if consumedBytes+argumentCount*argumentOverheadBytes > limits.maxCommandBytes {
+		return request{}, false
+	}
+	r.arguments = arguments
+	_, _ = r.Discard(consumedBytes) // They are buffered.
+	return request{arguments: arguments}, true
+}
+
+// cutArgument splits a complete bulk string off the start of input, or returns nil.
+func cutArgument(input []byte, limits requestLimits) (argument, rest []byte) {
+	length, rest := cutLength(input, '$')
+	if length < 0 || length > limits.maxArgumentBytes || len(rest) < length+2 || rest[length] != '\r' || rest[length+1] != '\n' {
+		return nil, nil
+	}
+	return rest[:length:length], rest[length+2:]
+}
+
+// cutLength splits a complete line of marker and up to 8 digits off the start of input, or returns -1.
+func cutLength(input []byte, marker byte) (length int, rest []byte) {
+	if len(input) == 0 || input[0] != marker {
+		return -1, nil
+	}
+	end := 1
+	for ; end < min(len(input), 9) && input[end]-'0' <= 9; end++ {
+		length = 10*length + int(input[end]-'0')
+	}
+	if end == 1 || len(input) < end+2 || input[end] != '\r' || input[end+1] != '\n' {
+		return -1, nil
+	}
+	return length, input[end+2:]
+}
+
+// allocateArgument returns length bytes that are valid until the next readRequest.
+func (r *requestReader) allocateArgument(length int) []byte {
+	if length > readBufferBytes {
+		return make([]byte, length)
+	}
+	if cap(r.arena)-len(r.arena) < length || r.arena == nil {
+		r.arena = make([]byte, 0, min(max(2*cap(r.arena), length, 256), maxArenaBytes))
+	}
+	r.arena = r.arena[:len(r.arena)+length]
+	return r.arena[len(r.arena)-length : len(r.arena) : len(r.arena)]
+}
+
 // readRequest reads one command, which may have no arguments. An error ends the stream.
 //
 // The array framing is read here because redcon's readers buffer a whole command
 // before returning it, whatever length it declares.
-func readRequest(reader *bufio.Reader, limits requestLimits) (request, error) {
-	line, err := readLine(reader)
+func (r *requestReader) readRequest(limits requestLimits) (request, error) {
+	clear(r.arguments)
+	r.arguments, r.arena = r.arguments[:0], r.arena[:0]
+	if cap(r.arguments) > maxScratchItems {
+		r.arguments = nil
+	}
+	if _, err := r.Peek(1); err != nil {
+		return request{}, err
+	}
+	if parsed, isParsed := r.parseBuffered(limits); isParsed {
+		return parsed, nil
+	}
+	line, err := readLine(r.Reader)
 	if err != nil {
 		return request{}, err
 	}
@@ -58,17 +144,24 @@ func readRequest(reader *bufio.Reader, limits requestLimits) (request, error) {
 	if err != nil {
 		return request{}, err
 	}
-	result := request{arguments: make([][]byte, 0, min(argumentCount, 64))}
+	result := request{arguments: r.arguments}
 	for range argumentCount {
-		if err := result.readArgument(reader, limits); err != nil {
+		if err := result.readArgument(r, limits); err != nil {
 			return request{}, err
 		}
 	}
+	r.arguments = result.arguments
 	return result, nil
 }
 
-func (r *request) readArgument(reader *bufio.Reader, limits requestLimits) error {
-	line, err := readLine(reader)
+func (r *request) readArgument(reader *requestReader, limits requestLimits) error {
+	buffered, _ := reader.Peek(reader.Buffered())
+	if argument, rest := cutArgument(buffered, limits); argument != nil && r.err == nil && r.byteCount+len(argument) <= limits.maxCommandBytes {
+		copy(r.addArgument(reader, len(argument)), argument)
+		_, err := reader.Discard(len(buffered) - len(rest))
+		return err
+	}
+	line, err := readLine(reader.Reader)
 	if err != nil {
 		return err
 	}
@@ -84,18 +177,23 @@ func (r *request) readArgument(reader *bufio.Reader, limits requestLimits) error
 	if r.err != nil {
 		_, err = reader.Discard(length)
 	} else {
-		argument := make([]byte, length)
-		_, err = io.ReadFull(reader, argument)
-		r.arguments = append(r.arguments, argument)
-		r.byteCount += length + argumentOverheadBytes
+		_, err = io.ReadFull(reader, r.addArgument(reader, length))
 	}
 	if err != nil {
 		return err
 	}
-	if line, err = readLine(reader); err == nil && string(line) != "\r\n" {
+	if line, err = readLine(reader.Reader); err == nil && string(line) != "\r\n" {
 		return fmt.Errorf("%w: argument is longer than its declared %d bytes", errProtocol, length)
 	}
 	return err
+}
+
+// addArgument appends an argument of length bytes, for the caller to fill.
+func (r *request) addArgument(reader *requestReader, length int) []byte {
+	argument := reader.allocateArgument(length)
+	r.arguments = append(r.arguments, argument)
+	r.byteCount += length + argumentOverheadBytes
+	return argument
 }
 
 // readLine returns a line with its terminator, valid until the next read.

@@ -1,11 +1,12 @@
 package agent
 
 import (
-	"bufio"
 	"bytes"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,11 +38,11 @@ func TestReadRequest(t *testing.T) {
 		"$1 x\r\n":                                  {streamError: errProtocol},
 		"get \"k\n":                                 {streamError: errProtocol},
 		"POST / HTTP/1.1\r\n":                       {streamError: errProtocol},
-		strings.Repeat("x", 5000):                   {streamError: errProtocol},
+		strings.Repeat("x", 20000):                  {streamError: errProtocol},
 		"*1\r\n$3\r\nGE":                            {streamError: io.ErrUnexpectedEOF},
 	} {
-		reader := bufio.NewReader(strings.NewReader(input))
-		parsed, err := readRequest(reader, testLimits)
+		reader := newRequestReader(strings.NewReader(input))
+		parsed, err := reader.readRequest(testLimits)
 		require.ErrorIs(t, err, expected.streamError, "%q", input)
 		require.ErrorIs(t, parsed.err, expected.requestError, "%q", input)
 		require.Equal(t, expected.arguments, string(bytes.Join(parsed.arguments, []byte("|"))), "%q", input)
@@ -55,13 +56,15 @@ func FuzzReadRequest(f *testing.F) {
 	f.Add([]byte("*2\r\n$3\r\nGET\r\n$1\r\nk\r\nset k 'a\\n b'\r\n"))
 	f.Add([]byte("*2\r\n$9\r\n123456789\r\n$1\r\nx\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		reader := bufio.NewReader(bytes.NewReader(input))
+		// One byte at a time never takes a fast path.
+		reader, slowReader := newRequestReader(bytes.NewReader(input)), newRequestReader(iotest.OneByteReader(bytes.NewReader(input)))
 		for {
-			parsed, err := readRequest(reader, testLimits)
+			parsed, err := reader.readRequest(testLimits)
+			expected, expectedError := slowReader.readRequest(testLimits)
+			require.Equal(t, fmt.Sprintf("%q %v %v", expected.arguments, expected.err, expectedError), fmt.Sprintf("%q %v %v", parsed.arguments, parsed.err, err))
 			if err != nil {
 				return
 			}
-			require.LessOrEqual(t, len(bytes.Join(parsed.arguments, nil)), len(input))
 		}
 	})
 }
