@@ -8,12 +8,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv"
 )
 
 const (
 	// entryOverheadBytes approximates the memory of a cacheEntry, which counts toward the limit.
 	entryOverheadBytes = 200
+	// bytesPerUsedFlag is below the size of the smallest entry, so most flags serve one key.
+	bytesPerUsedFlag           = 256
+	minUsedFlags, maxUsedFlags = 1 << 16, 1 << 28
 	// evictionBatchDivisor makes one step of eviction take 1/64 of the entries.
 	evictionBatchDivisor = 64
 )
@@ -32,10 +37,12 @@ type cache struct {
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
 	evictionMutex sync.Mutex
 
-	// keys maps a key to its *cacheEntry. Reads take no lock; changes hold mutex.
-	keys sync.Map
+	// usedFlags has a flag for each hash of a key. A read sets it, which spares the key from one
+	// pass of the clock. Keys that share a flag only make the choice of a victim less exact.
+	usedFlags []atomic.Uint32
 
 	mutex    sync.Mutex
+	keys     map[string]struct{}
 	prefixes map[string]*cacheEntry
 	// clock holds the entries that may be evicted, next candidate first.
 	clock list.List
@@ -45,8 +52,6 @@ type cache struct {
 type cacheEntry struct {
 	name     string
 	isPrefix bool
-	// isUsed is set by a read, and spares the entry from one pass of the clock.
-	isUsed atomic.Bool
 	// holderCount is the number of connections that hold a prefix.
 	holderCount int
 	// element is nil while the entry is held.
@@ -54,7 +59,16 @@ type cacheEntry struct {
 }
 
 func newCache(view *ringkv.View, maxBytes int64, onUnwatch func(keys, prefixes []string)) *cache {
-	return &cache{view: view, onUnwatch: onUnwatch, maxBytes: maxBytes, prefixes: map[string]*cacheEntry{}}
+	return &cache{
+		view: view, onUnwatch: onUnwatch, maxBytes: maxBytes, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
+		usedFlags: make([]atomic.Uint32, min(max(maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
+	}
+}
+
+// findUsedFlag returns the word of usedFlags that has the flag of key, and that flag's bit.
+func (c *cache) findUsedFlag(key string) (*atomic.Uint32, uint32) {
+	hash := xxh3.HashString(key)
+	return &c.usedFlags[(hash>>32)*uint64(len(c.usedFlags))>>32], 1 << (hash % 32)
 }
 
 // getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
@@ -70,8 +84,8 @@ func (c *cache) appendCachedItems(items []ringkv.Item, keys []string) (_ []ringk
 	for index, key := range keys {
 		if items[len(items)-len(keys)+index].Lag == ringkv.UnwatchedLag {
 			isComplete = false
-		} else if entry, isCached := c.keys.Load(key); isCached && !entry.(*cacheEntry).isUsed.Load() {
-			entry.(*cacheEntry).isUsed.Store(true)
+		} else if word, flag := c.findUsedFlag(key); word.Load()&flag == 0 {
+			word.Or(flag)
 		}
 	}
 	return items, isComplete
@@ -100,11 +114,11 @@ func (c *cache) addKeys(keys []string) {
 	var duplicates []string
 	c.mutex.Lock()
 	for _, key := range keys {
-		entry := &cacheEntry{name: key}
-		if _, isDuplicate := c.keys.LoadOrStore(key, entry); isDuplicate {
+		if _, isDuplicate := c.keys[key]; isDuplicate {
 			duplicates = append(duplicates, key)
 		} else {
-			entry.element = c.clock.PushBack(entry)
+			entry := &cacheEntry{name: key}
+			c.keys[key], entry.element = struct{}{}, c.clock.PushBack(entry)
 		}
 	}
 	c.mutex.Unlock()
@@ -188,7 +202,7 @@ func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
 	batchSize, remainingSpares := 1+c.clock.Len()/evictionBatchDivisor, c.clock.Len()
 	for c.clock.Len() > 0 && len(keys)+len(prefixes) < batchSize {
 		entry := c.clock.Front().Value.(*cacheEntry)
-		if entry.isUsed.Swap(false) && remainingSpares > 0 {
+		if word, flag := c.findUsedFlag(entry.name); !entry.isPrefix && word.And(^flag)&flag != 0 && remainingSpares > 0 {
 			remainingSpares--
 			c.clock.MoveToBack(entry.element)
 			continue
@@ -198,7 +212,7 @@ func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
 			delete(c.prefixes, entry.name)
 			prefixes = append(prefixes, entry.name)
 		} else {
-			c.keys.Delete(entry.name)
+			delete(c.keys, entry.name)
 			keys = append(keys, entry.name)
 		}
 	}
