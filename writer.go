@@ -196,11 +196,8 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 		return newTooLargeError("key", len(operation.Key), MaxKeyBytes)
 	case len(operation.Value) > MaxValueBytes:
 		return newTooLargeError("value", len(operation.Value), MaxValueBytes)
-	case w.client.config.DisableCompression:
-		operation.Value = bytes.Clone(operation.Value)
-	default:
-		operation.Value, operation.IsCompressed = record.CompressValue(operation.Value)
 	}
+	operation.CopyValue(!w.client.config.DisableCompression)
 	return nil
 }
 

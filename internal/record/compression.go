@@ -22,16 +22,21 @@ var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // CompressValue returns the bytes to store for value: its S2 encoding if that is
 // at least an eighth shorter, or else a copy. The result never aliases value.
 func CompressValue(value []byte) (stored []byte, isCompressed bool) {
+	return CompressValueWith(value, bytes.Clone)
+}
+
+// CompressValueWith is CompressValue whose result is made by one call of copyBytes.
+func CompressValueWith(value []byte, copyBytes func([]byte) []byte) (stored []byte, isCompressed bool) {
 	if len(value) < minCompressedValueBytes {
-		return bytes.Clone(value), false
+		return copyBytes(value), false
 	}
 	buffer := compressionBuffers.Get().(*[]byte)
 	defer compressionBuffers.Put(buffer)
 	*buffer = s2.Encode((*buffer)[:cap(*buffer)], value)
 	if len(*buffer) > len(value)-len(value)/minSavingDivisor {
-		return bytes.Clone(value), false
+		return copyBytes(value), false
 	}
-	return bytes.Clone(*buffer), true
+	return copyBytes(*buffer), true
 }
 
 // GetValueLength returns the length, at most MaxValueBytes, of the value that stored holds under header.

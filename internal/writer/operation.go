@@ -71,6 +71,8 @@ type Operation struct {
 	// take on the duty to write in its stead.
 	IsAsync bool
 
+	// buffer holds Value after CopyValue.
+	buffer *valueBuffer
 	// isSuperseded marks an operation whose Value was freed for a later one.
 	isSuperseded bool
 	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.

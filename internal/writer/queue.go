@@ -68,7 +68,8 @@ func (q *keyQueue) pushOperation(operation *Operation) {
 	last.next = operation
 	if operation.IsAsync && operation.Kind.isCoalescible() && last.Kind.isCoalescible() && !q.isInBatch(last) {
 		q.writer.releaseBytes(last, int32(len(last.Value)))
-		last.Value, last.isSuperseded = nil, true
+		last.freeValue()
+		last.isSuperseded = true
 	}
 }
 
@@ -84,7 +85,7 @@ func (q *keyQueue) removeOperation(operation *Operation) {
 		operation.next.previous = operation.previous
 	}
 	q.writer.releaseBytes(operation, operation.reservedBytes)
-	operation.previous, operation.next, operation.Value = nil, nil, nil
+	operation.previous, operation.next, operation.Value, operation.buffer = nil, nil, nil, nil
 }
 
 // findBatchTail returns the last operation of the batch, or of the one that would be formed now.
@@ -157,6 +158,8 @@ func (q *keyQueue) completeBatch() {
 		acquired := q.record
 		saved.result.Acquired = &acquired
 	}
+	// The record refers to this buffer until startNextBatch.
+	defer last.buffer.free()
 	for range q.batchSize {
 		operation := q.head
 		q.removeOperation(operation)
