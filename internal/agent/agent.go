@@ -163,7 +163,7 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 func (s *server) runMaintenance(ctx context.Context) {
 	runPeriodically(ctx, maintenanceInterval, func() {
 		s.cache.evictEntries(s.cache.getTargetBytes())
-		s.changes.drainView()
+		s.changes.runMaintenance()
 	})
 }
 

@@ -34,6 +34,7 @@ func TestAgent(t *testing.T) {
 		"reply memory":            testReplyMemory,
 		"redis-py":                testRedisPy,
 		"node-redis":              testNodeRedis,
+		"many prefixes":           testManyPrefixes,
 		"changes":                 testChanges,
 		"scan":                    testScan,
 		"eviction":                testEviction,

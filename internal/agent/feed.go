@@ -25,6 +25,7 @@ type changeFeed struct {
 	subscriptions map[string]map[*subscription]struct{}
 	prefixCounts  map[int]int
 	trackers      map[*tracker]struct{}
+	index         keyIndex
 	// isDraining is set by the first call of View.Changes, from which the view remembers changes.
 	isDraining bool
 }
@@ -80,6 +81,7 @@ func (f *changeFeed) isSubscribed(target *subscription, key string) bool {
 func (f *changeFeed) distributeChanges() {
 	f.isDraining = true
 	for item := range f.view.Changes() {
+		f.index.applyChange(&item)
 		for targets := range f.listSubscriptions(item.Key) {
 			for target := range targets {
 				target.addKey(item.Key)
@@ -100,6 +102,14 @@ func (f *changeFeed) drainView() {
 	}
 }
 
+// runMaintenance bounds the memory of the feed and of the view's changes.
+func (f *changeFeed) runMaintenance() {
+	f.drainView()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.index.sweepKeys(f.view)
+}
+
 // handleChange is the view's OnChange. It only signals: View.Changes has the keys, and has them
 // before a write is acknowledged.
 func (f *changeFeed) handleChange(ringkv.Item) {
@@ -118,8 +128,8 @@ func (f *changeFeed) addPrefix(target *subscription, prefix string) {
 		f.prefixCounts[len(prefix)]++
 	}
 	f.subscriptions[prefix][target], target.prefixes[prefix] = struct{}{}, struct{}{}
-	for item := range f.view.Scan(prefix) {
-		target.addKey(item.Key)
+	for key := range f.index.listKeys(f.view, prefix) {
+		target.addKey(key)
 	}
 }
 

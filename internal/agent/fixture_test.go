@@ -99,7 +99,12 @@ func openWriter(t *testing.T, config ringkv.Config, name string) *ringkv.Writer 
 	return writer
 }
 
-func requireReply(t *testing.T, client *redis.Client, expected any, command ...any) {
+// commandSender is a *redis.Client, or a *redis.Conn, whose pipelines share its connection.
+type commandSender interface {
+	Do(ctx context.Context, arguments ...any) *redis.Cmd
+}
+
+func requireReply(t *testing.T, client commandSender, expected any, command ...any) {
 	t.Helper()
 	reply, err := client.Do(t.Context(), command...).Result()
 	if expected == nil {

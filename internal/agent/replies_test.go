@@ -151,3 +151,36 @@ func testReplyMemory(t *testing.T, config agent.Config) {
 	require.NoError(t, stalled.Close())
 	requireReply(t, client, values[:16], command[:17]...)
 }
+
+// testManyPrefixes watches one prefix for each player, with keys that are new to the view, already in it, and back in it.
+func testManyPrefixes(t *testing.T, config agent.Config) {
+	const playerCount = 1500
+	options := redis.Options{Addr: startAgent(t, config)}
+	runForEachPlayer := func(client *redis.Conn, command, suffix string, arguments ...any) {
+		pipeline := client.Pipeline()
+		for index := range playerCount {
+			pipeline.Do(t.Context(), append([]any{command, fmt.Sprintf("many/{%d}/%s", index, suffix)}, arguments...)...)
+		}
+		_, err := pipeline.Exec(t.Context())
+		require.NoError(t, err)
+	}
+	requireChangeCount := func(client *redis.Conn, expected int) {
+		changes, err := client.Do(t.Context(), "RKV.CHANGES").Slice()
+		require.NoError(t, err)
+		require.Len(t, changes, expected)
+	}
+	first, second := connectRedis(t, options).Conn(), connectRedis(t, options).Conn()
+	runForEachPlayer(first, "SET", "gold", 1)
+	requireReply(t, first, "1", "GET", "many/{7}/gold")
+	for _, client := range []*redis.Conn{first, second} {
+		runForEachPlayer(client, "RKV.WATCH", "")
+		requireChangeCount(client, playerCount)
+	}
+	requireReply(t, first, 1, "DEL", "many/{8}/gold")
+	requireChangeCount(second, 1)
+	runForEachPlayer(second, "RKV.UNWATCH", "")
+	runForEachPlayer(first, "RKV.UNWATCH", "")
+	requireChangeCount(first, 0)
+	requireReply(t, second, "OK", "RKV.WATCH", "many/{7")
+	requireChangeCount(second, 111)
+}
