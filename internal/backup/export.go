@@ -89,7 +89,7 @@ func Export(ctx context.Context, config ExportConfig) (Summary, error) {
 			config.Logger.Warn("starting over with a new cut", "error", err)
 			config.Source.DiscardCut(ctx)
 			state = exportState{}
-		case summary.KeyCount == 0 || errors.Is(err, cut.ErrLost):
+		case summary.KeyCount == 0 || errors.Is(err, cut.ErrLost) || errors.Is(err, errSyncFailed):
 			config.Source.DiscardCut(context.WithoutCancel(ctx))
 			return Summary{}, errors.Join(err, os.Remove(file.Name()))
 		default:
@@ -138,7 +138,7 @@ func exportCut(ctx context.Context, config ExportConfig, file *os.File, state ex
 	if err := file.Truncate(state.offset); err != nil {
 		return summary, err
 	}
-	output, err := newEncoder(io.NewOffsetWriter(file, state.offset), state.fileState)
+	output, err := newEncoder(&syncingWriter{output: io.NewOffsetWriter(file, state.offset), syncFile: file.Sync}, state.fileState)
 	if err == nil && state.offset == 0 {
 		err = output.writeHeader(config.Header, state.cutID)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -97,6 +98,31 @@ func checkReplaceable(path string, clusterID uint64) error {
 func isRecent(path string, maxAge time.Duration) bool {
 	info, err := os.Stat(path)
 	return err == nil && time.Since(info.ModTime()).Abs() < maxAge
+}
+
+// syncIntervalBytes keeps the kernel from writing gigabytes at once, which would stall
+// the commits of a node on the same disk. journal/consistent-backup.md has the measurements.
+const syncIntervalBytes = 4 << 20
+
+// errSyncFailed marks a file that must not be resumed, for the reason that publishFile gives.
+var errSyncFailed = errors.New("the file could not be synced")
+
+// syncingWriter calls syncFile after every syncIntervalBytes.
+type syncingWriter struct {
+	output        io.Writer
+	syncFile      func() error
+	unsyncedBytes int
+}
+
+func (w *syncingWriter) Write(data []byte) (int, error) {
+	writtenBytes, err := w.output.Write(data)
+	if w.unsyncedBytes += writtenBytes; err == nil && w.unsyncedBytes >= syncIntervalBytes {
+		w.unsyncedBytes = 0
+		if err := w.syncFile(); err != nil {
+			return writtenBytes, fmt.Errorf("%w: %w", errSyncFailed, err)
+		}
+	}
+	return writtenBytes, err
 }
 
 // publishFile makes file durable under path, with syncFile. It removes file if that fails:

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -30,4 +31,12 @@ func TestLockRefusesFilePublishedSinceItWasOpened(t *testing.T) {
 	require.Error(t, lockFile(file))
 	require.NoError(t, os.WriteFile(file.Name(), nil, 0o600))
 	require.Error(t, lockFile(file))
+}
+
+func TestFailedPeriodicSyncIsReported(t *testing.T) {
+	writer := syncingWriter{output: io.Discard, syncFile: func() error { return syscall.EIO }}
+	_, err := writer.Write(make([]byte, syncIntervalBytes-1))
+	require.NoError(t, err)
+	_, err = writer.Write([]byte{0})
+	require.ErrorIs(t, err, errSyncFailed)
 }
