@@ -136,7 +136,14 @@ func (s *Server) openNode() error {
 		return errors.Join(err, opened.Close())
 	}
 	s.node = opened
+	s.followRoundTrip()
 	return nil
+}
+
+// followRoundTrip tells the loop, once a second, how fast the network is.
+func (s *Server) followRoundTrip() {
+	s.loop.SetNetworkRoundTrip(s.node.GetReplica().GetShortestRoundTrip())
+	s.loop.After(time.Second, s.followRoundTrip)
 }
 
 func (s *Server) reportFailure(cause error) {

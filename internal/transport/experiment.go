@@ -15,5 +15,4 @@ func getExperiment(name string, fallback int) int {
 var (
 	maxHelpers       = getExperiment("X_HELPERS", 3)
 	spinMicroseconds = getExperiment("X_SPIN", 0)
-	targetBusyShare  = float64(getExperiment("X_BUSY", 40)) / 100
 )

@@ -119,6 +119,8 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	switch m := message.(type) {
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	case *wire.Write:
+		c.loop.pacer.writeCount++
 	case *wire.Hello:
 		c.markClient()
 	}

@@ -11,23 +11,32 @@ const (
 	maxAutomaticInterval = 4 * time.Millisecond
 	// minBatchInterval is the interval below which a timer costs more than it saves.
 	minBatchInterval = 150 * time.Microsecond
-	// After each loadWindow, the interval changes by intervalGain times the share of that window by
-	// which the loop was busier than targetBusyShare. The rest is kept for a failed neighbor's load.
-	loadWindow         = 20 * time.Millisecond
-	intervalGain       = time.Millisecond
-	saturatedBusyShare = 0.75
+	// minSlowRoundTrip is the round trip from which a network counts as slow.
+	minSlowRoundTrip = 1500 * time.Microsecond
+	// loadWindow separates the choices of an interval.
+	loadWindow = 20 * time.Millisecond
+	// Up to unbatchedWriteRate writes a second, one loop keeps up with a batch for each write. Above it,
+	// the interval grows by a millisecond for each writeRatePerMillisecond.
+	unbatchedWriteRate      = 4000
+	writeRatePerMillisecond = 2000
+	// On slower hardware, or with more subscribers, a loop is saturated at a lower rate. The interval then changes
+	// in each window by saturationGain times the share by which the loop was busier than saturatedBusyShare.
+	saturatedBusyShare = 0.85
+	saturationGain     = 2 * time.Millisecond
 )
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
 type pacer struct {
 	isAutomatic bool
-	interval    time.Duration
+	// interval is, if isAutomatic, the longest of those for the write rate, for saturation and for the network.
+	interval, saturationInterval, networkInterval time.Duration
+	// writeRate is a moving average, in writes a second.
+	writeRate float64
 
 	windowStart, busyTime time.Duration
+	writeCount            int
 	// isBulkBatch says that the current batch has moved bulk data, whose cost no interval would lower.
 	isBulkBatch bool
-	// isSaturated says that the loop was busy for over saturatedBusyShare of the last window.
-	isSaturated bool
 }
 
 // PaceClients makes the loop read from accepted client connections only once in each interval. A nil
@@ -47,10 +56,19 @@ func (l *Loop) GetBatchInterval() time.Duration {
 	return l.pacer.interval
 }
 
+// SetNetworkRoundTrip gives an automatic interval the round trip between nodes as its minimum. A write takes
+// two such trips anyway, and a slow network gains most from fewer packets. It may be called only on the loop.
+func (l *Loop) SetNetworkRoundTrip(roundTrip time.Duration) {
+	l.pacer.networkInterval = 0
+	if roundTrip >= minSlowRoundTrip {
+		l.pacer.networkInterval = roundTrip
+	}
+}
+
 // needsMoreCores reports whether helper threads are worth their CPU time: while latency comes
 // first, and when the longest interval has not relieved the loop.
 func (p *pacer) needsMoreCores() bool {
-	return p.interval < minBatchInterval || p.isAutomatic && p.interval == maxAutomaticInterval && p.isSaturated
+	return p.interval < minBatchInterval || p.saturationInterval > 0
 }
 
 // recordBatch counts a batch that ran from start to end.
@@ -59,12 +77,16 @@ func (p *pacer) recordBatch(start, end time.Duration) {
 		p.busyTime += end - start
 	}
 	p.isBulkBatch = false
-	if elapsed := end - p.windowStart; elapsed >= loadWindow {
-		excessTime := float64(p.busyTime) - targetBusyShare*float64(elapsed)
-		// One stall of the process must not look like several busy windows.
-		change := time.Duration(min(excessTime/float64(loadWindow), 1-targetBusyShare) * float64(intervalGain))
-		p.interval = min(max(p.interval+change, 0), maxAutomaticInterval)
-		p.isSaturated = float64(p.busyTime) > saturatedBusyShare*float64(elapsed)
-		p.windowStart, p.busyTime = end, 0
+	elapsed := end - p.windowStart
+	if elapsed < loadWindow {
+		return
 	}
+	weight := min(float64(elapsed)/float64(5*loadWindow), 1)
+	p.writeRate += weight * (float64(p.writeCount)/elapsed.Seconds() - p.writeRate)
+	rateInterval := time.Duration((p.writeRate - unbatchedWriteRate) / writeRatePerMillisecond * float64(time.Millisecond))
+	// One stall of the process must not look like several busy windows.
+	excessShare := min((float64(p.busyTime)-saturatedBusyShare*float64(elapsed))/float64(loadWindow), 1-saturatedBusyShare)
+	p.saturationInterval = min(max(p.saturationInterval+time.Duration(excessShare*float64(saturationGain)), 0), maxAutomaticInterval)
+	p.interval = min(max(rateInterval, p.saturationInterval, p.networkInterval), maxAutomaticInterval)
+	p.windowStart, p.busyTime, p.writeCount = end, 0, 0
 }

@@ -12,18 +12,24 @@ import (
 
 func TestIntervalFollowsTheLoad(t *testing.T) {
 	loop, now := &Loop{pacer: pacer{isAutomatic: true}}, time.Duration(0)
-	runFor := func(duration, busyTimePerMillisecond time.Duration, isBulk bool) time.Duration {
-		for end := now + duration; now < end; now += time.Millisecond {
+	runForOneSecond := func(busyTimePerMillisecond time.Duration, writesPerMillisecond int, isBulk bool) time.Duration {
+		for end := now + time.Second; now < end; now += time.Millisecond {
 			loop.pacer.isBulkBatch = isBulk
+			loop.pacer.writeCount += writesPerMillisecond
 			loop.pacer.recordBatch(now, now+busyTimePerMillisecond)
 		}
 		return loop.GetBatchInterval()
 	}
-	require.Zero(t, runFor(time.Second, 200*time.Microsecond, false))
-	require.Zero(t, runFor(time.Second, 900*time.Microsecond, true))
-	require.Equal(t, maxAutomaticInterval, runFor(time.Second, 900*time.Microsecond, false))
-	require.Zero(t, runFor(time.Second, 100*time.Microsecond, false))
+	require.Zero(t, runForOneSecond(700*time.Microsecond, 3, false))
+	require.InDelta(t, 2*time.Millisecond, runForOneSecond(500*time.Microsecond, 8, false), float64(100*time.Microsecond))
+	require.Equal(t, maxAutomaticInterval, runForOneSecond(500*time.Microsecond, 100, false))
+	require.Zero(t, runForOneSecond(990*time.Microsecond, 1, true))
+	require.Equal(t, maxAutomaticInterval, runForOneSecond(990*time.Microsecond, 1, false))
+	require.Zero(t, runForOneSecond(100*time.Microsecond, 1, false))
 
+	loop.SetNetworkRoundTrip(2 * time.Millisecond)
+	require.Equal(t, 2*time.Millisecond, runForOneSecond(100*time.Microsecond, 1, false))
+	loop.SetNetworkRoundTrip(200 * time.Microsecond)
 	loop.pacer.recordBatch(now, now+time.Minute)
 	require.Less(t, loop.GetBatchInterval(), time.Millisecond, "one stall")
 }
