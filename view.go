@@ -117,9 +117,20 @@ func (v *View) AppendItems(items []Item, keys ...string) []Item {
 	return items
 }
 
-// Scan yields the watched keys under prefix that have a value, in key order. It
-// examines every key of the view, and is not a snapshot.
-func (v *View) Scan(prefix string) iter.Seq[Item] { return convertItems(v.core.Scan(prefix)) }
+// Scan yields the watched keys under prefix that have a value, in key order. It is not a
+// snapshot. It examines only the keys of a watched prefix that covers prefix and has up to
+// about 2,000 of them, and otherwise every key of the view.
+func (v *View) Scan(prefix string) iter.Seq[Item] {
+	return convertItems(func(yield func(view.Item) bool) {
+		var keys []string
+		isListed := false
+		if v.client.loop.Call(func() { keys, isListed = v.core.ListKeys(prefix) }); isListed {
+			v.core.ScanKeys(keys)(yield)
+		} else {
+			v.core.Scan(prefix)(yield)
+		}
+	})
+}
 
 // Changes yields the current state of each watched key that has changed since the
 // last call, once for each key. A deleted key has Found false. The first call yields

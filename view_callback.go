@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/transport"
 	"github.com/helmsgate/ringkv/internal/view"
 )
 
@@ -35,13 +34,13 @@ type changeQueue struct {
 
 type queuedChange struct {
 	item Item
-	// queuedAt is no later than the time as of which item.Lag holds.
+	// queuedAt is the time as of which item.Lag holds.
 	queuedAt time.Duration
 }
 
 // add implements view.Options.OnChange.
 func (q *changeQueue) add(item view.Item) {
-	change := queuedChange{item: convertItem(item), queuedAt: q.client.loop.GetTimeUpperBound() - transport.MaxClockOvershoot}
+	change := queuedChange{item: convertItem(item), queuedAt: q.client.reader.GetChangeTime()}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.changes) == 0 {

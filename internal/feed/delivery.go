@@ -9,15 +9,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// After a flush, further changes coalesce for a time that grows with the work
-// done. A lone change thus leaves at once, and delivery takes a bounded share of
-// a core at any load. journal/views.md has the measurements.
-const (
-	coalesceDelayPerBatch  = 50 * time.Microsecond
-	coalesceDelayPerRecord = 2 * time.Microsecond
-	maxCoalesceDelay       = 4 * time.Millisecond
-)
-
 // change is a key that waits to be sent.
 type change struct {
 	key string
@@ -78,23 +69,19 @@ func (f *Feed) scheduleFlush(c *client) {
 		return
 	}
 	c.isFlushScheduled = true
-	if f.changedClients.PushBack(c); f.changedClients.Len() > 1 {
-		return
-	}
-	if f.loop.Now() >= f.nextFlushTime {
+	if f.changedClients.PushBack(c); f.changedClients.Len() == 1 {
 		f.flushTask.Defer()
-	} else {
-		f.flushTask.RunAt(f.nextFlushTime)
 	}
 }
 
 // flushChanges sends one batch to each client that has changes, oldest first,
-// until it has done a slice of work.
+// until it has done a slice of work. It never waits for more: changes come in the
+// batches in which the node took its writes, which grow with the load. See journal/delivery.md.
 func (f *Feed) flushChanges() {
-	startTime, before := f.loop.Now(), f.stats
+	startTime, sentBytes := f.loop.Now(), f.stats.SentBytes
 	f.startRound()
 	for remainingKeys := 8 * f.config.SliceKeys; f.changedClients.Len() > 0; {
-		if remainingKeys <= 0 || f.stats.SentBytes-before.SentBytes >= uint64(f.config.CreditBytes) {
+		if remainingKeys <= 0 || f.stats.SentBytes-sentBytes >= uint64(f.config.CreditBytes) {
 			f.flushTask.RunAt(startTime)
 			return
 		}
@@ -105,9 +92,6 @@ func (f *Feed) flushChanges() {
 			f.changedClients.PushBack(c)
 		}
 	}
-	delay := time.Duration(f.stats.SentBatches-before.SentBatches)*coalesceDelayPerBatch +
-		time.Duration(f.stats.SentRecords-before.SentRecords)*coalesceDelayPerRecord
-	f.nextFlushTime = startTime + min(delay, maxCoalesceDelay)
 }
 
 // flushClient sends changes of every stream of c, and at least every MinHeartbeat

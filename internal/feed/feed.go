@@ -111,8 +111,6 @@ type Feed struct {
 	closedStreams []*stream
 
 	flushTask, largeValueTask, loadTask, heartbeatTask *eventloop.Task
-	// nextFlushTime is the earliest time at which changes are sent again.
-	nextFlushTime time.Duration
 	// loadYieldTime is when loads yielded the loop with work left, or zero.
 	loadYieldTime time.Duration
 

@@ -171,22 +171,19 @@ func TestSlowDiskReadDoesNotFollowThePurgeOfItsKey(t *testing.T) {
 	}
 }
 
-func TestBatchesGrowWithLoad(t *testing.T) {
-	const clientCount, writeCount = 20, 2000
-	cluster := startCluster(feed.Config{})
-	cluster.ReplicationDelay = simnet.Delay{}
-	var c *rawClient
-	for index := range clientCount {
-		c = connect(cluster, fmt.Sprint("client", index))
-		c.watchEverything()
+func TestChangesOfOneBatchLeaveAtOnceInOneMessage(t *testing.T) {
+	c := connect(startCluster(feed.Config{}), "client")
+	c.ReplicationDelay = simnet.Delay{}
+	c.watchEverything()
+	for range 10 {
+		c.batchCount, c.records = 0, nil
+		for index := range 50 {
+			c.Put(fmt.Sprint(index%10), nil)
+		}
+		c.World.RunFor(c.World.Config.BatchDelay.Maximum + 2*c.World.Config.NetworkDelay.Maximum)
+		require.Len(t, c.records, 10)
+		require.Equal(t, 1, c.batchCount)
 	}
-	for index := range writeCount {
-		cluster.Put(fmt.Sprint(index), nil)
-		cluster.World.RunFor(100 * time.Microsecond)
-	}
-	c.send()
-	require.Len(t, c.records, writeCount)
-	require.Less(t, c.batchCount, writeCount/5)
 }
 
 func TestIdleHeartbeatsBackOff(t *testing.T) {

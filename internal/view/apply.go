@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // Versions order two records of a key, but nothing orders a record against the
@@ -26,10 +27,40 @@ type tombstone struct {
 	arrivalTime time.Duration
 }
 
+// recordGroup holds records whose cache misses are to overlap.
+type recordGroup struct {
+	records   [prefetchCount]record.Record
+	presences [prefetchCount]wire.ValuePresence
+	tags      [prefetchCount]tag
+}
+
+// applyRecords applies the Records of a wire.StreamUpdate.
+func (p *partition) applyRecords(data []byte) (err error) {
+	group := &p.view.reader.group
+	for len(data) > 0 {
+		count := 0
+		for ; count < prefetchCount && len(data) > 0; count++ {
+			if group.presences[count], data, err = wire.ParseFeedRecord(data, &group.records[count]); err != nil {
+				return err
+			}
+			group.tags[count] = computeTag(group.records[count].Key)
+		}
+		p.view.table.prefetchStates(group.tags[:count])
+		for index := range count {
+			if saved := &group.records[index]; !p.deferRecord(saved, group.presences[index]) {
+				if err := p.applyRecord(saved, group.tags[index], nil, p.startedRequest); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // applyRecord applies the record that the source had when its stream was at startedRequest.
 // decoded, unless nil, is the entry for it. saved may be borrowed memory.
-func (p *partition) applyRecord(saved *record.Record, decoded *entry, startedRequest uint64) (err error) {
-	found := p.view.table.lookUp(saved.Key)
+func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry, startedRequest uint64) (err error) {
+	found := p.view.table.lookUpTag(keyTag, saved.Key)
 	var state *keyState
 	if found.entry != nil {
 		state = found.getState()
@@ -46,6 +77,9 @@ func (p *partition) applyRecord(saved *record.Record, decoded *entry, startedReq
 	}
 
 	if state != nil {
+		if len(p.listings) > 0 {
+			p.view.updateMembership(&found)
+		}
 		state.confirmedRequestID = max(state.confirmedRequestID, startedRequest)
 		if order := saved.Version.Compare(found.entry.version); order <= 0 && !state.isObsolete {
 			state.isOverlay = state.isOverlay && order < 0
@@ -73,6 +107,9 @@ func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
 	if found.entry == nil {
 		*found = p.view.insertEntry(p, found.tag, replacement, keyState{})
 	} else {
+		if !found.entry.isFound() {
+			p.view.updateMembership(found)
+		}
 		p.view.replaceEntry(found, replacement)
 	}
 	state := found.getState()

@@ -73,7 +73,7 @@ func (v *View) announceChange(p *partition, changed *entry) {
 	if watermark := p.getWatermark(); onChange != nil && watermark != noWatermark {
 		onChange(Item{
 			Key: key, Value: changed.getValue(), Found: changed.isFound(), Version: changed.version, Owner: changed.getOwner(),
-			Lag: clock.ComputeAge(time.Duration(watermark), v.loop.Now()),
+			Lag: clock.ComputeAge(time.Duration(watermark), v.reader.GetChangeTime()),
 		})
 	}
 }

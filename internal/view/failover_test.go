@@ -95,6 +95,7 @@ func TestNewSourceDeliversChangesBeforeItsBarrierEnds(t *testing.T) {
 // The new source has not yet exposed what the old one showed.
 func TestNewSourceNeverGoesBack(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
+	c.Repartition(1, 0)
 	c.Put("deleted", []byte("old"))
 	c.Put("updated", []byte("old"))
 	c.World.RunFor(50 * time.Millisecond)
@@ -104,7 +105,7 @@ func TestNewSourceNeverGoesBack(t *testing.T) {
 	c.Delete("deleted", "")
 	c.Put("updated", []byte("new"))
 	sources := []*feedtest.Node{c.findSourceNode("deleted"), c.findSourceNode("updated")}
-	require.Same(t, sources[0], sources[1], "one node covers a ring of 3")
+	require.Same(t, sources[0], sources[1], "the ring has one range")
 	sources[0].RunBarrier(0, func(bool) {})
 	c.waitForValue(v, "deleted", "<absent>")
 	c.waitForValue(v, "updated", "new")
@@ -173,13 +174,15 @@ func TestUnwatchedKeyHasTheLargestLag(t *testing.T) {
 	require.Equal(t, Item{Key: "other", Lag: UnwatchedLag}, item)
 }
 
-func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
+func TestAlignedViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 	const nodeCount, clientCount = 6, 120
 	cluster := feedtest.NewCluster(1, nodeCount, feed.Config{})
 	cluster.World.RunFor(10 * time.Millisecond)
 	for index := range clientCount {
 		c := startClient(t, cluster, fmt.Sprint("client", index), Config{})
-		require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
+		v := c.reader.NewView(Options{})
+		v.SetTick(0, 50*time.Millisecond)
+		require.NoError(t, c.watchPrefix(v, ""))
 		sources := map[ring.NodeID]bool{}
 		for _, current := range c.reader.routes {
 			sources[current.source] = true

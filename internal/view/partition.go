@@ -207,25 +207,15 @@ func (p *partition) closeStream() {
 }
 
 // handleUpdate applies a successful update of the partition's stream.
-func (p *partition) handleUpdate(update *wire.StreamUpdate) (err error) {
+func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	v := p.view
 	p.route.recordObservation(p.source.id, v.reader.advanceClock())
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
 	}
 	p.startedRequest = update.StartedRequest
-	var saved record.Record
-	for data := update.Records; len(data) > 0; {
-		var presence wire.ValuePresence
-		if presence, data, err = wire.ParseFeedRecord(data, &saved); err != nil {
-			return err
-		}
-		if p.deferRecord(&saved, presence) {
-			continue
-		}
-		if err := p.applyRecord(&saved, nil, p.startedRequest); err != nil {
-			return err
-		}
+	if err := p.applyRecords(update.Records); err != nil {
+		return err
 	}
 	if last := len(p.pendingValues) - 1; last >= 0 {
 		p.pendingValues[last].holdProgress(&update.StreamProgress)

@@ -110,7 +110,7 @@ func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
 }
 
 func (p *partition) applyPendingValue(pending *pendingValue, decoded *entry) {
-	if !pending.isSuperseded && p.applyRecord(&pending.Record, decoded, pending.startedRequest) != nil {
+	if !pending.isSuperseded && p.applyRecord(&pending.Record, computeTag(pending.Key), decoded, pending.startedRequest) != nil {
 		p.view.reader.failStream(p)
 		return
 	}

@@ -22,8 +22,8 @@ type prefixWatch struct {
 	listingCount int
 	// absenceTime is when a listing last showed which keys do not exist.
 	absenceTime time.Duration
-	// members holds the tags of the entries that no Watch names, and that leave the view
-	// with this prefix unless another covers them.
+	// members holds the tags of entries under the prefix. An entry that no Watch names is a member of one prefix.
+	// An entry with a value, under a loaded prefix, is a member of that prefix or of a shorter one.
 	members []tag
 }
 
@@ -98,6 +98,36 @@ func (w *prefixWatch) addMember(added *lookup) {
 	w.members = append(w.members, added.tag)
 }
 
+// updateMembership makes an entry a member of its shortest watched prefix, and reports whether it has one.
+func (v *View) updateMembership(found *lookup) bool {
+	watch := v.findCoveringWatch(found.entry.getKey())
+	if watch != nil && watch.id != found.getState().watchID {
+		v.removeMember(found)
+		watch.addMember(found)
+	}
+	return watch != nil
+}
+
+// ListKeys returns the keys under prefix that have a value, in no order, if a loaded prefix
+// covers them and that takes at most one step. Otherwise it reports false.
+func (v *View) ListKeys(prefix string) (keys []string, ok bool) {
+	memberCount := 0
+	for watch := range v.listCoveringWatches(prefix) {
+		memberCount += len(watch.members)
+	}
+	if memberCount > v.reader.config.StepKeys || !v.isPrefixLoaded(prefix) {
+		return nil, false
+	}
+	for watch := range v.listCoveringWatches(prefix) {
+		for memberIndex, keyTag := range watch.members {
+			if member := v.table.lookUpMember(keyTag, watch.id, memberIndex).entry; member.isFound() && strings.HasPrefix(member.getKey(), prefix) {
+				keys = append(keys, strings.Clone(member.getKey()))
+			}
+		}
+	}
+	return keys, true
+}
+
 // removeMember takes an entry out of the members of its prefix, if it has one.
 func (v *View) removeMember(removed *lookup) {
 	state := removed.getState()
@@ -156,9 +186,7 @@ func (v *View) UnwatchPrefix(prefix string) {
 	for memberIndex, keyTag := range watch.members {
 		member := v.table.lookUpMember(keyTag, watch.id, memberIndex)
 		member.getState().watchID = 0
-		if other := v.findCoveringWatch(member.entry.getKey()); other != nil {
-			other.addMember(&member)
-		} else {
+		if !v.updateMembership(&member) && member.getState().referenceCount == 0 {
 			v.removeEntry(&member)
 		}
 	}

@@ -140,6 +140,9 @@ func (s *scenario) run(duration time.Duration) {
 
 func (s *scenario) checkViews() {
 	for _, v := range s.views {
+		if keys, isListed := v.ListKeys("a/b/"); isListed && s.random.IntN(16) == 0 {
+			require.Equal(s.t, formatItems(v.Scan("a/b/")), formatItems(v.ScanKeys(keys)))
+		}
 		for _, key := range s.keys {
 			item, ok := v.Get(key)
 			if ok {

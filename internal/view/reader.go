@@ -82,8 +82,12 @@ type Reader struct {
 	stats   Stats
 
 	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
-	routes      []*route
-	incarnation uint64
+	routes []*route
+	// ring is the one that routes follows, or nil.
+	ring *ring.Ring
+	// areViewsAligned says that there are views, and that each has a tick.
+	areViewsAligned bool
+	incarnation     uint64
 	// incarnationTime is when the incarnation last changed, or zero.
 	incarnationTime time.Duration
 	// placementSeed spreads clients over the nodes.
@@ -106,6 +110,9 @@ type Reader struct {
 	typicalWatermarkAge time.Duration
 	// backgroundValueCount counts the values that are being decoded off the loop.
 	backgroundValueCount int
+	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.
+	batchTime time.Duration
+	group     recordGroup
 
 	calls       map[uint64]*call
 	attempts    map[uint64]*attempt
@@ -137,6 +144,14 @@ func NewReader(config Config) *Reader {
 		r.HandleRing(nil, current)
 	}
 	return r
+}
+
+// GetChangeTime returns the loop time as of which the lag holds in a current call of Options.OnChange.
+func (r *Reader) GetChangeTime() time.Duration {
+	if r.batchTime != 0 {
+		return r.batchTime
+	}
+	return r.loop.Now()
 }
 
 // GetStats returns the current counters.

@@ -195,8 +195,11 @@ func TestLateLargeValueDoesNotReviveItsKey(t *testing.T) {
 func TestAlignedViewGetsOneBatchBeforeEachTick(t *testing.T) {
 	const interval, tickCount = 50 * time.Millisecond, 40
 	c := startDefaultClient(t, feed.Config{})
-	v := c.startView("key")
+	v := c.reader.NewView(Options{})
 	v.SetTick(c.process.Now(), interval)
+	tickTime := c.World.Now() + interval
+	require.NoError(t, c.watchKeys(v, "key"))
+	c.World.RunFor(tickTime - c.World.Now())
 	batchCount := 0
 	for tick := range tickCount {
 		if tick == 2 {

@@ -115,6 +115,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 	// The source extrapolates this clock, even while a hypervisor has stopped it or
 	// either oscillator is faulty. The error is then at most the batch's transit time.
 	extrapolationError := max(batch.SentTime-now, 0)
+	r.batchTime = now
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
 		update.Watermark -= extrapolationError
@@ -122,7 +123,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 			r.handleStreamUpdate(p, update)
 		}
 	}
-	now = r.loop.Now()
+	now, r.batchTime = r.loop.Now(), 0
 	if index := slices.IndexFunc(batch.Updates, func(update wire.StreamUpdate) bool { return len(update.Records) > 0 }); index >= 0 {
 		age := min(now-batch.Updates[index].Watermark, maxHintTolerance/hintToleranceFactor)
 		r.typicalWatermarkAge += (age - r.typicalWatermarkAge) / watermarkAgeSampleCount

@@ -72,9 +72,9 @@ type keyState struct {
 	confirmedRequestID uint64
 	// absenceTime is when the stream last reported the key absent, or zero.
 	absenceTime time.Duration
-	// referenceCount counts the Watch calls that name the key. Without one, the key is
-	// at memberIndex in the members of the prefix watchID.
-	referenceCount       int32
+	// referenceCount counts the Watch calls that name the key.
+	referenceCount int32
+	// Unless watchID is zero, the key is at memberIndex in the members of that prefix.
 	watchID, memberIndex uint32
 	// isOverlay marks a record that came from outside the stream, which may be behind it.
 	isOverlay bool
@@ -123,10 +123,11 @@ func (s *shard) find(keyTag tag, key string) (found *entry, index int) {
 	}
 }
 
-func (t *table) lookUp(key string) (result lookup) {
-	result.tag = computeTag(key)
-	result.shard = t.getShard(result.tag)
-	result.entry, result.index = result.shard.find(result.tag, key)
+func (t *table) lookUp(key string) lookup { return t.lookUpTag(computeTag(key), key) }
+
+func (t *table) lookUpTag(keyTag tag, key string) (result lookup) {
+	result.tag, result.shard = keyTag, t.getShard(keyTag)
+	result.entry, result.index = result.shard.find(keyTag, key)
 	return result
 }
 
@@ -157,6 +158,16 @@ func (t *table) prefetch(tags []tag) {
 			atomic.LoadUint32(&found.valueLength)
 		}
 	}
+}
+
+// prefetchStates is prefetch for the loop, which also needs the states.
+func (t *table) prefetchStates(tags []tag) {
+	for _, keyTag := range tags {
+		if s := t.getShard(keyTag); s != emptyShard {
+			atomic.LoadUint32(&s.states[s.getHomeIndex(keyTag)].watchID)
+		}
+	}
+	t.prefetch(tags)
 }
 
 // insert adds an entry whose key t lacks.

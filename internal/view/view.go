@@ -36,7 +36,7 @@ type Options struct {
 
 // View is an in-memory copy of the watched keys.
 //
-// Get, ReadItem, ReadItems, Scan, Changes, GetLag and GetBytes are safe on any
+// Get, ReadItem, ReadItems, Scan, ScanKeys, Changes, GetLag and GetBytes are safe on any
 // goroutine, provided that the loop's Now is. The other methods may be called
 // only on the loop.
 type View struct {
@@ -76,6 +76,7 @@ func (r *Reader) NewView(options Options) *View {
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
+		r.updateSourcePlan()
 	}
 	return v
 }
@@ -96,6 +97,7 @@ func (v *View) reset() {
 // of interval, and send them in one message. A zero interval asks for every change at once.
 func (v *View) SetTick(tickTime, interval time.Duration) {
 	v.tickTime, v.tickInterval = tickTime, interval
+	v.reader.updateSourcePlan()
 	for _, p := range v.partitions {
 		if p.source != nil {
 			p.sendTick()
@@ -121,6 +123,7 @@ func (v *View) Close() {
 func (v *View) stop() {
 	v.isClosed = true
 	v.reader.views = slices.DeleteFunc(v.reader.views, func(other *View) bool { return other == v })
+	v.reader.updateSourcePlan()
 	for _, p := range v.partitions {
 		p.closeStream()
 	}
@@ -207,9 +210,16 @@ func (v *View) isPrefixLoaded(key string) bool {
 // reads each key when it yields it, so it is not a snapshot.
 func (v *View) Scan(prefix string) iter.Seq[Item] {
 	return func(yield func(Item) bool) {
-		keys := v.listKeys(func(current *entry) bool {
+		v.ScanKeys(v.listKeys(func(current *entry) bool {
 			return current.isFound() && strings.HasPrefix(current.getKey(), prefix)
-		})
+		}))(yield)
+	}
+}
+
+// ScanKeys is Scan of the given keys, which it sorts.
+func (v *View) ScanKeys(keys []string) iter.Seq[Item] {
+	slices.Sort(keys)
+	return func(yield func(Item) bool) {
 		for _, key := range keys {
 			if item, _ := v.Get(key); item.Found && !yield(item) {
 				return
@@ -252,7 +262,7 @@ func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyStat
 	v.totalBytes.Add(added.getBytes())
 	inserted := v.table.insert(keyTag, added, state)
 	if state.referenceCount == 0 {
-		v.findCoveringWatch(added.getKey()).addMember(&inserted)
+		v.updateMembership(&inserted)
 	}
 	v.reportEntry(added.getKey())
 	return inserted

@@ -71,7 +71,6 @@ func (v *View) watchKey(key string) (isAdded bool) {
 	if found.entry != nil {
 		state := found.getState()
 		if state.referenceCount++; state.referenceCount == 1 {
-			v.removeMember(&found)
 			p.queueWatch(key, getHeldVersion(&found))
 		}
 		return false
@@ -96,12 +95,10 @@ func (v *View) Unwatch(keys []string) {
 			continue
 		}
 		v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
-		watch := v.findCoveringWatch(key)
-		if watch == nil || !found.entry.isVisible() && found.entry.version.IsZero() {
+		if !v.updateMembership(&found) || !found.entry.isVisible() && found.entry.version.IsZero() {
 			v.removeEntry(&found)
 			continue
 		}
-		watch.addMember(&found)
 		if found.entry.isPurgeable() || found.entry.version.IsZero() {
 			v.queueTombstone(key, found.entry.version)
 		}

@@ -75,27 +75,13 @@ func (d *Dispatcher) getRoute(slot ring.Slot) *route {
 	return found
 }
 
-// findCentralVoter returns the index of the voter in whose arc slot lies most centrally.
-// All clients then use one origin for a slot, so that a node exchanges proposals
-// and votes with two neighbors instead of four. See journal/write-path.md.
-func (r *route) findCentralVoter(slot ring.Slot) (bestIndex int) {
-	bestMargin := -2
-	for offset := range r.arcs {
-		index := (int(slot) + offset) % len(r.arcs)
-		if margin := r.arcs[index].GetMargin(slot); margin > bestMargin {
-			bestIndex, bestMargin = index, margin
-		}
-	}
-	return bestIndex
-}
-
 // chooseOrigin returns the best connected voter at which queue has no attempt
 // outstanding and whose circuit breaker allows one. Among equals the slot decides.
 //
 // Only a node that has answered on its connection is chosen, so a write that
 // reaches no node fails definitely.
 func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duration) (best choice) {
-	d, preference := r.dispatcher, r.findCentralVoter(queue.key.slot)
+	d, preference := r.dispatcher, ring.FindCentralArc(r.arcs, queue.key.slot)
 	// The direction alternates, so that both other voters share a failed node's load.
 	step := 1
 	if queue.key.slot%2 == 1 && len(r.voters) == ring.ReplicaCount {

@@ -18,6 +18,7 @@ import (
 
 // loadProcess holds the flags of the load command.
 type loadProcess struct {
+	tickInterval time.Duration
 	benchmark
 	share            runner.Share
 	clusterAddresses []string
@@ -47,6 +48,7 @@ func newLoadCommand() *cobra.Command {
 	flags.IntVar(&p.storageNodeCount, "storage-nodes", 0, "scale the workload to `N` storage nodes")
 	flags.Float64Var(&p.dataShare, "data-share", 1, "scale the inactive keys by this `SHARE` in (0, 1]")
 	flags.Float64Var(&p.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
+	flags.DurationVar(&p.tickInterval, "tick", 0, "ask for deliveries once in this `INTERVAL`, aligned with the first tick")
 	flags.StringVar(&p.profilePath, "profile", "", "write this process's CPU profile to `FILE`")
 	return command
 }
@@ -79,7 +81,7 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if p.share.Cluster, err = ringkv.Attach(ctx, p.Target.Binary, p.clusterAddresses); err != nil {
+	if p.share.Cluster, err = ringkv.Attach(ctx, p.Target.Binary, p.clusterAddresses, p.tickInterval); err != nil {
 		return err
 	}
 	p.Logger = log.New(os.Stderr, "", 0)

@@ -18,7 +18,7 @@ import (
 func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	t.Parallel()
 	const processCount = 2
-	cluster, err := ringkv.Attach(t.Context(), binaryPath, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
+	cluster, err := ringkv.Attach(t.Context(), binaryPath, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses(), 0)
 	require.NoError(t, err)
 	server, err := coordinator.Listen("127.0.0.1:0", processCount)
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
@@ -12,8 +13,9 @@ import (
 // Attach returns the running cluster that has nodes at addresses. binary is the
 // ringkv command, which is run on this machine for status and verify. Node indexes
 // are positions in the sorted addresses of all nodes, and there are no counters.
-func Attach(ctx context.Context, binary string, addresses []string) (target.Cluster, error) {
-	c := &cluster{Config: target.Config{Binary: binary}, isCompressed: true, httpClient: http.DefaultClient, attachedAddresses: addresses}
+func Attach(ctx context.Context, binary string, addresses []string, tickInterval time.Duration) (target.Cluster, error) {
+	c := &cluster{Config: target.Config{Binary: binary}, isCompressed: true, tickInterval: tickInterval,
+		httpClient: http.DefaultClient, attachedAddresses: addresses}
 	current, err := c.getStatus(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("attach to %v: %w", addresses, err)

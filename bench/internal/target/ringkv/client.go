@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/target"
@@ -16,6 +17,8 @@ type client struct {
 	*ringkv.View
 	connection *ringkv.Client
 	localItems []ringkv.Item
+	// tickInterval is zero once the view knows the phase of the ticks.
+	tickInterval time.Duration
 }
 
 func convertItem(item *ringkv.Item) target.Item {
@@ -39,12 +42,17 @@ func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (targ
 	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
-	return &client{View: view, connection: connection}, nil
+	view.SetTick(time.Now(), c.tickInterval)
+	return &client{View: view, connection: connection, tickInterval: c.tickInterval}, nil
 }
 
 func (c *client) Unwatch(key string) { c.View.Unwatch(key) }
 
 func (c *client) ReadLocal(keys []string) func(int) (target.Item, bool) {
+	if c.tickInterval != 0 {
+		c.SetTick(time.Now(), c.tickInterval)
+		c.tickInterval = 0
+	}
 	c.localItems = c.AppendItems(c.localItems[:0], keys...)
 	return func(index int) (target.Item, bool) {
 		item := &c.localItems[index]

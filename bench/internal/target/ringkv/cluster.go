@@ -61,6 +61,8 @@ func BuildBinary(ctx context.Context, directory string, hasShiftableClock bool) 
 type cluster struct {
 	target.Config
 	isCompressed bool
+	// tickInterval, unless zero, is passed to View.SetTick.
+	tickInterval time.Duration
 	// credentialsDirectory is empty without TLS.
 	credentialsDirectory string
 	httpClient           *http.Client
@@ -74,6 +76,7 @@ func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 	c := &cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
 	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
 	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
+	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
