@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
@@ -21,6 +22,10 @@ const (
 	insertReplayCost   = 1
 	cellsPerReplayCost = 32
 	maxReplayCost      = 3 << 20
+	// Until bulkPause after a bulk append, a routine checkpoint waits for bulkReplayFactor times as much log. It would
+	// take a third of the loop, and be outdated at once.
+	bulkPause        = 500 * time.Millisecond
+	bulkReplayFactor = 8
 	// minCheckpointSegments is the fewest log segments between routine checkpoints.
 	minCheckpointSegments = 4
 	// checkpointStepBytes takes about 0.2 ms of the loop to encode.
@@ -57,6 +62,8 @@ type checkpointer struct {
 	completedCount int64
 	// isRequired is set until a checkpoint has replaced damaged files or an abandoned checkpoint.
 	isRequired bool
+	// bulkTimer is set until bulkPause after the last bulk append.
+	bulkTimer eventloop.Timer
 }
 
 // checkpointWriter writes the index in key order while mutations continue. The
@@ -131,6 +138,16 @@ func (c *checkpointer) AllocateSpace() bool {
 	return true
 }
 
+func (c *checkpointer) postponeRoutine() {
+	if c.bulkTimer != nil {
+		c.bulkTimer.Stop()
+	}
+	c.bulkTimer = c.store.executor.RunAfter(bulkPause, func() {
+		c.bulkTimer = nil
+		c.store.scheduleMaintenance()
+	})
+}
+
 func (c *checkpointer) isDue() bool {
 	s := c.store
 	segmentCount := int64(s.log.GetActive().ID-c.committed.FirstSegment) / segment.IDStep
@@ -138,7 +155,11 @@ func (c *checkpointer) isDue() bool {
 	// live data, but the checkpoints between 1/32 and 1/4 of the bytes written.
 	size := c.estimateBytes()
 	maxLogBytes := min(max(s.segments.GetLiveBytes()/4, 4*size), 32*size)
-	return c.isRequired || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= maxReplayCost)) ||
+	replayLimit := maxReplayCost
+	if c.bulkTimer != nil {
+		maxLogBytes, replayLimit = bulkReplayFactor*maxLogBytes, bulkReplayFactor*replayLimit
+	}
+	return c.isRequired || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= replayLimit)) ||
 		(segmentCount >= minCheckpointSegments && segmentCount*s.config.SegmentBytes >= maxLogBytes)
 }
 

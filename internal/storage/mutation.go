@@ -75,9 +75,16 @@ func (s *Store) appendSaved(saved *record.Record, policy index.CachePolicy) bool
 }
 
 // AppendSavedBatch is [Store.AppendSaved] for the records of a bulk transfer. It calls onAppended
-// with the index of each record that it has just appended. The store retains the values
+// with the index of each record that it has just appended. The store borrows the values
 // until they are durable, and they evict nothing from the cache.
 func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(position int)) {
+	s.checkpoints.postponeRoutine()
+	for _, job := range s.index.DeferInsertions(func() { s.appendSavedRecords(records, onAppended) }) {
+		s.config.Loop.RunBlocking(job, func() {})
+	}
+}
+
+func (s *Store) appendSavedRecords(records []record.Record, onAppended func(position int)) {
 	for start := 0; start < len(records); start += index.PrefetchCount {
 		group := records[start:min(len(records), start+index.PrefetchCount)]
 		s.PrefetchKeysForChange(len(group), func(position int) string { return group[position].Key })

@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"bytes"
+	"sync"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -58,8 +58,25 @@ type TransferReply struct {
 	IsEnd bool
 	// EntriesPerSecond and BytesPerSecond are the recent growth of the source's log in this range.
 	EntriesPerSecond, BytesPerSecond int64
-	// Records lack the values that the source cannot read. Decoded values share one allocation.
+	// Records lack the values that the source cannot read. Decoded values lie in memory.
 	Records []record.Record
+	memory  *transferMemory
+}
+
+// transferMemory backs one decoded TransferReply. New memory for each would cost a third of the receiver's time, in page faults.
+type transferMemory struct {
+	encoded []byte
+	records []record.Record
+}
+
+var transferMemories = sync.Pool{New: func() any { return new(transferMemory) }}
+
+// Release lets a later reply reuse the memory of Records and their values. The call is optional.
+func (m *TransferReply) Release() {
+	if m.memory != nil {
+		transferMemories.Put(m.memory)
+		m.memory, m.Records = nil, nil
+	}
 }
 
 // Kind implements Message.
@@ -76,12 +93,22 @@ func (m *TransferReply) Transcode(c *Codec) {
 		List(c, &m.Records, (*Codec).Record)
 		return
 	}
-	c.buffer = bytes.Clone(c.buffer)
-	List(c, &m.Records, func(c *Codec, decoded *record.Record) {
+	memory := transferMemories.Get().(*transferMemory)
+	memory.encoded, memory.records = append(memory.encoded[:0], c.buffer...), memory.records[:0]
+	c.buffer = memory.encoded
+	for count := c.takeVarint(); count > 0 && c.err == nil; count-- {
+		if len(memory.records) == MaxListLength {
+			c.Fail("list of more than %d records", MaxListLength)
+		}
+		memory.records = append(memory.records, record.Record{})
+		decoded := &memory.records[len(memory.records)-1]
 		c.Key(&decoded.Key)
 		c.Header(&decoded.Header)
 		if value := c.takeBytes(c.takeVarint()); len(value) > 0 {
 			decoded.Value = value[:len(value):len(value)]
 		}
-	})
+	}
+	if len(memory.records) > 0 {
+		m.memory, m.Records = memory, memory.records
+	}
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"bytes"
+
 	"github.com/gammazero/deque"
 
 	"github.com/helmsgate/ringkv/internal/storage/segment"
@@ -23,7 +25,7 @@ type CachePolicy uint8
 const (
 	// CacheUntilEvicted keeps a value while it fits the capacity.
 	CacheUntilEvicted CachePolicy = iota
-	// CacheUntilDurable keeps a value only until the disk has it, outside the capacity.
+	// CacheUntilDurable keeps a value only until the disk has it, outside the capacity. Its owner may then reuse its memory.
 	CacheUntilDurable
 )
 
@@ -76,6 +78,9 @@ func (c *Cache) FindValue(value ValueReference, checksum uint32) []byte {
 	item := c.findItem(value, checksum)
 	if item == nil {
 		return nil
+	}
+	if item.policy == CacheUntilDurable {
+		return bytes.Clone(item.value)
 	}
 	item.passCount = 2
 	return item.value

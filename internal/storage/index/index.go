@@ -25,8 +25,7 @@ type Index struct {
 	slots   slotTable
 	owners  ownerTable
 
-	// insertions holds what the ordered sets still lack. Every use of a set completes them first.
-	insertions []insertion
+	insertions insertionQueue
 
 	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -190,7 +189,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
-	if len(x.insertions) >= PrefetchCount {
+	if x.insertions.count >= int(setKindCount)*PrefetchCount && !x.insertions.isDeferring {
 		x.completeInsertions()
 	}
 }
@@ -205,7 +204,7 @@ func (x *Index) setOwner(id CellID, ownerID uint32) {
 			previous.removeCell(&x.cells, id)
 		}
 		if next != nil {
-			x.insertions = append(x.insertions, insertion{set: next, id: id})
+			x.insertions.addInsertion(setOfOwner, next, id)
 		}
 	}
 	x.owners.releaseOwner(previousID)
@@ -221,7 +220,8 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 	case phaseReplay:
 		x.cells.getCell(id).set32(cellLength, cellReplayed)
 	case phaseServing:
-		x.insertions = append(x.insertions, insertion{set: &x.ordered, id: id}, insertion{set: &slot.keys, id: id})
+		x.insertions.addInsertion(setOfAllKeys, &x.ordered, id)
+		x.insertions.addInsertion(setOfSlot, &slot.keys, id)
 	}
 	x.keyCount++
 	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
