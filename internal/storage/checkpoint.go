@@ -22,8 +22,9 @@ const (
 	insertReplayCost   = 1
 	cellsPerReplayCost = 32
 	maxReplayCost      = 3 << 20
-	// Until bulkPause after a bulk append, a routine checkpoint waits for bulkReplayFactor times as much log. It would
-	// take a third of the loop, and be outdated at once.
+	// Until bulkPause after a batch of minBulkRecords, a routine checkpoint waits for bulkReplayFactor times as much
+	// log. It would compete with the transfer for the loop, and be outdated at once.
+	minBulkRecords   = 16
 	bulkPause        = 500 * time.Millisecond
 	bulkReplayFactor = 8
 	// minCheckpointSegments is the fewest log segments between routine checkpoints.

@@ -78,7 +78,9 @@ func (s *Store) appendSaved(saved *record.Record, policy index.CachePolicy) bool
 // with the index of each record that it has just appended. The store borrows the values
 // until they are durable, and they evict nothing from the cache.
 func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(position int)) {
-	s.checkpoints.postponeRoutine()
+	if len(records) >= minBulkRecords {
+		s.checkpoints.postponeRoutine()
+	}
 	for _, job := range s.index.DeferInsertions(func() { s.appendSavedRecords(records, onAppended) }) {
 		s.config.Loop.RunBlocking(job, func() {})
 	}
