@@ -159,6 +159,7 @@ namespace RingKV
         internal override void Close(IntPtr closed) => Native.ringkv_close_view(closed);
 
         public long LagNanoseconds => Native.ringkv_get_lag(Pointer);
+        public void SetTick(TimeSpan delay, TimeSpan interval) => Native.Check(Native.ringkv_set_tick(Pointer, delay.Ticks * 100, interval.Ticks * 100));
         public Future Watch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_watch(Pointer, list.Keys, (UIntPtr)list.Count, future));
         public Future Unwatch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_unwatch(Pointer, list.Keys, (UIntPtr)list.Count, future));
         public Future WatchPrefix(string prefix) => Native.Start(new[] { prefix }, (list, future) => Native.ringkv_watch_prefix(Pointer, list.Keys[0], future));
@@ -311,6 +312,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_watch_prefix(IntPtr view, Bytes prefix, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_unwatch(IntPtr view, Bytes* keys, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_unwatch_prefix(IntPtr view, Bytes prefix, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_set_tick(IntPtr view, long delayNanoseconds, long intervalNanoseconds);
         [DllImport(Library)] public static extern long ringkv_get_lag(IntPtr view);
         [DllImport(Library)] public static extern Status ringkv_open_reader(IntPtr view, out IntPtr reader);
         [DllImport(Library)] public static extern void ringkv_close_reader(IntPtr reader);

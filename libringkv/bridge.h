@@ -24,6 +24,7 @@ typedef enum bridge_operation {
     BRIDGE_CLOSE_VIEW,
     BRIDGE_WATCH,       /* arguments: keys, or one prefix; numbers: whether it is a prefix */
     BRIDGE_UNWATCH,     /* as BRIDGE_WATCH */
+    BRIDGE_SET_TICK,    /* numbers: delay, interval */
     BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch */
     BRIDGE_CLOSE_WRITER,
     BRIDGE_PUT,         /* arguments: key, value */

@@ -88,6 +88,13 @@ ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ring
     return submit_request(make_request(BRIDGE_UNWATCH, view, &prefix, 1, true), future);
 }
 
+ringkv_status ringkv_set_tick(ringkv_view *view, int64_t delay_nanoseconds, int64_t interval_nanoseconds) {
+    if (interval_nanoseconds < 0) return report_error(RINGKV_INVALID, "interval_nanoseconds is negative");
+    bridge_request request = make_request(BRIDGE_SET_TICK, view, nullptr, 0, delay_nanoseconds);
+    request.numbers[1] = interval_nanoseconds;
+    return submit_request(request, nullptr);
+}
+
 ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, uint64_t if_epoch, ringkv_writer **writer) {
     const ringkv_bytes argument = convert_text(name);
     return open_handle(make_request(BRIDGE_OPEN_WRITER, client, &argument, 1, static_cast<int64_t>(if_epoch)), writer,

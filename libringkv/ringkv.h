@@ -109,6 +109,9 @@ ringkv_status ringkv_watch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv
 /* Each removes one reference, if there is any. */
 ringkv_status ringkv_unwatch(ringkv_view *view, const ringkv_bytes *keys, size_t count, ringkv_future **future);
 ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ringkv_future **future);
+/* Trades latency between ticks for fewer messages: the nodes send their changes just before each tick,
+ * of which the next is in delay_nanoseconds. An interval of 0, the default, asks for each change at once. */
+ringkv_status ringkv_set_tick(ringkv_view *view, int64_t delay_nanoseconds, int64_t interval_nanoseconds);
 /* Returns the highest lag of any watched key in nanoseconds, or 0 if there is none. */
 int64_t ringkv_get_lag(ringkv_view *view);
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/invariant"
@@ -47,6 +48,8 @@ func (v *view) startOperation(operation C.bridge_operation, next request) {
 		v.startInOrder(names, isPrefix, next.future, v.watchNames)
 	case C.BRIDGE_UNWATCH:
 		v.startInOrder(names, isPrefix, next.future, v.unwatchNames)
+	case C.BRIDGE_SET_TICK:
+		v.SetTick(time.Now().Add(time.Duration(next.numbers[0])), time.Duration(next.numbers[1]))
 	case C.BRIDGE_CLOSE_VIEW:
 		go func() {
 			v.mirror.close()

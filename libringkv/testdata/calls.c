@@ -96,6 +96,18 @@ static void test_prefixes(void) {
     CHECK(RUN(ringkv_watch_prefix, view, to_bytes("c/prefix/")) == RINGKV_OK);
 }
 
+/* With a tick of 150 ms the lag passes 100 ms, and another client's write still arrives. */
+static void test_tick(const char *addresses) {
+    ringkv_client *other = connect_client(addresses);
+    ringkv_writer *other_writer;
+    CHECK(ringkv_set_tick(view, 0, -1) == RINGKV_INVALID && ringkv_set_tick(view, 0, 150000000) == RINGKV_OK);
+    CHECK(ringkv_open_writer(other, "c tick", 0, &other_writer) == RINGKV_OK);
+    while (ringkv_get_lag(view) < 100000000) usleep(1000);
+    CHECK(RUN(ringkv_put, other_writer, to_bytes("c/prefix/tick"), to_bytes("1")) == RINGKV_OK);
+    while (!has_value("c/prefix/tick", "1")) usleep(1000);
+    CHECK(ringkv_set_tick(view, 0, 0) == RINGKV_OK && ringkv_close_writer(other_writer) == RINGKV_OK && ringkv_close(other) == RINGKV_OK);
+}
+
 static void test_ownership(void) {
     const ringkv_bytes key = to_bytes("c/player");
     ringkv_writer *other, *successor;
@@ -188,6 +200,7 @@ int main(int argument_count, char **arguments) {
     test_bad_input(arguments[1]);
     test_reads();
     test_prefixes();
+    test_tick(arguments[1]);
     test_ownership();
     test_system_calls();
     test_signals_and_fork();
