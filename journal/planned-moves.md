@@ -41,6 +41,11 @@ more entries than that arrive in a round trip. The writes now end after the seed
 A move used to need two healthy voters to drain each other, which full disks cannot do. So new nodes stayed learners for ever. In a swap only the
 new node stores anything, and the voters that stay may be full. Six full nodes saved 100 of 100 puts at the first probe, 10 s after three were added (real processes).
 
+One added node restored only 58 of 100 puts. The planner copies as little as it can, and left two nodes at 15% above the mean share, which was 1.5% less
+than before. A full node now gets half that tolerance. The last small moves then waited for ever at the limit of 80% of a disk, so a node may pass that
+limit to relieve one that is past it. My first rule for that, a receiver whose planned share is smaller than its present one, failed: the
+receiver had already handed over its part.
+
 ## A second failure during a repair
 
 One voter is demoted, and then one of the other two fails. The survivor holds every saved write, so a third node can copy it. Time until the next

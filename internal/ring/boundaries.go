@@ -7,6 +7,7 @@ import "math"
 const (
 	disorderCost      = 1 << 32
 	shareExcessCost   = 1 << 28
+	fullExcessCost    = 1 << 24
 	returningLossCost = 4 * copyCost
 	copyCost          = 1 << 16
 )
@@ -22,8 +23,8 @@ type boundaryProblem struct {
 
 // heldInterval is the slots from start to end, exclusive, that a node holds now.
 type heldInterval struct {
-	start, end  int
-	isReturning bool
+	start, end          int
+	isReturning, isFull bool
 }
 
 // addNode appends an arc whose first estimate is around the node's center.
@@ -33,7 +34,7 @@ func (p *boundaryProblem) addNode(node *arcNode) {
 	distance := int(int16(node.Arc.Start - Slot(expectedStart&(SlotCount-1))))
 	var held heldInterval
 	if max(distance, -distance) < node.Arc.Length {
-		held = heldInterval{expectedStart + distance, expectedStart + distance + node.Arc.Length, node.IsReturning}
+		held = heldInterval{expectedStart + distance, expectedStart + distance + node.Arc.Length, node.IsReturning, node.IsFull}
 	}
 	p.held = append(p.held, held)
 }
@@ -50,6 +51,9 @@ func (p *boundaryProblem) getArcCost(index, start, nextStart, end int) int64 {
 	cost := lengthError*lengthError + stepError*stepError/4 +
 		disorderCost*int64(max(0, start-nextStart)) +
 		shareExcessCost*int64(max(0, p.minLength-length, length-p.maxLength))
+	if held.isFull {
+		cost += fullExcessCost * int64(max(0, length-(p.meanLength+p.maxLength)/2))
+	}
 	switch held.end - held.start {
 	case 0:
 		cost += copyCost * int64(length)

@@ -40,6 +40,8 @@ type Candidate struct {
 	Arc Arc
 	// IsReturning asks for Arc itself, not just for a part of it.
 	IsReturning bool
+	// IsFull halves ShareTolerance above the mean, so that a join frees enough of its disk.
+	IsFull bool
 }
 
 // Assignment is the planned replica set of a span. Nodes is sorted.

@@ -60,12 +60,22 @@ func (d *draft) startRangeCopies(current *ring.Range, budget *copyBudget) {
 	for _, id := range current.Target {
 		if isKnown && !slices.Contains(ListHolders(current), id) && d.getHealth(id) == healthGood &&
 			budget.receiving[id] < d.inputs.MaxCopiesPerNode && !slices.ContainsFunc(current.Voters, isBusySource) &&
-			d.hasCapacity(id, budget.heldBytes[id]+bytes) {
+			d.canReceive(id, current, bytes, budget) {
 			current.Learners = addID(current.Learners, id)
 			budget.addCopy(id, current)
 			budget.heldBytes[id] += bytes
 		}
 	}
+}
+
+// canReceive reports whether the node has room for a copy of current with bytes of data. To relieve
+// a voter that is past maxFillPercent, it may pass that limit itself, with up to half of its free space.
+func (d *draft) canReceive(id ring.NodeID, current *ring.Range, bytes int64, budget *copyBudget) bool {
+	report, heldBytes := d.getObservation(id).Report, budget.heldBytes[id]+bytes
+	needsRelief := func(voter ring.NodeID) bool {
+		return !slices.Contains(current.Target, voter) && !d.hasCapacity(voter, budget.heldBytes[voter])
+	}
+	return d.hasCapacity(id, heldBytes) || heldBytes <= report.StoredBytes+report.FreeBytes/2 && slices.ContainsFunc(current.Voters, needsRelief)
 }
 
 // hasCopySource reports whether a learner of current can catch up. In a committed

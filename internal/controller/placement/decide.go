@@ -238,7 +238,7 @@ func (d *draft) updateTargets() {
 		arc, hasArc := arcs[node.ID]
 		d.needsPlan = d.needsPlan || hasArc != flags.isPlanned()
 		if flags.isPlanned() {
-			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc}
+			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc, IsFull: d.getObservation(node.ID).Report.IsDiskFull}
 			if !hasArc && flags.PreviousArc.Length > 0 {
 				candidate.Arc, candidate.IsReturning = flags.PreviousArc, true
 			}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,31 @@ func TestPlannedMovesKeepThreeVoters(t *testing.T) {
 			}
 		}
 		m.requireHealthy()
+	}
+}
+
+// A join leaves the nodes on the far side of the ring within ring.ShareTolerance, and so would not relieve them.
+func TestOneNewNodeRelievesEveryFullNode(t *testing.T) {
+	m := newPlacementModel(t, 1, 6, 0)
+	const capacityBytes = ring.SlotCount / 2 * testBytesPerSlot * 101 / 100
+	m.addNode("")
+	for range 100 {
+		for id := ring.NodeID(1); id <= 6; id++ {
+			report := &m.getNode(id).Report
+			report.StoredBytes = 0
+			for _, current := range m.current.Ring.Ranges {
+				if slices.Contains(ListHolders(&current), id) {
+					report.StoredBytes += int64(current.CountSlots()) * testBytesPerSlot
+				}
+			}
+			report.FreeBytes = capacityBytes - report.StoredBytes
+			report.IsDiskFull = report.FreeBytes < capacityBytes/20
+		}
+		m.runStep(1)
+	}
+	m.requireHealthy()
+	for address, node := range m.nodes {
+		require.False(t, node.Report.IsDiskFull, address)
 	}
 }
 
