@@ -17,27 +17,38 @@ func (s *server) openSharedWriter(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--writer needs a writable --state-dir, got %q: %w", s.config.StateDirectory, err)
 	}
-	var options []ringkv.WriterOption
+	var storedEpoch uint64
 	if !s.config.ShouldTakeOver {
-		storedEpoch, err := file.loadEpoch()
-		if err != nil {
+		if storedEpoch, err = file.loadEpoch(); err != nil {
 			return err
 		}
-		if storedEpoch != 0 {
-			options = append(options, ringkv.IfEpoch(storedEpoch))
-		}
 	}
-	s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName, options...)
-	if errors.Is(err, ringkv.ErrFenced) && len(options) > 0 {
+	if storedEpoch == 0 {
+		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName)
+	} else if s.writer, err = s.reopenWriter(ctx, storedEpoch); errors.Is(err, ringkv.ErrFenced) {
+		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", storedEpoch, "error", err)
 		s.markFenced()
 		return nil
-	} else if err != nil {
+	}
+	if err != nil {
 		return err
 	}
 	if err := file.storeEpoch(s.writer.Epoch()); err != nil {
 		return fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err)
 	}
 	return nil
+}
+
+// reopenWriter does not give up on an unavailable cluster, and finishes its attempt when ctx ends.
+// An abandoned attempt may have advanced the name, which the next start would take for a successor.
+func (s *server) reopenWriter(ctx context.Context, storedEpoch uint64) (*ringkv.Writer, error) {
+	for {
+		writer, err := s.client.OpenWriter(context.WithoutCancel(ctx), s.config.WriterName, ringkv.IfEpoch(storedEpoch))
+		if !errors.Is(err, ringkv.ErrUnavailable) || ctx.Err() != nil {
+			return writer, err
+		}
+		s.config.Logger.Warn("still waiting to reopen the writer", "error", err)
+	}
 }
 
 // markFenced records that Config.WriterName has moved on, which lasts until the agent stops.

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
@@ -122,6 +124,30 @@ func TestAbandonedWriteDoesNotOvertakeALaterOne(t *testing.T) {
 	requireReply(t, client, "OK", "RKV.FLUSH")
 	requireReply(t, client, []any{"later", "kept"}, "MGET", "gold", "silver")
 	require.Eventually(t, func() bool { return running.checkReady() == nil }, testTimeout, pollInterval)
+}
+
+// logHook calls a function for each line of a log.
+type logHook func(line string)
+
+func (h logHook) Write(line []byte) (int, error) {
+	h(string(line))
+	return len(line), nil
+}
+
+func TestRestartWaitsForTheController(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	config := agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "agent", StateDirectory: t.TempDir(), WriteTimeout: testTimeout}
+	launchAgent(t, config).stop()
+	require.NoError(t, errors.Join(cluster.StopNode(0), cluster.StopNode(1)))
+	restartNodes := sync.OnceFunc(func() { assert.NoError(t, errors.Join(cluster.StartNode(0), cluster.StartNode(1))) })
+	config.Client.Timeout = 2 * time.Second
+	config.Logger = slog.New(slog.NewTextHandler(logHook(func(line string) {
+		if strings.Contains(line, "still waiting") {
+			restartNodes()
+		}
+	}), nil))
+	requireReply(t, connectRedis(t, redis.Options{Addr: startAgent(t, config)}), "OK", "SET", "key", "1")
 }
 
 func TestRefusalOfAnotherClusterReachesTheLog(t *testing.T) {
