@@ -18,10 +18,11 @@ import (
 
 // snapshot is the state of a node at one scrape.
 type snapshot struct {
-	replica replica.Stats
-	storage storage.Stats
-	feed    feed.Stats
-	network transport.Stats
+	replica   replica.Stats
+	storage   storage.Stats
+	feed      feed.Stats
+	network   transport.Stats
+	batchTime latency.Histogram
 
 	isReady, isDiskFull           bool
 	loopDelay, lag, batchInterval time.Duration
@@ -58,6 +59,7 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 	current := snapshot{
 		loopDelay:          s.loop.Now() - requestTime,
 		batchInterval:      s.loop.GetBatchInterval(),
+		batchTime:          s.loop.GetBatchTime(),
 		replica:            s.node.GetReplica().GetStats(),
 		storage:            s.node.GetStore().GetStats(),
 		feed:               s.node.GetFeed().GetStats(),
@@ -159,6 +161,7 @@ func addStorageMetrics(c *collector) {
 }
 
 func addTrafficMetrics(c *collector) {
+	c.AddHistogram("batch_seconds", "Time for which the event loop ran one batch, and other events waited.", func(s *snapshot) *latency.Histogram { return &s.batchTime })
 	c.AddGauge("batch_interval_seconds", "Time for which client requests now collect into one batch.", func(s *snapshot) float64 { return s.batchInterval.Seconds() })
 	c.AddGauge("connections", "Established connections.", func(s *snapshot) float64 { return float64(s.network.ConnectionCount) })
 	c.AddCounter("refused_connections", "Failed handshakes, invalid frames and connections past the limit.",

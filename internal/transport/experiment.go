@@ -13,6 +13,6 @@ func getExperiment(name string, fallback int) int {
 }
 
 var (
-	maxHelpers       = getExperiment("X_HELPERS", 3)
+	maxSenders       = getExperiment("X_HELPERS", 3)
 	spinMicroseconds = getExperiment("X_SPIN", 0)
 )

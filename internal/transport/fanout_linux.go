@@ -1,104 +1,129 @@
 package transport
 
 import (
+	"os"
 	"runtime"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// One change of a widely watched key is one socket write for each client, and each costs 7 to 20 µs. A
-// loop therefore shares a long list of writes with helper goroutines, and goes on when all are made. Only the
-// system calls run in parallel, so no state leaves the loop. See journal/batching.md.
+// One change of a widely watched key is one socket write for each client, and each costs 7 to 20 µs. A loop
+// therefore hands a long list of writes to sender goroutines, and goes on with the next events. Only the
+// system calls leave the loop. See journal/batching.md.
 const (
-	// writesPerHelper is the number of socket writes that pays for the wake-up of one more thread.
-	writesPerHelper = 10
-	// processorsPerHelper keeps helpers off a small machine, where they would only wait for a core.
-	processorsPerHelper = 4
+	// minDelegatedWrites is the number of socket writes that pays for the wake-up of the senders.
+	minDelegatedWrites = 8
+	// maxDelegatedBytes limits what one socket has with the senders.
+	maxDelegatedBytes = 128 << 10
+	// processorsPerSender keeps senders off a small machine, where they would only wait for a core.
+	processorsPerSender = 4
 )
 
-// socketWrite is one call of sendto, and its result.
-type socketWrite struct {
-	descriptor int
-	data       []byte
-	length     int
-	errno      syscall.Errno
+// delegatedOutput is the bytes that a socket has taken from its connection and not given to the kernel.
+type delegatedOutput struct {
+	// mutex is held during each write to the socket's descriptor by a sender.
+	mutex sync.Mutex
+	data  []byte
+	// isQueued says that the socket is in epollPoller.delegatedSockets.
+	isQueued bool
 }
 
-func (w *socketWrite) run() {
-	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(w.descriptor),
-		uintptr(unsafe.Pointer(&w.data[0])), uintptr(min(len(w.data), 2*chunkBytes)), unix.MSG_NOSIGNAL, 0, 0)
-	w.length, w.errno = int(length), errno
+// setDelegating implements delegatingPoller.
+func (p *epollPoller) setDelegating(writeCount int) {
+	if writeCount >= minDelegatedWrites && p.delegatedSockets == nil {
+		p.startSenders()
+	}
+	p.isDelegating = writeCount >= minDelegatedWrites && cap(p.delegatedSockets) > 0
 }
 
-// fanOut is a list of writes that several goroutines take from.
-type fanOut struct {
-	writes []*socketWrite
-	// untakenCount counts down, and may pass zero. A helper that wakes late thus takes nothing, or joins a later list.
-	untakenCount, unfinishedCount atomic.Int32
-	wakeups                       chan struct{}
-}
-
-func (f *fanOut) runWrites() {
-	for {
-		remainingCount := f.untakenCount.Add(-1)
-		if remainingCount < 0 {
-			return
-		}
-		f.writes[len(f.writes)-1-int(remainingCount)].run()
-		f.unfinishedCount.Add(-1)
+func (p *epollPoller) startSenders() {
+	senderCount := min(max(runtime.GOMAXPROCS(0)/processorsPerSender-1, 0), maxSenders)
+	p.delegatedSockets = make(chan *epollSocket, senderCount*1024)
+	for range senderCount {
+		p.loop.goroutines.Go(func() {
+			for s := range p.delegatedSockets {
+				s.output.mutex.Lock()
+				s.output.isQueued = false
+				// The loop meets an error again at its next read.
+				_ = s.sendDelegated()
+				isIncomplete := len(s.output.data) > 0
+				s.output.mutex.Unlock()
+				if isIncomplete {
+					p.loop.Post(s.resumeOutput)
+				}
+			}
+		})
 	}
 }
 
-// writeAhead implements parallelWriter.
-func (p *epollPoller) writeAhead(connections []*Connection) {
-	helperCount := min(len(connections)/writesPerHelper, maxHelpers)
-	if helperCount == 0 || !p.startHelpers() {
+// delegateWrite copies data for a sender, and reports whether it did.
+func (s *epollSocket) delegateWrite(data []byte) bool {
+	output, queue := &s.output, s.poller.delegatedSockets
+	output.mutex.Lock()
+	defer output.mutex.Unlock()
+	if len(output.data)+len(data) > maxDelegatedBytes || len(queue) == cap(queue) {
+		return false
+	}
+	output.data = append(output.data, data...)
+	if !output.isQueued {
+		output.isQueued = true
+		queue <- s
+	}
+	return true
+}
+
+// sendDelegated makes one write of the delegated bytes, if there are any. The caller holds their mutex.
+func (s *epollSocket) sendDelegated() error {
+	output := &s.output
+	if len(output.data) == 0 {
+		return nil
+	}
+	length, err := s.sendBytes(output.data)
+	output.data = output.data[:copy(output.data, output.data[length:])]
+	if len(output.data) == 0 && cap(output.data) > maxDelegatedBytes/4 {
+		output.data = nil
+	}
+	return err
+}
+
+// drainDelegated sends on the loop what no sender has sent. It reports whether nothing remains, and otherwise awaits output.
+func (s *epollSocket) drainDelegated() (isEmpty bool, err error) {
+	s.output.mutex.Lock()
+	defer s.output.mutex.Unlock()
+	if err := s.sendDelegated(); err != nil || len(s.output.data) == 0 {
+		return err == nil, err
+	}
+	return false, s.setAwaitingOutput(true)
+}
+
+// resumeOutput continues, on the loop, after the socket was full.
+func (s *epollSocket) resumeOutput() {
+	if s.connection.socket != s {
 		return
 	}
-	f := p.fanOut
-	for _, connection := range connections {
-		if s, isEpoll := connection.socket.(*epollSocket); isEpoll && !s.isAwaitingOutput {
-			if data := connection.prepareWrite(); len(data) > 0 {
-				s.finishedWrite = socketWrite{descriptor: s.descriptor, data: data}
-				f.writes = append(f.writes, &s.finishedWrite)
-			}
-		}
+	isEmpty, err := s.drainDelegated()
+	switch {
+	case err != nil:
+		s.connection.handleSocketError(err)
+	case isEmpty && s.isWriteClosed:
+		_ = unix.Shutdown(s.descriptor, unix.SHUT_WR) // the next read reports a broken connection
+	case isEmpty:
+		s.connection.scheduleFlush()
 	}
-	f.unfinishedCount.Store(int32(len(f.writes)))
-	f.untakenCount.Store(int32(len(f.writes)))
-	for range min(helperCount, cap(f.wakeups)-len(f.wakeups)) {
-		f.wakeups <- struct{}{}
-	}
-	f.runWrites()
-	for spinCount := 0; f.unfinishedCount.Load() > 0; spinCount++ {
-		if spinCount > 1<<14 {
-			_, _, _ = syscall.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // The helper may have lost its core to this thread.
-		}
-	}
-	clear(f.writes)
-	f.writes = f.writes[:0]
 }
 
-// startHelpers reports whether the poller has any.
-func (p *epollPoller) startHelpers() bool {
-	if p.fanOut == nil {
-		f := &fanOut{wakeups: make(chan struct{}, min(max(runtime.GOMAXPROCS(0)/processorsPerHelper-1, 0), maxHelpers))}
-		p.fanOut = f
-		for range cap(f.wakeups) {
-			p.loop.goroutines.Go(func() {
-				for {
-					select {
-					case <-f.wakeups:
-						f.runWrites()
-					case <-p.loop.done:
-						return
-					}
-				}
-			})
-		}
+// sendBytes returns how much of data the kernel took without blocking.
+func (s *epollSocket) sendBytes(data []byte) (int, error) {
+	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(length), nil
+	case unix.EAGAIN, unix.EINTR:
+		return 0, nil
 	}
-	return cap(p.fanOut.wakeups) > 0
+	return 0, os.NewSyscallError("write", errno)
 }

@@ -116,7 +116,7 @@ func (l *Loop) runBatchAndUnlock(callback func()) bool {
 		return false
 	}
 	var start time.Duration
-	if l.pacer.isAutomatic {
+	if l.pacer.isEnabled {
 		start = readClock()
 	}
 	l.runPosted()
@@ -197,8 +197,9 @@ func (l *Loop) flushConnections() {
 			connection.flush()
 		}
 	}
-	if writer, canWriteAhead := l.poller.(parallelWriter); canWriteAhead && l.pacer.needsMoreCores() {
-		writer.writeAhead(clients)
+	if delegating, canDelegate := l.poller.(delegatingPoller); canDelegate && l.pacer.needsMoreCores() {
+		delegating.setDelegating(len(clients))
+		defer delegating.setDelegating(0)
 	}
 	for _, connection := range clients {
 		connection.flush()

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/latency"
+)
 
 // A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. So a
 // busy loop reads its clients' sockets only once in each batch interval. Their writes then commit, replicate
@@ -27,7 +31,7 @@ const (
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
 type pacer struct {
-	isAutomatic bool
+	isEnabled, isAutomatic bool
 	// interval is, if isAutomatic, the longest of those for the write rate, for saturation and for the network.
 	interval, saturationInterval, networkInterval time.Duration
 	// writeRate is a moving average, in writes a second.
@@ -35,6 +39,7 @@ type pacer struct {
 
 	windowStart, busyTime time.Duration
 	writeCount            int
+	batchTime             latency.Histogram
 	// isBulkBatch says that the current batch has moved bulk data, whose cost no interval would lower.
 	isBulkBatch bool
 }
@@ -42,7 +47,7 @@ type pacer struct {
 // PaceClients makes the loop read from accepted client connections only once in each interval. A nil
 // interval is chosen from the load, and is zero while the loop is mostly idle. It may be called only on the loop.
 func (l *Loop) PaceClients(interval *time.Duration) {
-	l.pacer = pacer{isAutomatic: interval == nil, windowStart: readClock()}
+	l.pacer = pacer{isEnabled: true, isAutomatic: interval == nil, windowStart: readClock()}
 	if interval != nil {
 		l.pacer.interval = *interval
 	}
@@ -56,6 +61,9 @@ func (l *Loop) GetBatchInterval() time.Duration {
 	return l.pacer.interval
 }
 
+// GetBatchTime returns the durations of the batches since PaceClients. It may be called only on the loop.
+func (l *Loop) GetBatchTime() latency.Histogram { return l.pacer.batchTime }
+
 // SetNetworkRoundTrip gives an automatic interval the round trip between nodes as its minimum. A write takes
 // two such trips anyway, and a slow network gains most from fewer packets. It may be called only on the loop.
 func (l *Loop) SetNetworkRoundTrip(roundTrip time.Duration) {
@@ -65,7 +73,7 @@ func (l *Loop) SetNetworkRoundTrip(roundTrip time.Duration) {
 	}
 }
 
-// needsMoreCores reports whether helper threads are worth their CPU time: while latency comes
+// needsMoreCores reports whether sender threads are worth their CPU time: while latency comes
 // first, and when the longest interval has not relieved the loop.
 func (p *pacer) needsMoreCores() bool {
 	return p.interval < minBatchInterval || p.saturationInterval > 0
@@ -77,8 +85,9 @@ func (p *pacer) recordBatch(start, end time.Duration) {
 		p.busyTime += end - start
 	}
 	p.isBulkBatch = false
+	p.batchTime.Add(end - start)
 	elapsed := end - p.windowStart
-	if elapsed < loadWindow {
+	if !p.isAutomatic || elapsed < loadWindow {
 		return
 	}
 	weight := min(float64(elapsed)/float64(5*loadWindow), 1)

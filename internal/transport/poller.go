@@ -22,10 +22,10 @@ type poller interface {
 	attach(stream *net.TCPConn, connection *Connection) (socket, error)
 }
 
-// parallelWriter is a poller that can make many socket writes at once.
-type parallelWriter interface {
-	// writeAhead may make the first socket write of each connection. The caller must then flush them all.
-	writeAhead(connections []*Connection)
+// delegatingPoller is a poller that can make socket writes on other threads.
+type delegatingPoller interface {
+	// setDelegating announces how many sockets are written next. Zero keeps the writes on the loop.
+	setDelegating(writeCount int)
 }
 
 // socket is a stream whose methods are called on the loop and never block.

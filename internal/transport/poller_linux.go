@@ -33,9 +33,10 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
-	// fanOut is nil until the first long list of writes.
-	fanOut *fanOut
-	files  fileQueue
+	// delegatedSockets is nil until the first long list of writes, and has no capacity if there is no sender.
+	delegatedSockets chan *epollSocket
+	isDelegating     bool
+	files            fileQueue
 }
 
 // Event IDs that are not sockets.
@@ -155,6 +156,9 @@ func (p *epollPoller) run() {
 
 func (p *epollPoller) closeFiles() {
 	p.files.close()
+	if p.delegatedSockets != nil {
+		close(p.delegatedSockets)
+	}
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	if p.paced != nil {
 		closeDescriptors(p.paced.descriptor)
@@ -244,19 +248,20 @@ type epollSocket struct {
 	connection *Connection
 	descriptor int
 	// epollDescriptor is the instance that watches the socket.
-	epollDescriptor  int
-	id               int32
-	isAwaitingOutput bool
-	// finishedWrite, if it has data, was made by writeAhead, and is the result of the next write.
-	finishedWrite socketWrite
+	epollDescriptor                 int
+	id                              int32
+	isAwaitingOutput, isWriteClosed bool
+	output                          delegatedOutput
 }
 
 // handleEvent reports whether the socket should be served again without delay.
 func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if events&unix.EPOLLOUT != 0 {
-		s.connection.scheduleFlush()
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
+		}
+		s.resumeOutput()
+		if s.connection.socket != s {
 			return false
 		}
 	}
@@ -301,29 +306,29 @@ func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
-	call := s.finishedWrite
-	s.finishedWrite = socketWrite{}
-	if call.data == nil {
-		call = socketWrite{descriptor: s.descriptor, data: data}
-		call.run()
+	if s.poller.isDelegating && s.delegateWrite(data) {
+		return len(data), nil
 	}
-	length, errno := call.length, call.errno
-	switch {
-	case errno == unix.EAGAIN || errno == unix.EINTR:
-		return 0, s.setAwaitingOutput(true)
-	case errno != 0:
-		return 0, os.NewSyscallError("write", errno)
-	case length < len(data) || length >= chunkBytes:
-		return length, s.setAwaitingOutput(true)
+	if isEmpty, err := s.drainDelegated(); !isEmpty {
+		return 0, err
 	}
-	return len(data), nil
+	length, err := s.sendBytes(data[:min(len(data), 2*chunkBytes)])
+	if err == nil && (length < len(data) || length >= chunkBytes) {
+		err = s.setAwaitingOutput(true)
+	}
+	return length, err
 }
 
 func (s *epollSocket) closeWrite() {
-	_ = unix.Shutdown(s.descriptor, unix.SHUT_WR) // the next read reports a broken connection
+	s.isWriteClosed = true
+	s.resumeOutput()
 }
 
 func (s *epollSocket) close() {
+	s.output.mutex.Lock()
+	_ = s.sendDelegated() // A closing loop writes what the sockets accept at once.
+	s.output.data = nil
+	s.output.mutex.Unlock()
 	delete(s.poller.sockets, s.id)
 	// Closing alone leaves the registration while a forked child shares the socket.
 	_ = s.control(unix.EPOLL_CTL_DEL)

@@ -3,6 +3,7 @@ package runner
 import (
 	"maps"
 	"math"
+	"strings"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
@@ -49,16 +50,18 @@ type Result struct {
 	ConvergenceSeconds  float64 `json:"convergence_s"`
 	Violations          int     `json:"violations"`
 
-	Classes            []ClassResult      `json:"classes"`
-	Faults             []FaultResult      `json:"faults,omitempty"`
-	ServerCounters     map[string]float64 `json:"server_counters,omitempty"`
-	ClientCounters     map[string]float64 `json:"client_counters,omitempty"`
-	ServerTopFunctions string             `json:"server_top_functions,omitempty"`
-	ClientTopFunctions string             `json:"client_top_functions,omitempty"`
-	ErrorCounts        map[string]int     `json:"error_counts,omitempty"`
-	FirstErrors        map[string]string  `json:"first_errors,omitempty"`
-	ViolationCounts    map[check.Kind]int `json:"violation_counts,omitempty"`
-	ViolationExamples  []string           `json:"violation_examples,omitempty"`
+	Classes        []ClassResult      `json:"classes"`
+	Faults         []FaultResult      `json:"faults,omitempty"`
+	ServerCounters map[string]float64 `json:"server_counters,omitempty"`
+	// ServerLatencies holds the servers' own histograms during the measured time, by name.
+	ServerLatencies    map[string]ServerLatency `json:"server_latencies,omitempty"`
+	ClientCounters     map[string]float64       `json:"client_counters,omitempty"`
+	ServerTopFunctions string                   `json:"server_top_functions,omitempty"`
+	ClientTopFunctions string                   `json:"client_top_functions,omitempty"`
+	ErrorCounts        map[string]int           `json:"error_counts,omitempty"`
+	FirstErrors        map[string]string        `json:"first_errors,omitempty"`
+	ViolationCounts    map[check.Kind]int       `json:"violation_counts,omitempty"`
+	ViolationExamples  []string                 `json:"violation_examples,omitempty"`
 }
 
 // Visibility is the write-to-visible latency without a fault, in milliseconds.
@@ -130,6 +133,8 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 	result.DiskBytesPerByte = divideRounded(float64(after.servers.DiskWrittenBytes-before.servers.DiskWrittenBytes), savedBytes)
 	result.PeerNetworkBytesPerByte = divideRounded(after.counters[target.PeerSentBytes]-before.counters[target.PeerSentBytes], savedBytes)
 	result.ServerCounters = subtractCounters(final.counters, before.counters)
+	result.ServerLatencies = summarizeHistograms(subtractCounters(after.counters, before.counters))
+	maps.DeleteFunc(result.ServerCounters, func(name string, _ float64) bool { return strings.Contains(name, bucketMarker) })
 	result.ClientCounters = subtractCounters(after.clientCounters, before.clientCounters)
 	for _, node := range r.servers.GetNodes() {
 		result.StoredBytes = append(result.StoredBytes, node.GetStoredBytes())

@@ -25,6 +25,11 @@ func (r *Result) FormatSummary() string {
 	if r.ServerMessagesPerWrite > 0 {
 		fmt.Fprintf(&text, " messages=%.2f", r.ServerMessagesPerWrite)
 	}
+	for _, name := range []string{"batch", "commit", "save"} {
+		if measured, exists := r.ServerLatencies[name]; exists {
+			fmt.Fprintf(&text, " node_%s=%.2f/%.2f", name, measured.P50, measured.P99)
+		}
+	}
 	fmt.Fprintf(&text, " late_p99=%.2f steal=%.0f%% failed=%d violations=%d", r.GeneratorLatenessP99, r.HostStealPercent, r.FailedWrites, r.Violations)
 	return text.String()
 }

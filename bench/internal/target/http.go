@@ -30,6 +30,7 @@ func FetchURL(ctx context.Context, client *http.Client, url string) ([]byte, err
 
 // FetchCounters returns the Prometheus counters and histogram sums at url whose names
 // start with prefix, summed over their labels, without prefix and the _total or _sum suffix.
+// Histogram buckets keep their suffix and labels.
 func FetchCounters(ctx context.Context, client *http.Client, url, prefix string) (map[string]float64, error) {
 	body, err := FetchURL(ctx, client, url)
 	if err != nil {
@@ -42,9 +43,13 @@ func FetchCounters(ctx context.Context, client *http.Client, url, prefix string)
 			continue
 		}
 		name, _, _ := strings.Cut(fields[0][len(prefix):], "{")
+		isBucket := strings.HasSuffix(name, "_bucket")
+		if isBucket {
+			name = fields[0][len(prefix):]
+		}
 		name, isCounter := strings.CutSuffix(name, "_total")
 		name, isSum := strings.CutSuffix(name, "_sum")
-		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); (isCounter || isSum) && err == nil {
+		if value, err := strconv.ParseFloat(fields[len(fields)-1], 64); (isCounter || isSum || isBucket) && err == nil {
 			counters[name] += value
 		}
 	}

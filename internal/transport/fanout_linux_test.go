@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"io"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// The clients read nothing until the end, so senders and the loop both meet full sockets.
+func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	const clientCount, roundCount = 2 * minDelegatedWrites, 400
+	serverLoop, clientLoop := NewLoop(), NewLoop()
+	defer serverLoop.Close()
+	defer clientLoop.Close()
+	accepted, server := make(chan eventloop.Connection, clientCount), newRecordingHandler()
+	server.onMessage = func(connection eventloop.Connection, _ wire.Message) { accepted <- connection }
+	address, network := startListener(t, NewNetwork(serverLoop, Config{}), server), NewNetwork(clientLoop, Config{})
+	var clients []*recordingHandler
+	var connections []eventloop.Connection
+	for range clientCount {
+		clients = append(clients, newRecordingHandler())
+		dialAndSend(network, address, clients[len(clients)-1], &wire.Hello{})
+		connections = append(connections, receiveValue(t, accepted))
+	}
+	var messages []wire.Message
+	clientLoop.Call(func() {
+		for round := range roundCount {
+			messages = append(messages, &wire.PrepareReply{RequestID: uint64(round), Value: make([]byte, round*100)})
+			serverLoop.Call(func() {
+				// Some rounds are too short for the senders, and so are written by the loop.
+				for _, connection := range connections {
+					connection.Send(messages[round])
+					if round%7 == 0 {
+						serverLoop.finishBatch()
+					}
+					if round == roundCount-1 {
+						connection.Close()
+					}
+				}
+			})
+		}
+	})
+	for _, client := range clients {
+		expectMessages(t, client, messages)
+		expectCause(t, client, io.EOF)
+	}
+	serverLoop.Call(func() { require.NotZero(t, cap(serverLoop.poller.(*epollPoller).delegatedSockets)) })
+}
