@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,25 +24,25 @@ const (
 
 var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or reconnected one must send it before RKV.CHANGES")
 
+// runWatch loads its prefix concurrently with other commands, and subscribes when its turn comes.
 func (c *connection) runWatch(arguments [][]byte) error {
-	prefix, target := string(arguments[0]), c.subscription
-	if target == nil {
-		target = &subscription{prefixes: map[string]struct{}{}, wake: c.input.signalReady}
-	}
-	if _, isWatched := target.prefixes[prefix]; !isWatched {
-		if len(target.prefixes) == maxPrefixes {
+	prefix, cache := string(arguments[0]), c.server.cache
+	release := func() { cache.releasePrefix(prefix, true) }
+	subscribe := func() error {
+		if c.subscription == nil {
+			c.subscription = &subscription{prefixes: map[string]struct{}{}, wake: c.input.signalReady}
+		}
+		if _, isWatched := c.subscription.prefixes[prefix]; isWatched {
+			release()
+		} else if len(c.subscription.prefixes) == maxPrefixes {
+			release()
 			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
+		} else {
+			c.server.changes.addPrefix(c.subscription, prefix)
 		}
-		c.prepareToBlock()
-		ctx, cancel := c.newCallContext()
-		defer cancel()
-		if err := c.server.cache.holdPrefix(ctx, prefix); err != nil {
-			return err
-		}
-		c.server.changes.addPrefix(target, prefix)
-		c.subscription = target
+		return c.outputOK()
 	}
-	c.reply.writeOK()
+	c.startCall(&pendingReply{output: subscribe, undo: release}, func(ctx context.Context) error { return cache.holdPrefix(ctx, prefix) })
 	return nil
 }
 

@@ -59,7 +59,7 @@ func listCommands() map[string]*command {
 		"EXEC":    {0, 0, 0, flagImmediate | flagBarrier, (*connection).runExec},
 		"DISCARD": {0, 0, 0, flagImmediate, (*connection).runDiscard},
 
-		"RKV.WATCH":   {1, 1, 0, flagBarrier, (*connection).runWatch},
+		"RKV.WATCH":   {1, 1, 0, 0, (*connection).runWatch},
 		"RKV.UNWATCH": {1, 1, 0, flagBarrier, (*connection).runUnwatch},
 		"RKV.CHANGES": {0, 3, 0, flagBarrier, (*connection).runChanges},
 

@@ -74,7 +74,6 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c.flushOutput()
 	cancel()
 	c.cancelPendingReplies()
-	c.calls.Wait()
 	c.input.stopReporting()
 	s.writeOrder.removeDraining(c.id)
 	c.stopTracking()

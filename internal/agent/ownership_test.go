@@ -106,21 +106,21 @@ func testHalfClosedConnectionFinishesWrites(t *testing.T, config agent.Config) {
 	connection.requireClosed()
 }
 
-// The first read of "blocker" holds up the abandoned connection's SETs until the cluster is back.
+// The SCAN holds up the abandoned connection's SETs until the cluster is back.
 func TestAbandonedWriteDoesNotOvertakeALaterOne(t *testing.T) {
 	t.Parallel()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
 	running := launchAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Minute}, WriterName: "agent", WriteTimeout: time.Minute})
 	stopNodes(t, cluster)
 	abandoned := connectRaw(t, running.address)
-	abandoned.send("RKV.WATCH blocker\r\nSET gold stale\r\nSET silver kept\r\n")
+	abandoned.send("SCAN 0 MATCH blocker\r\nSET gold stale\r\nSET silver kept\r\n")
 	require.NoError(t, abandoned.CloseWrite())
 	require.Eventually(t, func() bool { return running.checkReady() != nil }, testTimeout, pollInterval)
 	require.ErrorContains(t, running.checkReady(), "cut off")
 	client := connectRedis(t, redis.Options{Addr: running.address})
 	requireReply(t, client, "OK", "RKV.SETASYNC", "gold", "later")
 	startNodes(t, cluster)
-	abandoned.requireLines("+OK", "-ERR another connection", "+OK")
+	abandoned.requireLines("*2", "$1", "0", "*0", "-ERR another connection", "+OK")
 	requireReply(t, client, "OK", "RKV.FLUSH")
 	requireReply(t, client, []any{"later", "kept"}, "MGET", "gold", "silver")
 	require.Eventually(t, func() bool { return running.checkReady() == nil }, testTimeout, pollInterval)

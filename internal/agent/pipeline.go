@@ -57,6 +57,8 @@ type pendingReply struct {
 	// when its turn comes, unless the call or a write has failed.
 	encoded []byte
 	output  func() error
+	// undo, if set, reverses a call that succeeded but whose connection ended before output.
+	undo func()
 	// done is nil except for a call. It is closed once err is set.
 	done      chan struct{}
 	err       error
@@ -263,12 +265,18 @@ func (c *connection) outputOK() error {
 }
 
 // cancelPendingReplies withdraws the writes that no node has, and collects their errors
-// so that no later RKV.FLUSH reports them.
+// so that no later RKV.FLUSH reports them. It returns once every call has ended.
 func (c *connection) cancelPendingReplies() {
 	for _, pending := range c.pipeline.replies {
 		pending.cancelWrites()
 	}
 	for _, pending := range c.pipeline.replies {
 		_ = joinWriteErrors(pending.futures)
+	}
+	c.calls.Wait()
+	for _, pending := range c.pipeline.replies {
+		if pending.undo != nil && pending.err == nil {
+			pending.undo()
+		}
 	}
 }
