@@ -40,3 +40,24 @@ search in a B-tree, and the first change of a key an insertion. The old value is
 
 A pending record that one of three snapshots has is in the cut or not, depending on the two voters that a page was read from. Both are
 consistent for single keys. Keys that must change together have to be read from the same two voters.
+
+## Measurements
+
+`variants/peak-backup.json` with `--storage-nodes 3`: 8,500 writes/s and 1.4 GB on each node. Nodes, clients, the export and its file
+shared one 8-vCPU virtual machine and one disk, with 0 to 7% of steal time. Visible p99 without an export was 6 to 19 ms. The first two rows
+alternated in 20 s runs, and the last two in 26 s runs.
+
+| version | worst second's visible p99 during the export, ms | export, s |
+|---|---|---|
+| One stream, no cut | 74, 171, 60 | 16.0, 14.1, 16.8 |
+| The cut | 209, 277, 93 | 11.1, 12.7, 15.6 |
+| The cut | 287, 258, 224 | 13.3, 13.2, 15.3 |
+| The cut, and a sync every 4 MiB | 59, 57, 40 | 12.6, 14.6, 12.7 |
+
+I suspected the hold, but its second was no worse than the others. The worst second was the last: one `fsync` of the whole file stalled the
+nodes' commits. The three runs under 100 ms in the first two rows are those whose export outlasted the load. With one range and one disk,
+reading in parallel gains little; its gain on separate machines was not measured.
+
+12,000 simulator seeds completed 18,785 backups with no violation. The planted bug "omit pending records" survived 3,000 seeds, and "hold no
+input" and "ignore dialed connections" were caught only by a directed test, with a chain of writes and a delayed coordinator. The random workload rarely
+puts two dependent writes inside a hold. A longer run found that an export retried for ever when its only copy of an overwritten value was corrupt.
