@@ -7,6 +7,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
 
+// Values that are spread over more than sparseSpanBytes take many small reads, which run in sparseJobCount jobs.
+const sparseSpanBytes, sparseJobCount = 2 << 20, 4
+
 // FileScan reads the saved records of a span in the order of the files. It may miss a key that changes during the scan.
 type FileScan struct {
 	order *fileOrder
@@ -103,10 +106,14 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 	})
 }
 
-// borrowReads completes reads in one job, with memory that is valid until done returns.
+// borrowReads completes reads, which are about in file order, with memory that is valid until done returns.
 func (s *Store) borrowReads(reads []segment.Read, done func()) {
 	buffer := s.reader.AssignBuffer(reads)
-	s.reader.ReadValues(reads, 1, func() {
+	jobCount := 1
+	if last := len(reads) - 1; last > 0 && reads[last].Location-reads[0].Location > sparseSpanBytes {
+		jobCount = sparseJobCount
+	}
+	s.reader.ReadValues(reads, jobCount, func() {
 		done()
 		s.reader.ReleaseBuffer(buffer)
 	})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
+	"github.com/helmsgate/ringkv/bench/internal/server"
 )
 
 const (
@@ -73,9 +74,10 @@ func (c *cluster) writeKeys(ctx context.Context) error {
 
 // load writes at a fixed rate, and measures the time from when a write was due until another client's view has it.
 type load struct {
-	start     time.Time
-	mutex     sync.Mutex
-	latencies histogram.Histogram
+	start time.Time
+	mutex sync.Mutex
+	// latencies has those since the last takeP99, and recent those since the last line of the timeline.
+	latencies, recent histogram.Histogram
 	// stop waits for the writes, and returns the first error.
 	stop func() error
 }
@@ -92,7 +94,21 @@ func (l *load) takeP99() float64 {
 func (l *load) recordChange(item ringkv.Item) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.latencies.Record(time.Since(l.start) - time.Duration(binary.LittleEndian.Uint64(item.Value)))
+	latency := time.Since(l.start) - time.Duration(binary.LittleEndian.Uint64(item.Value))
+	l.latencies.Record(latency)
+	l.recent.Record(latency)
+}
+
+// printTimeline runs until ctx ends.
+func (l *load) printTimeline(ctx context.Context, receiver *server.Process) {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		l.mutex.Lock()
+		p99 := l.recent.GetQuantileMilliseconds(0.99)
+		l.recent = histogram.Histogram{}
+		l.mutex.Unlock()
+		usage := receiver.GetUsage()
+		fmt.Printf("  %3.0f s p99_ms=%.1f written_MB=%d peak_MB=%d\n", time.Since(l.start).Seconds(), p99, usage.DiskWrittenBytes/1e6, usage.MaxResidentBytes/1e6)
+	}
 }
 
 func formatHotKey(index int) string { return fmt.Sprintf("player/%d/%d", index%watchedStride, index) }

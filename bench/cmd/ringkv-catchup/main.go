@@ -18,6 +18,7 @@ import (
 type options struct {
 	binary, directory, sourceDirectory, profileDirectory string
 	keyCount, valueBytes                                 int
+	printsTimeline                                       bool
 	writeRate, writeBytes                                int
 }
 
@@ -41,6 +42,7 @@ func main() {
 	flag.IntVar(&o.valueBytes, "value-bytes", 300, "size of each key's incompressible value")
 	flag.IntVar(&o.writeRate, "write-rate", 7500, "writes/s during the steps loaded and handoff")
 	flag.IntVar(&o.writeBytes, "write-bytes", 3000, "size of those writes")
+	flag.BoolVar(&o.printsTimeline, "timeline", false, "print the latency and the receiver's progress each second of a load")
 	stepList := flag.String("steps", "disk,missed,empty,loaded,verify", "steps to run, in order; also handoff, which must be the last")
 	flag.Parse()
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

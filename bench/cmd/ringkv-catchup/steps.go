@@ -110,6 +110,11 @@ func (c *cluster) runUnderLoad(ctx context.Context, step string, receiver *serve
 	l.takeP99()
 	time.Sleep(baselineTime)
 	before := l.takeP99()
+	timelineContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if c.printsTimeline {
+		go l.printTimeline(timelineContext, receiver)
+	}
 	duration, err := measure()
 	during := l.takeP99()
 	if err = errors.Join(err, l.stop()); err == nil {
@@ -158,6 +163,7 @@ func (c *cluster) measureHandoff(ctx context.Context) error {
 			if err := errors.Join(c.startNode(receiver), c.waitForMember(ctx, receiver)); err != nil {
 				return err
 			}
+			old[sourceCount].ExpectExit()
 			go func() { left <- c.runCommand(ctx, "leave", old[sourceCount].Addresses[0]) }()
 			return nil
 		}, killSourceAtHalf)

@@ -18,6 +18,8 @@ import (
 const (
 	// maxTransferChunks bounds the chunks that are requested and not yet durable.
 	maxTransferChunks = 32
+	// maxUnansweredChunks keeps the source's buffers in its CPU cache and its pools.
+	maxUnansweredChunks = 8
 	// A paced chunk takes about half a millisecond of each end's loop, and a full one about 2.
 	pacedChunkBytes, fullChunkBytes = 256 << 10, 1 << 20
 	// A hinted transfer costs the source a scan of its index, and another one also lists every key. They pay if
@@ -118,7 +120,7 @@ func (e *Engine) advanceTransfer(s *stream) {
 	if t.state == scanFailed && t.busyCount == 0 {
 		t.state = scanClosed
 	}
-	for t.busyCount < maxTransferChunks && !s.isRefused && !e.store.IsFull() && (t.missing.Len() > 0 || t.state <= scanOpen) {
+	for t.busyCount < maxTransferChunks && t.chunks.Len() < maxUnansweredChunks && !s.isRefused && !e.store.IsFull() && (t.missing.Len() > 0 || t.state <= scanOpen) {
 		if s.isResyncPaced && !e.pacer.admitRequest() {
 			return
 		}
@@ -215,6 +217,7 @@ func sendTransferRequest[Reply wire.PeerReplyMessage](e *Engine, s *stream, requ
 			t.busyCount--
 			e.advanceStream(s)
 		})
+		e.advanceStream(s)
 	})
 }
 
