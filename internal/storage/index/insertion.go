@@ -37,6 +37,8 @@ type insertionQueue struct {
 	isDeferring bool
 	// jobs holds the detached insertions, which precede the others. Each runs once, on a worker or else on the loop.
 	jobs []func()
+	// splits holds the sets whose parts the jobs change.
+	splits []*splitSet
 	// spare is the memory of the last jobs.
 	spare [setKindCount][]insertion
 }
@@ -50,7 +52,10 @@ func (q *insertionQueue) finishJobs() {
 	for _, job := range q.jobs {
 		job()
 	}
-	q.jobs = nil
+	for _, split := range q.splits {
+		split.joinParts()
+	}
+	q.jobs, q.splits = nil, nil
 }
 
 // DeferInsertions runs change, which stores many keys, and returns jobs that add those to the ordered sets. The
@@ -67,6 +72,11 @@ func (x *Index) DeferInsertions(change func()) (jobs []func()) {
 	cells := &arena{chunks: slices.Clone(x.cells.chunks)}
 	for kind, detached := range q.byKind {
 		q.byKind[kind], q.spare[kind] = q.spare[kind][:0], detached
+		if large := findLargeSet(detached); large != nil {
+			split := &splitSet{whole: large}
+			q.splits, q.jobs = append(q.splits, split), append(q.jobs, split.createJobs(cells, detached)...)
+			detached = split.listOtherInsertions(detached)
+		}
 		if len(detached) > 0 {
 			q.jobs = append(q.jobs, sync.OnceFunc(func() { cells.insertCells(detached) }))
 		}
