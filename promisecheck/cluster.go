@@ -113,9 +113,7 @@ func (c *cluster) addNode(address string) *process {
 		node.proxy = c.startProxy(node, node.location.Address)
 	}
 	node.flags = []string{"--advertise", address, "--replace-after", c.replaceAfter.String()}
-	if !c.hasDefaultSettings {
-		node.flags = append(node.flags, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
-	}
+	node.flags = append(node.flags, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
 	if node.isPersistent {
 		node.location.HTTPAddress = c.allocateAddress()
 	}
@@ -165,9 +163,7 @@ func (c *cluster) stopNode(node *process, signal syscall.Signal) {
 
 func (c *cluster) startProcess(p *process, arguments ...string) {
 	command := exec.Command(c.binary, arguments...)
-	if !c.hasDefaultSettings {
-		command.Env = append(os.Environ(), "GOMAXPROCS=2")
-	}
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	running, err := localcluster.StartWithLog(command, p.logPath)
 	requireNoError(err)
 	isExitExpected := new(atomic.Bool)

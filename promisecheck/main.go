@@ -30,10 +30,8 @@ type options struct {
 	nodeCount                        int
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
-	// hasDefaultSettings leaves the nodes' cache, log retention and processor count at their defaults.
-	hasDefaultSettings   bool
-	hasFullDisks, hasTLS bool
-	isSoak               bool
+	hasFullDisks, hasTLS             bool
+	isSoak                           bool
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -74,10 +72,6 @@ func main() {
 	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
-	var backlog backlogOptions
-	flag.IntVar(&backlog.keyCount, "backlog-keys", 0, "instead of the check, time the convergence of a node that missed this many keys")
-	flag.IntVar(&backlog.valueBytes, "backlog-value-bytes", 3000, "size of each value of the backlog")
-	flag.BoolVar(&backlog.isOverwrite, "backlog-overwrite", false, "the node holds an older value of each key of the backlog")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
 	var exists bool
@@ -93,12 +87,6 @@ func main() {
 
 	if c.hasTLS {
 		c.generateCredentials()
-	}
-	if backlog.keyCount > 0 {
-		c.measureBacklog(backlog)
-		c.removeData()
-		requireNoError(os.RemoveAll(c.directory))
-		return
 	}
 
 	records := createArchive(c.history, filepath.Join(c.directory, "history"))

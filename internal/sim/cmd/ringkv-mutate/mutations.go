@@ -53,6 +53,8 @@ var mutations = []mutation{
 	newMutation("purge-leaves-no-floor", "replica/antientropy/purge.go", "e.store.Purge(key)", "e.store.Drop(key)"),
 	disableCondition("purge-runs-during-voter-change", "replica/antientropy/purge.go", "state.IsChanging()"),
 	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),
+	newMutation("transfer-skips-resync", "replica/antientropy/transfer.go",
+		"s.phase, s.resync = phaseResyncing, resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount)", "s.phase = phaseFollowing"),
 	skipStatement("copy-omits-promises", "replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
 	{"rollback-is-not-detected", []replacement{
 		{"replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
