@@ -78,7 +78,10 @@ type stream struct {
 
 func (e *Engine) createStream(state *rangeState, source ring.NodeID, cursor record.Position) *stream {
 	s := &stream{state: state, peer: e.node.Peers.FindOrCreate(source), cursor: cursor, isPullDue: true, lastAnswer: e.loop.Now()}
-	s.resumePoint = e.resumeHints.findPoint(state.Span, source)
+	// A voter lacks a cursor only for a new voter, whose log since any hint is what it copied.
+	if !state.IsVoter {
+		s.resumePoint = e.resumeHints.findPoint(state.Span, source)
+	}
 	if cursor != (record.Position{}) {
 		s.phase = phaseFollowing
 	}
