@@ -93,3 +93,14 @@ it would improve the lateness figure and spoil the measurement. Locked threads h
 
 The generator's own CPU is split from the library's by the stacks of a CPU profile, which every run now takes. It is about 60 µs a write at this
 rate, for 7.7 deliveries and 13 local reads that are each compared with the expected bytes.
+
+## Slow hardware
+
+Our kernel has neither netem nor dm-delay, and a delay of one system call would miss io_uring and the peers. So a slow disk is a loop device over a FUSE file,
+and a round trip is a TUN device that holds each packet. The FUSE server is in the benchmark's process, which once hung for good: it ended with a volume still
+mounted, and its exit then unmounted that volume and waited for the server, which was itself. The outer process now keeps the mount namespace alive.
+
+## One harness
+
+`ringkv dev`, its tests, promisecheck and the benchmark start processes and allocate ports through `internal/localcluster`. promisecheck keeps its proxies: the
+benchmark's nftables rules need root, and cannot stall or reset single connections as the proxies do.

@@ -1,6 +1,6 @@
 # Scale
 
-What 60 and 1,000 nodes on separate machines broke. [docs/performance.md](../docs/performance.md#scale) has the hardware and the results. Each comparison
+What 60 and 1,000 nodes on separate machines broke. [scale-runs.md](scale-runs.md) has the hardware and the results. Each comparison
 below is one run of each version, on noisy machines, and other commits landed between runs. Only the large ratios mean much.
 
 ## A benchmark for many machines

@@ -42,6 +42,10 @@ func RunInNamespace(extraArguments ...string) (int, error) {
 	if err := command.Start(); err != nil {
 		return 0, fmt.Errorf("create network and mount namespaces, which needs root: %w", err)
 	}
+	// Otherwise a child that ends with a slow volume mounted unmounts it while exiting, and waits forever for its own FUSE server.
+	if mounts, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", command.Process.Pid)); err == nil {
+		defer mounts.Close()
+	}
 	go func() { _ = command.Process.Signal(<-signals) }()
 	_ = command.Wait() // ProcessState has the exit status.
 	return command.ProcessState.ExitCode(), nil

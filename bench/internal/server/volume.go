@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,7 @@ const (
 	// volumeBytes is the size of the sparse image file.
 	volumeBytes     = 64 << 30
 	loopDeviceMajor = 7
+	unmountTimeout  = 10 * time.Second
 	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH in linux/ext4.h.
 	shutdownRequest      = 0x8004587d
 	shutdownWithoutFlush = 2
@@ -68,15 +70,25 @@ func (v *volume) discardUnsyncedWrites() error {
 	return unix.IoctlSetPointerInt(int(directory.Fd()), shutdownRequest, shutdownWithoutFlush)
 }
 
+// unmount waits for the children of a killed server, which close their files after it has ended.
+func (v *volume) unmount() error {
+	deadline := time.Now().Add(unmountTimeout)
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if err := runCommand("umount", v.mountPath); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func (v *volume) remount() error {
-	if err := runCommand("umount", v.mountPath); err != nil {
+	if err := v.unmount(); err != nil {
 		return err
 	}
 	return v.mount()
 }
 
 func (v *volume) destroy() error {
-	err := runCommand("umount", v.mountPath)
+	err := v.unmount()
 	if v.slowImage != nil {
 		err = errors.Join(err, v.slowImage.unmount())
 	}
