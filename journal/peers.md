@@ -14,6 +14,7 @@ With `appendfsync always`, a server writes to its sockets only after the fsync o
 | **The transaction publishes its number, and a replica delivers it** (chosen) | One more `PUBLISH`. Save p99 is about the visible p99 |
 
 The transaction makes `CLIENT REPLY OFF` safe: a refused write aborts it, and nothing is confirmed. This rests on the server's behavior, not on a documented promise.
+Two runs checked it: with a 100 ms flush, the median write was visible after 537 ms; and a power loss of all three nodes lost no confirmed write.
 
 One run of 8 s each on a 32-vCPU machine. **The host was busy during the first sweep** (up to 1,436 s of waiting vCPUs in 157 s), so only the CPU figures
 at saturation and the rows marked quiet say much. The default of 3 batches in flight is a guess between the values tried.

@@ -83,13 +83,23 @@ func (d *driver) getFirstPrimary(shard int) string {
 // formatAddress returns address as the two words of a configuration line.
 func formatAddress(address string) string { return strings.Replace(address, ":", " ", 1) }
 
+// writeDurably creates a file that survives a power loss of the node's volume.
+func writeDurably(path, text string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return cmp.Or(err, file.Sync(), file.Close())
+}
+
 // startServers starts one server for each of configurations, at the addresses of process, and connects to them.
 func (d *driver) startServers(ctx context.Context, process *server.Process, configurations []string, flags ...string) (clients []valkey.Client, err error) {
 	for index, configuration := range configurations {
 		host, port, _ := strings.Cut(process.Addresses[index], ":")
 		configuration = fmt.Sprintf("bind %s\nport %s\ndir %q\nappenddirname log%[4]d\ndbfilename dump%[4]d.rdb\n%s",
 			host, port, process.DataDirectory, index, configuration)
-		if err := os.WriteFile(filepath.Join(process.Directory, fmt.Sprintf("valkey%d.conf", index)), []byte(configuration), 0o600); err != nil {
+		if err := writeDurably(filepath.Join(process.Directory, fmt.Sprintf("valkey%d.conf", index)), configuration); err != nil {
 			return nil, err
 		}
 	}
