@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"os"
 	"runtime"
 	"sync/atomic"
 	"syscall"
@@ -23,12 +24,15 @@ const (
 const idleWaitCount = busyWaitCount / 3
 
 // clientPoller is an epollPoller that two goroutines share. While the loop is busy, the callback
-// goroutine blocks in epoll_wait whenever it has no callback to run, so a message and its callback
+// goroutine waits for events whenever it has no callback to run, so a message and its callback
 // need one thread wake-up. At all other times a standby goroutine waits in Go's network poller.
 type clientPoller struct {
 	*epollPoller
-	role atomic.Int32
-	// isWaiting is set while the callback goroutine may be blocked in epoll_wait.
+	// epollFile is set if isNested. The callback goroutine then waits for it in Go's network poller, by waitNested.
+	epollFile  *os.File
+	waitNested func()
+	role       atomic.Int32
+	// isWaiting is set while the callback goroutine may be waiting for events.
 	isWaiting atomic.Bool
 	isBusy    atomic.Bool
 	// userCount is the number of goroutines that may still use the descriptors.
@@ -44,13 +48,34 @@ func newClientPoller(loop *Loop) poller {
 	created := newPlatformPoller(loop)
 	plain, isEpoll := created.(*epollPoller)
 	// A deadline is refused if Go's network poller has not taken the descriptor.
-	if !isEpoll || plain.isNested || plain.file.SetReadDeadline(time.Time{}) != nil {
+	if !isEpoll || plain.file.SetReadDeadline(time.Time{}) != nil {
 		return created
 	}
 	p := &clientPoller{epollPoller: plain, onEvents: plain.handleEvents}
+	if plain.isNested && !p.registerEpoll() {
+		return created
+	}
 	p.userCount.Store(2)
 	p.setStandbyWatching(true)
 	return p
+}
+
+// registerEpoll sets epollFile, and reports false if the kernel refuses.
+func (p *clientPoller) registerEpoll() bool {
+	descriptor, err := unix.FcntlInt(uintptr(p.epollDescriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	_ = unix.SetNonblock(descriptor, true) // SetReadDeadline reports a failure
+	p.epollFile = os.NewFile(uintptr(descriptor), "epoll")
+	if p.epollFile.SetReadDeadline(time.Time{}) != nil {
+		_ = p.epollFile.Close()
+		return false
+	}
+	raw, _ := p.epollFile.SyscallConn() // fails only for a nil file
+	pollEvents := func(uintptr) bool { return p.pollEvents() }
+	p.waitNested = func() { _ = raw.Read(pollEvents) } // fails only for a closed file
+	return true
 }
 
 // setStandbyWatching decides whether events wake the standby goroutine. The watch is edge-triggered,
@@ -121,6 +146,10 @@ func (p *clientPoller) serveUntilRequested() bool {
 }
 
 func (p *clientPoller) waitForEvents() {
+	if p.isNested {
+		p.waitNested()
+		return
+	}
 	if now := readClockUpperBound(); now > p.nextYieldTime {
 		p.nextYieldTime = now + yieldInterval
 		runtime.Gosched()
@@ -142,5 +171,6 @@ func (p *clientPoller) interruptWait() bool {
 func (p *clientPoller) release() {
 	if p.userCount.Add(-1) == 0 {
 		p.closeFiles()
+		_ = p.epollFile.Close() // A nil file returns an error.
 	}
 }
