@@ -9,8 +9,8 @@ const (
 	minRoundDuration = 20 * time.Millisecond
 	// baseRiseDivisor damps the rise of the base latency, so that the start of a spike barely moves it.
 	baseRiseDivisor = 32
-	// initialLimitFactor and maxLimitFactor multiply Limits.MinOpenCost.
-	initialLimitFactor, maxLimitFactor = 16, 128
+	// These multiply Limits.MinOpenCost. Above lightLoadFactor, a latency may include a queue.
+	lightLoadFactor, initialLimitFactor, maxLimitFactor = 4, 16, 128
 	// A probe multiplies the limit by probeFactor. It follows cutsBeforeProbe cuts that left the
 	// latency above the target, or cutsAfterFailedProbe if the last probe found a queue.
 	probeFactor                           = 3
@@ -24,7 +24,7 @@ const (
 // and have no queue. A probe decides that: it raises the limit, which lengthens only a queue.
 type limiter struct {
 	limit, minLimit int
-	// baseLatency is the lowest of any round, and rises while no request waits. probedLatency is
+	// baseLatency is the lowest of any round, and rises under a light load. probedLatency is
 	// the lowest since the last probe that found no queue.
 	baseLatency, probedLatency time.Duration
 	// lastLatency is that of the last round.
@@ -84,12 +84,17 @@ func (l *limiter) addSample(cost int, admittedAt, now time.Duration) {
 func (l *limiter) endRound(latency, now time.Duration) {
 	if l.baseLatency == 0 || latency < l.baseLatency {
 		l.baseLatency = latency
-	} else if !l.round.isLimited {
+	} else if !l.round.isLimited && l.getCostWithin(latency, now) <= lightLoadFactor*l.minLimit {
 		l.baseLatency += (latency - l.baseLatency) / baseRiseDivisor
 	}
 	lastLatency := l.lastLatency
 	l.probedLatency, l.lastLatency = min(l.probedLatency, latency), latency
-	switch target := l.getTargetLatency(); {
+	target := l.getTargetLatency()
+	if usefulLimit := max(initialLimitFactor*l.minLimit, probeFactor*l.getCostWithin(target, now)); l.limit > usefulLimit && l.probe.previousLimit == 0 {
+		// A limit that a past burst has raised would let the next spike build a long queue.
+		l.limit -= (l.limit - usefulLimit) / 4
+	}
+	switch {
 	case l.probe.previousLimit != 0:
 		l.endProbe(latency, now)
 	case latency <= target:
@@ -106,11 +111,15 @@ func (l *limiter) endRound(latency, now time.Duration) {
 		l.probe.previousLatency = min(latency, lastLatency)
 		l.startProbe(now)
 	default:
-		// By Little's law, this cost gives the target latency at the measured throughput. The
-		// added minimum gives equal shares to nodes that meet at one resource.
-		l.limit = min(l.limit, scaleCost(l.round.savedCost, target, now-l.round.startTime)+l.minLimit)
+		// The added minimum gives equal shares to nodes that meet at one resource.
+		l.limit = min(l.limit, l.getCostWithin(target, now)+l.minLimit)
 		l.changeTime, l.remainingCutCount = now, max(l.remainingCutCount-1, 0)
 	}
+}
+
+// getCostWithin returns the open cost that, by Little's law, gives latency at the throughput of the round that ends at now.
+func (l *limiter) getCostWithin(latency, now time.Duration) int {
+	return scaleCost(l.round.savedCost, latency, now-l.round.startTime)
 }
 
 func (l *limiter) startProbe(now time.Duration) {
