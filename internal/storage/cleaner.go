@@ -14,9 +14,11 @@ import (
 
 const (
 	// scanStepCells takes about 0.1 ms of the loop.
-	scanStepCells     = 8192
-	scanStepDelay     = 200 * time.Microsecond
+	scanStepCells     = 4096
+	scanStepDelay     = 100 * time.Microsecond
 	maxMovesPerStep   = 256
+	// A step logs its moves in slices, each about 0.05 ms of the loop.
+	movesPerSlice = 32
 	cleaningStepDelay = 2 * time.Millisecond
 	// unreadableRetryCount is the delay, in units of RetryDelay, before a segment
 	// with an unreadable value is cleaned again.
@@ -31,8 +33,14 @@ type cleaner struct {
 	isUrgent   bool
 	movedBytes int64
 	victims    map[segment.ID]bool
-	// moves lists the values still to move, and is sorted once the scan ends.
+	// victimFilter has the low byte of each victim's ID, and spares most cells a search of victims.
+	victimFilter [256]bool
+	// scanned holds the moves that each step of the scan found. Growing one slice would stall the loop.
+	scanned [][]move
+	// moves lists the values still to move, in the order of their locations.
 	moves []move
+	// buffer holds the values of one step.
+	buffer []byte
 	// target is the data segment being filled, up to offset.
 	target *segment.Segment
 	offset int64
@@ -65,8 +73,9 @@ func (c *cleaner) startIfDue() {
 		return
 	}
 	c.phase, c.isUrgent, c.victims = cleanerScanning, isUrgent, make(map[segment.ID]bool, len(victims))
+	clear(c.victimFilter[:])
 	for _, victim := range victims {
-		c.victims[victim.ID] = true
+		c.victims[victim.ID], c.victimFilter[uint8(victim.ID)] = true, true
 	}
 	c.findMoves(index.FirstCell)
 }
@@ -74,18 +83,21 @@ func (c *cleaner) startIfDue() {
 // findMoves scans one step of the index for values in the victims.
 func (c *cleaner) findMoves(start index.CellID) {
 	s := c.store
-	next := s.index.ScanValues(start, scanStepCells, func(id segment.ID) bool { return c.victims[id] },
-		func(id index.CellID, source segment.Location) { c.moves = append(c.moves, move{source, id}) })
-	if next != 0 {
+	var found []move
+	next := s.index.ScanValues(start, scanStepCells, func(id segment.ID) bool { return c.victimFilter[uint8(id)] && c.victims[id] },
+		func(id index.CellID, source segment.Location) { found = append(found, move{source, id}) })
+	if c.scanned = append(c.scanned, found); next != 0 {
 		s.executor.RunAfter(scanStepDelay, func() { c.findMoves(next) })
 		return
 	}
-	moves := c.moves
+	var moves []move
+	scanned := c.scanned
 	s.executor.RunWork(func() error {
+		moves = slices.Concat(scanned...)
 		slices.SortFunc(moves, func(a, b move) int { return cmp.Compare(a.source, b.source) })
 		return nil
 	}, func(error) {
-		c.phase = cleanerMoving
+		c.phase, c.scanned, c.moves = cleanerMoving, nil, moves
 		c.runStep()
 	})
 }
@@ -112,6 +124,9 @@ func (c *cleaner) runStep() {
 	var reads []segment.Read
 	var totalBytes int64
 	for count := 0; len(c.moves) > 0 && totalBytes < s.segments.GetStepBytes() && count < maxMovesPerStep; count++ {
+		if count%index.PrefetchCount == 0 {
+			s.index.PrefetchCells(min(index.PrefetchCount, len(c.moves)), func(position int) index.CellID { return c.moves[position].id }, &s.cache)
+		}
 		if read, isLive := c.resolveMove(c.moves[0]); isLive {
 			totalBytes += int64(read.Header.ValueLength)
 			if c.target == nil || (c.offset+totalBytes > s.config.SegmentBytes && (c.offset > 0 || len(reads) > 0)) {
@@ -129,6 +144,7 @@ func (c *cleaner) runStep() {
 	if c.isUrgent {
 		jobCount = segment.MaxReadsPerCall
 	}
+	c.buffer = segment.AssignBuffer(reads, c.buffer)
 	s.reader.ReadValues(reads, jobCount, func() {
 		s.reportCorruptValues(reads)
 		c.copyValues(slices.DeleteFunc(reads, func(read segment.Read) bool {
@@ -179,7 +195,6 @@ func (c *cleaner) copyValues(reads []segment.Read) {
 			target.UsedBytes += totalBytes
 			c.movedBytes += totalBytes
 			c.relocateValues(reads, segment.NewLocation(target.ID, offset))
-			c.endStep()
 		case vfs.IsNoSpace(err):
 			s.space.HandleNoSpace(err)
 			s.executor.RunAfter(s.config.RetryDelay, c.endStep)
@@ -189,11 +204,17 @@ func (c *cleaner) copyValues(reads []segment.Read) {
 	})
 }
 
-// relocateValues points the keys that still hold the values of reads to their copies from target on.
+// relocateValues points the keys that still hold the values of reads to their copies from target on,
+// and then ends the step.
 func (c *cleaner) relocateValues(reads []segment.Read, target segment.Location) {
 	s := c.store
+	count := len(reads)
+	if !c.isUrgent {
+		count = min(count, movesPerSlice)
+	}
+	s.PrefetchKeysForChange(count, func(position int) string { return reads[position].Key })
 	var lookup index.Lookup
-	for position := range reads {
+	for position := range count {
 		read := &reads[position]
 		s.index.FindKey(read.Key, &lookup)
 		if recordIndex := lookup.State.FindLocation(read.Location); recordIndex >= 0 {
@@ -203,6 +224,11 @@ func (c *cleaner) relocateValues(reads []segment.Read, target segment.Location) 
 		}
 		target += segment.Location(len(read.Value))
 	}
+	if count < len(reads) {
+		s.executor.RunAfter(0, func() { c.relocateValues(reads[count:], target) })
+	} else {
+		c.endStep()
+	}
 }
 
 // endStep continues once the step's operations are durable, if the log is
@@ -211,7 +237,7 @@ func (c *cleaner) endStep() {
 	s := c.store
 	switch {
 	case len(c.moves) == 0:
-		c.phase, c.victims, c.moves = cleanerIdle, nil, nil
+		c.phase, c.victims, c.moves, c.buffer = cleanerIdle, nil, nil, nil
 		s.scheduleMaintenance()
 	case s.space.IsFull() && s.log.IsNearEnd():
 		// The rest of the log is for the commits that a checkpoint waits for.

@@ -66,6 +66,11 @@ func (r *Reader) AssignBuffer(reads []Read) (buffer []byte) {
 		buffer, r.spareBuffers = r.spareBuffers[last], slices.Delete(r.spareBuffers, last, last+1)
 	}
 	r.borrowedCount++
+	return AssignBuffer(reads, buffer)
+}
+
+// AssignBuffer is [Reader.AssignBuffer] with the caller's buffer, which it replaces if it is too small.
+func AssignBuffer(reads []Read, buffer []byte) []byte {
 	totalBytes := 0
 	for index := range reads {
 		totalBytes += int(reads[index].Header.ValueLength)
