@@ -207,7 +207,7 @@ func (w *checkpointWriter) encodeKeys(maxBytes int) bool {
 			return true
 		}
 		x.LoadState(id, &item.State)
-		item.Name, item.Number = x.GetKey(id), x.GetLastEntry(id, w.store.history.GetHead())
+		item.Name, item.Number = x.BorrowKey(id), x.GetLastEntry(id, w.store.history.GetHead())
 		w.buffer = item.AppendTo(w.buffer)
 		w.description.KeyCount++
 		return true

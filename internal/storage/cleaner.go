@@ -14,11 +14,11 @@ import (
 
 const (
 	// scanStepCells takes about 0.1 ms of the loop.
-	scanStepCells     = 4096
-	scanStepDelay     = 100 * time.Microsecond
-	maxMovesPerStep   = 256
+	scanStepCells   = 4096
+	scanStepDelay   = 100 * time.Microsecond
+	maxMovesPerStep = 256
 	// A step logs its moves in slices, each about 0.05 ms of the loop.
-	movesPerSlice = 32
+	movesPerSlice     = 32
 	cleaningStepDelay = 2 * time.Millisecond
 	// unreadableRetryCount is the delay, in units of RetryDelay, before a segment
 	// with an unreadable value is cleaned again.

@@ -45,7 +45,7 @@ func (s *Store) AppendPendingAt(handle Handle, pending record.Record) (Handle, b
 		return lookup.ID, false
 	}
 	checkRecord(&pending)
-	next, recordIndex := lookup.State.WithPending(pending.Header)
+	next, recordIndex := s.pending.AddPending(&lookup.State, &pending.Header)
 	s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
 	return lookup.ID, true
 }
@@ -115,8 +115,7 @@ func (s *Store) promotePending(lookup *index.Lookup, version record.Version) boo
 	if recordIndex <= 0 {
 		return false
 	}
-	next := lookup.State.WithSaved(*lookup.State.GetHeader(recordIndex), lookup.State.GetValue(recordIndex))
-	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, appendedValue{})
+	s.changeKey(lookup, &wal.Operation{Kind: wal.OperationSaved, State: lookup.State.WithSavedPending(recordIndex)}, appendedValue{})
 	return true
 }
 
@@ -213,6 +212,15 @@ func (s *Store) applyOperation(change *wal.Operation, source *segment.Segment) {
 	case wal.OperationEntry, wal.OperationState:
 		s.index.FindKey(change.Name, &lookup)
 		s.applyState(&lookup, change, source)
+	case wal.OperationSaved:
+		s.index.FindKey(change.Name, &lookup)
+		if recordIndex := lookup.State.FindVersion(change.State.Saved.Version); recordIndex > 0 {
+			change.State = lookup.State.WithSavedPending(recordIndex)
+			s.applyState(&lookup, change, source)
+		} else {
+			// The checkpoint has a later state of the key.
+			s.appendEntry(change, lookup.Slot, source)
+		}
 	case wal.OperationRemove:
 		s.index.FindKey(change.Name, &lookup)
 		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
@@ -270,8 +278,13 @@ func (s *Store) applyState(lookup *index.Lookup, change *wal.Operation, source *
 	}
 	s.releaseValuesNotIn(&lookup.State, &change.State)
 	s.index.StoreState(lookup, &change.State, change.Number)
-	if change.Kind == wal.OperationEntry && source != nil {
-		s.history.AppendEntry(change, lookup.Slot)
+	s.appendEntry(change, lookup.Slot, source)
+}
+
+// appendEntry adds change to the retained entries, if it is an entry of the log segment source.
+func (s *Store) appendEntry(change *wal.Operation, slot ring.Slot, source *segment.Segment) {
+	if change.IsEntry() && source != nil {
+		s.history.AppendEntry(change, slot)
 		source.LastEntry = change.Number
 	}
 }

@@ -211,7 +211,7 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 		// An invalid operation leaves a gap in the entry numbers, which AppendEntry handles.
 		_ = wal.DecodeOperations(operations, r.batchBuffer, func(changes []wal.Operation) {
 			for position := range changes {
-				if change := &changes[position]; change.Kind == wal.OperationEntry {
+				if change := &changes[position]; change.IsEntry() {
 					r.store.history.AppendEntry(change, ring.HashKey(change.Name))
 					source.LastEntry = change.Number
 				}

@@ -27,6 +27,7 @@ type Store struct {
 
 	index    index.Index
 	cache    index.Cache
+	pending  index.PendingAllocator
 	metadata metadataTable
 	history  wal.History
 	log      *wal.Writer

@@ -172,6 +172,19 @@ func TestGetDoesNotAllocate(t *testing.T) {
 	}))
 }
 
+func TestWriteDoesNotAllocate(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20})
+	pending := h.putValue("a key that is longer than the compiler's 32-byte stack buffer", 100)
+	// The result is rounded down, so slabs and growing buffers do not count.
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
+		pending.Version.Counter++
+		handle, _ := h.store.Find(pending.Key)
+		handle, _ = h.store.AppendPendingAt(handle, pending)
+		h.store.MarkSavedAt(handle, pending.Key, pending.Version)
+		h.store.PeekSaved(handle, pending.Key)
+	}))
+}
+
 func TestSameSeedWritesSameBytes(t *testing.T) {
 	runSeed := func() (Stats, uint64) {
 		h := startHarness(t, 3, getSmallConfig(3))

@@ -103,6 +103,9 @@ func (x *Index) isDropped(id CellID) bool {
 // GetKey returns a copy of the key in the cell with id.
 func (x *Index) GetKey(id CellID) string { return string(x.cells.getCell(id).getKey()) }
 
+// BorrowKey is GetKey without the copy. The result is valid until the cell is removed.
+func (x *Index) BorrowKey(id CellID) string { return x.cells.borrowKey(id) }
+
 // LoadState sets state to that of the cell with id.
 func (x *Index) LoadState(id CellID, state *State) {
 	source := x.cells.getCell(id)

@@ -93,22 +93,9 @@ func (k *State) countPendingThrough(version record.Version) int {
 	return count
 }
 
-// WithPending returns k with header added, and the record index of header.
-func (k *State) WithPending(header record.Header) (State, int) {
-	next, count := *k, k.countPendingThrough(header.Version)
-	next.Promise = max(k.Promise, header.Version.Generation)
-	if len(k.Pending) == 0 {
-		// The usual case takes one allocation.
-		both := &struct {
-			headers [1]record.Header
-			values  [1]ValueReference
-		}{headers: [1]record.Header{header}}
-		next.Pending, next.PendingValues = both.headers[:], both.values[:]
-		return next, 1
-	}
-	next.Pending = slices.Insert(slices.Clip(k.Pending), count, header)
-	next.PendingValues = slices.Insert(slices.Clip(k.PendingValues), count, ValueReference{})
-	return next, count + 1
+// WithSavedPending returns k with its pending record at index as the saved one.
+func (k *State) WithSavedPending(index int) State {
+	return k.WithSaved(*k.GetHeader(index), k.GetValue(index))
 }
 
 // WithSaved returns k with header and value as its saved record.

@@ -7,12 +7,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 )
 
+const recentSegmentCount = 256
+
 // Table holds the segments, and counts the live bytes of each.
 type Table struct {
 	segmentBytes, stepBytes int64
 	onGarbage               func()
 
 	byID map[ID]*Segment
+	// recent is a direct-mapped cache of byID, which every write would search twice.
+	recent [recentSegmentCount]*Segment
 	// list holds the segments in a deterministic order.
 	list      []*Segment
 	liveBytes int64
@@ -41,11 +45,17 @@ func (t *Table) GetLiveBytes() int64 { return t.liveBytes }
 func (t *Table) GetSegments() []*Segment { return t.list }
 
 // FindSegment returns the segment with id, or nil.
-func (t *Table) FindSegment(id ID) *Segment { return t.byID[id] }
+func (t *Table) FindSegment(id ID) *Segment {
+	cached := &t.recent[id%recentSegmentCount]
+	if *cached == nil || (*cached).ID != id {
+		*cached = t.byID[id]
+	}
+	return *cached
+}
 
 // EnsureSegment returns the segment with id, which it adds, without a file, if it is absent.
 func (t *Table) EnsureSegment(id ID) *Segment {
-	found := t.byID[id]
+	found := t.FindSegment(id)
 	if found == nil {
 		found = &Segment{ID: id, CreatedDuring: id}
 		t.byID[id], t.list = found, append(t.list, found)
@@ -61,7 +71,7 @@ func (t *Table) RetainValues(id ID, length int64) {
 
 // ReleaseValue counts length bytes of the segment with id as garbage, once the commit with sequence is durable.
 func (t *Table) ReleaseValue(id ID, length int64, sequence uint64) {
-	holder := t.byID[id]
+	holder := t.FindSegment(id)
 	holder.LiveBytes -= length
 	holder.releaseSequence = sequence
 	t.liveBytes -= length
@@ -99,6 +109,7 @@ func (t *Table) RemoveEmpty(durableSequence uint64, isReclaimable func(*Segment)
 		}
 		invariant.Check(!candidate.IsWriting, "a segment that is being written was recycled")
 		delete(t.byID, candidate.ID)
+		t.recent[candidate.ID%recentSegmentCount] = nil
 		recycle(candidate)
 		return true
 	})

@@ -104,7 +104,7 @@ func (h *History) getEntry(number uint64) (*entryPage, *retainedEntry) {
 	return page, &page.entries[position%entriesPerPage]
 }
 
-// AppendEntry adds an OperationEntry. A gap in the numbers, which only recovery
+// AppendEntry adds an operation that is an entry. A gap in the numbers, which only recovery
 // produces, ends the retention of all earlier entries.
 func (h *History) AppendEntry(change *Operation, slot ring.Slot) {
 	if change.Number != h.head+1 {

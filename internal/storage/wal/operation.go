@@ -38,6 +38,9 @@ const (
 	OperationEpoch
 	// OperationDamage sets or clears the damage flag. Setting it forgets all log epochs.
 	OperationDamage
+	// OperationSaved is a numbered entry that makes the record with State.Saved.Version the
+	// saved one, if it is pending. Nothing else of State is encoded. Format version 1 lacks it.
+	OperationSaved
 )
 
 // The flags of an encoded record header.
@@ -69,6 +72,9 @@ type Operation struct {
 	Value []byte
 }
 
+// IsEntry reports whether the operation has an entry number of its own.
+func (o *Operation) IsEntry() bool { return o.Kind == OperationEntry || o.Kind == OperationSaved }
+
 // GetMaxBytes returns an upper bound of the encoded size.
 func (o *Operation) GetMaxBytes() int {
 	size := MaxScalarBytes + len(o.Name) + len(o.Value)
@@ -88,6 +94,8 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 		for position := range o.State.GetRecordCount() {
 			buffer = appendHeader(buffer, o.State.GetHeader(position), o.State.GetLocation(position))
 		}
+	case OperationSaved:
+		buffer = appendNumbers(appendString(buffer, o.Name), o.Number, o.State.Saved.Version.Generation, o.State.Saved.Version.Counter)
 	case OperationRemove:
 		buffer = appendNumbers(appendString(buffer, o.Name), o.Number)
 	case OperationDropSpan:
@@ -197,7 +205,7 @@ func (d *decoder) readHeader() (header record.Header, target segment.Location) {
 }
 
 func (d *decoder) readOperation(o *Operation) {
-	*o = Operation{Kind: OperationKind(d.readNumber(uint64(OperationDamage)))}
+	*o = Operation{Kind: OperationKind(d.readNumber(uint64(OperationSaved)))}
 	switch o.Kind {
 	case OperationEntry, OperationState:
 		o.Name, o.Number, o.Extra = d.readString(record.MaxKeyBytes), d.readUint64(), d.readNumber(MaxStoredValueBytes)
@@ -210,7 +218,9 @@ func (d *decoder) readOperation(o *Operation) {
 			o.State.Pending = append(o.State.Pending, header)
 			o.State.PendingValues = append(o.State.PendingValues, index.ValueReference{Location: target})
 		}
-		d.isInvalid = d.isInvalid || (o.Kind == OperationEntry && o.Number == 0)
+	case OperationSaved:
+		o.Name, o.Number = d.readString(record.MaxKeyBytes), d.readUint64()
+		o.State.Saved.Version = record.Version{Generation: d.readUint64(), Counter: d.readUint64()}
 	case OperationRemove:
 		o.Name, o.Number = d.readString(record.MaxKeyBytes), d.readUint64()
 	case OperationDropSpan:
@@ -226,6 +236,7 @@ func (d *decoder) readOperation(o *Operation) {
 	default:
 		d.isInvalid = true
 	}
+	d.isInvalid = d.isInvalid || (o.IsEntry() && o.Number == 0)
 }
 
 // DecodeOperations visits the operations in data, up to the first invalid one, in

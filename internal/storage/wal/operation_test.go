@@ -17,18 +17,19 @@ func getSampleOperations() (encoded []byte) {
 		State:      record.State{Promise: 5, Saved: header, Pending: []record.Header{header}},
 		SavedValue: index.ValueReference{Location: 2<<32 | 200}, PendingValues: []index.ValueReference{{Location: 3 << 32}},
 	}
-	for kind := OperationEntry; kind <= OperationDamage; kind++ {
+	for kind := OperationEntry; kind <= OperationSaved; kind++ {
 		encoded = (&Operation{Kind: kind, Name: "key", Number: 1, State: state, Value: []byte("value")}).AppendTo(encoded)
 	}
 	return encoded
 }
 
 // The fixtures of internal/compatibility lack pending records and some kinds of operation.
-func TestOperationEncodingIsThatOfFormatVersion1(t *testing.T) {
+func TestOperationEncodingIsStable(t *testing.T) {
 	const expected = "01036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000000003" +
 		"00000002036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000" +
 		"00000300000003036b65790104000005000106036b65790576616c756507036b6579080100090100"
-	require.Equal(t, expected, fmt.Sprintf("%x", getSampleOperations()))
+	const addedInVersion2 = "0a036b6579010203"
+	require.Equal(t, expected+addedInVersion2, fmt.Sprintf("%x", getSampleOperations()))
 }
 
 func FuzzDecodeOperations(f *testing.F) {
