@@ -29,9 +29,10 @@ const (
 	bulkReplayFactor = 8
 	// minCheckpointSegments is the fewest log segments between routine checkpoints.
 	minCheckpointSegments = 4
-	// checkpointStepBytes takes about 0.2 ms of the loop to encode.
+	// A frame of checkpointStepBytes is encoded in slices, each about 0.05 ms of the loop.
+	checkpointSliceBytes = 8 << 10
 	checkpointStepBytes = 64 << 10
-	checkpointStepDelay = time.Millisecond
+	checkpointStepDelay = 500 * time.Microsecond
 	// checkpointSyncFrames bounds the dirty pages on a file system without direct I/O.
 	checkpointSyncFrames = 64
 )
@@ -217,11 +218,17 @@ func (w *checkpointWriter) encodeKeys(maxBytes int) bool {
 func (w *checkpointWriter) writeNextFrame() {
 	s := w.store
 	stepBytes, delay := min(checkpointStepBytes, s.segments.GetStepBytes()), checkpointStepDelay
+	sliceEnd := len(w.buffer) + checkpointSliceBytes
 	if s.checkpoints.replayCost > maxReplayCost/2 || s.space.IsFull() {
-		stepBytes, delay = 8*stepBytes, 0
+		stepBytes, delay, sliceEnd = 8*stepBytes, 0, math.MaxInt
 	}
 	// The margin makes a frame with a typical last key end just before a block boundary.
-	isLast := w.encodeKeys(int(stepBytes - min(stepBytes/2, 256)))
+	frameEnd := int(stepBytes - min(stepBytes/2, 256))
+	isLast := w.encodeKeys(min(sliceEnd, frameEnd))
+	if !isLast && len(w.buffer) < frameEnd && len(w.buffer) >= sliceEnd {
+		s.executor.RunAfter(0, w.writeNextFrame)
+		return
+	}
 	header := wal.FrameHeader{
 		Kind: wal.FrameCheckpoint, FileID: w.description.FileID, Offset: w.description.Offset, Sequence: w.description.FrameCount,
 	}
