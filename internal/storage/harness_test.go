@@ -194,6 +194,7 @@ func (h *harness) mutateRandomly() {
 	}
 	actual, _ := store.Get(key)
 	require.Equal(h.t, m.getState(key), actual, "key %q", key)
+	store.PrefetchHandles(1, func(int) Handle { return h.handles[key] })
 	saved, hasValue := store.PeekSaved(h.handles[key], key)
 	require.Equal(h.t, actual.Saved, saved.Header)
 	if hasValue {

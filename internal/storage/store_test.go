@@ -185,6 +185,17 @@ func TestWriteDoesNotAllocate(t *testing.T) {
 	}))
 }
 
+func TestHandleOfRemovedPendingKeyIsHarmless(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	var handle Handle
+	for _, key := range []string{"first", "second", "third"} {
+		handle, _ = h.store.AppendPendingAt(0, h.makeRecord(key, record.Version{Generation: 1, Counter: 1}, 0))
+	}
+	h.store.Drop("third")
+	h.store.PrefetchHandles(1, func(int) Handle { return handle })
+	require.False(t, h.store.MarkSavedAt(handle, "third", record.Version{Generation: 1, Counter: 1}))
+}
+
 func TestSameSeedWritesSameBytes(t *testing.T) {
 	runSeed := func() (Stats, uint64) {
 		h := startHarness(t, 3, getSmallConfig(3))

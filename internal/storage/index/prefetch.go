@@ -51,7 +51,7 @@ func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChan
 	}
 }
 
-// PrefetchCells is PrefetchKeys for a change of the keys in count cells. It skips ID 0.
+// PrefetchCells is PrefetchKeys for a change of the keys in count cells. It skips ID 0 and free cells.
 func (x *Index) PrefetchCells(count int, getID func(index int) CellID, cache *Cache) {
 	var ids [PrefetchCount]CellID
 	for start := 0; start < count; start += PrefetchCount {
@@ -62,7 +62,7 @@ func (x *Index) PrefetchCells(count int, getID func(index int) CellID, cache *Ca
 			}
 		}
 		for _, id := range group {
-			if id != 0 {
+			if id != 0 && !x.cells.getCell(id).hasFlag(cellFree) {
 				x.slots.prefetchSlot(x.GetSlot(id))
 				x.prefetchLinkedState(x.cells.getCell(id), cache)
 			}
