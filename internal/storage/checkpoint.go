@@ -31,8 +31,8 @@ const (
 	minCheckpointSegments = 4
 	// A frame of checkpointStepBytes is encoded in slices, each about 0.05 ms of the loop.
 	checkpointSliceBytes = 8 << 10
-	checkpointStepBytes = 64 << 10
-	checkpointStepDelay = 500 * time.Microsecond
+	checkpointStepBytes  = 64 << 10
+	checkpointStepDelay  = 500 * time.Microsecond
 	// checkpointSyncFrames bounds the dirty pages on a file system without direct I/O.
 	checkpointSyncFrames = 64
 )

@@ -148,7 +148,7 @@ func (x *Index) GetLastEntry(id CellID, head uint64) uint64 {
 func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if invariant.IsEnabled {
 		invariant.Check(x.phase == phaseCheckpoint || x.byHash.findCell(&x.cells, lookup.Key, lookup.hash) == lookup.ID,
-			"key %q is stored through a stale lookup of cell %d", lookup.Key, lookup.ID)
+			"a key is stored through a stale lookup")
 	}
 	slot, id := x.slots.ensureSlot(lookup.Slot), lookup.ID
 	previousLiveBytes := slot.summary.LiveBytes

@@ -76,9 +76,7 @@ func (t *Table) ReleaseValue(id ID, length int64, sequence uint64) {
 	holder.releaseSequence = sequence
 	t.liveBytes -= length
 	t.releasedBytes += length
-	if invariant.IsEnabled {
-		invariant.Check(holder.LiveBytes >= 0, "segment %d has %d live bytes", id, holder.LiveBytes)
-	}
+	invariant.Check(holder.LiveBytes >= 0, "a segment has negative live bytes")
 	if (holder.LiveBytes == 0 && !holder.IsWriting) || t.releasedBytes >= t.segmentBytes {
 		t.onGarbage()
 	}
