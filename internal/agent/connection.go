@@ -22,10 +22,11 @@ const (
 type connection struct {
 	server *server
 	// ctx ends with the connection.
-	ctx    context.Context
-	cancel context.CancelFunc
-	socket net.Conn
-	input  *input
+	ctx          context.Context
+	cancel       context.CancelFunc
+	socket       net.Conn
+	input        *input
+	directWriter *directWriter
 	// identity is nil without TLS.
 	identity        *security.Identity
 	isAuthenticated bool
@@ -66,6 +67,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
 	c.pipeline.expectedValueBytes = ringkv.MaxValueBytes
 	c.output.writeLargeValue = c.sendLargeValue
+	c.directWriter = newDirectWriter(secured)
 	c.input = newInput(secured, func() { s.writeOrder.addDraining(c.id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
@@ -167,6 +169,9 @@ func (c *connection) sendLargeValue(value []byte) {
 
 func (c *connection) sendBytes(bytes []byte) {
 	if len(bytes) == 0 {
+		return
+	}
+	if bytes = c.directWriter.writePrefix(bytes); len(bytes) == 0 {
 		return
 	}
 	c.input.readAheadIfBlocked()

@@ -1,0 +1,45 @@
+package agent
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+)
+
+// directWriter writes what a socket accepts at once. Such a write cannot block, so it needs
+// no deadline, no reading ahead and no notice to the Go scheduler.
+type directWriter struct {
+	// raw is nil under TLS.
+	raw    syscall.RawConn
+	unsent []byte
+	// onWritable is writeOnce, bound once.
+	onWritable func(descriptor uintptr) bool
+}
+
+func newDirectWriter(socket net.Conn) *directWriter {
+	writer := &directWriter{}
+	if plain, isPlain := socket.(syscall.Conn); isPlain {
+		writer.raw, _ = plain.SyscallConn()
+	}
+	writer.onWritable = writer.writeOnce
+	return writer
+}
+
+// writePrefix returns the part of bytes that it did not write. An error recurs in the next ordinary write.
+func (w *directWriter) writePrefix(bytes []byte) (unsent []byte) {
+	if w.raw == nil {
+		return bytes
+	}
+	w.unsent = bytes
+	_ = w.raw.Write(w.onWritable)
+	unsent, w.unsent = w.unsent, nil
+	return unsent
+}
+
+func (w *directWriter) writeOnce(descriptor uintptr) (isDone bool) {
+	count, _, errno := syscall.RawSyscall(syscall.SYS_WRITE, descriptor, uintptr(unsafe.Pointer(&w.unsent[0])), uintptr(len(w.unsent)))
+	if errno == 0 {
+		w.unsent = w.unsent[count:]
+	}
+	return true
+}
