@@ -1,0 +1,79 @@
+# The C library
+
+## The problem
+
+Only Go programs had local reads. A tick of 2,000 reads of 3 KB took about 0.1 ms in Go and 8 to 17 ms through the agent, and most
+zone servers are C++ or C#. The aim was a tick within twice Go's, with no system call, and the protocol written once.
+
+## Two prototypes
+
+Commit 88db9af has both, in `libringkv/prototype`: a view that another process publishes in shared memory, and the Go client built as a
+shared library and called through cgo. Each reads 2,000 keys of 3 KB every 5 ms, under about 1,000 updates/s, and touches each value.
+Six runs on an idle 32-vCPU machine. The system calls are those of the reading thread in 300 ticks, from one run under strace on a busy
+machine, which stretches a tick and so raises the counts.
+
+| reader | p50, ms | p99, ms | system calls |
+|---|---|---|---|
+| Go's `View.Get` | 0.31-0.56 | 1.0-1.4 | |
+| cgo, one call for each key | 0.54-0.89 | 1.1-1.7 | 894 `futex`, 3,762 `clock_gettime`, 91 signals |
+| cgo, one call for the tick | 0.14-0.20 | 0.43-0.51 | 263 `futex`, 726 `clock_gettime`, 67 signals |
+| Shared memory, copied out under a sequence lock | 0.53-0.73 | 1.2-1.4 | none |
+| Shared memory, read in place | 0.12-0.33 | 0.59-0.79 | none |
+
+The guess was that cgo's fixed cost would rule it out. It did not: about 0.1 µs for each call, and nothing in a batch. What rules it
+out is the last column. A thread that enters Go needs a processor from Go's scheduler, and stops for Go's collector. The cgo figures are
+also too good, since they do not pin the values that they return.
+
+Shared memory is fast only without a copy, and a pointer into it needs the publisher to know when the reader is done. A reader may be
+paused or dead, so that takes a segment for each client, with an allocator that stops publishing when it is full. Writes would need a
+second protocol, and the C side would need its own reconnection, replay of watches, and a rule for when a restarted agent has caught up.
+That is a second client, in C.
+
+## What was shipped
+
+A third design takes the read path of one and the rest of the other. The Go client runs in the process. At the end of each batch of
+its loop, it copies the changed entries into a hash table in C memory. Reads are plain C++ on that table. A paused process pauses its own
+publisher, and there is no agent to die.
+
+It costs a second copy of each value. Pinning Go's entries would avoid that, for one more cache miss in each read and a
+`runtime.Pinner` for each key; it was not built. It also puts the Go runtime into the host, which turned out to be the hard part.
+
+## The Go runtime in another program
+
+The cgo prototype was run from C# with three threads that call it, allocate and catch null dereferences, while a fourth forces collections.
+
+| host | result |
+|---|---|
+| .NET 10 | of 3 runs, one hung and one crashed with SIGSEGV |
+| Mono 6.8 | of 3 runs, one hung |
+| C, blocking SIGTERM for `sigwait` | killed by SIGTERM, which went to one of Go's threads |
+
+The first guess was that a collector suspends a thread while it is on a Go stack. So no host thread enters Go: every call but a read
+becomes a request in a queue, which one goroutine executes. That also moves compression off the game's thread. **It was not enough.**
+With the queue alone, .NET still failed 6 runs of 6 (4 crashes, 2 hangs), and `sigwait` 6 of 6.
+
+When it is loaded, Go replaces the fault handlers and sets `SA_ONSTACK` on all others, which moves .NET's suspension handler to a small
+alternate stack. `signals.cc` brackets Go's constructor with two of its own. They block all signals, so that Go's threads inherit
+that mask, and then put the host's handlers back. With them, 6 runs of 6 passed on .NET, Mono and `sigwait`. Which of the two changes to
+the handlers breaks .NET was not isolated, nor whether the guard would have been enough without the queue.
+
+What remains is in the manual: `fork` without `exec`, and `SIGCHLD` and `SIGPROF`, which Go's threads always unblock. A user who cannot
+accept these has the agent.
+
+## Freeing values
+
+| option | why not |
+|---|---|
+| Copy each value out | 0.53 to 0.73 ms above, against 0.12 to 0.33 |
+| A reference count for each value | An atomic write to a shared cache line in each read, and a release call for each item |
+| Epochs | One paused reader keeps every later version, without bound |
+| **Intervals of eras** (chosen) | A reader reserves the eras from its first read to its last. A paused one keeps one version of each key |
+
+A reader that never ends its tick still keeps everything. It is refused once it keeps more than the view's limit, with an error that names the call.
+
+## Lag
+
+The view's watermarks belong to partitions, which change with the ring, and to a clock that takes system calls to correct. The table
+has 256 fixed buckets instead, each with the oldest watermark of its partitions, so a ring change moves nothing in C. Its clock is
+`CLOCK_BOOTTIME` times 9/8: that counts suspend, needs no system call, and covers the 10% by which NTP can slow it. The factor applies
+only to the time since the last update.
