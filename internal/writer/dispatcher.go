@@ -29,7 +29,7 @@ type Config struct {
 	Loop    eventloop.Loop
 	Session *session.Session
 	// OnSaved, if set, receives each saved record and the time at which its version
-	// was first sent. The record's operations complete when it calls done.
+	// was first sent. The operations complete when it calls done. It must not retain the value.
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 
 	// MinHedgeDelay (2 ms) and MaxHedgeDelay (5 s) bound the wait for an origin, which follows the measured latency.
