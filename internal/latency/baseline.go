@@ -1,63 +1,56 @@
 package latency
 
-const (
-	// tailShare is the share of durations above the 99th percentile.
-	tailShare = 0.01
-	// slowFactor is how far the 99th percentile of an interval may exceed the usual one.
-	slowFactor = 1.5
-	// Each interval replaces these shares of a Baseline, so it spans about 100 intervals, or 3,000 that are disturbed.
-	usualWeight, disturbedWeight = 0.01, 1.0 / 3000
-	// minBaselineCount is the number of durations below which a 99th percentile means little.
-	minBaselineCount = 200
+import (
+	"slices"
+	"time"
 )
 
-type bucketCounts [len(upperBounds) + 1]float64
+const (
+	// slowFactor is how far the 99th percentile of an interval may exceed the usual one.
+	slowFactor = 1.3
+	// The usual 99th percentile is the upper quartile of those of the last intervals, of which it takes at least minIntervalCount.
+	maxIntervalCount, minIntervalCount = 40, 4
+	// One in disturbedStride disturbed intervals counts, so that a lasting change of the load becomes usual.
+	disturbedStride = 50
+)
 
-// Baseline learns the usual distribution of a Histogram, and tells when its tail is slower. The zero Baseline is ready to use.
+// Baseline learns the usual tail of a Histogram, and tells when it is slower. The zero Baseline is ready to use.
 type Baseline struct {
-	last  Histogram
-	usual bucketCounts
+	last Histogram
+	// tails holds the 99th percentiles of the intervals that count, oldest first.
+	tails          []time.Duration
+	disturbedCount int
 }
 
 // CompareInterval reports whether the 99th percentile of the durations that current gained since the last call
 // is well above the usual one. An interval that isDisturbed by background work hardly changes what is usual.
 func (b *Baseline) CompareInterval(current *Histogram, isDisturbed bool) (isSlow bool) {
-	var interval bucketCounts
-	for index := range interval {
-		interval[index] = float64(current.counts[index] - b.last.counts[index])
-	}
-	b.last = *current
-	if interval.sumCounts() == 0 {
+	if current.count == b.last.count {
 		return false
 	}
-	hasBaseline := b.usual.sumCounts() >= minBaselineCount
-	isSlow = hasBaseline && interval.findTail() > slowFactor*b.usual.findTail()
-	weight := usualWeight
-	if isDisturbed && hasBaseline {
-		weight = disturbedWeight
+	tail := current.findTailSince(&b.last)
+	b.last = *current
+	if len(b.tails) >= minIntervalCount {
+		isSlow = tail.Seconds() > slowFactor*slices.Sorted(slices.Values(b.tails))[len(b.tails)*3/4].Seconds()
+		if isDisturbed {
+			if b.disturbedCount++; b.disturbedCount%disturbedStride != 0 {
+				return isSlow
+			}
+		}
 	}
-	for index := range interval {
-		// The counts tend to those of 1/usualWeight intervals, whatever the weight.
-		b.usual[index] += weight * (interval[index]/usualWeight - b.usual[index])
-	}
+	b.tails = append(b.tails[max(0, len(b.tails)+1-maxIntervalCount):], tail)
 	return isSlow
 }
 
-func (c *bucketCounts) sumCounts() (total float64) {
-	for _, count := range c {
-		total += count
-	}
-	return total
-}
-
-// findTail returns the 99th percentile in seconds, interpolated within its bucket. c must not be empty.
-func (c *bucketCounts) findTail() float64 {
-	remaining, lowerBound := (1-tailShare)*c.sumCounts(), 0.0
+// findTailSince returns the 99th percentile of the durations that earlier lacks, interpolated within its bucket.
+func (h *Histogram) findTailSince(earlier *Histogram) time.Duration {
+	remaining, lowerBound := 0.99*float64(h.count-earlier.count), time.Duration(0)
 	for index, bound := range upperBounds {
-		if remaining <= c[index] {
-			return lowerBound + (bound.Seconds()-lowerBound)*remaining/c[index]
+		count := float64(h.counts[index] - earlier.counts[index])
+		if remaining <= count {
+			return lowerBound + time.Duration(float64(bound-lowerBound)*remaining/count)
 		}
-		remaining, lowerBound = remaining-c[index], bound.Seconds()
+		remaining, lowerBound = remaining-count, bound
 	}
 	return lowerBound
 }

@@ -25,7 +25,8 @@ func TestBaselineAdaptsOnlyWhileUndisturbed(t *testing.T) {
 		}
 		return isSlow
 	}
-	require.False(t, runIntervals(300, 3*time.Millisecond, false))
+	runIntervals(300, time.Second, false) // An earlier overload must not hide anything.
+	require.False(t, runIntervals(40, 3*time.Millisecond, false))
 	require.True(t, runIntervals(300, 10*time.Millisecond, true))
 	require.False(t, baseline.CompareInterval(&histogram, true), "an interval with no duration")
 	require.False(t, runIntervals(1, 3*time.Millisecond, true))
