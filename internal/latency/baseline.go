@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// slowFactor is how far the 99th percentile of an interval may exceed the usual one.
-	slowFactor = 1.3
+	// The 99th percentile of an interval may be slowFactor times the usual one, plus slowMargin.
+	slowFactor, slowMargin = 1.25, time.Millisecond
 	// The usual 99th percentile is the upper quartile of those of the last intervals, of which it takes at least minIntervalCount.
 	maxIntervalCount, minIntervalCount = 40, 4
 	// One in disturbedStride disturbed intervals counts, so that a lasting change of the load becomes usual.
@@ -31,7 +31,7 @@ func (b *Baseline) CompareInterval(current *Histogram, isDisturbed bool) (isSlow
 	tail := current.findTailSince(&b.last)
 	b.last = *current
 	if len(b.tails) >= minIntervalCount {
-		isSlow = tail.Seconds() > slowFactor*slices.Sorted(slices.Values(b.tails))[len(b.tails)*3/4].Seconds()
+		isSlow = (tail - slowMargin).Seconds() > slowFactor*slices.Sorted(slices.Values(b.tails))[len(b.tails)*3/4].Seconds()
 		if isDisturbed {
 			if b.disturbedCount++; b.disturbedCount%disturbedStride != 0 {
 				return isSlow

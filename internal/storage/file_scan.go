@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"strings"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/index"
@@ -15,6 +17,14 @@ type FileScan struct {
 	order *fileOrder
 	// requests wait for a plan, which is being built unless requests is empty.
 	requests []ChunkRequest
+	// spares holds the memory of past chunks. keyBytes is the size of the last one's keys.
+	spares   []chunkMemory
+	keyBytes int
+}
+
+type chunkMemory struct {
+	records []record.Record
+	reads   []segment.Read
 }
 
 // ChunkRequest asks a [FileScan] for its next records.
@@ -28,7 +38,7 @@ type ChunkRequest struct {
 
 // Chunk is a part of a [FileScan].
 type Chunk struct {
-	// Records lack the values that cannot be read. The others are valid until ChunkRequest.Done returns.
+	// Records lack the values that cannot be read. They are valid until ChunkRequest.Done returns.
 	Records []record.Record
 	// Next is the position at which a new scan would continue.
 	Next  FilePosition
@@ -67,22 +77,19 @@ func (c *FileScan) serveRequests() {
 
 func (c *FileScan) serveRequest(request ChunkRequest) {
 	s := c.order.store
-	var chunk Chunk
-	var reads []segment.Read
+	var memory chunkMemory
+	if last := len(c.spares) - 1; last >= 0 {
+		memory, c.spares = c.spares[last], c.spares[:last]
+	}
+	chunk, reads := Chunk{Records: memory.records[:0]}, memory.reads[:0]
+	var keys strings.Builder
+	keys.Grow(c.keyBytes * 9 / 8)
 	valueBytes := 0
 	c.order.takeCells(func(id index.CellID, state *index.State) bool {
 		if state.Saved.Version.IsZero() {
 			return true
 		}
-		saved := record.Record{Key: s.index.GetKey(id), Header: state.Saved}
-		if chunk.Records == nil {
-			expectedCount := request.MaxKeyCount
-			if !request.OmitsValues {
-				expectedCount = min(expectedCount, 1+request.MaxValueBytes/max(1, int(saved.ValueLength)))
-				reads = make([]segment.Read, 0, expectedCount)
-			}
-			chunk.Records = make([]record.Record, 0, expectedCount)
-		}
+		saved := record.Record{Key: s.index.CopyKey(&keys, id), Header: state.Saved}
 		if source := state.SavedValue.Location; source != 0 && !request.OmitsValues {
 			valueBytes += int(saved.ValueLength)
 			if saved.Value = s.cache.FindValue(state.SavedValue, saved.Checksum); saved.Value == nil {
@@ -92,6 +99,7 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		chunk.Records = append(chunk.Records, saved)
 		return len(chunk.Records) < request.MaxKeyCount && valueBytes < request.MaxValueBytes
 	})
+	c.keyBytes = keys.Len()
 	chunk.Next, chunk.IsEnd = c.order.position, c.order.isAtEnd()
 	s.borrowReads(reads, func() {
 		for position := range reads {
@@ -103,6 +111,9 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		if !c.order.isStopped {
 			request.Done(chunk)
 		}
+		clear(chunk.Records)
+		clear(reads)
+		c.spares = append(c.spares, chunkMemory{chunk.Records, reads})
 	})
 }
 

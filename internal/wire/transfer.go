@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -65,7 +67,7 @@ type TransferReply struct {
 
 // transferMemory backs one decoded TransferReply. New memory for each would cost a third of the receiver's time, in page faults.
 type transferMemory struct {
-	encoded []byte
+	values  []byte
 	records []record.Record
 }
 
@@ -82,33 +84,63 @@ func (m *TransferReply) Release() {
 // Kind implements Message.
 func (*TransferReply) Kind() Kind { return 53 }
 
-// Transcode implements Message.
+// Transcode implements Message. All keys come first, then all headers, then all values, so that decoding reads no value.
 func (m *TransferReply) Transcode(c *Codec) {
 	m.transcode(c)
 	m.Next.transcode(c)
 	c.Flags(&m.IsEnd)
 	Integer(c, &m.EntriesPerSecond)
 	Integer(c, &m.BytesPerSecond)
-	if !c.isDecoding {
-		List(c, &m.Records, (*Codec).Record)
-		return
+	if c.isDecoding {
+		m.decodeRecords(c)
+	} else {
+		m.encodeRecords(c)
 	}
+}
+
+func (m *TransferReply) encodeRecords(c *Codec) {
+	keyBytes, valueBytes := 0, 0
+	for index := range m.Records {
+		keyBytes, valueBytes = keyBytes+len(m.Records[index].Key), valueBytes+len(m.Records[index].Value)
+	}
+	Integer(c, &keyBytes)
+	for index := range m.Records {
+		c.buffer = append(c.buffer, m.Records[index].Key...)
+	}
+	List(c, &m.Records, func(c *Codec, encoded *record.Record) {
+		c.buffer = binary.AppendUvarint(binary.AppendUvarint(c.buffer, uint64(len(encoded.Key))), uint64(len(encoded.Value)))
+		c.Header(&encoded.Header)
+	})
+	c.buffer = slices.Grow(binary.AppendUvarint(c.buffer, uint64(valueBytes)), valueBytes)
+	for index := range m.Records {
+		c.buffer = append(c.buffer, m.Records[index].Value...)
+	}
+}
+
+func (m *TransferReply) decodeRecords(c *Codec) {
+	var keys string
+	c.String(&keys)
 	memory := transferMemories.Get().(*transferMemory)
-	memory.encoded, memory.records = append(memory.encoded[:0], c.buffer...), memory.records[:0]
-	c.buffer = memory.encoded
+	// The rest of the message bounds the values, so the records can refer to them before they are copied.
+	memory.records, memory.values = memory.records[:0], slices.Grow(memory.values[:0], len(c.buffer))
 	for count := c.takeVarint(); count > 0 && c.err == nil; count-- {
-		if len(memory.records) == MaxListLength {
-			c.Fail("list of more than %d records", MaxListLength)
+		keyLength, valueLength, start := c.takeVarint(), c.takeVarint(), len(memory.values)
+		if keyLength > uint64(min(len(keys), record.MaxKeyBytes)) || valueLength > uint64(cap(memory.values)-start) || len(memory.records) == MaxListLength {
+			c.Fail("record %d has a key of %d bytes and a value of %d, which exceed the message or a limit", len(memory.records), keyLength, valueLength)
+			return
 		}
-		memory.records = append(memory.records, record.Record{})
+		memory.records = append(memory.records, record.Record{Key: keys[:keyLength]})
 		decoded := &memory.records[len(memory.records)-1]
-		c.Key(&decoded.Key)
 		c.Header(&decoded.Header)
-		if value := c.takeBytes(c.takeVarint()); len(value) > 0 {
-			decoded.Value = value[:len(value):len(value)]
+		if keys, memory.values = keys[keyLength:], memory.values[:start+int(valueLength)]; valueLength > 0 {
+			decoded.Value = slices.Clip(memory.values[start:])
 		}
 	}
-	if len(memory.records) > 0 {
+	values := c.takeBytes(c.takeVarint())
+	if len(values) != len(memory.values) || keys != "" {
+		c.Fail("the records leave %d key bytes unused, and have %d of %d value bytes", len(keys), len(memory.values), len(values))
+	}
+	if copy(memory.values, values); len(memory.records) > 0 {
 		m.memory, m.Records = memory, memory.records
 	}
 }

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"strings"
+
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 )
@@ -17,3 +19,10 @@ func (x *Index) ScanChanges(start CellID, maxCount int, span ring.Span, firstEnt
 
 // PrefetchCell starts to load the cell with id into the CPU cache.
 func (x *Index) PrefetchCell(id CellID) { x.cells.prefetchCell(id) }
+
+// CopyKey returns a copy of the key in the cell with id, which shares the memory of keys.
+func (x *Index) CopyKey(keys *strings.Builder, id CellID) string {
+	start := keys.Len()
+	keys.Write(x.cells.getCell(id).getKey())
+	return keys.String()[start:]
+}
