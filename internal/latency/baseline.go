@@ -22,24 +22,25 @@ type Baseline struct {
 	disturbedCount int
 }
 
-// CompareInterval reports whether the 99th percentile of the durations that current gained since the last call
-// is well above the usual one. An interval that isDisturbed by background work hardly changes what is usual.
-func (b *Baseline) CompareInterval(current *Histogram, isDisturbed bool) (isSlow bool) {
+// CompareInterval returns the 99th percentile of the durations that current gained since the last call, in percent of
+// the acceptable one, or zero if either is unknown. An interval that isDisturbed by background work hardly changes what is usual.
+func (b *Baseline) CompareInterval(current *Histogram, isDisturbed bool) (slowdown int) {
 	if current.count == b.last.count {
-		return false
+		return 0
 	}
 	tail := current.findTailSince(&b.last)
 	b.last = *current
 	if len(b.tails) >= minIntervalCount {
-		isSlow = (tail - slowMargin).Seconds() > slowFactor*slices.Sorted(slices.Values(b.tails))[len(b.tails)*3/4].Seconds()
+		usual := slices.Sorted(slices.Values(b.tails))[len(b.tails)*3/4]
+		slowdown = int(100 * tail.Seconds() / (slowFactor*usual.Seconds() + slowMargin.Seconds()))
 		if isDisturbed {
 			if b.disturbedCount++; b.disturbedCount%disturbedStride != 0 {
-				return isSlow
+				return slowdown
 			}
 		}
 	}
 	b.tails = append(b.tails[max(0, len(b.tails)+1-maxIntervalCount):], tail)
-	return isSlow
+	return slowdown
 }
 
 // findTailSince returns the 99th percentile of the durations that earlier lacks, interpolated within its bucket.

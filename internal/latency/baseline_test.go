@@ -21,14 +21,14 @@ func TestBaselineAdaptsOnlyWhileUndisturbed(t *testing.T) {
 			for range 5 {
 				histogram.Add(tail)
 			}
-			isSlow = baseline.CompareInterval(&histogram, isDisturbed)
+			isSlow = baseline.CompareInterval(&histogram, isDisturbed) > 100
 		}
 		return isSlow
 	}
 	runIntervals(300, time.Second, false) // An earlier overload must not hide anything.
 	require.False(t, runIntervals(40, 3*time.Millisecond, false))
 	require.True(t, runIntervals(300, 10*time.Millisecond, true))
-	require.False(t, baseline.CompareInterval(&histogram, true), "an interval with no duration")
+	require.Zero(t, baseline.CompareInterval(&histogram, true), "an interval with no duration")
 	require.False(t, runIntervals(1, 3*time.Millisecond, true))
 	require.False(t, runIntervals(300, 10*time.Millisecond, false))
 }

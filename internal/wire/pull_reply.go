@@ -12,8 +12,8 @@ type PeerReply struct {
 	IsRefused bool
 	// HasClientWrites says that the source has recently saved a write, in any range.
 	HasClientWrites bool
-	// HasSlowWrites says that the source's recent writes were slower than usual. A learner also hears so of the other voters.
-	HasSlowWrites bool
+	// WriteSlowdown is the p99 of the source's recent saves, in percent of what is acceptable there. A learner gets the highest of all voters.
+	WriteSlowdown int
 	// LacksQuorum says that the source can reach no other voter of the range.
 	LacksQuorum bool
 }
@@ -23,7 +23,8 @@ func (m *PeerReply) GetPeerReply() *PeerReply { return m }
 
 func (m *PeerReply) transcode(c *Codec) {
 	Integer(c, &m.RequestID)
-	c.Flags(&m.IsRefused, &m.HasClientWrites, &m.LacksQuorum, &m.HasSlowWrites)
+	c.Flags(&m.IsRefused, &m.HasClientWrites, &m.LacksQuorum)
+	Integer(c, &m.WriteSlowdown)
 }
 
 // PeerReplyMessage is a message that embeds PeerReply.

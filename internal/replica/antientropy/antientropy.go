@@ -88,9 +88,9 @@ type Engine struct {
 
 	resumeHints resumeHints
 	pacer       pacer
-	// baseline is the usual latency of the writes that this node originates. hasSlowWrites is its last result.
+	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
 	baseline      latency.Baseline
-	hasSlowWrites bool
+	writeSlowdown int
 }
 
 // rangeState is the state of anti-entropy for one range epoch.

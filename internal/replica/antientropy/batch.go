@@ -73,11 +73,8 @@ func (s *stream) hasUnrequestedValue(now time.Duration) bool {
 
 // recordAnswer notes a reply that is no refusal. A range with no quorum copies at full speed, since its writes wait for that copy.
 func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
-	s.lastAnswer, s.hasSlowWrites = e.loop.Now(), reply.HasSlowWrites
+	s.lastAnswer, s.writeSlowdown = e.loop.Now(), reply.WriteSlowdown
 	s.isResyncPaced = (reply.HasClientWrites || e.config.WritePath.HasClientWrites()) && !reply.LacksQuorum
-	if s.transfer != nil && reply.HasSlowWrites {
-		e.pacer.hasSlowWrites = true
-	}
 }
 
 const (

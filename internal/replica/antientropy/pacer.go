@@ -18,6 +18,9 @@ const (
 	initialRate     = 128 << 20
 	// Each interval with slow client writes multiplies the rate by rateDecrease, and each other one by rateIncrease.
 	rateDecrease, rateIncrease = 0.75, 1.1
+	// Clients that are slow even at the lowest rate are so for another reason, such as a failed node. Each such interval
+	// adds toleranceStep percent to the tolerance, and every interval multiplies the addition by toleranceDecay.
+	toleranceStep, toleranceDecay, maxExcessTolerance = 10, 0.99, 300
 	// maxBurst is the unused time that a pacer may make up for.
 	maxBurst = 2 * time.Millisecond
 )
@@ -34,10 +37,12 @@ type pacer struct {
 	// typicalCost is charged for a request until its reply shows the real cost.
 	typicalCost int
 
-	// These describe the interval since adjustedAt.
-	adjustedAt    time.Duration
-	spentCost     int
-	hasSlowWrites bool
+	// excessTolerance is the percentage by which the slowdown of clients may exceed 100.
+	excessTolerance float64
+
+	// spentCost is that of the replies since adjustedAt.
+	spentCost  int
+	adjustedAt time.Duration
 }
 
 // admitRequest reports whether a paced request may be sent now.
@@ -73,32 +78,34 @@ func (p *pacer) chargeReply(isPaced bool, estimate, cost int) {
 	}
 }
 
-// adjustRate ends an interval. floor is the lowest rate.
-func (p *pacer) adjustRate(floor float64) {
-	now := p.loop.Now()
+// adjustRate ends an interval. floor is the lowest rate, and slowdown the clients' p99 in percent of what is acceptable.
+func (p *pacer) adjustRate(floor float64, slowdown int) {
+	now, isSlow := p.loop.Now(), float64(slowdown) > 100+p.excessTolerance
 	switch achieved := float64(p.spentCost) / (now - p.adjustedAt).Seconds(); {
 	case p.spentCost == 0:
-	case p.hasSlowWrites:
-		p.rate = rateDecrease * min(p.rate, achieved/rateDecrease)
+	case isSlow:
+		p.rate = min(rateDecrease*p.rate, achieved)
 	case p.rate < 2*achieved:
 		p.rate *= rateIncrease
 	}
-	p.rate, p.adjustedAt, p.spentCost, p.hasSlowWrites = max(p.rate, floor), now, 0, false
+	if p.excessTolerance *= toleranceDecay; isSlow && p.spentCost > 0 && p.rate <= floor {
+		p.excessTolerance = min(p.excessTolerance+toleranceStep, maxExcessTolerance)
+	}
+	p.rate, p.adjustedAt, p.spentCost = max(p.rate, floor), now, 0
 }
 
 // adjustPacing measures the latency of this node's client writes, and sets the rate of its transfers.
 func (e *Engine) adjustPacing() {
-	floor, hasCopy := float64(minRate), false
+	floor, slowdown, hasCopy := float64(minRate), 0, false
 	for _, state := range e.ranges {
 		hasCopy = hasCopy || len(state.scans) > 0 ||
 			slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool { return e.node.Ring.FindNode(id).State == ring.NodeUp })
 		for _, s := range state.streams {
 			if s.transfer != nil {
-				floor, hasCopy = floor+writeRateFactor*s.transfer.writeRate, true
+				floor, slowdown, hasCopy = floor+writeRateFactor*s.transfer.writeRate, max(slowdown, s.writeSlowdown), true
 			}
 		}
 	}
-	e.hasSlowWrites = e.baseline.CompareInterval(e.config.WritePath.GetSaveLatency(), hasCopy)
-	e.pacer.hasSlowWrites = e.pacer.hasSlowWrites || e.hasSlowWrites
-	e.pacer.adjustRate(floor)
+	e.writeSlowdown = e.baseline.CompareInterval(e.config.WritePath.GetSaveLatency(), hasCopy)
+	e.pacer.adjustRate(floor, max(slowdown, e.writeSlowdown))
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
 )
 
-// measurePacedRate returns the cost a second in the last 10 of 40 s, if clients are slow whenever an interval exceeds slowRate.
-func measurePacedRate(floor, slowRate float64) float64 {
+// measurePacedRate returns the cost a second in the last 10 of 40 s, if getSlowdown gives the effect of each interval's rate.
+func measurePacedRate(floor float64, getSlowdown func(rate float64) int) float64 {
 	const interval = 200 * time.Millisecond
 	world := simnet.NewWorld(simnet.Config{Seed: 1})
 	p := &pacer{loop: world.StartProcess("node"), rate: initialRate}
@@ -27,18 +27,21 @@ func measurePacedRate(floor, slowRate float64) float64 {
 			totalCost = 0
 		}
 		world.RunFor(interval)
-		p.hasSlowWrites = float64(p.spentCost)/interval.Seconds() > slowRate
-		p.adjustRate(floor)
+		p.adjustRate(floor, getSlowdown(float64(p.spentCost)/interval.Seconds()))
 	}
 	return float64(totalCost) / 10
 }
 
 func TestPacerFindsTheRateThatClientsTolerate(t *testing.T) {
 	for _, slowRate := range []float64{50e6, 800e6} {
-		require.InEpsilon(t, slowRate, measurePacedRate(minRate, slowRate), 0.25)
+		require.InEpsilon(t, slowRate, measurePacedRate(minRate, func(rate float64) int { return int(100 * rate / slowRate) }), 0.25)
 	}
 }
 
 func TestPacerKeepsItsFloorWhileClientsAreSlow(t *testing.T) {
-	require.InEpsilon(t, 90e6, measurePacedRate(90e6, 0), 0.02)
+	require.InEpsilon(t, 90e6, measurePacedRate(90e6, func(float64) int { return 1000 }), 0.02)
+}
+
+func TestPacerIgnoresASlowdownThatItDoesNotCause(t *testing.T) {
+	require.Greater(t, measurePacedRate(90e6, func(float64) int { return 130 }), 180e6)
 }

@@ -27,7 +27,12 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 		return
 	}
 	header.LacksQuorum = !state.HasReachableQuorum()
-	header.HasSlowWrites = e.hasSlowWrites || !state.HasVoter(neighbor.ID) && slices.ContainsFunc(state.streams, (*stream).hasSlowSource)
+	header.WriteSlowdown = e.writeSlowdown
+	for _, s := range state.streams {
+		if !state.HasVoter(neighbor.ID) && s.peer.IsReachable() {
+			header.WriteSlowdown = max(header.WriteSlowdown, s.writeSlowdown)
+		}
+	}
 	switch m := request.(type) {
 	case *wire.Pull:
 		e.answerPull(neighbor, state, m, reply.(*wire.PullReply))
@@ -50,8 +55,6 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	}
 	link.Send(reply)
 }
-
-func (s *stream) hasSlowSource() bool { return s.hasSlowWrites && s.peer.IsReachable() }
 
 func (state *rangeState) canServe(request *wire.PeerRequest) bool {
 	return state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull || state.Trust != role.TrustNone && request.IsRestoring

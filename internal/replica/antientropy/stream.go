@@ -66,8 +66,8 @@ type stream struct {
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
 	isResyncPaced bool
-	// hasSlowWrites is the flag of the last reply.
-	hasSlowWrites bool
+	// writeSlowdown is that of the last reply.
+	writeSlowdown int
 	// lastAnswer is the time of the last reply that was not a refusal.
 	lastAnswer time.Duration
 
