@@ -98,10 +98,12 @@ const slowDiskFactor = 3
 func (r *Replica) checkDisk(now, lateness time.Duration) {
 	t, store := &r.ticker, r.node.Store
 	t.awaitStart += lateness
+	// An entry that nobody waits for is written up to two ticks later.
+	minWait := r.config.SuspicionTimeout + 2*r.config.TickInterval
 	switch {
 	case store.GetDurable().Entry >= t.awaitedEntry:
 		t.awaitedEntry, t.awaitStart = store.GetHead().Entry, now
-	case now-t.awaitStart >= max(r.config.IdlePullInterval, slowDiskFactor*r.voter.GetNeighborCommitTime()) && now >= t.nextDiskHint:
+	case now-t.awaitStart >= max(minWait, slowDiskFactor*r.voter.GetNeighborCommitTime()) && now >= t.nextDiskHint:
 		t.nextDiskHint = now + r.config.IdlePullInterval
 		r.config.Host.HandleSuspicion(r.node.ID)
 	}

@@ -140,6 +140,13 @@ func (s *Session) IsSuspected(id ring.NodeID) bool {
 	return target != nil && target.isSuspected()
 }
 
+// HasReportedItself reports whether node id has just asked to be avoided: it is
+// draining, is cut off from its neighbors, or waits for its disk.
+func (s *Session) HasReportedItself(id ring.NodeID) bool {
+	target := s.peers[id]
+	return target != nil && s.loop.Now() < target.reportedUntil
+}
+
 // Probe checks the connection to node id, if there is one. The node becomes
 // suspected after SuspectAfter of silence, and is disconnected after ProbeTimeout.
 func (s *Session) Probe(id ring.NodeID) { s.getPeer(id).probe() }

@@ -58,7 +58,18 @@ func (r *Reader) checkSilence(candidate *source, now time.Duration) {
 	default:
 		candidate.wasSilent = true
 		r.session.Probe(candidate.id)
+		if slices.ContainsFunc(candidate.partitions, (*partition).isReconciling) {
+			r.widenSilenceMargin(now)
+		}
 		r.leaveSource(candidate)
+	}
+}
+
+// widenSilenceMargin follows evidence that moves do not help, as on a congested network.
+// The margin scales every timeout after which a view leaves a source.
+func (r *Reader) widenSilenceMargin(now time.Duration) {
+	if now-r.marginTime >= r.silenceMargin {
+		r.silenceMargin, r.marginTime = min(2*r.silenceMargin, maxSilenceMargin), now
 	}
 }
 
@@ -89,6 +100,9 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		id, readyTime := r.selectVoter(current, nil)
 		if id != current.source && readyTime <= now &&
 			(serving == nil || r.computePenalty(current.findVoter(id), now) < penaltyFailed) {
+			if serving != nil && slices.ContainsFunc(r.views, func(v *View) bool { return v.partitions[index].isReconciling() }) {
+				r.widenSilenceMargin(now)
+			}
 			r.moveRoute(current, id)
 		}
 	}
@@ -136,11 +150,16 @@ func (r *Reader) isWorthLeaving(current *route, serving *voter, now time.Duratio
 	if penalty != penaltySuspected || serving.isDown {
 		return penalty > 0
 	}
-	deadline := current.sourceWatermark + maxHintTolerance
+	maxTolerance := max(maxHintTolerance, hintToleranceFactor*r.silenceMargin)
+	deadline := current.sourceWatermark + maxTolerance
 	if current.moveTime == 0 || now-current.moveTime >= r.config.AvoidDuration {
-		tolerance := min(hintToleranceFactor*max(r.typicalWatermarkAge, r.silenceMargin), maxHintTolerance)
+		if r.session.HasReportedItself(serving.id) && r.silenceMargin <= 2*r.config.SilenceMargin {
+			// Such a node may complete barriers, and still get every change late, by a pull.
+			return true
+		}
+		tolerance := min(hintToleranceFactor*max(r.typicalWatermarkAge, r.silenceMargin), maxTolerance)
 		if r.testSuspect(current, serving, now); serving.testPhase == testOpen {
-			deadline = min(serving.testTime+tolerance/barrierTestsPerTolerance, current.sourceWatermark+maxHintTolerance)
+			deadline = min(serving.testTime+tolerance/barrierTestsPerTolerance, deadline)
 		} else {
 			deadline = max(current.sourceWatermark, serving.testTime) + tolerance
 		}
@@ -159,7 +178,11 @@ func (r *Reader) testSuspect(current *route, suspect *voter, now time.Duration) 
 	suspect.testPhase, suspect.testTime = testOpen, now
 	r.startCall(&call{
 		route: current, onlyNode: suspect.id, onError: func(error) {}, onRestart: func() { suspect.testPhase = testNone },
-		onReply: func(*wire.ReadReply, time.Duration) { suspect.testPhase = testPassed },
+		onReply: func(*wire.ReadReply, time.Duration) {
+			if suspect.testPhase = testPassed; current.source != suspect.id {
+				r.widenSilenceMargin(r.loop.Now())
+			}
+		},
 	})
 }
 

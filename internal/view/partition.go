@@ -71,6 +71,9 @@ func (p *partition) isEmpty() bool { return p.entryCount == 0 && p.prefixCount =
 // isVerified reports whether the stream's watermark holds for everything readable.
 func (p *partition) isVerified() bool { return p.phase == phaseFollowing && p.verificationCount == 0 }
 
+// isReconciling reports whether the stream has yet to catch up with readable keys.
+func (p *partition) isReconciling() bool { return p.hasReadableKeys && p.phase != phaseFollowing }
+
 // hasStarted reports whether a stream at startedRequest has passed the barrier of requestID.
 func hasStarted(startedRequest, requestID uint64) bool { return startedRequest >= max(requestID, 1) }
 
