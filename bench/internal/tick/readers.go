@@ -11,10 +11,17 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/helmsgate/ringkv"
 )
 
-const goProbeKey = "probe/go"
+const (
+	goProbeKey = "probe/go"
+	// pollInterval is a sleep in the kernel, which adds its timer slack of 50 µs. A reader that spins
+	// instead delays the threads that wake on its core by milliseconds.
+	pollInterval = 10 * time.Microsecond
+)
 
 // newDriverSampler returns a sampler that runs the C driver: on the server at socketPath, or on the library if that is empty.
 func (r *run) newDriverSampler(mode, socketPath string, interval time.Duration) func(context.Context, int) ([]time.Duration, error) {
@@ -92,7 +99,7 @@ func (r *run) timeGoReads(ctx context.Context, count int) ([]time.Duration, erro
 	})
 }
 
-// timeGoProbes writes through one client, and polls the view of another without pause.
+// timeGoProbes writes through one client, and polls the view of another.
 func (r *run) timeGoProbes(ctx context.Context, count int) (samples []time.Duration, err error) {
 	client, err := ringkv.Connect(ctx, ringkv.Config{Addresses: r.addresses})
 	if err != nil {
@@ -108,7 +115,8 @@ func (r *run) timeGoProbes(ctx context.Context, count int) (samples []time.Durat
 		sequence := uint64(time.Now().UnixNano())
 		binary.NativeEndian.PutUint64(value, sequence)
 		writer.PutAsync(goProbeKey, value)
-		for ctx.Err() == nil {
+		for pause := unix.NsecToTimespec(int64(pollInterval)); ctx.Err() == nil; {
+			_ = unix.Nanosleep(&pause, nil) // A signal only shortens it.
 			if item, _ := view.Get(goProbeKey); item.Found && binary.NativeEndian.Uint64(item.Value) == sequence {
 				break
 			}

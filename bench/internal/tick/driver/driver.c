@@ -15,6 +15,9 @@
 
 #define REQUIRE(condition) ((condition) ? (void)0 : (fprintf(stderr, "line %d: %s: %s\n", __LINE__, #condition, ringkv_get_last_error()), exit(1)))
 
+/* As pollInterval in readers.go. */
+enum { POLL_MICROSECONDS = 10 };
+
 static const ringkv_bytes probe_key = {"probe/c", 7};
 static size_t key_count, value_bytes;
 static ringkv_bytes *keys;
@@ -91,6 +94,7 @@ static void probe_library(void) {
     int64_t sequence = put_probe();
     ringkv_item item;
     do {
+        usleep(POLL_MICROSECONDS);
         ringkv_end_tick(reader);
         REQUIRE(ringkv_get(reader, probe_key, &item) == RINGKV_OK);
     } while (!item.is_found || memcmp(item.value.data, &sequence, sizeof sequence) != 0);
