@@ -102,8 +102,7 @@ A table is replaced, never resized in place, which keeps entries and watermarks 
 The kernel's clock waits for earlier instructions, so consecutive reads could not overlap their misses. A clock cached by a ticker would be faster still, but
 would understate the lag after the process had been paused. `Get` remains 1.4 to 1.9 times slower than a map; `AppendItems` is twice as fast as one once the keys leave the cache.
 
-## Known costs
+## Later changes
 
-- Failover and the end of a prefix listing scan the whole table once for each range. A `Watch` inserts all of its keys in one step: 100,000 keys hold the client's loop for about 75 ms.
-- A prefix comparison names every key. Digests of key intervals would make it proportional to the differences.
-- There is no relay tier, so a key's 3 replicas send each change to all of its subscribers.
+[view-failover.md](view-failover.md) replaced the comparison after a failover and the scans of the whole table.
+[delivery.md](delivery.md) replaced the delay after a flush and the choice of sources.
