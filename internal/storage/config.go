@@ -51,9 +51,8 @@ type Config struct {
 	MaxOpenFiles int
 	// SegmentBytes is the size of a segment file. Default 16 MiB.
 	SegmentBytes int64
-	// MaxConcurrentCommits bounds the group commits in flight. Default 1.
-	// More may help on a disk that serves syncs in parallel; on the measured one
-	// they cost latency and CPU (journal/storage-engine.md).
+	// MaxConcurrentCommits fixes the bound on the group commits in flight, for tests. By default
+	// they overlap only on a slow disk that serves them in parallel.
 	MaxConcurrentCommits int
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration
@@ -75,7 +74,6 @@ func (c *Config) applyDefaults() error {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<60)
 	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 16384)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
-	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
@@ -93,8 +91,8 @@ func (c *Config) applyDefaults() error {
 		return errors.New("storage configuration needs Loop, FS and Directory")
 	case c.SegmentBytes < segment.MinBytes || c.SegmentBytes > segment.MaxBytes:
 		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, segment.MinBytes, segment.MaxBytes)
-	case c.MaxConcurrentCommits < 1 || c.MaxConcurrentCommits > wal.MaxFramesInFlight:
-		return fmt.Errorf("MaxConcurrentCommits is %d, expected 1 to %d", c.MaxConcurrentCommits, wal.MaxFramesInFlight)
+	case c.MaxConcurrentCommits < 0 || c.MaxConcurrentCommits > wal.MaxFramesInFlight:
+		return fmt.Errorf("MaxConcurrentCommits is %d, expected 0 to %d", c.MaxConcurrentCommits, wal.MaxFramesInFlight)
 	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0 || c.MemoryBytes < 0:
 		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d), CacheBytes (%d) and MemoryBytes (%d) must not be negative",
 			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes, c.MemoryBytes)

@@ -8,6 +8,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage"
 )
 
+// slotScanCost is the time that starting the scan of a slot takes, in keys.
+const slotScanCost = 16
+
 // purgeSweep is a pass over the slots of a range, once in each PurgeDelay.
 type purgeSweep struct {
 	isRunning bool
@@ -74,6 +77,7 @@ func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 			}
 			return true
 		})
+		budget -= slotScanCost
 	}
 	sweep.isRunning = sweep.nextSlot <= int(state.Last) && lastEntry > 0
 	if len(keys) > 0 {

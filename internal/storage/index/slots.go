@@ -1,6 +1,8 @@
 package index
 
 import (
+	"unsafe"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -110,7 +112,12 @@ func (t *slotTable) scanSlots(span ring.Span, visit func(ring.Slot, *slotState) 
 		page := t.pages[slot/slotsPerPage]
 		if page == nil {
 			slot |= slotsPerPage - 1
-		} else if state := page[slot%slotsPerPage]; state != nil && !visit(ring.Slot(slot), state) {
+			continue
+		}
+		if ahead := page[(slot+prefetchDistance)%slotsPerPage]; ahead != nil {
+			prefetchLine(unsafe.Pointer(ahead))
+		}
+		if state := page[slot%slotsPerPage]; state != nil && !visit(ring.Slot(slot), state) {
 			return false
 		}
 	}

@@ -141,7 +141,7 @@ func (w *Writer) flush() {
 	if w.executor.IsStopped() {
 		return
 	}
-	if w.isCommitRequested && len(w.queue) < w.config.MaxConcurrentCommits {
+	if w.isCommitRequested && w.mayStartCommit() {
 		w.closeFrame()
 	}
 	w.isFlushDeferred = false
@@ -150,9 +150,18 @@ func (w *Writer) flush() {
 		next.header.UndurableCount, next.startTime = uint8(w.startedCount), w.executor.Loop.Now()
 		invariant.Check(next.phase == frameQueued, "a frame was started twice")
 		next.phase = frameWriting
+		w.overlap.recordStart(next.startTime, w.startedCount > 0)
 		w.startedCount++
 		w.startCommit(next)
 	}
+}
+
+// mayStartCommit reports whether the open frame, if it were closed now, should be written at once.
+func (w *Writer) mayStartCommit() bool {
+	if w.config.MaxConcurrentCommits > 0 {
+		return len(w.queue) < w.config.MaxConcurrentCommits
+	}
+	return len(w.queue) == 0 || len(w.queue) == w.startedCount && len(w.queue) < MaxFramesInFlight && w.overlap.mayOverlap(w.executor.Loop.Now())
 }
 
 func (w *Writer) runWaiters() {
@@ -168,7 +177,9 @@ func (w *Writer) handleCommitDone(commit *frame) {
 	case w.executor.IsStopped():
 	case commit.err == nil:
 		commit.phase = frameWritten
-		w.counters.CommitLatency.Add(w.executor.Loop.Now() - commit.startTime)
+		latency := w.executor.Loop.Now() - commit.startTime
+		w.counters.CommitLatency.Add(latency)
+		w.overlap.recordLatency(latency, commit.header.UndurableCount > 0)
 		w.retireFrames()
 		w.deferFlush()
 		w.runWaiters()

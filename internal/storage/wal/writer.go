@@ -26,7 +26,7 @@ type Config struct {
 	Segments *segment.Table
 	Space    *segment.Space
 	History  *History
-	// MaxConcurrentCommits bounds the requested commits in flight.
+	// MaxConcurrentCommits bounds the requested commits in flight. Zero adapts to the disk.
 	MaxConcurrentCommits int
 	// FlushDelay bounds the time before an operation with no Sync is written.
 	FlushDelay time.Duration
@@ -57,6 +57,7 @@ type Writer struct {
 	executor  *datadir.Executor
 	directory *datadir.Directory
 	counters  Counters
+	overlap   overlapPolicy
 
 	// requestedThrough is the last log segment that has a file or is waiting for one.
 	requestedThrough segment.ID
