@@ -22,6 +22,8 @@ type Writer struct {
 
 	mutex    sync.Mutex
 	isClosed bool
+	// unyieldedKeys holds, for each Adopt that ended early, the keys that it has not yielded.
+	unyieldedKeys map[record.Writer][]string
 	// submitted holds the futures that the loop has yet to take, and spare its other buffer.
 	submitted, spare []*Future
 	// onSubmitted is takeSubmitted, bound once.
@@ -159,6 +161,9 @@ func (w *Writer) Close() error {
 		w.mutex.Unlock()
 		err = w.Flush(context.Background())
 		w.client.loop.Call(w.core.Close)
+		if w.core.HasLease() {
+			w.confirmClose()
+		}
 		w.client.mutex.Lock()
 		delete(w.client.writers, w)
 		w.client.mutex.Unlock()

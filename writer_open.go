@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -14,6 +15,7 @@ type WriterOption func(*writerOptions)
 type writerOptions struct {
 	writer.Options
 	errorHandler func(key string, err error)
+	hasLease     bool
 }
 
 // WithErrorHandler has handler called for each failed asynchronous write, one call at
@@ -38,7 +40,7 @@ func WithMaxCachedKeys(keyCount int) WriterOption {
 }
 
 // IfEpoch makes OpenWriter fail with ErrFenced, and fence nobody, if the name has been
-// opened since the Writer whose [Writer.Epoch] was epoch. Of several calls with one epoch,
+// opened or adopted since the Writer whose [Writer.Epoch] was epoch. Of several calls with one epoch,
 // at most one succeeds. After ErrUnavailable, repeat the call on the same Client.
 //
 // The controller remembers at least the 6,000 names that were opened last. Any other
@@ -67,6 +69,8 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 		return nil, errors.New("the name is empty")
 	case len(name) > MaxWriterNameBytes:
 		return nil, newTooLargeError("name", len(name), MaxWriterNameBytes)
+	case settings.hasLease && (settings.Lease < MinLease || settings.Lease > MaxLease):
+		return nil, fmt.Errorf("the lease is %v, expected %v to %v", settings.Lease, MinLease, MaxLease)
 	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
 		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
 	}
@@ -78,7 +82,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	if err != nil {
 		return nil, err
 	}
-	opened := &Writer{client: c, core: core, failures: failureLog{handler: settings.errorHandler}}
+	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, failures: failureLog{handler: settings.errorHandler}}
 	opened.onSubmitted = opened.takeSubmitted
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

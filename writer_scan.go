@@ -22,26 +22,34 @@ func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 			yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
 			return
 		}
-		var window []*Future
-		defer func() {
-			for _, future := range window {
-				future.Cancel()
-			}
-		}()
-		for len(keys)+len(window) > 0 {
-			for ; len(keys) > 0 && len(window) < scanWindow; keys = keys[1:] {
-				window = append(window, w.submit(writer.Operation{Kind: writer.KindResume, Key: keys[0]}))
-			}
-			item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
-			window = window[1:]
-			if errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found {
-				continue
-			}
-			if !yield(item, err) || err != nil {
-				return
-			}
+		w.resumeKeys(ctx, keys, false, yield)
+	}
+}
+
+// resumeKeys acquires those of keys that the name owns, and yields the ones with a value. It returns the keys that it has not come to.
+func (w *Writer) resumeKeys(ctx context.Context, keys []string, isInherited bool, yield func(Item, error) bool) (remaining []string) {
+	var window []*Future
+	defer func() {
+		for _, future := range window {
+			future.Cancel()
+		}
+	}()
+	for ; len(keys) > 0; keys = keys[1:] {
+		for len(window) < min(scanWindow, len(keys)) {
+			window = append(window, w.submit(writer.Operation{Kind: writer.KindResume, Key: keys[len(window)], IsInherited: isInherited}))
+		}
+		item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
+		window = window[1:]
+		switch {
+		case errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found:
+		case err != nil:
+			yield(item, err)
+			return keys
+		case !yield(item, nil):
+			return keys[1:]
 		}
 	}
+	return nil
 }
 
 func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) {

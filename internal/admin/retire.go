@@ -40,7 +40,7 @@ func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 		connections = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: c.addresses})
 	})
 	defer c.loop.Call(connections.Close)
-	retired, err := c.openRetiredWriter(ctx, connections, name, reply.Epoch)
+	retired, err := c.openRetiredWriter(ctx, connections, name, reply)
 	if err != nil {
 		return 0, fmt.Errorf("fence writer %q: %w", name, err)
 	}
@@ -67,7 +67,7 @@ func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 	return releasedCount.Load(), err
 }
 
-func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Session, name string, epoch uint64) (*writer.Writer, error) {
+func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Session, name string, retirement *wire.CommandReply) (*writer.Writer, error) {
 	err := retryUntilDone(ctx, func() (err error) {
 		c.loop.Call(func() {
 			if connections.GetRing() == nil {
@@ -80,7 +80,7 @@ func (c *Client) openRetiredWriter(ctx context.Context, connections *session.Ses
 		return nil, err
 	}
 	return awaitOnLoop(ctx, c, func(done func(*writer.Writer, error)) {
-		writer.NewDispatcher(writer.Config{Loop: c.loop, Session: connections}).OpenWriter(name, writer.Options{Epoch: epoch}, done)
+		writer.NewDispatcher(writer.Config{Loop: c.loop, Session: connections}).OpenWriter(name, writer.Options{Epoch: retirement.Epoch, Adoptions: retirement.Adoptions}, done)
 	})
 }
 

@@ -150,6 +150,8 @@ func (*testNode) GetCommitWait() time.Duration { return 0 }
 
 func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) { return nil, nil }
 
+func (*testNode) FenceWriters([]record.Writer) {}
+
 func (n *testNode) ConfirmDisk() {
 	require.NotNil(n.cluster.t, n.disk.ring.FindNodeByDisk(n.disk.id))
 	n.isConfirmed = true

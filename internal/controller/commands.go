@@ -41,9 +41,12 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 		c.recoverGroup(command, false, done)
 	case command.Action == wire.ActionStatus && c.getClusterID() == 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
-	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter) &&
+	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&
 		(command.Name == "" || len(command.Name) > record.MaxWriterNameBytes || !utf8.ValidString(command.Name)):
 		done(wire.NewFailure(wire.StatusInvalid, "writer name must be 1 to %d bytes of UTF-8", record.MaxWriterNameBytes))
+	case command.Lease < 0 || command.Action == wire.ActionAdopt && (command.ExpectedEpoch == nil || command.Writer.Name == "" ||
+		len(command.Writer.Name) > record.MaxWriterNameBytes || command.Writer.Name == command.Name):
+		done(wire.NewFailure(wire.StatusInvalid, "a lease must not be negative, and an adoption needs an epoch and two different names"))
 	default:
 		c.commands.forwardCommand(command, done)
 	}

@@ -56,6 +56,8 @@ type Host interface {
 	GetCommitWait() time.Duration
 	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
+	// FenceWriters makes the nodes refuse the epochs below those of fences.
+	FenceWriters(fences []record.Writer)
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that
 	// the leader knows no position that the disk lacks. It follows AdoptRing of
 	// that ring, once for each process and disk ID.

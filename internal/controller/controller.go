@@ -192,7 +192,7 @@ func (c *Controller) dispatchMessage(connection eventloop.Connection, message wi
 		})
 	case *wire.OpenWriter:
 		c.runCommand(message.GetCommand(), func(reply wire.CommandReply) {
-			connection.Send(&wire.OpenWriterReply{RequestID: message.RequestID, Status: reply.Status, Epoch: reply.Epoch})
+			connection.Send(&wire.OpenWriterReply{RequestID: message.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions})
 		})
 	}
 }

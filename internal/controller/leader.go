@@ -21,6 +21,8 @@ type leader struct {
 	sessions    map[eventloop.Connection]*session
 	lastSession uint64
 	detector    failureDetector
+	leases      *leaseTable
+	watches     *writerWatches
 
 	proposals      map[uint64]replyFunc
 	lastProposalID uint64
@@ -66,6 +68,9 @@ func newLeader(replica *raftReplica) *leader {
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
+	l.leases, l.watches = newLeaseTable(l), newWriterWatches(l)
+	// A replica that has restarted or got a snapshot has not applied every entry itself.
+	replica.fenceWriters(slices.Sorted(maps.Keys(replica.state.Writers)))
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
@@ -105,6 +110,13 @@ func (l *leader) propose(change entry, done replyFunc) {
 func (l *leader) handleApplied(change *entry, previous *placement.Placement, reply wire.CommandReply) {
 	if change.Placement != nil {
 		l.handleRingChange(previous.Ring, &change.Placement.Delta)
+	}
+	if reply.Status == wire.StatusOK {
+		for _, name := range change.listWriterNames() {
+			delete(l.leases.deadlines, name)
+			l.leases.restartLease(name, 0)
+			l.watches.addEvent(name)
+		}
 	}
 	if done := l.proposals[change.ID]; done != nil {
 		delete(l.proposals, change.ID)

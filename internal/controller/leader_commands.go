@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -22,7 +23,16 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
 		l.propose(entry{Writer: &writerChange{
 			Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
+			LeaseMilliseconds: (command.Lease + time.Millisecond - 1).Milliseconds(),
 		}}, done)
+	case wire.ActionRenewLease:
+		done(l.leases.renewLease(storedWriter(command.Writer)))
+	case wire.ActionCloseWriter:
+		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}}, done)
+	case wire.ActionAdopt:
+		l.propose(entry{Adoption: &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}}, done)
+	case wire.ActionWatchWriters:
+		l.watches.watchWriters(command.Name, command.Cursor, done)
 	case wire.ActionInit, wire.ActionListWriters:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {

@@ -347,6 +347,7 @@ func (r *raftReplica) applyEntry(data []byte) error {
 	}
 	previous := r.state.Placement
 	reply, err := r.state.applyEntry(&change)
+	r.fenceWriters(change.listWriterNames())
 	if err == nil && r.leader != nil {
 		r.leader.handleApplied(&change, previous, reply)
 	}

@@ -29,7 +29,8 @@ type state struct {
 	Writers     map[string]writerEntry `json:"Writers"`
 	WriterBytes int                    `json:"WriterBytes"`
 	// RecentOpens holds the last opens that got an epoch, oldest first.
-	RecentOpens []writerOpen `json:"RecentOpens,omitempty"`
+	RecentOpens []writerOpen     `json:"RecentOpens,omitempty"`
+	Adoptions   record.Adoptions `json:"Adoptions,omitempty"`
 }
 
 type diskPosition struct {
@@ -38,8 +39,13 @@ type diskPosition struct {
 }
 
 type writerEntry struct {
-	Epoch     uint64 `json:"Epoch"`
-	IsRetired bool   `json:"IsRetired"`
+	Epoch     uint64     `json:"Epoch"`
+	IsRetired bool       `json:"IsRetired"`
+	State     epochState `json:"State,omitempty"`
+	// LeaseMilliseconds is zero unless the epoch is open and has a lease.
+	LeaseMilliseconds int64 `json:"Lease,omitempty"`
+	// FollowsLease means that the epoch before had a lease or was adopted. The controller then fences it, even if this epoch's client dies first.
+	FollowsLease bool `json:"Follows,omitempty"`
 }
 
 // entry is the data of a Raft entry. One with only an ID proves leadership.
@@ -49,14 +55,18 @@ type entry struct {
 	Placement *placement.Change            `json:"Placement,omitempty"`
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
 	Writer    *writerChange                `json:"Writer,omitempty"`
+	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
+	// EndedWriters were closed, or have lost their lease.
+	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
 }
 
 type writerChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
 	// OpenID and ExpectedEpoch are those of wire.Command.
-	OpenID        uint64  `json:"OpenID,omitempty"`
-	ExpectedEpoch *uint64 `json:"ExpectedEpoch,omitempty"`
+	OpenID            uint64  `json:"OpenID,omitempty"`
+	ExpectedEpoch     *uint64 `json:"ExpectedEpoch,omitempty"`
+	LeaseMilliseconds int64   `json:"Lease,omitempty"`
 }
 
 func newState(initial *placement.Placement) *state {
@@ -97,6 +107,12 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 			s.Positions[id] = position
 		}
 	}
+	for _, writer := range change.EndedWriters {
+		s.applyEpochEnd(writer)
+	}
+	if change.Adoption != nil {
+		return s.applyAdoption(change.Adoption), nil
+	}
 	if change.Writer != nil {
 		return s.applyWriterOpen(change.Writer), nil
 	}
@@ -122,19 +138,24 @@ func (s *state) applyWriterChange(change *writerChange) wire.CommandReply {
 		if s.WriterBytes+entryBytes > maxWriterBytes {
 			s.evictOldWriters()
 		}
-		if change.IsRetirement && s.WriterBytes+entryBytes > maxWriterBytes {
-			return wire.NewFailure(wire.StatusInvalid, "retired writer names exceed the limit of %d bytes", maxWriterBytes)
+		if (change.IsRetirement || change.LeaseMilliseconds > 0) && s.WriterBytes+entryBytes > maxWriterBytes {
+			return wire.NewFailure(wire.StatusInvalid, "retired and leased writer names exceed the limit of %d bytes", maxWriterBytes)
 		}
 		s.WriterBytes += entryBytes
 	}
 	s.LastWriterEpoch++
-	s.Writers[change.Name] = writerEntry{Epoch: s.LastWriterEpoch, IsRetired: change.IsRetirement}
-	return wire.CommandReply{IsDone: true, Epoch: s.LastWriterEpoch}
+	s.Writers[change.Name] = writerEntry{
+		Epoch: s.LastWriterEpoch, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds,
+		FollowsLease: current.LeaseMilliseconds > 0 || current.State == epochFenced || current.State == epochAdopted,
+	}
+	return wire.CommandReply{IsDone: true, Epoch: s.LastWriterEpoch, Adoptions: s.listAdoptions(change.Name)}
 }
 
-// evictOldWriters removes the older half of the names that are not retired.
+// evictOldWriters removes the older half of the names that are not retired and have no lease.
 func (s *state) evictOldWriters() {
-	writers := slices.DeleteFunc(s.listWriters(), func(writer wire.WriterStatus) bool { return writer.IsRetired })
+	writers := slices.DeleteFunc(s.listWriters(), func(writer wire.WriterStatus) bool {
+		return writer.IsRetired || s.Writers[writer.Name].LeaseMilliseconds > 0
+	})
 	slices.SortFunc(writers, func(a, b wire.WriterStatus) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	for _, writer := range writers[:(len(writers)+1)/2] {
 		delete(s.Writers, writer.Name)

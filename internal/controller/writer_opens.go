@@ -23,13 +23,13 @@ func (s *state) findRecentOpen(openID uint64) uint64 {
 	return 0
 }
 
-// applyWriterOpen issues at most one epoch for each OpenID, and none if the name lacks change.ExpectedEpoch.
+// applyWriterOpen issues at most one epoch for each OpenID, and none if the name lacks change.ExpectedEpoch or that was adopted.
 func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
-	currentEpoch := s.Writers[change.Name].Epoch
+	currentEpoch, isAdopted := s.Writers[change.Name].Epoch, s.Writers[change.Name].State == epochAdopted
 	switch issuedEpoch := s.findRecentOpen(change.OpenID); {
-	case issuedEpoch != 0 && issuedEpoch == currentEpoch:
-		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch}
-	case issuedEpoch != 0 || change.ExpectedEpoch != nil && *change.ExpectedEpoch != currentEpoch:
+	case issuedEpoch != 0 && issuedEpoch == currentEpoch && !isAdopted:
+		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch, Adoptions: s.listAdoptions(change.Name)}
+	case issuedEpoch != 0 || change.ExpectedEpoch != nil && (*change.ExpectedEpoch != currentEpoch || isAdopted):
 		reply := wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, currentEpoch)
 		reply.Epoch = currentEpoch
 		return reply

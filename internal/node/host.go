@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -42,6 +43,8 @@ func (h host) GetCommitWait() time.Duration { return h.replica.GetCommitWait() }
 func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
 	return h.replica.ListNeighbors(maxSilence)
 }
+
+func (h host) FenceWriters(fences []record.Writer) { h.replica.FenceWriters(fences) }
 
 func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }
 

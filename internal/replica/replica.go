@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/admission"
 	"github.com/helmsgate/ringkv/internal/replica/antientropy"
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
@@ -192,6 +193,9 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 	r.admission.HandleClose(connection)
 	r.node.Peers.HandleClose(connection, nil)
 }
+
+// FenceWriters makes this node, and through its neighbors every node, refuse the epochs below those of fences.
+func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.RaiseWriterEpochs(fences...) }
 
 // HandleCorruptValue replaces the stored values of key with a neighbor's.
 func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(key) }

@@ -109,7 +109,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 	case *wire.Hello, *wire.Refusal, *wire.InspectHealth, *wire.InspectActivity:
 		return true
 	case *wire.Command:
-		return i.CanOperate() || message.Action == wire.ActionStatus
+		return i.CanOperate() || i.canSendCommand(message)
 	case *wire.Write:
 		owner := message.Record.Owner.Name
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Record.Key) && (owner == "" || i.CanUseWriter(owner))
@@ -120,7 +120,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 	case *wire.Fence:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
-		return i.CanUseWriter(message.Writer.Name)
+		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name))
 	case *wire.CloseWriter:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.InspectWriters:
@@ -128,6 +128,20 @@ func (i *Identity) canSend(message wire.Message) bool {
 	}
 	kind := message.Kind()
 	return kind.IsRead() || i.CanOperate() && kind.IsOperator()
+}
+
+// canSendCommand decides for a credential that is not an operator's.
+func (i *Identity) canSendCommand(command *wire.Command) bool {
+	switch command.Action {
+	case wire.ActionStatus, wire.ActionWatchWriters:
+		return true
+	case wire.ActionRenewLease, wire.ActionCloseWriter:
+		return i.CanUseWriter(command.Writer.Name)
+	case wire.ActionAdopt:
+		return i.CanUseWriter(command.Writer.Name) && i.CanUseWriter(command.Name)
+	default:
+		return false
+	}
 }
 
 // describeRequest returns a verb phrase for a denied request.
@@ -141,6 +155,10 @@ func describeRequest(request wire.Message) string {
 		return fmt.Sprintf(writeFormat, request.Key, request.Writer.Name)
 	case *wire.OpenWriter:
 		return fmt.Sprintf(writerFormat, request.Name)
+	case *wire.Command:
+		if request.Action.IsTakeover() {
+			return fmt.Sprintf("%s as writer %.64q", request.Action, request.Writer.Name)
+		}
 	case *wire.InspectWriters:
 		if request.Name != "" {
 			return fmt.Sprintf(writerFormat, request.Name)
@@ -164,6 +182,10 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.ListOwned:
 		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.Command:
+		if request.Action.IsTakeover() {
+			return &wire.CommandReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+		}
 	}
 	return nil
 }

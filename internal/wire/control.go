@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -23,6 +24,8 @@ type OpenWriter struct {
 	// If IsConditional, the name must be at ExpectedEpoch. An unknown name is at zero.
 	ExpectedEpoch uint64
 	IsConditional bool
+	// Lease, unless zero, is how long the epoch lasts without an ActionRenewLease.
+	Lease time.Duration
 }
 
 // Kind implements Message.
@@ -35,11 +38,12 @@ func (m *OpenWriter) Transcode(c *Codec) {
 	Integer(c, &m.OpenID)
 	Integer(c, &m.ExpectedEpoch)
 	c.Flags(&m.IsConditional)
+	Integer(c, &m.Lease)
 }
 
 // GetCommand returns the equivalent Command.
 func (m *OpenWriter) GetCommand() Command {
-	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID}
+	command := Command{Action: ActionOpenWriter, Name: m.Name, OpenID: m.OpenID, Lease: m.Lease}
 	if m.IsConditional {
 		command.ExpectedEpoch = &m.ExpectedEpoch
 	}
@@ -55,6 +59,8 @@ type OpenWriterReply struct {
 	// Epoch is higher than every epoch issued before the open's first attempt, for any
 	// name. With StatusFenced it is the name's epoch, if that is the cause.
 	Epoch uint64
+	// Adoptions has those from and to the name.
+	Adoptions []record.Adoption
 }
 
 // Kind implements Message.
@@ -65,6 +71,7 @@ func (m *OpenWriterReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Status)
 	Integer(c, &m.Epoch)
+	List(c, &m.Adoptions, transcodeAdoption)
 }
 
 // Action selects what a Command does.
@@ -112,6 +119,11 @@ type Command struct {
 	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
 	OpenID        uint64  `json:",omitempty"`
 	ExpectedEpoch *uint64 `json:",omitempty"`
+	// Lease is that of OpenWriter.
+	Lease time.Duration `json:",omitempty"`
+	// Writer is the sender of a takeover action.
+	Writer record.Writer `json:",omitzero"`
+	Cursor WriterCursor  `json:",omitzero"`
 	// IsDryRun makes ActionRecover list the ranges and change nothing.
 	IsDryRun bool `json:",omitempty"`
 	// Token repeats the last CommandReply.Token that was not zero.
@@ -150,6 +162,10 @@ type CommandReply struct {
 	Cluster        *ClusterStatus   `json:",omitempty"`
 	Writers        []WriterStatus   `json:",omitempty"`
 	Recovered      []RecoveredRange `json:",omitempty"`
+	// Adoptions has those from and to the name that opens, adopts or is retired.
+	Adoptions record.Adoptions `json:",omitempty"`
+	Events    []WriterEvent    `json:",omitempty"`
+	Cursor    WriterCursor     `json:",omitzero"`
 }
 
 // Kind implements Message.

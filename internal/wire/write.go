@@ -144,6 +144,8 @@ type ListOwned struct {
 	Writer           record.Writer
 	RangeEpoch       uint64
 	Prefix, StartKey string
+	// Adopted, unless zero, asks instead for the records of its name up to its epoch, and fences those epochs.
+	Adopted record.Writer
 }
 
 // Kind implements Message.
@@ -156,6 +158,7 @@ func (m *ListOwned) Transcode(c *Codec) {
 	Integer(c, &m.RangeEpoch)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
+	c.Writer(&m.Adopted)
 }
 
 // ListOwnedReply answers ListOwned with one page of keys, in order.

@@ -71,6 +71,7 @@ type Dispatcher struct {
 	writers  []*Writer
 	origins  map[ring.NodeID]*origin
 	requests map[uint64]*request
+	commands map[uint64]*commandCall
 	schedule schedule
 	hedging  hedgePolicy
 	// routes holds the ranges of routeRing that have been written to, and arcs its planned arcs.
@@ -140,6 +141,7 @@ func NewDispatcher(config Config) *Dispatcher {
 		origins:  map[ring.NodeID]*origin{},
 		routes:   map[*ring.Range]*route{},
 		requests: map[uint64]*request{},
+		commands: map[uint64]*commandCall{},
 		schedule: schedule{loop: config.Loop},
 		hedging:  newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
 	}
@@ -257,6 +259,9 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID
+	case *wire.CommandReply:
+		d.handleCommandReply(id, message)
+		return true
 	default:
 		return false
 	}
@@ -271,6 +276,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 // HandleDisconnect implements session.Listener.
 func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 	d.scheduleAnnouncement(id)
+	d.retryCommands(id)
 	if target := d.origins[id]; target != nil {
 		for _, lost := range target.listRequests() {
 			d.finishRequest(lost, nil)
@@ -281,6 +287,7 @@ func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 
 // HandleSuspicion implements session.Listener. It hedges everything outstanding at id.
 func (d *Dispatcher) HandleSuspicion(id ring.NodeID) {
+	d.retryCommands(id)
 	target := d.origins[id]
 	if target == nil {
 		return

@@ -1,6 +1,10 @@
 package writer
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
 
 // minSweepGrowth is the least number of evictions between two sweeps.
 const minSweepGrowth = 1024
@@ -48,7 +52,7 @@ func (w *Writer) rememberEvictedKey(key string) {
 	if e.isSweeping = true; e.unlisted == nil {
 		e.unlisted, e.owned = e.owned, hashSet{}
 	}
-	w.startListing("", w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
+	w.startListing(record.Writer{}, "", w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
 		if e.isSweeping, e.listedCount = false, len(e.owned); err == nil {
 			e.lost, e.unlisted = e.unlisted, nil
 		}

@@ -55,7 +55,7 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 	if options.Epoch == 0 {
 		o.requestEpoch()
 	} else {
-		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: options.Epoch}) })
+		d.loop.Defer(func() { o.handleEpoch(&wire.OpenWriterReply{Epoch: options.Epoch, Adoptions: options.Adoptions}) })
 	}
 	return o.cancel
 }
@@ -64,12 +64,14 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 // advanced the name to an epoch that no Writer has used, which must not fail its own retry.
 func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWriter {
 	for index, interrupted := range d.interruptedOpens {
-		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch {
+		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch && interrupted.Lease == options.Lease {
 			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
 			return interrupted
 		}
 	}
-	return wire.OpenWriter{Name: name, OpenID: d.loop.Random().Uint64() | 1, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch}
+	return wire.OpenWriter{
+		Name: name, OpenID: d.loop.Random().Uint64() | 1, Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
+	}
 }
 
 func (o *opening) cancel(cause error) {
@@ -106,14 +108,7 @@ func (o *opening) requestEpoch() {
 		return
 	}
 	d := o.dispatcher
-	nodes := d.session.GetRing().Nodes
-	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node ring.Node) bool {
-		return !node.State.IsRunning() || d.session.IsSuspected(node.ID)
-	})
-	if len(candidates) == 0 {
-		candidates = nodes
-	}
-	id := candidates[d.loop.Random().IntN(len(candidates))].ID
+	id := d.chooseNode()
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		request := o.request
 		request.RequestID = requestID
@@ -133,6 +128,10 @@ func (o *opening) handleEpoch(message wire.Message) {
 	switch d := o.dispatcher; reply.Status {
 	case wire.StatusOK:
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
+		o.writer.adoptions = reply.Adoptions
+		if o.writer.HasLease() {
+			o.writer.scheduleRenewal()
+		}
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
@@ -151,7 +150,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 func (o *opening) newFencedError(currentEpoch uint64) error {
 	switch {
 	case currentEpoch != 0:
-		return fmt.Errorf("%w: the name was opened again or retired, and is at epoch %d", ErrFenced, currentEpoch)
+		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", ErrFenced, currentEpoch)
 	case o.request.ExpectedEpoch != 0:
 		return fmt.Errorf("%w: the name is retired, or the controller has no record of its epoch %d", ErrFenced, o.request.ExpectedEpoch)
 	default:

@@ -67,6 +67,8 @@ type Operation struct {
 	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.
 	Mode         record.AcquireMode
 	IsCompressed bool
+	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
+	IsInherited bool
 	// IsAsync lets a put or delete free the value of the unsent one before it, and
 	// take on the duty to write in its stead.
 	IsAsync bool

@@ -26,6 +26,9 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		// The newest record may be this release, which an implicit acquisition cannot take.
 		prepare.Mode, prepare.NeedsValue = record.AcquireExplicit, true
 	}
+	if q.head.IsInherited {
+		prepare.Mode = record.AcquireForce
+	}
 	return prepare
 }
 
@@ -37,6 +40,13 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.writer.markFenced()
 		return false
 	}
+	ownerName := q.writer.resolveOwner(newest).Owner.Name
+	if reply.Status == wire.StatusNotOwner && ownerName == q.writer.identity.Name && !q.head.IsInherited {
+		// Nodes do not know of adoptions.
+		q.head.IsInherited = true
+		q.startRound()
+		return true
+	}
 	if reply.Status != wire.StatusOK || !q.canWriteOver(reply) {
 		if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < maxAbsenceCount {
 			// The record may be in flight to, or pending at, a voter that was not in this quorum.
@@ -46,7 +56,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		}
 		// An uncertain write may have made the writer an owner that has now lost the key.
 		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
-		q.failBatch(&NotOwnerError{Owner: newest.Owner.Name, IsLive: newest.IsLive()})
+		q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
 		return false
 	}
 	if q.uncertainCount == 0 {
@@ -84,7 +94,7 @@ func (q *keyQueue) isCopyOfRecord(newest record.Header) bool {
 
 // canWriteOver reports whether the leading operations may replace the newest record of reply.
 func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
-	identity, kind, newest := q.writer.identity, q.head.Kind, reply.Newest
+	identity, kind, newest := q.writer.identity, q.head.Kind, q.writer.resolveOwner(reply.Newest)
 	isOwnName := newest.Owner.Name == identity.Name
 	switch {
 	case kind == KindAcquire:

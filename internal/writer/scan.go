@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -13,7 +14,9 @@ import (
 // listing collects the keys of a writer's name from a quorum of every range.
 type listing struct {
 	writer *Writer
-	prefix string
+	// adopted is wire.ListOwned.Adopted.
+	adopted record.Writer
+	prefix  string
 	// visit receives each page. A key can be in several.
 	visit func(keys []string)
 	// done is nil once it has been called.
@@ -46,19 +49,12 @@ type listCursor struct {
 // The listing fails with ErrUnavailable if no page arrives for timeout, and with
 // cause if cancel is called first.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	var keys []string
-	return w.startListing(prefix, timeout, func(page []string) { keys = append(keys, page...) }, func(err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		slices.Sort(keys)
-		done(slices.Compact(keys), nil)
-	})
+	stamps := w.listAdoptedStamps(func(record.Adoption) bool { return true })
+	return w.listKeysOf(append(stamps, record.Writer{}), prefix, timeout, done)
 }
 
-func (w *Writer) startListing(prefix string, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
-	l := &listing{writer: w, prefix: prefix, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
+func (w *Writer) startListing(adopted record.Writer, prefix string, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
+	l := &listing{writer: w, adopted: adopted, prefix: prefix, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
 	l.addRanges(ring.Span{Last: ring.SlotCount - 1})
 	w.dispatcher.loop.Defer(l.requestMissingPages)
 	return l.finish
@@ -123,7 +119,9 @@ func (l *listing) requestMissingPages() {
 func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	cursor.isOutstanding = true
 	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
-		return &wire.ListOwned{RequestID: requestID, Writer: l.writer.identity, RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey}
+		return &wire.ListOwned{
+			RequestID: requestID, Writer: l.writer.identity, Adopted: l.adopted, RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+		}
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
 		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -20,6 +21,10 @@ type Options struct {
 	MaxCachedKeys int
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
 	Epoch uint64
+	// Adoptions came with Epoch.
+	Adoptions record.Adoptions
+	// Lease, unless zero, is how long the controller keeps the epoch without a renewal.
+	Lease time.Duration
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64
@@ -30,7 +35,11 @@ type Writer struct {
 	dispatcher *Dispatcher
 	identity   record.Writer
 	options    Options
-	keys       map[string]*keyState
+	// adoptions has those from and to the name.
+	adoptions record.Adoptions
+	// cancelRenewal is nil without a lease.
+	cancelRenewal func(cause error)
+	keys          map[string]*keyState
 	// idleKeys holds the keys with no operation, least recently used first.
 	idleKeys    list[keyState]
 	evictedKeys *evictedKeys
@@ -119,6 +128,10 @@ func (w *Writer) Close() {
 	}
 	d.writers = slices.Delete(d.writers, index, index+1)
 	w.stopCause = fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed)
+	if w.cancelRenewal != nil {
+		w.cancelRenewal(w.stopCause)
+	}
+	d.session.Send(d.chooseNode(), new(w.newCloseCommand()))
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
@@ -139,7 +152,7 @@ func (w *Writer) newSequence() uint64 {
 // that an attempt that is about to be refused still fails definitely.
 func (w *Writer) markFenced() {
 	if w.stopCause == nil {
-		w.stopCause = fmt.Errorf("%w: name %q was opened again or retired after epoch %d", ErrFenced, w.identity.Name, w.identity.Epoch)
+		w.stopCause = fmt.Errorf("%w: name %q was opened again, retired or adopted after epoch %d, or its lease lapsed", ErrFenced, w.identity.Name, w.identity.Epoch)
 	}
 }
 

@@ -1,7 +1,9 @@
 package paxos
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"strings"
 
@@ -88,6 +90,9 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 // HandleListOwned answers with one page of the keys that a writer may own.
 func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
 	reply := &wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}
+	if adopted := request.Adopted; adopted.Name != "" && reply.Status == wire.StatusOK {
+		v.RaiseWriterEpochs(record.Writer{Name: adopted.Name, Epoch: adopted.Epoch + 1})
+	}
 	v.store.Sync(func() {
 		defer connection.Send(reply)
 		state := role.FindEpoch(v.ranges, request.RangeEpoch)
@@ -104,8 +109,12 @@ func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.L
 // listOwnedKeys fills reply with one page. The owner index has the saved records, and the
 // unsettled keys, which are few, have the pending ones.
 func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ListOwnedReply) {
-	startKey, name, budget := max(request.StartKey, request.Prefix), request.Writer.Name, 4*v.config.BatchKeyCount
-	v.store.ScanOwner(name, startKey, func(key string, slot ring.Slot, _ record.State) bool {
+	startKey, budget := max(request.StartKey, request.Prefix), 4*v.config.BatchKeyCount
+	last := cmp.Or(request.Adopted, record.Writer{Name: request.Writer.Name, Epoch: math.MaxUint64})
+	isListed := func(header record.Header) bool {
+		return header.Owner.Name == last.Name && header.Owner.Epoch <= last.Epoch
+	}
+	v.store.ScanOwner(last.Name, startKey, func(key string, slot ring.Slot, held record.State) bool {
 		if !strings.HasPrefix(key, request.Prefix) {
 			return false
 		}
@@ -113,7 +122,7 @@ func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply 
 			reply.NextKey, reply.HasMore = key, true
 			return false
 		}
-		if state.Contains(slot) {
+		if state.Contains(slot) && isListed(held.Saved) {
 			reply.Keys = append(reply.Keys, key)
 		}
 		return true
@@ -124,7 +133,7 @@ func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply 
 			return
 		}
 		held, _ := v.store.Get(key)
-		if held.Saved.Owner.Name != name && slices.ContainsFunc(held.Pending, func(pending record.Header) bool { return pending.Owner.Name == name }) {
+		if !isListed(held.Saved) && slices.ContainsFunc(held.Pending, isListed) {
 			reply.Keys = append(reply.Keys, key)
 		}
 	})

@@ -1,0 +1,99 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// maxWriterEvents is how many changes a watcher may be behind, and still get only those.
+	maxWriterEvents = 4096
+	// maxWriterWatches limits the requests that wait for a change.
+	maxWriterWatches = 1 << 14
+)
+
+// writerWatches answers wire.ActionWatchWriters in one leader's term.
+type writerWatches struct {
+	leader *leader
+	// cursor follows the last of events.
+	cursor  wire.WriterCursor
+	events  []wire.WriterEvent
+	waiting []*writerWatch
+}
+
+type writerWatch struct {
+	prefix string
+	timer  eventloop.Timer
+	done   replyFunc
+}
+
+func newWriterWatches(l *leader) *writerWatches {
+	return &writerWatches{leader: l, cursor: wire.WriterCursor{LeaderID: l.config.Loop.Random().Uint64() | 1}}
+}
+
+func (w *writerWatches) describeWriter(name string) wire.WriterEvent {
+	current := w.leader.replica.state.Writers[name]
+	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: current.isAlive()}
+}
+
+// addEvent follows an entry that may have changed name.
+func (w *writerWatches) addEvent(name string) {
+	event := w.describeWriter(name)
+	if event.Epoch == 0 {
+		return
+	}
+	w.cursor.ChangeCount++
+	w.events = append(w.events[max(0, len(w.events)+1-maxWriterEvents):], event)
+	w.waiting = slices.DeleteFunc(w.waiting, func(watch *writerWatch) bool {
+		if !strings.HasPrefix(name, watch.prefix) {
+			return false
+		}
+		watch.timer.Stop()
+		watch.done(wire.CommandReply{IsDone: true, Cursor: w.cursor, Events: []wire.WriterEvent{event}})
+		return true
+	})
+}
+
+func (w *writerWatches) watchWriters(prefix string, cursor wire.WriterCursor, done replyFunc) {
+	missedCount := w.cursor.ChangeCount - cursor.ChangeCount
+	if cursor.LeaderID != w.cursor.LeaderID || missedCount > uint64(len(w.events)) {
+		w.listWriters(prefix, done)
+		return
+	}
+	missed := slices.DeleteFunc(slices.Clone(w.events[len(w.events)-int(missedCount):]), func(event wire.WriterEvent) bool {
+		return !strings.HasPrefix(event.Name, prefix)
+	})
+	switch {
+	case len(missed) > 0:
+		done(wire.CommandReply{IsDone: true, Cursor: w.cursor, Events: missed})
+	case len(w.waiting) >= maxWriterWatches:
+		done(wire.NewFailure(wire.StatusOverloaded, "the controller leader has %d watches of writers", len(w.waiting)))
+	default:
+		watch := &writerWatch{prefix: prefix, done: done}
+		watch.timer = w.leader.config.Loop.After(w.leader.config.getHeartbeatInterval(), func() {
+			w.waiting = slices.DeleteFunc(w.waiting, func(other *writerWatch) bool { return other == watch })
+			done(wire.CommandReply{IsDone: true, Cursor: w.cursor})
+		})
+		w.waiting = append(w.waiting, watch)
+	}
+}
+
+// listWriters answers after a commit, so that the list is the present state.
+func (w *writerWatches) listWriters(prefix string, done replyFunc) {
+	w.leader.propose(entry{}, func(reply wire.CommandReply) {
+		if reply.Status == wire.StatusOK {
+			reply.Cursor = w.cursor
+			for name := range maps.Keys(w.leader.replica.state.Writers) {
+				if strings.HasPrefix(name, prefix) {
+					reply.Events = append(reply.Events, w.describeWriter(name))
+				}
+			}
+			slices.SortFunc(reply.Events, func(a, b wire.WriterEvent) int { return strings.Compare(a.Name, b.Name) })
+		}
+		done(reply)
+	})
+}

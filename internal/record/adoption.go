@@ -1,0 +1,25 @@
+package record
+
+// Adoption says that the records of Name with an epoch above AfterEpoch, up to LastEpoch, belong to
+// the name Owner. They name their old owner until the new one writes them.
+type Adoption struct {
+	Name       string `json:"Name"`
+	AfterEpoch uint64 `json:"AfterEpoch"`
+	LastEpoch  uint64 `json:"LastEpoch"`
+	Owner      string `json:"Owner"`
+	// DecisionEpoch is LastEpoch or, if an earlier Owner was adopted in turn, the epoch that the last adoption named.
+	DecisionEpoch uint64 `json:"DecisionEpoch"`
+}
+
+// Adoptions is a list in the order of the controller's decisions.
+type Adoptions []Adoption
+
+// ResolveOwner returns the name that owns a record whose Header.Owner is stamp.
+func (a Adoptions) ResolveOwner(stamp Writer) string {
+	for _, adoption := range a {
+		if adoption.Name == stamp.Name && adoption.AfterEpoch < stamp.Epoch && stamp.Epoch <= adoption.LastEpoch {
+			return adoption.Owner
+		}
+	}
+	return stamp.Name
+}

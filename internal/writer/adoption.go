@@ -1,0 +1,76 @@
+package writer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// An adoption is a decision of the controller, which changes no record. Each writer applies it to the newest
+// record that phase 1 returns. A writer knows every adoption that concerns its name: the earlier ones from
+// its open, and a later one either is its own or fences it. journal/takeover.md has the reasons.
+
+// resolveOwner returns header with the owner that the writer's adoptions give it.
+func (w *Writer) resolveOwner(header record.Header) record.Header {
+	if name := w.adoptions.ResolveOwner(header.Owner); name != header.Owner.Name {
+		header.Owner = record.Writer{Name: name}
+	}
+	return header
+}
+
+// Adopt asks the controller for the keys of target, and fails with ErrFenced if they are another's. It then
+// calls done with those that still name their old owner, as ListKeys does. Submit a KindResume for each.
+func (w *Writer) Adopt(target record.Writer, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	command := wire.Command{Action: wire.ActionAdopt, Writer: w.identity, Name: target.Name, ExpectedEpoch: &target.Epoch}
+	var cancelStep func(error)
+	cancelStep = w.dispatcher.runCommand(command, openHedgeDelay, func(reply *wire.CommandReply, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		// The reply may predate that of a concurrent call.
+		w.adoptions = append(slices.DeleteFunc(slices.Clone(w.adoptions), func(known record.Adoption) bool {
+			return known.Owner != w.identity.Name || slices.Contains(reply.Adoptions, known)
+		}), reply.Adoptions...)
+		stamps := w.listAdoptedStamps(func(adoption record.Adoption) bool {
+			return adoption.DecisionEpoch == target.Epoch || adoption.LastEpoch == target.Epoch
+		})
+		cancelStep = w.listKeysOf(stamps, "", timeout, done)
+	})
+	return func(cause error) { cancelStep(cause) }
+}
+
+// listAdoptedStamps returns the name and last epoch of each adoption to this writer's name that isIncluded accepts, oldest first.
+func (w *Writer) listAdoptedStamps(isIncluded func(record.Adoption) bool) (stamps []record.Writer) {
+	for _, adoption := range w.adoptions {
+		if adoption.Owner == w.identity.Name && isIncluded(adoption) {
+			stamps = append(stamps, record.Writer{Name: adoption.Name, Epoch: adoption.LastEpoch})
+		}
+	}
+	return stamps
+}
+
+// listKeysOf lists the keys of each of stamps in turn. A zero stamp is the writer's own name. A key only
+// passes from an older adoption's name to a newer one's, so in that order none escapes between two listings.
+func (w *Writer) listKeysOf(stamps []record.Writer, prefix string, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
+	var keys []string
+	var cancelStep func(error)
+	var listNext func(error)
+	listNext = func(err error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case len(stamps) == 0:
+			slices.Sort(keys)
+			done(slices.Compact(keys), nil)
+		default:
+			cancelStep = w.startListing(stamps[0], prefix, timeout, func(page []string) { keys = append(keys, page...) }, listNext)
+			stamps = stamps[1:]
+		}
+	}
+	cancelStep = func(error) {}
+	listNext(nil)
+	return func(cause error) { cancelStep(cause) }
+}

@@ -1,0 +1,101 @@
+package writer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// commandCall sends a command to the controller through random nodes until it gets a final reply.
+// It bypasses the origins, whose health would suffer from a request that waits for a leader.
+type commandCall struct {
+	dispatcher *Dispatcher
+	command    wire.Command
+	hedgeDelay time.Duration
+	timer      eventloop.Timer
+	// node got the last attempt.
+	node ring.NodeID
+	done func(*wire.CommandReply, error)
+}
+
+// chooseNode returns a random node that is probably running.
+func (d *Dispatcher) chooseNode() ring.NodeID {
+	nodes := d.session.GetRing().Nodes
+	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node ring.Node) bool {
+		return !node.State.IsRunning() || d.session.IsSuspected(node.ID)
+	})
+	if len(candidates) == 0 {
+		candidates = nodes
+	}
+	return candidates[d.loop.Random().IntN(len(candidates))].ID
+}
+
+// runCommand calls done once, never before it returns. It repeats command after each hedgeDelay. cancel fails it with cause.
+func (d *Dispatcher) runCommand(command wire.Command, hedgeDelay time.Duration, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	command.RequestID = d.session.NewRequestID()
+	call := &commandCall{dispatcher: d, command: command, hedgeDelay: hedgeDelay, done: done}
+	d.commands[command.RequestID] = call
+	call.sendAttempt()
+	return func(cause error) { call.finish(nil, cause) }
+}
+
+func (c *commandCall) sendAttempt() {
+	if d := c.dispatcher; !d.isClosed {
+		if c.node != 0 {
+			d.session.Probe(c.node)
+		}
+		c.node = d.chooseNode()
+		d.session.Send(c.node, &c.command)
+		c.timer = d.loop.After(c.hedgeDelay, c.sendAttempt)
+	}
+}
+
+func (c *commandCall) retrySoon() {
+	c.stopTimer()
+	c.timer = c.dispatcher.loop.After(min(controlRetryDelay, c.hedgeDelay), c.sendAttempt)
+}
+
+func (c *commandCall) stopTimer() {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+}
+
+func (c *commandCall) finish(reply *wire.CommandReply, err error) {
+	if c.dispatcher.commands[c.command.RequestID] == c {
+		delete(c.dispatcher.commands, c.command.RequestID)
+		c.stopTimer()
+		c.done(reply, err)
+	}
+}
+
+func (d *Dispatcher) handleCommandReply(id ring.NodeID, reply *wire.CommandReply) {
+	switch call := d.commands[reply.RequestID]; {
+	case call == nil:
+	case reply.Status == wire.StatusOK:
+		call.finish(reply, nil)
+	case reply.Status == wire.StatusFenced:
+		call.finish(nil, fmt.Errorf("%w: %s", ErrFenced, reply.Message))
+	case reply.Status == wire.StatusDenied:
+		call.finish(nil, fmt.Errorf("%w: the credential does not cover the writer names of this call", session.ErrDenied))
+	case reply.Status == wire.StatusInvalid:
+		call.finish(nil, fmt.Errorf("the controller rejected the request: %s", reply.Message))
+	case id == call.node:
+		call.retrySoon()
+	}
+}
+
+// retryCommands repeats the commands whose last attempt went to node id, which has failed.
+func (d *Dispatcher) retryCommands(id ring.NodeID) {
+	for _, requestID := range slices.Sorted(maps.Keys(d.commands)) {
+		if call := d.commands[requestID]; call.node == id {
+			call.retrySoon()
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package ringkv_test
+
+import (
+	"fmt"
+	"iter"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+// putKeys writes keyCount keys under prefix, each with its key as the value, and returns them in order.
+func putKeys(t *testing.T, writer *ringkv.Writer, prefix string, keyCount int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprintf("%s%04d", prefix, index))
+		writer.PutAsync(keys[index], []byte(keys[index]))
+	}
+	require.NoError(t, writer.Flush(t.Context()))
+	return keys
+}
+
+// takeKeys returns the keys of the first maxCount items, or of all if that is zero.
+func takeKeys(items iter.Seq2[ringkv.Item, error], maxCount int) (keys []string, err error) {
+	for item, err := range items {
+		if err != nil {
+			return keys, err
+		}
+		if string(item.Value) != item.Key {
+			return keys, fmt.Errorf("key %q has the value %q", item.Key, item.Value)
+		}
+		if keys = append(keys, item.Key); len(keys) == maxCount {
+			break
+		}
+	}
+	return keys, nil
+}
+
+func requireKeys(t *testing.T, expected []string, items iter.Seq2[ringkv.Item, error], maxCount int) {
+	t.Helper()
+	keys, err := takeKeys(items, maxCount)
+	require.NoError(t, err)
+	require.Equal(t, expected, keys)
+}
+
+func TestTakeover(t *testing.T) {
+	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	for name, test := range map[string]func(*testing.T, ringkv.Config){
+		"one rescuer wins":                 testOneRescuerWins,
+		"interrupted adoption":             testInterruptedAdoption,
+		"reopened name":                    testReopenedNameOwnsNoAdoptedKey,
+		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
+		"events":                           testWriterEvents,
+		"lease limits":                     testLeaseLimits,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, config) })
+	}
+}
+
+func testOneRescuerWins(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "contested", ringkv.WithLease(time.Minute))
+	expected := putKeys(t, zone, "contested/", 300)
+	var group sync.WaitGroup
+	rescuers, keys, errs := make([]*ringkv.Writer, 4), make([][]string, 4), make([]error, 4)
+	for index := range rescuers {
+		_, rescuers[index] = startWriter(t, config, fmt.Sprint("contender-", index))
+	}
+	for index, rescuer := range rescuers {
+		group.Go(func() { keys[index], errs[index] = takeKeys(rescuer.Adopt(t.Context(), zone.Name(), zone.Epoch()), 0) })
+	}
+	group.Wait()
+	winnerCount := 0
+	for index, rescuer := range rescuers {
+		if errs[index] == nil {
+			winnerCount++
+			require.Equal(t, expected, keys[index])
+		} else {
+			require.ErrorIs(t, errs[index], ringkv.ErrFenced)
+			require.Empty(t, keys[index])
+		}
+		requirePut(t, rescuer, "own/"+rescuer.Name(), "a loser is not fenced")
+	}
+	require.Equal(t, 1, winnerCount)
+	_, err := zone.Put(t.Context(), "contested/late", nil)
+	require.ErrorIs(t, err, ringkv.ErrFenced)
+}
+
+func testInterruptedAdoption(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "first")
+	keys := putKeys(t, zone, "first/", 1000)
+	_, second := startWriter(t, config, "second")
+	requireKeys(t, keys[:10], second.Adopt(t.Context(), "first", zone.Epoch()), 10)
+	requireKeys(t, keys[10:20], second.Adopt(t.Context(), "first", zone.Epoch()), 10)
+	requirePut(t, second, keys[999], keys[999])
+
+	_, third := startWriter(t, config, "third")
+	requireKeys(t, keys[:1], third.Adopt(t.Context(), "second", second.Epoch()), 1)
+	_, err := takeKeys(second.Adopt(t.Context(), "first", zone.Epoch()), 0)
+	require.ErrorIs(t, err, ringkv.ErrFenced)
+
+	_, restarted := startWriter(t, config, "third")
+	requireKeys(t, keys, restarted.Scan(t.Context(), ""), 0)
+}
+
+func testReopenedNameOwnsNoAdoptedKey(t *testing.T, config ringkv.Config) {
+	client, zone := startWriter(t, config, "returning")
+	keys := putKeys(t, zone, "returning/", 600)
+	_, rescuer := startWriter(t, config, "rescuer")
+	requireKeys(t, keys[:1], rescuer.Adopt(t.Context(), "returning", zone.Epoch()), 1)
+	_, err := client.OpenWriter(t.Context(), "returning", ringkv.IfEpoch(zone.Epoch()))
+	require.ErrorIs(t, err, ringkv.ErrFenced)
+
+	_, reopened := startWriter(t, config, "returning")
+	requireKeys(t, nil, reopened.Scan(t.Context(), ""), 0)
+	_, err = reopened.Put(t.Context(), keys[599], nil)
+	var notOwner *ringkv.NotOwnerError
+	require.ErrorAs(t, err, &notOwner)
+	require.Equal(t, "rescuer", notOwner.Owner)
+	newKeys := putKeys(t, reopened, "returning/new/", 5)
+
+	requireKeys(t, keys[1:], rescuer.Adopt(t.Context(), "returning", zone.Epoch()), 0)
+	requireKeys(t, newKeys, reopened.Scan(t.Context(), ""), 0)
+}
+
+func testAdoptionOfReopenedNameFails(t *testing.T, config ringkv.Config) {
+	_, zone := startWriter(t, config, "restarting")
+	keys := putKeys(t, zone, "restarting/", 3)
+	_, restarted := startWriter(t, config, "restarting")
+	_, rescuer := startWriter(t, config, "late")
+	for _, name := range []string{"restarting", "unknown"} {
+		_, err := takeKeys(rescuer.Adopt(t.Context(), name, zone.Epoch()), 0)
+		require.ErrorIs(t, err, ringkv.ErrFenced)
+	}
+	requireKeys(t, keys, restarted.Scan(t.Context(), ""), 0)
+}
+
+func testWriterEvents(t *testing.T, config ringkv.Config) {
+	client, present := startWriter(t, config, "watched-1", ringkv.WithLease(time.Minute))
+	next, stop := iter.Pull2(client.WatchWriters(t.Context(), "watched-"))
+	defer stop()
+	requireEvent := func(writer *ringkv.Writer, isAlive bool) {
+		t.Helper()
+		event, err, _ := next()
+		require.NoError(t, err)
+		require.Equal(t, ringkv.WriterEvent{Name: writer.Name(), Epoch: writer.Epoch(), IsAlive: isAlive}, event)
+	}
+	requireEvent(present, true)
+	_, unwatched := startWriter(t, config, "unwatched")
+	_, later := startWriter(t, config, "watched-2")
+	requireEvent(later, true)
+	assert.NoError(t, present.Close())
+	requireEvent(present, false)
+	requireKeys(t, nil, unwatched.Adopt(t.Context(), later.Name(), later.Epoch()), 0)
+	requireEvent(later, false)
+
+	_, reopened := startWriter(t, config, "watched-1", ringkv.IfEpoch(present.Epoch()))
+	requireEvent(reopened, true)
+	assert.NoError(t, reopened.Close())
+	requireEvent(reopened, false)
+}
+
+func testLeaseLimits(t *testing.T, config ringkv.Config) {
+	client, _ := startWriter(t, config, "limits")
+	for _, lease := range []time.Duration{-time.Second, 0, 5, ringkv.MaxLease + 1} {
+		_, err := client.OpenWriter(t.Context(), "limits", ringkv.WithLease(lease))
+		require.ErrorContains(t, err, "the lease is")
+	}
+}
