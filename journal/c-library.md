@@ -77,3 +77,12 @@ The view's watermarks belong to partitions, which change with the ring, and to a
 has 256 fixed buckets instead, each with the oldest watermark of its partitions, so a ring change moves nothing in C. Its clock is
 `CLOCK_BOOTTIME` times 9/8: that counts suspend, needs no system call, and covers the 10% by which NTP can slow it. The factor applies
 only to the time since the last update.
+
+## Result
+
+[The manual](../docs/performance-paths.md#a-tick-through-each-interface) has the figures. A batch from C takes 0.6 of Go's time, and a read of one
+key about the same as Go's. A single read is three times dearer than one in a batch, because its cache misses do not overlap.
+
+The first latency probe spun on the view, and measured a p99 of 6.8 to 7.9 ms from C and 7.1 to 7.7 ms from Go, while a reader that blocked in the
+agent saw 2.1 to 5.8 ms. The spinning thread delayed the ones that woke on its core. With a short sleep between polls, C's p99 differed from Go's by +0.03, +0.82 and
+-0.29 ms in three runs, so the aim of 0.5 ms held in two. The p50 is 0.04 to 0.18 ms higher, probably the wake-up of the thread that executes the queue.
