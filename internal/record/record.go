@@ -52,9 +52,12 @@ type Header struct {
 	// Compressed marks a value that the writing client compressed. Nodes store
 	// and forward the bytes unchanged.
 	Compressed bool
+	// IsEphemeral marks a value that is deleted once the epoch of its Owner is fenced.
+	IsEphemeral bool
 	// ValueLength and Checksum describe the stored bytes.
 	ValueLength uint32
 	Checksum    uint32
+	Expiry      Expiry
 }
 
 // IsLive reports whether h describes a value, not a tombstone or no record.

@@ -131,6 +131,10 @@ func (h *harness) drawRecord(key string, state record.State) record.Record {
 	drawn.Deleted, drawn.Compressed = valueBytes == 0 && h.random.IntN(4) > 0, valueBytes == 60
 	if epoch := h.random.Uint64N(4); epoch > 0 {
 		drawn.Owner = record.Writer{Name: fmt.Sprint("writer-", epoch%2), Epoch: epoch}
+		drawn.IsEphemeral = valueBytes == 10
+	}
+	if valueBytes == 150 {
+		drawn.Expiry = record.Expiry{ID: version.Counter%3 + 1, TTL: time.Hour}
 	}
 	return drawn
 }

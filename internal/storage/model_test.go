@@ -169,7 +169,9 @@ func extractModel(store *Store) *model {
 		return true
 	})
 	store.ScanMetadata("", func(name string, value []byte) bool {
-		m.metadata[name] = string(value)
+		if name != uptimeMetadataName {
+			m.metadata[name] = string(value)
+		}
 		return true
 	})
 	return m

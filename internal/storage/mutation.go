@@ -180,6 +180,9 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 		panic(fmt.Sprintf("storage: key of %d bytes exceeds the limit of %d", len(lookup.Key), record.MaxKeyBytes))
 	}
 	s.index.PrefetchSlot(lookup.Slot)
+	if change.State.Saved.Expiry.TTL > 0 {
+		s.setDeadline(&lookup.State, change)
+	}
 	if len(s.snapshots) > 0 && change.State.GetNewest().Version != lookup.State.GetNewest().Version {
 		s.preserveKey(lookup.Key, lookup.Slot, &lookup.State)
 	}

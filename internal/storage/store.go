@@ -37,6 +37,7 @@ type Store struct {
 
 	checkpoints checkpointer
 	cleaner     cleaner
+	uptime      uptimeClock
 	scrubTimer  eventloop.Timer
 	snapshots   []*Snapshot
 
@@ -96,6 +97,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("recover data directory %s: %w", config.Directory, err), s.executor.Close(), directory.Close())
 	}
+	s.loadUptime()
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
 	return s, nil

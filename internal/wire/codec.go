@@ -266,7 +266,12 @@ func (c *Codec) Header(header *record.Header) {
 		return
 	}
 	c.Writer(&header.Owner)
-	c.Flags(&header.Deleted, &header.Compressed)
+	hasExpiry := header.Expiry.ID != 0
+	c.Flags(&header.Deleted, &header.Compressed, &hasExpiry, &header.IsEphemeral)
+	if hasExpiry {
+		Integer(c, &header.Expiry.ID)
+		Integer(c, &header.Expiry.TTL)
+	}
 	Integer(c, &header.ValueLength)
 	Integer(c, &header.Checksum)
 }

@@ -15,9 +15,12 @@ const (
 	// A transfer runs at no less than minRate plus writeRateFactor times the incoming writes, so each round is shorter than the last.
 	minRate         = 16 << 20
 	writeRateFactor = 2
-	initialRate     = 128 << 20
+	initialRate     = 256 << 20
 	// Each interval with slow client writes multiplies the rate by rateDecrease, and each other one by rateIncrease.
 	rateDecrease, rateIncrease = 0.75, 1.1
+	// Below preferredRate, clients may be twice as slow. A range has less redundancy until its copy ends, and stalls
+	// that have nothing to do with the rate would otherwise hold it near the lowest.
+	preferredRate = 400 << 20
 	// Clients that are slow even at the lowest rate are so for another reason, such as a failed node. Each such interval
 	// adds toleranceStep percent to the tolerance, and every interval multiplies the addition by toleranceDecay.
 	toleranceStep, toleranceDecay, maxExcessTolerance = 10, 0.99, 300
@@ -80,6 +83,9 @@ func (p *pacer) chargeReply(isPaced bool, estimate, cost int) {
 
 // adjustRate ends an interval. floor is the lowest rate, and slowdown the clients' p99 in percent of what is acceptable.
 func (p *pacer) adjustRate(floor float64, slowdown int) {
+	if p.rate < preferredRate {
+		slowdown /= 2
+	}
 	now, isSlow := p.loop.Now(), float64(slowdown) > 100+p.excessTolerance
 	switch achieved := float64(p.spentCost) / (now - p.adjustedAt).Seconds(); {
 	case p.spentCost == 0:

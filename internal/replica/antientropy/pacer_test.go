@@ -33,8 +33,8 @@ func measurePacedRate(floor float64, getSlowdown func(rate float64) int) float64
 }
 
 func TestPacerFindsTheRateThatClientsTolerate(t *testing.T) {
-	for _, slowRate := range []float64{50e6, 800e6} {
-		require.InEpsilon(t, slowRate, measurePacedRate(minRate, func(rate float64) int { return int(100 * rate / slowRate) }), 0.25)
+	for slowRate, expected := range map[float64]float64{50e6: 100e6, 800e6: 800e6} {
+		require.InEpsilon(t, expected, measurePacedRate(minRate, func(rate float64) int { return int(100 * rate / slowRate) }), 0.25)
 	}
 }
 
@@ -43,5 +43,5 @@ func TestPacerKeepsItsFloorWhileClientsAreSlow(t *testing.T) {
 }
 
 func TestPacerIgnoresASlowdownThatItDoesNotCause(t *testing.T) {
-	require.Greater(t, measurePacedRate(90e6, func(float64) int { return 130 }), 180e6)
+	require.Greater(t, measurePacedRate(90e6, func(float64) int { return 260 }), 180e6)
 }

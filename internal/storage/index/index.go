@@ -26,6 +26,7 @@ type Index struct {
 	owners  ownerTable
 
 	insertions insertionQueue
+	timers     timerTable
 
 	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -120,7 +121,10 @@ func (x *Index) LoadState(id CellID, state *State) {
 	}
 	link := source.get32(cellLink)
 	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
-	state.Pending, state.PendingValues = nil, nil
+	state.Pending, state.PendingValues, state.Deadline = nil, nil, 0
+	if source.hasFlag(cellTimed) {
+		x.loadTimer(id, state)
+	}
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]
 		state.SavedValue.CacheIndex, state.Pending, state.PendingValues = pending.savedCacheIndex, pending.headers, pending.values
@@ -172,6 +176,9 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	}
 	if saved.Compressed {
 		length |= cellCompressed
+	}
+	if saved.HasTimer() || target.hasFlag(cellTimed) {
+		length |= x.storeTimer(id, next)
 	}
 	link := uint32(next.SavedValue.CacheIndex)
 	switch wasUnsettled := target.hasFlag(cellUnsettled); {
@@ -259,6 +266,9 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
+	if target.hasFlag(cellTimed) {
+		x.timers.removeTimer(id)
+	}
 	if target.hasFlag(cellUnsettled) {
 		x.removeUnsettled(target.get32(cellLink))
 	}

@@ -22,7 +22,8 @@ func (x *Index) GetCellBytes() (totalBytes, freeBytes int64) {
 // GetMemoryBytes estimates the memory of the index, in constant time.
 func (x *Index) GetMemoryBytes() int64 {
 	cellBytes, _ := x.GetCellBytes()
-	return cellBytes + int64(x.keyCount)*keyOverheadBytes + int64(x.slots.usedCount)*slotOverheadBytes + int64(len(x.owners.owners))*ownerOverheadBytes
+	return cellBytes + int64(x.keyCount)*keyOverheadBytes + int64(x.slots.usedCount)*slotOverheadBytes + int64(len(x.owners.owners))*ownerOverheadBytes +
+		int64(len(x.timers.timers))*timerOverheadBytes
 }
 
 // HasFreeCell reports whether a key of keyLength bytes would reuse the cell of a removed one.

@@ -79,6 +79,7 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 			x.slots.liveBytes[slot/slotsPerPage] += state.summary.LiveBytes
 			return true
 		})
+		x.adoptTimers(part)
 		x.keyCount += part.keys.keyCount
 		x.encodedBytes += part.keys.encodedBytes
 	}

@@ -14,7 +14,9 @@ const FirstCell CellID = firstCellID
 func (x *Index) GetKeyCount() int { return x.keyCount }
 
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
-func (x *Index) GetEncodedBytes() int64 { return x.encodedBytes }
+func (x *Index) GetEncodedBytes() int64 {
+	return x.encodedBytes + int64(len(x.timers.timers))*encodedTimerBytes
+}
 
 // GetFloorCount returns the number of slots with a floor.
 func (x *Index) GetFloorCount() int { return x.slots.floorCount }

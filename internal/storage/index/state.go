@@ -3,6 +3,7 @@ package index
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -22,6 +23,8 @@ type State struct {
 	record.State
 	SavedValue    ValueReference
 	PendingValues []ValueReference
+	// Deadline is the store's uptime at which Saved expires, or zero.
+	Deadline time.Duration
 }
 
 func (k *State) GetRecordCount() int { return 1 + len(k.Pending) }

@@ -3,7 +3,9 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -48,6 +50,8 @@ const (
 	headerPresent = 1 << iota
 	headerDeleted
 	headerCompressed
+	headerExpiring
+	headerEphemeral
 )
 
 const (
@@ -55,6 +59,8 @@ const (
 	MaxScalarBytes = 36
 	// maxHeaderBytes bounds an encoded record header without its owner's name.
 	maxHeaderBytes = 49
+	// maxExpiryBytes bounds what an Expiry and a deadline add to it.
+	maxExpiryBytes = 30
 )
 
 // Operation is one change in the log or one item of a checkpoint.
@@ -80,7 +86,10 @@ func (o *Operation) GetMaxBytes() int {
 	size := MaxScalarBytes + len(o.Name) + len(o.Value)
 	if o.Kind == OperationEntry || o.Kind == OperationState {
 		for position := range o.State.GetRecordCount() {
-			size += maxHeaderBytes + len(o.State.GetHeader(position).Owner.Name)
+			header := o.State.GetHeader(position)
+			if size += maxHeaderBytes + len(header.Owner.Name); header.Expiry.ID != 0 {
+				size += maxExpiryBytes
+			}
 		}
 	}
 	return size
@@ -93,6 +102,9 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 		buffer = appendNumbers(appendString(buffer, o.Name), o.Number, o.Extra, o.State.Promise, uint64(len(o.State.Pending)))
 		for position := range o.State.GetRecordCount() {
 			buffer = appendHeader(buffer, o.State.GetHeader(position), o.State.GetLocation(position))
+		}
+		if o.State.Saved.Expiry.TTL > 0 {
+			buffer = appendNumbers(buffer, uint64(o.State.Deadline))
 		}
 	case OperationSaved:
 		buffer = appendNumbers(appendString(buffer, o.Name), o.Number, o.State.Saved.Version.Generation, o.State.Saved.Version.Counter)
@@ -134,11 +146,20 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	if header.Compressed {
 		flags |= headerCompressed
 	}
+	if header.Expiry.ID != 0 {
+		flags |= headerExpiring
+	}
+	if header.IsEphemeral {
+		flags |= headerEphemeral
+	}
 	buffer = appendNumbers(buffer, flags, header.Version.Generation, header.Version.Counter, header.Owner.Epoch,
 		uint64(header.ValueLength))
 	buffer = binary.LittleEndian.AppendUint32(appendString(buffer, header.Owner.Name), header.Checksum)
 	if header.ValueLength > 0 {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(target))
+	}
+	if header.Expiry.ID != 0 {
+		buffer = appendNumbers(buffer, header.Expiry.ID, uint64(header.Expiry.TTL))
 	}
 	return buffer
 }
@@ -189,7 +210,7 @@ func (d *decoder) readString(maxBytes uint64) string {
 }
 
 func (d *decoder) readHeader() (header record.Header, target segment.Location) {
-	flags := d.readNumber(headerPresent | headerDeleted | headerCompressed)
+	flags := d.readNumber(headerPresent | headerDeleted | headerCompressed | headerExpiring | headerEphemeral)
 	if flags == 0 {
 		return header, 0
 	}
@@ -199,6 +220,9 @@ func (d *decoder) readHeader() (header record.Header, target segment.Location) {
 	header.Owner.Name, header.Checksum = d.readString(record.MaxWriterNameBytes), d.readFixed32()
 	if header.ValueLength > 0 {
 		target = segment.Location(d.readFixed32()) | segment.Location(d.readFixed32())<<32
+	}
+	if header.IsEphemeral = flags&headerEphemeral != 0; flags&headerExpiring != 0 {
+		header.Expiry = record.Expiry{ID: d.readUint64(), TTL: time.Duration(d.readNumber(uint64(record.MaxTTL)))}
 	}
 	d.isInvalid = d.isInvalid || header.Version.IsZero() || (header.ValueLength > 0 && target == 0)
 	return header, target
@@ -217,6 +241,9 @@ func (d *decoder) readOperation(o *Operation) {
 			header.Owner.Name = strings.Clone(header.Owner.Name)
 			o.State.Pending = append(o.State.Pending, header)
 			o.State.PendingValues = append(o.State.PendingValues, index.ValueReference{Location: target})
+		}
+		if o.State.Saved.Expiry.TTL > 0 {
+			o.State.Deadline = time.Duration(d.readNumber(math.MaxInt64))
 		}
 	case OperationSaved:
 		o.Name, o.Number = d.readString(record.MaxKeyBytes), d.readUint64()

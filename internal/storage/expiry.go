@@ -1,0 +1,116 @@
+package storage
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/wal"
+)
+
+// A deadline is a value of the store's uptime, which is stored now and then and continues from there after a restart.
+// It never runs faster than real time, so a deadline can be late but not early.
+
+const (
+	uptimeMetadataName = "storage/uptime"
+	// uptimeSaveInterval is the most uptime that a crash loses.
+	uptimeSaveInterval = time.Second
+	// A deadline is stored again only if it moves by minDeadlineGain.
+	minDeadlineGain = 250 * time.Millisecond
+)
+
+// uptimeClock is the uptime less the loop's time, and the last stored uptime.
+type uptimeClock struct {
+	offset, saved time.Duration
+}
+
+// Timer is a replica's bound on the time to live of a key.
+type Timer struct {
+	Key       string
+	ExpiryID  uint64
+	Remaining time.Duration
+}
+
+func (s *Store) loadUptime() {
+	if stored := s.GetMetadata(uptimeMetadataName); len(stored) == 8 {
+		s.uptime.saved = time.Duration(binary.LittleEndian.Uint64(stored))
+	}
+	s.uptime.offset = s.uptime.saved - s.config.Loop.Now()
+}
+
+func (s *Store) getUptime() time.Duration { return s.config.Loop.Now() + s.uptime.offset }
+
+// SaveUptime must be called several times a second while the store has timers.
+func (s *Store) SaveUptime() {
+	if now := s.getUptime(); now-s.uptime.saved >= uptimeSaveInterval {
+		s.uptime.saved = now
+		s.PutMetadata(uptimeMetadataName, binary.LittleEndian.AppendUint64(nil, uint64(now)))
+	}
+}
+
+// setDeadline completes change, whose saved record has a TTL and follows previous.
+func (s *Store) setDeadline(previous *index.State, change *wal.Operation) {
+	if change.Kind == wal.OperationSaved {
+		change.Kind = wal.OperationEntry // The short form has no deadline.
+	}
+	switch next := &change.State; {
+	case next.Deadline != 0:
+	case next.Saved.Expiry == previous.Saved.Expiry:
+		next.Deadline = previous.Deadline
+	default:
+		s.SaveUptime()
+		next.Deadline = s.getUptime() + next.Saved.Expiry.TTL
+	}
+}
+
+// GetTimerCount returns the number of keys whose saved record has a timer.
+func (s *Store) GetTimerCount() int { return s.index.GetTimerCount() }
+
+// GetRemainingTTL returns an upper bound, from a nanosecond on, of what remains of expiry, which a record of key has.
+func (s *Store) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
+	var lookup index.Lookup
+	if s.index.FindKey(key, &lookup); lookup.State.Saved.Expiry != expiry || expiry.TTL == 0 {
+		return expiry.TTL
+	}
+	return min(max(1, lookup.State.Deadline-s.getUptime()), expiry.TTL)
+}
+
+// ScanDueKeys is [index.Index.ScanDueTimers] for deadlines that are at least delay old. visit gets the time
+// since then, or zero for an ephemeral key, and must not mutate the store.
+func (s *Store) ScanDueKeys(end, maxCount int, delay time.Duration, isFenced func(record.Writer) bool,
+	visit func(key string, slot ring.Slot, lateness time.Duration) bool,
+) int {
+	now := s.getUptime() - delay
+	return s.index.ScanDueTimers(end, maxCount, now, isFenced, func(id index.CellID, deadline time.Duration) bool {
+		return visit(s.index.GetKey(id), s.index.GetSlot(id), now-deadline)
+	})
+}
+
+// ListTimers returns the TTLs of span among maxCount timers below position end, and the end for the next call, as ScanDueKeys does.
+func (s *Store) ListTimers(span ring.Span, end, maxCount int) (timers []Timer, nextEnd int) {
+	var state index.State
+	nextEnd = s.index.ScanDueTimers(end, maxCount, math.MaxInt64, func(record.Writer) bool { return false }, func(id index.CellID, deadline time.Duration) bool {
+		if span.Contains(s.index.GetSlot(id)) {
+			s.index.LoadState(id, &state)
+			timers = append(timers, Timer{Key: s.index.GetKey(id), ExpiryID: state.Saved.Expiry.ID, Remaining: max(0, deadline-s.getUptime())})
+		}
+		return true
+	})
+	return timers, nextEnd
+}
+
+// ShortenTimer lowers the deadline of a key to that of another replica, if both hold the same Expiry.
+func (s *Store) ShortenTimer(other Timer) {
+	var lookup index.Lookup
+	s.index.FindKey(other.Key, &lookup)
+	held, deadline := lookup.State.Saved.Expiry, s.getUptime()+min(max(1, other.Remaining), record.MaxTTL)
+	if held.ID == other.ExpiryID && held.TTL > 0 && deadline <= lookup.State.Deadline-min(minDeadlineGain, held.TTL/16) {
+		change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
+		change.State.Deadline = deadline
+		s.SaveUptime()
+		s.changeKey(&lookup, &change, appendedValue{})
+	}
+}
