@@ -23,6 +23,8 @@ type Prepare struct {
 	Mode        record.AcquireMode
 	// NeedsValue asks for the value of the newest record.
 	NeedsValue bool
+	// HasBacklog is as in Write.
+	HasBacklog bool
 }
 
 // Kind implements Message.
@@ -35,7 +37,7 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue)
+	c.Flags(&m.NeedsValue, &m.HasBacklog)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this
@@ -74,6 +76,8 @@ type Write struct {
 	Incarnation uint64
 	Writer      record.Writer
 	Record      record.Record
+	// HasBacklog says that further requests wait in the client for room in its window.
+	HasBacklog bool
 }
 
 // Kind implements Message.
@@ -85,6 +89,7 @@ func (m *Write) Transcode(c *Codec) {
 	Integer(c, &m.Incarnation)
 	c.Writer(&m.Writer)
 	c.Record(&m.Record)
+	c.Flags(&m.HasBacklog)
 }
 
 // WriteReply answers Write. StatusOK means that the record is saved.

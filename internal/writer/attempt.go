@@ -94,20 +94,16 @@ func (q *keyQueue) allowHedge(target choice, requestLane lane, now time.Duration
 	isFailover, isConfirmed := target.health < healthSuspected, true
 	for _, id := range q.attempts[:q.attemptCount] {
 		previous, isSuspected := d.getOrigin(id), d.session.IsSuspected(id)
-		isFailover = isFailover && (isSuspected || previous.getSilence(&previous.requests, now) >= d.hedging.getFailoverDelay())
+		isSilent := previous.getSilence(previous.getRequestList(requestLane), now) >= d.hedging.getFailoverDelay()
+		isFailover = isFailover && (isSilent || isSuspected && !d.hedging.isOverdrawn())
 		isConfirmed = isConfirmed && isSuspected
 	}
-	switch {
-	case isFailover && isConfirmed:
-		return true
-	case target.origin.isFull(requestLane) || requestLane == laneLargeValue:
-		return false
-	case isFailover:
+	needsConfirmation := target.origin.isFull(requestLane) || requestLane == laneLargeValue
+	if isFailover && (isConfirmed || !needsConfirmation) {
 		d.getOrigin(q.attempts[0]).failoverCount++
 		return true
-	default:
-		return d.hedging.spendBudget()
 	}
+	return !needsConfirmation && d.hedging.spendBudget()
 }
 
 func (q *keyQueue) getHedgeDelay() time.Duration {
@@ -150,15 +146,18 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	if target.breaker.probeAt != 0 {
 		d.delayProbe(target.breaker, sent.valueBytes, now)
 	}
-	incarnation := d.session.GetRing().Incarnation
+	// A window that this request fills will make the next one wait.
+	incarnation, hasBacklog := d.session.GetRing().Incarnation, target.origin.isFull(sent.lane)
 	if isPrepare {
 		d.stats.Prepares++
-		d.session.Send(id, q.newPrepare(sent.id, incarnation))
+		prepare := q.newPrepare(sent.id, incarnation)
+		prepare.HasBacklog = hasBacklog
+		d.session.Send(id, prepare)
 		return
 	}
 	sent.batchID = q.batchID
 	q.uncertainCount++
-	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record}
+	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, HasBacklog: hasBacklog}
 	if sent.lane == laneLargeValue {
 		d.session.SendBulk(id, &d.write)
 	} else {

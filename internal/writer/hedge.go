@@ -14,6 +14,8 @@ const (
 	hedgeCost = 20
 	// maxHedgeBudget allows a burst of 32 hedges.
 	maxHedgeBudget = 32 * hedgeCost
+	// maxHedgeDebt bounds how long false failovers are remembered.
+	maxHedgeDebt = 512 * hedgeCost
 	// overdrawnFailoverFactor lengthens the silence before a failover while false ones have overdrawn the budget.
 	overdrawnFailoverFactor = 4
 	// A sample under 1/fastFallRatio of the estimate lowers it by 1/riseDivisor, so that a stall is soon forgotten.
@@ -72,13 +74,15 @@ func (p *hedgePolicy) spendBudget() bool {
 
 // chargeFalseFailovers charges for failoverCount requests that left a node that was alive.
 func (p *hedgePolicy) chargeFalseFailovers(failoverCount int) {
-	p.budget = max(p.budget-failoverCount*hedgeCost, -maxHedgeBudget)
+	p.budget = max(p.budget-failoverCount*hedgeCost, -maxHedgeDebt)
 }
 
 // getFailoverDelay returns the silence after which a node's requests may go to another without a budget.
 func (p *hedgePolicy) getFailoverDelay() time.Duration {
-	if p.budget < 0 {
+	if p.isOverdrawn() {
 		return overdrawnFailoverFactor * p.getDelay()
 	}
 	return p.getDelay()
 }
+
+func (p *hedgePolicy) isOverdrawn() bool { return p.budget < 0 }

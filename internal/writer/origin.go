@@ -8,7 +8,7 @@ import (
 )
 
 // initialWindow applies to a node until its first reply.
-const initialWindow = 1 << 20
+const initialWindow = 256 << 10
 
 // lane is a class of requests with its own windows, waiting keys and backoff. A node with a
 // full disk refuses only values, and a large value must not delay a small one.

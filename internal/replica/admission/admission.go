@@ -26,6 +26,8 @@ const (
 type Proposer interface {
 	HandleWrite(connection eventloop.Connection, request *wire.Write)
 	HandlePrepare(connection eventloop.Connection, request *wire.Prepare)
+	// HasLaggingVoter reports whether a voter that writes do not wait for is about to miss some.
+	HasLaggingVoter() bool
 }
 
 // Limits tunes a Controller. A zero field takes its default. Costs are those of wire.GetRequestCost.
@@ -51,6 +53,7 @@ type Controller struct {
 	proposer Proposer
 	limits   Limits
 	limiter  limiter
+	pause    pauseBudget
 	// small and large keep requests apart by the size of their value, so that neither waits for the other.
 	small, large class
 	admitTask    *eventloop.Task
@@ -75,8 +78,11 @@ type flow struct {
 	connection eventloop.Connection
 	class      *class
 	// cost is that of the open and queued requests.
-	cost  int
-	queue deque.Deque[queuedRequest]
+	cost int
+	// peakCost is the highest recent cost, reached at peakTime.
+	peakCost int
+	peakTime time.Duration
+	queue    deque.Deque[queuedRequest]
 }
 
 type queuedRequest struct {
@@ -91,10 +97,7 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
 	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost)}
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
-	c.admitTask = eventloop.NewTask(loop, func() {
-		c.admitQueued(&c.small)
-		c.admitQueued(&c.large)
-	})
+	c.admitTask = eventloop.NewTask(loop, c.admitWaiting)
 	return c
 }
 
@@ -107,12 +110,12 @@ func (c *Controller) GetStats() Stats {
 
 // HandleWrite admits, queues or refuses request.
 func (c *Controller) HandleWrite(connection eventloop.Connection, request *wire.Write) {
-	c.handleRequest(connection, request, len(request.Record.Value))
+	c.handleRequest(connection, request, len(request.Record.Value), request.HasBacklog)
 }
 
 // HandlePrepare admits, queues or refuses request.
 func (c *Controller) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
-	c.handleRequest(connection, request, 0)
+	c.handleRequest(connection, request, 0, request.HasBacklog)
 }
 
 // HandleClose drops the queued requests of connection, whose replies nobody would get.
@@ -127,25 +130,32 @@ func (c *Controller) HandleClose(connection eventloop.Connection) {
 	}
 }
 
-func (c *Controller) handleRequest(connection eventloop.Connection, message wire.Message, valueBytes int) {
+func (c *Controller) handleRequest(connection eventloop.Connection, message wire.Message, valueBytes int, hasBacklog bool) {
 	class, cost := &c.small, wire.GetRequestCost(valueBytes)
 	if valueBytes > wire.BulkValueBytes {
 		class = &c.large
+	} else if hasBacklog {
+		// The queue may be in the socket buffers or on the link, and so never reach the limit.
+		c.limiter.round.isLimited = true
 	}
 	source := class.flows[connection]
 	if source == nil {
 		source = &flow{connection: connection, class: class}
 		class.flows[connection] = source
 	}
+	now := c.loop.Now()
+	if source.cost+cost >= source.peakCost || now-source.peakTime > c.getExpiry() {
+		source.peakCost, source.peakTime = source.cost+cost, now
+	}
 	switch {
 	case class.queuedCost == 0 && class.openCost < c.getLimit(class):
 		source.addCost(cost)
-		c.dispatchRequest(source, message, cost)
+		c.dispatchRequest(source, message, cost, now)
 	case c.canQueue(source):
 		c.stats.RequestsQueued++
 		source.addCost(cost)
 		class.queuedCost += cost
-		if source.queue.PushBack(queuedRequest{cloneRequest(message), cost, c.loop.Now()}); source.queue.Len() == 1 {
+		if source.queue.PushBack(queuedRequest{cloneRequest(message), cost, now}); source.queue.Len() == 1 {
 			class.waitingFlows.PushBack(source)
 		}
 	default:
@@ -161,6 +171,10 @@ func (c *Controller) getLimit(class *class) int {
 	return c.limiter.limit
 }
 
+func (c *Controller) getExpiry() time.Duration {
+	return max(expiryFactor*c.limiter.getTargetLatency(), minExpiry)
+}
+
 // canQueue keeps half of a class's memory for the flows that have nothing queued.
 func (c *Controller) canQueue(source *flow) bool {
 	maxCost := c.limits.MaxQueuedCost / 2
@@ -171,13 +185,25 @@ func (c *Controller) canQueue(source *flow) bool {
 }
 
 // getWindow returns the cost that source should have outstanding: an equal share, or more
-// if the other flows do not use theirs.
+// if the other flows do not use theirs. It at most doubles what has recently arrived, so that a spike
+// cannot fill the link and the socket buffers, where no queue is visible and none takes turns.
 func (c *Controller) getWindow(source *flow) int {
 	class := source.class
 	// One limit is open, and as much again waits.
 	total := c.getLimit(class) + min(c.getLimit(class), c.limits.MaxQueuedCost/8)
 	proportionalShare := int64(total) * int64(source.cost) / int64(max(class.openCost+class.queuedCost, 1))
-	return max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
+	share := max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
+	return min(share, max(2*source.peakCost, c.limits.MinOpenCost))
+}
+
+func (c *Controller) admitWaiting() {
+	isOverloaded := c.small.queuedCost+c.large.queuedCost > c.limiter.limit/4
+	if isOverloaded && c.proposer.HasLaggingVoter() && c.pause.extendPause(c.loop.Now()) {
+		c.admitTask.RunAt(c.pause.pausedUntil)
+		return
+	}
+	c.admitQueued(&c.small)
+	c.admitQueued(&c.large)
 }
 
 // admitQueued takes one request of each waiting flow in turn.
@@ -191,18 +217,18 @@ func (c *Controller) admitQueued(class *class) {
 		if next.queue.Len() > 0 {
 			class.waitingFlows.PushBack(next)
 		}
-		if c.loop.Now()-request.arrivalTime > max(expiryFactor*c.limiter.getTargetLatency(), minExpiry) {
+		if now := c.loop.Now(); now-request.arrivalTime > c.getExpiry() {
 			c.refuseRequest(next, request.message)
 			next.addCost(-request.cost)
 		} else {
-			c.dispatchRequest(next, request.message, request.cost)
+			c.dispatchRequest(next, request.message, request.cost, now)
 		}
 	}
 }
 
-func (c *Controller) dispatchRequest(source *flow, message wire.Message, cost int) {
+func (c *Controller) dispatchRequest(source *flow, message wire.Message, cost int, now time.Duration) {
 	source.class.openCost += cost
-	c.dispatched = c.newTicket(source, cost)
+	c.dispatched = c.newTicket(source, cost, now)
 	switch request := message.(type) {
 	case *wire.Write:
 		c.proposer.HandleWrite(c.dispatched, request)

@@ -21,6 +21,7 @@ type writePath struct {
 	serviceTime, latency time.Duration
 	idleAt               time.Duration
 	requestCount         int
+	hasLaggingVoter      bool
 }
 
 func newWritePath(serviceTime, latency time.Duration) *writePath {
@@ -33,6 +34,8 @@ func (p *writePath) HandleWrite(connection eventloop.Connection, request *wire.W
 	p.idleAt = max(p.idleAt, p.loop.Now()) + p.serviceTime
 	p.loop.After(p.idleAt+p.latency-p.loop.Now(), func() { connection.Send(&wire.WriteReply{RequestID: request.RequestID}) })
 }
+
+func (p *writePath) HasLaggingVoter() bool { return p.hasLaggingVoter }
 
 func (*writePath) HandlePrepare(eventloop.Connection, *wire.Prepare) { panic("unexpected Prepare") }
 
@@ -181,4 +184,21 @@ func TestRequestExpiresInTheQueue(t *testing.T) {
 	path.world.RunFor(10 * time.Second)
 	require.Equal(t, 1, client.refusedCount+late.refusedCount)
 	require.Equal(t, 2, path.requestCount)
+}
+
+func TestLaggingVoterPausesOnlyAnOverloadedNodeAndWithinABudget(t *testing.T) {
+	path := newWritePath(100*time.Microsecond, time.Millisecond)
+	controller := admission.New(path.loop, path, admission.Limits{})
+	quiet := path.startClient(controller, 3000, 1)
+	path.hasLaggingVoter = true
+	path.measure(time.Second, quiet)
+	require.Less(t, quiet.maxLatency, 5*time.Millisecond, "simulated time")
+
+	path.hasLaggingVoter = false
+	loud := path.startClient(controller, 3000, 1<<20)
+	path.world.RunFor(2 * time.Second)
+	path.hasLaggingVoter = true
+	require.Less(t, path.measure(150*time.Millisecond, quiet, loud), 3000.0)
+	path.world.RunFor(time.Second)
+	require.Greater(t, path.measure(2*time.Second, quiet, loud), 9000.0)
 }

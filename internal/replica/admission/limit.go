@@ -42,7 +42,7 @@ type round struct {
 	startTime, firstSampleTime time.Duration
 	savedCost, sampleCount     int
 	totalLatency               time.Duration
-	// isLimited is set if a request had to wait.
+	// isLimited is set if a request had to wait, here or in its client.
 	isLimited bool
 }
 

@@ -20,14 +20,14 @@ type ticket struct {
 	admittedAt time.Duration
 }
 
-func (c *Controller) newTicket(source *flow, cost int) *ticket {
+func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticket {
 	var taken *ticket
 	if last := len(c.freeTickets) - 1; last >= 0 {
 		taken, c.freeTickets = c.freeTickets[last], c.freeTickets[:last]
 	} else {
 		taken = new(ticket)
 	}
-	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: c.loop.Now()}
+	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
 	return taken
 }
 
