@@ -223,7 +223,7 @@ func (c *cluster) startNode(m *machine) {
 	config.Directory, config.Address, config.Rack, config.JoinAddresses = dataDirectory, m.advertisedAddress, m.rack, c.listAdvertisedAddresses()
 	config.IsDiskTrusted = m.isDiskTrusted
 	config.OnFailure = func(err error) { c.handleNodeFailure(m, err) }
-	m.process, m.startedAt = process, c.Now()
+	m.process, m.disk.process, m.startedAt = process, process, c.Now()
 	started, err := node.New(config)
 	if err != nil {
 		c.handleNodeFailure(m, err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -44,6 +45,8 @@ type disk struct {
 	unsyncedValues []int
 	// filesBeforeFull is nil unless the disk is full.
 	filesBeforeFull []string
+	// process is the last one that used the disk. Its Hardware gives each request a duration.
+	process *simnet.Process
 }
 
 // Open implements vfs.FS.
@@ -122,17 +125,33 @@ type diskFile struct {
 	disk *disk
 }
 
+func (d *disk) chargeRequest(byteCount int, isDurable bool) {
+	if d.process != nil {
+		d.process.ChargeDisk(byteCount, isDurable)
+	}
+}
+
+func (f *diskFile) ReadAt(buffer []byte, offset int64) error {
+	f.disk.chargeRequest(len(buffer), false)
+	return f.File.ReadAt(buffer, offset)
+}
+
 func (f *diskFile) WriteAt(buffer []byte, offset int64) error {
+	f.disk.chargeRequest(len(buffer), false)
 	f.disk.unsyncedValues = appendValueIDs(f.disk.unsyncedValues, buffer)
 	return f.File.WriteAt(buffer, offset)
 }
 
 func (f *diskFile) WriteDurableAt(buffer []byte, offset int64) error {
+	f.disk.chargeRequest(len(buffer), true)
 	f.disk.unsyncedValues = appendValueIDs(f.disk.unsyncedValues, buffer)
 	return f.finishSync(f.File.WriteDurableAt(buffer, offset))
 }
 
-func (f *diskFile) Sync() error { return f.finishSync(f.File.Sync()) }
+func (f *diskFile) Sync() error {
+	f.disk.chargeRequest(0, true)
+	return f.finishSync(f.File.Sync())
+}
 
 func (f *diskFile) finishSync(err error) error {
 	if err == nil {

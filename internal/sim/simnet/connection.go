@@ -33,6 +33,8 @@ type packet struct {
 	closeCause error
 	// isFragment marks a part of a bulk message.
 	isFragment bool
+	// transmittedBytes is the part of byteCount that has had its turn on a finite link.
+	transmittedBytes int
 }
 
 // endpoint is one end of a connection, with the packets that it has sent and
@@ -153,7 +155,7 @@ func (e *endpoint) fail(cause error) {
 }
 
 func (e *endpoint) enqueue(next packet) {
-	next.arrival = e.world.now + e.world.Config.NetworkDelay.Draw(e.world.random)
+	next.arrival = e.process.chargeMessage(e.world.now, next.byteCount) + e.world.Config.NetworkDelay.Draw(e.world.random)
 	e.packets = append(e.packets, next)
 	e.queuedBytes += next.byteCount
 	e.scheduleDelivery()
@@ -168,32 +170,42 @@ func (e *endpoint) scheduleDelivery() {
 	}
 }
 
-// deliverPacket hands the next packet to the peer, or stalls e.
+// deliverPacket hands the next packet to the peer, or stalls e. A peer with a finite CPU takes several in one turn.
 func (e *endpoint) deliverPacket() {
 	world := e.world
-	if e.firstPacket == len(e.packets) {
-		e.isDeliveryDue = false
-		return
+	for deliveredBytes := 0; e.firstPacket < len(e.packets); {
+		first := &e.packets[e.firstPacket]
+		switch {
+		case first.arrival > world.now || deliveredBytes >= turnBytes:
+			world.schedule(first.arrival-world.now, &e.delivery)
+			return
+		case !e.canDeliver(first.message):
+			world.stalled = append(world.stalled, e)
+			return
+		case e.transmitSegment(first) || deliveredBytes == 0 && e.peer.process.waitForCPU(&e.delivery):
+			return
+		}
+		next := *first
+		*first = packet{}
+		e.firstPacket++
+		e.queuedBytes -= next.byteCount
+		deliveredBytes += max(next.byteCount, 1)
+		continuesTurn := e.peer.process.hasFiniteCPU()
+		if !continuesTurn {
+			e.isDeliveryDue = false
+			e.scheduleDelivery()
+		}
+		if next.isFragment {
+			e.handleFragmentArrival(next)
+		}
+		e.peer.progress.ReceivedBytes += uint64(next.byteCount)
+		e.peer.process.chargeMessage(world.now, next.byteCount)
+		if e.peer.receivePacket(next); !continuesTurn {
+			return
+		}
 	}
-	next := e.packets[e.firstPacket]
-	if next.arrival > world.now {
-		world.schedule(next.arrival-world.now, &e.delivery)
-		return
-	}
-	if !e.canDeliver(next.message) {
-		world.stalled = append(world.stalled, e)
-		return
-	}
-	e.packets[e.firstPacket] = packet{}
-	e.firstPacket++
-	e.queuedBytes -= next.byteCount
 	e.isDeliveryDue = false
 	e.scheduleDelivery()
-	if next.isFragment {
-		e.handleFragmentArrival(next)
-	}
-	e.peer.progress.ReceivedBytes += uint64(next.byteCount)
-	e.peer.receivePacket(next)
 }
 
 func (e *endpoint) canDeliver(message wire.Message) bool {

@@ -15,6 +15,8 @@ import (
 type Process struct {
 	// ExtraBlockingDelay postpones the work of later RunBlocking calls: a slow disk.
 	ExtraBlockingDelay time.Duration
+	// Hardware may be changed between events.
+	Hardware Hardware
 
 	world       *World
 	address     string
@@ -28,6 +30,7 @@ type Process struct {
 	batchEnd         event
 	fileRequests     []*fileRequest
 	fileRequestCount int
+	resources        resources
 	// backlog holds the events that fell due while the process was paused.
 	backlog             []*event
 	isPaused, isCrashed bool
@@ -104,9 +107,10 @@ func (p *Process) RunBlocking(work, done func()) {
 	world := p.world
 	step := &event{process: p, work: work}
 	step.callback = func() {
+		p.resources.ioEnd = world.now
 		work()
 		step.work, step.callback = nil, done
-		world.schedule(world.Config.BlockingDelay.Draw(world.random), step)
+		world.schedule(world.Config.BlockingDelay.Draw(world.random)+p.resources.ioEnd-world.now, step)
 	}
 	world.schedule(world.Config.BlockingDelay.Draw(world.random)+p.ExtraBlockingDelay, step)
 }

@@ -83,9 +83,11 @@ type World struct {
 	blockedLinks map[link]struct{}
 	shouldHold   func(from, to string, message wire.Message) bool
 	// stalled holds the endpoints whose next packet waits for a fault to end.
-	stalled    []*endpoint
-	eventCount uint64
-	traceHash  uint64
+	stalled []*endpoint
+	// runningQueued is the event that has just had its turn in a run queue.
+	runningQueued *event
+	eventCount    uint64
+	traceHash     uint64
 }
 
 // NewWorld returns a World at time zero, with no processes.
@@ -153,6 +155,10 @@ func (w *World) runEvent(next *event) {
 		}
 		if process.isPaused {
 			process.backlog = append(process.backlog, next)
+			return
+		}
+		// Blocking work has a thread of its own.
+		if next.work == nil && process.waitForCPU(next) {
 			return
 		}
 	}

@@ -24,6 +24,7 @@ import (
 const heapBytesPerWorker = 32 << 20
 
 type campaign struct {
+	checksOverload         bool
 	firstSeed, seedStep    uint64
 	seedCount, maxFailures uint64
 	timeLimit              time.Duration
@@ -47,12 +48,13 @@ func main() {
 	flag.StringVar(&c.profilePath, "cpu-profile", "", "write a CPU profile to this file")
 	replaySeed := flag.Uint64("replay", 0, "run only this seed, and log its faults, rings and calls")
 	logsMessages := flag.Bool("messages", false, "with -replay, log every message too")
+	flag.BoolVar(&c.checksOverload, "overload", false, "run load spikes on finite hardware, instead of faults")
 	flag.Parse()
 
 	var err error
 	if *replaySeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
-		err = sim.Run(*replaySeed, sim.Options{Log: output, LogsMessages: *logsMessages}).Err
+		err = c.simulate(*replaySeed, sim.Options{Log: output, LogsMessages: *logsMessages}).Err
 		err = errors.Join(err, output.Flush())
 	} else {
 		err = c.runSeeds()
@@ -61,6 +63,13 @@ func main() {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
+}
+
+func (c *campaign) simulate(seed uint64, options sim.Options) sim.Result {
+	if c.checksOverload {
+		return sim.RunOverload(seed, options)
+	}
+	return sim.Run(seed, options)
 }
 
 func (c *campaign) runSeeds() (err error) {
@@ -75,8 +84,10 @@ func (c *campaign) runSeeds() (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(c.workerCount+1) * heapBytesPerWorker)
+	if !c.checksOverload {
+		debug.SetGCPercent(-1)
+		debug.SetMemoryLimit(int64(c.workerCount+1) * heapBytesPerWorker)
+	}
 	start := time.Now()
 	var workers sync.WaitGroup
 	for range c.workerCount {
@@ -100,7 +111,7 @@ func (c *campaign) runSeeds() (err error) {
 }
 
 func (c *campaign) runSeed(seed uint64) {
-	result := sim.Run(seed, sim.Options{})
+	result := c.simulate(seed, sim.Options{})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.finishedCount++

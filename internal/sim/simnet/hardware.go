@@ -1,0 +1,121 @@
+package simnet
+
+import (
+	"time"
+
+	"github.com/gammazero/deque"
+)
+
+const (
+	// segmentBytes is the unit in which connections take turns on a link.
+	segmentBytes = 8 << 10
+	// turnBytes is what a process with a finite CPU reads from one connection before the next event.
+	turnBytes = 256 << 10
+)
+
+// Hardware limits the speed of a process. A zero field means no limit.
+type Hardware struct {
+	// MessageTime and KibibyteTime are the CPU time to send or receive a message, and each KiB of it.
+	MessageTime, KibibyteTime time.Duration
+	// LinkBytesPerSecond applies to each direction.
+	LinkBytesPerSecond int
+	// DiskBytesPerSecond is shared by all requests. SyncTime adds to each durable one, in parallel.
+	DiskBytesPerSecond int
+	SyncTime           time.Duration
+}
+
+// resource serves one request at a time.
+type resource struct{ freeAt time.Duration }
+
+// reserve returns the end of a request for duration that arrives at now.
+func (r *resource) reserve(now, duration time.Duration) time.Duration {
+	r.freeAt = max(r.freeAt, now) + duration
+	return r.freeAt
+}
+
+func (r *resource) reserveBytes(now time.Duration, byteCount, bytesPerSecond int) time.Duration {
+	if bytesPerSecond == 0 {
+		return now
+	}
+	return r.reserve(now, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
+}
+
+// resources is the state of a process's Hardware.
+type resources struct {
+	cpu, egress, ingress, disk resource
+	// runQueue holds the events that wait for cpu. A call of runNextEvent is scheduled while it is not empty.
+	runQueue deque.Deque[*event]
+	// ioEnd is when the disk requests of the running blocking work end.
+	ioEnd time.Duration
+}
+
+// ChargeDisk makes the running work of RunBlocking last as long as a disk request of byteCount.
+func (p *Process) ChargeDisk(byteCount int, isDurable bool) {
+	r := &p.resources
+	r.ioEnd = max(r.ioEnd, r.disk.reserveBytes(p.world.now, byteCount, p.Hardware.DiskBytesPerSecond))
+	if isDurable {
+		r.ioEnd += p.Hardware.SyncTime
+	}
+}
+
+// chargeMessage returns when the CPU has handled a message of byteCount. p may be nil.
+func (p *Process) chargeMessage(now time.Duration, byteCount int) time.Duration {
+	if p == nil || byteCount == 0 {
+		return now
+	}
+	return p.resources.cpu.reserve(now, p.Hardware.MessageTime+p.Hardware.KibibyteTime*time.Duration(byteCount)>>10)
+}
+
+func (p *Process) hasFiniteCPU() bool {
+	return p != nil && p.Hardware.MessageTime+p.Hardware.KibibyteTime > 0
+}
+
+// waitForCPU reports whether it has queued next, because the CPU is busy. p may be nil.
+func (p *Process) waitForCPU(next *event) bool {
+	if !p.hasFiniteCPU() || p.world.runningQueued == next || p.resources.runQueue.Len() == 0 && p.resources.cpu.freeAt <= p.world.now {
+		return false
+	}
+	if p.resources.runQueue.PushBack(next); p.resources.runQueue.Len() == 1 {
+		p.world.After(p.resources.cpu.freeAt-p.world.now, p.runNextEvent)
+	}
+	return true
+}
+
+func (p *Process) runNextEvent() {
+	world, queue := p.world, &p.resources.runQueue
+	world.runningQueued = queue.Front()
+	world.runEvent(world.runningQueued)
+	world.runningQueued = nil
+	if queue.PopFront(); queue.Len() > 0 {
+		world.After(p.resources.cpu.freeAt-world.now, p.runNextEvent)
+	}
+}
+
+// transmitSegment reports whether it has scheduled the delivery after a further segment of next,
+// which is the first packet of e.
+func (e *endpoint) transmitSegment(next *packet) bool {
+	sender, receiver, now := e.process, e.peer.process, e.world.now
+	if sender == nil || receiver == nil || sender.Hardware.LinkBytesPerSecond+receiver.Hardware.LinkBytesPerSecond == 0 {
+		return false
+	}
+	// Part of a message is progress too.
+	if next.transmittedBytes > 0 {
+		e.peer.progress.ReceivedBytes++
+	}
+	byteCount := min(next.byteCount-next.transmittedBytes, segmentBytes)
+	if byteCount == 0 {
+		return false
+	}
+	next.transmittedBytes += byteCount
+	// Small messages share a segment.
+	for index := e.firstPacket + 1; index < len(e.packets) && next.transmittedBytes == next.byteCount; index++ {
+		if next = &e.packets[index]; next.arrival > now || byteCount+next.byteCount > segmentBytes {
+			break
+		}
+		byteCount, next.transmittedBytes = byteCount+next.byteCount, next.byteCount
+	}
+	end := max(sender.resources.egress.reserveBytes(now, byteCount, sender.Hardware.LinkBytesPerSecond),
+		receiver.resources.ingress.reserveBytes(now, byteCount, receiver.Hardware.LinkBytesPerSecond))
+	e.world.schedule(end-now, &e.delivery)
+	return true
+}
