@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 const (
@@ -40,20 +41,54 @@ type WriterEvent struct {
 // leader. The sequence ends with an error when ctx ends or the client closes.
 func (c *Client) WatchWriters(ctx context.Context, prefix string) iter.Seq2[WriterEvent, error] {
 	return func(yield func(WriterEvent, error) bool) {
-		watch := c.dispatcher.NewWriterWatch(prefix)
-		for {
-			events, err := callLoop(ctx, c, func(done func([]wire.WriterEvent, error)) func(error) { return watch.Poll(done) })
+		for watch := c.NewWriterWatch(prefix); ; {
+			events, err := watch.Poll(ctx)
 			if err != nil {
-				yield(WriterEvent{}, fmt.Errorf("watch writers %.64q: %w", prefix, err))
+				yield(WriterEvent{}, err)
 				return
 			}
 			for _, event := range events {
-				if !yield(WriterEvent(event), nil) {
+				if !yield(event, nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// WriterWatch is [Client.WatchWriters] in batches, which shows where the present state ends.
+// It holds no resources between polls.
+type WriterWatch struct {
+	client *Client
+	prefix string
+	// turn has an element during a poll.
+	turn chan struct{}
+	core *writer.WriterWatch
+}
+
+// NewWriterWatch returns a watch of the writer names that start with prefix.
+func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
+	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.dispatcher.NewWriterWatch(prefix)}
+}
+
+// Poll returns the present state of every name the first time. Later it returns the changes since, or none
+// after about a second. It waits while the controller has no leader, until ctx ends. A failure loses no event.
+func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		// callLoop fails at once.
+	}
+	events, err := callLoop(ctx, w.client, func(done func([]wire.WriterEvent, error)) func(error) { return w.core.Poll(done) })
+	if err != nil {
+		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, err)
+	}
+	converted := make([]WriterEvent, len(events))
+	for index, event := range events {
+		converted[index] = WriterEvent(event)
+	}
+	return converted, nil
 }
 
 // Adopt fences the Writer of name that has epoch, even under a live lease, and takes all of its keys, with those

@@ -112,6 +112,16 @@ namespace RingKV
             return Native.CopyItems(items, count);
         }
 
+        /// <summary>Is Wait for WriterWatch.Poll.</summary>
+        public WriterEvent[] WaitForWriterEvents(long timeoutMilliseconds = -1)
+        {
+            Native.Check(Native.ringkv_wait(Pointer, timeoutMilliseconds));
+            WriterEvent* events = Native.ringkv_get_writer_events(Pointer, out UIntPtr count);
+            var copy = new WriterEvent[(int)count];
+            for (int index = 0; index < copy.Length; index++) copy[index] = events[index];
+            return copy;
+        }
+
         /// <summary>Blocks, throws the error if there is one, and disposes the future.</summary>
         public void WaitAndDispose()
         {
@@ -146,11 +156,39 @@ namespace RingKV
             return new View(view);
         }
 
-        public Writer OpenWriter(string name, ulong ifEpoch = 0)
+        public Writer OpenWriter(string name, ulong ifEpoch = 0, long leaseMilliseconds = 0)
         {
-            Native.Check(Native.ringkv_open_writer(Pointer, Native.EncodeText(name), ifEpoch, out IntPtr writer));
+            var options = new Native.WriterOptions { IfEpoch = ifEpoch, LeaseMilliseconds = leaseMilliseconds };
+            Native.Check(Native.ringkv_open_writer(Pointer, Native.EncodeText(name), &options, out IntPtr writer));
             return new Writer(writer);
         }
+
+        public WriterWatch WatchWriters(string prefix)
+        {
+            IntPtr watch;
+            using (var list = new KeyList(prefix)) Native.Check(Native.ringkv_open_writer_watch(Pointer, list.Keys[0], out watch));
+            return new WriterWatch(watch);
+        }
+    }
+
+    /// <summary>The state of a writer name. Name is valid until its Future is disposed.</summary>
+    [StructLayout(LayoutKind.Sequential)]
+    public struct WriterEvent
+    {
+        public Bytes Name;
+        public ulong Epoch;
+        internal int isAlive;
+
+        public bool IsAlive => isAlive != 0;
+    }
+
+    public sealed unsafe class WriterWatch : Handle
+    {
+        internal WriterWatch(IntPtr pointer) : base(pointer) { }
+        internal override void Close(IntPtr closed) => Native.ringkv_close_writer_watch(closed);
+
+        /// <summary>Future.WaitForWriterEvents returns its result.</summary>
+        public Future Poll() => Native.Start(new string[0], (list, future) => Native.ringkv_poll_writers(Pointer, future));
     }
 
     public sealed unsafe class View : Handle
@@ -232,6 +270,7 @@ namespace RingKV
         public Future Delete(string key) => Native.Start(new[] { key }, (list, future) => Native.ringkv_delete(Pointer, list.Keys[0], future));
         public Future Acquire(string key, bool isForced = false) => Native.Start(new[] { key }, (list, future) => Native.ringkv_acquire(Pointer, list.Keys[0], isForced ? 1 : 0, future));
         public Future LoadOwnKeys(string prefix) => Native.Start(new[] { prefix }, (list, future) => Native.ringkv_load_own_keys(Pointer, list.Keys[0], future));
+        public Future Adopt(string name, ulong epoch) => Native.Start(new[] { name }, (list, future) => Native.ringkv_adopt(Pointer, list.Keys[0], epoch, future));
         public Future Flush() => Native.Start(new string[0], (list, future) => Native.ringkv_flush(Pointer, future));
 
         /// <summary>If finalValue is null, the key keeps its value.</summary>
@@ -265,6 +304,13 @@ namespace RingKV
             public ulong ClusterID;
             public long TimeoutMilliseconds;
             public int DisableCompression;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct WriterOptions
+        {
+            public ulong IfEpoch;
+            public long LeaseMilliseconds;
         }
 
         public delegate Status Operation(KeyList keys, IntPtr* future);
@@ -320,7 +366,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_get_many(IntPtr reader, Bytes* keys, UIntPtr count, Item* items);
         [DllImport(Library)] public static extern Status ringkv_take_changes(IntPtr reader, out Item* items, out UIntPtr count);
         [DllImport(Library)] public static extern void ringkv_end_tick(IntPtr reader);
-        [DllImport(Library)] public static extern Status ringkv_open_writer(IntPtr client, byte[] name, ulong ifEpoch, out IntPtr writer);
+        [DllImport(Library)] public static extern Status ringkv_open_writer(IntPtr client, byte[] name, WriterOptions* options, out IntPtr writer);
         [DllImport(Library)] public static extern ulong ringkv_get_epoch(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_close_writer(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_put(IntPtr writer, Bytes key, Bytes value, IntPtr* future);
@@ -329,5 +375,10 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_acquire(IntPtr writer, Bytes key, int isForced, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_load_own_keys(IntPtr writer, Bytes prefix, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_flush(IntPtr writer, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_open_writer_watch(IntPtr client, Bytes prefix, out IntPtr watch);
+        [DllImport(Library)] public static extern void ringkv_close_writer_watch(IntPtr watch);
+        [DllImport(Library)] public static extern Status ringkv_poll_writers(IntPtr watch, IntPtr* future);
+        [DllImport(Library)] public static extern WriterEvent* ringkv_get_writer_events(IntPtr future, out UIntPtr count);
+        [DllImport(Library)] public static extern Status ringkv_adopt(IntPtr writer, Bytes name, ulong epoch, IntPtr* future);
     }
 }

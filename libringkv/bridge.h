@@ -25,19 +25,23 @@ typedef enum bridge_operation {
     BRIDGE_WATCH,       /* arguments: keys, or one prefix; numbers: whether it is a prefix */
     BRIDGE_UNWATCH,     /* as BRIDGE_WATCH */
     BRIDGE_SET_TICK,    /* numbers: delay, interval */
-    BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch */
+    BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch, lease */
     BRIDGE_CLOSE_WRITER,
     BRIDGE_PUT,         /* arguments: key, value */
     BRIDGE_DELETE,      /* arguments: key */
     BRIDGE_RELEASE,     /* arguments: key, and optionally the value */
     BRIDGE_ACQUIRE,     /* arguments: key; numbers: is_forced */
     BRIDGE_LOAD_OWN,    /* arguments: prefix */
-    BRIDGE_FLUSH
+    BRIDGE_FLUSH,
+    BRIDGE_ADOPT,       /* arguments: name; numbers: epoch */
+    BRIDGE_OPEN_WRITER_WATCH, /* arguments: prefix */
+    BRIDGE_CLOSE_WRITER_WATCH,
+    BRIDGE_POLL_WRITERS
 } bridge_operation;
 
 typedef struct bridge_request {
     bridge_operation operation;
-    /* The cgo.Handle of the client, view or writer. */
+    /* The cgo.Handle of the client, view, writer or watch. */
     uintptr_t target;
     int64_t numbers[3];
     const ringkv_bytes *arguments;
@@ -46,11 +50,15 @@ typedef struct bridge_request {
     ringkv_future *future;
 } bridge_request;
 
+/* Reports whether operation ends its target. */
+int bridge_is_close(bridge_operation operation);
+
 /* Blocks for the next request, which is valid until the next call. One goroutine calls it. */
 const bridge_request *bridge_take_request(void);
 
 /* Copies an item into the result of an incomplete future. The pointers of header are ignored. */
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner);
+void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive);
 /* Sets the outcome of an open: the handle, and the writer's epoch or the view's table. */
 typedef struct bridge_table bridge_table;
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table);

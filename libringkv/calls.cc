@@ -14,11 +14,16 @@ struct ringkv_writer {
     uint64_t epoch;
 };
 
+struct ringkv_writer_watch {
+    uintptr_t handle;
+};
+
 namespace {
 
 template <typename Target>
-bridge_request make_request(bridge_operation operation, const Target *target, const ringkv_bytes *arguments = nullptr, size_t argument_count = 0, int64_t number = 0) {
-    return {operation, target == nullptr ? 0 : target->handle, {number}, arguments, argument_count, nullptr};
+bridge_request make_request(bridge_operation operation, const Target *target, const ringkv_bytes *arguments = nullptr, size_t argument_count = 0,
+                            int64_t first_number = 0, int64_t second_number = 0) {
+    return {operation, target == nullptr ? 0 : target->handle, {first_number, second_number}, arguments, argument_count, nullptr};
 }
 
 // Runs request, and on success passes its complete future to handle_result.
@@ -90,14 +95,13 @@ ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ring
 
 ringkv_status ringkv_set_tick(ringkv_view *view, int64_t delay_nanoseconds, int64_t interval_nanoseconds) {
     if (interval_nanoseconds < 0) return report_error(RINGKV_INVALID, "interval_nanoseconds is negative");
-    bridge_request request = make_request(BRIDGE_SET_TICK, view, nullptr, 0, delay_nanoseconds);
-    request.numbers[1] = interval_nanoseconds;
-    return submit_request(request, nullptr);
+    return submit_request(make_request(BRIDGE_SET_TICK, view, nullptr, 0, delay_nanoseconds, interval_nanoseconds), nullptr);
 }
 
-ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, uint64_t if_epoch, ringkv_writer **writer) {
+ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const ringkv_writer_options *options, ringkv_writer **writer) {
+    const ringkv_writer_options settings = options == nullptr ? ringkv_writer_options{} : *options;
     const ringkv_bytes argument = convert_text(name);
-    return open_handle(make_request(BRIDGE_OPEN_WRITER, client, &argument, 1, static_cast<int64_t>(if_epoch)), writer,
+    return open_handle(make_request(BRIDGE_OPEN_WRITER, client, &argument, 1, static_cast<int64_t>(settings.if_epoch), settings.lease_milliseconds), writer,
                        [](const ringkv_future &future) { return new ringkv_writer{future.handle, future.epoch}; });
 }
 
@@ -128,3 +132,19 @@ ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, r
 }
 
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future) { return submit_request(make_request(BRIDGE_FLUSH, writer), future); }
+
+ringkv_status ringkv_open_writer_watch(ringkv_client *client, ringkv_bytes prefix, ringkv_writer_watch **watch) {
+    return open_handle(make_request(BRIDGE_OPEN_WRITER_WATCH, client, &prefix, 1), watch,
+                       [](const ringkv_future &future) { return new ringkv_writer_watch{future.handle}; });
+}
+
+void ringkv_close_writer_watch(ringkv_writer_watch *watch) { close_handle(BRIDGE_CLOSE_WRITER_WATCH, watch); }
+
+ringkv_status ringkv_poll_writers(ringkv_writer_watch *watch, ringkv_future **future) {
+    if (future == nullptr) return report_error(RINGKV_INVALID, "future is NULL, so the events would be lost");
+    return submit_request(make_request(BRIDGE_POLL_WRITERS, watch), future);
+}
+
+ringkv_status ringkv_adopt(ringkv_writer *writer, ringkv_bytes name, uint64_t epoch, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_ADOPT, writer, &name, 1, static_cast<int64_t>(epoch)), future);
+}

@@ -7,9 +7,7 @@ import "C"
 
 import (
 	"context"
-	"math"
 	"strings"
-	"time"
 	"unicode"
 
 	"github.com/helmsgate/ringkv"
@@ -21,12 +19,11 @@ import (
 type client struct{ *ringkv.Client }
 
 func startConnect(next request) {
-	const maxMilliseconds = math.MaxInt64 / int64(time.Millisecond) / 4
 	config := ringkv.Config{
 		Addresses:          strings.FieldsFunc(next.copyString(0), func(letter rune) bool { return letter == ',' || unicode.IsSpace(letter) }),
 		CredentialsFile:    next.copyString(1),
 		ClusterID:          uint64(next.numbers[0]),
-		Timeout:            time.Duration(min(max(int64(next.numbers[1]), -maxMilliseconds), maxMilliseconds)) * time.Millisecond,
+		Timeout:            next.getDuration(1),
 		DisableCompression: next.numbers[2] != 0,
 	}
 	go func() {
@@ -50,7 +47,9 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 		case C.BRIDGE_OPEN_VIEW:
 			c.openView(int64(next.numbers[0]), next.future)
 		case C.BRIDGE_OPEN_WRITER:
-			c.openWriter(arguments[0], uint64(next.numbers[0]), next.future)
+			c.openWriter(arguments[0], uint64(next.numbers[0]), next.getDuration(1), next.future)
+		case C.BRIDGE_OPEN_WRITER_WATCH:
+			next.future.completeOpen(newWriterWatch(c.NewWriterWatch(arguments[0])), 0, nil)
 		default:
 			invariant.Check(false, "operation %d is not a client's", operation)
 		}

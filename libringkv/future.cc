@@ -41,6 +41,11 @@ const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
     return *count == 0 ? nullptr : future->items.data();
 }
 
+const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_t *count) {
+    *count = future != nullptr && future->status == RINGKV_OK ? future->writer_events.size() : 0;
+    return *count == 0 ? nullptr : future->writer_events.data();
+}
+
 void ringkv_free_future(ringkv_future *future) {
     if (future != nullptr && --future->reference_count == 0) delete future;
 }
@@ -51,6 +56,10 @@ void bridge_add_result(ringkv_future *future, ringkv_item header, const char *ke
     header.value = copy_bytes(value, header.value.length);
     header.owner = copy_bytes(owner, header.owner.length);
     future->items.push_back(header);
+}
+
+void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive) {
+    future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive});
 }
 
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table) {

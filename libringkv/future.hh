@@ -18,7 +18,8 @@ struct ringkv_future {
     std::atomic<ringkv_status> status{RINGKV_PENDING};
     std::string message;
     std::vector<ringkv_item> items;
-    // Holds the bytes of items.
+    std::vector<ringkv_writer_event> writer_events;
+    // Holds the bytes of items and writer_events.
     std::deque<std::string> buffers;
     // The outcome of an open.
     uintptr_t handle = 0;

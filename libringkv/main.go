@@ -15,9 +15,11 @@ package main
 import "C"
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/cgo"
+	"time"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv"
@@ -61,6 +63,16 @@ func (r request) getBytes(index int) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(r.arguments[index].data)), r.arguments[index].length)
 }
 
+// getDuration converts a number of milliseconds, and saturates instead of overflowing.
+func (r request) getDuration(index int) time.Duration {
+	return convertMilliseconds(r.numbers[index])
+}
+
+func convertMilliseconds(count C.int64_t) time.Duration {
+	const limit = math.MaxInt64 / int64(time.Millisecond) / 4
+	return time.Duration(min(max(int64(count), -limit), limit)) * time.Millisecond
+}
+
 func (r request) copyString(index int) string { return string(r.getBytes(index)) }
 
 func (r request) copyStrings() []string {
@@ -80,13 +92,12 @@ func executeRequest(native *C.bridge_request) {
 	}
 	handle := cgo.Handle(native.target)
 	handle.Value().(target).startOperation(native.operation, next)
-	switch native.operation {
-	case C.BRIDGE_CLOSE, C.BRIDGE_CLOSE_VIEW, C.BRIDGE_CLOSE_WRITER:
+	if C.bridge_is_close(native.operation) != 0 {
 		handle.Delete()
 	}
 }
 
-// target is what a handle refers to: a client, a view or a writer.
+// target is what a handle refers to: a client, a view, a writer or a watch of writers.
 type target interface {
 	startOperation(operation C.bridge_operation, next request)
 }

@@ -38,10 +38,6 @@ Queue &get_queue() {
 bool is_fork = false;
 [[maybe_unused]] const int fork_handler_error = pthread_atfork(nullptr, nullptr, [] { is_fork = true; });
 
-bool is_close(bridge_operation operation) {
-    return operation == BRIDGE_CLOSE || operation == BRIDGE_CLOSE_VIEW || operation == BRIDGE_CLOSE_WRITER;
-}
-
 std::unique_ptr<QueuedRequest> copy_request(const bridge_request &request, size_t argument_bytes) {
     auto copied = std::make_unique<QueuedRequest>();
     copied->arguments.assign(request.arguments, request.arguments + request.argument_count);
@@ -59,12 +55,16 @@ std::unique_ptr<QueuedRequest> copy_request(const bridge_request &request, size_
 
 }  // namespace
 
+int bridge_is_close(bridge_operation operation) {
+    return operation == BRIDGE_CLOSE || operation == BRIDGE_CLOSE_VIEW || operation == BRIDGE_CLOSE_WRITER || operation == BRIDGE_CLOSE_WRITER_WATCH;
+}
+
 bool ringkv::is_forked_process() { return is_fork; }
 
 ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **future) {
     if (future != nullptr) *future = nullptr;
     if (is_fork) return report_error(RINGKV_CLOSED, "libringkv does not survive fork: load it with dlopen in the child, or exec");
-    if (request.target == 0 && request.operation != BRIDGE_CONNECT) return report_error(RINGKV_INVALID, "the client, view or writer is NULL");
+    if (request.target == 0 && request.operation != BRIDGE_CONNECT) return report_error(RINGKV_INVALID, "the client, view, writer or watch is NULL");
     if (request.arguments == nullptr && request.argument_count > 0) return report_error(RINGKV_INVALID, "keys is NULL, and count is not 0");
     size_t argument_bytes = 0;
     for (size_t index = 0; index < request.argument_count; index++) {
@@ -84,7 +84,7 @@ ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **fut
     Queue &queue = get_queue();
     {
         std::lock_guard lock(queue.mutex);
-        if (queue.byte_count + copied->byte_count > kMaxQueuedBytes && !is_close(request.operation)) return report_error(RINGKV_OVERLOADED, overload_message);
+        if (queue.byte_count + copied->byte_count > kMaxQueuedBytes && !bridge_is_close(request.operation)) return report_error(RINGKV_OVERLOADED, overload_message);
         if (future != nullptr) *future = copied->request.future = new ringkv_future;
         queue.byte_count += copied->byte_count;
         queue.requests.push_back(std::move(copied));

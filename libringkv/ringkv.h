@@ -21,7 +21,7 @@ typedef enum ringkv_status {
     RINGKV_NOT_WATCHED = 2,     /* The key is not watched, or not yet loaded. */
     RINGKV_UNAVAILABLE = 3,     /* Too few nodes could be reached. */
     RINGKV_NOT_OWNER = 4,       /* The key belongs to another name, or needs ringkv_acquire. */
-    RINGKV_FENCED = 5,          /* The writer's name was opened again, or retired. */
+    RINGKV_FENCED = 5,          /* The writer's name was opened again, adopted or retired, or lost its lease. */
     RINGKV_OVERLOADED = 6,      /* A limit on memory was reached. */
     RINGKV_TOO_LARGE = 7,       /* A key is over 1 KiB, or a value over 4 MiB. */
     RINGKV_OUTCOME_UNKNOWN = 8, /* The write may have been applied, or may still be. */
@@ -34,6 +34,7 @@ typedef struct ringkv_client ringkv_client;
 typedef struct ringkv_view ringkv_view;
 typedef struct ringkv_reader ringkv_reader;
 typedef struct ringkv_writer ringkv_writer;
+typedef struct ringkv_writer_watch ringkv_writer_watch;
 typedef struct ringkv_future ringkv_future;
 
 /* Arbitrary bytes, with no terminator. data may be NULL if length is 0. */
@@ -138,9 +139,16 @@ void ringkv_end_tick(ringkv_reader *reader);
 /* Writers. The operations on one key apply in call order. Once a future has succeeded, the
  * client's views reflect its write. */
 
-/* Opens name and fences any earlier writer of it. If if_epoch is not 0, it instead fails with
- * RINGKV_FENCED if the name was opened after that epoch. It blocks. */
-ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, uint64_t if_epoch, ringkv_writer **writer);
+/* Zero-initialize it. */
+typedef struct ringkv_writer_options {
+    /* Unless 0, the open fails with RINGKV_FENCED if the name was opened or adopted after this epoch. */
+    uint64_t if_epoch;
+    /* Unless 0, the writer is fenced and reported once the library has not renewed it for this long. */
+    int64_t lease_milliseconds;
+} ringkv_writer_options;
+
+/* Opens name and fences any earlier writer of it. options may be NULL. It blocks. */
+ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const ringkv_writer_options *options, ringkv_writer **writer);
 uint64_t ringkv_get_epoch(ringkv_writer *writer);
 /* Blocks for a flush, and returns its error. The name keeps its keys. */
 ringkv_status ringkv_close_writer(ringkv_writer *writer);
@@ -155,6 +163,29 @@ ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
 /* Completes after every earlier write, with the first error among those since the last flush. */
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
+
+/* Takeover. */
+
+typedef struct ringkv_writer_event {
+    ringkv_bytes name;
+    uint64_t epoch;
+    /* 0 once the writer is closed, adopted or retired, or has lost its lease. */
+    int32_t is_alive;
+} ringkv_writer_event;
+
+ringkv_status ringkv_open_writer_watch(ringkv_client *client, ringkv_bytes prefix, ringkv_writer_watch **watch);
+/* Fails an incomplete poll. */
+void ringkv_close_writer_watch(ringkv_writer_watch *watch);
+/* The first poll gets the present state of each writer name under the prefix. A later one completes
+ * when some have changed. Start one after another has completed. future must not be NULL. */
+ringkv_status ringkv_poll_writers(ringkv_writer_watch *watch, ringkv_future **future);
+/* Is ringkv_get_result for a poll. */
+const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_t *count);
+/* Fences that epoch of name, and takes its keys. The result has their items, in key order. If another
+ * writer has won, or name was opened again, it fails with RINGKV_FENCED, which does not fence writer.
+ * After RINGKV_OUTCOME_UNKNOWN, repeat it, and then call ringkv_load_own_keys: a result omits the keys
+ * that an earlier attempt took. */
+ringkv_status ringkv_adopt(ringkv_writer *writer, ringkv_bytes name, uint64_t epoch, ringkv_future **future);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

@@ -9,7 +9,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/invariant"
@@ -23,10 +25,13 @@ type writer struct {
 	completions *sync.WaitGroup
 }
 
-func (c client) openWriter(name string, expectedEpoch uint64, result future) {
+func (c client) openWriter(name string, expectedEpoch uint64, lease time.Duration, result future) {
 	var options []ringkv.WriterOption
 	if expectedEpoch != 0 {
 		options = append(options, ringkv.IfEpoch(expectedEpoch))
+	}
+	if lease != 0 {
+		options = append(options, ringkv.WithLease(lease))
 	}
 	opened, err := c.OpenWriter(context.Background(), name, options...)
 	if err != nil {
@@ -55,7 +60,9 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_ACQUIRE:
 		w.startAcquire(key, next.numbers[0] != 0, next.future)
 	case C.BRIDGE_LOAD_OWN:
-		go w.loadOwnKeys(key, next.future)
+		go w.collectItems(w.Scan(context.Background(), key), next.future, func(err error) error { return err })
+	case C.BRIDGE_ADOPT:
+		go w.collectItems(w.Adopt(context.Background(), key, uint64(next.numbers[0])), next.future, classifyAdoptionError)
 	case C.BRIDGE_FLUSH:
 		w.startFlush(next.future, func() error { return w.Flush(context.Background()) })
 	case C.BRIDGE_CLOSE_WRITER:
@@ -96,11 +103,12 @@ func (w *writer) startAcquire(key string, isForced bool, result future) {
 	})
 }
 
-func (w *writer) loadOwnKeys(prefix string, result future) {
+// collectItems completes result with all of sequence, or with its error after classify.
+func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result future, classify func(error) error) {
 	var items []ringkv.Item
-	for item, err := range w.Scan(context.Background(), prefix) {
+	for item, err := range sequence {
 		if err != nil {
-			result.complete(err)
+			result.complete(classify(err))
 			return
 		}
 		items = append(items, item)

@@ -28,6 +28,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
 	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection; its first start fences an earlier process")
 	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")
+	flags.DurationVar(&config.Lease, "lease", 0, "lease of --writer, after which a dead agent is fenced and reported (default: none)")
 	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer back from a process that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
 	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for watched keys and values, and the replies being sent")
@@ -43,8 +44,8 @@ func newAgentCommand() *cobra.Command {
 		if config.Client, err = cluster.getClientConfig(); err != nil {
 			return err
 		}
-		if config.ShouldTakeOver && config.WriterName == "" {
-			return errors.New("--take-over needs --writer")
+		if (config.ShouldTakeOver || config.Lease != 0) && config.WriterName == "" {
+			return errors.New("--take-over and --lease need --writer")
 		}
 		trimPadding(&config.ListenAddress, httpAddress)
 		setAgentProcessorCount()

@@ -51,7 +51,7 @@ struct Process {
         ringkv_config config{};
         config.addresses = addresses;
         check_status(ringkv_connect(&config, &client));
-        check_status(ringkv_open_writer(client, name.c_str(), 0, &writer));
+        check_status(ringkv_open_writer(client, name.c_str(), nullptr, &writer));
     }
     Process(const Process &) = delete;
     ~Process() {

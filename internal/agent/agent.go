@@ -47,6 +47,8 @@ type Config struct {
 	// epoch, and a later start reopens the name only if no other process has opened it since.
 	WriterName     string
 	StateDirectory string
+	// Lease, unless zero, is the lease of WriterName, which the agent renews.
+	Lease time.Duration
 	// ShouldTakeOver opens WriterName whatever the stored epoch.
 	ShouldTakeOver bool
 	// WriteTimeout bounds each command's wait for the cluster.

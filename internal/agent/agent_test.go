@@ -35,6 +35,8 @@ func TestAgent(t *testing.T) {
 		"redis-py":                testRedisPy,
 		"node-redis":              testNodeRedis,
 		"many prefixes":           testManyPrefixes,
+		"adoption":                testAdoption,
+		"restart under a lease":   testRestartUnderLease,
 		"changes":                 testChanges,
 		"scan":                    testScan,
 		"eviction":                testEviction,

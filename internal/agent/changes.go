@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	maxChangeReplyBytes = 32 << 20
 	// maxPrefixes bounds the prefixes of one connection.
 	maxPrefixes = 1 << 16
-	// maxBlockDuration stands for BLOCK 0, which has no timeout.
-	maxBlockDuration = 100 * 365 * 24 * time.Hour
 )
 
 var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or reconnected one must send it before RKV.CHANGES")
@@ -72,13 +69,10 @@ func parseChangesOptions(arguments [][]byte) (timeout time.Duration, format read
 		case option == "WITHOWNER":
 			format.writeItem, arguments = (*replyBuffer).writeOwnedChange, arguments[1:]
 		case option == "BLOCK" && len(arguments) >= 2:
-			milliseconds, err := strconv.ParseUint(string(arguments[1]), 10, 32)
-			if err != nil {
-				return 0, format, fmt.Errorf("%w: BLOCK is %.32q, expected milliseconds below 2^32, or 0 for no timeout", errSyntax, arguments[1])
+			if timeout, err = parseBlockTimeout(arguments[1]); err != nil {
+				return 0, format, err
 			}
-			if timeout, arguments = time.Duration(milliseconds)*time.Millisecond, arguments[2:]; timeout == 0 {
-				timeout = maxBlockDuration
-			}
+			arguments = arguments[2:]
 		default:
 			return 0, format, fmt.Errorf("%w: got %.32q, expected BLOCK milliseconds or WITHOWNER", errSyntax, option)
 		}

@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
+	"time"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv"
@@ -12,6 +15,9 @@ import (
 
 // unlimited is the maxArguments or keyCount of a variadic command.
 const unlimited = math.MaxInt
+
+// maxDuration bounds the durations in commands, and stands for no timeout.
+const maxDuration = 100 * 365 * 24 * time.Hour
 
 // command describes one command. Counts and arguments exclude the command's name.
 type command struct {
@@ -70,7 +76,9 @@ func listCommands() map[string]*command {
 		"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
 		"RKV.RELEASE":  {1, 2, 1, 0, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
-		"RKV.OPEN":     {1, 3, 0, flagBarrier, (*connection).runOpen},
+		"RKV.WRITERS":  {1, 3, 0, flagBarrier, (*connection).runWriters},
+		"RKV.ADOPT":    {2, 2, 0, flagBarrier, (*connection).runAdopt},
+		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
 		"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
 
 		"AUTH":    {1, 2, 0, flagPublic, (*connection).runAuth},
@@ -136,6 +144,21 @@ func convertToUpper(word []byte) []byte {
 		}
 	}
 	return word
+}
+
+// parseDuration parses the value of option, a count of unit.
+func parseDuration(option string, argument []byte, unit time.Duration) (time.Duration, error) {
+	count, err := strconv.ParseUint(string(argument), 10, 64)
+	if limit := uint64(maxDuration / unit); err != nil || count > limit {
+		return 0, fmt.Errorf("%w: %s is %.32q, expected an integer from 0 to %d", errSyntax, option, argument, limit)
+	}
+	return time.Duration(count) * unit, nil
+}
+
+// parseBlockTimeout parses the milliseconds of BLOCK, of which 0 means no timeout.
+func parseBlockTimeout(argument []byte) (time.Duration, error) {
+	timeout, err := parseDuration("BLOCK", argument, time.Millisecond)
+	return cmp.Or(timeout, maxDuration), err
 }
 
 // parseKeyword returns word in upper case.

@@ -38,6 +38,9 @@ type connection struct {
 	writer *ringkv.Writer
 	// subscription is nil until RKV.WATCH.
 	subscription *subscription
+	// writerWatch is nil until RKV.WRITERS with BLOCK, and writerPrefix is its prefix.
+	writerWatch  *ringkv.WriterWatch
+	writerPrefix string
 	// tracker is nil until CLIENT TRACKING ON.
 	tracker *tracker
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -24,7 +25,7 @@ func (s *server) openSharedWriter(ctx context.Context) error {
 		}
 	}
 	if storedEpoch == 0 {
-		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName)
+		s.writer, err = s.client.OpenWriter(ctx, s.config.WriterName, s.listWriterOptions()...)
 	} else if s.writer, err = s.reopenWriter(ctx, storedEpoch); errors.Is(err, ringkv.ErrFenced) {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", storedEpoch, "error", err)
 		s.markFenced()
@@ -39,11 +40,18 @@ func (s *server) openSharedWriter(ctx context.Context) error {
 	return nil
 }
 
+func (s *server) listWriterOptions() []ringkv.WriterOption {
+	if s.config.Lease == 0 {
+		return nil
+	}
+	return []ringkv.WriterOption{ringkv.WithLease(s.config.Lease)}
+}
+
 // reopenWriter does not give up on an unavailable cluster, and finishes its attempt when ctx ends.
 // An abandoned attempt may have advanced the name, which the next start would take for a successor.
 func (s *server) reopenWriter(ctx context.Context, storedEpoch uint64) (*ringkv.Writer, error) {
 	for {
-		writer, err := s.client.OpenWriter(context.WithoutCancel(ctx), s.config.WriterName, ringkv.IfEpoch(storedEpoch))
+		writer, err := s.client.OpenWriter(context.WithoutCancel(ctx), s.config.WriterName, append(s.listWriterOptions(), ringkv.IfEpoch(storedEpoch))...)
 		if !errors.Is(err, ringkv.ErrUnavailable) || ctx.Err() != nil {
 			return writer, err
 		}
@@ -59,22 +67,18 @@ func (s *server) markFenced() {
 }
 
 func (s *server) newFencedError() error {
-	return fmt.Errorf("%w: another process opened or retired the name %q: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
+	return fmt.Errorf("%w: the name %q was opened again, adopted or retired, or lost its lease: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
 }
 
-// runOpen implements RKV.OPEN name [IFEPOCH epoch]. It flushes the connection's previous
+// runOpen implements RKV.OPEN name [IFEPOCH epoch] [LEASE milliseconds]. It flushes the connection's previous
 // writer first, since the name may be the same.
 func (c *connection) runOpen(arguments [][]byte) error {
 	if shared := c.server.config.WriterName; shared != "" {
 		return fmt.Errorf("RKV.OPEN is not allowed under --writer %q, because a reconnected client would silently write under that name", shared)
 	}
-	var options []ringkv.WriterOption
-	if len(arguments) > 1 {
-		epoch, err := strconv.ParseUint(string(arguments[len(arguments)-1]), 10, 64)
-		if len(arguments) != 3 || parseKeyword(arguments[1]) != "IFEPOCH" || err != nil || epoch == 0 {
-			return fmt.Errorf("%w, expected RKV.OPEN name [IFEPOCH epoch] with a positive epoch", errSyntax)
-		}
-		options = append(options, ringkv.IfEpoch(epoch))
+	options, err := parseOpenOptions(arguments[1:])
+	if err != nil {
+		return err
 	}
 	name := string(arguments[0])
 	if err := c.checkWriterName(name); err != nil {
@@ -99,6 +103,36 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	c.writer = opened
 	c.reply.writeOK()
 	return nil
+}
+
+func parseOpenOptions(arguments [][]byte) (options []ringkv.WriterOption, err error) {
+	for ; len(arguments) > 0; arguments = arguments[2:] {
+		switch option := parseKeyword(arguments[0]); {
+		case option == "IFEPOCH" && len(arguments) >= 2:
+			epoch, err := parseEpoch(arguments[1])
+			if err != nil {
+				return nil, err
+			}
+			options = append(options, ringkv.IfEpoch(epoch))
+		case option == "LEASE" && len(arguments) >= 2:
+			lease, err := parseDuration(option, arguments[1], time.Millisecond)
+			if err != nil {
+				return nil, err
+			}
+			options = append(options, ringkv.WithLease(lease))
+		default:
+			return nil, fmt.Errorf("%w: got %.32q, expected IFEPOCH epoch or LEASE milliseconds", errSyntax, option)
+		}
+	}
+	return options, nil
+}
+
+func parseEpoch(argument []byte) (uint64, error) {
+	epoch, err := strconv.ParseUint(string(argument), 10, 64)
+	if err != nil || epoch == 0 {
+		return 0, fmt.Errorf("%w: the epoch is %.32q, expected a positive integer", errSyntax, argument)
+	}
+	return epoch, nil
 }
 
 // runWriter replies with the name and epoch of the connection's writer.

@@ -42,7 +42,7 @@ static void test_bad_input(const char *addresses) {
     config.addresses = addresses;
     config.cluster_id = 2;
     CHECK(ringkv_connect(&config, &refused) != RINGKV_OK && strstr(ringkv_get_last_error(), "cluster") != NULL);
-    CHECK(ringkv_open_writer(client, NULL, 0, &unnamed) == RINGKV_INVALID);
+    CHECK(ringkv_open_writer(client, NULL, NULL, &unnamed) == RINGKV_INVALID);
     CHECK(ringkv_open_view(client, -1, &negative) == RINGKV_INVALID);
     CHECK(ringkv_put(NULL, to_bytes("key"), to_bytes(""), &future) == RINGKV_INVALID && future == NULL);
     ringkv_bytes large = {calloc(1, (4 << 20) + 1), (4 << 20) + 1};
@@ -101,7 +101,7 @@ static void test_tick(const char *addresses) {
     ringkv_client *other = connect_client(addresses);
     ringkv_writer *other_writer;
     CHECK(ringkv_set_tick(view, 0, -1) == RINGKV_INVALID && ringkv_set_tick(view, 0, 150000000) == RINGKV_OK);
-    CHECK(ringkv_open_writer(other, "c tick", 0, &other_writer) == RINGKV_OK);
+    CHECK(ringkv_open_writer(other, "c tick", NULL, &other_writer) == RINGKV_OK);
     while (ringkv_get_lag(view) < 100000000) usleep(1000);
     CHECK(RUN(ringkv_put, other_writer, to_bytes("c/prefix/tick"), to_bytes("1")) == RINGKV_OK);
     while (!has_value("c/prefix/tick", "1")) usleep(1000);
@@ -112,7 +112,7 @@ static void test_ownership(void) {
     const ringkv_bytes key = to_bytes("c/player");
     ringkv_writer *other, *successor;
     size_t count;
-    CHECK(ringkv_open_writer(client, "c other", 0, &other) == RINGKV_OK && RUN(ringkv_put, other, key, to_bytes("gold")) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "c other", NULL, &other) == RINGKV_OK && RUN(ringkv_put, other, key, to_bytes("gold")) == RINGKV_OK);
     CHECK(RUN(ringkv_acquire, writer, key, 0) == RINGKV_NOT_OWNER && strstr(ringkv_get_last_error(), "c other") != NULL);
     CHECK(RUN(ringkv_release, other, key, NULL) == RINGKV_OK && ringkv_acquire(writer, key, 0, &future) == RINGKV_OK);
     CHECK(ringkv_wait(future, -1) == RINGKV_OK && is_equal(ringkv_get_result(future, &count)->value, "gold"));
@@ -129,10 +129,38 @@ static void test_ownership(void) {
     const ringkv_item *owned = ringkv_get_result(future, &count);
     CHECK(count == 2 && is_equal(owned[0].key, "c/prefix/new") && is_equal(owned[1].value, "1"));
     ringkv_free_future(future);
-    const uint64_t epoch = ringkv_get_epoch(other);
-    CHECK(ringkv_open_writer(client, "c other", epoch, &successor) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK);
-    CHECK(ringkv_open_writer(client, "c other", epoch, &successor) == RINGKV_FENCED);
+    const ringkv_writer_options options = {ringkv_get_epoch(other), 0};
+    CHECK(ringkv_open_writer(client, "c other", &options, &successor) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "c other", &options, &successor) == RINGKV_FENCED);
     CHECK(ringkv_put(other, to_bytes("c/fenced"), empty, NULL) == RINGKV_OK && ringkv_close_writer(other) == RINGKV_FENCED);
+}
+
+/* Returns the next event of watch, which must be the only one. */
+static ringkv_writer_event wait_for_event(ringkv_writer_watch *watch) {
+    size_t count;
+    CHECK(ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    const ringkv_writer_event event = *ringkv_get_writer_events(future, &count);
+    CHECK(count == 1 && is_equal(event.name, "leased"));
+    ringkv_free_future(future);
+    return event;
+}
+
+static void test_takeover(void) {
+    ringkv_writer_watch *watch;
+    ringkv_writer *leased, *loser;
+    size_t count;
+    CHECK(ringkv_open_writer_watch(client, to_bytes("leased"), &watch) == RINGKV_OK && RUN(ringkv_poll_writers, watch) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "leased", &(ringkv_writer_options){0, 1}, &leased) == RINGKV_INVALID);
+    CHECK(ringkv_open_writer(client, "leased", &(ringkv_writer_options){0, 60000}, &leased) == RINGKV_OK && wait_for_event(watch).is_alive);
+    CHECK(RUN(ringkv_put, leased, to_bytes("orphan"), to_bytes("gold")) == RINGKV_OK && ringkv_close_writer(leased) == RINGKV_OK);
+    const ringkv_writer_event death = wait_for_event(watch);
+    CHECK(!death.is_alive && ringkv_adopt(writer, to_bytes("leased"), death.epoch, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    CHECK(is_equal(ringkv_get_result(future, &count)->value, "gold") && count == 1);
+    ringkv_free_future(future);
+    CHECK(ringkv_open_writer(client, "loser", NULL, &loser) == RINGKV_OK && RUN(ringkv_adopt, loser, to_bytes("leased"), death.epoch) == RINGKV_FENCED);
+    CHECK(ringkv_close_writer(loser) == RINGKV_OK && ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, 10) == RINGKV_PENDING);
+    ringkv_close_writer_watch(watch);
+    CHECK(finish_operation(RINGKV_OK, &future) == RINGKV_CLOSED);
 }
 
 /* Reads under a filter that kills the process at this thread's first system call, other than exit. */
@@ -195,13 +223,14 @@ static void test_close(void) {
 int main(int argument_count, char **arguments) {
     CHECK(argument_count == 2);
     client = connect_client(arguments[1]);
-    CHECK(ringkv_open_writer(client, "c", 0, &writer) == RINGKV_OK);
+    CHECK(ringkv_open_writer(client, "c", NULL, &writer) == RINGKV_OK);
     CHECK(ringkv_open_view(client, 0, &view) == RINGKV_OK && ringkv_open_reader(view, &reader) == RINGKV_OK);
     test_bad_input(arguments[1]);
     test_reads();
     test_prefixes();
     test_tick(arguments[1]);
     test_ownership();
+    test_takeover();
     test_system_calls();
     test_signals_and_fork();
     test_close();

@@ -92,7 +92,7 @@ int main(int argument_count, char **arguments) {
     Subscriber own(writing_client), other(connect_client(arguments[1]));
     ringkv_writer *writer;
     ringkv_reader *own_reader, *final_reader;
-    CHECK(ringkv_open_writer(writing_client, "checked", 0, &writer) == RINGKV_OK);
+    CHECK(ringkv_open_writer(writing_client, "checked", nullptr, &writer) == RINGKV_OK);
     CHECK(ringkv_open_reader(own.view, &own_reader) == RINGKV_OK && ringkv_open_reader(other.view, &final_reader) == RINGKV_OK);
     std::vector<std::thread> threads;
     threads.emplace_back(write_until_stopped, writer, own_reader);

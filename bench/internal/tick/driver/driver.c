@@ -179,7 +179,7 @@ static void probe_agent(void) {
 
 /* Prepares mode, and returns the function that takes one sample. */
 static void (*start_mode(const char *mode, const char *cluster, const char *socket_path))(void) {
-    if (strstr(mode, "probe") != NULL) REQUIRE(ringkv_open_writer(connect_client(cluster), "probe-c", 0, &writer) == RINGKV_OK);
+    if (strstr(mode, "probe") != NULL) REQUIRE(ringkv_open_writer(connect_client(cluster), "probe-c", NULL, &writer) == RINGKV_OK);
     if (*socket_path == '\0') {
         open_reader(cluster);
         return strcmp(mode, "batch") == 0 ? read_many : strcmp(mode, "single") == 0 ? read_each : probe_library;

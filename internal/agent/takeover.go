@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// maxWriterPollDuration exceeds the second for which the controller holds a poll.
+const maxWriterPollDuration = 3 * time.Second
+
+// runWriters implements RKV.WRITERS prefix [BLOCK milliseconds].
+func (c *connection) runWriters(arguments [][]byte) (err error) {
+	var timeout time.Duration
+	if len(arguments) > 1 {
+		if len(arguments) != 3 || parseKeyword(arguments[1]) != "BLOCK" {
+			return fmt.Errorf("%w, expected RKV.WRITERS prefix [BLOCK milliseconds]", errSyntax)
+		}
+		if timeout, err = parseBlockTimeout(arguments[2]); err != nil {
+			return err
+		}
+	}
+	c.prepareToBlock()
+	var events []ringkv.WriterEvent
+	if prefix := string(arguments[0]); timeout != 0 && c.writerWatch != nil && c.writerPrefix == prefix {
+		events, err = c.waitForWriterEvents(timeout)
+	} else {
+		ctx, cancel := c.newCallContext()
+		defer cancel()
+		watch := c.server.client.NewWriterWatch(prefix)
+		if events, err = watch.Poll(ctx); err == nil && timeout != 0 {
+			c.writerWatch, c.writerPrefix = watch, prefix
+		}
+	}
+	if err != nil {
+		return err
+	}
+	c.reply.writeArray(len(events))
+	for _, event := range events {
+		var isAlive int64
+		if event.IsAlive {
+			isAlive = 1
+		}
+		c.reply.writeArray(3)
+		c.reply.writeString(event.Name)
+		c.reply.writeInteger(int64(event.Epoch))
+		c.reply.writeInteger(isAlive)
+	}
+	return nil
+}
+
+// waitForWriterEvents returns none after timeout, or once the connection's input has ended.
+func (c *connection) waitForWriterEvents(timeout time.Duration) ([]ringkv.WriterEvent, error) {
+	// Each poll is bounded, so that a client that has gone is noticed while the controller has no leader.
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !c.input.hasEnded() && c.ctx.Err() == nil; {
+		ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(deadline), maxWriterPollDuration))
+		events, err := c.writerWatch.Poll(ctx)
+		cancel()
+		if len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
+			return events, err
+		}
+	}
+	return nil, nil
+}
+
+// runAdopt implements RKV.ADOPT name epoch. Each of its steps has the client's timeout.
+func (c *connection) runAdopt(arguments [][]byte) error {
+	name := string(arguments[0])
+	epoch, err := parseEpoch(arguments[1])
+	if err != nil {
+		return err
+	}
+	writer, err := c.getWriter()
+	if err == nil {
+		err = c.checkWriterName(name)
+	}
+	if err != nil {
+		return err
+	}
+	c.prepareToBlock()
+	var keys []string
+	for item, err := range writer.Adopt(c.ctx, name, epoch) {
+		if errors.Is(err, ringkv.ErrUnavailable) {
+			return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, err)
+		} else if err != nil {
+			return err
+		}
+		keys = append(keys, item.Key)
+	}
+	c.outputInvalidations()
+	c.output.writeArray(len(keys))
+	for _, key := range keys {
+		c.output.writeString(key)
+		c.flushFullOutput()
+	}
+	return nil
+}

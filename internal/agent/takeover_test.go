@@ -1,0 +1,57 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/agent"
+)
+
+func testAdoption(t *testing.T, config agent.Config) {
+	config.WriterName = ""
+	options := redis.Options{Addr: startAgent(t, config)}
+	winner, loser, crashing := connectRedis(t, options), connectRedis(t, options), connectRaw(t, options.Addr)
+	requireReply(t, winner, "OK", "RKV.OPEN", "winner")
+	requireReply(t, loser, "OK", "RKV.OPEN", "loser")
+	requireReply(t, winner, []any{}, "RKV.WRITERS", "crashing-", "BLOCK", 0)
+	requireReply(t, winner, []any{}, "RKV.WRITERS", "crashing-", "BLOCK", 10)
+
+	crashing.send("RKV.OPEN crashing-1 LEASE 0\r\nRKV.OPEN crashing-1 LEASE 60000\r\nSET orphan/a 1\r\nSET orphan/b 2\r\n")
+	crashing.requireLines("-ERR", "+OK", "+OK", "+OK")
+	events, err := winner.Do(t.Context(), "RKV.WRITERS", "crashing-", "BLOCK", 0).Slice()
+	require.NoError(t, err)
+	epoch := events[0].([]any)[1]
+	require.Equal(t, []any{[]any{"crashing-1", epoch, int64(1)}}, events)
+	require.NoError(t, crashing.Close())
+	death := []any{[]any{"crashing-1", epoch, int64(0)}}
+	requireReply(t, winner, death, "RKV.WRITERS", "crashing-", "BLOCK", 0)
+	for range 2 {
+		requireReply(t, loser, death, "RKV.WRITERS", "crashing-")
+	}
+
+	requireReply(t, winner, []any{"orphan/a", "orphan/b"}, "RKV.ADOPT", "crashing-1", epoch)
+	requireErrorCode(t, loser, "FENCED", "RKV.ADOPT", "crashing-1", epoch)
+	requireReply(t, winner, []any{"1", "2"}, "MGET", "orphan/a", "orphan/b")
+	requireReply(t, winner, "OK", "SET", "orphan/a", "3")
+	requireErrorCode(t, loser, "NOTOWNER", "SET", "orphan/b", "4")
+}
+
+// testRestartUnderLease checks that an agent resumes a name whose lease has ended, unless it was adopted.
+func testRestartUnderLease(t *testing.T, config agent.Config) {
+	config.WriterName, config.Lease, config.StateDirectory = "leased agent", time.Minute, t.TempDir()
+	var epoch int64
+	for range 2 {
+		running := launchAgent(t, config)
+		client := connectRedis(t, redis.Options{Addr: running.address})
+		requireReply(t, client, "OK", "SET", "leased/player", "1")
+		epoch = client.Do(t.Context(), "RKV.WRITER").Val().([]any)[1].(int64)
+		running.stop()
+	}
+	for _, err := range openWriter(t, config.Client, "rescuer").Adopt(t.Context(), config.WriterName, uint64(epoch)) {
+		require.NoError(t, err)
+	}
+	requireErrorCode(t, connectRedis(t, redis.Options{Addr: startAgent(t, config)}), "FENCED", "SET", "leased/other", "1")
+}
