@@ -68,9 +68,9 @@ func newAcquisition(key string, options []AcquireOption) writer.Operation {
 
 // Put writes value and returns once it is saved. It acquires a key that this name owns
 // or that is absent. Any other key, and one that this writer has lost to another
-// owner, needs Acquire first.
-func (w *Writer) Put(ctx context.Context, key string, value []byte) (Version, error) {
-	result := w.write(ctx, writer.Operation{Kind: writer.KindPut, Key: key, Value: value})
+// owner, needs Acquire first. The options are [TTL] and [Ephemeral].
+func (w *Writer) Put(ctx context.Context, key string, value []byte, options ...PutOption) (Version, error) {
+	result := w.write(ctx, writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options)})
 	return Version(result.Version), result.Err
 }
 
@@ -104,8 +104,8 @@ func newRelease(key string, finalValue []byte) writer.Operation {
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write
 // is saved or ownership is lost. Of the writes that queue behind a key's outstanding
 // one, only the last is sent; the others succeed with it, under versions of their own.
-func (w *Writer) PutAsync(key string, value []byte) *Future {
-	return w.submit(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, IsAsync: true})
+func (w *Writer) PutAsync(key string, value []byte, options ...PutOption) *Future {
+	return w.submit(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options), IsAsync: true})
 }
 
 // DeleteAsync starts a Delete, as PutAsync starts a Put.
@@ -201,6 +201,9 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 		return newTooLargeError("key", len(operation.Key), MaxKeyBytes)
 	case len(operation.Value) > MaxValueBytes:
 		return newTooLargeError("value", len(operation.Value), MaxValueBytes)
+	}
+	if err := w.checkTimer(operation.Timer); err != nil {
+		return err
 	}
 	operation.CopyValue(!w.client.config.DisableCompression)
 	return nil

@@ -90,8 +90,17 @@ func (r *Reader) setLags(items []Item) {
 // never before it returns. It retains keys until then. cancel fails the read with
 // cause, unless it has completed.
 func (r *Reader) Get(keys []string, done func([]Item, error)) (cancel func(cause error)) {
-	items := make([]Item, len(keys))
-	read := &keyRead{keys: keys, items: items}
+	return r.startKeyRead(&keyRead{keys: keys}, done)
+}
+
+// GetWithTTL is Get for one key. Before done, it sets *ttl to the key's remaining time to live, or zero.
+func (r *Reader) GetWithTTL(key string, ttl *time.Duration, done func([]Item, error)) (cancel func(cause error)) {
+	return r.startKeyRead(&keyRead{keys: []string{key}, ttl: ttl}, done)
+}
+
+func (r *Reader) startKeyRead(read *keyRead, done func([]Item, error)) (cancel func(cause error)) {
+	keys, items := read.keys, make([]Item, len(read.keys))
+	read.items = items
 	read.operation = r.newOperation(func(err error) {
 		if err != nil {
 			done(nil, err)
@@ -116,6 +125,8 @@ type keyRead struct {
 	*operation
 	keys  []string
 	items []Item
+	// ttl, if set, receives the remaining time to live of the only key.
+	ttl *time.Duration
 }
 
 // distribute reads the keys at indexes, all ranges in parallel.
@@ -145,6 +156,8 @@ func (k *keyRead) readPage(target *route, indexes []int) {
 				return fmt.Errorf("asked for key %q and got key %q", request.Keys[position], saved.Key)
 			} else if k.items[indexes[position]], err = k.acceptRecord(saved, watermark); err != nil {
 				return err
+			} else if k.ttl != nil {
+				*k.ttl = saved.Expiry.TTL
 			}
 		}
 		if remaining := indexes[len(reply.Records):]; len(remaining) > 0 {

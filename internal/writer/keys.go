@@ -16,11 +16,13 @@ type keyState struct {
 	version record.Version
 	// queue is set while the key has operations.
 	queue *keyQueue
-	slot  ring.Slot
+	// expiryID is that of the newest known record, or zero.
+	expiryID uint64
+	slot     ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
 	// wasOwned is set once the writer has owned the key, until it gives the key up.
-	// Such a key is never acquired implicitly: if it is absent, another owner deleted it.
+	// Such a key is never acquired implicitly: if it is absent, another owner deleted it. A key with a TTL may have expired instead.
 	wasOwned bool
 }
 

@@ -57,11 +57,18 @@ type HandlerFunc func(result Result)
 // HandleResult implements Handler.
 func (f HandlerFunc) HandleResult(result Result) { f(result) }
 
+// Timer says when the value of a put is deleted. The zero Timer means never.
+type Timer struct {
+	TTL         time.Duration
+	IsEphemeral bool
+}
+
 // Operation is one call on one key. The Writer owns its fields from Submit on.
 type Operation struct {
 	Key string
 	// Value holds the stored bytes of a put or release. It is immutable.
 	Value   []byte
+	Timer   Timer
 	Handler Handler
 	Kind    Kind
 	// Mode is AcquireExplicit or AcquireForce for KindAcquire, and otherwise ignored.

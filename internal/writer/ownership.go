@@ -60,7 +60,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		return false
 	}
 	if q.uncertainCount == 0 {
-		q.key.isLive = newest.IsLive()
+		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
 	}
 	q.key.version = record.Version{Generation: reply.Generation}
 	if q.head.Kind.rewritesNewest() {
@@ -68,7 +68,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
 			return false
 		}
-		q.setRecord(reply.Value, !newest.IsLive(), newest.Compressed)
+		q.setRewrittenRecord(newest, reply.Value)
 	}
 	if q.batchTail != nil {
 		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
@@ -101,7 +101,7 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 		// Repeating an acquisition changes no value.
 		return identity.CanAcquire(newest, q.head.getMode())
 	case kind == KindResume:
-		return isOwnName
+		return isOwnName && !q.writer.isOrphan(reply.Newest)
 	case q.uncertainCount > 0 && !q.isBatchUnsaved(reply):
 		// The batch may have been saved and replaced by another owner since. Repeating
 		// it then would apply it twice, and could revive a deleted key.
@@ -113,6 +113,10 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.
 func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
+	if expired := reply.Newest.Expiry.ID; reply.Newest.Deleted && expired != 0 && expired == q.key.expiryID {
+		// An expiry deletes only the newest record of a quorum, which was the one before the batch.
+		return true
+	}
 	if !reply.Newest.Version.IsZero() {
 		// A recovery copies the newest record of a quorum. It would not have copied an
 		// earlier tombstone if the batch had been saved.

@@ -109,6 +109,7 @@ func (q *keyQueue) formBatch(now time.Duration) {
 	}
 	if !last.Kind.rewritesNewest() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
+		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
 	}
 	q.assignVersion(now)
 	q.firstVersion, q.orderingVersion = q.record.Version, q.record.Version
@@ -167,13 +168,14 @@ func (q *keyQueue) completeBatch() {
 		saved.operations = append(saved.operations, operation)
 	}
 	d.stats.CoalescedWrites += q.batchSize - 1
-	key.isLive, key.wasOwned = !q.record.Deleted, !last.Kind.clearsOwner()
+	keepsKey := !last.Kind.clearsOwner()
+	key.isLive, key.expiryID, key.wasOwned = !q.record.Deleted, q.record.Expiry.ID, keepsKey && q.record.Expiry.ID == 0
 	if d.config.OnSaved == nil {
 		saved.completeOperations()
 	} else {
 		d.config.OnSaved(q.record, q.versionAssignedAt, saved.onVisible)
 	}
-	q.startNextBatch(key.wasOwned)
+	q.startNextBatch(keepsKey)
 }
 
 // failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if

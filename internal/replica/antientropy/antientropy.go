@@ -295,6 +295,7 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 		for _, s := range state.streams {
 			s.isPullDue = s.isPullDue || isPullDue
 			e.advanceStream(s)
+			e.syncTimers(s)
 		}
 		e.purgeTombstones(state, now)
 	}

@@ -49,6 +49,8 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 			}
 		})
 		return
+	case *wire.ListTimers:
+		e.answerListTimers(state, m, reply.(*wire.ListTimersReply))
 	case *wire.Transfer:
 		e.answerTransfer(neighbor, state, m, reply.(*wire.TransferReply))
 		return

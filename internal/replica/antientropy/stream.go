@@ -51,6 +51,7 @@ type stream struct {
 	lastTransfer transferKind
 	// resumePoint is valid unless the stream is complete.
 	resumePoint resumePoint
+	timers      timerSync
 
 	isPullDue bool
 	// isRefused pauses the stream until the next pull is due.
@@ -111,7 +112,7 @@ func (s *stream) resetConnectionState() {
 	if s.transfer != nil {
 		s.transfer = s.transfer.resetConnectionState()
 	}
-	s.batch, s.isPullDue = nil, true
+	s.batch, s.isPullDue, s.timers.isRequested = nil, true, false
 }
 
 // RestartPulls retries at once the streams that a neighbor or this node was not ready for.
@@ -215,6 +216,7 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 	}
 	e.stats.Resyncs++
 	s.state.resyncCount++
+	s.timers.end, s.timers.isDone = 0, false
 	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
 	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
 	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil

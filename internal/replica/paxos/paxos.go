@@ -40,6 +40,8 @@ type Stats struct {
 	WritesRefused uint64
 	// Recoveries counts the pending records that this node began to settle.
 	Recoveries uint64
+	// Expiries counts the keys that this node deleted for their TTL or their ephemeral owner.
+	Expiries uint64
 	// OpenProposals is the number of proposals that wait for a quorum.
 	OpenProposals int
 }
@@ -68,6 +70,7 @@ type Voter struct {
 	spareProposals       []*proposal
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
+	expirer              expirer
 	stages               stageQueue
 
 	inboxes []*inbox
@@ -179,6 +182,7 @@ func (v *Voter) HandleTick(now, lateness time.Duration) {
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)
 	}
+	v.scanTimers(now)
 }
 
 // canVote is role.Range.CanVote for a state that may be nil.

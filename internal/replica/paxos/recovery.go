@@ -60,7 +60,9 @@ func (v *Voter) recoverKey(state *rangeState, key string) {
 		}
 		rewritten := result.newest
 		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
-		propose := func(staged *stage) { v.proposeRecovered(state, rewritten, staged) }
+		propose := func(staged *stage) {
+			v.proposeOwnRecord(state, rewritten, staged, func(status wire.Status) { v.endRecovery(state, key, status) })
+		}
 		if !v.needsStaging(rewritten.Value) {
 			propose(nil)
 		} else if !v.stageValue(state, rewritten.Value, propose) {
@@ -69,8 +71,8 @@ func (v *Voter) recoverKey(state *rangeState, key string) {
 	})
 }
 
-func (v *Voter) proposeRecovered(state *rangeState, rewritten record.Record, staged *stage) {
-	onEnd := func(status wire.Status) { v.endRecovery(state, rewritten.Key, status) }
+// proposeOwnRecord runs phase 2 for a record of no writer.
+func (v *Voter) proposeOwnRecord(state *rangeState, rewritten record.Record, staged *stage, onEnd func(wire.Status)) {
 	handle, held := v.store.Find(rewritten.Key)
 	if !state.canVote() || isSuperseded(held, rewritten.Version) {
 		v.releaseStage(staged)
