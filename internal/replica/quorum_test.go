@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -23,6 +24,29 @@ func TestTwoAcceptorsSaveWithoutTheirOriginsDisk(t *testing.T) {
 		c.nodes[id].replica.ConfirmDisk()
 	}
 	c.waitUntil("the record", func() bool { return c.getSaved(2, "key").ValueLength > 0 && c.getSaved(3, "key").ValueLength > 0 })
+}
+
+// Every link works, so each voter holds the record and hears all that the others report.
+func TestNoVoterExposesARecordThatOnlyOneHasSynced(t *testing.T) {
+	voterIDs := []ring.NodeID{1, 2, 3}
+	for _, syncingID := range voterIDs {
+		c := startCluster(t, Config{})
+		generation := c.put(1, "key", []byte("old"))
+		c.world.RunFor(time.Second)
+		for _, id := range voterIDs {
+			if id != syncingID {
+				c.nodes[id].process.ExtraBlockingDelay = time.Minute
+			}
+		}
+		c.client.Dial(getAddress(1), c).Send(c.buildWrite("key", generation, 2, []byte("new")))
+		c.world.RunFor(10 * time.Second)
+		for _, id := range voterIDs {
+			held, _ := c.nodes[id].store.Get("key")
+			require.NotEmpty(t, held.Pending, "node %d, while only node %d syncs", id, syncingID)
+			require.Equal(t, record.ComputeChecksum([]byte("old")), held.Saved.Checksum, "node %d, while only node %d syncs", id, syncingID)
+		}
+		require.Equal(t, wire.StatusUnknown, c.replies[c.lastID].(*wire.WriteReply).Status)
+	}
 }
 
 func TestAcceptorsSettleTheRecordsOfADeadOriginWithoutRecovery(t *testing.T) {

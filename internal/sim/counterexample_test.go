@@ -18,7 +18,7 @@ import (
 // Each test here replays an interleaving that breaks a simpler version of the protocol.
 
 func TestCursorIsNotAnAcceptance(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.blockOutput(s.a, s.b, s.c)
 		delayed := s.startWrite(s.a, firstWriter, history.Put, next)
@@ -30,7 +30,7 @@ func TestCursorIsNotAnAcceptance(t *testing.T) {
 }
 
 func TestPhaseOneReturnsRecordThatItsOriginRejected(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.blockOutput(s.a, s.b, s.c)
 		reply := s.startPrepare(s.a, secondWriter)
@@ -45,7 +45,7 @@ func TestPhaseOneReturnsRecordThatItsOriginRejected(t *testing.T) {
 }
 
 func TestRemovalDrainsWriteThatOnlyRemovedVoterAccepted(t *testing.T) {
-	runDirected(t, 5, func(s *scenario) {
+	runDirectedWithStaging(t, 5, func(s *scenario) {
 		_, next := s.createKey()
 		// Only replication is held, so that the controller keeps its leader.
 		s.HoldMessages(func(from, to string, message wire.Message) bool {
@@ -64,7 +64,7 @@ func TestRemovalDrainsWriteThatOnlyRemovedVoterAccepted(t *testing.T) {
 }
 
 func TestPromiseSurvivesReplacementOfEveryVoter(t *testing.T) {
-	runDirected(t, 6, func(s *scenario) {
+	runDirectedWithStaging(t, 6, func(s *scenario) {
 		_, next := s.createKey()
 		s.acquireVersion(s.a, secondWriter)
 		for _, leaving := range []*machine{s.a, s.b, s.c} {
@@ -81,7 +81,7 @@ func TestPromiseSurvivesReplacementOfEveryVoter(t *testing.T) {
 }
 
 func TestPromotionRevivesNoKey(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.c.process.Pause()
 		s.awaitRemoval(s.c)
@@ -94,7 +94,7 @@ func TestPromotionRevivesNoKey(t *testing.T) {
 }
 
 func TestReplayAfterPurgeRevivesNoKey(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		created, next := s.createKey()
 		s.saveWrite(s.a, firstWriter, history.Delete, next)
 		s.awaitPurge(s.a, s.b, s.c)
@@ -110,7 +110,7 @@ func TestReplayAfterPurgeRevivesNoKey(t *testing.T) {
 }
 
 func TestRetriedCreateRevivesNoKey(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		creator, deleter := s.startWriter("creator"), s.startWriter("deleter")
 		s.holdReplies(creator)
 		create := creator.submitWrite(history.Put, s.key, 0)
@@ -127,7 +127,7 @@ func TestRetriedCreateRevivesNoKey(t *testing.T) {
 }
 
 func TestSavedReleaseIsNeverReportedAsRefused(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		owner, successor := s.startWriter("owner"), s.startWriter("successor")
 		s.saveThroughClient(owner, history.Put, s.key)
 		s.holdReplies(owner)
@@ -140,7 +140,7 @@ func TestSavedReleaseIsNeverReportedAsRefused(t *testing.T) {
 }
 
 func TestFailoverToStaleReplicaDoesNotGoBack(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		reader := s.startWriter("reader")
 		reader.toggleKeyWatch(s.key)
@@ -161,7 +161,7 @@ func TestFailoverToStaleReplicaDoesNotGoBack(t *testing.T) {
 }
 
 func TestLagCoversOldWriteThatArrivesAsPending(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.isolateMachine(s.c)
 		// B accepts, and never learns that the record is durable at A.
@@ -205,7 +205,7 @@ func TestScanMissesNoAcknowledgedKey(t *testing.T) {
 }
 
 func TestRollbackIsDetectedByItsWitness(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		backup, diskID := s.a.disk.Clone(), s.ring.FindNodeByAddress(s.a.address).DiskID
 		s.isolateMachine(s.c)
@@ -222,7 +222,7 @@ func TestRollbackIsDetectedByItsWitness(t *testing.T) {
 }
 
 func TestAbortedAdditionLosesNoWrite(t *testing.T) {
-	runDirected(t, 5, func(s *scenario) {
+	runDirectedWithStaging(t, 5, func(s *scenario) {
 		_, next := s.createKey()
 		s.stopNode(s.c, killProcess)
 		s.awaitRemoval(s.c)
@@ -243,7 +243,7 @@ func TestAbortedAdditionLosesNoWrite(t *testing.T) {
 }
 
 func TestTwoVoterRangeRecoversFromLossOfOne(t *testing.T) {
-	runDirected(t, 6, func(s *scenario) {
+	runDirectedWithStaging(t, 6, func(s *scenario) {
 		_, next := s.createKey()
 		s.destroyMachine(s.c)
 		s.awaitRemoval(s.c)
@@ -269,7 +269,7 @@ func TestPendingRecordOfFencedWriterIsSettled(t *testing.T) {
 }
 
 func TestViewWithoutCreditReportsItsLag(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		owner, reader := s.startWriter("owner"), s.startWriter("reader")
 		reader.views[0].prefixes[""] = true
 		reader.views[0].WatchPrefix("", reader.newWatchCallback(""))
@@ -292,7 +292,7 @@ func TestViewWithoutCreditReportsItsLag(t *testing.T) {
 }
 
 func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		// A compares itself with B while it lacks a value, and B's answer is delayed.
 		isHeld := false
@@ -343,7 +343,7 @@ func TestVotersWithSlowDisksStopPreemptingEachOther(t *testing.T) {
 }
 
 func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
-	runDirected(t, 5, func(s *scenario) {
+	runDirectedWithStaging(t, 5, func(s *scenario) {
 		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
 		leader := s.listMachines(isLeader)[0]
 		followers := s.listMachines(func(m *machine) bool { return m != leader })
@@ -363,7 +363,7 @@ func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
 }
 
 func TestLearnerCopiesAgainBeforeItJoins(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.stopNode(s.c, killProcess)
 		s.awaitRemoval(s.c)
@@ -391,7 +391,7 @@ func TestLearnerCopiesAgainBeforeItJoins(t *testing.T) {
 }
 
 func TestWipedVoterFormsNoQuorumWithStaleOne(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		isHeld := func(from, to string, message wire.Message) bool {
 			return isReplicationMessage(message) && (from == s.b.address || to == s.b.address)
@@ -417,7 +417,7 @@ func TestWipedVoterFormsNoQuorumWithStaleOne(t *testing.T) {
 
 // The controller still hears such a voter.
 func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
-	runDirected(t, 7, func(s *scenario) {
+	runDirectedWithStaging(t, 7, func(s *scenario) {
 		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
 		for slices.ContainsFunc(s.listVoters(s.key), isLeader) {
 			leader := s.listMachines(isLeader)[0]
@@ -431,13 +431,19 @@ func TestVoterCutOffFromItsNeighborsBreaksNoPromiseAndIsReported(t *testing.T) {
 		cl.views[0].Watch([]string{s.key}, func(error) {})
 		s.saveThroughClient(cl, history.Put, s.key)
 		s.Partition([]string{s.a.address}, []string{s.b.address, s.c.address})
-		s.advanceTime(3 * s.settings.node.Controller.DemoteAfter)
-		require.ElementsMatch(s.t, []*machine{s.b, s.c}, s.listVoters(s.key))
+		requireFreshView := func() {
+			saved := s.saveThroughClient(cl, history.Put, s.key)
+			item, _ := cl.views[0].Get(s.key)
+			require.Equal(s.t, saved.Content, getItemContent(item))
+			require.Less(s.t, item.Lag, history.MaxHealthyLag)
+		}
+		s.advanceTime(s.settings.node.Controller.DemoteAfter / 2)
+		requireFreshView()
+		require.True(s.t, s.getRange().HasVoter(s.getID(s.a)), "clients must not depend on the demotion")
 
-		saved := s.saveThroughClient(cl, history.Put, s.key)
-		item, _ := cl.views[0].Get(s.key)
-		require.Equal(s.t, saved.Content, getItemContent(item))
-		require.Less(s.t, item.Lag, history.MaxHealthyLag)
+		s.advanceTime(5 * s.settings.node.Controller.DemoteAfter / 2)
+		require.ElementsMatch(s.t, []*machine{s.b, s.c}, s.listVoters(s.key))
+		requireFreshView()
 		s.operator.awaitHealth(func() {})
 		s.requireThat("a status that names the voter", func() bool {
 			return strings.Contains(s.operator.lastProblem, "node "+s.a.address+" counts as down, because it is cut off")

@@ -33,10 +33,29 @@ var (
 // stopped nodes and makes all the checks of a random run.
 func runDirected(t *testing.T, nodeCount int, steps func(s *scenario)) {
 	t.Helper()
+	runDirectedSeeds(t, unstagedSeedCount, nodeCount, steps)
+}
+
+// runDirectedWithStaging adds seeds in which every value is staged. It suits no
+// scenario in which an origin appends a value that no other voter has received.
+func runDirectedWithStaging(t *testing.T, nodeCount int, steps func(s *scenario)) {
+	t.Helper()
+	runDirectedSeeds(t, unstagedSeedCount+3, nodeCount, steps)
+}
+
+// unstagedSeedCount is the last seed of a directed test that stages no value.
+const unstagedSeedCount = 6
+
+func runDirectedSeeds(t *testing.T, seedCount uint64, nodeCount int, steps func(s *scenario)) {
+	t.Helper()
 	t.Parallel()
-	for seed := uint64(1); seed <= 6; seed++ {
+	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			result := runScenario(drawDirectedSettings(seed, nodeCount), Options{}, func(c *cluster) {
+			drawn := drawDirectedSettings(seed, nodeCount)
+			if seed > unstagedSeedCount {
+				drawn.node.Replica.StageBytes = 1
+			}
+			result := runScenario(drawn, Options{}, func(c *cluster) {
 				s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
 				voters := c.listVoters(s.key)
 				s.a, s.b, s.c = voters[seed%3], voters[(seed+1)%3], voters[(seed+2)%3]

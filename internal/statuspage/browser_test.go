@@ -119,6 +119,8 @@ func TestPageInABrowser(t *testing.T) {
 			failed.Nodes[41].HasAnswered, failed.Nodes[42].State, failed.Nodes[42].HasAnswered = false, ring.NodeDown, false
 			failed.Nodes[3].Rack, failed.Ranges[41].IsWritable, failed.Ranges[42].Target[0] = markup, false, formatAddress(45)
 			failed.Ranges[42].Copies = []wire.CopyStatus{{Address: formatAddress(45), CopiedBytes: 10 << 30, RemainingBytes: 25 << 30}}
+			failed.Nodes[50].Address, failed.Ranges[41].Voters[2] = markup, markup
+			failed.Ranges[50].Copies = []wire.CopyStatus{{Address: markup, RemainingBytes: 1}}
 			status.Store(failed)
 			b.waitForFirstLine("Outage: writes fail for 2% of keys")
 			require.Equal(t, formatAddress(19), b.evaluateText("getSelection()"))
