@@ -174,15 +174,13 @@ func TestUnwatchedKeyHasTheLargestLag(t *testing.T) {
 	require.Equal(t, Item{Key: "other", Lag: UnwatchedLag}, item)
 }
 
-func TestAlignedViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
+func TestViewsSpreadEvenlyAndReturnToARestartedNode(t *testing.T) {
 	const nodeCount, clientCount = 6, 120
 	cluster := feedtest.NewCluster(1, nodeCount, feed.Config{})
 	cluster.World.RunFor(10 * time.Millisecond)
 	for index := range clientCount {
 		c := startClient(t, cluster, fmt.Sprint("client", index), Config{})
-		v := c.reader.NewView(Options{})
-		v.SetTick(0, 50*time.Millisecond)
-		require.NoError(t, c.watchPrefix(v, ""))
+		require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
 		sources := map[ring.NodeID]bool{}
 		for _, current := range c.reader.routes {
 			sources[current.source] = true

@@ -82,12 +82,8 @@ type Reader struct {
 	stats   Stats
 
 	// routes is sorted, and covers every slot. Before the first ring it has one route with no voter.
-	routes []*route
-	// ring is the one that routes follows, or nil.
-	ring *ring.Ring
-	// areViewsAligned says that there are views, and that each has a tick.
-	areViewsAligned bool
-	incarnation     uint64
+	routes      []*route
+	incarnation uint64
 	// incarnationTime is when the incarnation last changed, or zero.
 	incarnationTime time.Duration
 	// placementSeed spreads clients over the nodes.

@@ -127,7 +127,7 @@ func (r *Reader) findRoute(slot ring.Slot) *route { return r.routes[r.findRouteI
 
 // updateRoutes follows current, and reports whether the spans have changed.
 func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
-	preferred := r.planSources(current)
+	preferred := planSources(current, r.placementSeed)
 	routes := make([]*route, len(current.Ranges))
 	for index := range current.Ranges {
 		updated := &current.Ranges[index]
@@ -138,7 +138,7 @@ func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
 		}
 		r.updateVoters(routes[index], current, updated.Voters, preferred[index])
 	}
-	r.routes, r.ring = routes, current
+	r.routes = routes
 	return isRepartitioned
 }
 
@@ -175,65 +175,21 @@ func (r *Reader) updateVoters(target *route, current *ring.Ring, ids []ring.Node
 	target.voters = voters
 }
 
-// planSources returns the preferred source of each range. journal/delivery.md compares the two plans.
-func (r *Reader) planSources(current *ring.Ring) []ring.NodeID {
-	if r.areViewsAligned {
-		return planFewSources(current, r.placementSeed)
-	}
-	return planOriginSources(current, r.placementSeed)
-}
-
-// updateSourcePlan follows a change of the views or of their ticks.
-func (r *Reader) updateSourcePlan() {
-	areAligned := len(r.views) > 0 && !slices.ContainsFunc(r.views, func(v *View) bool { return v.tickInterval == 0 })
-	if areAligned == r.areViewsAligned {
-		return
-	}
-	if r.areViewsAligned = areAligned; r.ring == nil {
-		return
-	}
-	for index, preferred := range r.planSources(r.ring) {
-		r.updateVoters(r.routes[index], r.ring, r.ring.Ranges[index].Voters, preferred)
-	}
-}
-
-// listCandidates prefers Target, which a brief failure does not change.
-func listCandidates(placement *ring.Range) []ring.NodeID {
-	if len(placement.Target) == 0 {
-		return placement.Voters
-	}
-	return placement.Target
-}
-
-// planOriginSources takes the writers' origin for a random slot of each range. That node exposes a
-// write first, and in the batches in which it took the writes.
-func planOriginSources(current *ring.Ring, seed uint64) []ring.NodeID {
-	sources, arcsByNode := make([]ring.NodeID, len(current.Ranges)), current.GetTargetArcs()
-	for index := range current.Ranges {
-		placement := &current.Ranges[index]
-		candidates := listCandidates(placement)
-		var arcs []ring.Arc
-		for _, id := range candidates {
-			arcs = append(arcs, arcsByNode[id])
-		}
-		if len(arcs) > 0 {
-			sources[index] = candidates[ring.FindCentralArc(arcs, placement.First+ring.Slot(seed%uint64(placement.CountSlots())))]
-		}
-	}
-	return sources
-}
-
-// planFewSources covers the ring with few nodes, so that one message carries the changes of
+// planSources covers the ring with few nodes, so that one message carries the changes of
 // several ranges. Where a source's arc ends, it takes a node whose arc starts there, so each
-// voter of a range gets a third of the clients.
-func planFewSources(current *ring.Ring, seed uint64) []ring.NodeID {
+// voter of a range gets a third of the clients. It plans for Target, which a brief failure does not change.
+// journal/delivery.md compares this with taking each range from the writers' origin.
+func planSources(current *ring.Ring, seed uint64) []ring.NodeID {
 	sources := make([]ring.NodeID, len(current.Ranges))
 	firstIndex := current.FindRangeIndex(ring.Slot(seed))
 	var source ring.NodeID
 	var previous []ring.NodeID
 	for offset := range sources {
 		index := (firstIndex + offset) % len(sources)
-		candidates := listCandidates(&current.Ranges[index])
+		candidates := current.Ranges[index].Target
+		if len(candidates) == 0 {
+			candidates = current.Ranges[index].Voters
+		}
 		if !slices.Contains(candidates, source) {
 			source = 0
 			for _, id := range candidates {

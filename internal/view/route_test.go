@@ -5,12 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/feed"
-	"github.com/helmsgate/ringkv/internal/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -39,7 +36,7 @@ func TestClientsSpreadEvenlyOverTheVotersOfEachRange(t *testing.T) {
 			planned := planRing(candidates)
 			clientCounts := map[[2]int]int{}
 			for range clientCount {
-				sources := planFewSources(planned, random.Uint64())
+				sources := planSources(planned, random.Uint64())
 				for index, id := range sources {
 					clientCounts[[2]int{index, int(id)}]++
 				}
@@ -51,25 +48,4 @@ func TestClientsSpreadEvenlyOverTheVotersOfEachRange(t *testing.T) {
 			candidates = slices.DeleteFunc(candidates, func(ring.Candidate) bool { return random.IntN(30) == 0 })
 		}
 	}
-}
-
-func TestViewPrefersTheWritersOriginAndReturnsToIt(t *testing.T) {
-	cluster := feedtest.NewCluster(1, 6, feed.Config{})
-	for index := range cluster.Ring.Ranges {
-		cluster.Ring.Ranges[index].Target = cluster.Ring.Ranges[index].Voters
-	}
-	c := startClient(t, cluster, clientAddress, Config{})
-	c.World.RunFor(10 * time.Millisecond)
-	require.NoError(t, c.watchPrefix(c.reader.NewView(Options{}), ""))
-	requireOrigins := func() {
-		for index, current := range c.reader.routes {
-			require.Equal(t, cluster.Ring.Ranges[index].Voters[1], current.source)
-		}
-	}
-	requireOrigins()
-	c.Nodes[0].Process.Kill()
-	c.World.RunFor(time.Second)
-	c.Nodes[0].Start()
-	c.World.RunFor(5 * time.Second)
-	requireOrigins()
 }

@@ -76,7 +76,6 @@ func (r *Reader) NewView(options Options) *View {
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
-		r.updateSourcePlan()
 	}
 	return v
 }
@@ -97,7 +96,6 @@ func (v *View) reset() {
 // of interval, and send them in one message. A zero interval asks for every change at once.
 func (v *View) SetTick(tickTime, interval time.Duration) {
 	v.tickTime, v.tickInterval = tickTime, interval
-	v.reader.updateSourcePlan()
 	for _, p := range v.partitions {
 		if p.source != nil {
 			p.sendTick()
@@ -123,7 +121,6 @@ func (v *View) Close() {
 func (v *View) stop() {
 	v.isClosed = true
 	v.reader.views = slices.DeleteFunc(v.reader.views, func(other *View) bool { return other == v })
-	v.reader.updateSourcePlan()
 	for _, p := range v.partitions {
 		p.closeStream()
 	}
