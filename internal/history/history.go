@@ -143,6 +143,7 @@ type History struct {
 	Writes           []*Write
 	Reads            []Read
 	Listings         []Listing
+	Adoptions        []*Adoption
 	Acknowledgements []Acknowledgement
 	DiskLosses       []DiskLoss
 	// FinalCopies has an element for each key and each of its replicas.
@@ -168,6 +169,9 @@ var (
 func (h *History) Check() error {
 	if h.ConvergenceTime > MaxConvergenceTime {
 		return fmt.Errorf("%w: convergence took %v, limit %v", ErrNotConverged, h.ConvergenceTime, MaxConvergenceTime)
+	}
+	if err := adoptions(h.Adoptions).checkWinners(); err != nil {
+		return err
 	}
 	for _, key := range h.splitByKey() {
 		if err := errors.Join(

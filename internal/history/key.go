@@ -10,6 +10,7 @@ import (
 
 // keyHistory is the part of a History that concerns one key.
 type keyHistory struct {
+	adoptions        adoptions
 	name             string
 	writes           []*Write
 	reads            []*Read
@@ -45,7 +46,7 @@ func (h *History) splitByKey() []*keyHistory {
 	getKey := func(name string) *keyHistory {
 		key := keysByName[name]
 		if key == nil {
-			key = &keyHistory{name: name, writesByValue: map[string]*Write{}}
+			key = &keyHistory{name: name, adoptions: h.Adoptions, writesByValue: map[string]*Write{}}
 			keysByName[name], keys = key, append(keys, key)
 		}
 		return key

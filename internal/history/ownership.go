@@ -25,6 +25,11 @@ func (k *keyHistory) checkOwnership(listings []Listing) error {
 			return fmt.Errorf("%w: %v took the key from %v", ErrOwnership, current, previous)
 		}
 		previous = current
+		for _, call := range k.adoptions {
+			if err := k.checkAdoption(call, current); err != nil {
+				return err
+			}
+		}
 		for _, listing := range listings {
 			if err := k.checkListing(listing, current); err != nil {
 				return err
@@ -37,8 +42,13 @@ func (k *keyHistory) checkOwnership(listings []Listing) error {
 // mayTakeOver reports whether write may be the next acknowledged one after previous.
 func (k *keyHistory) mayTakeOver(write *Write, previous *savedVersion) bool {
 	owner := previous.write.Writer
-	if previous.write.Kind.clearsOwner() {
+	if previous.write.Kind.clearsOwner() || k.adoptions.mayInherit(write.Writer.Name, owner, write.End) {
 		return true
+	}
+	if write.Kind != Force && k.adoptions.separates(owner, write.Writer) {
+		return slices.ContainsFunc(k.writes, func(other *Write) bool {
+			return other != write && (other.Kind == Force || other.Kind.clearsOwner()) && k.mayFollow(other, previous, write.End)
+		})
 	}
 	if owner.Name == write.Writer.Name && !write.Writer.IsFencedBy(owner) || owner.Name != write.Writer.Name && write.Kind == Force {
 		return true
@@ -50,7 +60,8 @@ func (k *keyHistory) mayTakeOver(write *Write, previous *savedVersion) bool {
 // from the name that wrote owned, by deadline.
 func (k *keyHistory) mayLoseOwner(owned *savedVersion, deadline time.Duration, ignored *Write) bool {
 	return slices.ContainsFunc(k.writes, func(write *Write) bool {
-		isTakeover := write.Kind == Force && write.Writer.Name != owned.write.Writer.Name
+		isTakeover := write.Writer.Name != owned.write.Writer.Name &&
+			(write.Kind == Force || k.adoptions.mayInherit(write.Writer.Name, owned.write.Writer, deadline))
 		return write != ignored && (isTakeover || write.Kind.clearsOwner()) && k.mayFollow(write, owned, deadline)
 	})
 }

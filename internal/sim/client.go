@@ -84,6 +84,7 @@ func (cl *client) openWriter(name string, options writer.Options, onOpen func())
 		clear(cl.ownedKeys)
 		if err == nil {
 			cl.cluster.logf("%s opened %v", cl.address, opened.GetIdentity())
+			cl.cluster.openedWriters = append(cl.cluster.openedWriters, opened.GetIdentity())
 			onOpen()
 		} else if !errors.Is(err, writer.ErrFenced) {
 			cl.cluster.fail(fmt.Errorf("%s: open writer %q: %w", cl.address, name, err))

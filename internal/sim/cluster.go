@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/vfs"
@@ -47,6 +48,8 @@ type cluster struct {
 	// openWrites holds the Write messages that nodes have received and not answered.
 	openWrites map[requestKey]*wire.Write
 
+	// openedWriters holds every epoch that a client has opened.
+	openedWriters []record.Writer
 	// staleLookups holds the names that lead a process to another machine than their advertiser.
 	staleLookups map[lookup]*machine
 

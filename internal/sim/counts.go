@@ -21,6 +21,7 @@ const (
 	RefusedWrites
 	Reads
 	Takeovers
+	Adoptions
 	Recoveries
 	Purges
 	Resyncs
@@ -55,7 +56,7 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "recovered records", "purges", "resyncs",
+	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "adoptions", "recovered records", "purges", "resyncs",
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",

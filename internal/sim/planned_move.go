@@ -38,16 +38,18 @@ func (f *injector) checkPlannedMove() {
 		}
 	}
 	// The writes end, as in any run: some seeds retain fewer log entries than arrive in one round trip.
-	hasLeft, writesEndAt := false, f.Now()+f.settings.duration
+	hasLeft, hasFullDisk, writesEndAt := false, false, f.Now()+f.settings.duration
 	f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.advertisedAddress}, func(*wire.CommandReply) { hasLeft = true })
 	f.waitUntil("a step of the planned move", func() bool {
 		if prober.openCount == 0 && f.Now() < writesEndAt {
 			prober.submitWrite(history.Put, key, 0)
 		}
+		hasFullDisk = hasFullDisk || len(f.listMachines(func(m *machine) bool { return m.isRunning() && m.node.GetStore().IsFull() })) > 0
 		return target != nil || hasLeft
 	})
 	f.onRingChange = nil
-	if target != nil && target.isRunning() && f.hasThreeLiveVoters() {
+	// A disk that is full is a failure already.
+	if target != nil && target.isRunning() && !hasFullDisk && f.hasThreeLiveVoters() {
 		f.failDuringMove(target, prober, key)
 	}
 	f.waitUntil("the end of the planned move", func() bool { return hasLeft })

@@ -55,7 +55,7 @@ func reopenWriter(cl *client, _ string) {
 // restartOwner opens name and, as a restarted owner does, often scans for its keys.
 func restartOwner(cl *client, name string) {
 	if c := cl.cluster; !cl.isOpening && cl.isActive() {
-		cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64)}, func() {
+		cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64), Lease: c.drawLease()}, func() {
 			if c.random.IntN(2) == 0 {
 				scanOwnedKeys(cl, "")
 			}
@@ -87,6 +87,7 @@ var writeActions = []weighted[clientAction]{
 	{2, newWriteAction(history.Acquire)},
 	{1, newWriteAction(history.Force)},
 	{1, scanOwnedKeys},
+	{1, adoptRecentWriter},
 }
 
 var readActions = []weighted[clientAction]{

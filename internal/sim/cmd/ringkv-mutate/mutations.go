@@ -79,6 +79,18 @@ var mutations = []mutation{
 	newMutation("barrier-drains-outgoing-voter", "replica/antientropy/stream.go", " && state.HasVoter(drainedStream.peer.ID)", ""),
 	newMutation("swap-ends-without-drain", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
 
+	// Takeover.
+	newMutation("second-adopter-wins-too", "controller/adoptions.go", "case index >= 0 && s.Adoptions[index].Owner != adopter.Name:", "case false:"),
+	disableCondition("reopened-name-is-adopted", "controller/adoptions.go", "current.Epoch != target.Epoch"),
+	disableCondition("adoption-is-not-inherited", "controller/adoptions.go", "earlier.Owner == target.Name"),
+	skipStatement("reopened-name-keeps-adopted-keys", "writer/open.go", "o.writer.adoptions = reply.Adoptions"),
+	skipStatement("lapse-fences-nothing", "controller/adoptions.go", "r.config.Host.FenceWriters(fences)"),
+	newMutation("lease-lapses-without-leader", "controller/leases.go", "l.propose(entry{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
+	{"adoption-fences-nothing", []replacement{
+		{"controller/adoptions.go", "len(fences) > 0", "false"},
+		{"replica/paxos/fence.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
+	}},
+
 	// Identity.
 	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),
 	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
