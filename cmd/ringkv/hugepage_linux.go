@@ -15,18 +15,17 @@ const (
 	hugePageStepBytes = 64 << 20
 )
 
-// adviseHugePages asks Linux to back the heap's first 2 GiB, or a quarter of the memory, with
+// adviseHugePages asks Linux to back the heap's first 2 GiB, or a quarter of memoryBytes, with
 // transparent huge pages. That spares a busy node a tenth of its CPU time, in TLB misses
 // and page faults (journal/storage-engine.md). GODEBUG=disablethp=1 turns it off.
 //
 // The advice must precede the first use of a page, and the Go runtime gives none. So this
 // allocates the range without touching it and frees it; the heap reuses low addresses first.
-func adviseHugePages() {
-	var system unix.Sysinfo_t
-	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || unix.Sysinfo(&system) != nil {
+func adviseHugePages(memoryBytes int64) {
+	if strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
 		return
 	}
-	heapBytes := min(maxHugePageHeapBytes, uint64(system.Totalram)*uint64(system.Unit)/4) //nolint:unconvert // 32 bits on some platforms.
+	heapBytes := min(maxHugePageHeapBytes, max(0, memoryBytes/4))
 	steps := make([][]byte, heapBytes/hugePageStepBytes)
 	for index := range steps {
 		steps[index] = make([]byte, hugePageStepBytes)

@@ -52,6 +52,7 @@ node and stop it.`,
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")
 	flags.Var(newByteCountValue(&config.LogRetentionBytes), "log-retention-bytes", "size of the log from which a lagging replica can catch up (default 256MiB)")
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
+	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")
 	flags.DurationVar(&batchInterval, "batch-interval", 0,
 		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 4ms, by load)")
 	flags.BoolVar(&config.IsDiskTrusted, "trust-copied-directory", false,
@@ -65,7 +66,11 @@ node and stop it.`,
 
 func runNode(ctx context.Context, config server.Config) error {
 	raiseProcessorCount()
-	adviseHugePages()
+	if config.MemoryBytes == 0 {
+		config.MemoryBytes = findAvailableMemory(config.Logger)
+	}
+	adviseHugePages(config.MemoryBytes)
+	limitHeap(config.MemoryBytes)
 	restoreGCPercent := collectEagerly()
 	running, err := server.Start(config)
 	restoreGCPercent()
@@ -73,7 +78,8 @@ func runNode(ctx context.Context, config server.Config) error {
 		return err
 	}
 	go limitHeapGrowth(ctx)
-	config.Logger.Info("node started", "listen", config.ListenAddress, "data_dir", config.DataDirectory, "version", formatVersion())
+	config.Logger.Info("node started", "listen", config.ListenAddress, "data_dir", config.DataDirectory,
+		"memory_bytes", config.MemoryBytes, "version", formatVersion())
 	select {
 	case <-ctx.Done():
 		config.Logger.Info("draining")

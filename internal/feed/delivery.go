@@ -139,7 +139,12 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 		}
 		f.selectChange(&selected, next)
 	}
+	f.unsentChangeCount -= count
 	if count == len(s.changes) {
+		if s.isIndexed && cap(s.changes) > 2*f.config.SliceKeys {
+			// Neither a slice nor a map shrinks after a backlog.
+			s.changes, s.changedKeys = nil, map[string]bool{}
+		}
 		s.changes, s.isIndexed = s.changes[:0], false
 	} else {
 		s.changes = s.changes[count:]

@@ -57,6 +57,7 @@ type Config struct {
 	// OnDelivery, unless nil, sees each record that is being sent to a view.
 	OnDelivery func(connection eventloop.Connection, key string, byteCount int)
 
+	Limits
 	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half. Large
 	// values may use twice as much besides.
 	CreditBytes int
@@ -75,6 +76,17 @@ type Config struct {
 	MinHeartbeat, MaxHeartbeat time.Duration
 	// StaleAfter (600 ms) is the lag past which clients are told to prefer another voter.
 	StaleAfter time.Duration
+}
+
+// Limits bounds the memory of a Feed over all its clients. Past each, a read or a stream gets StatusOverloaded.
+type Limits struct {
+	// MaxOpenReadBytes (256 MiB) limits the values that plain reads are waiting for.
+	MaxOpenReadBytes int
+	// MaxSubscriptions (16 million) limits the watched keys and prefixes.
+	MaxSubscriptions int
+	// MaxUnsentChanges (2 million) is the number of queued changes from which a stream with more than
+	// its share of them ends. The total then stays below twice that.
+	MaxUnsentChanges int
 }
 
 // Stats is a snapshot of a Feed's counters.
@@ -123,10 +135,15 @@ type Feed struct {
 
 	// openReads and openReadBytes count the plain reads that wait for a barrier or the disk.
 	openReads, openReadBytes int
+	// unsentChangeCount is the sum of the lengths of all streams' changes.
+	unsentChangeCount int
 }
 
 // New returns a Feed with no clients.
 func New(config Config) *Feed {
+	config.MaxOpenReadBytes = cmp.Or(config.MaxOpenReadBytes, 256<<20)
+	config.MaxSubscriptions = cmp.Or(config.MaxSubscriptions, 1<<24)
+	config.MaxUnsentChanges = cmp.Or(config.MaxUnsentChanges, 1<<21)
 	config.CreditBytes = cmp.Or(config.CreditBytes, 1<<20)
 	config.MaxChangedKeys = cmp.Or(config.MaxChangedKeys, 1<<16)
 	config.ReplayLength = cmp.Or(config.ReplayLength, 1<<16)

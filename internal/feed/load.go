@@ -63,7 +63,7 @@ func (f *Feed) checkStreamRequest(s *stream, request *wire.StreamRequest) wire.S
 	if !operation.HasPrefixes() && slices.ContainsFunc(request.Keys, isOutsideSpan) {
 		return wire.StatusInvalid
 	}
-	if !operation.IsRemoval() && f.subscriptions.count+f.subscribingKeyCount >= maxSubscriptions {
+	if !operation.IsRemoval() && f.subscriptions.count+f.subscribingKeyCount >= f.config.MaxSubscriptions {
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK

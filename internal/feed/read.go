@@ -10,11 +10,10 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Limits on plain reads. Past the last three, the answer is StatusOverloaded.
+// Limits on plain reads. Past the last two, the answer is StatusOverloaded.
 const (
 	maxReplyBytes       = 1 << 20
 	maxOpenReads        = 1 << 14
-	maxOpenReadBytes    = 256 << 20
 	maxQueuedReplyBytes = 16 << 20
 )
 
@@ -63,7 +62,7 @@ func (f *Feed) checkRead(connection eventloop.Connection, request *wire.Read) wi
 }
 
 func (f *Feed) isOverloaded(connection eventloop.Connection) bool {
-	return f.openReads >= maxOpenReads || f.openReadBytes >= maxOpenReadBytes ||
+	return f.openReads >= maxOpenReads || f.openReadBytes >= f.config.MaxOpenReadBytes ||
 		connection.GetQueuedBytes() >= maxQueuedReplyBytes
 }
 

@@ -11,11 +11,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Limits past which a stream ends with StatusOverloaded.
-const (
-	maxStreamsPerClient = 1 << 13
-	maxSubscriptions    = 1 << 24
-)
+// maxStreamsPerClient is the limit past which a stream ends with StatusOverloaded.
+const maxStreamsPerClient = 1 << 13
 
 // stream feeds one view the changes of one span.
 type stream struct {
@@ -158,6 +155,7 @@ func (f *Feed) failStream(s *stream, status wire.Status) {
 // closeStream leaves the subscriptions of s, which may be many, to later slices.
 func (f *Feed) closeStream(s *stream) {
 	s.isClosed = true
+	f.unsentChangeCount -= len(s.changes)
 	s.changes, s.changedKeys, s.largeChanges, s.loads = nil, nil, nil, nil
 	s.largeValues.Clear()
 	f.setTick(s, 0, 0)
@@ -177,13 +175,15 @@ func (f *Feed) markChanged(s *stream, changed change) {
 	if queuedCount > 0 && (s.isIndexed || !s.client.isFlushScheduled || queuedCount >= f.config.SliceKeys) && !s.indexChange(changed.key) {
 		return
 	}
-	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys {
+	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys ||
+		f.unsentChangeCount >= f.config.MaxUnsentChanges && queuedCount > f.config.MaxUnsentChanges/f.stats.Streams {
 		f.stats.Overflows++
 		f.failStream(s, wire.StatusOverloaded)
 		return
 	}
 	changed.barrierStart = s.barrierStart
 	s.changes = append(s.changes, changed)
+	f.unsentChangeCount++
 	if queuedCount == 0 || queuedCount+1 == f.config.SliceKeys {
 		f.scheduleDelivery(s)
 	}

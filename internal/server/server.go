@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/replica"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/transport"
@@ -46,6 +47,8 @@ type Config struct {
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
 	CacheBytes        int64
+	// MemoryBytes is what the queues, caches and index of the node must fit in. Zero gives each its own default.
+	MemoryBytes int64
 	// BatchInterval is the time between two reads of the clients' sockets. If nil, the node chooses it from its load.
 	BatchInterval *time.Duration
 	// SegmentBytes has no flag. It keeps the data directories of test fixtures small.
@@ -62,6 +65,7 @@ type Config struct {
 type Server struct {
 	config      Config
 	descriptors descriptorBudget
+	memory      memoryBudget
 	loop        *transport.Loop
 	network     *transport.Network
 	// node and handler belong to the loop, until it is closed.
@@ -87,12 +91,16 @@ func Start(config Config) (*Server, error) {
 	if err := CheckAddressesFree(config.ListenAddress, config.HTTPAddress); err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, descriptors: getDescriptorBudget(), loop: transport.NewLoop(), failures: make(chan error, 1)}
+	s := &Server{
+		config: config, descriptors: getDescriptorBudget(), memory: getMemoryBudget(config.MemoryBytes),
+		loop: transport.NewLoop(), failures: make(chan error, 1),
+	}
 	s.network = transport.NewNetwork(s.loop, transport.Config{
-		ClientTLS:      config.Credentials.GetClientTLS(),
-		ServerTLS:      config.Credentials.GetServerTLS(),
-		Logger:         config.Logger,
-		MaxConnections: s.descriptors.acceptedCount,
+		ClientTLS:        config.Credentials.GetClientTLS(),
+		ServerTLS:        config.Credentials.GetServerTLS(),
+		Logger:           config.Logger,
+		MaxConnections:   s.descriptors.acceptedCount,
+		MaxBufferedBytes: s.memory.connectionBytes,
 	})
 	var err error
 	s.loop.Call(func() { err = s.openNode() })
@@ -119,11 +127,12 @@ func (s *Server) openNode() error {
 		IsDiskTrusted: s.config.IsDiskTrusted,
 		Logger:        s.config.Logger,
 		MaxClients:    s.descriptors.clientCount,
-		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord},
+		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord, Limits: s.memory.feed},
+		Replica:       replica.Config{Admission: s.memory.admission},
 		OnFailure:     s.reportFailure,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
-			MaxOpenFiles: s.descriptors.segmentFileCount,
+			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
 		},
 		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})
@@ -234,6 +243,9 @@ func (c *Config) validate() error {
 	if c.ReplaceAfter < 0 || c.LogRetentionBytes < 0 || c.CacheBytes < 0 {
 		return fmt.Errorf("--replace-after (%v), --log-retention-bytes (%d) and --cache-bytes (%d) must not be negative",
 			c.ReplaceAfter, c.LogRetentionBytes, c.CacheBytes)
+	}
+	if c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes {
+		return fmt.Errorf("--memory-bytes is %d, expected at least %d MiB", c.MemoryBytes, MinMemoryBytes>>20)
 	}
 	if c.BatchInterval != nil && (*c.BatchInterval < 0 || *c.BatchInterval > maxBatchInterval) {
 		return fmt.Errorf("--batch-interval is %v, expected 0 to %v", *c.BatchInterval, maxBatchInterval)

@@ -8,9 +8,11 @@ import (
 
 // The shares of Config.MemoryBytes. The cache gets what the others leave.
 const (
-	historyMemoryDivisor = 16
-	bufferMemoryDivisor  = 32
-	maxIdleBufferBytes   = 32 << 20
+	historyMemoryDivisor  = 16
+	bufferMemoryDivisor   = 32
+	unsyncedMemoryDivisor = 8
+	maxUnsyncedBytes      = 64 << 20
+	maxIdleBufferBytes    = 32 << 20
 	// A client's new key is refused once the index has admittedIndexSixteenths of the memory. A copy
 	// from another replica may take it to maxIndexSixteenths, so that it can hold what those have admitted.
 	admittedIndexSixteenths = 12
@@ -27,21 +29,33 @@ var (
 // MemoryUse estimates the memory of a [Store], in bytes.
 type MemoryUse struct {
 	// CacheBytes includes the values that are not durable.
-	IndexBytes, CacheBytes, HistoryBytes, BufferBytes int64
+	IndexBytes, CacheBytes, HistoryBytes, BufferBytes, SnapshotBytes int64
+	// IndexLimitBytes is the IndexBytes past which CheckSpace refuses new keys.
+	IndexLimitBytes int64
 }
 
 func (s *Store) getMemoryUse() MemoryUse {
-	return MemoryUse{
-		IndexBytes: s.index.GetMemoryBytes(), CacheBytes: s.cache.GetUsedBytes(),
+	use := MemoryUse{
+		IndexLimitBytes: min(s.config.MemoryBytes/16*admittedIndexSixteenths, index.MaxCellBytes/16*15),
+		IndexBytes:      s.index.GetMemoryBytes(), CacheBytes: s.cache.GetUsedBytes(),
 		HistoryBytes: s.history.GetMemoryBytes(), BufferBytes: s.log.GetBufferBytes() + s.directory.GetIdleBufferBytes(),
 	}
+	for _, snapshot := range s.snapshots {
+		use.SnapshotBytes += snapshot.memoryBytes
+	}
+	return use
 }
 
 // fitCache shrinks or grows the cache to the memory that the other parts leave.
 func (s *Store) fitCache() {
 	use := s.getMemoryUse()
-	s.cache.SetCapacity(min(s.config.CacheBytes, max(0, s.config.MemoryBytes-use.IndexBytes-use.HistoryBytes-use.BufferBytes)))
+	s.cache.SetCapacity(min(s.config.CacheBytes, max(0, s.config.MemoryBytes-use.IndexBytes-use.HistoryBytes-use.BufferBytes-use.SnapshotBytes)))
 	s.evictValues()
+}
+
+// IsBacklogged reports that the caller should append no further value until the disk has caught up.
+func (s *Store) IsBacklogged() bool {
+	return int64(s.GetUnsyncedBytes()) >= min(maxUnsyncedBytes, s.config.MemoryBytes/unsyncedMemoryDivisor)
 }
 
 // IsFull reports that the caller should stop copying values and keys from other replicas. A

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -136,4 +137,16 @@ func TestDescriptorLimitBoundsNeitherDataNorUptime(t *testing.T) {
 	h.waitUntilDurable()
 	h.waitUntil(func() bool { return !h.store.IsFull() })
 	h.checkContents()
+}
+
+func TestSnapshotFailsBeforeTheMemoryIsFull(t *testing.T) {
+	const memoryBytes, keyCount = 4 << 20, 10_000
+	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, MemoryBytes: memoryBytes})
+	snapshot := h.store.OpenSnapshot(func() {})
+	for number := 0; snapshot.Check(ring.Span{}) == nil; number++ {
+		require.Less(t, number, keyCount)
+		h.overwriteValue(formatKey(number), 10)
+	}
+	require.ErrorContains(t, snapshot.Check(ring.Span{}), "memory limit")
+	require.Zero(t, h.store.GetStats().SnapshotBytes)
 }

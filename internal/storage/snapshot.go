@@ -15,8 +15,10 @@ import (
 
 const (
 	// minPreimageLimit is the number of changed keys that any snapshot may keep. That of a
-	// larger store may keep as many as the store had, at about 120 bytes each beside the key.
+	// larger store may keep as many as the store had.
 	minPreimageLimit = 1 << 20
+	// preimageBytes is the size of a preimage beside its key.
+	preimageBytes = 120
 	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
 	snapshotFreeSegmentCount = 8
 )
@@ -40,6 +42,8 @@ type Snapshot struct {
 	store         *Store
 	preimages     *btree.BTreeG[*preimage]
 	preimageLimit int
+	// memoryBytes estimates the size of preimages.
+	memoryBytes int64
 	// pinnedSegments holds the segments of which the snapshot has one use, and isPinned the same set.
 	pinnedSegments []*segment.Segment
 	isPinned       map[segment.ID]bool
@@ -91,6 +95,7 @@ func (p *Snapshot) findPreimage(slot ring.Slot, key string) *preimage {
 
 func (p *Snapshot) addPreimage(added *preimage) {
 	p.preimages.Set(added)
+	p.memoryBytes += int64(preimageBytes + len(added.key))
 	if id := added.location.GetSegmentID(); added.location != 0 && !p.isPinned[id] {
 		pinned := p.store.segments.FindSegment(id)
 		p.store.segments.BeginUse(pinned)
@@ -105,6 +110,8 @@ func (p *Snapshot) EnforceLimits() {
 	case p.failure != nil:
 	case p.preimages.Len() > p.preimageLimit:
 		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
+	case p.memoryBytes > (s.config.MemoryBytes-s.index.GetMemoryBytes())/2/int64(len(s.snapshots)):
+		p.release(fmt.Errorf("its memory limit is too low for the %d keys that have changed since its snapshot", p.preimages.Len()))
 	case len(p.pinnedSegments) > 0 && (s.space.IsFull() || s.space.GetFreeBytes() < snapshotFreeSegmentCount*s.config.SegmentBytes):
 		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))
 	}

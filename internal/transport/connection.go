@@ -116,6 +116,7 @@ func (c *Connection) checkQueue(message wire.Message, frameBytes int) {
 		c.fail(fmt.Errorf("%w: %d bytes, limit %d", ErrQueueFull, c.GetQueuedBytes(), limit))
 	default:
 		c.scheduleFlush()
+		c.network.countBufferedBytes(frameBytes)
 	}
 }
 

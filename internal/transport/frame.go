@@ -65,6 +65,7 @@ func (c *Connection) parseFrames(parser *frameParser, data []byte) {
 		}
 		length := min(c.getFrameSize(parser, parser.partialFrame)-len(parser.partialFrame), len(data))
 		parser.partialFrame, data = appendDoubling(parser.partialFrame, data[:length]), data[length:]
+		c.network.countBufferedBytes(length)
 		if frame := parser.partialFrame; c.getFrameSize(parser, frame) == len(frame) && !c.isClosed {
 			parser.partialFrame = nil
 			c.handleFrame(parser, frame)

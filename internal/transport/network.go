@@ -36,6 +36,8 @@ type Config struct {
 	LocalAddress string
 	// MaxQueuedBytes limits the send queue of one connection. Default 64 MiB.
 	MaxQueuedBytes int
+	// MaxBufferedBytes limits the send queues and partly received frames of all connections together. Default 1 GiB.
+	MaxBufferedBytes int
 	// MaxConnections limits the connections of one listener. Default 16,384.
 	MaxConnections int
 	// HandshakeTimeout limits the time from Dial or accept to an established
@@ -67,6 +69,8 @@ type Network struct {
 	loop   *Loop
 	config Config
 	stats  Stats
+	// addedBytes counts what connections have buffered since their total was last computed.
+	addedBytes int
 	// nextLogTime is the earliest time of the next logged refusal.
 	nextLogTime time.Duration
 }
@@ -76,6 +80,7 @@ var _ eventloop.Network = (*Network)(nil)
 // NewNetwork returns a network whose events run on loop, and which ends with it.
 func NewNetwork(loop *Loop, config Config) *Network {
 	config.MaxQueuedBytes = cmp.Or(config.MaxQueuedBytes, 64<<20)
+	config.MaxBufferedBytes = cmp.Or(config.MaxBufferedBytes, 1<<30)
 	config.MaxConnections = cmp.Or(config.MaxConnections, 16384)
 	config.HandshakeTimeout = cmp.Or(config.HandshakeTimeout, 5*time.Second)
 	config.PeerTimeout = cmp.Or(config.PeerTimeout, 10*time.Second)

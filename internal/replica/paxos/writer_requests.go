@@ -12,7 +12,6 @@ import (
 const (
 	maxOpenProposals     = 1 << 16
 	maxOpenProposalBytes = 64 << 20
-	maxUnsyncedBytes     = 64 << 20
 )
 
 // checkOrigin returns StatusOK if this node may originate a proposal in state, which may be nil.
@@ -23,7 +22,7 @@ func (v *Voter) checkOrigin(state *rangeState) wire.Status {
 	case !state.canVote() || !state.HasReachableQuorum():
 		return wire.StatusUnavailable
 	case v.stats.OpenProposals >= maxOpenProposals || v.openProposalBytes >= maxOpenProposalBytes ||
-		v.store.GetUnsyncedBytes() >= maxUnsyncedBytes:
+		v.store.IsBacklogged():
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
