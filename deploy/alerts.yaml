@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has too little space to take over part of a neighbor's arc."
           description: "Add nodes."
+      - alert: RingkvIndexNearLimit
+        expr: ringkv_index_bytes > 0.75 * ringkv_index_limit_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too little memory to take over part of a neighbor's arc, and will refuse new keys at its limit."
+          description: "Raise --memory-bytes or add nodes."
       - alert: RingkvCorruptValues
         expr: increase(ringkv_repaired_values_total[1h]) > 0
         labels: {severity: warning}

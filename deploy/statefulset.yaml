@@ -85,6 +85,7 @@ spec:
             periodSeconds: 2
           resources:
             requests: {cpu: "2", memory: 4Gi}
+            limits: {memory: 4Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -150,3 +150,19 @@ func TestSnapshotFailsBeforeTheMemoryIsFull(t *testing.T) {
 	require.ErrorContains(t, snapshot.Check(ring.Span{}), "memory limit")
 	require.Zero(t, h.store.GetStats().SnapshotBytes)
 }
+
+func TestPastShortageDoesNotMakeTheDiskFull(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 8192})
+	h.world.RunFor(time.Second)
+	h.closeStore()
+	h.disk.SetCapacity(h.disk.GetUsedBytes())
+	h.recoverStore()
+	h.world.RunFor(time.Second)
+	require.Zero(t, h.store.GetStats().FreeBytes)
+	h.disk.SetCapacity(0)
+	for range 30 {
+		h.putValue("key", 1000)
+		require.False(t, h.store.IsFull())
+		h.waitUntilDurable()
+	}
+}

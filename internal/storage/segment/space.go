@@ -60,6 +60,7 @@ type Space struct {
 	requests        []fileRequest
 	nextFileNumber  int
 	freeBytes       int64
+	nextMeasureTime time.Duration
 	lastAssignTime  time.Duration
 	recycledCount   int64
 	pacer           prewritePacer
@@ -111,8 +112,22 @@ func (s *Space) openExistingFile(name string) error {
 
 // IsFull reports that the reserve could not be refilled, or that the requested files will leave too little to refill it.
 func (s *Space) IsFull() bool {
+	if s.isFull || !s.isSpaceShort() {
+		return s.isFull
+	}
+	// freeBytes may date from a moment when another program had filled the disk. statfs reads no block.
+	if now := s.executor.Loop.Now(); now >= s.nextMeasureTime {
+		s.nextMeasureTime = now + s.executor.RetryDelay/100
+		if measured, err := s.executor.Directory.GetFreeBytes(); err == nil {
+			s.freeBytes = measured
+		}
+	}
+	return s.isSpaceShort()
+}
+
+func (s *Space) isSpaceShort() bool {
 	neededBytes := int64(len(s.requests)+reserveFileCount-len(s.pool)) * s.table.segmentBytes
-	return s.isFull || s.freeBytes < neededBytes+ampleFileCount*s.table.segmentBytes && s.freeBytes < neededBytes+s.reservation.GetMissingBytes()
+	return s.freeBytes < neededBytes+ampleFileCount*s.table.segmentBytes && s.freeBytes < neededBytes+s.reservation.GetMissingBytes()
 }
 
 // GetFreeBytes returns the file system's free space when a file was last created or removed.
