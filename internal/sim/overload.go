@@ -177,9 +177,7 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 
 	r.loud.writesPerSecond = spikeLoadFactor * capacity
 	rate := r.measureRate("spike", 3*time.Second+phaseTime)
-	r.require(rate >= minSpikeShare*capacity, "the spike saved %.0f records/s, and the capacity is %.0f", rate, capacity)
-	limit := maxQuietLatency + 4*r.roundTrip
-	r.require(0 < r.quiet.maxLatency && r.quiet.maxLatency < limit, "the quiet writer's latency in the spike was %v, expected under %v", r.quiet.maxLatency, limit)
+	quietLatency := r.quiet.maxLatency
 
 	r.loud.writesPerSecond = baseLoadFactor * capacity
 	// A key has at most one record in flight, and one waiting.
@@ -189,6 +187,9 @@ func (r *overloadRun) checkSpike(writers []*loadWriter, load overloadSettings) {
 	}
 	backlogTime := time.Duration(float64(backlogCount) / ((minSpikeShare - baseLoadFactor) * capacity) * float64(time.Second))
 	r.checkRecovery(maxRecoveryTime+4*r.roundTrip+backlogTime, capacity)
+	r.require(rate >= minSpikeShare*capacity, "the spike saved %.0f records/s, and the capacity is %.0f", rate, capacity)
+	limit := maxQuietLatency + 4*r.roundTrip
+	r.require(0 < quietLatency && quietLatency < limit, "the quiet writer's latency in the spike was %v, expected under %v", quietLatency, limit)
 	r.require(r.machines[0].node.GetRing().Version == ringVersion, "the ring changed, although no node failed")
 
 	r.loud.writesPerSecond = 0

@@ -3,7 +3,10 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -16,4 +19,30 @@ func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
 			require.NoError(t, RunOverload(seed, Options{}).Err, "go run ./internal/sim/cmd/ringkv-sim -overload -replay %d", seed)
 		})
 	}
+}
+
+func TestDisksThatBecomeSlowDelayWritesOnlyByTheirCommits(t *testing.T) {
+	t.Parallel()
+	const syncTime = 400 * millisecond
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 6000}
+		for index := range 20 {
+			load.writers = append(load.writers, c.startLoadWriter(fmt.Sprint("zone", index), 1000, 1000))
+		}
+		load.runTick()
+		c.advanceTime(2 * time.Second)
+		for _, m := range c.machines {
+			m.process.Hardware.SyncTime = syncTime
+		}
+		for _, maxLatency := range []time.Duration{7 * syncTime, 3 * syncTime} {
+			c.advanceTime(14 * syncTime)
+			for _, w := range load.writers {
+				assert.Less(t, w.maxLatency, maxLatency, "simulated time")
+				w.maxLatency = 0
+			}
+		}
+	}).Err)
 }

@@ -30,6 +30,8 @@ type limiter struct {
 	// lastLatency is that of the last round.
 	lastLatency time.Duration
 	round       round
+	// unqueuedCost is the mean open cost of the last round that was neither limited nor above the target.
+	unqueuedCost int
 	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
 	changeTime        time.Duration
 	remainingCutCount int
@@ -58,6 +60,15 @@ func newLimiter(minLimit int) limiter {
 
 func (l *limiter) getTargetLatency() time.Duration {
 	return max(2*l.baseLatency+targetQueueDelay, l.probedLatency*4/3)
+}
+
+// addUnqueuedSample records the latency of a request that met no queue of this node. If that is
+// above the target, the path has become slow, and no probe is needed to tell.
+func (l *limiter) addUnqueuedSample(admittedAt, now time.Duration) {
+	if latency := now - admittedAt; l.baseLatency != 0 && latency > l.getTargetLatency() {
+		// Later requests also wait for the commit before theirs.
+		l.probedLatency, l.changeTime, l.round = 2*latency, now, round{startTime: now}
+	}
 }
 
 // addSample records a request of cost that succeeded at now.
@@ -100,7 +111,7 @@ func (l *limiter) endRound(latency, now time.Duration) {
 	case latency <= target:
 		l.remainingCutCount = max(l.remainingCutCount, cutsBeforeProbe)
 		if !l.round.isLimited {
-			l.remainingCutCount = cutsBeforeProbe
+			l.remainingCutCount, l.unqueuedCost = cutsBeforeProbe, l.getCostWithin(latency, now)
 		}
 		if l.round.isLimited || l.limit < initialLimitFactor*l.minLimit {
 			l.setLimit(scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit)

@@ -18,6 +18,8 @@ type ticket struct {
 	flow       *flow
 	cost       int
 	admittedAt time.Duration
+	// isUnqueued says that the request met no more load than the node usually has.
+	isUnqueued bool
 }
 
 func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticket {
@@ -28,6 +30,7 @@ func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticke
 		taken = new(ticket)
 	}
 	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
+	taken.isUnqueued = source.class.openCost-cost <= c.limiter.unqueuedCost && !c.limiter.round.isLimited
 	return taken
 }
 
@@ -52,7 +55,11 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	// An immediate reply has measured no part of the write path.
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
-		c.limiter.addSample(t.cost, t.admittedAt, c.loop.Now())
+		now := c.loop.Now()
+		if t.isUnqueued {
+			c.limiter.addUnqueuedSample(t.admittedAt, now)
+		}
+		c.limiter.addSample(t.cost, t.admittedAt, now)
 	}
 	class.openCost -= t.cost
 	source.addCost(-t.cost)
