@@ -46,7 +46,7 @@ namespace RingKV
         public Bytes Key, Value, Owner;
         public ulong Generation, Counter;
         public long LagNanoseconds;
-        internal int isFound;
+        internal int isFound, reserved;
 
         public bool IsFound => isFound != 0;
     }

@@ -76,6 +76,9 @@ void bridge_lower_watermarks(bridge_table *table, const int64_t *watermarks);
 void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks);
 void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner);
 void bridge_remove_key(bridge_table *table, const char *key, size_t length);
+/* ringkv_get_many and ringkv_take_changes see the changes between these two calls all at once. Their keys must be in bucket. */
+void bridge_begin_group(bridge_table *table, uint32_t bucket);
+void bridge_end_group(bridge_table *table);
 /* Sets whether a key under prefix that the table lacks is known to be absent. */
 void bridge_set_prefix(bridge_table *table, const char *prefix, size_t length, int is_loaded);
 

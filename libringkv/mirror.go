@@ -8,6 +8,7 @@ import "C"
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/helmsgate/ringkv"
@@ -99,27 +100,46 @@ func (m *mirror) computeWatermarks() {
 	}
 }
 
+// publishEntries makes the changes of one slot a group, since a commit's keys share their slot.
 func (m *mirror) publishEntries() {
-	var unreadableKeys []string
+	changes := make([]change, 0, len(m.changedKeys))
 	for key := range m.changedKeys {
-		item, isReadable := m.source.Get(key)
-		hasEntry := m.core.HasEntry(key)
-		if isReadable && hasEntry {
-			bucket := C.uint32_t(int(ring.HashKey(key)) / slotsPerBucket)
-			C.bridge_set_item(m.table, bucket, getHeader(item), getStringData(key), getValueData(item), getStringData(item.Owner))
-			continue
-		}
-		C.bridge_remove_key(m.table, getStringData(key), C.size_t(len(key)))
-		if hasEntry {
-			// The key becomes readable with its partition's first watermark.
-			unreadableKeys = append(unreadableKeys, key)
-		}
+		changes = append(changes, change{key, ring.HashKey(key)})
 	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.slot, b.slot) })
 	if len(m.changedKeys) > maxRetainedKeys {
 		m.changedKeys = map[string]struct{}{}
 	}
 	clear(m.changedKeys)
-	for _, key := range unreadableKeys {
+	for index, current := range changes {
+		followsSibling := index > 0 && changes[index-1].slot == current.slot
+		precedesSibling := index+1 < len(changes) && changes[index+1].slot == current.slot
+		bucket := C.uint32_t(int(current.slot) / slotsPerBucket)
+		if precedesSibling && !followsSibling {
+			C.bridge_begin_group(m.table, bucket)
+		}
+		m.publishEntry(current.key, bucket)
+		if followsSibling && !precedesSibling {
+			C.bridge_end_group(m.table)
+		}
+	}
+}
+
+type change struct {
+	key  string
+	slot ring.Slot
+}
+
+func (m *mirror) publishEntry(key string, bucket C.uint32_t) {
+	item, isReadable := m.source.Get(key)
+	hasEntry := m.core.HasEntry(key)
+	if isReadable && hasEntry {
+		C.bridge_set_item(m.table, bucket, getHeader(item), getStringData(key), getValueData(item), getStringData(item.Owner))
+		return
+	}
+	C.bridge_remove_key(m.table, getStringData(key), C.size_t(len(key)))
+	if hasEntry {
+		// The key becomes readable with its partition's first watermark.
 		m.changedKeys[key] = struct{}{}
 	}
 }

@@ -2,6 +2,7 @@
 #include <time.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "table.hh"
 
@@ -11,7 +12,7 @@ struct ringkv_reader {
     Reservation reservation;
     std::shared_ptr<bridge_table> table;
     // The result of the last ringkv_take_changes.
-    std::unordered_set<std::string> changed_keys;
+    ChangedKeys changed_keys;
     std::vector<ringkv_item> changes;
 };
 
@@ -32,6 +33,7 @@ constexpr Record kAbsentRecord{};
 struct Lookup {
     const Record *record = nullptr;
     int64_t watermark = kNoWatermark;
+    uint32_t bucket = kUnknownBucket;
 };
 
 // Makes one attempt at find_record. It fails if the table has changed in a way that the result could miss.
@@ -54,7 +56,7 @@ inline bool try_find_record(ringkv_reader &reader, uint64_t tag, std::string_vie
         // The watermarks advance past a replaced array.
         if (!table.reclaimer.validate(reader.reservation) || table.cells != cells) return false;
         if (record != nullptr && record->get_key() == key) {
-            result = {record, std::min(earlier_watermark, watermark.load())};
+            result = {record, std::min(earlier_watermark, watermark.load()), static_cast<uint32_t>(cell_tag & kTagBucketMask)};
             return true;
         }
     }
@@ -90,9 +92,12 @@ void set_unwatched(ringkv_bytes key, ringkv_item &item) {
     item = {};
     item.key = key;
     item.lag_nanoseconds = INT64_MAX;
+    item.reserved = kUnknownBucket;
 }
 
-// Sets every field of item, with the lag as of now, and reports whether key is watched.
+bool is_unwatched(const ringkv_item &item) { return item.lag_nanoseconds == INT64_MAX; }
+
+// Sets every field of item, with the lag as of now and the bucket in reserved, and reports whether key is watched.
 inline bool read_item(ringkv_reader &reader, uint64_t tag, ringkv_bytes key, int64_t now, ringkv_item &item) {
     Lookup found = find_record(reader, tag, to_string_view(key));
     if (found.record == nullptr) found = find_under_prefix(reader, tag, to_string_view(key));
@@ -103,7 +108,7 @@ inline bool read_item(ringkv_reader &reader, uint64_t tag, ringkv_bytes key, int
     const Record &record = *found.record;
     const char *owner = record.get_data() + record.key_length;
     item = {key, {owner + record.owner_length, record.value_length}, {owner, record.owner_length},
-            record.generation, record.counter, std::max<int64_t>(now - found.watermark, 0), record.is_found};
+            record.generation, record.counter, std::max<int64_t>(now - found.watermark, 0), record.is_found, found.bucket};
     return true;
 }
 
@@ -127,6 +132,43 @@ void prefetch_records(ringkv_reader &reader, const ringkv_bytes *keys, size_t co
         auto address = reinterpret_cast<uintptr_t>(cells->get_cell(tags[index] >> kTagHashShift).record.load(std::memory_order_relaxed));
         __builtin_prefetch(reinterpret_cast<const void *>(address));
         __builtin_prefetch(reinterpret_cast<const void *>(address + kCacheLineBytes));
+    }
+}
+
+// Returns the sequence of the last complete group.
+uint64_t load_group_sequence(const bridge_table &table) { return table.group_sequence & ~uint64_t{1}; }
+
+// Reads again the items whose bucket has had a group after sequence, which it advances, and reports whether there
+// were any. Once there are none, the items of each bucket are from one moment between two groups.
+bool reread_grouped_items(ringkv_reader &reader, ringkv_item *items, size_t count, int64_t now, uint64_t &sequence) {
+    bridge_table &table = *reader.table;
+    if (table.group_sequence == sequence) return false;
+    const uint64_t previous_sequence = std::exchange(sequence, load_group_sequence(table));
+    bool has_reread = false;
+    for (ringkv_item *item = items; item < items + count; item++) {
+        if (table.group_stamps[item->reserved] <= previous_sequence) continue;
+        read_item(reader, table.hash_key(to_string_view(item->key)), item->key, now, *item);
+        has_reread = true;
+    }
+    return has_reread;
+}
+
+// Moves the table's changed keys to the reader, and reads them into its changes.
+void collect_changes(ringkv_reader &reader, int64_t now) {
+    bridge_table &table = *reader.table;
+    ChangedKeys taken;
+    {
+        std::lock_guard lock(table.changes_mutex);
+        taken.swap(table.changed_keys);
+    }
+    while (!taken.empty()) {
+        auto insertion = reader.changed_keys.insert(taken.extract(taken.begin()));
+        auto &[key, index] = *insertion.position;
+        if (insertion.inserted) {
+            index = reader.changes.size();
+            reader.changes.emplace_back();
+        }
+        read_item(reader, table.hash_key(key), to_bytes(key), now, reader.changes[index]);
     }
 }
 
@@ -169,6 +211,7 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
         return report_refusal();
     }
     int64_t now = bridge_read_clock();
+    uint64_t sequence = load_group_sequence(*reader->table);
     bool are_all_watched = true;
     for (size_t start = 0; start < count; start += kPrefetchCount) {
         uint64_t tags[kPrefetchCount];
@@ -178,6 +221,7 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
             are_all_watched &= read_item(*reader, tags[index], keys[start + index], now, items[start + index]);
         }
     }
+    while (reread_grouped_items(*reader, items, count, now, sequence)) are_all_watched = std::none_of(items, items + count, is_unwatched);
     return are_all_watched ? RINGKV_OK : report_unwatched();
 }
 
@@ -189,14 +233,14 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     if (!table.is_tracking_changes) start_tracking_changes(table);
     reader->changed_keys.clear();
     reader->changes.clear();
-    {
-        std::lock_guard lock(table.changes_mutex);
-        reader->changed_keys.swap(table.changed_keys);
-    }
+    std::vector<ringkv_item> &changes = reader->changes;
     int64_t now = bridge_read_clock();
-    for (const std::string &key : reader->changed_keys) {
-        if (ringkv_item item; read_item(*reader, table.hash_key(key), to_bytes(key), now, item)) reader->changes.push_back(item);
-    }
+    uint64_t sequence = load_group_sequence(table);
+    // A group that has touched one of the changes may have other keys, which are marked by its end.
+    do {
+        collect_changes(*reader, now);
+    } while (reread_grouped_items(*reader, changes.data(), changes.size(), now, sequence));
+    changes.erase(std::remove_if(changes.begin(), changes.end(), is_unwatched), changes.end());
     *items = reader->changes.data();
     *count = reader->changes.size();
     return RINGKV_OK;

@@ -54,6 +54,8 @@ typedef struct ringkv_item {
     int64_t lag_nanoseconds;
     /* 0 if the key is absent or deleted. An empty value is found. */
     int32_t is_found;
+    /* For the library's own use. */
+    uint32_t reserved;
 } ringkv_item;
 
 /* Describes the calling thread's last failure, until its next call of the library. */

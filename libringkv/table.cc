@@ -77,7 +77,9 @@ void bridge_table::resize_cells() {
 }
 
 const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, Record *record) {
-    if (Cell *cell = find_cell(tag, key)) {
+    Cell *cell = find_cell(tag, key);
+    if (group_sequence % 2 == 1 && (cell == nullptr || record == nullptr)) group_stamps[kUnknownBucket] = group_sequence + 1;
+    if (cell != nullptr) {
         Record *previous = cell->record.exchange(record);
         record_count -= record == nullptr;
         reclaimer.retire_block(previous, previous->get_byte_count());
@@ -94,7 +96,7 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
 void bridge_table::mark_changed(std::string_view key) {
     if (!is_tracking_changes) return;
     std::lock_guard lock(changes_mutex);
-    changed_keys.emplace(key);
+    changed_keys.emplace(key, 0);
 }
 
 bridge_table *bridge_create_table(int64_t max_bytes) {
@@ -138,6 +140,10 @@ void bridge_remove_key(bridge_table *table, const char *key, size_t length) {
     // Under a loaded prefix the key has become absent. Otherwise ringkv_take_changes skips it.
     if (previous != nullptr && previous->is_found) table->mark_changed({key, length});
 }
+
+void bridge_begin_group(bridge_table *table, uint32_t bucket) { table->group_stamps[bucket] = ++table->group_sequence + 1; }
+
+void bridge_end_group(bridge_table *table) { ++table->group_sequence; }
 
 void bridge_set_prefix(bridge_table *table, const char *prefix, size_t length, int is_loaded) {
     std::lock_guard lock(table->write_mutex);

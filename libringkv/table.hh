@@ -4,7 +4,7 @@
 #include <cstring>
 #include <memory>
 #include <string>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "reclaimer.hh"
 #include "status.hh"
@@ -30,6 +30,12 @@ struct Record : Block {
 // A tag is the key's hash, with the low bits replaced by its bucket and these flags.
 constexpr uint64_t kTagBucketMask = BRIDGE_BUCKET_COUNT - 1, kTagUsed = 1 << 8, kTagPrefix = 1 << 9;
 constexpr int kTagHashShift = 10;
+
+// Stands for the bucket of a key that has no record, which readers cannot compute.
+constexpr uint32_t kUnknownBucket = BRIDGE_BUCKET_COUNT;
+
+// Maps each changed key to its index in the result of ringkv_take_changes, once it has one.
+using ChangedKeys = std::unordered_map<std::string, size_t>;
 
 struct Cell {
     // 0 ends a probe sequence. A removed key leaves its tag, until another key takes the cell.
@@ -70,6 +76,10 @@ struct bridge_table {
     // A bucket's keys reflect every write that was saved before its watermark.
     alignas(ringkv::kCacheLineBytes) std::atomic<int64_t> watermarks[BRIDGE_BUCKET_COUNT];
     std::atomic<int64_t> oldest_watermark{ringkv::kNoWatermark};
+    // A sequence lock for groups, which is odd during one. A bucket's stamp is the sequence at the end
+    // of its last group, and is set before that changes any key. kUnknownBucket's follows insertions and removals.
+    alignas(ringkv::kCacheLineBytes) std::atomic<uint64_t> group_sequence{0};
+    std::atomic<uint64_t> group_stamps[BRIDGE_BUCKET_COUNT + 1] = {};
     ringkv::Reclaimer reclaimer;
 
     std::mutex write_mutex;
@@ -79,7 +89,7 @@ struct bridge_table {
     // Set, under write_mutex, by the first ringkv_take_changes.
     std::atomic<bool> is_tracking_changes{false};
     std::mutex changes_mutex;
-    std::unordered_set<std::string> changed_keys;
+    ringkv::ChangedKeys changed_keys;
 
     // The reference of the Go half, until bridge_close_table.
     std::shared_ptr<bridge_table> self;

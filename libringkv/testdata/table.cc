@@ -14,7 +14,7 @@ std::string get_key(size_t index) { return (index < kStableKeyCount ? "stable/" 
 
 void set_item(bridge_table *table, const std::string &key, uint64_t counter, size_t value_length) {
     const std::string value(value_length, static_cast<char>(counter));
-    bridge_set_item(table, key.back(), {{nullptr, key.size()}, {nullptr, value.size()}, {nullptr, 0}, 1, counter, 0, 1}, key.data(), value.data(), "");
+    bridge_set_item(table, key.back(), {{nullptr, key.size()}, {nullptr, value.size()}, {nullptr, 0}, 1, counter, 0, 1, 0}, key.data(), value.data(), "");
 }
 
 void publish_watermarks(bridge_table *table) {
@@ -92,6 +92,66 @@ void test_concurrent_readers() {
     bridge_close_table(table);
 }
 
+// Each group sets the three keys of a bucket to one counter, but removes the second if that is odd.
+void test_groups() {
+    constexpr size_t group_count = 8;
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    std::vector<std::string> names;
+    for (size_t index = 0; index < 3 * group_count; index++) names.push_back(std::to_string(index / group_count) + std::to_string(index % group_count));
+    auto write_group = [&](size_t group, uint64_t counter) {
+        bridge_begin_group(table, names[group].back());
+        for (size_t index = group; index < names.size(); index += group_count) {
+            if (index / group_count == 1 && counter % 2 == 1) {
+                bridge_remove_key(table, names[index].data(), names[index].size());
+            } else {
+                set_item(table, names[index], counter, 10);
+            }
+        }
+        bridge_end_group(table);
+    };
+    for (size_t group = 0; group < group_count; group++) write_group(group, 2);
+    bridge_set_prefix(table, "", 0, 1);
+    publish_watermarks(table);
+    std::atomic<size_t> pass_count{0};
+    std::atomic<bool> is_stopped{false};
+    std::thread checker([&] {
+        ringkv_reader *reader;
+        CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+        std::vector<ringkv_bytes> keys;
+        for (const std::string &name : names) keys.push_back(to_bytes(name.c_str()));
+        // applied is the state that an application builds from the changes alone.
+        std::vector<ringkv_item> items(keys.size()), applied(keys.size());
+        auto check_groups = [](const std::vector<ringkv_item> &state) {
+            for (size_t group = 0; group < group_count; group++) {
+                const uint64_t counter = state[group].counter;
+                CHECK(state[group + group_count].counter == (counter % 2 == 1 ? 0 : counter) && state[group + 2 * group_count].counter == counter);
+            }
+        };
+        for (; !is_stopped; pass_count++) {
+            CHECK(ringkv_get_many(reader, keys.data(), keys.size(), items.data()) == RINGKV_OK);
+            check_groups(items);
+            const ringkv_item *changes;
+            size_t count;
+            CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+            for (const ringkv_item *change = changes; change < changes + count; change++) {
+                applied[(change->key.data[0] - '0') * group_count + change->key.data[1] - '0'] = *change;
+            }
+            check_groups(applied);
+            ringkv_end_tick(reader);
+        }
+        ringkv_close_reader(reader);
+    });
+    std::mt19937 random(11);
+    for (uint64_t counter = 3; counter < kStepCount || pass_count < 200; counter++) {
+        write_group(random() % group_count, counter);
+        publish_watermarks(table);
+    }
+    is_stopped = true;
+    checker.join();
+    bridge_close_table(table);
+}
+
 // A paused reader keeps one version. A reader that never ends its tick is refused at the limit.
 void test_memory_limit() {
     constexpr size_t value_length = 1 << 20;
@@ -124,5 +184,6 @@ void test_memory_limit() {
 
 int main() {
     test_concurrent_readers();
+    test_groups();
     test_memory_limit();
 }
