@@ -1,6 +1,6 @@
 # Planned moves, and a second failure
 
-All times here are simulated.
+Times here are simulated, unless they say otherwise.
 
 ## Problem
 
@@ -34,7 +34,18 @@ The first planted bug, a D that votes without its drain, survived 6,000 random s
 swap. Two directed tests now build such states.
 
 The first version of the property wrote without pause until the move ended. A seed that retains 4 log entries then never finished a copy, because
-more entries than that arrive in a round trip. The writes now end after the seed's duration, as in any other run.
+more entries than that arrive in a round trip. The writes now end after the seed's duration, as in any other run. The property
+also skips a run in which a disk was full: in seed 127939 a node that still looked full was demoted before the move, which made the injected failure a second one.
+
+On real processes (one 8-core virtual machine with 2 to 10% steal time, `faults/leave-neighbor-paused.json` at a data share of 0.01, alternately), the
+p99 during the fault was as follows. No run broke a promise. The old moves stall only if the pause meets a range in its two-voter step, and with so little data that step is short.
+The two builds differ in much else, so the 10 to 50 ms in the other seeds have no known cause.
+
+| seed | first release | `e2b95db` |
+|---|---|---|
+| 1 | 43 ms | 54 ms |
+| 2 | 26 ms | 78 ms |
+| 3 | 2,966 ms | 56 ms |
 
 ## Full clusters
 

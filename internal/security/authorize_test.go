@@ -154,6 +154,7 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	address, server := startEchoServer(t, cluster.loadCredentials("node"))
 	own, foreign := record.Writer{Name: "zone-1"}, record.Writer{Name: "market-2"}
 	deniedWrite, deniedPrepare := &wire.WriteReply{RequestID: 9, Status: wire.StatusDenied}, &wire.PrepareReply{RequestID: 9, Status: wire.StatusDenied}
+	deniedCommand := &wire.CommandReply{RequestID: 9, Status: wire.StatusDenied}
 	for _, denied := range [][2]wire.Message{
 		{newWrite("zone-1", "zone-1", "guild/1"), deniedWrite},
 		{newWrite("guild", "", "player/1"), deniedWrite},
@@ -163,6 +164,11 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 		{&wire.OpenWriter{RequestID: 9, Name: "zone"}, &wire.OpenWriterReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.Fence{RequestID: 9, Writer: foreign}, &wire.FenceReply{RequestID: 9, Status: wire.StatusDenied}},
 		{&wire.ListOwned{RequestID: 9, Writer: foreign}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
+		{&wire.ListOwned{RequestID: 9, Writer: own, Adopted: foreign}, &wire.ListOwnedReply{RequestID: 9, Status: wire.StatusDenied}},
+		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: own, Name: foreign.Name}, deniedCommand},
+		{&wire.Command{RequestID: 9, Action: wire.ActionAdopt, Writer: foreign, Name: own.Name}, deniedCommand},
+		{&wire.Command{RequestID: 9, Action: wire.ActionRenewLease, Writer: foreign}, deniedCommand},
+		{&wire.Command{RequestID: 9, Action: wire.ActionCloseWriter, Writer: foreign}, deniedCommand},
 	} {
 		require.Equal(t, denied[1], sendMessages(t, credentials, address, denied[0]).receiveEvent(t))
 	}
@@ -171,7 +177,8 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	allowed := []wire.Message{
 		newWrite("zone-1", "zone-1", "player/1"), newWrite("market", "", "player/"), &wire.Prepare{Writer: own, Key: "player/1"},
 		&wire.OpenWriter{Name: "market"}, &wire.Fence{Writer: own}, &wire.ListOwned{Writer: own}, &wire.CloseWriter{Writer: own},
-		&wire.InspectWriters{Name: own.Name},
+		&wire.InspectWriters{Name: own.Name}, &wire.Command{Action: wire.ActionAdopt, Writer: own, Name: "zone-2"},
+		&wire.Command{Action: wire.ActionRenewLease, Writer: own}, &wire.Command{Action: wire.ActionCloseWriter, Writer: own},
 	}
 	client := sendMessages(t, credentials, address, allowed...)
 	for _, message := range allowed {
@@ -189,6 +196,7 @@ func TestRolesAllowOnlyTheirKinds(t *testing.T) {
 	}{
 		{&wire.RingUpdate{}, allRoles[:1]}, {&wire.Suspicion{}, allRoles[:1]}, {&wire.RaftEnvelope{}, allRoles[:1]},
 		{&wire.Command{Action: wire.ActionStatus}, allRoles}, {&wire.InspectHealth{}, allRoles}, {&wire.SnapshotCommand{}, allRoles[:2]},
+		{&wire.Command{Action: wire.ActionWatchWriters}, allRoles},
 		{&wire.Command{Action: wire.ActionLeave}, allRoles[:2]}, {&wire.Command{}, allRoles[:2]}, {&wire.Scrub{}, allRoles[:2]}, {&wire.InspectWriters{}, allRoles[:2]},
 		{&wire.CloseWriter{Writer: record.Writer{Name: "zone"}}, allRoles[:3]},
 		{&wire.Hello{}, allRoles}, {&wire.Read{}, allRoles}, {&wire.FeedPull{}, allRoles},

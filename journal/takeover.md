@@ -1,0 +1,42 @@
+# Leases and adoption
+
+## Problem
+
+The only way to rescue a dead zone's players was `Acquire` with `Force`, key by key. Two rescuers split the keys between them, nobody
+had a list of them, and nothing said when a zone was dead.
+
+## Adoption
+
+Only the last option was built; the others were rejected on paper.
+
+| option | defect |
+|---|---|
+| The controller picks a winner, which then forces each key | If the winner dies partway, the rest name a writer that anyone can reopen. A late create is missed |
+| Nodes rewrite the owner of each record | A write for each key before the decision holds, and replicas that differ meanwhile |
+| Nodes apply a table of adoptions in phase 1 | Every voter needs the table before it answers, which adds a wait to the write path |
+| **The writer applies the table to the record that phase 1 returns** | Reads and backups show the old owner until the key is acquired |
+
+The writer already decides whether a record is its own. It also knows every adoption that concerns it: the earlier ones from its open, and a later
+one either is its own or fences it. So the nodes need nothing but a fence, which the winner's listing raises at two voters of each range.
+
+- An adoption covers a span of epochs, so a reopened name keeps its new keys and none of its old ones.
+- When an adopter is adopted, the controller rewrites its entries to the new owner. A lookup is then one step, and two names that adopt each other in turn form no cycle.
+- A listing goes through the oldest name first. A key only moves to a newer name, so none escapes between two listings.
+- A key that was acquired but not yielded names the winner, and a repeated `Adopt` would not list it. The `Writer` keeps those keys for the next call.
+- The table has a limit of 1 MiB, since nobody can prove that no late create of an old epoch remains. Past it the oldest entries go.
+
+## Leases
+
+Renewals are not replicated: four for each lease and writer would be most of the Raft log. A new leader therefore restarts every lease.
+
+A leader that is cut off hears no renewals either. It would append the end of every lease, and those entries could commit after its return. So it first commits an
+empty entry, and then waits as long again as that took, since whatever delayed the commit may have delayed the renewals. A timer that fires late extends all leases by its lateness.
+
+Every controller replica gives a lapse's fence to its node, and fences spread between neighbors. The writer itself may be gone, so nobody else would.
+
+`WatchWriters` is a long poll with a cursor that is valid for one leader. A new leader, or a watcher 4,096 events behind, gets the whole table again.
+
+## Result
+
+With a 2 s lease, one rescuer held all 1,000 players of a failed zone after 1.94 s. That is one run of
+`TestOneRescuerAdoptsAllPlayersOfAFailedZone` on a busy shared machine. The lease runs from the last renewal, up to 0.5 s before the failure.
