@@ -104,6 +104,9 @@ namespace RingKV
         /// <summary>Status.Pending until the operation is complete. It never blocks.</summary>
         public Status Status => Native.ringkv_wait(Pointer, 0);
 
+        /// <summary>The result of Client.FetchTTL, once it has succeeded.</summary>
+        public long TTLNanoseconds => Native.ringkv_get_ttl(Pointer);
+
         /// <summary>Blocks, and returns the result or throws the error. The items are valid until Dispose.</summary>
         public Item[] Wait(long timeoutMilliseconds = -1)
         {
@@ -149,6 +152,8 @@ namespace RingKV
         }
 
         public Future Fetch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_fetch(Pointer, list.Keys, (UIntPtr)list.Count, future));
+
+        public Future FetchTTL(string key) => Native.Start(new[] { key }, (list, future) => Native.ringkv_fetch_ttl(Pointer, list.Keys[0], future));
 
         public View OpenView(long maxBytes = 0)
         {
@@ -249,6 +254,15 @@ namespace RingKV
         }
     }
 
+    [StructLayout(LayoutKind.Sequential)]
+    public struct PutOptions
+    {
+        public long TTLMilliseconds;
+        int isEphemeral;
+
+        public bool IsEphemeral { get => isEphemeral != 0; set => isEphemeral = value ? 1 : 0; }
+    }
+
     /// <summary>No method but Dispose waits for the network.</summary>
     public sealed unsafe class Writer : Handle
     {
@@ -258,12 +272,12 @@ namespace RingKV
         public ulong Epoch => Native.ringkv_get_epoch(Pointer);
 
         /// <summary>Starts a write whose failure only Flush and Dispose report.</summary>
-        public void Put(string key, byte[] value) => Native.Check(StartPut(key, value, null));
+        public void Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Native.Check(StartPut(key, value, options, null));
 
-        public Future PutWithFuture(string key, byte[] value)
+        public Future PutWithFuture(string key, byte[] value, PutOptions options = default(PutOptions))
         {
             IntPtr future;
-            Native.Check(StartPut(key, value, &future));
+            Native.Check(StartPut(key, value, options, &future));
             return new Future(future);
         }
 
@@ -283,12 +297,12 @@ namespace RingKV
             }
         });
 
-        Status StartPut(string key, byte[] value, IntPtr* future)
+        Status StartPut(string key, byte[] value, PutOptions options, IntPtr* future)
         {
             byte[] encoded = Encoding.UTF8.GetBytes(key);
             fixed (byte* keyData = encoded, valueData = value)
             {
-                return Native.ringkv_put(Pointer, new Bytes(keyData, encoded.Length), new Bytes(valueData, value.Length), future);
+                return Native.ringkv_put_with_options(Pointer, new Bytes(keyData, encoded.Length), new Bytes(valueData, value.Length), options, future);
             }
         }
     }
@@ -352,6 +366,8 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_connect(Config* config, out IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_close(IntPtr client);
         [DllImport(Library)] public static extern Status ringkv_fetch(IntPtr client, Bytes* keys, UIntPtr count, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_fetch_ttl(IntPtr client, Bytes key, IntPtr* future);
+        [DllImport(Library)] public static extern long ringkv_get_ttl(IntPtr future);
         [DllImport(Library)] public static extern Status ringkv_open_view(IntPtr client, long maxBytes, out IntPtr view);
         [DllImport(Library)] public static extern void ringkv_close_view(IntPtr view);
         [DllImport(Library)] public static extern Status ringkv_watch(IntPtr view, Bytes* keys, UIntPtr count, IntPtr* future);
@@ -369,7 +385,7 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_open_writer(IntPtr client, byte[] name, WriterOptions* options, out IntPtr writer);
         [DllImport(Library)] public static extern ulong ringkv_get_epoch(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_close_writer(IntPtr writer);
-        [DllImport(Library)] public static extern Status ringkv_put(IntPtr writer, Bytes key, Bytes value, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_put_with_options(IntPtr writer, Bytes key, Bytes value, PutOptions options, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_delete(IntPtr writer, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_release(IntPtr writer, Bytes key, Bytes* finalValue, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire(IntPtr writer, Bytes key, int isForced, IntPtr* future);

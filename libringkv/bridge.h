@@ -20,6 +20,7 @@ typedef enum bridge_operation {
     BRIDGE_CONNECT,     /* arguments: addresses, credentials file; numbers: cluster ID, timeout, disable_compression */
     BRIDGE_CLOSE,
     BRIDGE_FETCH,       /* arguments: keys */
+    BRIDGE_FETCH_TTL,   /* arguments: key */
     BRIDGE_OPEN_VIEW,   /* numbers: max_bytes */
     BRIDGE_CLOSE_VIEW,
     BRIDGE_WATCH,       /* arguments: keys, or one prefix; numbers: whether it is a prefix */
@@ -27,7 +28,7 @@ typedef enum bridge_operation {
     BRIDGE_SET_TICK,    /* numbers: delay, interval */
     BRIDGE_OPEN_WRITER, /* arguments: name; numbers: if_epoch, lease */
     BRIDGE_CLOSE_WRITER,
-    BRIDGE_PUT,         /* arguments: key, value */
+    BRIDGE_PUT,         /* arguments: key, value; numbers: TTL, is_ephemeral */
     BRIDGE_DELETE,      /* arguments: key */
     BRIDGE_RELEASE,     /* arguments: key, and optionally the value */
     BRIDGE_ACQUIRE,     /* arguments: key; numbers: is_forced */
@@ -59,6 +60,7 @@ const bridge_request *bridge_take_request(void);
 /* Copies an item into the result of an incomplete future. The pointers of header are ignored. */
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner);
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive);
+void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds);
 /* Sets the outcome of an open: the handle, and the writer's epoch or the view's table. */
 typedef struct bridge_table bridge_table;
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table);

@@ -70,6 +70,10 @@ ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size
     return submit_request(make_request(BRIDGE_FETCH, client, keys, count), future);
 }
 
+ringkv_status ringkv_fetch_ttl(ringkv_client *client, ringkv_bytes key, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_FETCH_TTL, client, &key, 1), future);
+}
+
 ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view) {
     return open_handle(make_request(BRIDGE_OPEN_VIEW, client, nullptr, 0, max_bytes), view,
                        [](const ringkv_future &future) { return new ringkv_view{future.handle, future.table->self}; });
@@ -110,8 +114,12 @@ uint64_t ringkv_get_epoch(ringkv_writer *writer) { return writer->epoch; }
 ringkv_status ringkv_close_writer(ringkv_writer *writer) { return close_handle(BRIDGE_CLOSE_WRITER, writer); }
 
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future) {
+    return ringkv_put_with_options(writer, key, value, {}, future);
+}
+
+ringkv_status ringkv_put_with_options(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_future **future) {
     const ringkv_bytes arguments[] = {key, value};
-    return submit_request(make_request(BRIDGE_PUT, writer, arguments, 2), future);
+    return submit_request(make_request(BRIDGE_PUT, writer, arguments, 2, options.ttl_milliseconds, options.is_ephemeral), future);
 }
 
 ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future) {

@@ -44,6 +44,10 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 		case C.BRIDGE_FETCH:
 			items, err := c.GetMany(context.Background(), arguments...)
 			next.future.complete(err, items...)
+		case C.BRIDGE_FETCH_TTL:
+			item, ttl, err := c.GetTTL(context.Background(), arguments[0])
+			C.bridge_set_ttl(next.future.native, C.int64_t(ttl))
+			next.future.complete(err, item)
 		case C.BRIDGE_OPEN_VIEW:
 			c.openView(int64(next.numbers[0]), next.future)
 		case C.BRIDGE_OPEN_WRITER:

@@ -46,6 +46,8 @@ const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_
     return *count == 0 ? nullptr : future->writer_events.data();
 }
 
+int64_t ringkv_get_ttl(ringkv_future *future) { return future != nullptr && future->status == RINGKV_OK ? future->ttl_nanoseconds : 0; }
+
 void ringkv_free_future(ringkv_future *future) {
     if (future != nullptr && --future->reference_count == 0) delete future;
 }
@@ -60,6 +62,10 @@ void bridge_add_result(ringkv_future *future, ringkv_item header, const char *ke
 
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive) {
     future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive});
+}
+
+void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds) {
+    if (future != nullptr) future->ttl_nanoseconds = nanoseconds;
 }
 
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table) {

@@ -21,6 +21,7 @@ struct ringkv_future {
     std::vector<ringkv_writer_event> writer_events;
     // Holds the bytes of items and writer_events.
     std::deque<std::string> buffers;
+    int64_t ttl_nanoseconds = 0;
     // The outcome of an open.
     uintptr_t handle = 0;
     uint64_t epoch = 0;

@@ -99,6 +99,11 @@ ringkv_status ringkv_close(ringkv_client *client);
 /* Reads keys from the cluster, and watches nothing. The result has an item for each key, in order. */
 ringkv_status ringkv_fetch(ringkv_client *client, const ringkv_bytes *keys, size_t count, ringkv_future **future);
 
+/* Is ringkv_fetch for one key, and also gets its time to live. */
+ringkv_status ringkv_fetch_ttl(ringkv_client *client, ringkv_bytes key, ringkv_future **future);
+/* Returns the nanoseconds that the key of a successful ringkv_fetch_ttl had left, or 0 if it is absent or has no TTL. */
+int64_t ringkv_get_ttl(ringkv_future *future);
+
 /* Views. The watches and unwatches of one key, or of one prefix, apply in call order. */
 
 /* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB. */
@@ -157,6 +162,15 @@ ringkv_status ringkv_close_writer(ringkv_writer *writer);
 /* Each is retried until it is saved or ownership is lost. The result is one item, with key and version. */
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future);
 ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future);
+/* Zero-initialize it. A put without an option clears it. */
+typedef struct ringkv_put_options {
+    /* Unless 0, the cluster deletes the key once this long has passed since the write was saved. */
+    int64_t ttl_milliseconds;
+    /* The cluster deletes the key when the writer closes, is fenced or loses its lease, which it must have. */
+    int32_t is_ephemeral;
+} ringkv_put_options;
+
+ringkv_status ringkv_put_with_options(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_future **future);
 /* Gives up ownership, and saves *final_value. If final_value is NULL, the key keeps its value. */
 ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future);
 /* Takes a key that is absent, released or owned by this name; with is_forced, any key. The result is its newest item. */

@@ -48,7 +48,7 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	}
 	switch operation {
 	case C.BRIDGE_PUT:
-		w.forwardOutcome(key, w.PutAsync(key, next.getBytes(1)), next.future)
+		w.forwardOutcome(key, w.PutAsync(key, next.getBytes(1), listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future)
 	case C.BRIDGE_DELETE:
 		w.forwardOutcome(key, w.DeleteAsync(key), next.future)
 	case C.BRIDGE_RELEASE:
@@ -71,6 +71,16 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	default:
 		invariant.Check(false, "operation %d is not a writer's", operation)
 	}
+}
+
+func listPutOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOption) {
+	if ttl != 0 {
+		options = append(options, ringkv.TTL(ttl))
+	}
+	if isEphemeral {
+		options = append(options, ringkv.Ephemeral())
+	}
+	return options
 }
 
 // forwardOutcome leaves a failure for Flush to report too, since the caller may never look at result.

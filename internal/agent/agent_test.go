@@ -37,6 +37,7 @@ func TestAgent(t *testing.T) {
 		"many prefixes":           testManyPrefixes,
 		"adoption":                testAdoption,
 		"restart under a lease":   testRestartUnderLease,
+		"expiry":                  testExpiry,
 		"changes":                 testChanges,
 		"scan":                    testScan,
 		"eviction":                testEviction,
@@ -207,7 +208,9 @@ func testEviction(t *testing.T, config agent.Config) {
 func testUnsupportedCommands(t *testing.T, config agent.Config) {
 	connection := connectRaw(t, startAgent(t, config))
 	for _, command := range []string{
-		"MSET refused 1", "SET refused 1 EX 10", "SET refused 1 NX", "SETEX refused 10 1", "INCR refused", "SET refused", "SELECT 1",
+		"MSET refused 1", "SET refused 1 EX 0", "SET refused 1 EX", "SET refused 1 EX 1 PX 1", "SET refused 1 PX -1", "SET refused 1 EX 99999999999999999",
+		"SET refused 1 EPHEMERAL", "RKV.SETASYNC refused 1 EPHEMERAL", "SET refused 1 KEEPTTL", "EXPIRE refused 1",
+		"SET refused 1 NX", "SETEX refused 0 1", "INCR refused", "SET refused", "SELECT 1",
 	} {
 		connection.send(command + "\r\n")
 		connection.requireLines("-ERR ")

@@ -55,3 +55,31 @@ func testRestartUnderLease(t *testing.T, config agent.Config) {
 	}
 	requireErrorCode(t, connectRedis(t, redis.Options{Addr: startAgent(t, config)}), "FENCED", "SET", "leased/other", "1")
 }
+
+func testExpiry(t *testing.T, config agent.Config) {
+	config.WriterName = ""
+	options := redis.Options{Addr: startAgent(t, config)}
+	client, present := connectRedis(t, options), connectRaw(t, options.Addr)
+	requireReply(t, client, "OK", "RKV.OPEN", "expiring")
+	requireReply(t, client, -2, "TTL", "expiring/listing")
+	for _, command := range [][]any{
+		{"SET", "expiring/listing", 1, "ex", 3600}, {"SETEX", "expiring/listing", 3600, 1},
+		{"PSETEX", "expiring/listing", 3_600_000, 1}, {"RKV.SETASYNC", "expiring/listing", 1, "PX", 3_600_000},
+	} {
+		requireReply(t, client, "OK", command...)
+		requireReply(t, client, "OK", "RKV.FLUSH")
+		requireReply(t, client, "1", "GET", "expiring/listing")
+		require.InDelta(t, time.Hour, client.TTL(t.Context(), "expiring/listing").Val(), float64(time.Minute), command)
+		require.InDelta(t, time.Hour, client.PTTL(t.Context(), "expiring/listing").Val(), float64(time.Minute), command)
+		requireReply(t, client, "OK", "SET", "expiring/listing", 2)
+		requireReply(t, client, -1, "TTL", "expiring/listing")
+	}
+
+	present.send("RKV.OPEN present LEASE 60000\r\nSET expiring/presence 1 EPHEMERAL\r\n")
+	present.requireLines("+OK", "+OK")
+	requireReply(t, client, "OK", "SET", "expiring/listing", 3, "PX", 1)
+	waitForValue(t, client, "expiring/listing", "")
+	requireReply(t, client, "1", "GET", "expiring/presence")
+	require.NoError(t, present.Close())
+	waitForValue(t, client, "expiring/presence", "")
+}

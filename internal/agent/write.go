@@ -17,12 +17,14 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer)) error {
 	return c.orderWrite(targetKey, c.keys, func() { submit(writer) })
 }
 
+// runSet implements SET key value [EX seconds | PX milliseconds] [EPHEMERAL].
 func (c *connection) runSet(arguments [][]byte) error {
-	if len(arguments) > 2 {
-		return fmt.Errorf("SET option %.16q is not supported: ringkv has no expiry and no conditional writes", arguments[2])
+	options, err := parsePutOptions(arguments[2:])
+	if err != nil {
+		return err
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
-		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1])}
+		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1], options...)}
 		c.startWrites(len(arguments[1]), futures, c.outputOK)
 	})
 }
@@ -71,8 +73,12 @@ func joinWriteErrors(futures []*ringkv.Future) error {
 
 // runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
 func (c *connection) runSetAsync(arguments [][]byte) error {
+	options, err := parsePutOptions(arguments[2:])
+	if err != nil {
+		return err
+	}
 	var future *ringkv.Future
-	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1]) }); err != nil {
+	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1], options...) }); err != nil {
 		return err
 	}
 	if isClosed(future.Done()) {

@@ -163,6 +163,23 @@ static void test_takeover(void) {
     CHECK(finish_operation(RINGKV_OK, &future) == RINGKV_CLOSED);
 }
 
+static void test_expiry(void) {
+    const ringkv_bytes value = to_bytes("1"), lasting_key = to_bytes("lasting");
+    ringkv_writer *leased;
+    CHECK(RUN(ringkv_put_with_options, writer, lasting_key, value, (ringkv_put_options){0, 1}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID);
+    CHECK(RUN(ringkv_put_with_options, writer, lasting_key, value, (ringkv_put_options){3600000, 0}) == RINGKV_OK);
+    CHECK(ringkv_fetch_ttl(client, lasting_key, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    CHECK(ringkv_get_ttl(future) > INT64_C(3000000000000) && ringkv_get_ttl(future) < INT64_C(3700000000000));
+    ringkv_free_future(future);
+
+    CHECK(ringkv_open_writer(client, "present", &(ringkv_writer_options){0, 60000}, &leased) == RINGKV_OK);
+    CHECK(RUN(ringkv_put_with_options, leased, to_bytes("c/prefix/presence"), value, (ringkv_put_options){0, 1}) == RINGKV_OK);
+    CHECK(RUN(ringkv_put_with_options, writer, to_bytes("c/prefix/listing"), value, (ringkv_put_options){1, 0}) == RINGKV_OK);
+    while (!has_value("c/prefix/listing", NULL)) usleep(1000);
+    CHECK(has_value("c/prefix/presence", "1") && ringkv_close_writer(leased) == RINGKV_OK);
+    while (!has_value("c/prefix/presence", NULL)) usleep(1000);
+}
+
 /* Reads under a filter that kills the process at this thread's first system call, other than exit. */
 static void *read_without_system_calls(void *is_done) {
     struct sock_filter filter[] = {
@@ -231,6 +248,7 @@ int main(int argument_count, char **arguments) {
     test_tick(arguments[1]);
     test_ownership();
     test_takeover();
+    test_expiry();
     test_system_calls();
     test_signals_and_fork();
     test_close();

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// The replies of TTL and PTTL for a key that has no time to live.
+const (
+	ttlPersistent = -1
+	ttlAbsent     = -2
+)
+
+var ttlUnits = map[string]time.Duration{"EX": time.Second, "PX": time.Millisecond}
+
+// parsePutOptions parses [EX seconds | PX milliseconds] [EPHEMERAL].
+func parsePutOptions(arguments [][]byte) (options []ringkv.PutOption, err error) {
+	for hasTTL := false; len(arguments) > 0; {
+		switch option := parseKeyword(arguments[0]); {
+		case option == "EPHEMERAL":
+			options, arguments = append(options, ringkv.Ephemeral()), arguments[1:]
+		case ttlUnits[option] != 0 && len(arguments) >= 2 && !hasTTL:
+			ttl, err := parseDuration(option, arguments[1], ttlUnits[option])
+			if err != nil {
+				return nil, err
+			}
+			options, arguments, hasTTL = append(options, ringkv.TTL(ttl)), arguments[2:], true
+		default:
+			return nil, fmt.Errorf("%w at the option %.16q: ringkv supports EPHEMERAL, and one of EX seconds and PX milliseconds", errSyntax, option)
+		}
+	}
+	return options, nil
+}
+
+// newSetExpiryCommand returns SETEX or PSETEX, which are SET with option.
+func newSetExpiryCommand(option string) func(*connection, [][]byte) error {
+	return func(c *connection, arguments [][]byte) error {
+		return c.runSet([][]byte{arguments[0], arguments[2], []byte(option), arguments[1]})
+	}
+}
+
+// newTTLCommand returns TTL or PTTL. They read the cluster, since a view has no deadlines.
+func newTTLCommand(unit time.Duration) func(*connection, [][]byte) error {
+	return func(c *connection, _ [][]byte) error {
+		key, result, valueBytes := strings.Clone(c.keys[0]), int64(ttlAbsent), 0
+		output := func() error {
+			c.pipeline.observeValue(valueBytes)
+			c.output.writeInteger(result)
+			return nil
+		}
+		c.startCall(&pendingReply{keys: []string{key}, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) error {
+			item, ttl, err := c.server.client.GetTTL(ctx, key)
+			if valueBytes = len(item.Value); ttl > 0 {
+				result = int64(ttl.Round(unit) / unit)
+			} else if item.Found {
+				result = ttlPersistent
+			}
+			return err
+		})
+		return nil
+	}
+}
