@@ -38,5 +38,8 @@ Every controller replica gives a lapse's fence to its node, and fences spread be
 
 ## Result
 
+A planted bug, in which an adoption omits what its target had adopted, survived 1,500 random seeds and needed a directed test. The checker
+demands those keys only if no other call competes for either name.
+
 With a 2 s lease, one rescuer held all 1,000 players of a failed zone after 1.94 s. That is one run of
 `TestOneRescuerAdoptsAllPlayersOfAFailedZone` on a busy shared machine. The lease runs from the last renewal, up to 0.5 s before the failure.

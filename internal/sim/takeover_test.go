@@ -138,3 +138,21 @@ func TestLateCreateBelongsToAdopter(t *testing.T) {
 		require.Equal(s.t, late.Content, s.saveThroughClient(rescuer, history.Resume, s.key).Content)
 	})
 }
+
+// The first adopter dies before it acquires the key, which therefore still names the zone.
+func TestAdoptionIncludesKeysThatItsTargetAdopted(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		zone, first, second := s.startWriter("zone"), s.startWriter("first"), s.startWriter("second")
+		saved := s.saveThroughClient(zone, history.Put, s.key)
+		for _, pair := range [][2]*client{{first, zone}, {second, first}} {
+			adoption := pair[0].adoptWriter(pair[1].writer.GetIdentity(), func([]string) {})
+			s.requireThat("the adoption", func() bool { return adoption.End != history.Never })
+			require.Equal(s.t, []string{s.key}, adoption.Keys)
+			pair[1].stop(losePower)
+		}
+		for _, name := range []string{"zone", "first"} {
+			require.Equal(s.t, history.Refused, s.awaitOutcome(s.startWriter(name).submitWrite(history.Acquire, s.key, 0)), name)
+		}
+		require.Equal(s.t, saved.Content, s.saveThroughClient(second, history.Resume, s.key).Content)
+	})
+}
