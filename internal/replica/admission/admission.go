@@ -17,9 +17,12 @@ import (
 )
 
 const (
-	// A request expires in the queue after expiryFactor target latencies, and no sooner than minExpiry.
-	expiryFactor = 8
-	minExpiry    = time.Second
+	// A request expires in the queue after targetFactor target latencies, and no sooner than minExpiry,
+	// which is half of a client's timeout. A refusal before that would only have the value sent again.
+	targetFactor = 8
+	minExpiry    = 5 * time.Second
+	// A flow's peak cost is forgotten after as many target latencies, and no sooner than minPeakLifetime.
+	minPeakLifetime = time.Second
 )
 
 // Proposer runs admitted requests. It must send exactly one reply to each, on the given connection.
@@ -28,6 +31,8 @@ type Proposer interface {
 	HandlePrepare(connection eventloop.Connection, request *wire.Prepare)
 	// HasLaggingVoter reports whether a voter that writes do not wait for is about to miss some.
 	HasLaggingVoter() bool
+	// GetCommitTime returns the time of a recent commit that a write waits for.
+	GetCommitTime() time.Duration
 }
 
 // Limits tunes a Controller. A zero field takes its default. Costs are those of wire.GetRequestCost.
@@ -144,7 +149,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		class.flows[connection] = source
 	}
 	now := c.loop.Now()
-	if source.cost+cost >= source.peakCost || now-source.peakTime > c.getExpiry() {
+	if source.cost+cost >= source.peakCost || now-source.peakTime > c.scaleTimeout(minPeakLifetime) {
 		source.peakCost, source.peakTime = source.cost+cost, now
 	}
 	switch {
@@ -171,8 +176,8 @@ func (c *Controller) getLimit(class *class) int {
 	return c.limiter.limit
 }
 
-func (c *Controller) getExpiry() time.Duration {
-	return max(expiryFactor*c.limiter.getTargetLatency(), minExpiry)
+func (c *Controller) scaleTimeout(minimum time.Duration) time.Duration {
+	return max(targetFactor*c.limiter.getTargetLatency(), minimum)
 }
 
 // canQueue keeps half of a class's memory for the flows that have nothing queued.
@@ -193,6 +198,10 @@ func (c *Controller) getWindow(source *flow) int {
 	total := c.getLimit(class) + min(c.getLimit(class), c.limits.MaxQueuedCost/8)
 	proportionalShare := int64(total) * int64(source.cost) / int64(max(class.openCost+class.queuedCost, 1))
 	share := max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
+	if c.limiter.isDiskSlow {
+		// Each doubling would take a slow round trip.
+		return share
+	}
 	return min(share, max(2*source.peakCost, c.limits.MinOpenCost))
 }
 
@@ -217,7 +226,7 @@ func (c *Controller) admitQueued(class *class) {
 		if next.queue.Len() > 0 {
 			class.waitingFlows.PushBack(next)
 		}
-		if now := c.loop.Now(); now-request.arrivalTime > c.getExpiry() {
+		if now := c.loop.Now(); now-request.arrivalTime > c.scaleTimeout(minExpiry) {
 			c.refuseRequest(next, request.message)
 			next.addCost(-request.cost)
 		} else {

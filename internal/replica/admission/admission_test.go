@@ -37,6 +37,8 @@ func (p *writePath) HandleWrite(connection eventloop.Connection, request *wire.W
 
 func (p *writePath) HasLaggingVoter() bool { return p.hasLaggingVoter }
 
+func (p *writePath) GetCommitTime() time.Duration { return p.latency }
+
 func (*writePath) HandlePrepare(eventloop.Connection, *wire.Prepare) { panic("unexpected Prepare") }
 
 // testClient keeps up to maxOutstanding writes outstanding, within its window.
@@ -173,7 +175,7 @@ func TestRequestExpiresInTheQueue(t *testing.T) {
 	path := newWritePath(0, time.Millisecond)
 	controller := admission.New(path.loop, path, admission.Limits{})
 	client := path.startClient(controller, 4<<20, 1)
-	path.latency = 3 * time.Second
+	path.latency = 7 * time.Second
 	late := path.startClient(controller, 4<<20, 1)
 	path.world.RunFor(time.Second)
 	client.maxOutstanding, late.maxOutstanding = 0, 0

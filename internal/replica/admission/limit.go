@@ -30,8 +30,11 @@ type limiter struct {
 	// lastLatency is that of the last round.
 	lastLatency time.Duration
 	round       round
-	// unqueuedCost is the mean open cost of the last round that was neither limited nor above the target.
-	unqueuedCost int
+	// These are the mean open cost and latency of the last round that was neither limited nor above the target.
+	unqueuedCost    int
+	unqueuedLatency time.Duration
+	// isDiskSlow is set from handleSlowDisk until a round is not limited, or is above the target.
+	isDiskSlow bool
 	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
 	changeTime        time.Duration
 	remainingCutCount int
@@ -62,13 +65,14 @@ func (l *limiter) getTargetLatency() time.Duration {
 	return max(2*l.baseLatency+targetQueueDelay, l.probedLatency*4/3)
 }
 
-// addUnqueuedSample records the latency of a request that met no queue of this node. If that is
-// above the target, the path has become slow, and no probe is needed to tell.
-func (l *limiter) addUnqueuedSample(admittedAt, now time.Duration) {
-	if latency := now - admittedAt; l.baseLatency != 0 && latency > l.getTargetLatency() {
-		// Later requests also wait for the commit before theirs.
-		l.probedLatency, l.changeTime, l.round = 2*latency, now, round{startTime: now}
-	}
+// handleSlowDisk follows a request that met no queue, and whose latency is above the target
+// because of its commits. No probe is needed to tell that the path has become slow.
+func (l *limiter) handleSlowDisk(latency, now time.Duration) {
+	// Later requests also wait for the commit before theirs.
+	l.probedLatency, l.changeTime, l.round = 2*latency, now, round{startTime: now}
+	l.isDiskSlow = true
+	// The same throughput now needs more open requests.
+	l.setLimit(max(l.limit, scaleCost(l.unqueuedCost, l.getTargetLatency(), max(l.unqueuedLatency, 1))))
 }
 
 // addSample records a request of cost that succeeded at now.
@@ -98,6 +102,7 @@ func (l *limiter) endRound(latency, now time.Duration) {
 	} else if !l.round.isLimited && l.getCostWithin(latency, now) <= lightLoadFactor*l.minLimit {
 		l.baseLatency += (latency - l.baseLatency) / baseRiseDivisor
 	}
+	l.isDiskSlow = l.isDiskSlow && l.round.isLimited && latency <= l.getTargetLatency()
 	lastLatency := l.lastLatency
 	l.probedLatency, l.lastLatency = min(l.probedLatency, latency), latency
 	target := l.getTargetLatency()
@@ -111,7 +116,7 @@ func (l *limiter) endRound(latency, now time.Duration) {
 	case latency <= target:
 		l.remainingCutCount = max(l.remainingCutCount, cutsBeforeProbe)
 		if !l.round.isLimited {
-			l.remainingCutCount, l.unqueuedCost = cutsBeforeProbe, l.getCostWithin(latency, now)
+			l.remainingCutCount, l.unqueuedCost, l.unqueuedLatency = cutsBeforeProbe, l.getCostWithin(latency, now), latency
 		}
 		if l.round.isLimited || l.limit < initialLimitFactor*l.minLimit {
 			l.setLimit(scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit)

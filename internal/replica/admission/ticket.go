@@ -56,8 +56,9 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
 		now := c.loop.Now()
-		if t.isUnqueued {
-			c.limiter.addUnqueuedSample(t.admittedAt, now)
+		// Any other cause may be a queue on a link, or that of a neighbor.
+		if latency := now - t.admittedAt; t.isUnqueued && latency > c.limiter.getTargetLatency() && latency < 3*c.proposer.GetCommitTime() {
+			c.limiter.handleSlowDisk(latency, now)
 		}
 		c.limiter.addSample(t.cost, t.admittedAt, now)
 	}
