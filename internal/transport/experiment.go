@@ -14,5 +14,6 @@ func getExperiment(name string, fallback int) int {
 
 var (
 	maxSenders       = getExperiment("X_HELPERS", 3)
+	outputDivisor    = getExperiment("X_OUT", 2)
 	spinMicroseconds = getExperiment("X_SPIN", 0)
 )

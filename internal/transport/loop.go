@@ -185,25 +185,3 @@ func (l *Loop) finishBatch() {
 	}
 	l.armTimer()
 }
-
-// flushConnections sends proposals and votes first, since more writes wait for them than for any one client's output.
-func (l *Loop) flushConnections() {
-	clients := l.unflushed[:0]
-	for _, connection := range l.unflushed {
-		connection.isUnflushed = false
-		if connection.isClient {
-			clients = append(clients, connection)
-		} else {
-			connection.flush()
-		}
-	}
-	if delegating, canDelegate := l.poller.(delegatingPoller); canDelegate && l.pacer.needsMoreCores() {
-		delegating.setDelegating(len(clients))
-		defer delegating.setDelegating(0)
-	}
-	for _, connection := range clients {
-		connection.flush()
-	}
-	clear(l.unflushed)
-	l.unflushed = l.unflushed[:0]
-}

@@ -8,7 +8,7 @@ import (
 
 // A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. So a
 // busy loop reads its clients' sockets only once in each batch interval. Their writes then commit, replicate
-// and reach views together. Neighbors, disks and timers are never delayed, so a write waits only once.
+// and reach views together. Neighbors, disks and timers are never delayed, so the wait does not recur at each hop.
 // See journal/batching.md.
 const (
 	// maxAutomaticInterval is the longest interval that a loop chooses by itself.
@@ -42,6 +42,8 @@ type pacer struct {
 	batchTime             latency.Histogram
 	// isBulkBatch says that the current batch has moved bulk data, whose cost no interval would lower.
 	isBulkBatch bool
+	// isHoldingOutput is set for half an interval after each write to the clients.
+	isHoldingOutput bool
 }
 
 // PaceClients makes the loop read from accepted client connections only once in each interval. A nil

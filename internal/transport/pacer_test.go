@@ -42,12 +42,24 @@ func TestIntervalDelaysOnlyClients(t *testing.T) {
 	defer serverLoop.Close()
 	defer clientLoop.Close()
 	serverLoop.Call(func() { serverLoop.PaceClients(new(time.Hour)) })
-	address, network := startListener(t, NewNetwork(serverLoop, Config{}), server), NewNetwork(clientLoop, Config{})
-	client := dialAndSend(network, address, newRecordingHandler(), &wire.Hello{})
+	serverNetwork, replies := NewNetwork(serverLoop, Config{}), newRecordingHandler()
+	address, network := startListener(t, serverNetwork, server), NewNetwork(clientLoop, Config{})
+	client := dialAndSend(network, address, replies, &wire.Hello{})
 	receiveValue(t, server.messages)
 	// The first request after a quiet interval is served at once, and starts the next interval.
 	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 1}) })
 	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 1}})
+
+	// The same holds for output.
+	sendToClient := func(requestID uint64) uint64 {
+		serverLoop.Call(func() {
+			for connection := range serverLoop.connections {
+				connection.Send(&wire.FenceReply{RequestID: requestID})
+			}
+		})
+		return getStats(serverNetwork).WriteCalls
+	}
+	require.Equal(t, sendToClient(1), sendToClient(2))
 
 	clientLoop.Call(func() { client.Send(&wire.Fence{RequestID: 2}) })
 	dialAndSend(network, address, newRecordingHandler(), &wire.Witness{DiskID: 1})
@@ -61,4 +73,5 @@ func TestIntervalDelaysOnlyClients(t *testing.T) {
 		serverLoop.runExpiredTimers()
 	})
 	expectMessages(t, server, []wire.Message{&wire.Fence{RequestID: 2}})
+	expectMessages(t, replies, []wire.Message{&wire.FenceReply{RequestID: 1}, &wire.FenceReply{RequestID: 2}})
 }
