@@ -1,0 +1,37 @@
+# One memory limit for a node
+
+## Problem
+
+The sizing rule counted the index and the cache. Under overload a node grew from 0.2 to 3.7 GiB, because most queues had a limit only for each
+connection or stream: 64 MiB of send queue and a 16 MiB partial frame for each of 16,384 connections, 65,536 unsent changes for each stream, 256 MiB
+of disk reads, and a snapshot as large as the store.
+
+## Options
+
+| option | result |
+|---|---|
+| `GOMEMLIMIT` alone | Not built. It only makes the collector run more often; live queues still grow |
+| One shared allocator that every part asks | Not built. Parts could borrow from each other, but a flood of one kind could then starve the write path, and every buffer needs exact accounting |
+| **Fixed shares, and `GOMEMLIMIT` above them** | Each part refuses with the error that clients already handle. Idle shares are wasted |
+
+Traffic gets a quarter of a small node and a falling share of a large one. With half of the memory for the store, our first split, a
+2 GiB node would have refused keys at 6.7 million.
+
+Connection buffers change in a dozen places. Instead of counting each, the network counts only additions, and sums all connections after each
+eighth of the limit. It then closes clients above the average, in random order. Closing the largest would always hit the message nearest to its end.
+
+## Measurements
+
+Three nodes; 96 clients write and read values of 64 KiB to 4 MiB as fast as they can, for 6 s. One run each, on a busy machine. The peak is the kernel's `VmHWM`.
+
+| `--memory-bytes` | peak, MiB | largest live heap, MiB | writes saved |
+|---|---|---|---|
+| 64 GiB | 486 | | 7,953 |
+| 256 MiB | 197 to 200 | 109 | 7,085 |
+
+About 170 connections a second were closed at each node in the second run.
+
+Our first guess for what lies outside Go's heap, 48 MiB, gave a peak of 250 MiB with only 24 clients. It is now 72 MiB at that size.
+
+`RLIMIT_DATA` at 256 MiB is no stand-in for a cgroup: the nodes died of it, since it counts address space that the runtime has already released.
+No run was made under a cgroup's limit, which also counts socket buffers.
