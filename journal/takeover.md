@@ -41,5 +41,6 @@ Every controller replica gives a lapse's fence to its node, and fences spread be
 A planted bug, in which an adoption omits what its target had adopted, survived 1,500 random seeds and needed a directed test. The checker
 demands those keys only if no other call competes for either name.
 
-With a 2 s lease, one rescuer held all 1,000 players of a failed zone after 1.94 s. That is one run of
-`TestOneRescuerAdoptsAllPlayersOfAFailedZone` on a busy shared machine. The lease runs from the last renewal, up to 0.5 s before the failure.
+With a 2 s lease, one of three rescuers held all 1,000 players of a killed or paused zone after 1.90 to 1.99 s, against a target of 3 s. These are 10 runs of
+`TestOneRescuerAdoptsAllPlayersOfAFailedZone` at `7f1ae89`, with 3 nodes on one idle 8-core virtual machine and no other load. The figure is below the lease
+because that runs from the last renewal, and the test always fails the zone at about the same time after one.
