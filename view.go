@@ -88,11 +88,19 @@ func (v *View) runWatch(ctx context.Context, start func(done func(error)) (cance
 
 // Unwatch removes one reference to each key that has any. A key leaves the view with
 // its last reference, unless a watched prefix covers it. Unwatch never waits for the network.
-func (v *View) Unwatch(keys ...string) { v.client.loop.Call(func() { v.core.Unwatch(keys) }) }
+func (v *View) Unwatch(keys ...string) {
+	for step := range slices.Chunk(keys, view.DefaultStepKeys) {
+		v.client.loop.Call(func() { v.core.Unwatch(step) })
+	}
+}
 
 // UnwatchPrefix removes one reference to prefix, if it has any.
 func (v *View) UnwatchPrefix(prefix string) {
-	v.client.loop.Call(func() { v.core.UnwatchPrefix(prefix) })
+	isDone := false
+	isOpen := v.client.loop.Call(func() { v.core.UnwatchPrefix(prefix); isDone = v.core.ContinueUnwatching() })
+	for isOpen && !isDone {
+		isOpen = v.client.loop.Call(func() { isDone = v.core.ContinueUnwatching() })
+	}
 }
 
 // Get returns the state of key from memory. ok is false if key is not watched, or

@@ -16,8 +16,9 @@ import (
 )
 
 type score struct {
-	points  int
-	padding [64]byte
+	points int
+	// The padding keeps a score from sharing its allocation with a live object.
+	_ [64]byte
 }
 
 func TestTypedViewDecodesOnceForEachChange(t *testing.T) {

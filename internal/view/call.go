@@ -91,10 +91,8 @@ func (c *call) sendAttempt() {
 			c.route.span.First, c.route.span.Last, r.config.ReadTimeout)
 		if c.lastError != nil {
 			err = fmt.Errorf("%w (%w)", err, c.lastError)
-		} else {
-			err = r.session.Explain(err)
 		}
-		c.fail(err)
+		c.fail(r.session.Explain(err))
 		return
 	}
 	id, readyTime := r.selectVoter(c.route, func(id ring.NodeID) bool {

@@ -2,6 +2,8 @@ package view
 
 import (
 	"iter"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +36,8 @@ type prefixSet struct {
 	watchesByID            []*prefixWatch
 	freeIDs                []uint32
 	lengths, loadedLengths prefixes.Lengths
+	// closing holds unwatched prefixes that still have members, and so stay subscribed and in watchesByID.
+	closing []*prefixWatch
 }
 
 func newPrefixSet() prefixSet {
@@ -51,12 +55,6 @@ func (s *prefixSet) add(prefix string) *prefixWatch {
 	s.watchesByPrefix[prefix] = added
 	s.lengths.Add(prefix)
 	return added
-}
-
-func (s *prefixSet) remove(removed *prefixWatch) {
-	delete(s.watchesByPrefix, removed.prefix)
-	s.watchesByID[removed.id], s.freeIDs = nil, append(s.freeIDs, removed.id)
-	s.lengths.Remove(removed.prefix)
 }
 
 // findPrefixSpan returns a single slot for a prefix that contains a whole {tag}.
@@ -115,7 +113,7 @@ func (v *View) ListKeys(prefix string) (keys []string, ok bool) {
 	for watch := range v.listCoveringWatches(prefix) {
 		memberCount += len(watch.members)
 	}
-	if memberCount > v.reader.config.StepKeys || !v.isPrefixLoaded(prefix) {
+	if memberCount > v.reader.config.StepKeys || len(v.prefixes.closing) > 0 || !v.isPrefixLoaded(prefix) {
 		return nil, false
 	}
 	for watch := range v.listCoveringWatches(prefix) {
@@ -148,6 +146,10 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	}
 	watch := v.prefixes.watchesByPrefix[prefix]
 	if watch == nil {
+		if slices.ContainsFunc(v.prefixes.closing, func(other *prefixWatch) bool { return other.prefix == prefix }) {
+			// Its subscription must end before the new one begins.
+			v.releaseMembers(math.MaxInt)
+		}
 		watch = v.prefixes.add(prefix)
 		for _, p := range v.listPartitions(watch.span) {
 			p.prefixCount++
@@ -158,11 +160,17 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	watch.referenceCount++
 	return v.addWaiter(&waiter{
 		isReady: func() bool { return watch.listingCount == 0 || watch.referenceCount == 0 },
-		undo:    func() { v.UnwatchPrefix(prefix) }, canOverflow: watch.listingCount > 0, done: done,
+		undo: func() {
+			// The next watch must not fail for the memory of this one.
+			v.UnwatchPrefix(prefix)
+			v.releaseMembers(math.MaxInt)
+		},
+		canOverflow: watch.listingCount > 0, done: done,
 	})
 }
 
-// UnwatchPrefix releases one reference to prefix, if it has any.
+// UnwatchPrefix releases one reference to prefix, if it has any. The keys of a large prefix
+// leave in several steps, and stay current until then.
 func (v *View) UnwatchPrefix(prefix string) {
 	watch := v.prefixes.watchesByPrefix[prefix]
 	if watch == nil {
@@ -171,24 +179,49 @@ func (v *View) UnwatchPrefix(prefix string) {
 	if watch.referenceCount--; watch.referenceCount > 0 {
 		return
 	}
-	v.prefixes.remove(watch)
+	delete(v.prefixes.watchesByPrefix, prefix)
+	v.prefixes.lengths.Remove(prefix)
 	if loaded := v.loadedPrefixes.lookUp(prefix); loaded.entry != nil {
 		loaded.shard.remove(loaded.index)
 		v.prefixes.loadedLengths.Remove(prefix)
 		v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
 	}
 	for _, p := range v.listPartitions(watch.span) {
-		p.prefixCount--
 		p.absenceTime = max(p.absenceTime, watch.absenceTime)
 		delete(p.listings, watch)
-		p.queueKey(wire.UnwatchPrefixes, prefix)
 	}
-	for memberIndex, keyTag := range watch.members {
-		member := v.table.lookUpMember(keyTag, watch.id, memberIndex)
-		member.getState().watchID = 0
-		if !v.updateMembership(&member) && member.getState().referenceCount == 0 {
-			v.removeEntry(&member)
+	v.prefixes.closing = append(v.prefixes.closing, watch)
+	v.ContinueUnwatching()
+}
+
+// ContinueUnwatching takes the next step of UnwatchPrefix, which the view also does by itself. It reports whether none is left.
+func (v *View) ContinueUnwatching() (isDone bool) {
+	if v.releaseMembers(v.reader.config.StepKeys); len(v.prefixes.closing) > 0 {
+		v.sendTask.Yield()
+	}
+	return len(v.prefixes.closing) == 0
+}
+
+// releaseMembers passes up to limit members of closing prefixes to other prefixes, or removes them.
+func (v *View) releaseMembers(limit int) {
+	set := &v.prefixes
+	for ; len(set.closing) > 0; set.closing = set.closing[1:] {
+		watch := set.closing[0]
+		for last := len(watch.members) - 1; last >= 0; last, limit = last-1, limit-1 {
+			if limit == 0 {
+				return
+			}
+			member := v.table.lookUpMember(watch.members[last], watch.id, last)
+			watch.members, member.getState().watchID = watch.members[:last], 0
+			if !v.updateMembership(&member) && member.getState().referenceCount == 0 {
+				v.removeEntry(&member)
+			}
 		}
+		for _, p := range v.listPartitions(watch.span) {
+			p.prefixCount--
+			p.queueKey(wire.UnwatchPrefixes, watch.prefix)
+		}
+		set.watchesByID[watch.id], set.freeIDs = nil, append(set.freeIDs, watch.id)
 	}
 }
 
@@ -203,16 +236,15 @@ func (v *View) publishPrefix(watch *prefixWatch) {
 type listing struct {
 	// requestID is the request that lists the prefix on the current stream.
 	requestID uint64
-	// phase only advances, whatever happens to the stream.
+	// phase starts at zero and only advances, whatever happens to the stream.
 	phase listingPhase
 }
 
 type listingPhase uint8
 
 const (
-	listingPending listingPhase = iota
 	// listingSent means that a stream has named every key, though some values may be missing.
-	listingSent
+	listingSent listingPhase = iota + 1
 	// listingComplete means that a key with no entry is absent. Such a prefix has no listing.
 	listingComplete
 )

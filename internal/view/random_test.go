@@ -355,7 +355,7 @@ func (s *scenario) checkConvergence() {
 		for len(v.watched) > 0 {
 			v.removeWatch(0)
 		}
-		require.Zero(s.t, v.GetBytes())
+		s.waitUntil("the view is empty", func() bool { return v.GetBytes() == 0 })
 	}
 	s.waitUntil("the nodes release every subscription", func() bool {
 		stats := s.GetStats()

@@ -29,6 +29,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// DefaultStepKeys takes about a millisecond.
+const DefaultStepKeys = 2048
+
 // Config configures a Reader. A zero duration selects its default.
 type Config struct {
 	Loop    eventloop.Loop
@@ -51,7 +54,7 @@ type Config struct {
 	TombstoneRetention time.Duration
 	// BackgroundValueBytes (256 KiB) is the size from which a value is decompressed or copied off the loop.
 	BackgroundValueBytes int
-	// StepKeys (2,048) is about how many keys a large watch or a failover handles before other events get a turn.
+	// StepKeys (DefaultStepKeys) is about how many keys a large watch, unwatch or failover handles before other events get a turn.
 	StepKeys int
 }
 
@@ -125,7 +128,7 @@ func NewReader(config Config) *Reader {
 	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, time.Second)
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
 	config.BackgroundValueBytes = cmp.Or(config.BackgroundValueBytes, 256<<10)
-	config.StepKeys = cmp.Or(config.StepKeys, 2048)
+	config.StepKeys = cmp.Or(config.StepKeys, DefaultStepKeys)
 	r := &Reader{
 		config: config, loop: config.Loop, session: config.Session,
 		routes:             []*route{{span: allSlots}},

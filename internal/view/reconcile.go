@@ -16,9 +16,8 @@ const maxReplayAge = time.Second
 type reconcilePhase uint8
 
 const (
-	phaseClosed reconcilePhase = iota
-	// phaseSubscribing sends the watched prefixes and keys. Requests wait for it.
-	phaseSubscribing
+	// phaseSubscribing sends the watched prefixes and keys. Requests wait for it. A closed stream has phase zero.
+	phaseSubscribing reconcilePhase = iota + 1
 	// phaseResuming waits for the keys that have changed since the partition's cursor in the
 	// source's log. Without that cursor, or that much history, the next two phases replace it.
 	phaseResuming

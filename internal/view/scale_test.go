@@ -3,6 +3,8 @@ package view
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,6 +135,58 @@ func TestChurnDoesNotLengthenSearches(t *testing.T) {
 	require.Less(t, probeCount, 2*entryCount)
 	rewatched := tested.lookUp("{one shard}rewatched")
 	require.Less(t, (rewatched.index-rewatched.shard.getHomeIndex(rewatched.tag))&(len(rewatched.shard.cells)-1), 20)
+}
+
+func TestReadersAlwaysFindAKeyWhileOthersComeAndGo(t *testing.T) {
+	var tested table
+	tested.clear()
+	addKey := func(key string) { tested.insert(computeTag(key), newAbsentEntry(key, 0), keyState{}) }
+	var stableKeys []string
+	for index := range 200 {
+		addKey(fmt.Sprint("{one shard}churning", index))
+		stableKeys = append(stableKeys, fmt.Sprint("{one shard}stable", index))
+		addKey(stableKeys[index])
+	}
+	var isStopped atomic.Bool
+	var readers sync.WaitGroup
+	for range 2 {
+		readers.Go(func() {
+			for index := 0; !isStopped.Load(); index++ {
+				key := stableKeys[index%len(stableKeys)]
+				if found := tested.lookUp(key).entry; found == nil || found.getKey() != key {
+					t.Errorf("key %q was not found", key)
+					return
+				}
+			}
+		})
+	}
+	for index := range 100_000 {
+		removed := tested.lookUp(fmt.Sprint("{one shard}churning", index))
+		removed.shard.remove(removed.index)
+		addKey(fmt.Sprint("{one shard}churning", index+200))
+	}
+	isStopped.Store(true)
+	readers.Wait()
+}
+
+func TestLargePrefixLeavesInStepsAndStaysCurrentMeanwhile(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	keys := c.putKeys("k/", 3*DefaultStepKeys, []byte("value"))
+	v := c.reader.NewView(Options{})
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	v.UnwatchPrefix("k/")
+	require.Len(t, formatItems(v.Scan("")), 2*DefaultStepKeys)
+	c.waitUntil("the keys have left", func() bool {
+		require.True(t, v.GetBytes() == 0 || c.GetStats().Subscriptions == 3)
+		return v.GetBytes() == 0
+	})
+
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	v.UnwatchPrefix("k/")
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	c.Put(keys[0], []byte("new"))
+	c.waitForValue(v, keys[0], "new")
+	require.Len(t, formatItems(v.Scan("")), len(keys))
 }
 
 func TestSubscribersShareOneLookup(t *testing.T) {

@@ -110,6 +110,7 @@ func (v *View) sendRequests() {
 	if v.isClosed {
 		return
 	}
+	v.ContinueUnwatching()
 	remainingKeys := v.reader.config.StepKeys
 	for _, p := range v.partitions {
 		p.advanceStream(&remainingKeys)
