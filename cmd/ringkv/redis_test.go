@@ -54,8 +54,8 @@ func TestImportFromValkey(t *testing.T) {
 
 	cluster.run("import", "--writer", "zone", "--from", "redis://"+source.Options().Addr).requireFailure("NOAUTH")
 	cluster.run("import", "--from", url).requireFailure("writer")
-	for key, expectedText := range map[string]string{"session": "has an expiry", strings.Repeat("k", ringkv.MaxKeyBytes+1): "too large"} {
-		require.NoError(t, source.Set(ctx, key, "value", time.Hour).Err())
+	for key, expectedText := range map[string]string{"session": "expires in", strings.Repeat("k", ringkv.MaxKeyBytes+1): "too large"} {
+		require.NoError(t, source.Set(ctx, key, "value", ringkv.MaxTTL+time.Hour).Err())
 		runImport().requireFailure(expectedText)
 		require.NoError(t, source.Del(ctx, key).Err())
 	}
@@ -66,6 +66,11 @@ func TestImportFromValkey(t *testing.T) {
 	require.Equal(t, "imported 2504 keys from "+source.Options().Addr+"\nskipped 1 keys of type hash\n", runImport().requireSuccess())
 	cluster.requireConvergence()
 	require.True(t, maps.Equal(expected, cluster.readAll()), "the imported keys differ from those of the source")
+
+	require.NoError(t, source.Set(ctx, "session", "value", time.Hour).Err())
+	runImport("--prefix", "session").requireSuccess()
+	cluster.requireConvergence()
+	require.InDelta(t, time.Hour, cluster.getTTL("session"), float64(time.Minute))
 }
 
 func TestImportFromValkeyClusterReadsEveryShard(t *testing.T) {

@@ -91,7 +91,9 @@ func (c *Client) releaseKey(ctx context.Context, retired *writer.Writer, key str
 		return err
 	}
 	release := &writer.Operation{Kind: writer.KindDelete, Key: key}
-	if newest := resumed.Acquired; newest.IsLive() {
+	if newest := resumed.Acquired; newest.IsLive() && newest.Expiry.TTL > 0 {
+		release.Kind = writer.KindDisown // That keeps the deadline, for another phase 1.
+	} else if newest.IsLive() {
 		release.Kind, release.Value, release.IsCompressed = writer.KindRelease, newest.Value, newest.Compressed
 	}
 	_, err = c.submitOperation(ctx, retired, release)

@@ -68,6 +68,7 @@ func (s *memorySource) ReadCut(_ context.Context, intervals []wire.ScanInterval,
 				read.Records = append(read.Records, record.Record{Key: entry.Key, Value: stored, Header: record.Header{
 					Version: record.Version{Generation: 1, Counter: 1}, Owner: record.Writer{Name: entry.Owner}, Deleted: entry.IsAbsent,
 					Compressed: isCompressed, ValueLength: uint32(len(stored)), Checksum: record.ComputeChecksum(stored),
+					Expiry: record.Expiry{TTL: entry.TTL},
 				}})
 			}
 			if err := writePage(read); err != nil {
@@ -122,6 +123,7 @@ func generateEntries(count, maxValueBytes int) []Entry {
 		entries[index] = Entry{Key: fmt.Sprintf("key/\xff%d", index), Owner: []string{"", "zone-1", "zone-2"}[index%3], Value: []byte{}}
 		if entries[index].IsAbsent = index%9 == 1; !entries[index].IsAbsent {
 			entries[index].Value = bytes.Repeat([]byte{byte(index)}, random.IntN(maxValueBytes+1))
+			entries[index].TTL = time.Duration(index%4) * time.Hour
 		}
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return comparePosition(a, wire.GetScanPosition(b.Key)) })

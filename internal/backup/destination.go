@@ -132,6 +132,12 @@ func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (e
 		if _, err = writer.Delete(ctx, entry.Key); err == nil && entry.Owner != "" {
 			_, err = writer.Acquire(ctx, entry.Key)
 		}
+	case entry.TTL > 0:
+		if _, err = writer.Put(ctx, entry.Key, entry.Value, ringkv.TTL(entry.TTL)); err == nil && entry.Owner == "" {
+			if _, err = writer.Release(ctx, entry.Key, nil); errors.Is(err, ringkv.ErrNotOwner) {
+				err = nil // The key has expired, or has another owner, since the Put.
+			}
+		}
 	case entry.Owner == "":
 		if entry.Value == nil {
 			entry.Value = []byte{} // Release keeps the stored value if given nil.

@@ -169,6 +169,9 @@ func exportCut(ctx context.Context, config ExportConfig, file *os.File, state ex
 func writeCutPage(output *encoder, read cut.Page) error {
 	next, pageBytes := page{interval: read.Interval}, 0
 	for _, stored := range read.Records {
+		if stored.IsEphemeral {
+			continue // Its writer is not part of a backup.
+		}
 		if pageBytes >= targetPageBytes || len(next.entries) == maxPageEntries {
 			next.interval.End = wire.GetScanPosition(stored.Key)
 			if err := output.writePage(next); err != nil {
@@ -187,7 +190,7 @@ func writeCutPage(output *encoder, read cut.Page) error {
 }
 
 func convertRecord(saved record.Record) (Entry, error) {
-	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, IsAbsent: saved.Deleted}
+	entry := Entry{Key: saved.Key, Owner: saved.Owner.Name, IsAbsent: saved.Deleted, TTL: saved.Expiry.TTL}
 	if saved.Deleted {
 		return entry, nil
 	}

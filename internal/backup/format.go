@@ -18,6 +18,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -66,7 +67,16 @@ type Entry struct {
 	// IsAbsent marks a key that has an owner and no value.
 	IsAbsent bool
 	Value    []byte
+	// TTL is what remained of the value's time to live when it was read, or zero if it has none.
+	TTL time.Duration
 }
+
+// The first byte of an encoded entry is one of these, or zero.
+const (
+	flagAbsent = 1
+	// flagExpiring is followed by the TTL.
+	flagExpiring = 2
+)
 
 // page is all the entries of an interval.
 type page struct {
@@ -85,11 +95,14 @@ func appendPosition(buffer []byte, position wire.ScanPosition) []byte {
 func appendPage(buffer []byte, source page) []byte {
 	buffer = appendPosition(appendPosition(buffer, source.interval.Start), source.interval.End)
 	for _, entry := range source.entries {
-		var flags byte
-		if entry.IsAbsent {
-			flags = 1
+		switch {
+		case entry.IsAbsent:
+			buffer = append(buffer, flagAbsent)
+		case entry.TTL > 0:
+			buffer = binary.AppendUvarint(append(buffer, flagExpiring), uint64(entry.TTL))
+		default:
+			buffer = append(buffer, 0)
 		}
-		buffer = append(buffer, flags)
 		buffer = appendField(appendField(appendField(buffer, entry.Key), entry.Owner), entry.Value)
 	}
 	return buffer
@@ -134,12 +147,15 @@ func decodePage(data []byte, version uint16) (result page, isValid bool) {
 	}
 	result.interval.End = decoder.readPosition()
 	for len(decoder.data) > 0 && len(result.entries) < maxPageEntries {
-		result.entries = append(result.entries, Entry{
-			IsAbsent: decoder.readInteger(1) == 1,
-			Key:      string(decoder.readField(record.MaxKeyBytes)),
-			Owner:    string(decoder.readField(record.MaxWriterNameBytes)),
-			Value:    decoder.readField(record.MaxValueBytes),
-		})
+		flags := decoder.readInteger(flagExpiring)
+		entry := Entry{IsAbsent: flags == flagAbsent}
+		if flags == flagExpiring {
+			entry.TTL = time.Duration(decoder.readInteger(uint64(record.MaxTTL)))
+		}
+		entry.Key = string(decoder.readField(record.MaxKeyBytes))
+		entry.Owner = string(decoder.readField(record.MaxWriterNameBytes))
+		entry.Value = decoder.readField(record.MaxValueBytes)
+		result.entries = append(result.entries, entry)
 	}
 	return result, !decoder.isInvalid && len(decoder.data) == 0
 }

@@ -166,8 +166,10 @@ func (r *redisReader) readValues(ctx context.Context, keys []string) error {
 			return fmt.Errorf("read key %.64q: %w", key, errors.Join(err, lifetimeErr))
 		case len(key) > record.MaxKeyBytes || len(value) > record.MaxValueBytes:
 			return newOversizeError(key, int64(len(value)))
+		case lifetime > record.MaxTTL:
+			return fmt.Errorf("key %.64q expires in %v, and the limit is %v: change that with PERSIST or EXPIRE", key, lifetime, record.MaxTTL)
 		case lifetime != persistent:
-			return fmt.Errorf("key %.64q has an expiry, which ringkv cannot keep: remove it with PERSIST, or leave the key out with --prefix", key)
+			entries = append(entries, Entry{Key: key, Owner: r.owner, Value: value, TTL: lifetime + time.Millisecond}) // PTTL rounds down.
 		default:
 			entries = append(entries, Entry{Key: key, Owner: r.owner, Value: value})
 		}

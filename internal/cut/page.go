@@ -50,6 +50,11 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 		return
 	}
 	reply.Records, reply.Next = listPage(source.snapshot, request)
+	for index := range reply.Records {
+		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
+			listed.Expiry.TTL = p.host.GetRemainingTTL(listed.Key, listed.Expiry)
+		}
+	}
 	p.openReadCount++
 	source.snapshot.BorrowValues(reply.Records, func(errors []error) {
 		p.openReadCount--

@@ -44,6 +44,8 @@ type Host interface {
 	IsVoting(slot ring.Slot) bool
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
+	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
+	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 }
 
 // capture is a node's part of one cut.

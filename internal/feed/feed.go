@@ -27,6 +27,8 @@ import (
 type Store interface {
 	// PeekSaved returns the saved record of key, with its value if that is in memory.
 	PeekSaved(handle storage.Handle, key string) (saved record.Record, hasValue bool)
+	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
+	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 	// GetHead returns the end of the node's change log.
 	GetHead() record.Position
 	// ReadValues fills in the Value of each record, and then calls done on the loop.

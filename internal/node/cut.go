@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -19,3 +22,7 @@ func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 
 // GetCutParticipant returns the node's side of backups.
 func (n *Node) GetCutParticipant() *cut.Participant { return n.cut }
+
+func (h cutHost) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
+	return h.store.GetRemainingTTL(key, expiry)
+}

@@ -131,6 +131,7 @@ func addReplicaMetrics(c *collector) {
 	c.AddGauge("admission_limit_bytes", "Cost of the requests that may be open at once.", func(s *snapshot) float64 { return float64(s.replica.OpenCostLimit) })
 	c.AddCounter("refused_writes", "Writes that this node did not append.", func(s *snapshot) float64 { return float64(s.replica.WritesRefused) })
 	c.AddCounter("prepares", "Ownership requests that this node completed.", func(s *snapshot) float64 { return float64(s.replica.Prepares) })
+	c.AddCounter("expired_keys", "Keys that this node deleted for their TTL or their ephemeral owner.", func(s *snapshot) float64 { return float64(s.replica.Expiries) })
 	c.AddCounter("recoveries", "Pending records that this node began to settle.", func(s *snapshot) float64 { return float64(s.replica.Recoveries) })
 	c.AddCounter("resyncs", "Resyncs begun because a cursor was missing or lost.", func(s *snapshot) float64 { return float64(s.replica.Resyncs) })
 	c.AddCounter("bulk_transfers", "Bulk transfers begun because a resync found a large difference.", func(s *snapshot) float64 { return float64(s.replica.Transfers) })

@@ -111,10 +111,14 @@ func (c *cluster) recordWrite(address string, identity record.Writer, kind histo
 
 // submitWrite starts an operation, and cancels it after timeout unless that is zero.
 func (cl *client) submitWrite(kind history.Kind, key string, timeout time.Duration) *history.Write {
+	return cl.submitTimedWrite(kind, key, writer.Timer{}, timeout)
+}
+
+func (cl *client) submitTimedWrite(kind history.Kind, key string, timer writer.Timer, timeout time.Duration) *history.Write {
 	c, owner := cl.cluster, cl.writer
 	write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
 	operation := &writer.Operation{
-		Key: key, Kind: operationKinds[kind], Value: []byte(write.Content.Value), IsAsync: c.random.IntN(2) == 0,
+		Key: key, Kind: operationKinds[kind], Value: []byte(write.Content.Value), Timer: timer, IsAsync: c.random.IntN(2) == 0,
 		Handler: writer.HandlerFunc(func(result writer.Result) { cl.finishWrite(write, result) }),
 	}
 	if kind == history.Force {

@@ -24,6 +24,8 @@ var ErrLiveness = errors.New("no progress without faults")
 
 // cluster is the simulated nodes, clients and operator, with their history.
 type cluster struct {
+	expiries expiryRecord
+
 	*simnet.World
 	settings settings
 	random   *rand.Rand

@@ -28,6 +28,8 @@ func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
 	// A broken promise is usually the cause of any other failure, so it goes first.
 	if err := c.history.Check(); err != nil && !c.hasAcceptedLoss {
 		c.err = err
+	} else if err := c.checkExpiries(); err != nil && !c.hasAcceptedLoss {
+		c.err = err
 	} else if problem != "" {
 		c.fail(fmt.Errorf("%w: %s", history.ErrNotConverged, problem))
 	}
@@ -72,6 +74,8 @@ func (c *cluster) findKeyDivergence(key string) string {
 		switch {
 		case len(state.Pending) > 0 || state.Saved != expected:
 			return fmt.Sprintf("%s holds %+v, and %s has saved %+v", voter.address, state, voters[0].address, expected)
+		case c.isAwaitingExpiry(expected):
+			return fmt.Sprintf("%s has not expired %+v", voter.address, state)
 		case exists && !expected.IsLive() && expected.Owner.Name == "":
 			return fmt.Sprintf("%s has not purged %+v", voter.address, state)
 		}

@@ -23,6 +23,7 @@ const (
 	Takeovers
 	Adoptions
 	Recoveries
+	Expiries
 	Purges
 	Resyncs
 	Transfers
@@ -56,7 +57,7 @@ const (
 )
 
 var counterNames = [counterCount]string{
-	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "adoptions", "recovered records", "purges", "resyncs",
+	"saved writes", "unknown writes", "refused writes", "reads", "takeovers", "adoptions", "recovered records", "expired keys", "purges", "resyncs",
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
@@ -88,6 +89,7 @@ func (c *Counts) String() string {
 func (c *Counts) addNode(stopped *node.Node) {
 	stats := stopped.GetReplica().GetStats()
 	c[Recoveries] += stats.Recoveries
+	c[Expiries] += stats.Expiries
 	c[Purges] += stats.Purges
 	c[Resyncs] += stats.Resyncs
 	c[Transfers] += stats.Transfers

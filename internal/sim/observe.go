@@ -116,6 +116,7 @@ func (c *cluster) sampleReplicas(key string) {
 		}
 		if start, isServing := m.node.GetReplica().GetBarrierStart(slot); isServing {
 			state, _ := m.node.GetStore().Get(key)
+			c.observeExpiry(key, state.Saved)
 			c.history.Reads = append(c.history.Reads, history.Read{
 				Observer: m.address, Key: key, Content: c.getContent(state.Saved), Version: state.Saved.Version,
 				Start: c.Now(), End: c.Now(), Lag: clock.ComputeAge(start, m.process.Now()), IsHealthy: c.isFaultFree,

@@ -72,8 +72,12 @@ func (s *Store) GetTimerCount() int { return s.index.GetTimerCount() }
 // GetRemainingTTL returns an upper bound, from a nanosecond on, of what remains of expiry, which a record of key has.
 func (s *Store) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
 	var lookup index.Lookup
-	if s.index.FindKey(key, &lookup); lookup.State.Saved.Expiry != expiry || expiry.TTL == 0 {
+	s.index.FindKey(key, &lookup)
+	switch saved := lookup.State.Saved; {
+	case expiry.TTL == 0 || saved.Expiry.ID != expiry.ID:
 		return expiry.TTL
+	case saved.Deleted:
+		return 1
 	}
 	return min(max(1, lookup.State.Deadline-s.getUptime()), expiry.TTL)
 }

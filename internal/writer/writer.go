@@ -148,6 +148,9 @@ func (w *Writer) newSequence() uint64 {
 	return w.lastSequence
 }
 
+// IsStopped reports whether the writer is closed, or knows that it is fenced.
+func (w *Writer) IsStopped() bool { return w.stopCause != nil }
+
 // markFenced stops the writer. Each key fails at its next reply or deadline, so
 // that an attempt that is about to be refused still fails definitely.
 func (w *Writer) markFenced() {

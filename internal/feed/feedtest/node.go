@@ -206,3 +206,6 @@ func (n *Node) ScanKeys(startKey string, visit func(key string, slot ring.Slot, 
 		}
 	}
 }
+
+// GetRemainingTTL implements feed.Store. No time passes for a TTL.
+func (*Node) GetRemainingTTL(_ string, expiry record.Expiry) time.Duration { return expiry.TTL }

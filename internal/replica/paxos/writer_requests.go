@@ -47,7 +47,7 @@ func (v *Voter) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState 
 
 func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
-	return written.Version.Generation > 0 && written.Version.Counter > 0 &&
+	return written.Version.Generation > 0 && written.Version.Counter > 0 && written.HasValidTimer() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
 		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
 		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value)

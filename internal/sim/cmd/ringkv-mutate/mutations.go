@@ -91,6 +91,10 @@ var mutations = []mutation{
 		{"replica/paxos/fence.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
 	}},
 
+	// Expiry.
+	disableCondition("expiry-ignores-newer-write", "replica/paxos/expiry.go", "!v.hasExpired(key, result.newest.Header)"),
+	newMutation("key-expires-early", "storage/expiry.go", "s.getUptime() + next.Saved.Expiry.TTL", "s.getUptime() + next.Saved.Expiry.TTL/4"),
+
 	// Identity.
 	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),
 	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
