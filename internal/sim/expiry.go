@@ -17,6 +17,13 @@ var errExpiry = errors.New("a key expired early, or after a newer write")
 type expiryRecord struct {
 	puts       []timedPut
 	tombstones []expiryTombstone
+	// ephemeralOwners includes the writers that their clients no longer use, which still renew their leases.
+	ephemeralOwners []ephemeralOwner
+}
+
+type ephemeralOwner struct {
+	*writer.Writer
+	client *client
 }
 
 type timedPut struct {
@@ -41,10 +48,12 @@ func putWithTimer(cl *client, key string) {
 
 // submitTimedPut records the expiry as a delete of unknown outcome, which checkExpiries then restricts.
 func (cl *client) submitTimedPut(key string, timer writer.Timer) *history.Write {
-	c := cl.cluster
+	c, owner := cl.cluster, ephemeralOwner{cl.writer, cl}
 	put := cl.submitTimedWrite(history.Put, key, timer, 0)
 	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, key)
-	if timer.TTL > 0 {
+	if timer.IsEphemeral {
+		c.expiries.ephemeralOwners = append(c.expiries.ephemeralOwners, owner)
+	} else {
 		expiry.Start += timer.TTL - timer.TTL/100 // A node's clock may be fast.
 		c.expiries.puts = append(c.expiries.puts, timedPut{put, expiry.Start})
 	}
@@ -80,7 +89,7 @@ func (c *cluster) checkExpiries() error {
 
 // isAwaitingExpiry reports whether saved has a TTL, or is ephemeral and its writer is gone.
 func (c *cluster) isAwaitingExpiry(saved record.Header) bool {
-	return saved.Expiry.TTL > 0 || saved.IsEphemeral && !slices.ContainsFunc(c.listClients(), func(cl *client) bool {
-		return cl.writer != nil && cl.writer.GetIdentity() == saved.Owner && !cl.writer.IsStopped()
+	return saved.Expiry.TTL > 0 || saved.IsEphemeral && !slices.ContainsFunc(c.expiries.ephemeralOwners, func(owner ephemeralOwner) bool {
+		return owner.GetIdentity() == saved.Owner && !owner.IsStopped() && !owner.client.process.IsCrashed()
 	})
 }

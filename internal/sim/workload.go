@@ -88,7 +88,7 @@ var writeActions = []weighted[clientAction]{
 	{1, newWriteAction(history.Force)},
 	{1, scanOwnedKeys},
 	{1, adoptRecentWriter},
-	{1, putWithTimer},
+	{3, putWithTimer},
 }
 
 var readActions = []weighted[clientAction]{

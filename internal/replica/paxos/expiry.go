@@ -45,7 +45,8 @@ func (v *Voter) scanTimers(now time.Duration) {
 	}
 	v.store.SaveUptime()
 	if x.end == 0 && now >= x.nextPass {
-		x.isTakingOver = x.overdueCount < smallBacklog || x.overdueCount >= x.lastOverdueCount && x.lastOverdueCount > 0
+		// Without the random choice, voters whose passes coincide would preempt each other forever.
+		x.isTakingOver = (x.overdueCount < smallBacklog || x.overdueCount >= x.lastOverdueCount && x.lastOverdueCount > 0) && v.loop.Random().IntN(2) == 0
 		x.end, x.nextPass, x.lastOverdueCount, x.overdueCount = timerCount, now+v.config.RecoveryDelay, x.overdueCount, 0
 	}
 	if x.end > 0 && x.due.Len() < maxStepDueKeys {
