@@ -85,6 +85,7 @@ func (cl *client) openWriter(name string, options writer.Options, onOpen func())
 		if err == nil {
 			cl.cluster.logf("%s opened %v", cl.address, opened.GetIdentity())
 			cl.cluster.openedWriters = append(cl.cluster.openedWriters, opened.GetIdentity())
+			cl.cluster.expiries.ephemeralOwners = append(cl.cluster.expiries.ephemeralOwners, ephemeralOwner{opened, cl})
 			onOpen()
 		} else if !errors.Is(err, writer.ErrFenced) {
 			cl.cluster.fail(fmt.Errorf("%s: open writer %q: %w", cl.address, name, err))

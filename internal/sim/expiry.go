@@ -17,7 +17,7 @@ var errExpiry = errors.New("a key expired early, or after a newer write")
 type expiryRecord struct {
 	puts       []timedPut
 	tombstones []expiryTombstone
-	// ephemeralOwners includes the writers that their clients no longer use, which still renew their leases.
+	// ephemeralOwners has every opened writer, also those that their clients no longer use, which still renew their leases.
 	ephemeralOwners []ephemeralOwner
 }
 
@@ -48,12 +48,10 @@ func putWithTimer(cl *client, key string) {
 
 // submitTimedPut records the expiry as a delete of unknown outcome, which checkExpiries then restricts.
 func (cl *client) submitTimedPut(key string, timer writer.Timer) *history.Write {
-	c, owner := cl.cluster, ephemeralOwner{cl.writer, cl}
+	c := cl.cluster
 	put := cl.submitTimedWrite(history.Put, key, timer, 0)
 	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, key)
-	if timer.IsEphemeral {
-		c.expiries.ephemeralOwners = append(c.expiries.ephemeralOwners, owner)
-	} else {
+	if timer.TTL > 0 {
 		expiry.Start += timer.TTL - timer.TTL/100 // A node's clock may be fast.
 		c.expiries.puts = append(c.expiries.puts, timedPut{put, expiry.Start})
 	}

@@ -28,6 +28,9 @@ const (
 // cluster is three nodes, of which the third catches up, and one more after a handoff.
 type cluster struct {
 	options
+	// expiryTime, unless it is zero, is the deadline of the keys that writeKeys writes.
+	expiryTime time.Time
+
 	group *server.Group
 	admin *admin.Client
 	// ring is the newest one seen. A node that has just resumed answers with an old one.
@@ -163,11 +166,15 @@ func fetchPath(node *server.Process, path string) []byte {
 	return page
 }
 
-// getReadBytes returns how much the node has read from its files, or zero if it does not answer.
-func getReadBytes(node *server.Process) (readBytes float64) {
-	_, rest, _ := strings.Cut(string(fetchPath(node, "/metrics")), "\nringkv_disk_read_bytes_total ")
-	_, _ = fmt.Sscan(rest, &readBytes)
-	return readBytes
+// getCounter returns the value of a metric without labels, or zero if node does not answer.
+func getCounter(node *server.Process, name string) (value float64) {
+	_, rest, _ := strings.Cut(string(fetchPath(node, "/metrics")), "\n"+name+" ")
+	_, _ = fmt.Sscan(rest, &value)
+	return value
+}
+
+func getReadBytes(node *server.Process) float64 {
+	return getCounter(node, "ringkv_disk_read_bytes_total")
 }
 
 // startProfiles does nothing without a profileDirectory.

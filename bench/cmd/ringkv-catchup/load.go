@@ -64,7 +64,11 @@ func (c *cluster) writeKeys(ctx context.Context) error {
 					}
 				}
 				_, _ = random.Read(value) // It cannot fail.
-				window[count%len(window)] = writer.PutAsync(formatKey(index), value)
+				var options []ringkv.PutOption
+				if !c.expiryTime.IsZero() {
+					options = append(options, ringkv.TTL(time.Until(c.expiryTime)))
+				}
+				window[count%len(window)] = writer.PutAsync(formatKey(index), value, options...)
 			}
 			return writer.Flush(ctx)
 		})

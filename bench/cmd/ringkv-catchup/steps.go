@@ -193,3 +193,34 @@ func (c *cluster) measureVerify(ctx context.Context) error {
 	c.printRates("verify", time.Since(startTime), limit, "")
 	return nil
 }
+
+// measureExpiry gives every key the same deadline, and measures the time from then until the last one is deleted.
+func (c *cluster) measureExpiry(ctx context.Context) error {
+	const minFillRate = 40_000
+	c.expiryTime = time.Now().Add(time.Duration(c.keyCount)*time.Second/minFillRate + warmUpTime + baselineTime + 5*time.Second)
+	if err := c.writeKeys(ctx); err != nil {
+		return err
+	}
+	c.deletedCount = c.keyCount
+	time.Sleep(time.Until(c.expiryTime) - warmUpTime - baselineTime - time.Second)
+	err := c.runUnderLoad(ctx, "expiry", c.group.GetNodes()[0], func() (time.Duration, error) {
+		if time.Now().After(c.expiryTime) {
+			return 0, fmt.Errorf("the keys expired during the baseline: they were written at less than %d keys/s", minFillRate)
+		}
+		time.Sleep(time.Until(c.expiryTime))
+		c.startProfiles()
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			var expiredCount float64
+			for _, node := range c.group.GetNodes() {
+				expiredCount += getCounter(node, "ringkv_expired_keys_total")
+			}
+			// An expiry that a recovery completes is not counted.
+			if expiredCount >= 0.999*float64(c.keyCount) {
+				break
+			}
+		}
+		return time.Since(c.expiryTime), ctx.Err()
+	})
+	time.Sleep(2 * time.Second)
+	return errors.Join(err, c.checkReplicas(ctx, true))
+}
