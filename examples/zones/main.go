@@ -1,6 +1,7 @@
 // Command zones shows ringkv's main job. It starts a cluster of its own, and three
 // zone servers that own players and read shared state from memory on a 20 Hz tick.
-// A player changes zone, a storage node stops, and the program ends by itself.
+// A player changes zone, a storage node stops, a fourth zone crashes and is adopted,
+// and the program ends by itself.
 //
 //	go run ./examples/zones
 package main
@@ -23,17 +24,23 @@ import (
 )
 
 const (
-	nodeCount    = 6
-	zoneCount    = 3
-	tickInterval = 50 * time.Millisecond
-	priceCount   = 50
-	guildKey     = "guild/iron-wolves"
-	pricePrefix  = "market/price/"
+	nodeCount      = 6
+	zoneCount      = 3
+	tickInterval   = 50 * time.Millisecond
+	priceCount     = 50
+	guildKey       = "guild/iron-wolves"
+	pricePrefix    = "market/price/"
+	presencePrefix = "presence/"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
-	err := runDemonstration(ctx, os.Stdout, time.Second)
+	var err error
+	if addresses := os.Getenv(childVariable); addresses != "" {
+		err = runChildZone(ctx, addresses)
+	} else {
+		err = runDemonstration(ctx, os.Stdout, time.Second)
+	}
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "zones:", err)
@@ -41,7 +48,7 @@ func main() {
 	}
 }
 
-// runDemonstration runs four phases of phaseDuration, and reports on each to output.
+// runDemonstration runs each phase for phaseDuration, and reports on it to output.
 func runDemonstration(ctx context.Context, output io.Writer, phaseDuration time.Duration) (err error) {
 	cluster, err := ringkvtest.NewCluster(ctx, ringkvtest.Config{NodeCount: nodeCount})
 	if err != nil {
@@ -63,12 +70,14 @@ func runDemonstration(ctx context.Context, output io.Writer, phaseDuration time.
 
 	zones := make([]*zone, zoneCount)
 	for index := range zones {
-		if zones[index], err = startZone(ctx, config, fmt.Sprintf("zone-%d", index+1)); err != nil {
+		if zones[index], err = startZone(ctx, config, fmt.Sprintf("zone-%d", index+1), zoneLease); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, zones[index].client.Close()) }()
 	}
 
+	var child *childZone
+	defer func() { child.kill() }()
 	for _, phase := range []struct {
 		title string
 		start func() error
@@ -77,6 +86,8 @@ func runDemonstration(ctx context.Context, output io.Writer, phaseDuration time.
 		{"a player moves from zone-1 to zone-2", func() error { return movePlayer(ctx, output, zones[0], zones[1]) }},
 		{"a storage node stops", func() error { return cluster.StopNode(0) }},
 		{"the storage node returns", func() error { return cluster.StartNode(0) }},
+		{"zone-4 starts in a process of its own", func() (err error) { child, err = startChildZone(ctx, config); return err }},
+		{"zone-4 is killed, and the others race to adopt it", func() error { child.kill(); return raceToAdopt(ctx, output, zones) }},
 	} {
 		fmt.Fprintf(output, "\n%s\n", phase.title)
 		if err := phase.start(); err != nil {

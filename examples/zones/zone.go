@@ -5,12 +5,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv"
 )
 
-const playersPerZone = 20
+const (
+	playersPerZone = 20
+	// zoneLease must exceed any pause of a zone's process or network.
+	zoneLease = 30 * time.Second
+)
 
 type player struct {
 	StepCount int `json:"step_count"`
@@ -34,26 +39,26 @@ func getPlayerKey(homeZone string, index int) string {
 }
 
 // startZone connects, loads the shared state and takes ownership of the zone's players.
-func startZone(ctx context.Context, config ringkv.Config, name string) (*zone, error) {
+func startZone(ctx context.Context, config ringkv.Config, name string, lease time.Duration) (*zone, error) {
 	client, err := ringkv.Connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	z := &zone{client: client, players: map[string]*player{}}
-	if err := z.load(ctx, name); err != nil {
+	if err := z.load(ctx, name, lease); err != nil {
 		return nil, errors.Join(fmt.Errorf("start %s: %w", name, err), client.Close())
 	}
 	return z, nil
 }
 
-func (z *zone) load(ctx context.Context, name string) (err error) {
-	if z.writer, err = z.client.OpenWriter(ctx, name); err != nil {
+func (z *zone) load(ctx context.Context, name string, lease time.Duration) (err error) {
+	if z.writer, err = z.client.OpenWriter(ctx, name, ringkv.WithLease(lease)); err != nil {
 		return err
 	}
 	if z.view, err = z.client.NewView(ringkv.ViewConfig{}); err != nil {
 		return err
 	}
-	if err := errors.Join(z.view.Watch(ctx, guildKey), z.view.WatchPrefix(ctx, pricePrefix)); err != nil {
+	if err := errors.Join(z.view.Watch(ctx, guildKey), z.view.WatchPrefix(ctx, pricePrefix), z.view.WatchPrefix(ctx, presencePrefix)); err != nil {
 		return err
 	}
 	for index := range playersPerZone {
@@ -61,7 +66,9 @@ func (z *zone) load(ctx context.Context, name string) (err error) {
 			return err
 		}
 	}
-	return nil
+	// The cluster deletes this key when the zone closes, is fenced or loses its lease.
+	_, err = z.writer.Put(ctx, presencePrefix+name, nil, ringkv.Ephemeral())
+	return err
 }
 
 func (z *zone) acquirePlayer(ctx context.Context, key string) error {
@@ -69,6 +76,11 @@ func (z *zone) acquirePlayer(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
+	return z.addPlayer(item)
+}
+
+func (z *zone) addPlayer(item ringkv.Item) error {
+	key := item.Key
 	z.players[key] = &player{}
 	if !item.Found {
 		return nil
@@ -109,8 +121,9 @@ func (z *zone) runTick() error {
 }
 
 func (z *zone) takeReport() string {
-	report := fmt.Sprintf("%s: %d players, %d market and guild changes, guild treasury %s, highest lag %v",
-		z.writer.Name(), len(z.players), z.changeCount, z.treasury, z.highestLag.Round(time.Millisecond))
+	onlineCount := len(slices.Collect(z.view.Scan(presencePrefix)))
+	report := fmt.Sprintf("%s: %d players, %d zones online, %d changes, guild treasury %s, highest lag %v",
+		z.writer.Name(), len(z.players), onlineCount, z.changeCount, z.treasury, z.highestLag.Round(time.Millisecond))
 	z.changeCount, z.highestLag = 0, 0
 	return report
 }
