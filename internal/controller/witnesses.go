@@ -174,6 +174,10 @@ func (w *witnesses) verifyOwnState() bool {
 	if w.isVerified {
 		return true
 	}
+	// Until the log is replayed, the state may name fewer voters than there are.
+	if w.replica.appliedIndex < w.replica.node.BasicStatus().GetCommit() {
+		return false
+	}
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
 	hasEnough := w.hasCurrentStamp || hasState && w.countMissingWitnesses() <= 0

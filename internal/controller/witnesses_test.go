@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -153,5 +154,16 @@ func TestIntactDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
 		for _, node := range affected {
 			require.Zero(t, node.invalidationCount)
 		}
+	})
+}
+
+// The first snapshot names a single voter, which needs no witness. Only the log after it adds the others.
+func TestReplicaIsNotVerifiedBeforeItHasReplayedItsLog(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		replica := c.getLeader().controller.replica
+		replica.state.Replicas, replica.appliedIndex = []placement.Replica{*replica.state.findReplica(replica.id)}, 1
+		replica.witnesses.isVerified = false
+		require.False(t, replica.witnesses.verifyOwnState())
 	})
 }
