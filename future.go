@@ -1,6 +1,7 @@
 package ringkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -137,7 +138,7 @@ func (f *Future) describeError(cause error) error {
 func (f *Future) complete(result writer.Result) {
 	if result.Err != nil {
 		if cause, isNotOwner := errors.AsType[*writer.NotOwnerError](result.Err); isNotOwner {
-			result.Err = &NotOwnerError{Key: f.operation.Key, Owner: cause.Owner, Found: cause.IsLive}
+			result.Err = &NotOwnerError{Key: cmp.Or(cause.Key, f.operation.Key), Owner: cause.Owner, Found: cause.IsLive}
 		}
 		result.Err = f.describeError(result.Err)
 	}

@@ -25,7 +25,7 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 }
 
 // GetMany is Get for each key, with one request for each range. The items are in
-// the order of keys. They are not a snapshot.
+// the order of keys. They are not a snapshot, but show no part of a commit.
 func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
 	items, err := c.getItems(ctx, slices.Clone(keys))
 	if err != nil {

@@ -117,7 +117,7 @@ const UnwatchedLag = view.UnwatchedLag
 
 // AppendItems appends the item of each key to items. It is faster than a Get for
 // each key, because it overlaps their cache misses and reads the clock once. Every
-// Lag is as of the start of the call, or [UnwatchedLag].
+// Lag is as of the start of the call, or [UnwatchedLag]. It shows no part of a commit.
 func (v *View) AppendItems(items []Item, keys ...string) []Item {
 	now, firstIndex := v.client.loop.GetTimeUpperBound(), len(items)
 	items = slices.Grow(items, len(keys))[:firstIndex+len(keys)]
@@ -144,6 +144,9 @@ func (v *View) Scan(prefix string) iter.Seq[Item] {
 // last call, once for each key. A deleted key has Found false. The first call yields
 // every loaded key that has a version. Keys that an iteration does not reach are kept
 // for the next call.
+//
+// A completed pass shows no part of a commit. If one arrives during the pass, a key with a {tag} may
+// be yielded as it was when the pass began, and is then yielded again by the next.
 //
 // From the first call on, the view remembers each changed key until it is yielded.
 func (v *View) Changes() iter.Seq[Item] { return convertItems(v.core.Changes()) }

@@ -35,7 +35,14 @@ func New(config Config) Core {
 	config.View.Loop, config.View.Session = config.Session.Loop, connections
 	reader := view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
+	config.Writer.OnCommitted = reader.HandleOwnCommit
 	if observe := config.OnSaved; observe != nil {
+		config.Writer.OnCommitted = func(records []record.Record, startTime time.Duration, done func()) {
+			for _, saved := range records {
+				observe(saved)
+			}
+			reader.HandleOwnCommit(records, startTime, done)
+		}
 		config.Writer.OnSaved = func(saved record.Record, startTime time.Duration, done func()) {
 			observe(saved)
 			reader.HandleOwnWrite(saved, startTime, done)

@@ -84,7 +84,8 @@ func (c *Coordinator) TakeCut(done func(error)) {
 				done(err)
 				return
 			}
-			c.holdAndCapture(probed.responders, min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration), done)
+			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
+			c.pauseCommits(probed.responders, pauseRoundCount, func() { c.holdAndCapture(probed.responders, holdLimit, done) }, done)
 		})
 		probe.gracePeriod = c.config.HoldMargin / 4
 		c.startRound(connected.responders, probe)

@@ -42,6 +42,10 @@ type Host interface {
 	GetID() ring.NodeID
 	// IsVoting reports whether the node's records of slot count toward a quorum.
 	IsVoting(slot ring.Slot) bool
+	// SetCommitsPaused makes the commits that writers send to the node wait, or lets them go on.
+	SetCommitsPaused(isPaused bool)
+	// ListIntentSlots returns the slots in which the newest record of some key is an intent.
+	ListIntentSlots() []ring.Slot
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
 	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
@@ -64,6 +68,8 @@ type Participant struct {
 	// hold is nil unless the node is queueing its input.
 	hold     *hold
 	captures []*capture
+	// pause is nil unless commits are waiting.
+	pause *pause
 	// expiryTimer is set while there are captures.
 	expiryTimer   eventloop.Timer
 	openReadCount int
@@ -106,11 +112,15 @@ func (p *Participant) isTarget(target wire.SnapshotTarget) bool {
 func (p *Participant) handleCommand(connection eventloop.Connection, command *wire.SnapshotCommand) {
 	reply := &wire.SnapshotReply{RequestID: command.RequestID}
 	isHeld := p.hold != nil && p.hold.cutID == command.Target.CutID
+	p.endPauseOf(command)
 	switch action := command.Action; {
 	case !p.isTarget(command.Target):
 		reply.Status = wire.StatusInvalid
 	case action == wire.SnapshotProbe:
 		reply.Ranges = p.listVotedRanges()
+	case action == wire.SnapshotPause:
+		p.handlePause(connection, command)
+		return
 	case action == wire.SnapshotHold && p.hold != nil:
 		reply.Status = wire.StatusOverloaded
 	case action == wire.SnapshotHold:
@@ -158,7 +168,7 @@ func (p *Participant) captureSnapshot(connection eventloop.Connection, command *
 		p.discardCaptures(func(candidate *capture) bool { return candidate == oldest })
 	}
 	added := &capture{target: command.Target, retention: command.Duration, lastUse: p.loop.Now()}
-	ranges := p.listVotedRanges()
+	ranges := p.omitIntentRanges(p.listVotedRanges())
 	added.snapshot = p.host.OpenSnapshot(func() {
 		added.ranges = ranges
 		connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: ranges})

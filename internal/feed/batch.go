@@ -30,6 +30,15 @@ func (f *Feed) countRecord(selected *selection, key string, creditBytes int) {
 	}
 }
 
+// selectVersion sends saved without its value. One that has none is complete, and so goes with its group.
+func (f *Feed) selectVersion(selected *selection, saved *record.Record) {
+	if saved.ValueLength == 0 && isGrouped(saved) {
+		f.selectGrouped(selected, saved)
+	} else {
+		f.addRecord(selected, saved, wire.ValueOmitted)
+	}
+}
+
 // addRecord encodes saved, whose value must be set if presence is wire.ValueIncluded.
 func (f *Feed) addRecord(selected *selection, saved *record.Record, presence wire.ValuePresence) {
 	f.records = wire.AppendFeedRecord(f.records, saved, presence)
@@ -43,6 +52,8 @@ func (f *Feed) addRecord(selected *selection, saved *record.Record, presence wir
 // selectRecord sends saved with its value: now, after a disk read, or in turn with the other large values.
 func (f *Feed) selectRecord(selected *selection, saved *record.Record, hasValue bool) {
 	switch {
+	case isGrouped(saved):
+		f.selectGrouped(selected, saved)
 	case f.isLarge(saved):
 		f.queueLargeValue(selected.stream, largeValue{key: saved.Key, purpose: selected.purpose})
 		if selected.load != nil {

@@ -97,6 +97,7 @@ func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
 // resumeStreams schedules the work of c that may have waited for credit.
 func (f *Feed) resumeStreams(c *client) {
 	for _, s := range c.streams {
+		f.scheduleGroups(s)
 		if len(s.changes) > 0 {
 			f.scheduleDelivery(s)
 		}

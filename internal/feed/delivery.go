@@ -161,7 +161,7 @@ func (f *Feed) selectChange(selected *selection, next *change) {
 	shared := &f.round.encodings[next.sequence%uint64(len(f.round.encodings))]
 	if shared.roundID != f.round.id || shared.sequence != next.sequence {
 		saved, hasValue := f.store.PeekSaved(next.handle, next.key)
-		if !hasValue || f.isLarge(&saved) {
+		if !hasValue || f.isLarge(&saved) || isGrouped(&saved) {
 			f.selectRecord(selected, &saved, hasValue)
 			return
 		}

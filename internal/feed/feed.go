@@ -43,6 +43,8 @@ type Replica interface {
 	// GetBarrierStart returns the loop time at which the last completed barrier of
 	// slot's range began.
 	GetBarrierStart(slot ring.Slot) (start time.Duration, isServing bool)
+	// IsSlotConsistent reports whether the saved records of slot hold no part of a commit. A barrier makes it so.
+	IsSlotConsistent(slot ring.Slot) bool
 	// RunBarrier calls done after a barrier that starts after this call.
 	RunBarrier(slot ring.Slot, done func(ok bool))
 	// ListLogPositions returns a position that each voter of slot has already reached.
@@ -118,6 +120,9 @@ type Feed struct {
 	// changedClients have changes to send, largeValueStreams large values, and loadingStreams have loads to run.
 	changedClients                    deque.Deque[*client]
 	largeValueStreams, loadingStreams deque.Deque[*stream]
+	// groupStreams have groups that groupTask is to send.
+	groupStreams deque.Deque[*stream]
+	groupTask    *eventloop.Task
 	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
 	subscribingLoads    deque.Deque[*load]
 	subscribingKeyCount int
@@ -162,6 +167,7 @@ func New(config Config) *Feed {
 	}
 	f.flushTask = eventloop.NewTask(f.loop, f.flushChanges)
 	f.largeValueTask = eventloop.NewTask(f.loop, f.sendLargeValues)
+	f.groupTask = eventloop.NewTask(f.loop, f.sendGroups)
 	f.loadTask = eventloop.NewTask(f.loop, f.runLoadSlice)
 	f.heartbeatTask = eventloop.NewTask(f.loop, f.sendHeartbeats)
 	f.startRound()

@@ -21,7 +21,7 @@ func (f *Feed) isLarge(saved *record.Record) bool {
 
 func (f *Feed) queueLargeValue(s *stream, added largeValue) {
 	if added.load != nil {
-		added.load.largeValueCount++
+		added.load.deferredCount++
 		s.largeValues.PushBack(added)
 		f.scheduleLargeValues(s)
 		return
@@ -76,14 +76,14 @@ func (f *Feed) sendLargeValues() {
 func (f *Feed) sendLargeValue(s *stream) int {
 	next := s.largeValues.PopFront()
 	if next.load != nil {
-		next.load.largeValueCount--
+		next.load.deferredCount--
 	} else {
 		delete(s.largeChanges, next.key)
 	}
 	selected := f.startSelection(s, 0, next.purpose)
 	saved, hasValue := f.store.PeekSaved(0, next.key)
 	switch {
-	case !f.isLarge(&saved):
+	case !f.isLarge(&saved) || isGrouped(&saved):
 		f.selectRecord(&selected, &saved, hasValue)
 	case hasValue:
 		f.addLargeValue(&selected, &saved)

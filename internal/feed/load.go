@@ -19,8 +19,8 @@ type load struct {
 	nextKey string
 	// A ListChanges has yet to examine the history from nextSequence up to endSequence.
 	nextSequence, endSequence uint64
-	// largeValueCount counts the keys of the load in stream.largeValues.
-	largeValueCount int
+	// deferredCount counts the keys of the load in stream.largeValues, and its groups in stream.groups.
+	deferredCount int
 }
 
 func (l *load) hasWork() bool { return len(l.Keys) > 0 || l.nextSequence < l.endSequence }
@@ -117,7 +117,7 @@ func (f *Feed) getLoadCredit(c *client) int {
 
 // canLoad reports whether s has a first load that waits for nothing.
 func (f *Feed) canLoad(s *stream) bool {
-	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier || s.loads[0].largeValueCount > 0 {
+	if len(s.loads) == 0 || s.loads[0].isAwaitingBarrier || s.loads[0].deferredCount > 0 {
 		return false
 	}
 	if s.loads[0].hasWork() {
@@ -219,7 +219,7 @@ func (f *Feed) selectRecentChange(current *load, selected *selection) {
 	}
 	if recent := f.history.get(current.nextSequence); f.isWatched(current.stream, recent) {
 		saved, _ := f.store.PeekSaved(0, recent.key)
-		f.addRecord(selected, &saved, wire.ValueOmitted)
+		f.selectVersion(selected, &saved)
 	}
 	current.nextSequence++
 }
@@ -230,7 +230,7 @@ func (f *Feed) selectPrefixPage(current *load, selected *selection, maxKeyCount 
 	valueBytes := 0
 	page := f.scanPage(current.stream.span, current.Keys[0].Key, current.nextKey, maxKeyCount, func(saved record.Record) bool {
 		if current.Operation == wire.ListVersions {
-			f.addRecord(selected, &saved, wire.ValueOmitted)
+			f.selectVersion(selected, &saved)
 		} else {
 			keys = append(keys, saved.Key)
 			valueBytes += computeRecordBytes(saved.Key, saved.ValueLength)
@@ -254,7 +254,7 @@ func (s *stream) completeLoad() bool {
 		return false
 	}
 	first := s.loads[0]
-	if first.RequestID != s.startedRequest || first.hasWork() || first.largeValueCount > 0 || s.isReadingFor(first) {
+	if first.RequestID != s.startedRequest || first.hasWork() || first.deferredCount > 0 || s.isReadingFor(first) {
 		return false
 	}
 	s.completedRequest = first.RequestID

@@ -25,13 +25,13 @@ func (f *Feed) handleRead(connection eventloop.Connection, request *wire.Read) {
 	case status != wire.StatusOK:
 		refuseRead(connection, request, status)
 	case request.Barrier == wire.BarrierNone:
-		f.serveRead(connection, request, arrivalTime)
+		f.serveConsistentRead(connection, request, arrivalTime, maxReadBarriers)
 	default:
 		f.openReads++
 		f.runBarrier(request.Span, request.Barrier, func(mayServe bool) {
 			f.openReads--
 			if mayServe {
-				f.serveRead(connection, request, arrivalTime)
+				f.serveConsistentRead(connection, request, arrivalTime, maxReadBarriers)
 			} else {
 				refuseRead(connection, request, wire.StatusUnavailable)
 			}
@@ -92,8 +92,8 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 		page := f.scanPage(request.Span, request.Prefix, request.StartKey, f.config.SliceKeys, addRecord)
 		reply.NextKey, reply.HasMore = page.nextKey, page.hasMore
 	} else {
-		for _, key := range request.Keys {
-			if saved, _ := f.store.PeekSaved(0, key); !addRecord(saved) {
+		for index, key := range request.Keys {
+			if saved, _ := f.store.PeekSaved(0, key); !addRecord(saved) && !continuesGroup(request, index, -remainingBytes) {
 				break
 			}
 		}

@@ -33,6 +33,7 @@ type stream struct {
 	id, incarnation uint64
 	keys, prefixes  map[string]bool
 
+	groups    groupQueue
 	diskReads []*purpose
 	// largeValues wait for the client's credit for them. largeChanges holds the keys of those that are changes.
 	largeValues  deque.Deque[largeValue]
@@ -65,6 +66,9 @@ type purpose struct {
 // getWatermark returns the start of the last barrier whose changes have all been sent.
 func (s *stream) getWatermark() time.Duration {
 	watermark := s.barrierStart
+	if s.groups.hasChange {
+		watermark = min(watermark, s.groups.barrierStart)
+	}
 	if len(s.changes) > 0 {
 		watermark = min(watermark, s.changes[0].barrierStart)
 	}
@@ -158,6 +162,7 @@ func (f *Feed) closeStream(s *stream) {
 	f.unsentChangeCount -= len(s.changes)
 	s.changes, s.changedKeys, s.largeChanges, s.loads = nil, nil, nil, nil
 	s.largeValues.Clear()
+	s.groups = groupQueue{}
 	f.setTick(s, 0, 0)
 	s.client.streams = removeElement(s.client.streams, s)
 	delete(s.client.streamsByID, s.id)

@@ -16,6 +16,10 @@ func (h cutHost) IsVoting(slot ring.Slot) bool {
 	return isServing
 }
 
+func (h cutHost) SetCommitsPaused(isPaused bool) { h.replica.SetCommitsPaused(isPaused) }
+
+func (h cutHost) ListIntentSlots() []ring.Slot { return h.replica.ListIntentSlots() }
+
 func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 	return h.store.OpenSnapshot(onReadable)
 }

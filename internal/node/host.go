@@ -59,6 +59,8 @@ func (h host) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 	h.feed.HandleSaved(slot, key, handle)
 }
 
+func (h host) HandleGroupedSaved(slot ring.Slot, key string) { h.feed.HandleGroupedSaved(slot, key) }
+
 func (h host) HandleSuspicion(suspect ring.NodeID) {
 	h.clients.broadcast(&wire.Suspicion{Node: suspect})
 }

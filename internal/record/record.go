@@ -54,10 +54,14 @@ type Header struct {
 	Compressed bool
 	// IsEphemeral marks a value that is deleted once the epoch of its Owner is fenced.
 	IsEphemeral bool
+	// Grouped marks a key that has been in a commit. Every later record keeps it, until a purge.
+	Grouped bool
 	// ValueLength and Checksum describe the stored bytes.
 	ValueLength uint32
 	Checksum    uint32
 	Expiry      Expiry
+	// Link is set only while a grouped record is pending.
+	Link *Link
 }
 
 // IsLive reports whether h describes a value, not a tombstone or no record.

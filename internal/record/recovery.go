@@ -7,6 +7,9 @@ const recoveredCounterBase = 1_000_000_000_000_000_000
 // A tombstone names no writer, so the counter of its copy records the original's
 // generation. See journal/ownership.md.
 func (h Header) GetRecoveredVersion(generation uint64) Version {
+	if h.Grouped {
+		return h.Version.GetCopyVersion(generation)
+	}
 	if !h.Deleted {
 		return Version{Generation: generation, Counter: 1}
 	}
@@ -14,8 +17,11 @@ func (h Header) GetRecoveredVersion(generation uint64) Version {
 }
 
 // GetOriginalGeneration returns the generation of the delete that a recovered tombstone
-// is a copy of. For any other record it returns that of h.Version.
+// is a copy of, or that of the original of a grouped record. For any other record it returns that of h.Version.
 func (h Header) GetOriginalGeneration() uint64 {
+	if h.Grouped {
+		return h.Version.GetOriginal().Generation
+	}
 	if h.Version.Counter > recoveredCounterBase {
 		return h.Version.Counter - recoveredCounterBase
 	}

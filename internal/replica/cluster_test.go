@@ -64,6 +64,7 @@ func (n *testNode) HandleClose(connection eventloop.Connection, _ error) {
 func (n *testNode) isCaughtUp() bool { return n.replica.GetRangeStatuses()[0].IsCaughtUp }
 
 func (n *testNode) InvalidateDisk(cause error)                    { n.invalidated = cause }
+func (n *testNode) HandleGroupedSaved(ring.Slot, string)          {}
 func (n *testNode) HandleSaved(ring.Slot, string, storage.Handle) {}
 func (n *testNode) HandleSuspicion(suspect ring.NodeID)           { n.suspects = append(n.suspects, suspect) }
 func (n *testNode) ResolveAddress(id ring.NodeID) string {

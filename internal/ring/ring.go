@@ -4,7 +4,6 @@ package ring
 import (
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -24,10 +23,8 @@ type Slot uint16
 // HashKey returns the slot of key. If key has a non-empty {tag}, only the first
 // tag is hashed.
 func HashKey(key string) Slot {
-	if open := strings.IndexByte(key, '{'); open >= 0 {
-		if length := strings.IndexByte(key[open+1:], '}'); length > 0 {
-			key = key[open+1 : open+1+length]
-		}
+	if tag := GetTag(key); tag != "" {
+		key = tag
 	}
 	return Slot(xxh3.HashString(key) >> 48)
 }

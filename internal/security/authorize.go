@@ -111,8 +111,12 @@ func (i *Identity) canSend(message wire.Message) bool {
 	case *wire.Command:
 		return i.CanOperate() || i.canSendCommand(message)
 	case *wire.Write:
-		owner := message.Record.Owner.Name
-		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Record.Key) && (owner == "" || i.CanUseWriter(owner))
+		for written := range message.ListRecords {
+			if owner := written.Owner.Name; !i.CanWriteKey(written.Key) || owner != "" && !i.CanUseWriter(owner) {
+				return false
+			}
+		}
+		return i.CanUseWriter(message.Writer.Name)
 	case *wire.Prepare:
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
 	case *wire.OpenWriter:

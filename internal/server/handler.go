@@ -31,7 +31,9 @@ func (h *handler) HandleMessage(connection eventloop.Connection, message wire.Me
 	}
 	switch request := message.(type) {
 	case *wire.Write:
-		h.activity.writes.AddRecord(connection, request.Record.Key, len(request.Record.Key)+len(request.Record.Value))
+		for written := range request.ListRecords {
+			h.activity.writes.AddRecord(connection, written.Key, len(written.Key)+len(written.Value))
+		}
 	case *wire.InspectActivity:
 		h.activity.handleRequest(connection, request)
 		return

@@ -51,6 +51,10 @@ const (
 	AcceptedLosses
 	Backups
 	ResumedBackups
+	Commits
+	CompletedCommits
+	AbortedCommits
+	GroupReads
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -61,7 +65,7 @@ var counterNames = [counterCount]string{
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
-	"recoveries with data loss", "backups", "resumed backups", "events", "simulated ms",
+	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.
@@ -89,6 +93,8 @@ func (c *Counts) String() string {
 func (c *Counts) addNode(stopped *node.Node) {
 	stats := stopped.GetReplica().GetStats()
 	c[Recoveries] += stats.Recoveries
+	c[CompletedCommits] += stats.CommitsCompleted
+	c[AbortedCommits] += stats.CommitsAborted
 	c[Expiries] += stats.Expiries
 	c[Purges] += stats.Purges
 	c[Resyncs] += stats.Resyncs

@@ -37,7 +37,9 @@ func (c *cluster) observeSend(from, to string, message wire.Message) {
 	if reply, isReply := message.(*wire.WriteReply); isReply {
 		key := requestKey{to, from, reply.RequestID}
 		if write := c.openWrites[key]; write != nil && reply.Status == wire.StatusOK {
-			c.recordAcknowledgement(write.Record)
+			for saved := range write.ListRecords {
+				c.recordAcknowledgement(*saved)
+			}
 		}
 		delete(c.openWrites, key)
 	}

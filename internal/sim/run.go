@@ -33,6 +33,10 @@ func Run(seed uint64, options Options) Result {
 	return runScenario(drawSettings(seed), options, func(c *cluster) {
 		load := startWorkload(c)
 		faults := startFaults(c, load)
+		var accounts *ledger
+		if seed%3 == 0 {
+			accounts = startLedger(faults)
+		}
 		var backups *exporter
 		if c.random.IntN(4) == 0 {
 			backups = startExporter(c)
@@ -42,6 +46,9 @@ func Run(seed uint64, options Options) Result {
 		faults.stop()
 		if backups != nil {
 			backups.finishBackups()
+			if accounts != nil {
+				accounts.checkCuts(backups.cuts)
+			}
 		}
 		switch choice := c.random.IntN(32); {
 		case choice < 4:
@@ -51,7 +58,11 @@ func Run(seed uint64, options Options) Result {
 		case choice >= 24 && c.settings.nodeCount > ring.ReplicaCount:
 			faults.checkPlannedMove()
 		}
-		c.checkConvergence(faults.hasEnded)
+		if accounts != nil {
+			accounts.checkConvergence(faults.hasEnded)
+		} else {
+			c.checkConvergence(faults.hasEnded)
+		}
 	})
 }
 

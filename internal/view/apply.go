@@ -47,7 +47,15 @@ func (p *partition) applyRecords(data []byte) (err error) {
 		}
 		p.view.table.prefetchStates(group.tags[:count])
 		for index := range count {
-			if saved := &group.records[index]; !p.deferRecord(saved, group.presences[index]) {
+			saved := &group.records[index]
+			if saved.Grouped || len(p.stagedRecords) > 0 {
+				if isStaged, err := p.stageRecord(saved, group.presences[index]); err != nil {
+					return err
+				} else if isStaged {
+					continue
+				}
+			}
+			if !p.deferRecord(saved, group.presences[index]) {
 				if err := p.applyRecord(saved, group.tags[index], nil, p.startedRequest); err != nil {
 					return err
 				}

@@ -18,10 +18,10 @@ func (v *View) Changes() iter.Seq[Item] {
 		if !v.changes.isEnabled.Swap(true) {
 			v.changes.add(v.listKeys(func(current *entry) bool { return !current.version.IsZero() })...)
 		}
-		keys := v.changes.takeAll()
-		for index, key := range keys {
-			if item, ok := v.Get(key); ok && !yield(item) {
-				v.changes.add(keys[index+1:]...)
+		pass := v.startChangePass()
+		for index, key := range pass.keys {
+			if item, ok := v.readChange(&pass, key); ok && !yield(item) {
+				v.changes.add(pass.keys[index+1:]...)
 				return
 			}
 		}

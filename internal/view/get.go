@@ -70,7 +70,8 @@ func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) 
 			item.Value = []byte{}
 		}
 	}
-	if !saved.Version.IsZero() {
+	// A grouped record would reach a view without the rest of its commit.
+	if !saved.Version.IsZero() && !saved.Grouped {
 		for _, v := range o.reader.views {
 			v.applyOverlay(saved, o.startTime)
 		}
@@ -117,12 +118,14 @@ func (r *Reader) startKeyRead(read *keyRead, done func([]Item, error)) (cancel f
 	for index := range indexes {
 		indexes[index] = index
 	}
+	read.sortBySlot(indexes)
 	read.distribute(indexes)
 	return read.end
 }
 
 type keyRead struct {
 	*operation
+	groupRead
 	keys  []string
 	items []Item
 	// ttl, if set, receives the remaining time to live of the only key.
@@ -146,7 +149,8 @@ func (k *keyRead) distribute(indexes []int) {
 }
 
 func (k *keyRead) readPage(target *route, indexes []int) {
-	request := wire.Read{Keys: make([]string, min(len(indexes), wire.MaxKeysPerRequest)), MaxBytes: maxPageBytes}
+	keyCount, isAtomic := k.planRequest(indexes)
+	request := wire.Read{Keys: make([]string, keyCount), IsAtomic: isAtomic, MaxBytes: maxPageBytes}
 	for position := range request.Keys {
 		request.Keys[position] = k.keys[indexes[position]]
 	}
@@ -163,6 +167,6 @@ func (k *keyRead) readPage(target *route, indexes []int) {
 		if remaining := indexes[len(reply.Records):]; len(remaining) > 0 {
 			k.readPage(target, remaining)
 		}
-		return nil
+		return k.finishPage(indexes, reply.Records)
 	}, func() { k.distribute(indexes) })
 }

@@ -43,6 +43,7 @@ type stream struct {
 	sentListings []*prefixWatch
 	// pendingValues holds the stream's records that are not yet applied, and any after them, oldest first.
 	pendingValues []*pendingValue
+	stage
 }
 
 type request struct {
@@ -220,6 +221,7 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	if err := p.applyRecords(update.Records); err != nil {
 		return err
 	}
+	p.publishGroups()
 	if last := len(p.pendingValues) - 1; last >= 0 {
 		p.pendingValues[last].holdProgress(&update.StreamProgress)
 	} else {
@@ -239,7 +241,7 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 		p.requests, p.sentCount = p.requests[1:], p.sentCount-1
 		p.completeRequest(completed, progress.IsHistoryLost)
 	}
-	if !p.isVerified() {
+	if p.publishGroups(); !p.isVerified() {
 		return
 	}
 	if int64(progress.Watermark) > p.getWatermark() {

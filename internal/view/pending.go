@@ -42,13 +42,18 @@ func (v *pendingValue) holdProgress(progress *wire.StreamProgress) {
 	}
 }
 
-// deferRecord reports whether saved, which is borrowed memory, will be applied later.
-func (p *partition) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
+// supersedePendingValues keeps the earlier values of a deleted key from being applied.
+func (p *partition) supersedePendingValues(saved *record.Record) {
 	if !saved.IsLive() {
 		for _, earlier := range p.pendingValues {
 			earlier.isSuperseded = earlier.isSuperseded || earlier.Key == saved.Key
 		}
 	}
+}
+
+// deferRecord reports whether saved, which is borrowed memory, will be applied later.
+func (p *partition) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
+	p.supersedePendingValues(saved)
 	reader := p.view.reader
 	if presence != wire.ValueFollows &&
 		(presence == wire.ValueOmitted || !reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount) {

@@ -177,12 +177,11 @@ func (r *Reader) Close() {
 // absent while the write was in flight. The key may then have been deleted and
 // purged after the write, and done waits for a barrier.
 func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, done func()) {
-	if r.ownWriteClocks == nil {
-		r.ownWriteClocks = make([]uint64, ownWriteBucketCount)
+	if saved.Grouped {
+		r.HandleOwnCommit([]record.Record{saved}, startTime, done)
+		return
 	}
-	slot, clock := ring.HashKey(saved.Key), r.advanceClock()
-	r.ownWriteClocks[getOwnWriteBucket(slot)], r.findRoute(slot).ownWriteClock = clock, clock
-
+	r.recordOwnWrite(saved.Key)
 	var undecided []*View
 	for _, v := range r.views {
 		if !v.applyOverlay(&saved, startTime) {
@@ -201,6 +200,15 @@ func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, do
 			}
 		})
 	}
+}
+
+// recordOwnWrite makes later reads of the slot of key ask for a barrier.
+func (r *Reader) recordOwnWrite(key string) {
+	if r.ownWriteClocks == nil {
+		r.ownWriteClocks = make([]uint64, ownWriteBucketCount)
+	}
+	slot, clock := ring.HashKey(key), r.advanceClock()
+	r.ownWriteClocks[getOwnWriteBucket(slot)], r.findRoute(slot).ownWriteClock = clock, clock
 }
 
 func getOwnWriteBucket(slot ring.Slot) int { return int(slot) / (ring.SlotCount / ownWriteBucketCount) }

@@ -30,7 +30,7 @@ type Options struct {
 	// MaxBytes is the size past which a watch fails. Zero means no limit.
 	MaxBytes int64
 	// OnChange, if set, runs on the loop right after a change becomes readable. Of
-	// the View's methods it may call only those that are safe on any goroutine.
+	// the View's methods it may call only those that are safe on any goroutine, except ReadItems and Changes.
 	OnChange func(Item)
 }
 
@@ -51,6 +51,7 @@ type View struct {
 
 	totalBytes atomic.Int64
 	changes    changeSet
+	groupLock  groupLock
 
 	reader    *Reader
 	options   Options
@@ -64,6 +65,8 @@ type View struct {
 	lastRequestID uint64
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
+	// commitWaiterCount counts the waiters of awaitCommit.
+	commitWaiterCount int
 	// sendTask sends queued requests, and completes waiters.
 	sendTask *eventloop.Task
 	isClosed bool
@@ -160,8 +163,12 @@ func (v *View) readItem(keyTag tag, key string, now time.Duration, item *Item) b
 // UnwatchedLag keeps a key that is not watched from passing for a fresh absence.
 const UnwatchedLag = time.Duration(math.MaxInt64)
 
-// ReadItems is ReadItem for each key, into the item that getItem returns for its index.
+// ReadItems is ReadItem for each key, into the item that getItem returns for its index. It shows no part of a commit.
 func (v *View) ReadItems(keys []string, now time.Duration, getItem func(index int) *Item) {
+	v.groupLock.runRead(func() { v.readItems(keys, now, getItem) })
+}
+
+func (v *View) readItems(keys []string, now time.Duration, getItem func(index int) *Item) {
 	var tags [prefetchCount]tag
 	for start := 0; start < len(keys); start += prefetchCount {
 		group := keys[start:min(start+prefetchCount, len(keys))]

@@ -267,7 +267,10 @@ func (c *Codec) Header(header *record.Header) {
 	}
 	c.Writer(&header.Owner)
 	hasExpiry := header.Expiry.ID != 0
-	c.Flags(&header.Deleted, &header.Compressed, &hasExpiry, &header.IsEphemeral)
+	c.Flags(&header.Deleted, &header.Compressed, &hasExpiry, &header.IsEphemeral, &header.Grouped)
+	if header.Grouped {
+		c.transcodeLink(&header.Link)
+	}
 	if hasExpiry {
 		Integer(c, &header.Expiry.ID)
 		Integer(c, &header.Expiry.TTL)

@@ -155,6 +155,7 @@ const (
 	feedPresenceMask   = 3
 	feedFlagDeleted    = 4
 	feedFlagCompressed = 8
+	feedFlagGrouped    = 16
 )
 
 // AppendFeedRecord appends what a view needs of saved, which excludes its checksum and its owner's epoch.
@@ -166,6 +167,9 @@ func AppendFeedRecord(buffer []byte, saved *record.Record, presence ValuePresenc
 	flags := byte(presence)
 	if saved.Deleted {
 		flags |= feedFlagDeleted
+	}
+	if saved.Grouped {
+		flags |= feedFlagGrouped
 	}
 	if saved.Compressed {
 		flags |= feedFlagCompressed
@@ -192,6 +196,7 @@ func ParseFeedRecord(data []byte, saved *record.Record) (presence ValuePresence,
 	owner := c.takeBytes(c.takeVarint())
 	saved.Owner.Name = unsafe.String(unsafe.SliceData(owner), len(owner))
 	saved.Deleted, saved.Compressed = flags&feedFlagDeleted != 0, flags&feedFlagCompressed != 0
+	saved.Grouped = flags&feedFlagGrouped != 0
 	Integer(&c, &saved.ValueLength)
 	if presence = ValuePresence(flags & feedPresenceMask); presence == ValueIncluded {
 		saved.Value = c.takeBytes(uint64(saved.ValueLength))

@@ -79,6 +79,9 @@ type Proposal struct {
 	// key and the origin's newest header. It is zero in phase 2.
 	Promise uint64
 	Record  record.Record
+	// Members is as in Write. An intent without any is a recovery's copy, which stays pending.
+	Members []record.Record
+	Query   Query
 	// StageID, unless zero, names the StagedValue that is the value of Record.
 	StageID uint64
 }
@@ -156,6 +159,11 @@ func (m *Exchange) Transcode(c *Codec) {
 		c.Writer(&proposal.Proposer)
 		Integer(c, &proposal.Promise)
 		c.Record(&proposal.Record)
+		if proposal.Promise != 0 {
+			Integer(c, &proposal.Query)
+		} else {
+			c.transcodeMembers(&proposal.Record, &proposal.Members)
+		}
 		Integer(c, &proposal.StageID)
 	})
 	Integer(c, &m.DurableID)

@@ -36,6 +36,8 @@ type Read struct {
 	Span    ring.Span
 	Barrier BarrierMode
 	Keys    []string
+	// IsAtomic asks for no part of a commit among Keys, in which the tagged keys of a slot are adjacent.
+	IsAtomic bool
 
 	IsScan           bool
 	Prefix, StartKey string
@@ -53,7 +55,7 @@ func (m *Read) Transcode(c *Codec) {
 	c.Span(&m.Span)
 	Integer(c, &m.Barrier)
 	List(c, &m.Keys, (*Codec).Key)
-	c.Flags(&m.IsScan)
+	c.Flags(&m.IsScan, &m.IsAtomic)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)

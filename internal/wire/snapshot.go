@@ -43,6 +43,8 @@ const (
 	SnapshotRenew
 	// SnapshotDiscard ends the hold, or frees the snapshot.
 	SnapshotDiscard
+	// SnapshotPause makes commits wait until the capture, for at most Duration. The node answers once none is undecided.
+	SnapshotPause
 )
 
 // SnapshotTarget names one node's snapshot for one cut. Another node answers StatusInvalid.

@@ -23,6 +23,8 @@ type Prepare struct {
 	Mode        record.AcquireMode
 	// NeedsValue asks for the value of the newest record.
 	NeedsValue bool
+	// NeedsSaved asks for a newest record that is known to be saved, as a commit needs.
+	NeedsSaved bool
 	// HasBacklog is as in Write.
 	HasBacklog bool
 }
@@ -37,7 +39,7 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue, &m.HasBacklog)
+	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this
@@ -76,6 +78,8 @@ type Write struct {
 	Incarnation uint64
 	Writer      record.Writer
 	Record      record.Record
+	// Members, if Record is an intent, are the other records of its commit, in the order of their cycle.
+	Members []record.Record
 	// HasBacklog says that further requests wait in the client for room in its window.
 	HasBacklog bool
 }
@@ -89,6 +93,7 @@ func (m *Write) Transcode(c *Codec) {
 	Integer(c, &m.Incarnation)
 	c.Writer(&m.Writer)
 	c.Record(&m.Record)
+	c.transcodeMembers(&m.Record, &m.Members)
 	c.Flags(&m.HasBacklog)
 }
 

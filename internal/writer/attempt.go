@@ -48,6 +48,9 @@ func (q *keyQueue) advance() {
 	for w.stopCause != nil && q.head != nil {
 		q.failBatch(w.stopCause)
 	}
+	if q.isRetired || q.head != nil && q.head.commit != nil && q.advanceCommit() {
+		return
+	}
 	if q.head == nil {
 		d.schedule.clearDeadline(q)
 		w.releaseQueue(q)
@@ -79,7 +82,7 @@ func (q *keyQueue) getValueBytes() int {
 	case q.key.version.IsZero():
 		return 0
 	case q.batchTail != nil || q.head.Kind.rewritesNewest():
-		return len(q.record.Value)
+		return len(q.record.Value) + wire.CountRecordBytes(q.members)
 	default:
 		return len(q.findBatchTail().Value)
 	}
@@ -111,6 +114,9 @@ func (q *keyQueue) getHedgeDelay() time.Duration {
 	delay := d.hedging.getDelay()
 	if q.key.version.IsZero() {
 		delay *= prepareHedgeFactor
+		if q.key.isGrouped || q.head.commit != nil || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
+			delay *= confirmationHedgeFactor
+		}
 	}
 	return max(delay, min(delay<<min(q.hedgeCount/2, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
 }
@@ -157,13 +163,13 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	}
 	sent.batchID = q.batchID
 	q.uncertainCount++
-	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, HasBacklog: hasBacklog}
+	d.write = wire.Write{RequestID: sent.id, Incarnation: incarnation, Writer: w.identity, Record: q.record, Members: q.members, HasBacklog: hasBacklog}
 	if sent.lane == laneLargeValue {
 		d.session.SendBulk(id, &d.write)
 	} else {
 		d.session.Send(id, &d.write)
 	}
-	d.write.Record.Value = nil
+	d.write.Record.Value, d.write.Members = nil, nil
 }
 
 // handleReply applies the reply to answered, which is nil if the request was lost.
@@ -217,6 +223,10 @@ func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
 		}
 		q.key.version = record.Version{}
 		q.startRound()
+		if answered.batchID != 0 && q.key.isGrouped && !q.head.Kind.rewritesNewest() {
+			q.writer.dispatcher.schedule.setDeadline(q, q.writer.dispatcher.drawYieldDeadline())
+			return
+		}
 		q.retry(answered.origin, status)
 	case wire.StatusNoSpace:
 		q.fullNode = answered.origin.id

@@ -31,6 +31,8 @@ type Config struct {
 	// OnSaved, if set, receives each saved record and the time at which its version
 	// was first sent. The operations complete when it calls done. It must not retain the value.
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
+	// OnCommitted takes its place for the records of a commit.
+	OnCommitted func(records []record.Record, startTime time.Duration, done func())
 
 	// MinHedgeDelay (2 ms) and MaxHedgeDelay (5 s) bound the wait for an origin, which follows the measured latency.
 	MinHedgeDelay, MaxHedgeDelay time.Duration

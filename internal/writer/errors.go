@@ -18,6 +18,8 @@ var (
 
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
 type NotOwnerError struct {
+	// Key is set if the operation has several.
+	Key string
 	// Owner is the name that owns the key, or empty.
 	Owner string
 	// IsLive reports whether the key has a value.

@@ -21,9 +21,18 @@ type keyState struct {
 	slot     ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
+	// isGrouped is the flag of that record.
+	isGrouped bool
 	// wasOwned is set once the writer has owned the key, until it gives the key up.
 	// Such a key is never acquired implicitly: if it is absent, another owner deleted it. A key with a TTL may have expired instead.
 	wasOwned bool
+}
+
+// applySaved follows the save of a record for an operation of kind, and reports whether the writer keeps the key.
+func (key *keyState) applySaved(saved *record.Record, kind Kind) (keepsKey bool) {
+	keepsKey = !kind.clearsOwner()
+	key.isLive, key.expiryID, key.wasOwned = !saved.Deleted, saved.Expiry.ID, keepsKey && saved.Expiry.ID == 0
+	return keepsKey
 }
 
 // forgetGenerations makes every key run phase 1 again, after versions may have gone back.

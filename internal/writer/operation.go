@@ -22,14 +22,15 @@ const (
 	KindResume
 	// KindDisown is KindRelease with the newest record's value.
 	KindDisown
+	// KindCommit is set by Operation.SetMembers.
+	KindCommit
 )
 
 // String returns the name of the operation in error messages.
 func (k Kind) String() string {
-	return [...]string{"put", "delete", "release", "acquire", "resume", "release"}[k]
+	return [...]string{"put", "delete", "release", "acquire", "resume", "release", "commit"}[k]
 }
 
-func (k Kind) isCoalescible() bool  { return k == KindPut || k == KindDelete }
 func (k Kind) rewritesNewest() bool { return k == KindAcquire || k == KindResume || k == KindDisown }
 func (k Kind) clearsOwner() bool    { return k == KindDelete || k == KindRelease || k == KindDisown }
 
@@ -80,6 +81,8 @@ type Operation struct {
 	// take on the duty to write in its stead.
 	IsAsync bool
 
+	// commit is set in an operation with members, and in each of them.
+	commit *commit
 	// buffer holds Value after CopyValue.
 	buffer *valueBuffer
 	// isSuperseded marks an operation whose Value was freed for a later one.
@@ -96,6 +99,10 @@ type Operation struct {
 
 // OperationOverheadBytes approximates the memory of a queued Operation and its Handler.
 const OperationOverheadBytes = 256
+
+func (o *Operation) isCoalescible() bool {
+	return (o.Kind == KindPut || o.Kind == KindDelete) && o.commit == nil
+}
 
 func (o *Operation) getMode() record.AcquireMode {
 	if o.Kind == KindAcquire {

@@ -21,6 +21,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		Writer:      q.writer.identity,
 		Mode:        q.head.getMode(),
 		NeedsValue:  q.head.Kind.rewritesNewest(),
+		NeedsSaved:  q.head.commit != nil,
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
@@ -36,6 +37,9 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 // It reports true if phase 1 must be repeated instead.
 func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	newest := reply.Newest
+	if c := q.head.commit; c != nil && c.inspectNewest(q, reply) {
+		return false
+	}
 	if q.writer.identity.IsFencedBy(newest.Owner) {
 		q.writer.markFenced()
 		return false
@@ -63,6 +67,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
 	}
 	q.key.version = record.Version{Generation: reply.Generation}
+	q.key.isGrouped, q.prepared, q.wasPreparedAbsent = newest.Grouped, newest.Version, !newest.IsLive() && newest.Owner.Name == ""
 	if q.head.Kind.rewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
 			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
@@ -111,10 +116,14 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 	}
 }
 
+// isExpiryOf reports whether newest ended the value with expiryID. An expiry deletes only the newest record of a quorum, so no write lies between.
+func isExpiryOf(newest record.Header, expiryID uint64) bool {
+	return newest.Deleted && newest.Expiry.ID != 0 && newest.Expiry.ID == expiryID
+}
+
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.
 func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
-	if expired := reply.Newest.Expiry.ID; reply.Newest.Deleted && expired != 0 && expired == q.key.expiryID {
-		// An expiry deletes only the newest record of a quorum, which was the one before the batch.
+	if isExpiryOf(reply.Newest, q.key.expiryID) {
 		return true
 	}
 	if !reply.Newest.Version.IsZero() {

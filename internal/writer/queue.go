@@ -24,6 +24,12 @@ type keyQueue struct {
 	batchSize uint64
 	// record is the batch's record, or before that the newest one for an acquisition.
 	record record.Record
+	// members follows record in the sender of a commit, and isRetired marks a sender whose commit is complete.
+	members   []record.Record
+	isRetired bool
+	// prepared and wasPreparedAbsent describe the newest record at the last phase 1, as a record.Link does.
+	wasPreparedAbsent bool
+	prepared          record.Version
 	// firstVersion is the version under which the batch was first sent.
 	firstVersion record.Version
 	// orderingVersion is the lowest version under which record may have been saved. The
@@ -66,7 +72,7 @@ func (q *keyQueue) pushOperation(operation *Operation) {
 		return
 	}
 	last.next = operation
-	if operation.IsAsync && operation.Kind.isCoalescible() && last.Kind.isCoalescible() && !q.isInBatch(last) {
+	if operation.IsAsync && operation.isCoalescible() && last.isCoalescible() && !q.isInBatch(last) {
 		q.writer.releaseBytes(last, int32(len(last.Value)))
 		last.freeValue()
 		last.isSuperseded = true
@@ -94,7 +100,7 @@ func (q *keyQueue) findBatchTail() *Operation {
 		return q.batchTail
 	}
 	last := q.head
-	for last.Kind.isCoalescible() && last.next != nil && last.next.Kind.isCoalescible() {
+	for last.isCoalescible() && last.next != nil && last.next.isCoalescible() {
 		last = last.next
 	}
 	return last
@@ -126,6 +132,7 @@ func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
 
 // assignVersion gives each operation of the batch a counter, and the record the last.
 func (q *keyQueue) assignVersion(now time.Duration) {
+	q.linkRecord()
 	q.key.version.Counter += q.batchSize
 	q.record.Version, q.versionAssignedAt = q.key.version, now
 	if !q.batchTail.Kind.clearsOwner() {
@@ -140,7 +147,7 @@ func (q *keyQueue) clearBatch() {
 // startNextBatch starts on the operations that remain. A generation is kept only after a
 // saved write that the writer owns, and a rewrite always reads the newest record.
 func (q *keyQueue) startNextBatch(keepsGeneration bool) {
-	if !keepsGeneration || q.head != nil && q.head.Kind.rewritesNewest() {
+	if !keepsGeneration || q.key.version.Counter > record.MaxGroupedCounter/2 || q.head != nil && q.head.Kind.rewritesNewest() {
 		q.key.version = record.Version{}
 	}
 	q.clearBatch()
@@ -150,6 +157,10 @@ func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 
 // completeBatch takes the batch, whose record is saved, out of the queue and has it acknowledged.
 func (q *keyQueue) completeBatch() {
+	if c := q.head.commit; c != nil {
+		c.complete(q.writer, c.proposals[len(c.proposals)-1], true)
+		return
+	}
 	key, last, d := q.key, q.batchTail, q.writer.dispatcher
 	saved := d.newAcknowledgement()
 	saved.writer, saved.result = q.writer, Result{Version: q.orderingVersion, WasLive: key.isLive}
@@ -168,8 +179,7 @@ func (q *keyQueue) completeBatch() {
 		saved.operations = append(saved.operations, operation)
 	}
 	d.stats.CoalescedWrites += q.batchSize - 1
-	keepsKey := !last.Kind.clearsOwner()
-	key.isLive, key.expiryID, key.wasOwned = !q.record.Deleted, q.record.Expiry.ID, keepsKey && q.record.Expiry.ID == 0
+	keepsKey := key.applySaved(&q.record, last.Kind)
 	if d.config.OnSaved == nil {
 		saved.completeOperations()
 	} else {
@@ -181,6 +191,10 @@ func (q *keyQueue) completeBatch() {
 // failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if
 // their record may have been appended.
 func (q *keyQueue) failBatch(cause error) {
+	if q.head.commit != nil {
+		q.failCommit(cause)
+		return
+	}
 	last := q.findBatchTail()
 	if q.uncertainCount > 0 {
 		cause = newUnknownError(cause)

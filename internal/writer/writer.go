@@ -68,7 +68,7 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
-	byteCount := int64(OperationOverheadBytes + len(operation.Key) + len(operation.Value))
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + len(operation.Value) + operation.commit.countBytes())
 	if total := w.pendingBytes.Add(byteCount); total > w.options.MaxPendingBytes && total > byteCount {
 		w.pendingBytes.Add(-byteCount)
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
@@ -86,13 +86,22 @@ func (w *Writer) AddPendingBytes(byteCount int64) { w.pendingBytes.Add(byteCount
 func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	w.pendingCount++
+	if operation.commit != nil {
+		w.submitCommit(operation.commit)
+	} else if queue := w.enqueueOperation(operation); queue != nil {
+		queue.advance()
+	}
+}
+
+// enqueueOperation returns the queue of the key of operation if it had none. The caller must advance it.
+func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	key := w.keys[operation.Key]
 	if key == nil {
 		key = w.addKey(operation.Key)
 	}
 	if key.queue != nil {
 		key.queue.pushOperation(operation)
-		return
+		return nil
 	}
 	key.link.unlink()
 	queue := takeFreeObject(&w.dispatcher.freeQueues)
@@ -100,11 +109,14 @@ func (w *Writer) Submit(operation *Operation) {
 	w.activeQueues.pushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)
 	queue.startNextBatch(true)
-	queue.advance()
+	return queue
 }
 
 // CanWithdraw reports whether operation is incomplete, and Cancel would fail it definitely.
 func (w *Writer) CanWithdraw(operation *Operation) bool {
+	if operation.commit != nil {
+		return operation.sequence != 0 && !operation.isDone && !operation.isSaved && !operation.commit.isUncertain()
+	}
 	return operation.sequence != 0 && !operation.isDone && !operation.isSaved && w.keys[operation.Key].queue.canWithdraw(operation)
 }
 
@@ -114,6 +126,8 @@ func (w *Writer) CanWithdraw(operation *Operation) bool {
 func (w *Writer) Cancel(operation *Operation, cause error) {
 	if operation.isSaved {
 		w.completeOperation(operation, Result{Err: newUnknownError(cause)})
+	} else if operation.sequence != 0 && !operation.isDone && operation.commit != nil {
+		operation.commit.fail(w, cause)
 	} else if operation.sequence != 0 && !operation.isDone {
 		w.keys[operation.Key].queue.cancelOperation(operation, cause)
 	}

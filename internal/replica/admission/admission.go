@@ -6,6 +6,7 @@ package admission
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -115,7 +116,7 @@ func (c *Controller) GetStats() Stats {
 
 // HandleWrite admits, queues or refuses request.
 func (c *Controller) HandleWrite(connection eventloop.Connection, request *wire.Write) {
-	c.handleRequest(connection, request, len(request.Record.Value), request.HasBacklog)
+	c.handleRequest(connection, request, request.GetValueBytes(), request.HasBacklog)
 }
 
 // HandlePrepare admits, queues or refuses request.
@@ -282,6 +283,9 @@ func cloneRequest(message wire.Message) wire.Message {
 		return &clone
 	}
 	clone := *message.(*wire.Write)
-	clone.Record.Key, clone.Record.Value = strings.Clone(clone.Record.Key), bytes.Clone(clone.Record.Value)
+	clone.Members = slices.Clone(clone.Members)
+	for written := range clone.ListRecords {
+		written.Key, written.Value = strings.Clone(written.Key), bytes.Clone(written.Value)
+	}
 	return &clone
 }

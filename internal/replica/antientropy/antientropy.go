@@ -112,6 +112,7 @@ type rangeState struct {
 	growth logGrowth
 
 	purge          purgeSweep
+	groupedPurge   groupedPurge
 	nextComparison time.Duration
 }
 

@@ -54,7 +54,7 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 func divergesFrom(held record.State, source *wire.KeyState) bool {
 	isAhead := func(local, remote record.Header) bool {
 		order := local.Version.Compare(remote.Version)
-		return order > 0 || order == 0 && local != remote
+		return order > 0 || order == 0 && local.WithoutLink() != remote.WithoutLink()
 	}
 	return source.IsAbsent || isAhead(held.Saved, source.Saved) ||
 		slices.ContainsFunc(held.Pending, func(pending record.Header) bool {

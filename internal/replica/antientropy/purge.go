@@ -48,6 +48,7 @@ func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 		if now < sweep.nextStart {
 			return
 		}
+		e.advanceGroupedPurge(state)
 		*sweep = purgeSweep{
 			isRunning: true, nextSlot: int(state.First), nextStart: now + e.config.PurgeDelay,
 			agedEntry: sweep.nextAgedEntry, nextAgedEntry: e.store.GetHead().Entry,
@@ -85,7 +86,7 @@ func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 		e.SaveProgress()
 	}
 	for _, key := range keys {
-		if e.store.GetLastEntry(key) <= lastEntry {
+		if e.store.GetLastEntry(key) <= lastEntry && !e.isNeededAsProof(state, key) {
 			e.store.Purge(key)
 			e.stats.Purges++
 			e.node.MarkActive()

@@ -56,7 +56,8 @@ func (e *Engine) handleRepairReply(reply *wire.FetchReply) {
 	for _, source := range reply.States {
 		held, _ := e.store.Get(source.Key)
 		repair := func(header record.Header, value []byte) {
-			if len(value) > 0 && (header == held.Saved || slices.Contains(held.Pending, header)) {
+			isSame := func(local record.Header) bool { return local.WithoutLink() == header.WithoutLink() }
+			if len(value) > 0 && (isSame(held.Saved) || slices.ContainsFunc(held.Pending, isSame)) {
 				e.store.Repair(record.Record{Key: source.Key, Header: header, Value: value})
 				e.stats.RepairedValues++
 				e.corruptValues = slices.DeleteFunc(e.corruptValues, func(known corruptValue) bool { return known.key == source.Key })

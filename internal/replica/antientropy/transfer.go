@@ -244,7 +244,7 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 	e.store.AppendSavedBatch(records, func(index int) {
 		storedBytes, neededCount = storedBytes+len(records[index].Value), neededCount+1
 		if s.state.IsVoter {
-			s.state.PublishSaved(ring.HashKey(records[index].Key), records[index].Key, 0)
+			s.state.PublishCopied(ring.HashKey(records[index].Key), &records[index])
 		}
 	})
 	e.countCopiedBytes(s, storedBytes, true)

@@ -17,10 +17,15 @@ type appendedRecord struct {
 	trackedNumber int
 	// source is zero for a tombstone.
 	source proposalSource
+	// isGrouped marks a result of appendGrouped, which has only a key, a version and a slot.
+	isGrouped bool
 }
 
 // appendPending stores the record that source proposed. handle is that of its key.
 func (v *Voter) appendPending(state *rangeState, handle storage.Handle, slot ring.Slot, pending *record.Record, source proposalSource) appendedRecord {
+	if pending.Grouped {
+		return v.appendGrouped(state, slot, pending)
+	}
 	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: slot}
 	if !pending.Deleted {
 		appended.source = source
@@ -37,6 +42,10 @@ func (v *Voter) appendPending(state *rangeState, handle storage.Handle, slot rin
 // markSaved exposes a record in state, the present range of its slot.
 func (v *Voter) markSaved(state *rangeState, appended *appendedRecord) {
 	v.lastSave = v.lastTick
+	if appended.isGrouped {
+		state.MarkSaved(appended.slot, appended.key, appended.version)
+		return
+	}
 	previousEntry := v.store.GetHead().Entry
 	if !v.store.MarkSavedAt(appended.handle, appended.key, appended.version) {
 		return

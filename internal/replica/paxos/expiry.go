@@ -123,7 +123,7 @@ func (v *Voter) expireKey(state *rangeState, key string) {
 		delete(v.recoveringKeys, key)
 		v.loop.Defer(v.startExpiries)
 	}
-	v.proposePromise(state, key, record.Writer{}, false, func(result prepareResult) {
+	v.acquireGeneration(state, key, record.Writer{}, false, false, func(result prepareResult) {
 		if result.status != wire.StatusOK || !v.hasExpired(key, result.newest.Header) {
 			onEnd(wire.StatusPreempted)
 			return
@@ -131,6 +131,7 @@ func (v *Voter) expireKey(state *rangeState, key string) {
 		// The ID tells a writer whose put this preempts that the put was not saved.
 		tombstone := record.Header{
 			Version: record.Version{Generation: result.generation, Counter: 1}, Deleted: true, Expiry: record.Expiry{ID: result.newest.Expiry.ID},
+			Grouped: result.newest.Grouped,
 		}
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})

@@ -42,6 +42,8 @@ type Stats struct {
 	Recoveries uint64
 	// Expiries counts the keys that this node deleted for their TTL or their ephemeral owner.
 	Expiries uint64
+	// CommitsCompleted and CommitsAborted count the interrupted commits whose outcome this node began to write.
+	CommitsCompleted, CommitsAborted uint64
 	// OpenProposals is the number of proposals that wait for a quorum.
 	OpenProposals int
 }
@@ -70,6 +72,7 @@ type Voter struct {
 	spareProposals       []*proposal
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
+	commits              commitState
 	expirer              expirer
 	stages               stageQueue
 

@@ -71,7 +71,7 @@ type prepareResult struct {
 // getProposalBytes returns the credit that sent uses.
 func getProposalBytes(sent *wire.Proposal) int {
 	const headerBytes = 128
-	return headerBytes + len(sent.Record.Key) + len(sent.Record.Value)
+	return headerBytes + len(sent.Record.Key) + len(sent.Record.Value) + wire.CountRecordBytes(sent.Members)
 }
 
 // proposeRecord runs phase 2. The caller has checked that the record is not superseded. handle is that of its key.
@@ -162,7 +162,7 @@ func (v *Voter) restartProposals() {
 			continue
 		}
 		held, _ := v.store.Get(p.Record.Key)
-		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !isSuperseded(held, p.Record.Version) {
+		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !p.Record.IsIntent() && !isSuperseded(held, p.Record.Version) {
 			v.proposals.Set(int(id-v.firstProposalID), nil)
 			v.releaseStage(p.stage) // The first proposal may have taken the value.
 			p.stage = nil

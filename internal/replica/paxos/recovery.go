@@ -52,23 +52,30 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 // recoverKey runs both phases for key, keeping the value and owner that phase 1 returns.
 func (v *Voter) recoverKey(state *rangeState, key string) {
 	v.stats.Recoveries++
+	if held, _ := v.store.Get(key); held.GetNewest().IsIntent() {
+		v.recoverCommit(state, key)
+		return
+	}
 	v.recoveringKeys[key] = true
 	v.proposePromise(state, key, record.Writer{}, true, func(result prepareResult) {
-		if result.status != wire.StatusOK || result.newest.Version.IsZero() {
+		if result.status != wire.StatusOK || result.newest.Version.IsZero() || result.newest.IsIntent() {
 			v.endRecovery(state, key, result.status)
 			return
 		}
 		rewritten := result.newest
 		rewritten.Version = result.newest.GetRecoveredVersion(result.generation)
-		propose := func(staged *stage) {
-			v.proposeOwnRecord(state, rewritten, staged, func(status wire.Status) { v.endRecovery(state, key, status) })
-		}
-		if !v.needsStaging(rewritten.Value) {
-			propose(nil)
-		} else if !v.stageValue(state, rewritten.Value, propose) {
-			v.endRecovery(state, key, wire.StatusOverloaded)
-		}
+		v.rewriteRecord(state, rewritten, func(status wire.Status) { v.endRecovery(state, key, status) })
 	})
+}
+
+// rewriteRecord runs phase 2 of a recovery, after staging a large value.
+func (v *Voter) rewriteRecord(state *rangeState, rewritten record.Record, onEnd func(wire.Status)) {
+	propose := func(staged *stage) { v.proposeOwnRecord(state, rewritten, staged, onEnd) }
+	if !v.needsStaging(rewritten.Value) {
+		propose(nil)
+	} else if !v.stageValue(state, rewritten.Value, propose) {
+		onEnd(wire.StatusOverloaded)
+	}
 }
 
 // proposeOwnRecord runs phase 2 for a record of no writer.

@@ -34,9 +34,14 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		case !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
 			received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
 			v.store.CheckSpace(received.Record.Key, len(received.Record.Value)) != nil:
+		case received.Query != wire.QueryNone:
+			v.voteOnQuery(vote, state, received)
+			continue
 		case received.Promise != 0:
 			v.voteOnPromise(vote, received)
 			continue
+		case received.Record.IsIntent():
+			v.voteOnIntents(&vote, state, received, exchange.Durable.LogEpoch)
 		default:
 			v.voteOnRecord(&vote, state, received, exchange.Durable.LogEpoch)
 		}
@@ -63,9 +68,14 @@ func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wi
 	if !proposed.Describes(proposed.Value) {
 		return
 	}
+	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{originLogEpoch, received.ID})
+	v.acceptRecord(vote, state, received, originLogEpoch, appended)
+}
+
+// acceptRecord makes vote an acceptance of received, which this node has appended.
+func (v *Voter) acceptRecord(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64, appended appendedRecord) {
 	accepting := v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch)
 	accepting.accepted.Extend(received.PreviousID, received.ID)
-	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{originLogEpoch, received.ID})
 	accepting.records.PushBack(acceptedRecord{received.ID, appended})
 	vote.IsAccepted, vote.inbox, vote.runFirstID = true, accepting, accepting.accepted.FirstID
 }
@@ -86,7 +96,12 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, received *wire.Proposal) {
 		v.queueVote(vote)
 		return
 	}
-	v.readRecord(newest, func(newest record.Record, err error) {
+	v.voteWithRecord(vote, newest)
+}
+
+// voteWithRecord accepts with held and its value, or rejects if that is unreadable.
+func (v *Voter) voteWithRecord(vote unsyncedVote, held record.Record) {
+	v.readRecord(held, func(newest record.Record, err error) {
 		completed := vote
 		if err == nil {
 			completed.IsAccepted, completed.NewestRecord = true, &newest

@@ -59,6 +59,10 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 		v.answerWrite(connection, request, wire.StatusInvalid)
 		return
 	}
+	if request.Record.Grouped {
+		v.handleGroupedWrite(connection, request)
+		return
+	}
 	v.proposeWrite(connection, request, nil)
 }
 
@@ -135,7 +139,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			reply.Newest = held.Saved
 			return true
 		}
-		v.proposePromise(state, request.Key, request.Writer, request.NeedsValue, func(result prepareResult) {
+		v.acquireGeneration(state, request.Key, request.Writer, request.NeedsValue, request.NeedsSaved, func(result prepareResult) {
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
 			if v.needsStaging(reply.Value) {

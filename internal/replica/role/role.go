@@ -21,6 +21,8 @@ type Node struct {
 	Clock barrier.Clock
 	// OnSaved reports a new saved record in a range where this node votes.
 	OnSaved func(slot ring.Slot, key string, handle storage.Handle)
+	// OnGroupedSaved takes its place for a grouped record.
+	OnGroupedSaved func(slot ring.Slot, key string)
 	// MarkActive keeps the replica's timeouts at their fine resolution, which an idle node does without.
 	MarkActive func()
 
@@ -29,6 +31,8 @@ type Node struct {
 	ID   ring.NodeID
 	// Ranges is in slot order.
 	Ranges []*Range
+	// inconsistentSlots holds the Sequence at which each slot last became inconsistent. See groups.go.
+	inconsistentSlots map[ring.Slot]uint64
 }
 
 // Trust says how far a voter relies on the disk with which its process started. A learner's is TrustNone.
@@ -102,22 +106,13 @@ func (r *Range) AppendPending(pending record.Record) (trackedNumber int) {
 	return r.Barriers.TrackPending(pending.Key, pending.Version)
 }
 
-// MarkSaved exposes a pending record, and reports whether the store held it.
-func (r *Range) MarkSaved(slot ring.Slot, key string, version record.Version) bool {
-	if !r.node.Store.MarkSaved(key, version) {
-		return false
-	}
-	r.PublishSaved(slot, key, 0)
-	return true
-}
-
 // AppendSaved stores and exposes a record that a neighbor knows to be saved.
 func (r *Range) AppendSaved(slot ring.Slot, saved record.Record) {
 	r.node.Store.AppendSaved(saved)
-	r.PublishSaved(slot, saved.Key, 0)
+	r.PublishCopied(slot, &saved)
 }
 
-// PublishSaved exposes a record that the caller has stored as saved. handle may be zero.
+// PublishSaved exposes a record that is not grouped, which the caller has stored as saved. handle may be zero.
 func (r *Range) PublishSaved(slot ring.Slot, key string, handle storage.Handle) {
 	if r.IsVoter {
 		r.node.OnSaved(slot, key, handle)

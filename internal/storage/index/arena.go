@@ -39,6 +39,7 @@ const (
 	cellFree       = 1 << 27
 	// cellReplayed marks a cell that recovery created from the log.
 	cellReplayed = 1 << 28
+	cellGrouped  = 1 << 31
 	// cellTimed marks a cell that has an element of Index.timers.
 	cellTimed = 1 << 29
 )

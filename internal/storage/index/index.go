@@ -116,6 +116,7 @@ func (x *Index) LoadState(id CellID, state *State) {
 		Owner:       x.owners.getOwner(source.get32(cellOwner)),
 		Deleted:     source.hasFlag(cellDeleted),
 		Compressed:  source.hasFlag(cellCompressed),
+		Grouped:     source.hasFlag(cellGrouped),
 		ValueLength: source.get32(cellLength) & cellLengthMask,
 		Checksum:    source.get32(cellChecksum),
 	}
@@ -173,6 +174,9 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	length := saved.ValueLength | target.get32(cellLength)&cellReplayed
 	if saved.Deleted {
 		length |= cellDeleted
+	}
+	if saved.Grouped {
+		length |= cellGrouped
 	}
 	if saved.Compressed {
 		length |= cellCompressed

@@ -104,7 +104,7 @@ func (k *State) WithSavedPending(index int) State {
 // WithSaved returns k with header and value as its saved record.
 func (k *State) WithSaved(header record.Header, value ValueReference) State {
 	next := State{SavedValue: value}
-	next.Promise, next.Saved = max(k.Promise, header.Version.Generation), header
+	next.Promise, next.Saved = max(k.Promise, header.Version.Generation), header.WithoutLink()
 	if count := k.countPendingThrough(header.Version); count < len(k.Pending) {
 		next.Pending, next.PendingValues = k.Pending[count:], k.PendingValues[count:]
 	}

@@ -52,6 +52,8 @@ const (
 	headerCompressed
 	headerExpiring
 	headerEphemeral
+	headerGrouped
+	headerLinked
 )
 
 const (
@@ -87,7 +89,7 @@ func (o *Operation) GetMaxBytes() int {
 	if o.Kind == OperationEntry || o.Kind == OperationState {
 		for position := range o.State.GetRecordCount() {
 			header := o.State.GetHeader(position)
-			if size += maxHeaderBytes + len(header.Owner.Name); header.Expiry.ID != 0 {
+			if size += maxHeaderBytes + len(header.Owner.Name) + getMaxLinkBytes(header.Link); header.Expiry.ID != 0 {
 				size += maxExpiryBytes
 			}
 		}
@@ -143,6 +145,12 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	if header.Deleted {
 		flags |= headerDeleted
 	}
+	if header.Grouped {
+		flags |= headerGrouped
+	}
+	if header.Link != nil {
+		flags |= headerLinked
+	}
 	if header.Compressed {
 		flags |= headerCompressed
 	}
@@ -160,6 +168,9 @@ func appendHeader(buffer []byte, header *record.Header, target segment.Location)
 	}
 	if header.Expiry.ID != 0 {
 		buffer = appendNumbers(buffer, header.Expiry.ID, uint64(header.Expiry.TTL))
+	}
+	if header.Link != nil {
+		buffer = appendLink(buffer, header.Link)
 	}
 	return buffer
 }
@@ -210,7 +221,7 @@ func (d *decoder) readString(maxBytes uint64) string {
 }
 
 func (d *decoder) readHeader() (header record.Header, target segment.Location) {
-	flags := d.readNumber(headerPresent | headerDeleted | headerCompressed | headerExpiring | headerEphemeral)
+	flags := d.readNumber(headerPresent | headerDeleted | headerCompressed | headerExpiring | headerEphemeral | headerGrouped | headerLinked)
 	if flags == 0 {
 		return header, 0
 	}
@@ -223,6 +234,9 @@ func (d *decoder) readHeader() (header record.Header, target segment.Location) {
 	}
 	if header.IsEphemeral = flags&headerEphemeral != 0; flags&headerExpiring != 0 {
 		header.Expiry = record.Expiry{ID: d.readUint64(), TTL: time.Duration(d.readNumber(uint64(record.MaxTTL)))}
+	}
+	if header.Grouped = flags&headerGrouped != 0; flags&headerLinked != 0 {
+		header.Link = d.readLink()
 	}
 	d.isInvalid = d.isInvalid || header.Version.IsZero() || (header.ValueLength > 0 && target == 0)
 	return header, target

@@ -1,0 +1,195 @@
+package ringkv
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// Limits of one Commit or AcquireGroup. The bytes are those of the keys and values together.
+const (
+	MaxBatchKeys  = record.MaxCommitKeys
+	MaxBatchBytes = record.MaxCommitBytes
+)
+
+// ErrMixedTags is the ErrInvalid of a Commit or an AcquireGroup whose keys do not all have the same {tag}.
+var ErrMixedTags = fmt.Errorf("%w: the keys do not share one {tag}", ErrInvalid)
+
+// Batch collects writes to keys with one {tag}, for [Writer.Commit]. It copies their values, and
+// keeps only the last write to each key. The zero Batch is empty. It is not safe for concurrent use.
+type Batch struct {
+	operations []writer.Operation
+	indexes    map[string]int
+	values     []byte
+}
+
+// Put adds a [Writer.Put].
+func (b *Batch) Put(key string, value []byte, options ...PutOption) {
+	b.addOperation(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options)})
+}
+
+// Delete adds a [Writer.Delete].
+func (b *Batch) Delete(key string) {
+	b.addOperation(writer.Operation{Kind: writer.KindDelete, Key: key})
+}
+
+// Release adds a [Writer.Release]. A nil finalValue keeps the value that the key has after the batch's earlier writes.
+func (b *Batch) Release(key string, finalValue []byte) {
+	if index, isWritten := b.indexes[key]; !isWritten || finalValue != nil {
+		b.addOperation(newRelease(key, finalValue))
+	} else if earlier := &b.operations[index]; earlier.Kind == writer.KindPut {
+		*earlier = writer.Operation{Kind: writer.KindRelease, Key: key, Value: earlier.Value}
+	}
+}
+
+// Len returns the number of keys in the batch.
+func (b *Batch) Len() int { return len(b.operations) }
+
+// Reset empties the batch, and keeps its memory.
+func (b *Batch) Reset() {
+	clear(b.indexes)
+	b.operations, b.values = b.operations[:0], b.values[:0]
+}
+
+func (b *Batch) addOperation(operation writer.Operation) {
+	start := len(b.values)
+	b.values = append(b.values, operation.Value...)
+	operation.Value = b.values[start:]
+	if index, isWritten := b.indexes[operation.Key]; isWritten {
+		b.operations[index] = operation
+		return
+	}
+	if b.indexes == nil {
+		b.indexes = map[string]int{}
+	}
+	b.indexes[operation.Key], b.operations = len(b.operations), append(b.operations, operation)
+}
+
+// Commit applies all writes of batch or none, also if it fails with ErrOutcomeUnknown. Each key follows the
+// ownership rules of its write. One [View.AppendItems], [Client.GetMany] or completed pass over [View.Changes] never
+// shows part of a commit. The batch is unchanged, and may be reused once Commit returns.
+func (w *Writer) Commit(ctx context.Context, batch *Batch) error {
+	_, result := w.writeGroup(ctx, slices.Clone(batch.operations))
+	return result.Err
+}
+
+// CommitAsync starts a Commit and never blocks. It copies batch, and retries as PutAsync does.
+// Commits are never coalesced. [Future.Wait] returns the version of the batch's first key.
+func (w *Writer) CommitAsync(batch *Batch) *Future {
+	return w.submitGroup(slices.Clone(batch.operations), true)
+}
+
+// AcquireGroup is Acquire for all keys or none, which must have one {tag}. The
+// items are in the order of keys, and hold no part of a commit without the rest.
+func (w *Writer) AcquireGroup(ctx context.Context, keys []string, options ...AcquireOption) ([]Item, error) {
+	future, result := w.writeGroup(ctx, newGroupAcquisition(keys, options))
+	if result.Err != nil {
+		return nil, result.Err
+	}
+	return future.WaitItems(ctx, keys...)
+}
+
+// AcquireGroupAsync starts an AcquireGroup and never blocks. [Future.WaitItems] returns the items.
+func (w *Writer) AcquireGroupAsync(keys []string, options ...AcquireOption) *Future {
+	return w.submitGroup(newGroupAcquisition(keys, options), true)
+}
+
+func newGroupAcquisition(keys []string, options []AcquireOption) []writer.Operation {
+	var batch Batch
+	for _, key := range keys {
+		batch.addOperation(newAcquisition(key, options))
+	}
+	return batch.operations
+}
+
+// writeGroup runs members as a blocking call.
+func (w *Writer) writeGroup(ctx context.Context, members []writer.Operation) (*Future, writer.Result) {
+	if ctx.Err() != nil {
+		return nil, writer.Result{Err: fmt.Errorf("commit %d keys: %w", len(members), writer.InterruptedError{Cause: ctx.Err()})}
+	}
+	future := w.submitGroup(members, false)
+	return future, future.waitOrCancel(ctx)
+}
+
+// submitGroup is submit for a commit. One key needs none.
+func (w *Writer) submitGroup(members []writer.Operation, isAsync bool) *Future {
+	if len(members) == 1 {
+		members[0].IsAsync = isAsync
+		return w.submit(members[0])
+	}
+	future := &Future{operation: writer.Operation{Kind: writer.KindCommit, IsAsync: isAsync}, writer: w}
+	future.operation.Handler = (*futureHandler)(future)
+	if len(members) == 0 {
+		future.complete(writer.Result{})
+		return future
+	}
+	future.operation.Key = members[0].Key
+	err := checkTags(members)
+	if err == nil {
+		err = future.operation.SetMembers(members)
+	}
+	for index := 0; index < len(members) && err == nil; index++ {
+		err = w.prepareOperation(&members[index])
+	}
+	if err == nil {
+		err = w.enqueueFuture(future)
+	}
+	if err != nil {
+		clear(members)
+		future.complete(writer.Result{Err: err})
+	}
+	return future
+}
+
+func checkTags(members []writer.Operation) error {
+	tag := ring.GetTag(members[0].Key)
+	for _, member := range members[1:] {
+		if tag == "" || ring.GetTag(member.Key) != tag {
+			return fmt.Errorf("%w, with %.64q", ErrMixedTags, member.Key)
+		}
+	}
+	return nil
+}
+
+// findResult returns the result for key of a saved write or commit, or false.
+func (f *Future) findResult(key string) (writer.Result, bool) {
+	if !f.isDone.Load() || f.result.Err != nil {
+		return writer.Result{}, false
+	}
+	if f.operation.Kind != writer.KindCommit {
+		return f.result, key == f.operation.Key
+	}
+	return f.operation.FindMemberResult(key)
+}
+
+// WasKeyFound is WasFound for one key of a commit.
+func (f *Future) WasKeyFound(key string) bool {
+	result, isWritten := f.findResult(key)
+	return isWritten && result.WasLive
+}
+
+// WaitItems is WaitItem for keys of a future of [Writer.AcquireGroupAsync] or [Writer.CommitAsync].
+func (f *Future) WaitItems(ctx context.Context, keys ...string) ([]Item, error) {
+	if _, err := f.Wait(ctx); err != nil {
+		return nil, err
+	}
+	items := make([]Item, len(keys))
+	for index, key := range keys {
+		result, isWritten := f.findResult(key)
+		if !isWritten {
+			return nil, fmt.Errorf("key %.64q is not part of the %v", key, f.operation.Kind)
+		}
+		items[index] = Item{Key: key, Version: Version(result.Version)}
+		if result.Acquired != nil {
+			var err error
+			if items[index], err = newAcquiredItem(result); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return items, nil
+}

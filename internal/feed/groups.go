@@ -1,0 +1,263 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// A stream sends the keys that may have been in a commit by slot. It reads all that wait in a consistent slot at
+// one instant, and sends them in one update, whatever their size. See journal/atomic-commits.md.
+const (
+	// maxGroupBytes keeps an update under wire.MaxMessageBytes. Past it the stream ends, and the view loads the keys in pages.
+	maxGroupBytes = 12 << 20
+	// maxReadBarriers bounds the barriers that a plain read runs to find its slots consistent.
+	maxReadBarriers = 8
+)
+
+// group is the keys of one slot that wait to be sent.
+type group struct {
+	slot ring.Slot
+	keys []string
+	// loads wait for the group. If hasChange, so does the watermark, at barrierStart.
+	loads        []*load
+	hasChange    bool
+	barrierStart time.Duration
+}
+
+// groupQueue holds the groups of one stream.
+type groupQueue struct {
+	// waiting is oldest first. reading holds the groups whose values are being read; later ones wait for them.
+	waiting, reading []*group
+	groupsBySlot     map[ring.Slot]*group
+	queuedKeys       map[string]bool
+	// hasChange and barrierStart summarize those of all groups.
+	hasChange                      bool
+	barrierStart                   time.Duration
+	isScheduled, isAwaitingBarrier bool
+}
+
+// isGrouped reports whether saved may be part of a commit. An absent key may have been deleted by one.
+func isGrouped(saved *record.Record) bool {
+	return saved.Grouped || saved.Version.IsZero() && ring.HasTag(saved.Key)
+}
+
+// HandleGroupedSaved is HandleSaved for a grouped record.
+func (f *Feed) HandleGroupedSaved(slot ring.Slot, key string) {
+	f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
+	for s := range f.subscriptions.listStreams(key) {
+		switch {
+		case s.isClosed || !s.span.Contains(slot):
+		case len(s.groups.queuedKeys) >= f.config.MaxChangedKeys+record.MaxCommitKeys:
+			f.stats.Overflows++
+			f.failStream(s, wire.StatusOverloaded)
+		default:
+			f.queueGrouped(s, key, purpose{barrierStart: s.barrierStart})
+		}
+	}
+}
+
+func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
+	q, slot := &s.groups, ring.HashKey(key)
+	if q.groupsBySlot == nil {
+		q.groupsBySlot, q.queuedKeys = map[ring.Slot]*group{}, map[string]bool{}
+	}
+	target := q.groupsBySlot[slot]
+	if target == nil {
+		target = &group{slot: slot}
+		q.groupsBySlot[slot], q.waiting = target, append(q.waiting, target)
+	}
+	if !q.queuedKeys[key] {
+		q.queuedKeys[key], target.keys = true, append(target.keys, key)
+	}
+	switch {
+	case reason.load == nil && (!target.hasChange || reason.barrierStart < target.barrierStart):
+		target.hasChange, target.barrierStart = true, reason.barrierStart
+		q.addToSummary(target)
+	case reason.load != nil && !slices.Contains(target.loads, reason.load):
+		target.loads = append(target.loads, reason.load)
+		reason.load.deferredCount++
+	}
+	f.scheduleGroups(s)
+}
+
+// selectGrouped is selectRecord for a record that goes with its group.
+func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
+	f.queueGrouped(selected.stream, saved.Key, selected.purpose)
+	if selected.load != nil {
+		selected.remainingBytes -= computeRecordBytes(saved.Key, saved.ValueLength)
+	}
+}
+
+func (q *groupQueue) addToSummary(added *group) {
+	if added.hasChange && (!q.hasChange || added.barrierStart < q.barrierStart) {
+		q.hasChange, q.barrierStart = true, added.barrierStart
+	}
+}
+
+func (f *Feed) scheduleGroups(s *stream) {
+	q := &s.groups
+	if len(q.waiting) > 0 && !q.isScheduled && q.reading == nil && s.client.credit.getRemaining(f.config.CreditBytes) > 0 {
+		q.isScheduled = true
+		f.groupStreams.PushBack(s)
+		f.groupTask.Defer()
+	}
+}
+
+// sendGroups gives each waiting stream one turn.
+func (f *Feed) sendGroups() {
+	for range f.groupStreams.Len() {
+		s := f.groupStreams.PopFront()
+		if s.groups.isScheduled = false; f.refreshBarrier(s) {
+			f.readGroups(s)
+		}
+	}
+}
+
+// takeGroups moves groups of consistent slots to reading, for up to half of the credit, and returns their records.
+func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, hasMore bool) {
+	q, creditBytes := &s.groups, s.client.credit.getRemaining(f.config.CreditBytes)
+	q.waiting = slices.DeleteFunc(q.waiting, func(next *group) bool {
+		if 2*totalBytes >= creditBytes || len(records) >= f.config.SliceKeys {
+			hasMore = true
+			return false
+		}
+		if !f.replica.IsSlotConsistent(next.slot) {
+			f.awaitConsistency(s)
+			return false
+		}
+		delete(q.groupsBySlot, next.slot)
+		for _, key := range next.keys {
+			delete(q.queuedKeys, key)
+			saved, _ := f.store.PeekSaved(0, key)
+			records, totalBytes = append(records, saved), totalBytes+computeRecordBytes(key, saved.ValueLength)+len(saved.Owner.Name)
+		}
+		q.reading = append(q.reading, next)
+		return true
+	})
+	return records, totalBytes, hasMore
+}
+
+func (f *Feed) awaitConsistency(s *stream) {
+	if !s.groups.isAwaitingBarrier {
+		s.groups.isAwaitingBarrier = true
+		f.runBarrier(s.span, wire.BarrierOptional, func(bool) {
+			s.groups.isAwaitingBarrier = false
+			f.scheduleGroups(s)
+		})
+	}
+}
+
+func (f *Feed) readGroups(s *stream) {
+	records, totalBytes, hasMore := f.takeGroups(s)
+	missing := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return saved.Describes(saved.Value) })
+	switch {
+	case totalBytes > maxGroupBytes:
+		f.stats.Overflows++
+		f.failStream(s, wire.StatusOverloaded)
+	case len(missing) > 0:
+		f.readGroupValues(s, records, missing, totalBytes)
+	case len(records) > 0:
+		if f.finishGroups(s, records); hasMore {
+			f.scheduleGroups(s)
+		}
+	}
+}
+
+// readGroupValues sends records once it has the values of missing, which are those of them that lack one.
+func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, totalBytes int) {
+	startedRequest := s.startedRequest
+	f.stats.DiskReads += uint64(len(missing))
+	s.client.credit.readingBytes += totalBytes
+	f.store.ReadValues(missing, func(errors []error) {
+		s.client.credit.readingBytes -= totalBytes
+		defer f.resumeStreams(s.client)
+		switch {
+		case !f.refreshBarrier(s):
+		case errors != nil:
+			f.failStream(s, wire.StatusUnavailable)
+		case s.startedRequest != startedRequest || slices.ContainsFunc(records, f.isOvertaken):
+			f.requeueGroups(s)
+		default:
+			for index := range records {
+				if !records[index].Describes(records[index].Value) {
+					records[index], missing = missing[0], missing[1:]
+				}
+			}
+			f.finishGroups(s, records)
+		}
+	})
+}
+
+// isOvertaken reports whether the key of read has a newer record, which the stream may have sent outside any group.
+func (f *Feed) isOvertaken(read record.Record) bool {
+	current, _ := f.store.PeekSaved(0, read.Key)
+	return current.Version != read.Version && !isGrouped(&current)
+}
+
+func (f *Feed) requeueGroups(s *stream) {
+	for _, stale := range s.groups.takeReading() {
+		for _, key := range stale.keys {
+			if stale.hasChange {
+				f.queueGrouped(s, key, purpose{barrierStart: stale.barrierStart})
+			}
+			for _, waiting := range stale.loads {
+				f.queueGrouped(s, key, purpose{load: waiting})
+			}
+		}
+	}
+}
+
+// takeReading ends every wait for the groups in reading, and returns them.
+func (q *groupQueue) takeReading() []*group {
+	taken := q.reading
+	q.reading, q.hasChange = nil, false
+	for _, finished := range taken {
+		for _, waiting := range finished.loads {
+			waiting.deferredCount--
+		}
+	}
+	for _, remaining := range q.waiting {
+		q.addToSummary(remaining)
+	}
+	return taken
+}
+
+// finishGroups sends records, which are those of the groups in reading.
+func (f *Feed) finishGroups(s *stream, records []record.Record) {
+	s.groups.takeReading()
+	selected := f.startSelection(s, 0, purpose{})
+	for index := range records {
+		records[index].Grouped = true
+		f.addRecord(&selected, &records[index], wire.ValueIncluded)
+	}
+	f.sendSelection(&selected)
+	f.scheduleLoad(s)
+}
+
+// serveConsistentRead is serveRead, for an atomic request only once the slots of its tagged keys are consistent.
+func (f *Feed) serveConsistentRead(connection eventloop.Connection, request *wire.Read, arrivalTime time.Duration, barrierCount int) {
+	isInconsistent := func(key string) bool { return ring.HasTag(key) && !f.replica.IsSlotConsistent(ring.HashKey(key)) }
+	if !request.IsAtomic || !slices.ContainsFunc(request.Keys, isInconsistent) {
+		f.serveRead(connection, request, arrivalTime)
+		return
+	}
+	f.openReads++
+	f.runBarrier(request.Span, wire.BarrierRequired, func(isCompleted bool) {
+		if f.openReads--; isCompleted && barrierCount > 0 {
+			f.serveConsistentRead(connection, request, arrivalTime, barrierCount-1)
+		} else {
+			refuseRead(connection, request, wire.StatusUnavailable)
+		}
+	})
+}
+
+// continuesGroup reports whether a reply that is excessBytes past its limit still takes the key after index.
+func continuesGroup(request *wire.Read, index, excessBytes int) bool {
+	return request.IsAtomic && index+1 < len(request.Keys) && excessBytes < record.MaxCommitBytes &&
+		ring.HasTag(request.Keys[index]) && ring.HashKey(request.Keys[index]) == ring.HashKey(request.Keys[index+1])
+}

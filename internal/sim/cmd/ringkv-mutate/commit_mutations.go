@@ -1,0 +1,27 @@
+package main
+
+// commitMutations break the rules of journal/atomic-commits.md.
+var commitMutations = []mutation{
+	disableCondition("commit-ignores-promise", "replica/paxos/commit.go", "intent.Version.Generation < held.Promise"),
+	newMutation("commit-accepted-without-previous", "replica/paxos/commit.go", "if !hasPrevious ||", "if false && !hasPrevious ||"),
+	newMutation("commit-members-saved-one-by-one", "replica/role/groups.go", "!pending.IsIntent() || link.NextKey == key", "true"),
+	disableCondition("commit-gap-keeps-slot-consistent", "replica/role/groups.go", "link.Previous != previous"),
+	newMutation("commit-copy-keeps-slot-consistent", "replica/role/groups.go", "r.markInconsistent(slot)\n\t\tr.publishGrouped(slot, saved.Key)", "r.publishGrouped(slot, saved.Key)"),
+	newMutation("commit-intent-recovered-alone", "replica/paxos/commit_recovery.go", "if !first.IsIntent() {", "if true {"),
+	newMutation("commit-completed-without-a-member", "replica/paxos/commit_recovery.go", "r.abortCommit(intents, link.NextKey)", "r.rewriteAsSaved(intents)"),
+	disableCondition("commit-proof-is-ignored", "replica/paxos/commit_recovery.go", "next.newest.ProvesCommit(link.NextVersion)"),
+	newMutation("commit-aborted-without-witness", "replica/paxos/commit_recovery.go", "r.voter.rewriteRecord(r.state, witness, done)", "done(wire.StatusOK)"),
+	newMutation("commit-copy-forgets-original", "record/recovery.go", "return h.Version.GetCopyVersion(generation)", "return Version{Generation: generation, Counter: 1}"),
+	newMutation("commit-phase-one-skips-confirmation", "replica/paxos/confirm.go", "case !newest.Grouped:", "case true:"),
+	newMutation("commit-phase-one-returns-intent", "replica/paxos/confirm.go", "!newest.Grouped && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
+	disableCondition("commit-proof-is-purged", "replica/antientropy/purge_grouped.go", "held.Saved.Grouped"),
+	newMutation("commit-flag-is-not-inherited", "writer/ownership.go", "= newest.Grouped, newest.Version", "= false, newest.Version"),
+	disableCondition("commit-is-repeated-blindly", "writer/commit.go", "!c.isUnapplied"),
+	disableCondition("commit-fed-from-inconsistent-slot", "feed/groups.go", "!f.replica.IsSlotConsistent(next.slot)"),
+	newMutation("commit-read-from-inconsistent-slot", "feed/groups.go", "if !request.IsAtomic || !slices", "if true || !slices"),
+	disableCondition("commit-watermark-passes-group", "feed/stream.go", "s.groups.hasChange"),
+	newMutation("commit-published-during-reconcile", "view/groups.go", "if len(p.stagedRecords) == 0 || !p.isVerified() {", "for index := range p.stagedRecords {\np.applyStaged(&p.stagedRecords[index])\n}\nif len(p.stagedRecords) == 0 {"),
+	newMutation("commit-overlaid-without-previous", "view/groups.go", "found.entry.version == previous ||", "true ||"),
+	newMutation("commit-overlaid-by-plain-read", "view/get.go", " && !saved.Grouped", ""),
+	newMutation("commit-intent-is-exported", "cut/participant.go", "p.omitIntentRanges(p.listVotedRanges())", "p.listVotedRanges()"),
+}

@@ -1,0 +1,257 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// The grouped records of an update hold each commit whole, together with those that the stream sent before. A view
+// publishes them in one step, once no readable key can be behind the stream. See journal/atomic-commits.md.
+
+// groupLock lets a read of several keys exclude a publication. A reader takes the
+// mutex only after an attempt without it has overlapped one.
+type groupLock struct {
+	_ [64]byte
+	// sequence is odd during a publication.
+	sequence atomic.Uint64
+	mutex    sync.RWMutex
+	_        [32]byte
+}
+
+func (l *groupLock) runPublication(publish func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sequence.Add(1)
+	defer l.sequence.Add(1)
+	publish()
+}
+
+// runRead calls read once or twice, and returns the sequence that held throughout the last call.
+func (l *groupLock) runRead(read func()) uint64 {
+	if sequence := l.sequence.Load(); sequence%2 == 0 {
+		if read(); l.sequence.Load() == sequence {
+			return sequence
+		}
+	}
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	read()
+	return l.sequence.Load()
+}
+
+// stagedRecord is the last record of a key that a stream has sent and the view has not published.
+type stagedRecord struct {
+	record.Record
+	// decoded is nil for an absent key.
+	decoded        *entry
+	startedRequest uint64
+	isDiscarded    bool
+}
+
+// stage holds a stream's unpublished records, at most one for each key.
+type stage struct {
+	stagedRecords []stagedRecord
+	stagedIndexes map[string]int
+}
+
+// stageRecord reports whether saved, which is borrowed memory, waits for publishGroups.
+func (p *partition) stageRecord(saved *record.Record, presence wire.ValuePresence) (isStaged bool, err error) {
+	index, isKeyStaged := p.stagedIndexes[saved.Key]
+	switch {
+	case !saved.Grouped && !isKeyStaged:
+		return false, nil
+	case presence == wire.ValueOmitted:
+		// Only an absence could undo what the version confirms.
+		if isKeyStaged && p.stagedRecords[index].decoded == nil {
+			p.stagedRecords[index].isDiscarded = true
+		}
+		return false, nil
+	case presence == wire.ValueFollows || !p.route.span.Contains(ring.HashKey(saved.Key)):
+		return false, fmt.Errorf("key %q cannot be published with its group", saved.Key)
+	}
+	p.supersedePendingValues(saved)
+	staged := stagedRecord{Record: record.Record{Header: saved.Header}, startedRequest: p.startedRequest}
+	if saved.Version.IsZero() {
+		staged.Key = strings.Clone(saved.Key)
+	} else if staged.decoded, err = newRecordEntry(saved, 0); err != nil {
+		return false, err
+	} else {
+		staged.Key, staged.Owner.Name = staged.decoded.getKey(), staged.decoded.getOwner()
+	}
+	if p.stagedIndexes == nil {
+		p.stagedIndexes = map[string]int{}
+	}
+	if !isKeyStaged {
+		index, p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, stagedRecord{})
+	}
+	p.stagedIndexes[staged.Key], p.stagedRecords[index] = index, staged
+	return true, nil
+}
+
+// publishGroups applies the staged records if the stream is verified.
+func (p *partition) publishGroups() {
+	v := p.view
+	if v.commitWaiterCount > 0 {
+		v.sendTask.Defer()
+	}
+	if len(p.stagedRecords) == 0 || !p.isVerified() {
+		return
+	}
+	// The absence of a key with an overlay is inconclusive. It starts a verification, for which the others wait.
+	for index := range p.stagedRecords {
+		if staged := &p.stagedRecords[index]; staged.decoded == nil {
+			found := v.table.lookUp(staged.Key)
+			if found.entry.isVisible() && (found.getState().isOverlay || !hasStarted(staged.startedRequest, found.getState().minRequestID)) {
+				p.applyStaged(staged)
+			}
+		}
+	}
+	if !p.isVerified() {
+		return
+	}
+	v.groupLock.runPublication(func() {
+		for index := range p.stagedRecords {
+			p.applyStaged(&p.stagedRecords[index])
+		}
+	})
+	clear(p.stagedRecords)
+	clear(p.stagedIndexes)
+	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
+		p.stage = stage{}
+	}
+}
+
+func (p *partition) applyStaged(staged *stagedRecord) {
+	if staged.isDiscarded {
+		return
+	}
+	staged.isDiscarded = true
+	current := p.startedRequest
+	p.startedRequest = staged.startedRequest
+	// stageRecord has found the errors that are possible.
+	_ = p.applyRecord(&staged.Record, computeTag(staged.Key), staged.decoded, staged.startedRequest)
+	p.startedRequest = current
+}
+
+// HandleOwnCommit is HandleOwnWrite for the records of a commit, or for one grouped record. A view that
+// lacks the previous version of one may also lack the commit that wrote it, so done waits for its stream.
+func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duration, done func()) {
+	r.recordOwnWrite(records[0].Key)
+	remainingCount := 1
+	finishView := func() {
+		if remainingCount--; remainingCount == 0 {
+			done()
+		}
+	}
+	for _, v := range r.views {
+		covered := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return !v.isCovering(saved.Key) })
+		switch {
+		case len(covered) == 0:
+		case slices.ContainsFunc(covered, func(saved record.Record) bool { return !v.hasPrevious(&saved, startTime) }):
+			remainingCount++
+			v.awaitCommit(covered, finishView)
+		default:
+			v.groupLock.runPublication(func() {
+				for index := range covered {
+					v.applyOverlay(&covered[index], startTime)
+				}
+			})
+		}
+	}
+	finishView()
+}
+
+func (v *View) isCovering(key string) bool {
+	return v.table.lookUp(key).entry != nil || v.findCoveringWatch(key) != nil
+}
+
+// hasVersion reports whether the view reads key at version or later.
+func (v *View) hasVersion(key string, version record.Version) bool {
+	found := v.table.lookUp(key)
+	return getHeldVersion(&found).Compare(version) >= 0
+}
+
+// hasPrevious reports whether the view has saved, or applyOverlay would put it directly over its previous version.
+func (v *View) hasPrevious(saved *record.Record, startTime time.Duration) bool {
+	found, previous := v.table.lookUp(saved.Key), saved.Link.Previous
+	switch p := v.findPartition(found.tag); {
+	case startTime <= v.reader.incarnationTime:
+		return false
+	case found.entry == nil:
+		return previous.IsZero() && p.isListed(saved.Key, listingComplete) && p.getAbsenceTime(saved.Key) < startTime
+	case !found.entry.isVisible() || found.getState().isObsolete:
+		return false
+	case found.entry.version.IsZero():
+		return previous.IsZero() && found.getState().absenceTime < startTime
+	default:
+		return found.entry.version == previous || v.hasVersion(saved.Key, saved.Version)
+	}
+}
+
+// awaitCommit calls done once the stream has delivered records, which are saved. It does not use their values.
+func (v *View) awaitCommit(records []record.Record, done func()) {
+	v.reader.stats.Refreshes++
+	v.commitWaiterCount++
+	savedTime, keyTag := int64(v.loop.Now()), computeTag(records[0].Key)
+	v.addWaiter(&waiter{
+		isReady: func() bool {
+			watermark := v.findPartition(keyTag).getWatermark()
+			return watermark != noWatermark && watermark > savedTime ||
+				!slices.ContainsFunc(records, func(saved record.Record) bool {
+					return v.isCovering(saved.Key) && !v.hasVersion(saved.Key, saved.Version)
+				})
+		},
+		done: func(error) {
+			v.commitWaiterCount--
+			done()
+		},
+	})
+}
+
+// changePass is the keys of one pass over Changes.
+type changePass struct {
+	keys []string
+	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the groupLock.
+	taggedItems map[string]Item
+	startTime   time.Duration
+	sequence    uint64
+}
+
+func (v *View) startChangePass() (pass changePass) {
+	pass.sequence = v.groupLock.runRead(func() {
+		v.changes.add(pass.keys...)
+		pass = changePass{keys: v.changes.takeAll(), startTime: v.loop.Now()}
+		for _, key := range pass.keys {
+			if !ring.HasTag(key) {
+				continue
+			}
+			if pass.taggedItems == nil {
+				pass.taggedItems = map[string]Item{}
+			}
+			var item Item
+			v.ReadItem(key, pass.startTime, &item)
+			pass.taggedItems[key] = item
+		}
+	})
+	return pass
+}
+
+// readChange is Get, unless a publication since the start of pass may have changed key. The next pass has that change.
+func (v *View) readChange(pass *changePass, key string) (item Item, ok bool) {
+	item, ok = v.Get(key)
+	if earlier, isTagged := pass.taggedItems[key]; ok && isTagged && earlier.Version != item.Version && v.groupLock.sequence.Load() != pass.sequence {
+		if ok = earlier.Lag != UnwatchedLag; ok {
+			earlier.Lag += v.loop.Now() - pass.startTime
+		}
+		return earlier, ok
+	}
+	return item, ok
+}
