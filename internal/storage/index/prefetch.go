@@ -29,7 +29,7 @@ func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChan
 				hash := xxh3.HashString(key)
 				x.byHash.prefetchBucket(hash)
 				if isForChange {
-					x.slots.prefetchSlotPointer(guessSlot(hash))
+					x.slots.prefetchSlot(guessSlot(hash))
 				}
 				hashes[groupCount] = hash
 				groupCount++
@@ -38,9 +38,6 @@ func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChan
 		for index, hash := range hashes[:groupCount] {
 			if ids[index] = x.byHash.findCandidate(hash); ids[index] != 0 {
 				x.cells.prefetchCell(ids[index])
-			}
-			if isForChange {
-				x.slots.prefetchSlot(guessSlot(hash))
 			}
 		}
 		for _, id := range ids[:groupCount] {
@@ -93,12 +90,6 @@ func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 func (t *hashTable) prefetchBucket(hash uint64) {
 	if shard := t.getShard(hash); shard.buckets != nil {
 		prefetchLine(unsafe.Pointer(&shard.buckets[shard.getHome(uint32(hash))]))
-	}
-}
-
-func (t *slotTable) prefetchSlotPointer(slot ring.Slot) {
-	if page := t.pages[slot/slotsPerPage]; page != nil {
-		prefetchLine(unsafe.Add(unsafe.Pointer(page), uintptr(slot%slotsPerPage)*unsafe.Sizeof(page[0])))
 	}
 }
 

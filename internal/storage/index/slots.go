@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-const slotsPerPage = 128
+const slotsPerPage = 64
 
 // AllSlots is the whole ring.
 var AllSlots = ring.Span{First: 0, Last: ring.SlotCount - 1}
@@ -59,33 +59,37 @@ type slotState struct {
 	dropped []orderedCells
 }
 
-// slotTable allocates the state of a slot at its first use.
+// slotPage holds its slots inline, so that reaching one takes a single cache miss.
+type slotPage [slotsPerPage]slotState
+
+// slotTable allocates a page at the first use of one of its slots.
 type slotTable struct {
-	pages [ring.SlotCount / slotsPerPage]*[slotsPerPage]*slotState
+	pages [ring.SlotCount / slotsPerPage]*slotPage
+	// usedSlots has a bit for each slot that ensureSlot has returned.
+	usedSlots [ring.SlotCount / slotsPerPage]uint64
 	// liveBytes holds the sum of LiveBytes over each page.
 	liveBytes             [ring.SlotCount / slotsPerPage]int64
 	floorCount, usedCount int
 }
 
-// findSlot returns the state of slot, or nil.
+// findSlot returns the state of slot, or nil. It does not read that state.
 func (t *slotTable) findSlot(slot ring.Slot) *slotState {
-	if page := t.pages[slot/slotsPerPage]; page != nil {
-		return page[slot%slotsPerPage]
+	if t.usedSlots[slot/slotsPerPage]&(1<<(slot%slotsPerPage)) == 0 {
+		return nil
 	}
-	return nil
+	return (*slotState)(unsafe.Add(unsafe.Pointer(t.pages[slot/slotsPerPage]), uintptr(slot%slotsPerPage)*unsafe.Sizeof(slotState{})))
 }
 
 func (t *slotTable) ensureSlot(slot ring.Slot) *slotState {
-	page := &t.pages[slot/slotsPerPage]
-	if *page == nil {
-		*page = new([slotsPerPage]*slotState)
+	if state := t.findSlot(slot); state != nil {
+		return state
 	}
-	state := &(*page)[slot%slotsPerPage]
-	if *state == nil {
-		*state = &slotState{}
-		t.usedCount++
+	if t.pages[slot/slotsPerPage] == nil {
+		t.pages[slot/slotsPerPage] = &slotPage{}
 	}
-	return *state
+	t.usedSlots[slot/slotsPerPage] |= 1 << (slot % slotsPerPage)
+	t.usedCount++
+	return t.findSlot(slot)
 }
 
 func (t *slotTable) getFloor(slot ring.Slot) uint64 {
@@ -109,15 +113,9 @@ func (t *slotTable) raiseFloor(slot ring.Slot, floor uint64) {
 // scanSlots visits the allocated slots of span in order, and reports whether it reached the end.
 func (t *slotTable) scanSlots(span ring.Span, visit func(ring.Slot, *slotState) bool) bool {
 	for slot := int(span.First); slot <= int(span.Last); slot++ {
-		page := t.pages[slot/slotsPerPage]
-		if page == nil {
+		if t.usedSlots[slot/slotsPerPage]>>(slot%slotsPerPage) == 0 {
 			slot |= slotsPerPage - 1
-			continue
-		}
-		if ahead := page[(slot+prefetchDistance)%slotsPerPage]; ahead != nil {
-			prefetchLine(unsafe.Pointer(ahead))
-		}
-		if state := page[slot%slotsPerPage]; state != nil && !visit(ring.Slot(slot), state) {
+		} else if state := t.findSlot(ring.Slot(slot)); state != nil && !visit(ring.Slot(slot), state) {
 			return false
 		}
 	}
