@@ -260,15 +260,11 @@ func BenchmarkVoterWrites(b *testing.B) {
 			store.PeekSaved(handles[index], batch[index].Key)
 		}
 	})
-	keys := make([]string, keyCount)
-	for index := range keys {
-		keys[index] = formatKey(index)
-	}
 	b.ReportAllocs()
 	b.ResetTimer()
 	for range b.N/batchCount + 1 {
 		for index := range batch {
-			batch[index] = source.makeRecord(keys[rand.IntN(keyCount)])
+			batch[index] = source.makeRecord(formatKey(rand.IntN(keyCount)))
 		}
 		node.loop.Call(appendBatch)
 		node.waitUntilDurable()
