@@ -45,6 +45,9 @@ against 1.1 to 1.2 without them (3 runs). A new node's first 16 MiB are not prew
 That is the probe's bound for a shared disk at p50. The submission takes 23 µs of the loop. Small reads use the ring too; their gain was not measured by itself.
 Frames over 128 KiB stay with a worker, which also takes their copy and checksum off the loop. The binding is 150 lines, so we took no library.
 
+At first every loop used the ring, and a benchmark of sequential commits on a tmpfs became 7 times slower. An idle loop waits in Go's network poller, so a
+completion woke three threads where a worker wakes one and runs the callback itself: 0.1 to 1 ms more. Now only a loop that blocks in `epoll_wait` uses the ring.
+
 A store that closed after its loop read the unmapped ring and crashed; the compatibility tests found that.
 
 ## The tail is not the disk's
@@ -53,7 +56,7 @@ We expected segment rolls and zeros in the slowest 1% of commits. Zeros were in 
 against 1%. But 25 to 50% of them ended during a batch of the node's own loop that took over 1 ms, against 1 to 2% of all. For 88 to 90% of the time in such batches the
 thread used under 60% of a CPU: it was descheduled or waiting. Garbage collection had 1 to 4%.
 
-Two scans of all slots did take 2 ms of the loop each, for the status page and for purges. The first now prefetches, and the second visits fewer slots in a tick.
+Two scans of all slots did take 2 ms of the loop each, for the status page and for purges. The first now reads consecutive memory, and the second visits fewer slots in a tick.
 
 ## More than one commit in flight
 
@@ -68,3 +71,32 @@ No clear gain on this disk, as before. A slow disk that works in parallel is dif
 commits, and overlaps while the first is at most 1.25 times the second. In a simulation with 2 and 10 ms commits, a write then takes under 1.2 commit times on a
 parallel disk instead of 1.5, and under 1.6 on a serial one. On an emulated serial disk with 6 to 8 ms commits the p50 was 15.9, 14.2, 11.8 ms against
 15.6, 14.7, 12.5 with one in flight, and the p99 28, 26, 19 against 27, 25, 21. We had no real slow parallel disk.
+
+## Cleaning and checkpoints
+
+`BenchmarkBackgroundWork` on an 8-vCPU machine: latency by the work in progress, p50 / p99 in µs. One run each, at different times and on a noisy host.
+
+| | scan | move | checkpoint |
+|---|---|---|---|
+| Before | 5,343 / 61,062 | 674 / 2,399 | 880 / 2,626 |
+| The scan's list in pieces; moves logged 32 at a time; checkpoints encoded 8 KiB at a time | 385 / 7,189 | 419 / 1,562 | 536 / 1,891 |
+
+The scan had stalled the loop for 47 ms while it grew one slice of 700,000 moves. Its p99 is still high, for 4% of the time, and we have not found why.
+
+## CPU time of the store
+
+Profiles of 3 nodes at 30,500 writes/s on an 8-vCPU machine, 3 alternating runs, in µs for each write: samples whose innermost frame of this project is in the store.
+
+| | store | file system calls |
+|---|---|---|
+| First release | 23.0, 19.6, 22.1 | 7.6, 8.4, 8.0 |
+| Handles, CLOCK eviction, pending records from slabs, a short saved mark, a cache of segments; also a third ordered set | 17.8, 16.9, 17.1 | 7.0, 6.7, 7.9 |
+
+These changes were not measured one by one. Storing the slots inline came later, and took `BenchmarkVoterWrites` from 4.9 and 4.6 to 4.2 and 4.1 µs (2 runs).
+The aim of 9 µs is missed. What remains is flat: about 7 µs of cache misses in the hash table, cells and slots, and 1.7 µs to copy and hash the frames.
+The origin looks up each write without a prefetch, since writes arrive one by one.
+
+A saved mark is one operation for each key, of about 30 bytes instead of 70. One operation for a whole batch would need replay to map entry numbers to keys; we
+estimated 25 bytes and no CPU time as its gain, and did not build it. The store does not copy values into memory of its own: the received value is the cache's entry.
+
+A prefetch through the handle of a removed key read a stale link, and could panic. The cleaner's use of it exposed that in the corruption test.

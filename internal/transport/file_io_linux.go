@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -17,6 +18,9 @@ const maxFileRequests = 64
 // fileQueue submits a loop's file I/O through io_uring, which spares each request
 // the wake-up of a worker and a hand-over of its Go processor.
 type fileQueue struct {
+	// isEnabled is set while the poller blocks in epoll_wait. Through Go's network poller a
+	// completion wakes more threads than a worker does, and is 0.1 to 1 ms later.
+	isEnabled atomic.Bool
 	// ring is created for the first request. It stays nil if isRefused.
 	ring      *uring.Ring
 	isRefused bool
@@ -30,7 +34,7 @@ type fileQueue struct {
 func (l *Loop) StartFileIO(request eventloop.FileRequest) bool {
 	p, hasEpoll := l.poller.(*epollPoller)
 	file, isDirect := request.File.(vfs.DirectFile)
-	if !hasEpoll || !isDirect || l.isClosed.Load() || !p.openFileQueue() {
+	if !hasEpoll || !isDirect || l.isClosed.Load() || !p.files.isEnabled.Load() || !p.openFileQueue() {
 		return false
 	}
 	q, opcode, flags := &p.files, uring.Read, uint32(0)
@@ -113,6 +117,6 @@ func (q *fileQueue) close() {
 		}
 		q.waitForRequests()
 		_ = q.ring.Close() // it has no request
-		*q = fileQueue{}
+		q.ring = nil
 	}
 }

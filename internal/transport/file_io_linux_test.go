@@ -27,9 +27,27 @@ func openDirectFile(t *testing.T) vfs.File {
 	return file
 }
 
+// startLoopWithFileIO returns a loop that takes file requests although it is idle.
+func startLoopWithFileIO() *Loop {
+	return newLoop(func(loop *Loop) poller {
+		started := newEpollPoller(loop, true)
+		started.(*epollPoller).files.isEnabled.Store(true)
+		return started
+	})
+}
+
+func TestIdleLoopLeavesFileIOToAWorker(t *testing.T) {
+	file, loop, isStarted := openDirectFile(t), NewLoop(), false
+	defer loop.Close()
+	loop.Call(func() {
+		isStarted = loop.StartFileIO(eventloop.FileRequest{File: file, Buffer: vfs.NewBuffer(4096, 4096), Done: func(error) {}})
+	})
+	require.False(t, isStarted)
+}
+
 func TestFileIOCompletesOnTheLoop(t *testing.T) {
 	const blockBytes = 4096
-	file, loop, results := openDirectFile(t), NewLoop(), make(chan error, 1)
+	file, loop, results := openDirectFile(t), startLoopWithFileIO(), make(chan error, 1)
 	defer loop.Close()
 	runRequest := func(isDurableWrite bool, buffer []byte, offset int64) error {
 		request := eventloop.FileRequest{File: file, IsDurableWrite: isDurableWrite, Buffer: buffer, Offset: offset, Done: func(err error) { results <- err }}
@@ -51,7 +69,7 @@ func TestFileIOCompletesOnTheLoop(t *testing.T) {
 }
 
 func TestWaitForFileIOEndsEveryRequest(t *testing.T) {
-	file, loop, buffer := openDirectFile(t), NewLoop(), vfs.NewBuffer(4096, 4096)
+	file, loop, buffer := openDirectFile(t), startLoopWithFileIO(), vfs.NewBuffer(4096, 4096)
 	defer loop.Close()
 	startedCount, doneCount := 0, 0
 	loop.Call(func() {

@@ -131,6 +131,7 @@ func (p *epollPoller) run() {
 			isBusy := !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow
 			if isBusy != isBlocking && p.setBlocking(isBusy) == nil {
 				isBlocking = isBusy
+				p.files.isEnabled.Store(isBlocking)
 			}
 			waitCount, windowEnd = 0, now+activityWindow
 		}
