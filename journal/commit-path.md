@@ -93,6 +93,8 @@ Profiles of 3 nodes at 30,500 writes/s on an 8-vCPU machine, 3 alternating runs,
 | Handles, CLOCK eviction, pending records from slabs, a short saved mark, a cache of segments; also a third ordered set | 17.8, 16.9, 17.1 | 7.0, 6.7, 7.9 |
 
 These changes were not measured one by one. Storing the slots inline came later, and took `BenchmarkVoterWrites` from 4.9 and 4.6 to 4.2 and 4.1 µs (2 runs).
+With all changes that benchmark takes 2.6, 2.3, 2.3 µs of the loop against 2.9, 2.9, 3.0 at the first release; its wall time on a tmpfs is 8.8 against 5.0 µs,
+probably for the zeros.
 The aim of 9 µs is missed. What remains is flat: about 7 µs of cache misses in the hash table, cells and slots, and 1.7 µs to copy and hash the frames.
 The origin looks up each write without a prefetch, since writes arrive one by one.
 
