@@ -21,6 +21,9 @@ const (
 	maxHintTolerance    = 600 * time.Millisecond
 	// It must also complete a barrier within that tolerance, divided by barrierTestsPerTolerance.
 	barrierTestsPerTolerance = 10
+	// After a move, a source that answers is kept for holdTimeFactor times the widening of the silence margin.
+	holdTimeFactor = 4
+	maxHoldTime    = 4 * time.Second
 )
 
 // monitorSources leaves the sources that are silent, or worse than another voter.
@@ -89,6 +92,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 	}
 	serving := current.findVoter(current.source)
 	switch {
+	case serving != nil && !serving.isDown && r.isMoveTooRecent(current, now):
 	case r.hasStaleSource(current, now):
 		// In an overloaded range every voter is stale, and a move would only restart the reconcile.
 		for _, candidate := range current.voters {
@@ -109,6 +113,13 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 	return true
 }
 
+// isMoveTooRecent reports whether current keeps a source that still answers, however stale or suspected.
+// That holds only while the silence margin is widened, when the next source is likely to be no better.
+func (r *Reader) isMoveTooRecent(current *route, now time.Duration) bool {
+	holdTime := min(holdTimeFactor*(r.silenceMargin-r.config.SilenceMargin), maxHoldTime)
+	return current.moveTime != 0 && now-current.moveTime < holdTime
+}
+
 // hasStaleSource reports whether the source of current answers, but with a high lag.
 func (r *Reader) hasStaleSource(current *route, now time.Duration) bool {
 	serving := current.findVoter(current.source)
@@ -127,7 +138,7 @@ func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded 
 		onRestart: func() { candidate.isProbed = false },
 		onReply: func(reply *wire.ReadReply, _ time.Duration) {
 			candidate.isProbed = false
-			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() {
+			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() && !r.isMoveTooRecent(current, r.loop.Now()) {
 				r.moveRoute(current, candidate.id)
 			}
 		},
