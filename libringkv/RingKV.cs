@@ -1,6 +1,7 @@
 // The C# binding of libringkv. Compile it into your program with unsafe code allowed.
 // ringkv.h documents each call, and docs/c-library.md the rest. It needs C# 7.
 using System;
+using System.Collections.Generic;
 using System.Runtime.InteropServices;
 using System.Text;
 
@@ -57,13 +58,14 @@ namespace RingKV
         internal Bytes* Keys;
         public int Count { get; private set; }
 
-        public KeyList(params string[] keys)
+        public KeyList(params string[] keys) : this(Array.ConvertAll(keys, Encoding.UTF8.GetBytes)) { }
+
+        public KeyList(byte[][] encoded)
         {
-            byte[][] encoded = Array.ConvertAll(keys, Encoding.UTF8.GetBytes);
-            long byteCount = (long)keys.Length * sizeof(Bytes);
+            long byteCount = (long)encoded.Length * sizeof(Bytes);
             foreach (byte[] key in encoded) byteCount += key.Length;
             Keys = (Bytes*)Marshal.AllocHGlobal((IntPtr)(byteCount + 1));
-            byte* next = (byte*)(Keys + keys.Length);
+            byte* next = (byte*)(Keys + encoded.Length);
             foreach (byte[] key in encoded)
             {
                 Marshal.Copy(key, 0, (IntPtr)next, key.Length);
@@ -263,6 +265,29 @@ namespace RingKV
         public bool IsEphemeral { get => isEphemeral != 0; set => isEphemeral = value ? 1 : 0; }
     }
 
+    /// <summary>Writes to keys with one {tag}, for Writer.Commit, which copies their values.</summary>
+    public sealed class Batch
+    {
+        internal readonly List<string> Keys = new List<string>();
+        internal readonly List<byte[]> Values = new List<byte[]>();
+        internal readonly List<Native.Write> Writes = new List<Native.Write>();
+
+        public Batch Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Add(Native.WriteKind.Put, key, value, options);
+        public Batch Delete(string key) => Add(Native.WriteKind.Delete, key, new byte[0]);
+
+        /// <summary>If finalValue is null, the key keeps its value.</summary>
+        public Batch Release(string key, byte[] finalValue = null) =>
+            finalValue == null ? Add(Native.WriteKind.ReleaseKeepValue, key, new byte[0]) : Add(Native.WriteKind.Release, key, finalValue);
+
+        Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions))
+        {
+            Values.Add(value ?? throw new ArgumentNullException(nameof(value)));
+            Keys.Add(key);
+            Writes.Add(new Native.Write { Kind = kind, Options = options });
+            return this;
+        }
+    }
+
     /// <summary>No method but Dispose waits for the network.</summary>
     public sealed unsafe class Writer : Handle
     {
@@ -297,6 +322,24 @@ namespace RingKV
             }
         });
 
+        public Future AcquireGroup(string[] keys, bool isForced = false) =>
+            Native.Start(keys, (list, future) => Native.ringkv_acquire_group(Pointer, list.Keys, (UIntPtr)list.Count, isForced ? 1 : 0, future));
+
+        /// <summary>Dispose the future at once to leave a failure to Flush.</summary>
+        public Future Commit(Batch batch) => Native.Start(batch.Keys.ToArray(), (keys, future) =>
+        {
+            Native.Write[] writes = batch.Writes.ToArray();
+            using (var values = new KeyList(batch.Values.ToArray()))
+            {
+                for (int index = 0; index < writes.Length; index++)
+                {
+                    writes[index].Key = keys.Keys[index];
+                    writes[index].Value = values.Keys[index];
+                }
+                fixed (Native.Write* first = writes) return Native.ringkv_commit(Pointer, first, (UIntPtr)writes.Length, future);
+            }
+        });
+
         Status StartPut(string key, byte[] value, PutOptions options, IntPtr* future)
         {
             byte[] encoded = Encoding.UTF8.GetBytes(key);
@@ -325,6 +368,16 @@ namespace RingKV
         {
             public ulong IfEpoch;
             public long LeaseMilliseconds;
+        }
+
+        public enum WriteKind { Put, Delete, Release, ReleaseKeepValue }
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct Write
+        {
+            public WriteKind Kind;
+            public Bytes Key, Value;
+            public PutOptions Options;
         }
 
         public delegate Status Operation(KeyList keys, IntPtr* future);
@@ -389,6 +442,8 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_delete(IntPtr writer, Bytes key, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_release(IntPtr writer, Bytes key, Bytes* finalValue, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire(IntPtr writer, Bytes key, int isForced, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_acquire_group(IntPtr writer, Bytes* keys, UIntPtr count, int isForced, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_commit(IntPtr writer, Write* writes, UIntPtr count, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_load_own_keys(IntPtr writer, Bytes prefix, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_flush(IntPtr writer, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_open_writer_watch(IntPtr client, Bytes prefix, out IntPtr watch);

@@ -31,7 +31,8 @@ typedef enum bridge_operation {
     BRIDGE_PUT,         /* arguments: key, value; numbers: TTL, is_ephemeral */
     BRIDGE_DELETE,      /* arguments: key */
     BRIDGE_RELEASE,     /* arguments: key, and optionally the value */
-    BRIDGE_ACQUIRE,     /* arguments: key; numbers: is_forced */
+    BRIDGE_ACQUIRE,     /* arguments: keys; numbers: is_forced */
+    BRIDGE_COMMIT,      /* arguments: for each write its key, its value and its bridge_write */
     BRIDGE_LOAD_OWN,    /* arguments: prefix */
     BRIDGE_FLUSH,
     BRIDGE_ADOPT,       /* arguments: name; numbers: epoch */
@@ -39,6 +40,11 @@ typedef enum bridge_operation {
     BRIDGE_CLOSE_WRITER_WATCH,
     BRIDGE_POLL_WRITERS
 } bridge_operation;
+
+/* The rest of a ringkv_write. In an argument it may be unaligned. */
+typedef struct bridge_write {
+    int64_t kind, ttl_milliseconds, is_ephemeral;
+} bridge_write;
 
 typedef struct bridge_request {
     bridge_operation operation;

@@ -132,7 +132,26 @@ ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ring
 }
 
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future) {
-    return submit_request(make_request(BRIDGE_ACQUIRE, writer, &key, 1, is_forced), future);
+    return ringkv_acquire_group(writer, &key, 1, is_forced, future);
+}
+
+ringkv_status ringkv_acquire_group(ringkv_writer *writer, const ringkv_bytes *keys, size_t count, int32_t is_forced, ringkv_future **future) {
+    return submit_request(make_request(BRIDGE_ACQUIRE, writer, keys, count, is_forced), future);
+}
+
+ringkv_status ringkv_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count, ringkv_future **future) {
+    if (future != nullptr) *future = nullptr;
+    if (writes == nullptr && count > 0) return report_error(RINGKV_INVALID, "writes is NULL, and count is not 0");
+    std::vector<bridge_write> headers(count);
+    std::vector<ringkv_bytes> arguments;
+    for (size_t index = 0; index < count; index++) {
+        const ringkv_write &write = writes[index];
+        headers[index] = {write.kind, write.options.ttl_milliseconds, write.options.is_ephemeral};
+        if (headers[index].kind < RINGKV_PUT || headers[index].kind > RINGKV_RELEASE_KEEP_VALUE) return report_error(RINGKV_INVALID, "a write's kind is not a ringkv_write_kind");
+        const bool has_value = write.kind == RINGKV_PUT || write.kind == RINGKV_RELEASE;
+        arguments.insert(arguments.end(), {write.key, has_value ? write.value : ringkv_bytes{}, {reinterpret_cast<const char *>(&headers[index]), sizeof(bridge_write)}});
+    }
+    return submit_request(make_request(BRIDGE_COMMIT, writer, arguments.data(), arguments.size()), future);
 }
 
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future) {

@@ -69,7 +69,7 @@ ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **fut
     size_t argument_bytes = 0;
     for (size_t index = 0; index < request.argument_count; index++) {
         const ringkv_bytes &argument = request.arguments[index];
-        bool is_value = index == 1 && (request.operation == BRIDGE_PUT || request.operation == BRIDGE_RELEASE);
+        bool is_value = index % 3 == 1 && (request.operation == BRIDGE_PUT || request.operation == BRIDGE_RELEASE || request.operation == BRIDGE_COMMIT);
         size_t limit = is_value || request.operation == BRIDGE_CONNECT ? BRIDGE_MAX_VALUE_BYTES : BRIDGE_MAX_KEY_BYTES;
         if (argument.data == nullptr && argument.length > 0) return report_error(RINGKV_INVALID, "a ringkv_bytes has NULL data and a length that is not 0");
         if (argument.length > limit) {

@@ -180,6 +180,28 @@ ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, r
 /* Completes after every earlier write, with the first error among those since the last flush. */
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
 
+/* Commits. Their keys must share one {tag}. One ringkv_get_many, ringkv_take_changes or
+ * ringkv_fetch never shows part of a commit. */
+
+typedef enum ringkv_write_kind {
+    RINGKV_PUT = 0,
+    RINGKV_DELETE = 1,
+    RINGKV_RELEASE = 2,            /* Saves value. */
+    RINGKV_RELEASE_KEEP_VALUE = 3
+} ringkv_write_kind;
+
+typedef struct ringkv_write {
+    ringkv_write_kind kind;
+    ringkv_bytes key, value;
+    /* For RINGKV_PUT. */
+    ringkv_put_options options;
+} ringkv_write;
+
+/* Applies all writes or none, also after RINGKV_OUTCOME_UNKNOWN. The result has no items. */
+ringkv_status ringkv_commit(ringkv_writer *writer, const ringkv_write *writes, size_t count, ringkv_future **future);
+/* Is ringkv_acquire for all keys or none. The result has an item for each key, in order. */
+ringkv_status ringkv_acquire_group(ringkv_writer *writer, const ringkv_bytes *keys, size_t count, int32_t is_forced, ringkv_future **future);
+
 /* Takeover. */
 
 typedef struct ringkv_writer_event {

@@ -12,6 +12,7 @@ import (
 	"iter"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/invariant"
@@ -48,17 +49,19 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	}
 	switch operation {
 	case C.BRIDGE_PUT:
-		w.forwardOutcome(key, w.PutAsync(key, next.getBytes(1), listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future)
+		w.forwardOutcome(w.PutAsync(key, next.getBytes(1), listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_DELETE:
-		w.forwardOutcome(key, w.DeleteAsync(key), next.future)
+		w.forwardOutcome(w.DeleteAsync(key), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_RELEASE:
 		var finalValue []byte
 		if len(next.arguments) == 2 {
 			finalValue = next.getBytes(1)
 		}
-		w.forwardOutcome(key, w.ReleaseAsync(key, finalValue), next.future)
+		w.forwardOutcome(w.ReleaseAsync(key, finalValue), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_ACQUIRE:
-		w.startAcquire(key, next.numbers[0] != 0, next.future)
+		w.startAcquire(next.copyStrings(), next.numbers[0] != 0, next.future)
+	case C.BRIDGE_COMMIT:
+		w.forwardOutcome(w.CommitAsync(buildBatch(next)), next.future)
 	case C.BRIDGE_LOAD_OWN:
 		go w.collectItems(w.Scan(context.Background(), key), next.future, func(err error) error { return err })
 	case C.BRIDGE_ADOPT:
@@ -73,6 +76,25 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	}
 }
 
+func buildBatch(commit request) *ringkv.Batch {
+	var batch ringkv.Batch
+	for index := 0; index < len(commit.arguments); index += 3 {
+		var header C.bridge_write
+		copy(unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), commit.getBytes(index+2))
+		switch key, value := commit.copyString(index), commit.getBytes(index+1); header.kind {
+		case C.RINGKV_PUT:
+			batch.Put(key, value, listPutOptions(convertMilliseconds(header.ttl_milliseconds), header.is_ephemeral != 0)...)
+		case C.RINGKV_DELETE:
+			batch.Delete(key)
+		case C.RINGKV_RELEASE:
+			batch.Release(key, value)
+		case C.RINGKV_RELEASE_KEEP_VALUE:
+			batch.Release(key, nil)
+		}
+	}
+	return &batch
+}
+
 func listPutOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOption) {
 	if ttl != 0 {
 		options = append(options, ringkv.TTL(ttl))
@@ -84,7 +106,8 @@ func listPutOptions(ttl time.Duration, isEphemeral bool) (options []ringkv.PutOp
 }
 
 // forwardOutcome leaves a failure for Flush to report too, since the caller may never look at result.
-func (w *writer) forwardOutcome(key string, write *ringkv.Future, result future) {
+// On success, result gets items with the version of write.
+func (w *writer) forwardOutcome(write *ringkv.Future, result future, items ...ringkv.Item) {
 	if result.native == nil {
 		return
 	}
@@ -92,24 +115,27 @@ func (w *writer) forwardOutcome(key string, write *ringkv.Future, result future)
 	completions.Add(1)
 	write.OnDone(func(version ringkv.Version, err error) {
 		w.client.waitForMirrors()
-		result.complete(err, ringkv.Item{Key: key, Version: version})
+		for index := range items {
+			items[index].Version = version
+		}
+		result.complete(err, items...)
 		completions.Done()
 	})
 }
 
-func (w *writer) startAcquire(key string, isForced bool, result future) {
+func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 	var options []ringkv.AcquireOption
 	if isForced {
 		options = append(options, ringkv.Force())
 	}
-	acquisition := w.AcquireAsync(key, options...)
+	acquisition := w.AcquireGroupAsync(keys, options...)
 	if result.native == nil {
 		return
 	}
 	w.completions.Go(func() {
-		item, err := acquisition.WaitItem(context.Background())
+		items, err := acquisition.WaitItems(context.Background(), keys...)
 		w.client.waitForMirrors()
-		result.complete(err, item)
+		result.complete(err, items...)
 	})
 }
 

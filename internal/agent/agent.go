@@ -1,5 +1,5 @@
 // Package agent serves a view and writers to local processes over RESP2 and RESP3,
-// so that any language's Redis client can use ringkv. It uses only the public client.
+// so that any language's Redis client can use ringkv.
 package agent
 
 import (

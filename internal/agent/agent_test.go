@@ -38,6 +38,8 @@ func TestAgent(t *testing.T) {
 		"adoption":                testAdoption,
 		"restart under a lease":   testRestartUnderLease,
 		"expiry":                  testExpiry,
+		"group ownership":         testGroupOwnership,
+		"whole commits":           testReadsShowWholeCommits,
 		"changes":                 testChanges,
 		"scan":                    testScan,
 		"eviction":                testEviction,
@@ -208,7 +210,7 @@ func testEviction(t *testing.T, config agent.Config) {
 func testUnsupportedCommands(t *testing.T, config agent.Config) {
 	connection := connectRaw(t, startAgent(t, config))
 	for _, command := range []string{
-		"MSET refused 1", "SET refused 1 EX 0", "SET refused 1 EX", "SET refused 1 EX 1 PX 1", "SET refused 1 PX -1", "SET refused 1 EX 99999999999999999",
+		"MSET refused 1 other 1", "SET refused 1 EX 0", "SET refused 1 EX", "SET refused 1 EX 1 PX 1", "SET refused 1 PX -1", "SET refused 1 EX 99999999999999999",
 		"SET refused 1 EPHEMERAL", "RKV.SETASYNC refused 1 EPHEMERAL", "SET refused 1 KEEPTTL", "EXPIRE refused 1",
 		"SET refused 1 NX", "SETEX refused 0 1", "INCR refused", "SET refused", "SELECT 1",
 	} {

@@ -39,7 +39,7 @@ const (
 	flagAsync
 	// flagBarrier starts a command after all earlier ones are complete.
 	flagBarrier
-	// flagRead allows a command to be queued in a transaction. It must copy the keys that it keeps.
+	// flagRead allows a command among the reads of a transaction. It must copy the keys that it keeps.
 	flagRead
 	// flagImmediate runs a command inside a transaction, instead of queueing it.
 	flagImmediate
@@ -64,7 +64,7 @@ func listCommands() map[string]*command {
 		"RKV.OWNED": {1, unlimited, 0, flagBarrier, (*connection).runScanOwned},
 
 		"MULTI":   {0, 0, 0, 0, (*connection).runMulti},
-		"EXEC":    {0, 0, 0, flagImmediate | flagBarrier, (*connection).runExec},
+		"EXEC":    {0, 0, 0, flagImmediate, (*connection).runExec},
 		"DISCARD": {0, 0, 0, flagImmediate, (*connection).runDiscard},
 
 		"RKV.WATCH":   {1, 1, 0, 0, (*connection).runWatch},
@@ -78,6 +78,8 @@ func listCommands() map[string]*command {
 		"PSETEX":       {3, 3, 1, flagAsync, newSetExpiryCommand("PX")},
 		"RKV.SETASYNC": {2, unlimited, 1, flagAsync, (*connection).runSetAsync},
 		"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
+		"MSET":         {2, unlimited, 0, flagAsync, (*connection).runSetMany},
+		"RKV.MACQUIRE": {1, unlimited, unlimited, 0, (*connection).runAcquireGroup},
 		"RKV.RELEASE":  {1, 2, 1, 0, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
 		"RKV.WRITERS":  {1, 3, 0, flagBarrier, (*connection).runWriters},

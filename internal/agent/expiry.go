@@ -39,8 +39,13 @@ func parsePutOptions(arguments [][]byte) (options []ringkv.PutOption, err error)
 // newSetExpiryCommand returns SETEX or PSETEX, which are SET with option.
 func newSetExpiryCommand(option string) func(*connection, [][]byte) error {
 	return func(c *connection, arguments [][]byte) error {
-		return c.runSet([][]byte{arguments[0], arguments[2], []byte(option), arguments[1]})
+		return c.runSet(convertToSet(option, arguments))
 	}
+}
+
+// convertToSet returns the arguments of SET for those of SETEX or PSETEX.
+func convertToSet(option string, arguments [][]byte) [][]byte {
+	return [][]byte{arguments[0], arguments[2], []byte(option), arguments[1]}
 }
 
 // newTTLCommand returns TTL or PTTL. They read the cluster, since a view has no deadlines.

@@ -3,10 +3,12 @@ package agent
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // maxChangedKeys bounds the keys that one subscription has yet to collect.
@@ -151,7 +153,7 @@ func (f *changeFeed) removePrefix(target *subscription, prefix string) bool {
 }
 
 // takeChanges returns the current items of target's changed keys, until they pass maxBytes.
-// The rest remain for the next call.
+// The rest remain for the next call, which only then may have the rest of a commit.
 func (f *changeFeed) takeChanges(target *subscription, maxBytes int64) ([]ringkv.Item, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -160,19 +162,61 @@ func (f *changeFeed) takeChanges(target *subscription, maxBytes int64) ([]ringkv
 		target.hasOverflowed = false
 		return nil, errChangesLost
 	}
-	var items []ringkv.Item
+	var taken changeList
 	for key := range target.changedKeys {
-		if len(items) == maxChangesPerReply || maxBytes <= 0 {
-			return items, nil
+		if len(taken.items) == maxChangesPerReply || taken.byteCount >= maxBytes {
+			break
 		}
-		delete(target.changedKeys, key)
-		if item, isWatched := f.view.Get(key); isWatched && f.isSubscribed(target, key) {
-			items = append(items, item)
-			maxBytes -= int64(len(key) + len(item.Value))
+		f.takeChange(target, key, &taken)
+	}
+	f.completeCommits(target, &taken, maxBytes)
+	return slices.DeleteFunc(taken.items, func(item ringkv.Item) bool { return item.Lag == ringkv.UnwatchedLag }), nil
+}
+
+// changeList is a reply to RKV.CHANGES under construction.
+type changeList struct {
+	items     []ringkv.Item
+	byteCount int64
+	// indexesByTag maps each tag, and then each of its keys, to an index in items.
+	indexesByTag map[string]map[string]int
+}
+
+// takeChange moves key from target to taken, where it replaces an earlier item.
+func (f *changeFeed) takeChange(target *subscription, key string, taken *changeList) {
+	delete(target.changedKeys, key)
+	item, isWatched := f.view.Get(key)
+	if !isWatched || !f.isSubscribed(target, key) {
+		return
+	}
+	if tag := ring.GetTag(key); tag != "" {
+		if index, isTaken := taken.indexesByTag[tag][key]; isTaken {
+			taken.items[index] = item
+			return
+		}
+		if taken.indexesByTag == nil {
+			taken.indexesByTag = map[string]map[string]int{}
+		}
+		if taken.indexesByTag[tag] == nil {
+			taken.indexesByTag[tag] = map[string]int{}
+		}
+		taken.indexesByTag[tag][key] = len(taken.items)
+	}
+	taken.items, taken.byteCount = append(taken.items, item), taken.byteCount+int64(len(key)+len(item.Value))
+}
+
+// completeCommits takes the changes that share a tag with taken until there are none, so every commit that
+// one of its items shows is whole. It stops early if they do not fit in one reply.
+func (f *changeFeed) completeCommits(target *subscription, taken *changeList, maxBytes int64) {
+	for hasTaken := len(taken.indexesByTag) > 0; hasTaken; {
+		f.distributeChanges()
+		hasTaken = false
+		for key := range target.changedKeys {
+			if taken.indexesByTag[ring.GetTag(key)] != nil && taken.byteCount < maxBytes {
+				f.takeChange(target, key, taken)
+				hasTaken = true
+			}
 		}
 	}
-	target.changedKeys = nil
-	return items, nil
 }
 
 // restoreChanges undoes a takeChanges whose items could not be sent.

@@ -57,6 +57,8 @@ type pendingReply struct {
 	// when its turn comes, unless the call or a write has failed.
 	encoded []byte
 	output  func() error
+	// errorCount, if over 1, is the number of commands that the reply answers.
+	errorCount int
 	// undo, if set, reverses a call that succeeded but whose connection ended before output.
 	undo func()
 	// done is nil except for a call. It is closed once err is set.
@@ -142,14 +144,16 @@ func (c *connection) writeOutput(reply []byte) {
 }
 
 // startWrites makes the current command's reply wait for futures, which write its keys.
-func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) {
-	c.pushPendingReply(&pendingReply{
+func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) *pendingReply {
+	pending := &pendingReply{
 		keys:      slices.Clone(c.keys),
 		byteCount: byteCount,
 		futures:   futures,
 		deadline:  time.Now().Add(c.server.config.WriteTimeout),
 		output:    output,
-	})
+	}
+	c.pushPendingReply(pending)
+	return pending
 }
 
 // startCall makes the current command's reply wait for call, which gets a goroutine of its own.
@@ -253,9 +257,16 @@ func (c *connection) outputReply(complete *pendingReply) {
 		err = complete.output()
 	}
 	if err != nil {
-		c.output.writeError(err)
+		c.outputErrors(err, max(complete.errorCount, 1))
 	}
 	c.flushFullOutput()
+}
+
+func (c *connection) outputErrors(err error, count int) {
+	for range count {
+		c.output.writeError(err)
+		c.flushFullOutput()
+	}
 }
 
 // outputOK is the output of a command whose reply is OK.

@@ -3,9 +3,11 @@ package agent
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 const (
@@ -51,6 +53,9 @@ func (c *connection) runGetItem(arguments [][]byte) error {
 // startRead answers a read of connection.keys. A reply that must wait holds no value: it
 // loads the keys into the view, and reads them when its turn comes.
 func (c *connection) startRead(format readFormat) error {
+	if c.transaction.state == transactionExecuting {
+		return c.outputFromSnapshot(format)
+	}
 	items, isComplete := c.server.cache.appendCachedItems(c.items[:0], c.keys)
 	defer c.recycleItems(items)
 	if isComplete && c.tracker == nil {
@@ -83,37 +88,64 @@ func (c *connection) recycleItems(items []ringkv.Item) {
 	}
 }
 
-// outputRead sends the present items of keys, from the view or else from the cluster.
+// outputRead sends the present items of keys.
 func (c *connection) outputRead(keys []string, format readFormat) error {
-	c.trackKeys(keys)
-	items := c.server.cache.view.AppendItems(c.items[:0], keys...)
-	defer c.recycleItems(items)
 	defer c.releaseReply()
-	if err := c.fetchUnwatchedItems(items, format); err != nil {
+	items, err := c.readItems(c.items[:0], keys, format)
+	defer c.recycleItems(items)
+	if err != nil {
 		return err
+	}
+	return c.outputItems(items, format)
+}
+
+// readItems fills the empty buffer from the view, or else from the cluster. The caller must call releaseReply.
+func (c *connection) readItems(buffer []ringkv.Item, keys []string, format readFormat) ([]ringkv.Item, error) {
+	c.trackKeys(keys)
+	items := c.server.cache.view.AppendItems(buffer, keys...)
+	if err := c.fetchUnwatchedItems(items, format); err != nil {
+		return items, err
 	}
 	for index := range items {
 		c.pipeline.observeValue(len(items[index].Value))
 	}
-	return c.outputItems(items, format)
+	return items, nil
+}
+
+// listFetchedIndexes returns the indexes of the items that the view lacks, and of all that share a tag
+// with one of those, ordered by tag. One request must read a tag, or it could show part of a commit.
+func listFetchedIndexes(items []ringkv.Item) (indexes []int) {
+	tags := map[string]bool{}
+	for index := range items {
+		if items[index].Lag == ringkv.UnwatchedLag {
+			tag := ring.GetTag(items[index].Key)
+			tags[tag] = tag != ""
+		}
+	}
+	for index := 0; index < len(items) && len(tags) > 0; index++ {
+		if items[index].Lag == ringkv.UnwatchedLag || tags[ring.GetTag(items[index].Key)] {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return strings.Compare(ring.GetTag(items[a].Key), ring.GetTag(items[b].Key)) })
+	return indexes
 }
 
 // fetchUnwatchedItems reads the items that the view lacks from the cluster. Their sizes are
 // unknown, so each request covers about one maximal value, going by the earlier ones.
 func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat) error {
-	var indexes []int
-	for index := range items {
-		if items[index].Lag == ringkv.UnwatchedLag {
-			indexes = append(indexes, index)
-		}
-	}
 	heldBytes := countReplyBytes(items, format)
-	for len(indexes) > 0 {
-		keys := make([]string, min(len(indexes), ringkv.MaxValueBytes/c.pipeline.expectedValueBytes, maxFetchKeys))
-		for position := range keys {
-			keys[position] = items[indexes[position]].Key
+	for indexes := listFetchedIndexes(items); len(indexes) > 0; {
+		var keys []string
+		keyLimit, lastTag := min(ringkv.MaxValueBytes/c.pipeline.expectedValueBytes, maxFetchKeys), ""
+		for _, index := range indexes {
+			tag := ring.GetTag(items[index].Key)
+			if len(keys) >= keyLimit && (tag == "" || tag != lastTag) {
+				break
+			}
+			keys, lastTag = append(keys, items[index].Key), tag
 		}
-		fetched, err := c.fetchItems(keys, heldBytes+int64(len(keys)*c.pipeline.expectedValueBytes))
+		fetched, err := c.fetchItems(keys, heldBytes+int64(min(len(keys), keyLimit)*c.pipeline.expectedValueBytes))
 		if err != nil {
 			return err
 		}
@@ -124,7 +156,7 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat)
 			items[indexes[position]], heldBytes = item, heldBytes+int64(len(item.Value))
 		}
 		indexes = indexes[len(keys):]
-		// No change of these keys will be announced, so the client must not cache them.
+		// No change of these keys may be announced, so the client must not cache them.
 		c.invalidateKeys(keys)
 	}
 	return nil

@@ -66,18 +66,6 @@ func testOwners(t *testing.T, config agent.Config) {
 	require.Equal(t, expected, listed)
 }
 
-func testTransactions(t *testing.T, config agent.Config) {
-	connection := connectRaw(t, startAgent(t, config))
-	connection.send("SET multi 1\r\nMULTI\r\nGET multi\r\nPING\r\nMGET never multi\r\nEXEC\r\n")
-	connection.requireLines("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3", "$1", "1", "+PONG", "*2", "$-1", "$1", "1")
-	for _, refused := range []string{"SET multi 2", "DEL multi", "INCR multi", "GET", "MULTI"} {
-		connection.send("MULTI\r\nGET multi\r\n" + refused + "\r\nSET multi 3\r\nEXEC\r\n")
-		connection.requireLines("+OK", "+QUEUED", "-ERR", "-ERR SET is not allowed in MULTI", "-EXECABORT")
-	}
-	connection.send("MULTI\r\nSET multi 4\r\nDISCARD\r\nEXEC\r\nRKV.ACQUIRE multi\r\n")
-	connection.requireLines("+OK", "-ERR", "+OK", "-ERR EXEC without MULTI", "*3", "$1", "1")
-}
-
 func testTracking(t *testing.T, config agent.Config) {
 	config.MaxBytes = 100_000
 	connection, writer := connectRaw(t, startAgent(t, config)), openWriter(t, config.Client, "tracked")

@@ -8,12 +8,17 @@ import (
 	"github.com/helmsgate/ringkv"
 )
 
-// transaction holds the commands between MULTI and EXEC. Only reads are allowed, because
-// writes to several keys cannot be atomic.
+// transaction holds the commands between MULTI and EXEC: reads, then writes, then reads again.
+// The writes are one commit, and each run of reads is one read of the view.
 type transaction struct {
-	state     transactionState
-	requests  []request
-	byteCount int
+	state                       transactionState
+	leadingReads, trailingReads []request
+	writes                      stagedWrites
+	byteCount                   int
+
+	// While a run of reads is executed, snapshot has their items, unless snapshotError is set.
+	snapshot      map[string]ringkv.Item
+	snapshotError error
 }
 
 type transactionState uint8
@@ -46,24 +51,37 @@ func (c *connection) runMulti([][]byte) error {
 
 // queueRequest adds next, whose command has flags, to the open transaction.
 func (c *connection) queueRequest(next request, flags commandFlags) error {
-	open := &c.transaction
-	if flags&flagRead == 0 {
-		return fmt.Errorf("%s is not allowed in MULTI, and nothing was written: ringkv has no atomicity across keys, "+
-			"so a transaction can only read. Use a plain pipeline, such as redis-py's pipeline(transaction=False)", next.arguments[0])
+	open, stage := &c.transaction, stagingFunctions[string(next.arguments[0])]
+	for _, argument := range next.arguments {
+		open.byteCount += len(argument) + argumentOverheadBytes
 	}
-	if open.state == transactionQueueing {
-		queued := request{arguments: make([][]byte, len(next.arguments))}
-		for index, argument := range next.arguments {
-			queued.arguments[index] = bytes.Clone(argument)
-			open.byteCount += len(argument) + argumentOverheadBytes
+	switch limit := authenticatedLimits.maxCommandBytes; {
+	case stage == nil && flags&flagRead == 0:
+		return fmt.Errorf("%s is not allowed in MULTI", next.arguments[0])
+	case open.state == transactionAborted:
+	case open.byteCount > limit:
+		return fmt.Errorf("%w: the transaction exceeds the limit of %d bytes", ringkv.ErrTooLarge, limit)
+	case stage != nil && len(open.trailingReads) > 0:
+		return errors.New("a read between two writes is not allowed in MULTI: move it before the first or after the last, or " + plainPipelineAdvice)
+	case stage != nil:
+		if err := stage(&open.writes, next.arguments[1:]); err != nil {
+			return err
 		}
-		if limit := authenticatedLimits.maxCommandBytes; open.byteCount > limit {
-			return fmt.Errorf("%w: the transaction exceeds the limit of %d bytes", ringkv.ErrTooLarge, limit)
-		}
-		open.requests = append(open.requests, queued)
+	case len(open.writes.replies) == 0:
+		open.leadingReads = append(open.leadingReads, cloneRequest(next))
+	default:
+		open.trailingReads = append(open.trailingReads, cloneRequest(next))
 	}
 	c.reply.writeStatus("QUEUED")
 	return nil
+}
+
+func cloneRequest(original request) request {
+	cloned := request{arguments: make([][]byte, len(original.arguments))}
+	for index, argument := range original.arguments {
+		cloned.arguments[index] = bytes.Clone(argument)
+	}
+	return cloned
 }
 
 func (c *connection) runDiscard([][]byte) error {
@@ -78,18 +96,79 @@ func (c *connection) runDiscard([][]byte) error {
 func (c *connection) runExec([][]byte) error {
 	finished := c.transaction
 	c.transaction = transaction{}
-	switch finished.state {
-	case transactionNone:
+	readCount, writeCount := len(finished.leadingReads)+len(finished.trailingReads), len(finished.writes.replies)
+	switch {
+	case finished.state == transactionNone:
 		return errors.New("EXEC without MULTI")
-	case transactionAborted:
+	case finished.state == transactionAborted:
 		return errTransactionAborted
-	}
-	c.transaction.state = transactionExecuting
-	c.output.writeArray(len(finished.requests))
-	for _, queued := range finished.requests {
-		c.executeRequest(queued)
+	case readCount == 0 && writeCount > 0:
+		// Pipelined transactions that only write run concurrently. A failure replaces the whole reply.
+		return c.startCommit(&finished.writes, true, 1)
 	}
 	c.finishPendingReplies()
-	c.transaction.state = transactionNone
+	c.transaction.state = transactionExecuting
+	c.output.writeArray(readCount + writeCount)
+	c.executeReads(finished.leadingReads)
+	if writeCount > 0 {
+		if err := c.startCommit(&finished.writes, false, writeCount); err != nil {
+			c.outputErrors(err, writeCount)
+		}
+		c.finishPendingReplies()
+	}
+	c.executeReads(finished.trailingReads)
+	c.transaction = transaction{}
+	return nil
+}
+
+// executeReads outputs the replies to reads, from one snapshot of their keys.
+func (c *connection) executeReads(reads []request) {
+	var keys []string
+	for _, read := range reads {
+		arguments := read.arguments[1:]
+		for _, key := range arguments[:min(commands[string(read.arguments[0])].keyCount, len(arguments))] {
+			keys = append(keys, string(key))
+		}
+	}
+	defer c.releaseReply()
+	c.transaction.snapshot = map[string]ringkv.Item{}
+	c.transaction.snapshotError = c.takeSnapshot(keys)
+	for _, read := range reads {
+		c.executeRequest(read)
+	}
+	c.finishPendingReplies()
+}
+
+// takeSnapshot fills the transaction's snapshot, and keeps a reservation for it.
+func (c *connection) takeSnapshot(keys []string) error {
+	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
+		c.prepareToBlock()
+		ctx, cancel := c.newCallContext()
+		defer cancel()
+		if err := c.server.cache.loadKeys(ctx, keys); err != nil {
+			return err
+		}
+	}
+	items, err := c.readItems(nil, keys, formatValues)
+	if err != nil {
+		return err
+	}
+	for _, item := range items {
+		c.transaction.snapshot[item.Key] = item
+	}
+	return c.reserveReply(countReplyBytes(items, formatValues))
+}
+
+// outputFromSnapshot answers a read of connection.keys in a transaction.
+func (c *connection) outputFromSnapshot(format readFormat) error {
+	if c.transaction.snapshotError != nil {
+		return c.transaction.snapshotError
+	}
+	c.finishPendingReplies()
+	items := make([]ringkv.Item, len(c.keys))
+	for index, key := range c.keys {
+		items[index] = c.transaction.snapshot[key]
+	}
+	writeItems(&c.output, items, format, c.flushFullOutput)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -98,28 +99,42 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 		}
 		options = append(options, ringkv.Force())
 	}
-	key := c.keys[0]
-	return c.submitWrite(func(writer *ringkv.Writer) {
-		var item ringkv.Item
-		output := func() error {
-			c.pipeline.observeValue(len(item.Value))
-			c.output.writeItem(&item)
-			return nil
+	return c.startAcquire(formatItem, func(ctx context.Context, writer *ringkv.Writer, keys []string) ([]ringkv.Item, error) {
+		item, err := writer.Acquire(ctx, keys[0], options...)
+		return []ringkv.Item{item}, err
+	})
+}
+
+// startAcquire makes the current command's reply wait for acquire, which gets its keys.
+func (c *connection) startAcquire(format readFormat, acquire func(context.Context, *ringkv.Writer, []string) ([]ringkv.Item, error)) error {
+	var items []ringkv.Item
+	keys := slices.Clone(c.keys)
+	output := func() error {
+		for index := range items {
+			c.pipeline.observeValue(len(items[index].Value))
 		}
-		c.startCall(&pendingReply{keys: []string{key}, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) (err error) {
-			item, err = writer.Acquire(ctx, key, options...)
+		writeItems(&c.output, items, format, c.flushFullOutput)
+		return nil
+	}
+	return c.submitWrite(func(writer *ringkv.Writer) {
+		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) (err error) {
+			items, err = acquire(ctx, writer, keys)
 			return err
 		})
 	})
 }
 
+// cloneFinalValue returns the value of RKV.RELEASE, or nil if it has none.
+func cloneFinalValue(arguments [][]byte) []byte {
+	if len(arguments) < 2 {
+		return nil
+	}
+	return append([]byte{}, arguments[1]...)
+}
+
 // runRelease implements RKV.RELEASE key [value]. Without a value, the key keeps its own.
 func (c *connection) runRelease(arguments [][]byte) error {
-	var value []byte
-	if len(arguments) == 2 {
-		value = append([]byte{}, arguments[1]...)
-	}
-	key := c.keys[0]
+	key, value := c.keys[0], cloneFinalValue(arguments)
 	return c.submitWrite(func(writer *ringkv.Writer) {
 		c.startCall(&pendingReply{keys: []string{key}, byteCount: len(value), output: c.outputOK}, func(ctx context.Context) error {
 			_, err := writer.Release(ctx, key, value)

@@ -180,6 +180,26 @@ static void test_expiry(void) {
     while (!has_value("c/prefix/presence", NULL)) usleep(1000);
 }
 
+static void test_commits(void) {
+    const ringkv_bytes keys[] = {to_bytes("c/prefix/{t}a"), to_bytes("c/prefix/{t}b"), to_bytes("c/prefix/{t}c")};
+    ringkv_write writes[] = {{.key = keys[0], .value = to_bytes("1")}, {.key = keys[1], .value = to_bytes("2")}, {.key = to_bytes("c/prefix/untagged")}};
+    CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID && has_value("c/prefix/{t}a", NULL));
+    writes[2].key = keys[2];
+    CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && has_value("c/prefix/{t}c", ""));
+    writes[0].kind = RINGKV_DELETE;
+    writes[1].kind = RINGKV_RELEASE_KEEP_VALUE;
+    writes[2].kind = 4;
+    CHECK(ringkv_commit(writer, writes, 3, NULL) == RINGKV_INVALID);
+    writes[2] = (ringkv_write){.kind = RINGKV_RELEASE, .key = keys[2], .value = to_bytes("3")};
+    CHECK(RUN(ringkv_commit, writer, writes, 3) == RINGKV_OK && has_value("c/prefix/{t}b", "2") && item.owner.length == 0);
+    size_t count;
+    CHECK(ringkv_acquire_group(writer, keys, 3, 0, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    const ringkv_item *items = ringkv_get_result(future, &count);
+    CHECK(count == 3 && !items[0].is_found && is_equal(items[1].value, "2") && is_equal(items[2].value, "3"));
+    ringkv_free_future(future);
+    CHECK(RUN(ringkv_commit, writer, NULL, 0) == RINGKV_OK && RUN(ringkv_acquire_group, writer, NULL, 0, 0) == RINGKV_OK);
+}
+
 /* Reads under a filter that kills the process at this thread's first system call, other than exit. */
 static void *read_without_system_calls(void *is_done) {
     struct sock_filter filter[] = {
@@ -249,6 +269,7 @@ int main(int argument_count, char **arguments) {
     test_ownership();
     test_takeover();
     test_expiry();
+    test_commits();
     test_system_calls();
     test_signals_and_fork();
     test_close();

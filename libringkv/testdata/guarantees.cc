@@ -23,6 +23,8 @@ struct KeyHistory {
 };
 
 KeyHistory histories[kKeyCount];
+// Each round commits its number to all of these.
+const ringkv_bytes group_keys[] = {to_bytes("checked/prefix/{tag}/a"), to_bytes("checked/prefix/{tag}/b"), to_bytes("checked/prefix/{tag}/c")};
 std::atomic<bool> is_stopped;
 std::atomic<size_t> running_count;
 
@@ -56,6 +58,10 @@ void write_until_stopped(ringkv_writer *writer, ringkv_reader *reader) {
         for (size_t index = 0; index < kKeyCount; index++) {
             CHECK(ringkv_put(writer, to_bytes(histories[index].key.c_str()), to_bytes(value.c_str()), &futures[index]) == RINGKV_OK);
         }
+        std::vector<ringkv_write> writes;
+        for (const ringkv_bytes &key : group_keys) writes.push_back({RINGKV_PUT, key, to_bytes(value.c_str()), {}});
+        ringkv_future *commit;
+        CHECK(finish_operation(ringkv_commit(writer, writes.data(), writes.size(), &commit), &commit) == RINGKV_OK);
         for (size_t index = 0; index < kKeyCount; index++) {
             CHECK(finish_operation(RINGKV_OK, &futures[index]) == RINGKV_OK && read_count(reader, histories[index]) == count);
             std::lock_guard lock(histories[index].mutex);
@@ -64,12 +70,15 @@ void write_until_stopped(ringkv_writer *writer, ringkv_reader *reader) {
     }
 }
 
-// Checks that no key goes back, and that a lag covers every saved write that its item lacks.
+// Checks that no key goes back, that no commit shows in part, and that a lag covers every saved write that its item lacks.
 void read_until_stopped(ringkv_view *view) {
     ringkv_reader *reader;
     CHECK(ringkv_open_reader(view, &reader) == RINGKV_OK);
     size_t counts[kKeyCount] = {};
     for (size_t index = 0; !is_stopped; index = (index + 1) % kKeyCount) {
+        ringkv_item group[3];
+        CHECK(ringkv_get_many(reader, group_keys, 3, group) == RINGKV_OK);
+        for (const ringkv_item &item : group) CHECK(std::string_view(item.value.data, item.value.length) == std::string_view(group[0].value.data, group[0].value.length));
         int64_t lag_nanoseconds;
         const Clock::time_point start_time = Clock::now();
         const size_t count = read_count(reader, histories[index], &lag_nanoseconds);

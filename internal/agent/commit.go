@@ -1,0 +1,164 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const plainPipelineAdvice = "use a plain pipeline, such as redis-py's pipeline(transaction=False)"
+
+// stagedWrites collects write commands for one commit.
+type stagedWrites struct {
+	batch     ringkv.Batch
+	keys      []string
+	byteCount int
+	// isLive says, for each key that a command so far has set or deleted, whether it has a value.
+	isLive  map[string]bool
+	replies []stagedReply
+}
+
+// stagedReply is OK, or for a DEL the number of its keys that had a value.
+type stagedReply struct {
+	isCount bool
+	// stagedCount counts the keys that an earlier command had set. The commit tells about storedKeys.
+	stagedCount int64
+	storedKeys  []string
+}
+
+// stagingFunctions has the commands that can be part of a commit. Each gets valid argument counts.
+var stagingFunctions = map[string]func(*stagedWrites, [][]byte) error{
+	"SET":         (*stagedWrites).stageSet,
+	"SETEX":       func(s *stagedWrites, arguments [][]byte) error { return s.stageSet(convertToSet("EX", arguments)) },
+	"PSETEX":      func(s *stagedWrites, arguments [][]byte) error { return s.stageSet(convertToSet("PX", arguments)) },
+	"MSET":        (*stagedWrites).stagePairs,
+	"DEL":         (*stagedWrites).stageDelete,
+	"UNLINK":      (*stagedWrites).stageDelete,
+	"RKV.RELEASE": (*stagedWrites).stageRelease,
+}
+
+// addKey returns a copy of key, which is written with a value of valueBytes.
+func (s *stagedWrites) addKey(key []byte, valueBytes int) string {
+	if s.isLive == nil {
+		s.isLive = map[string]bool{}
+	}
+	s.keys, s.byteCount = append(s.keys, string(key)), s.byteCount+len(key)+valueBytes
+	return s.keys[len(s.keys)-1]
+}
+
+func (s *stagedWrites) addPut(key, value []byte, options ...ringkv.PutOption) {
+	name := s.addKey(key, len(value))
+	s.batch.Put(name, value, options...)
+	s.isLive[name] = true
+}
+
+func (s *stagedWrites) stageSet(arguments [][]byte) error {
+	options, err := parsePutOptions(arguments[2:])
+	if err == nil {
+		s.addPut(arguments[0], arguments[1], options...)
+		s.replies = append(s.replies, stagedReply{})
+	}
+	return err
+}
+
+func (s *stagedWrites) stagePairs(arguments [][]byte) error {
+	if len(arguments)%2 != 0 {
+		return errors.New("wrong number of arguments for 'mset' command")
+	}
+	for ; len(arguments) > 0; arguments = arguments[2:] {
+		s.addPut(arguments[0], arguments[1])
+	}
+	s.replies = append(s.replies, stagedReply{})
+	return nil
+}
+
+func (s *stagedWrites) stageDelete(arguments [][]byte) error {
+	reply := stagedReply{isCount: true}
+	for _, key := range arguments {
+		name := s.addKey(key, 0)
+		if isLive, isStaged := s.isLive[name]; !isStaged {
+			reply.storedKeys = append(reply.storedKeys, name)
+		} else if isLive {
+			reply.stagedCount++
+		}
+		s.batch.Delete(name)
+		s.isLive[name] = false
+	}
+	s.replies = append(s.replies, reply)
+	return nil
+}
+
+func (s *stagedWrites) stageRelease(arguments [][]byte) error {
+	value := cloneFinalValue(arguments)
+	name := s.addKey(arguments[0], len(value))
+	if s.batch.Release(name, value); value != nil {
+		s.isLive[name] = true
+	}
+	s.replies = append(s.replies, stagedReply{})
+	return nil
+}
+
+// startCommit makes the current command's reply wait for writes. That reply has an element for each
+// of their commands, with an array header if hasHeader is set. A failure is written errorCount times.
+func (c *connection) startCommit(writes *stagedWrites, hasHeader bool, errorCount int) error {
+	c.keys = append(c.keys[:0], writes.keys...)
+	if c.waitForKeys(c.keys, true); c.ctx.Err() != nil {
+		return nil
+	}
+	var future *ringkv.Future
+	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.CommitAsync(&writes.batch) }); err != nil {
+		return err
+	}
+	if isClosed(future.Done()) {
+		if _, err := future.Wait(c.ctx); errors.Is(err, ringkv.ErrMixedTags) {
+			return fmt.Errorf("%w: nothing was written, because only keys with one {tag} can be written atomically; otherwise %s", err, plainPipelineAdvice)
+		}
+	}
+	replies := writes.replies
+	c.startWrites(writes.byteCount, []*ringkv.Future{future}, func() error {
+		if hasHeader {
+			c.output.writeArray(len(replies))
+		}
+		for _, reply := range replies {
+			reply.writeTo(&c.output, future)
+		}
+		return nil
+	}).errorCount = errorCount
+	return nil
+}
+
+func (r stagedReply) writeTo(output *replyBuffer, commit *ringkv.Future) {
+	if !r.isCount {
+		output.writeOK()
+		return
+	}
+	count := r.stagedCount
+	for _, key := range r.storedKeys {
+		if commit.WasKeyFound(key) {
+			count++
+		}
+	}
+	output.writeInteger(count)
+}
+
+// runSetMany implements MSET, whose keys must share a {tag}.
+func (c *connection) runSetMany(arguments [][]byte) error {
+	var writes stagedWrites
+	if err := writes.stagePairs(arguments); err != nil {
+		return err
+	}
+	return c.startCommit(&writes, false, 1)
+}
+
+// runAcquireGroup implements RKV.MACQUIRE key... [FORCE]. That word has no {tag}, so it cannot be one of several keys.
+func (c *connection) runAcquireGroup(arguments [][]byte) error {
+	var options []ringkv.AcquireOption
+	if last := len(arguments) - 1; last > 0 && parseKeyword(arguments[last]) == "FORCE" {
+		c.keys, options = c.keys[:last], append(options, ringkv.Force())
+	}
+	return c.startAcquire(formatItems, func(ctx context.Context, writer *ringkv.Writer, keys []string) ([]ringkv.Item, error) {
+		return writer.AcquireGroup(ctx, keys, options...)
+	})
+}
