@@ -53,7 +53,7 @@ func (c *childZone) kill() {
 	}
 }
 
-// runChildZone ticks until it is killed. If its parent dies first, it ends at its next flush.
+// runChildZone ticks until it is killed. If its parent dies first, so does the cluster, and a flush fails.
 func runChildZone(ctx context.Context, addresses string) error {
 	child, err := startZone(ctx, ringkv.Config{Addresses: strings.Split(addresses, ",")}, childName, childLease)
 	if err == nil {
@@ -101,10 +101,14 @@ func (z *zone) adoptDeadZone(ctx context.Context) (outcome string, err error) {
 			if errors.Is(err, ringkv.ErrFenced) {
 				return "lost the race", nil
 			}
-			if err == nil {
-				err = z.addPlayer(item)
-			}
 			if err != nil {
+				return "", err
+			}
+			name := parsePlayerName(item.Key)
+			if z.players[name] == nil {
+				z.players[name] = newPlayer(name)
+			}
+			if err := z.players[name].applyItem(item); err != nil {
 				return "", err
 			}
 		}

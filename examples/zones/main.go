@@ -139,21 +139,21 @@ func updateWorld(writer *ringkv.Writer) {
 	writer.PutAsync(guildKey, strconv.AppendInt(nil, 5000+rand.Int64N(100), 10))
 }
 
-// movePlayer hands a player over. The key has one owner at any time, and the new
+// movePlayer hands a player over. Its keys have one owner at any time, and the new
 // owner loads exactly what the old one released.
 func movePlayer(ctx context.Context, output io.Writer, from, to *zone) error {
-	key := getPlayerKey(from.writer.Name(), 0)
-	released, err := from.releasePlayer(ctx, key)
+	name := getPlayerName(from.writer.Name(), 0)
+	released, err := from.releasePlayer(ctx, name)
 	if err != nil {
 		return err
 	}
-	if err := to.acquirePlayer(ctx, key); err != nil {
+	if err := to.acquirePlayer(ctx, name); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "  %s: released at step %d, acquired at step %d\n", key, released.StepCount, to.players[key].StepCount)
-	_, err = from.writer.Put(ctx, key, nil)
+	fmt.Fprintf(output, "  %s: released at step %d, acquired at step %d\n", name, released.stepCount, to.players[name].stepCount)
+	_, err = from.writer.Put(ctx, released.getStepsKey(), nil)
 	if !errors.Is(err, ringkv.ErrNotOwner) {
-		return errors.Join(fmt.Errorf("a write of %s by its previous owner did not fail with ErrNotOwner", key), err)
+		return errors.Join(fmt.Errorf("a write of %s by its previous owner did not fail with ErrNotOwner", name), err)
 	}
 	fmt.Fprintf(output, "  a late write by %s fails: %v\n", from.writer.Name(), ringkv.ErrNotOwner)
 	return nil

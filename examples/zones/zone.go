@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,10 +16,6 @@ const (
 	zoneLease = 30 * time.Second
 )
 
-type player struct {
-	StepCount int `json:"step_count"`
-}
-
 // zone is one zone server. In production each is a process with its own client.
 type zone struct {
 	client  *ringkv.Client
@@ -32,10 +27,6 @@ type zone struct {
 	changeCount int
 	treasury    string
 	highestLag  time.Duration
-}
-
-func getPlayerKey(homeZone string, index int) string {
-	return fmt.Sprintf("player/%s-%02d", homeZone, index)
 }
 
 // startZone connects, loads the shared state and takes ownership of the zone's players.
@@ -62,7 +53,7 @@ func (z *zone) load(ctx context.Context, name string, lease time.Duration) (err 
 		return err
 	}
 	for index := range playersPerZone {
-		if err := z.acquirePlayer(ctx, getPlayerKey(name, index)); err != nil {
+		if err := z.acquirePlayer(ctx, getPlayerName(name, index)); err != nil {
 			return err
 		}
 	}
@@ -71,32 +62,26 @@ func (z *zone) load(ctx context.Context, name string, lease time.Duration) (err 
 	return err
 }
 
-func (z *zone) acquirePlayer(ctx context.Context, key string) error {
-	item, err := z.writer.Acquire(ctx, key)
+// acquirePlayer takes all of a player's keys or none.
+func (z *zone) acquirePlayer(ctx context.Context, name string) error {
+	added := newPlayer(name)
+	items, err := z.writer.AcquireGroup(ctx, []string{added.getStepsKey(), added.getStaminaKey()})
+	for _, item := range items {
+		err = errors.Join(err, added.applyItem(item))
+	}
 	if err != nil {
 		return err
 	}
-	return z.addPlayer(item)
+	z.players[name] = added
+	return added.checkConsistency()
 }
 
-func (z *zone) addPlayer(item ringkv.Item) error {
-	key := item.Key
-	z.players[key] = &player{}
-	if !item.Found {
-		return nil
-	}
-	return json.Unmarshal(item.Value, z.players[key])
-}
-
-func (z *zone) releasePlayer(ctx context.Context, key string) (*player, error) {
-	released := z.players[key]
-	delete(z.players, key)
-	value, err := json.Marshal(released)
-	if err != nil {
-		return nil, err
-	}
-	_, err = z.writer.Release(ctx, key, value)
-	return released, err
+func (z *zone) releasePlayer(ctx context.Context, name string) (*player, error) {
+	released := z.players[name]
+	delete(z.players, name)
+	var batch ringkv.Batch
+	released.encodeFields(batch.Release)
+	return released, z.writer.Commit(ctx, &batch)
 }
 
 // runTick never waits for the network: reads come from memory, and writes are asynchronous.
@@ -109,13 +94,16 @@ func (z *zone) runTick() error {
 	}
 	z.highestLag = max(z.highestLag, z.view.Lag())
 
-	for key, moved := range z.players {
-		moved.StepCount++
-		value, err := json.Marshal(moved)
-		if err != nil {
+	var batch ringkv.Batch
+	for _, moved := range z.players {
+		if err := moved.checkConsistency(); err != nil {
 			return err
 		}
-		z.writer.PutAsync(key, value)
+		moved.stepCount++
+		moved.stamina--
+		batch.Reset()
+		moved.encodeFields(func(key string, value []byte) { batch.Put(key, value) })
+		z.writer.CommitAsync(&batch)
 	}
 	return nil
 }
