@@ -86,6 +86,11 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
         return previous;
     }
     if (record != nullptr) {
+        // A newly watched key may show a commit whose other keys were published alone, so it follows an empty group.
+        if (group_sequence % 2 == 0) {
+            bridge_begin_group(this, tag & kTagBucketMask);
+            bridge_end_group(this);
+        }
         if (2 * (used_count + 1) > cells.load()->mask) resize_cells();
         used_count += insert_record(*cells, tag, record);
         record_count++;
