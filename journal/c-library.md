@@ -86,3 +86,11 @@ key about the same as Go's. A single read is three times dearer than one in a ba
 The first latency probe spun on the view, and measured a p99 of 6.8 to 7.9 ms from C and 7.1 to 7.7 ms from Go, while a reader that blocked in the
 agent saw 2.1 to 5.8 ms. The spinning thread delayed the ones that woke on its core. With a short sleep between polls, C's p99 differed from Go's by +0.03, +0.82 and
 -0.29 ms in three runs, so the aim of 0.5 ms held in two. The p50 is 0.04 to 0.18 ms higher, probably the wake-up of the thread that executes the queue.
+
+## Commits
+
+A batch of reads must not show part of a commit. One sequence lock over the table would make a tick of 0.2 ms start again for any of
+thousands of commits in a second. So the changes of one slot are published as a group that stamps its bucket, and a reader repeats only the
+keys of stamped buckets, and then checks only those again. C cannot compute the slot of a key that the table lacks, so such keys share one more stamp,
+which insertions and removals set. The first version set it only inside a group. That left a torn read, found by reasoning and not by a test:
+a reader misses a key, a plain put creates it, and a commit changes it with a sibling that the reader then sees.

@@ -2,6 +2,7 @@
 #include <time.h>
 
 #include <algorithm>
+#include <bitset>
 #include <utility>
 
 #include "table.hh"
@@ -135,26 +136,52 @@ void prefetch_records(ringkv_reader &reader, const ringkv_bytes *keys, size_t co
     }
 }
 
-// Returns the sequence of the last complete group.
-uint64_t load_group_sequence(const bridge_table &table) { return table.group_sequence & ~uint64_t{1}; }
+// Makes the items of each bucket come from one moment between two groups. Create it before the first read.
+class GroupCheck {
+public:
+    explicit GroupCheck(ringkv_reader &reader) : reader_(reader), sequence_(load_sequence()) { unchecked_buckets_.set(); }
 
-// Reads again the items whose bucket has had a group after sequence, which it advances, and reports whether there
-// were any. Once there are none, the items of each bucket are from one moment between two groups.
-bool reread_grouped_items(ringkv_reader &reader, ringkv_item *items, size_t count, int64_t now, uint64_t &sequence) {
-    bridge_table &table = *reader.table;
-    if (table.group_sequence == sequence) return false;
-    const uint64_t previous_sequence = std::exchange(sequence, load_group_sequence(table));
-    bool has_reread = false;
-    for (ringkv_item *item = items; item < items + count; item++) {
-        if (table.group_stamps[item->reserved] <= previous_sequence) continue;
-        read_item(reader, table.hash_key(to_string_view(item->key)), item->key, now, *item);
-        has_reread = true;
+    // Must follow any other read into the items after the first reread_items.
+    void add_item(const ringkv_item &item) { unchecked_buckets_.set(item.reserved); }
+
+    // Reads again the items that a group may have overlapped, and reports whether there were any. A bucket that
+    // passes is not checked again, so the repetitions shrink even while groups keep coming.
+    bool reread_items(ringkv_item *items, size_t count, int64_t now) {
+        bridge_table &table = *reader_.table;
+        if (table.group_sequence == sequence_ && forced_buckets_.none()) return false;
+        const uint64_t previous_sequence = std::exchange(sequence_, load_sequence());
+        Buckets dirty_buckets = std::exchange(forced_buckets_, {});
+        for (size_t bucket = 0; bucket < dirty_buckets.size(); bucket++) {
+            if (unchecked_buckets_[bucket] && table.group_stamps[bucket] > previous_sequence) dirty_buckets.set(bucket);
+        }
+        // A key with no record may belong to any bucket that is read again.
+        unchecked_buckets_.reset().set(kUnknownBucket);
+        bool has_reread = false;
+        for (ringkv_item *item = items; item < items + count; item++) {
+            const uint32_t previous_bucket = item->reserved;
+            if (!dirty_buckets[previous_bucket]) continue;
+            read_item(reader_, table.hash_key(to_string_view(item->key)), item->key, now, *item);
+            unchecked_buckets_.set(previous_bucket);
+            if (item->reserved != previous_bucket) forced_buckets_.set(item->reserved);
+            has_reread = true;
+        }
+        return has_reread;
     }
-    return has_reread;
-}
+
+private:
+    using Buckets = std::bitset<kUnknownBucket + 1>;
+
+    // Returns the sequence of the last complete group.
+    uint64_t load_sequence() const { return reader_.table->group_sequence & ~uint64_t{1}; }
+
+    ringkv_reader &reader_;
+    uint64_t sequence_;
+    // A forced bucket has gained an item that is newer than its others.
+    Buckets unchecked_buckets_, forced_buckets_;
+};
 
 // Moves the table's changed keys to the reader, and reads them into its changes.
-void collect_changes(ringkv_reader &reader, int64_t now) {
+void collect_changes(ringkv_reader &reader, int64_t now, GroupCheck &check) {
     bridge_table &table = *reader.table;
     ChangedKeys taken;
     {
@@ -169,6 +196,7 @@ void collect_changes(ringkv_reader &reader, int64_t now) {
             reader.changes.emplace_back();
         }
         read_item(reader, table.hash_key(key), to_bytes(key), now, reader.changes[index]);
+        check.add_item(reader.changes[index]);
     }
 }
 
@@ -211,7 +239,7 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
         return report_refusal();
     }
     int64_t now = bridge_read_clock();
-    uint64_t sequence = load_group_sequence(*reader->table);
+    GroupCheck check(*reader);
     bool are_all_watched = true;
     for (size_t start = 0; start < count; start += kPrefetchCount) {
         uint64_t tags[kPrefetchCount];
@@ -221,7 +249,7 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
             are_all_watched &= read_item(*reader, tags[index], keys[start + index], now, items[start + index]);
         }
     }
-    while (reread_grouped_items(*reader, items, count, now, sequence)) are_all_watched = std::none_of(items, items + count, is_unwatched);
+    while (check.reread_items(items, count, now)) are_all_watched = std::none_of(items, items + count, is_unwatched);
     return are_all_watched ? RINGKV_OK : report_unwatched();
 }
 
@@ -235,11 +263,11 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     reader->changes.clear();
     std::vector<ringkv_item> &changes = reader->changes;
     int64_t now = bridge_read_clock();
-    uint64_t sequence = load_group_sequence(table);
+    GroupCheck check(*reader);
     // A group that has touched one of the changes may have other keys, which are marked by its end.
     do {
-        collect_changes(*reader, now);
-    } while (reread_grouped_items(*reader, changes.data(), changes.size(), now, sequence));
+        collect_changes(*reader, now, check);
+    } while (check.reread_items(changes.data(), changes.size(), now));
     changes.erase(std::remove_if(changes.begin(), changes.end(), is_unwatched), changes.end());
     *items = reader->changes.data();
     *count = reader->changes.size();

@@ -86,14 +86,17 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
         return previous;
     }
     if (record != nullptr) {
-        // A newly watched key may show a commit whose other keys were published alone, so it follows an empty group.
-        if (group_sequence % 2 == 0) {
-            bridge_begin_group(this, tag & kTagBucketMask);
-            bridge_end_group(this);
-        }
+        // A key that may have a tag is inserted in a group. A reader that has missed it must not go on to see a
+        // later commit that includes it, and one that finds it must see the commits that were published before.
+        const bool needs_group = group_sequence % 2 == 0 && key.find('{') != key.npos;
         if (2 * (used_count + 1) > cells.load()->mask) resize_cells();
+        if (needs_group) {
+            bridge_begin_group(this, tag & kTagBucketMask);
+            group_stamps[kUnknownBucket] = group_sequence + 1;
+        }
         used_count += insert_record(*cells, tag, record);
         record_count++;
+        if (needs_group) bridge_end_group(this);
     }
     return nullptr;
 }

@@ -98,7 +98,7 @@ void test_groups() {
     bridge_table *table = bridge_create_table(1 << 30);
     ringkv_view view{0, table->self};
     std::vector<std::string> names;
-    for (size_t index = 0; index < 3 * group_count; index++) names.push_back(std::to_string(index / group_count) + std::to_string(index % group_count));
+    for (size_t index = 0; index < 3 * group_count; index++) names.push_back(std::to_string(index / group_count) + std::to_string(index % group_count) + "{" + std::to_string(index % group_count));
     auto write_group = [&](size_t group, uint64_t counter) {
         bridge_begin_group(table, names[group].back());
         for (size_t index = group; index < names.size(); index += group_count) {
