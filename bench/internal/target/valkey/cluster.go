@@ -46,11 +46,11 @@ type driver struct {
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 	d := &driver{monitors: map[string]valkey.Client{}, Config: sharded.Config{
-		Config: config, ReadableCount: sharded.ReplicaCount - 1, ProbeInterval: 20 * time.Millisecond, MaxLaneCount: 1, ConfirmsThroughReader: true,
+		Config: config, ReadableCount: sharded.ReplicaCount - 1, ProbeInterval: 20 * time.Millisecond, MaxLaneCount: 8, ConfirmsThroughReader: true,
 	}}
 	options := d.NewOptions("valkey")
 	options.IntVar(&d.ShardsPerGroup, "primaries", 1, "primaries on each 3 storage nodes; each node runs this many servers")
-	options.IntVar(&d.MaxInFlightCount, "in-flight", 3, "most unconfirmed batches of one connection")
+	options.IntVar(&d.MaxInFlightCount, "in-flight", 64, "most unconfirmed batches of one connection")
 	downAfter := options.Duration("down-after", 500*time.Millisecond, "Sentinel's failure detection time")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
@@ -166,6 +166,10 @@ func (d *driver) startSentinels(ctx context.Context, downAfter time.Duration) er
 		}
 		clients, err := d.startServers(ctx, process, []string{configuration}, "--sentinel")
 		if d.sentinels = append(d.sentinels, clients...); err != nil {
+			return err
+		}
+		// By default, a Sentinel that asks another before that one has seen the failure asks again only after 1 s.
+		if err := runCommand(ctx, clients[0], "SENTINEL", "DEBUG", "ASK-PERIOD", "100").Error(); err != nil {
 			return err
 		}
 	}
