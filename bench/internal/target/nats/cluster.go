@@ -53,9 +53,11 @@ func formatBucket(shard int) string              { return "shard" + strconv.Itoa
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
-	tuning := sharded.Config{Config: config, ReadableCount: 1, ProbeInterval: 200 * time.Millisecond, MaxLaneCount: 2, MaxInFlightCount: 1}
+	tuning := sharded.Config{
+		Config: config, ReadableCount: 1, ProbeInterval: 200 * time.Millisecond, MaxLaneCount: 4, MaxInFlightCount: 1, RepeatsBatches: true,
+	}
 	options := tuning.NewOptions("nats")
-	options.IntVar(&tuning.ShardsPerGroup, "buckets", 4, "buckets in each cluster of 3 servers")
+	options.IntVar(&tuning.ShardsPerGroup, "buckets", 2, "buckets in each cluster of 3 servers")
 	processorCount := options.Int("processors", 4, "GOMAXPROCS of each server")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err

@@ -211,7 +211,14 @@ func (r *reader) Read(ctx context.Context, keys []string) ([]sharded.Entry, erro
 	return entries, group.Wait()
 }
 
+// ReadPrefix reads up to the prefix's last message, since its watcher may be on a replica that is catching up.
 func (r *reader) ReadPrefix(ctx context.Context, prefix string) (entries []sharded.Entry, err error) {
+	last, err := r.stream.GetLastMsgForSubject(ctx, formatStorePrefix(r.shard)+formatSubject(prefix)+">")
+	if errors.Is(err, jetstream.ErrMsgNotFound) {
+		last = &jetstream.RawStreamMsg{}
+	} else if err != nil {
+		return nil, err
+	}
 	bucket, err := r.client.KeyValue(ctx, formatBucket(r.shard))
 	if err != nil {
 		return nil, err
@@ -224,20 +231,22 @@ func (r *reader) ReadPrefix(ctx context.Context, prefix string) (entries []shard
 	}
 	// The watcher blocks until its updates are read, so they are read until it stops.
 	defer func() { go r.applyUpdates(watcher) }()
-	for {
+	for isListed, revision := false, uint64(0); !isListed || revision < last.Sequence; {
 		select {
 		case update, isOpen := <-watcher.Updates():
 			if !isOpen {
 				return nil, nats.ErrConnectionClosed
 			}
 			if update == nil {
-				return entries, nil
+				isListed = true
+				continue
 			}
-			entries = append(entries, newEntry(parseSubject(update.Key()), update.Value()))
+			entries, revision = append(entries, newEntry(parseSubject(update.Key()), update.Value())), update.Revision()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+	return entries, nil
 }
 
 func (r *reader) applyUpdates(watcher jetstream.KeyWatcher) {

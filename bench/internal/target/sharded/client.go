@@ -107,15 +107,26 @@ func (c *client) loadWatches(ctx context.Context, reader Reader, keys, prefixes,
 		}
 		return err
 	}
-	for batch := range slices.Chunk(keys, readBatchSize) {
-		if err := applyEntries(reader.Read(ctx, batch)); err != nil {
-			return err
+	readKeys := func(keys []string) error {
+		for batch := range slices.Chunk(keys, readBatchSize) {
+			if err := applyEntries(reader.Read(ctx, batch)); err != nil {
+				return err
+			}
 		}
+		return nil
+	}
+	if err := readKeys(keys); err != nil {
+		return err
 	}
 	for _, prefix := range prefixes {
 		if err := applyEntries(reader.ReadPrefix(ctx, prefix)); err != nil {
 			return err
 		}
+	}
+	// A NATS listing can omit a key that is overwritten meanwhile, so only a read of the key proves its absence.
+	foundKeys = slices.DeleteFunc(foundKeys, func(key string) bool { return loadedKeys[key] })
+	if err := readKeys(foundKeys); err != nil {
+		return err
 	}
 	for _, key := range foundKeys {
 		if !loadedKeys[key] {

@@ -98,7 +98,10 @@ type Config struct {
 	MaxInFlightCount int
 	// ConfirmsThroughReader ties each connection for writes to the client's Reader of its shard.
 	ConfirmsThroughReader bool
-	IsCompressed          bool
+	// RepeatsBatches sends an unconfirmed batch again unchanged. A store that discards duplicates
+	// needs it, or a returning server could forward a write that a later one has replaced.
+	RepeatsBatches bool
+	IsCompressed   bool
 }
 
 // NewOptions returns the options that all stores share. The current fields of c are the defaults.

@@ -46,6 +46,8 @@ type lane struct {
 	queuedBytes int
 	// inFlight holds the unconfirmed batches of the current connection, oldest first.
 	inFlight [][]*queuedWrite
+	// repeated holds the batches to send again before queue, with Config.RepeatsBatches.
+	repeated [][]*queuedWrite
 	isClosed bool
 }
 
@@ -118,7 +120,7 @@ func (l *lane) wakeSender() {
 
 // canSend requires mutex.
 func (l *lane) canSend() bool {
-	return len(l.queue) > 0 && len(l.inFlight) < l.client.cluster.MaxInFlightCount
+	return len(l.queue)+len(l.repeated) > 0 && len(l.inFlight) < l.client.cluster.MaxInFlightCount
 }
 
 // takeBatch moves queued writes to inFlight, if it has room, and appends their entries to entries.
@@ -126,6 +128,13 @@ func (l *lane) takeBatch(entries []Entry) []Entry {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if !l.canSend() {
+		return entries
+	}
+	if len(l.repeated) > 0 {
+		for _, write := range l.repeated[0] {
+			entries = append(entries, write.Entry)
+		}
+		l.inFlight, l.repeated = append(l.inFlight, l.repeated[0]), l.repeated[1:]
 		return entries
 	}
 	var batch []*queuedWrite
@@ -158,6 +167,10 @@ func (l *lane) requeueInFlight() {
 	if len(l.inFlight) == 0 {
 		return
 	}
+	if l.client.cluster.RepeatsBatches {
+		l.inFlight, l.repeated = nil, append(l.inFlight, l.repeated...)
+		return
+	}
 	writes := append(slices.Concat(l.inFlight...), l.queue...)
 	l.inFlight, l.queue, l.queuedBytes = nil, nil, 0
 	clear(l.queuedByKey)
@@ -174,7 +187,7 @@ func (l *lane) run() {
 	l.mutex.Lock()
 	l.isClosed = true
 	l.mutex.Unlock()
-	completeBatch(l.queue, errClosed)
+	completeBatch(append(slices.Concat(l.repeated...), l.queue...), errClosed)
 }
 
 // runConnection sends batches on one connection until it fails or the leader changes.
