@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
@@ -86,8 +88,6 @@ type Config struct {
 	target.Config
 	// ShardsPerGroup is the number of shards that share the same 3 servers.
 	ShardsPerGroup int
-	// UnwatchedShardsPerGroup of those hold the classes without subscribers, and no other. With 0, all classes share all shards.
-	UnwatchedShardsPerGroup int
 	// ReadableCount is the number of readable replicas of a healthy shard.
 	ReadableCount int
 	// ProbeInterval is how often each replica is checked in a run with faults.
@@ -108,7 +108,6 @@ type Config struct {
 func (c *Config) NewOptions(storeName string) *flag.FlagSet {
 	options := flag.NewFlagSet(storeName, flag.ContinueOnError)
 	options.BoolVar(&c.IsCompressed, "compression", true, "compress values in the client, as ringkv does")
-	options.IntVar(&c.UnwatchedShardsPerGroup, "unwatched", c.UnwatchedShardsPerGroup, "shards of each 3 nodes that are reserved for classes without subscribers")
 	options.IntVar(&c.MaxLaneCount, "lanes", c.MaxLaneCount, "most connections of one writer to one shard")
 	return options
 }
@@ -117,7 +116,6 @@ func (c *Config) NewOptions(storeName string) *flag.FlagSet {
 type cluster struct {
 	Config
 	driver Driver
-	layout layout
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -142,12 +140,7 @@ func AddNodes(config target.Config, addressCount int) ([]*server.Process, error)
 
 // NewCluster returns once every shard is healthy. It takes ownership of driver.
 func NewCluster(ctx context.Context, config Config, driver Driver) (target.Cluster, error) {
-	shardLayout, err := newLayout(config)
-	if err != nil {
-		driver.Close()
-		return nil, err
-	}
-	c := &cluster{Config: config, driver: driver, layout: shardLayout}
+	c := &cluster{Config: config, driver: driver}
 	c.lifetime, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	c.routes = make([]shardRoutes, config.Workload.StorageNodeCount/ReplicaCount*config.ShardsPerGroup)
 	for shard := range c.routes {
@@ -171,7 +164,7 @@ func waitForRetry(ctx context.Context, interval time.Duration) bool {
 	}
 }
 
-func (c *cluster) findShard(key string) int { return c.layout.findShard(key) }
+func (c *cluster) findShard(key string) int { return int(xxh3.HashString(key) % uint64(len(c.routes))) }
 
 // getReplicas returns the servers of shard, the last known leader first.
 func (c *cluster) getReplicas(shard int) []*server.Process {

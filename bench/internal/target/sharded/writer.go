@@ -59,9 +59,8 @@ type queuedWrite struct {
 
 func (c *client) OpenWriter(_ context.Context, config target.WriterConfig) (target.Writer, error) {
 	w := &writer{c.cluster, make([][]*lane, len(c.readers))}
-	shards := c.cluster.layout.listShards(config.HasSubscribers)
-	laneCount := min(c.cluster.MaxLaneCount, 1+int(config.WritesPerSecond)/len(shards)/laneWritesPerSecond)
-	for _, shard := range shards {
+	laneCount := min(c.cluster.MaxLaneCount, 1+int(config.WritesPerSecond)/len(w.lanes)/laneWritesPerSecond)
+	for shard := range w.lanes {
 		for index := range laneCount {
 			l := &lane{client: c, shard: shard, config: config, wake: make(chan struct{}, 1), queuedByKey: map[string]*queuedWrite{}}
 			l.config.Name = fmt.Sprintf("%s-%d", config.Name, index)

@@ -27,10 +27,11 @@ appendonly yes
 appendfsync always
 auto-aof-rewrite-percentage 0
 repl-diskless-sync-delay 0
-repl-backlog-size 256mb
 client-output-buffer-limit replica 4gb 0 0
 client-output-buffer-limit pubsub 1gb 0 0
 `
+	// faultConfiguration spares a paused replica a full resync. It costs CPU and tail latency; see journal/peers.md.
+	faultConfiguration = "repl-backlog-size 256mb\n"
 	// nodeScript runs one server for each address, with the executable $0 and the flags $@. It ends with the first of them.
 	nodeScript = `for file in valkey*.conf; do setpriv --pdeathsig KILL "$0" "$PWD/$file" "$@" & done; wait -n`
 )
@@ -130,6 +131,9 @@ func (d *driver) startNodes(ctx context.Context) error {
 		configurations := make([]string, d.ShardsPerGroup)
 		for position := range configurations {
 			configurations[position] = serverConfiguration
+			if len(d.Workload.Faults) > 0 {
+				configurations[position] += faultConfiguration
+			}
 			if primary := d.getFirstPrimary(node.Index/sharded.ReplicaCount*d.ShardsPerGroup + position); primary != node.Addresses[position] {
 				configurations[position] += "replicaof " + formatAddress(primary) + "\n"
 			}
