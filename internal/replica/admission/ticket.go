@@ -18,7 +18,7 @@ type ticket struct {
 	flow       *flow
 	cost       int
 	admittedAt time.Duration
-	// isUnqueued says that the request met no more load than the node usually has.
+	// isUnqueued says that the request met about the load that the node usually has.
 	isUnqueued bool
 }
 
@@ -30,7 +30,7 @@ func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticke
 		taken = new(ticket)
 	}
 	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
-	taken.isUnqueued = source.class.openCost-cost <= c.limiter.unqueuedCost && !c.limiter.round.isLimited
+	taken.isUnqueued = source.class.openCost-cost <= 2*c.limiter.unqueuedCost+c.limits.MinOpenCost/2 && !c.limiter.round.isLimited
 	return taken
 }
 

@@ -16,6 +16,10 @@ import (
 const (
 	// targetFrameBytes ends a frame that has grown this large, with or without a Sync.
 	targetFrameBytes = 1 << 20
+	// slowDiskFrameBytes replaces it while a write in flight has taken slowCommitTime. Otherwise
+	// a disk with 400 ms flushes would store at most 10 MB/s, whatever its bandwidth.
+	slowDiskFrameBytes = 8 << 20
+	slowCommitTime     = 20 * time.Millisecond
 	// MaxFramesInFlight bounds the concurrent writes of complete frames under bulk load.
 	MaxFramesInFlight = 4
 )
@@ -152,7 +156,7 @@ func (w *Writer) getOpenBytes() int64 {
 // operation of operationBytes. It adds value to it and returns its location.
 func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 	addedBytes := int64(operationBytes + len(value))
-	if w.open != nil && w.getOpenBytes()+addedBytes > targetFrameBytes {
+	if w.open != nil && w.isFrameFull(w.getOpenBytes()+addedBytes) {
 		w.closeFrame()
 	}
 	end := w.offset + GetFrameBytes(w.directory, w.getOpenBytes()+addedBytes)
@@ -172,6 +176,14 @@ func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 		w.open.header.valueBytes += int64(len(value))
 	}
 	return target
+}
+
+func (w *Writer) isFrameFull(bodyBytes int64) bool {
+	if bodyBytes <= targetFrameBytes {
+		return false
+	}
+	isDiskSlow := w.startedCount > 0 && w.executor.Loop.Now()-w.queue[0].startTime > slowCommitTime
+	return !isDiskSlow || bodyBytes > slowDiskFrameBytes
 }
 
 func (w *Writer) openFrame() {
