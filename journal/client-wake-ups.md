@@ -30,6 +30,12 @@ A blocked thread holds a Go processor, so the last row released it through `runt
 of `GOMAXPROCS`, which covers the usual process with one client. In the others the callback goroutine waits in Go's network poller. On 8 cores, with
 20 clients and 3,800 writes/s, that took library and scheduler from 500, 501 and 502 µs to 466, 479 and 499, and visible p50 from 2.5, 2.7 and 2.2 ms to 2.2, 2.5 and 2.1.
 
+## The whole client
+
+The goal of half the library's CPU time was missed. On 8 cores, with 3 nodes, 20 clients and 7,700 writes/s, library and scheduler cost 257, 237 and 255 µs for each write
+at commit `deff221`, and 249, 274 and 265 µs at `7932d61`, in alternating runs. The client now receives about a tenth more messages, since nodes no longer delay
+deliveries, and it runs callbacks off the loop. Its profile is flat: system calls are 30% of the process, and the write side's own code about a tenth.
+
 ## Not built
 
 | idea | why not |

@@ -15,8 +15,8 @@ The backlog belongs in the client. There a write costs no node anything, can be 
 |---|---|
 | Cost | A request counts 4 KiB plus its value. Values above 64 KiB are a class of their own, so they never hold up small ones. |
 | Limit | A node keeps open what its measured throughput finishes within a target: twice the base latency plus 20 ms. |
-| Queue | The rest waits in one queue for each connection, served in turn. A request that has waited over 1 s and 8 targets, or whose connection closed, is not run. |
-| Window | Each reply tells the client its share of twice the limit. A client that uses less than its share leaves it to the others. |
+| Queue | The rest waits in one queue for each connection, served in turn. A request that has waited over 5 s and 8 targets, or whose connection closed, is not run. |
+| Window | Each reply tells the client its share of twice the limit. A client that uses less than its share leaves it to the others. A window at most doubles what has recently arrived. |
 | Waiting keys | They wait by range, with no timer. The writers of one client take turns. |
 | Backoff | A voter that refuses gets one probe for each backoff, for each range and size class. Deletes therefore pass a full disk. |
 | Hedges | They need room in the window, which waiting keys take first. A failover from a node that answers after all is charged to the budget. |
@@ -42,6 +42,30 @@ model saved 52% of its capacity until the overload ended. The base latency follo
 
 The first windows summed to more than the node's queue. Clients were refused, retried at once and were refused again, 418 million times in one
 simulated run. The sum now fits the queue, and a refusal shrinks the window to what the client has outstanding.
+
+## What the queue model missed
+
+The model has no socket buffers, links or hedges. Real processes, and the simulator with finite hardware (`ringkv-sim -overload`), found these.
+A share is the records saved during a spike of 10 times capacity, over that capacity.
+
+| finding | change | by itself |
+|---|---|---|
+| Bursts raised the limit to 32 MiB, where it stayed. The node's own queue counted as base latency. | The limit decays to three times what is useful. The base rises only under a light load. | A quiet writer's p50 beside 256 outstanding writes for each client: 230 ms to about 100 ms. |
+| With a slow CPU the queue was in the socket buffers. The limit was never reached, so it never fell. | A window at most doubles. | Almost nothing: shares of 0.78 to 0.88 became 0.75 to 0.90 (simulated). |
+| The same | A request says whether its client has a backlog, which counts as reaching the limit. | Shares of 0.90 to 1.01; lag 2 to 4 s became 0.3 to 0.5 s (simulated). |
+| A probe that waits behind writes makes its node suspected, and failovers from a suspected node were free. | They are charged too, once the node answers. | Hedges of one client in a spike: 294 to 64 (simulated). |
+| A write needs two voters, so the third never recovered from a stall. It missed proposals and resynced. | An overloaded origin pauses for it, for at most a tenth of the time. | Highest lag with 10 KB values: 2.1, 2.4 and 3.4 s became 1.0, 1.1 and 1.3 s. Records/s: 25,000, 25,200 and 19,600 became 22,700, 22,200 and 20,300. Kept, since visibility is the main job. |
+| When commits slowed to 400 ms under a normal load, the cuts before the probe delayed writes by 23 commit times. | A request that is slow under the usual load raises the target at once. | 4.3 commit times (simulated). On real processes with 80 ms flushes, the worst second's p99 fell from 3.1 to about 1 s. |
+| That rule also fired on a congested link, and one seed did not recover in 50 s. | It needs a slow commit as evidence. | The seed recovers in 20 s, which is its backlog. |
+| Requests expired after 1 s, were refused, and crossed the slow link again. | They expire after 5 s. | Shares rose by up to 0.08 (simulated). |
+
+Two attempts on the start of a spike at 10 Mbit/s failed. Freezing the windows while latency is above the target raised the worst shares a little, and cut a slow
+disk's throughput to 40%. Refusing failovers to a node that has not answered lately changed nothing. There the first windows of 12 clients and their hedges
+are several seconds of the link, so the first 4 s of a spike save as little as 15% of capacity. The cluster then recovers at full speed.
+
+With 400 ms flushes on real processes, p99 still reached 10 s. The first guess was the limit, and raising it at once changed little. The cause was in the log:
+a frame ended at 1 MiB, so a disk that serves flushes in turn stored less than the load. A frame now grows to 8 MiB while a commit is slow. A commit then took
+two flushes instead of four, and save p99 was about 5 s, which is two proposals of a create (one run each, on a busy machine).
 
 ## Real processes
 
