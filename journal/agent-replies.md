@@ -59,3 +59,12 @@ A key that leaves the view is invalidated too, since its changes are no longer s
 
 `RKV.WATCH` listed its keys with `View.Scan`, which examines the whole view, and each change was compared with every prefix of every
 connection. Both are now indexed, and pipelined watches load concurrently.
+
+## Commits
+
+Three paths could show part of a commit although the view never does. A read with keys that did not fit in the view mixed the view with requests of up to
+32 keys; it now sends all keys of such a tag in one request. `RKV.CHANGES` read its keys one by one; it now takes further changes of the same tags until
+there are none. Keeping each pass's items in the subscription would have been simpler, but would hold replaced values outside the memory limit.
+The reads of a transaction were separate commands, and now share one read of the view.
+
+A read between two writes is refused. Answering it would need the value of a write that has no version yet.
