@@ -8,8 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage"
 )
 
-// slotScanCost is the time that starting the scan of a slot takes, in keys.
-const slotScanCost = 16
+// slotScanCost is the time that starting the scan of a slot takes, and purgeCost that of a purge, in scanned keys.
+const slotScanCost, purgeCost = 16, 8
 
 // purgeSweep is a pass over the slots of a range, once in each PurgeDelay.
 type purgeSweep struct {
@@ -74,7 +74,7 @@ func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
 				return false
 			}
 			if len(held.Pending) == 0 && !held.Saved.IsLive() && held.Saved.Owner.Name == "" {
-				keys = append(keys, key)
+				keys, budget = append(keys, key), budget-purgeCost
 			}
 			return true
 		})
