@@ -212,9 +212,9 @@ func (c *cluster) measureExpiry(ctx context.Context) error {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			var expiredCount float64
 			for _, node := range c.group.GetNodes() {
-				expiredCount += getCounter(node, "ringkv_expired_keys_total")
+				expiredCount += getCounter(node, "ringkv_expired_keys_total") + getCounter(node, "ringkv_recoveries_total")
 			}
-			// An expiry that a recovery completes is not counted.
+			// The sum is not exact, since a key can be recovered more than once or by a pull.
 			if expiredCount >= 0.999*float64(c.keyCount) {
 				break
 			}

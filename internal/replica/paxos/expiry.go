@@ -33,8 +33,8 @@ type expirer struct {
 	openCount int
 	// overdueCount counts the other voters' overdue keys in this pass, and lastOverdueCount in the last one.
 	overdueCount, lastOverdueCount int
-	// isTakingOver says that this pass expires those too, because their voters are not working through a backlog.
-	isTakingOver bool
+	// takeoverLimit is how many of those this pass expires too. It is small unless their voters make no progress.
+	takeoverLimit int
 }
 
 // scanTimers takes one step of a pass.
@@ -45,8 +45,14 @@ func (v *Voter) scanTimers(now time.Duration) {
 	}
 	v.store.SaveUptime()
 	if x.end == 0 && now >= x.nextPass {
-		// Without the random choice, voters whose passes coincide would preempt each other forever.
-		x.isTakingOver = (x.overdueCount < smallBacklog || x.overdueCount >= x.lastOverdueCount && x.lastOverdueCount > 0) && v.loop.Random().IntN(2) == 0
+		switch {
+		case v.loop.Random().IntN(2) == 0:
+			x.takeoverLimit = 0 // Voters whose passes coincide would otherwise preempt each other forever.
+		case x.overdueCount >= x.lastOverdueCount && x.lastOverdueCount > smallBacklog:
+			x.takeoverLimit = timerCount
+		default:
+			x.takeoverLimit = smallBacklog
+		}
 		x.end, x.nextPass, x.lastOverdueCount, x.overdueCount = timerCount, now+v.config.RecoveryDelay, x.overdueCount, 0
 	}
 	if x.end > 0 && x.due.Len() < maxStepDueKeys {
@@ -88,7 +94,7 @@ func (v *Voter) isOwnExpiry(slot ring.Slot, lateness time.Duration) bool {
 		return false
 	}
 	v.expirer.overdueCount++
-	return v.expirer.isTakingOver
+	return v.expirer.overdueCount <= v.expirer.takeoverLimit
 }
 
 func (v *Voter) isFenced(writer record.Writer) bool {
