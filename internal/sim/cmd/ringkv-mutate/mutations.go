@@ -36,7 +36,7 @@ var mutations = []mutation{
 	newMutation("phase-one-ignores-pending-record", "replica/paxos/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
 	disableCondition("origin-appends-superseded-write", "replica/paxos/writer_requests.go", "version.Generation < held.Promise"),
 	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
-	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "held.Saved.Owner.Name != name"),
+	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isListed)"),
 	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "received, 0, received.originDurableID", "received, 0, received.durable.LastID"),
 	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "lastID = min(lastID, received.durable.LastID)", ""),
 	disableCondition("run-continues-over-gap", "wire/peer.go", "previousID != r.LastID"),
