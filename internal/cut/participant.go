@@ -84,6 +84,10 @@ func NewParticipant(loop eventloop.Loop, host Host) *Participant {
 // Close ends all activity, and drops the held input.
 func (p *Participant) Close() {
 	p.isClosed = true
+	if p.pause != nil {
+		p.pause.timer.Stop()
+		p.pause = nil
+	}
 	p.discardCaptures(func(*capture) bool { return true })
 }
 

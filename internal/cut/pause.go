@@ -54,11 +54,12 @@ func (p *Participant) handlePause(connection eventloop.Connection, command *wire
 	started := p.pause
 	var poll func()
 	poll = func() {
-		switch voted := p.listVotedRanges(); {
-		case p.isClosed:
-		case p.pause == started && len(p.omitIntentRanges(slices.Clone(voted))) < len(voted):
+		if p.isClosed {
+			return
+		}
+		if voted := p.listVotedRanges(); p.pause == started && len(p.omitIntentRanges(slices.Clone(voted))) < len(voted) {
 			p.loop.After(pausePollInterval, poll)
-		default:
+		} else {
 			connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: voted})
 		}
 	}

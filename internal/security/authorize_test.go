@@ -148,6 +148,13 @@ func newWrite(writerName, ownerName, key string) *wire.Write {
 	return &wire.Write{RequestID: 9, Writer: record.Writer{Name: writerName}, Record: record.Record{Key: key, Header: header}}
 }
 
+// newCommit returns first with the record of member as its second intent.
+func newCommit(first, member *wire.Write) *wire.Write {
+	first.Record.Grouped, first.Record.Link = true, &record.Link{NextKey: member.Record.Key}
+	first.Members = []record.Record{member.Record}
+	return first
+}
+
 func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	cluster := generateTestCluster(t)
 	credentials := cluster.issueCredentials(Identity{Name: "zone", Role: RoleWriter, WriterNames: []string{"zone-*", "market"}, KeyPrefixes: []string{"player/"}}, 0)
@@ -158,6 +165,8 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	for _, denied := range [][2]wire.Message{
 		{newWrite("zone-1", "zone-1", "guild/1"), deniedWrite},
 		{newWrite("guild", "", "player/1"), deniedWrite},
+		{newCommit(newWrite("zone-1", "zone-1", "player/{1}"), newWrite("zone-1", "zone-1", "guild/{1}")), deniedWrite},
+		{newCommit(newWrite("zone-1", "zone-1", "player/{1}a"), newWrite("zone-1", "guild", "player/{1}b")), deniedWrite},
 		{newWrite("zone-1", "guild", "player/1"), deniedWrite},
 		{&wire.Prepare{RequestID: 9, Writer: own, Key: "player"}, deniedPrepare},
 		{&wire.Prepare{RequestID: 9, Writer: foreign, Key: "player/1"}, deniedPrepare},

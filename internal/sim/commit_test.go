@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -88,35 +89,31 @@ func TestCommitTakesOneRequestAndOneSyncOnEachVoter(t *testing.T) {
 	})
 }
 
-// strandCommit leaves a commit pending at a alone, whose writer then dies.
-func (s *scenario) strandCommit(owner *teller, balances ...int) {
-	s.awaitSettlement()
-	s.HoldMessages(func(from, to string, message wire.Message) bool {
-		_, isWrite := message.(*wire.Write)
-		return isWrite && from == owner.address && to != s.a.address || from == s.a.address && isReplicationMessage(message) && s.getState(s.a).GetNewest().IsIntent()
-	})
-	owner.startBalances(balances...)
-	s.requireThat("an intent", func() bool { return s.getState(s.a).GetNewest().IsIntent() })
-	s.isolateMachine(s.a)
-	owner.stop(losePower)
-	s.advanceTime(10 * millisecond)
-	s.stopNode(s.a, losePower)
-}
-
-func TestCommitAtOneVoterIsAbortedAfterAMemberWasAcquiredWithoutIt(t *testing.T) {
+func TestMalformedCommitIsRefused(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
-		l := s.newLedger()
-		owner, rival := s.startTeller(l, "owner"), s.startTeller(l, "rival")
-		s.saveBalances(owner, 1, 2, -3)
-		s.strandCommit(owner, 10, 20, -30)
-		rival.submitPostings([]posting{{key: l.keys[1], kind: history.Force}})
-		s.requireThat("the acquisition", func() bool { return rival.callCounts[l.keys[1]] == 0 })
-		require.Equal(s.t, 2, rival.accounts[l.keys[1]].balance)
-		s.Heal()
-		s.startNode(s.a)
-		s.requireThat("an abort", func() bool { return len(s.getState(s.a).Pending) == 0 })
-		s.awaitSettlement()
-		require.Equal(s.t, 1, l.balances[s.getContent(s.getState(s.a).Saved).Value])
+		version := record.Version{Generation: 1, Counter: 1}
+		for name, damage := range map[string]func(*wire.Write){
+			"no other member":       func(w *wire.Write) { w.Members = nil },
+			"broken cycle":          func(w *wire.Write) { w.Members[0].Link.NextVersion.Counter++ },
+			"member without a link": func(w *wire.Write) { w.Members[0].Link = nil },
+			"second tag":            func(w *wire.Write) { w.Members[0].Key, w.Record.Link.NextKey = "{other}", "{other}" },
+			"repeated key":          func(w *wire.Write) { w.Members[0].Key, w.Record.Link.NextKey = s.key, s.key },
+			"wrong checksum":        func(w *wire.Write) { w.Members[0].Checksum++ },
+			"later previous":        func(w *wire.Write) { w.Members[0].Link.Previous = version },
+		} {
+			newIntent := func(key, nextKey string) record.Record {
+				return record.Record{Key: key, Header: record.Header{Version: version, Grouped: true, Link: &record.Link{NextKey: nextKey, NextVersion: version}}}
+			}
+			request := &wire.Write{
+				RequestID: 1, Incarnation: s.ring.Incarnation, Writer: firstWriter,
+				Record: newIntent(s.key, s.settings.keys[1]), Members: []record.Record{newIntent(s.settings.keys[1], s.key)},
+			}
+			damage(request)
+			var reply *wire.WriteReply
+			s.operator.sendRequest(s.a.address, request, func(message wire.Message) { reply, _ = message.(*wire.WriteReply) })
+			s.requireThat("a reply", func() bool { return reply != nil })
+			require.Equal(s.t, wire.StatusInvalid, reply.Status, name)
+		}
 	})
 }
 

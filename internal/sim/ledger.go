@@ -90,6 +90,11 @@ func startLedger(faults *injector) *ledger {
 	for index := range pickElement(c.random, 2, 3, 3, 4, 5) {
 		l.keys = append(l.keys, fmt.Sprint(l.prefix, index))
 	}
+	observeFaults := c.onMessage
+	c.onMessage = func(from, to string, message wire.Message) {
+		observeFaults(from, to, message)
+		l.checkConfirmation(message)
+	}
 	l.runStep()
 	return l
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // ErrPartialCommit reports keys that were read together and show part of a commit.
-var ErrPartialCommit = errors.New("P9: part of a commit is visible")
+var ErrPartialCommit = errors.New("part of a commit is visible")
 
 // ledgerView is a teller's view of the ledger's keys.
 type ledgerView struct {
@@ -30,9 +31,8 @@ func (l *ledger) checkSum(source string, getContent func(key string) history.Con
 		total += l.balances[contents[index].Value]
 	}
 	l.cluster.counts[GroupReads]++
-	if total != 0 && l.violation == nil {
-		l.violation = fmt.Errorf("%w: at %v, %s has %v under %q, whose balances sum to %d", ErrPartialCommit, l.cluster.Now(), source, contents, l.prefix, total)
-		l.cluster.logf("%v", l.violation)
+	if total != 0 {
+		l.reportViolation("%s has %v under %q, whose balances sum to %d", source, contents, l.prefix, total)
 	}
 }
 
@@ -42,15 +42,46 @@ func (l *ledger) checkItems(source string, items []view.Item) {
 	})
 }
 
-// checkReplicas checks each node that would answer an atomic read now.
+// checkReplicas checks each node that would answer an atomic read now, and that each can restore what its intents replace.
 func (l *ledger) checkReplicas() {
 	for _, m := range l.cluster.machines {
-		if m.isRunning() && !m.process.IsCrashed() && m.node.GetReplica().IsSlotConsistent(ring.HashKey(l.prefix)) {
-			l.checkSum(m.address, func(key string) history.Content {
-				state, _ := m.node.GetStore().Get(key)
-				return l.cluster.getContent(state.Saved)
-			})
+		if !m.isRunning() || m.process.IsCrashed() || !m.node.GetReplica().IsSlotConsistent(ring.HashKey(l.prefix)) {
+			continue
 		}
+		l.checkSum(m.address, func(key string) history.Content {
+			state, _ := m.node.GetStore().Get(key)
+			if newest := state.GetNewest(); newest.IsIntent() && !newest.Link.WasAbsent && state.Saved.Version.Compare(newest.Link.Previous) < 0 {
+				l.reportViolation("%s holds an intent of %q over version %v, and has only %v saved", m.address, key, newest.Link.Previous, state.Saved.Version)
+			}
+			return l.cluster.getContent(state.Saved)
+		})
+	}
+}
+
+// checkConfirmation checks that a quorum has saved a grouped value that phase 1 returns, unless a node or a disk is missing.
+func (l *ledger) checkConfirmation(message wire.Message) {
+	c := l.cluster
+	reply, isReply := message.(*wire.PrepareReply)
+	if !isReply || reply.Status != wire.StatusOK || !reply.Newest.Grouped || reply.Newest.Deleted || len(c.history.DiskLosses) > 0 {
+		return
+	}
+	write := c.valueWrites[appendValueIDs(nil, []byte(c.getContent(reply.Newest).Value))[0]]
+	holders := c.listMachines(func(m *machine) bool {
+		if !m.isRunning() || m.process.IsCrashed() {
+			return true
+		}
+		state, _ := m.node.GetStore().Get(write.Key)
+		return state.Saved.Version.Compare(reply.Newest.Version) >= 0
+	})
+	if len(holders) < ring.QuorumSize {
+		l.reportViolation("phase 1 returns version %v of %q, which %d nodes have saved", reply.Newest.Version, write.Key, len(holders))
+	}
+}
+
+func (l *ledger) reportViolation(format string, arguments ...any) {
+	if l.violation == nil {
+		l.violation = fmt.Errorf("%w: at %v, %s", ErrPartialCommit, l.cluster.Now(), fmt.Sprintf(format, arguments...))
+		l.cluster.logf("%v", l.violation)
 	}
 }
 

@@ -47,7 +47,7 @@ func (v *Voter) handleGroupedWrite(connection eventloop.Connection, request *wir
 	case len(request.Members) == 0:
 		v.proposeWrite(connection, request, nil)
 	default:
-		v.handleCommit(connection, request, true)
+		v.handleCommit(connection, request, true, nil)
 	}
 }
 
@@ -62,36 +62,51 @@ func (v *Voter) SetCommitsPaused(isPaused bool) {
 }
 
 // handleCommit proposes a valid commit. If mayCatchUp, it first runs a barrier for a previous version that it lacks.
-func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool) {
+// A large one passes again with its finished stage.
+func (v *Voter) handleCommit(connection eventloop.Connection, request *wire.Write, mayCatchUp bool, staged *stage) {
 	if v.commits.isPaused {
-		v.commits.pausedCommits = append(v.commits.pausedCommits, func() { v.handleCommit(connection, request, mayCatchUp) })
+		v.commits.pausedCommits = append(v.commits.pausedCommits, func() { v.handleCommit(connection, request, mayCatchUp, staged) })
 		return
 	}
 	slot := ring.HashKey(request.Record.Key)
-	state, status := v.findWriterRange(slot, request.Incarnation), wire.StatusOK
+	state := v.findWriterRange(slot, request.Incarnation)
+	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}
+	status, isSaved := v.checkCommit(state, request)
+	switch {
+	case status != wire.StatusOK || isSaved:
+	case !v.canAcceptIntents(state, slot, &proposed):
+		if status = wire.StatusPreempted; mayCatchUp {
+			v.config.RunBarrier(slot, func(bool) { v.handleCommit(connection, request, false, staged) })
+			return
+		}
+	case staged != nil && len(staged.holders) == 0:
+		status = wire.StatusUnavailable
+	case staged != nil || !v.needsCommitStaging(&proposed):
+		p := v.newProposal()
+		p.Proposal, p.slot, p.stage, p.client, p.requestID = proposed, slot, staged, connection, request.RequestID
+		v.proposeCommit(state, p)
+		return
+	case v.stageValue(state, joinValues(&proposed), func(finished *stage) { v.handleCommit(connection, request, mayCatchUp, finished) }):
+		return
+	default:
+		status = wire.StatusOverloaded
+	}
+	v.releaseStage(staged)
+	v.answerWrite(connection, request, status)
+}
+
+// checkCommit is checkWrite for every member, unless one shows that the commit is saved already.
+func (v *Voter) checkCommit(state *rangeState, request *wire.Write) (status wire.Status, isSaved bool) {
 	for member := range request.ListRecords {
 		held, _ := v.store.Get(member.Key)
 		if state.canVote() && held.Saved.ProvesCommit(member.Version) {
-			v.answerWrite(connection, request, wire.StatusOK)
-			return
+			return wire.StatusOK, true
 		}
 		if status == wire.StatusOK {
 			status = v.checkWrite(state, &wire.Write{Writer: request.Writer, Record: *member}, held)
 		}
 	}
-	proposed := wire.Proposal{Proposer: request.Writer, Record: request.Record, Members: request.Members}
-	switch {
-	case status != wire.StatusOK:
-		v.answerWrite(connection, request, status)
-	case v.canAcceptIntents(state, slot, &proposed):
-		p := v.newProposal()
-		p.Proposal, p.slot, p.client, p.requestID = proposed, slot, connection, request.RequestID
-		v.proposeCommit(state, p)
-	case mayCatchUp:
-		v.config.RunBarrier(slot, func(bool) { v.handleCommit(connection, request, false) })
-	default:
-		v.answerWrite(connection, request, wire.StatusPreempted)
-	}
+	return status, false
 }
 
 // canAcceptIntents reports whether this node may append every record of proposed. It must have

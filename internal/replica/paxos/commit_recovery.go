@@ -130,14 +130,22 @@ func (r *commitRecovery) proposeCopies(intents []record.Record) {
 		copies[index].Link = &link
 	}
 	proposed, slot := wire.Proposal{Record: copies[0], Members: copies[1:]}, ring.HashKey(copies[0].Key)
-	if !v.canAcceptIntents(r.state, slot, &proposed) {
-		r.end(wire.StatusPreempted)
-		return
+	propose := func(staged *stage) {
+		if !r.state.canVote() || !v.canAcceptIntents(r.state, slot, &proposed) {
+			v.releaseStage(staged)
+			r.end(wire.StatusPreempted)
+			return
+		}
+		v.stats.CommitsCompleted++
+		p := v.newProposal()
+		p.Proposal, p.slot, p.stage, p.onEnd = proposed, slot, staged, r.end
+		v.proposeCommit(r.state, p)
 	}
-	v.stats.CommitsCompleted++
-	p := v.newProposal()
-	p.Proposal, p.slot, p.onEnd = proposed, slot, r.end
-	v.proposeCommit(r.state, p)
+	if !v.needsCommitStaging(&proposed) {
+		propose(nil)
+	} else if !v.stageValue(r.state, joinValues(&proposed), propose) {
+		r.end(wire.StatusOverloaded)
+	}
 }
 
 // rewriteAsSaved rewrites each of records by itself. They are no intents, or their commit is committed.

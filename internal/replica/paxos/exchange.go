@@ -105,7 +105,7 @@ func (v *Voter) sendProposal(c *channel, p *proposal) {
 	c.outgoing.Proposals = append(c.outgoing.Proposals, p.Proposal)
 	sent := &c.outgoing.Proposals[len(c.outgoing.Proposals)-1]
 	if p.stage != nil {
-		sent.StageID, sent.Record.Value = p.stage.id, nil
+		sent.StageID, sent.Record.Value, sent.Members = p.stage.id, nil, omitValues(p.Members)
 	}
 	c.addUsedCredit(getProposalBytes(&p.Proposal))
 	c.lastSentID = max(c.lastSentID, p.ID)

@@ -27,7 +27,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 	for index := range exchange.Proposals {
 		received := &exchange.Proposals[index]
 		if received.StageID != 0 {
-			received.Record.Value = c.stages.takeValue(received.StageID)
+			splitValues(received, c.stages.takeValue(received.StageID))
 		}
 		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: getProposalBytes(received)}
 		switch state := role.FindEpoch(v.ranges, received.RangeEpoch); {
