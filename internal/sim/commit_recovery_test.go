@@ -120,6 +120,12 @@ func (s *scenario) buildSuccessor(l *ledger, owner *teller, previous record.Reco
 	return record.Record{Key: previous.Key, Header: header, Value: value}
 }
 
+// sendCommit sends records to a in one request of owner, and ignores the reply.
+func (s *scenario) sendCommit(owner *teller, records []record.Record) {
+	request := &wire.Write{RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: records[0], Members: records[1:]}
+	s.operator.sendRequest(s.a.address, request, func(wire.Message) {})
+}
+
 func storePending(m *machine, records ...record.Record) {
 	for _, pending := range records {
 		m.node.GetStore().AppendPending(pending)
@@ -193,11 +199,9 @@ func TestPlainWriteOverAMissedCommitIsNotServedWithoutIt(t *testing.T) {
 		owner.stop(killProcess)
 		storeSaved(s.a, intents...)
 		storeSaved(s.b, intents...)
-		request := &wire.Write{
-			RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: s.buildSuccessor(l, owner, intents[0], newBalances[0]),
-		}
-		s.operator.sendRequest(s.a.address, request, func(wire.Message) {})
-		s.requireThat("the write", func() bool { return s.getState(s.c).Saved.Version == request.Record.Version })
+		later := s.buildSuccessor(l, owner, intents[0], newBalances[0])
+		s.sendCommit(owner, []record.Record{later})
+		s.requireThat("the write", func() bool { return s.getState(s.c).Saved.Version == later.Version })
 		l.checkReplicas()
 		s.requireBalances(l, newBalances)
 	})
@@ -211,8 +215,7 @@ func TestAbortAndCompletionOfOneCommitDoNotBothSucceed(t *testing.T) {
 		owner.stop(killProcess)
 		s.blockOutput(s.a, s.b, s.c)
 		s.blockOutput(s.b, s.a)
-		request := &wire.Write{RequestID: 1, Incarnation: s.ring.Incarnation, Writer: owner.owner.GetIdentity(), Record: intents[0], Members: intents[1:]}
-		s.operator.sendRequest(s.a.address, request, func(wire.Message) {})
+		s.sendCommit(owner, intents)
 		s.requireThat("an intent", func() bool { return s.getState(s.a).GetNewest().IsIntent() })
 		// c has promised past the first proposal, and so rejects it when it arrives.
 		s.c.node.GetStore().AppendPromise(s.key, intents[0].Version.Generation+1)
@@ -246,5 +249,47 @@ func TestAbortAndCompletionOfOneCommitDoNotBothSucceed(t *testing.T) {
 		s.advanceTime(50 * millisecond)
 		s.Heal()
 		s.requireBalances(l, oldBalances)
+	})
+}
+
+func TestPhaseOneReturnsNoUncommittedIntent(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		l, owner := s.startInterruptedLedger()
+		intents := s.buildIntents(l, owner)
+		storePending(s.a, intents[0])
+		reply := s.startPrepare(s.a, secondWriter)
+		s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
+		require.NotEqual(s.t, intents[0].Version, reply.Newest.Version)
+		s.requireBalances(l, oldBalances)
+	})
+}
+
+func TestPhaseOneFirstHasTheCommitSavedAtAQuorum(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		l, owner := s.startInterruptedLedger()
+		intents := s.buildIntents(l, owner)
+		storeSaved(s.a, intents...)
+		storePending(s.b, intents...)
+		s.acquireVersion(s.a, secondWriter)
+		require.True(s.t, slices.ContainsFunc([]*machine{s.b, s.c}, func(m *machine) bool {
+			held, _ := m.node.GetStore().Get(intents[2].Key)
+			return held.Saved.Version == intents[2].Version
+		}))
+	})
+}
+
+func TestVoterHoldsNoIntentWithoutItsPreviousVersion(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		l, owner := s.startInterruptedLedger()
+		missed := s.buildIntents(l, owner)
+		storeSaved(s.a, missed...)
+		storeSaved(s.b, missed...)
+		next := s.buildIntents(l, owner)
+		s.sendCommit(owner, next)
+		s.requireThat("the second commit", func() bool {
+			l.checkReplicas()
+			return s.getState(s.c).Saved.Version == next[0].Version
+		})
+		require.NoError(s.t, l.violation)
 	})
 }
