@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -136,6 +137,7 @@ func storeSaved(m *machine, records ...record.Record) {
 	for _, saved := range records {
 		saved.Link = nil
 		m.node.GetStore().AppendSaved(saved)
+		m.node.GetFeed().HandleGroupedSaved(ring.HashKey(saved.Key), saved.Key)
 	}
 }
 
