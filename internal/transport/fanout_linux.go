@@ -14,8 +14,7 @@ import (
 // therefore hands a long list of writes to sender goroutines, and goes on with the next events. Only the
 // system calls leave the loop. See journal/batching.md.
 const (
-	// minDelegatedWrites is the number of socket writes that pays for the wake-up of the senders.
-	minDelegatedWrites = 8
+	maxSenders = 3
 	// maxDelegatedBytes limits what one socket has with the senders.
 	maxDelegatedBytes = 128 << 10
 	// processorsPerSender keeps senders off a small machine, where they would only wait for a core.
@@ -32,11 +31,11 @@ type delegatedOutput struct {
 }
 
 // setDelegating implements delegatingPoller.
-func (p *epollPoller) setDelegating(writeCount int) {
-	if writeCount >= minDelegatedWrites && p.delegatedSockets == nil {
+func (p *epollPoller) setDelegating(isDelegating bool) {
+	if isDelegating && p.delegatedSockets == nil {
 		p.startSenders()
 	}
-	p.isDelegating = writeCount >= minDelegatedWrites && cap(p.delegatedSockets) > 0
+	p.isDelegating = isDelegating && cap(p.delegatedSockets) > 0
 }
 
 func (p *epollPoller) startSenders() {

@@ -14,7 +14,7 @@ import (
 // The clients read nothing until the end, so senders and the loop both meet full sockets.
 func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
-	const clientCount, roundCount = 2 * minDelegatedWrites, 400
+	const clientCount, roundCount = minUnbatchedFanOut, 300
 	serverLoop, clientLoop := NewLoop(), NewLoop()
 	defer serverLoop.Close()
 	defer clientLoop.Close()
@@ -31,7 +31,7 @@ func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 	var messages []wire.Message
 	clientLoop.Call(func() {
 		for round := range roundCount {
-			messages = append(messages, &wire.PrepareReply{RequestID: uint64(round), Value: make([]byte, round*100)})
+			messages = append(messages, &wire.PrepareReply{RequestID: uint64(round), Value: make([]byte, round*130)})
 			serverLoop.Call(func() {
 				// Some rounds are too short for the senders, and so are written by the loop.
 				for _, connection := range connections {

@@ -1,7 +1,5 @@
 package transport
 
-import "time"
-
 // maxHeldOutputBytes is the output above which a longer wait would save no system call.
 const maxHeldOutputBytes = 64 << 10
 
@@ -23,9 +21,9 @@ func (l *Loop) flushConnections() {
 	if isHolding || len(clients) == 0 {
 		return
 	}
-	if delegating, canDelegate := l.poller.(delegatingPoller); canDelegate && l.pacer.needsMoreCores() {
-		delegating.setDelegating(len(clients))
-		defer delegating.setDelegating(0)
+	if delegating, canDelegate := l.poller.(delegatingPoller); canDelegate && l.pacer.needsMoreCores(len(clients)) {
+		delegating.setDelegating(true)
+		defer delegating.setDelegating(false)
 	}
 	for _, connection := range clients {
 		connection.isUnflushed = false
@@ -33,9 +31,9 @@ func (l *Loop) flushConnections() {
 	}
 	clear(clients)
 	l.unflushed = clients[:0]
-	if interval := l.GetBatchInterval(); interval > 0 && outputDivisor > 0 {
+	if interval := l.GetBatchInterval(); interval > 0 {
 		l.pacer.isHoldingOutput = true
-		l.After(interval/time.Duration(outputDivisor), func() { l.pacer.isHoldingOutput = false })
+		l.After(interval/2, func() { l.pacer.isHoldingOutput = false })
 	}
 }
 

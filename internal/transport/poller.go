@@ -24,8 +24,8 @@ type poller interface {
 
 // delegatingPoller is a poller that can make socket writes on other threads.
 type delegatingPoller interface {
-	// setDelegating announces how many sockets are written next. Zero keeps the writes on the loop.
-	setDelegating(writeCount int)
+	// setDelegating says whether the next writes should leave the loop.
+	setDelegating(isDelegating bool)
 }
 
 // socket is a stream whose methods are called on the loop and never block.

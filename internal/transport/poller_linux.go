@@ -142,13 +142,6 @@ func (p *epollPoller) run() {
 		if !isBlocking && raw.Read(pollEvents) == nil {
 			continue
 		}
-		if spinMicroseconds > 0 && isBlocking {
-			for end := now + time.Duration(spinMicroseconds)*time.Microsecond; !p.pollEvents() && readClock() < end; {
-			}
-			if p.eventCount > 0 {
-				continue
-			}
-		}
 		count, _ := unix.EpollWait(p.epollDescriptor, p.events[:], -1) // fails only with EINTR
 		p.eventCount = max(count, 0)
 	}
