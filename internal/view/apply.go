@@ -221,11 +221,11 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 func (v *View) refreshKey(key string, done func()) {
 	v.reader.stats.Refreshes++
 	keyTag := computeTag(key)
-	v.findPartition(keyTag).queueRefresh(key)
+	requestID := v.findPartition(keyTag).queueRefresh(key)
 	v.addWaiter(&waiter{
 		isReady: func() bool {
 			p := v.findPartition(keyTag)
-			return p.isEmpty() || p.isVerified()
+			return p.isEmpty() || p.isVerifiedThrough(requestID)
 		},
 		done: func(error) { done() },
 	})

@@ -266,6 +266,29 @@ func TestKeyUnwatchedWhileLoadingLeavesNoEntry(t *testing.T) {
 	require.Zero(t, v.GetBytes())
 }
 
+func TestOverlappingRefreshesHoldUpNeitherWritesNorTheWatermark(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.reader.NewView(Options{})
+	require.NoError(t, c.watchPrefix(v, "{t}"))
+	c.World.RunFor(100 * time.Millisecond)
+	for _, slowed := range c.Nodes {
+		slowed.ExtraBarrierDelay = 100 * time.Millisecond
+	}
+	// Each write began before the view learned which keys are absent, and so needs a barrier.
+	completedCount, isListed := 0, false
+	for index := range 100 {
+		c.reader.HandleOwnWrite(c.Put(fmt.Sprint("{t}", index), nil), 1, func() { completedCount++ })
+		if index == 10 {
+			v.WatchPrefix("other", func(error) { isListed = true })
+		}
+		c.World.RunFor(20 * time.Millisecond)
+	}
+	require.EqualValues(t, 100, c.reader.GetStats().Refreshes)
+	require.Greater(t, completedCount, 90)
+	require.True(t, isListed)
+	require.Less(t, v.GetLag(), 400*time.Millisecond)
+}
+
 func TestHintDoesNotMoveAViewWhoseWatermarkAdvances(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.startView("key")

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -36,11 +37,12 @@ type stream struct {
 	startedRequest uint64
 	// barrierClock is the reader's clock when the stream last asked for a barrier.
 	barrierClock uint64
-	// verificationCount counts the requests that readable keys wait for. Until it is
-	// zero, the stream's watermark does not hold for the view.
+	// verificationCount counts the requests that readable keys wait for. Each limits the view's watermark.
 	verificationCount int
-	// sentListings become complete once the stream is verified.
-	sentListings []*prefixWatch
+	// streamWatermark is the last watermark that the stream gave in phaseFollowing, or zero.
+	streamWatermark time.Duration
+	// sentListings wait for the values that they named, oldest first.
+	sentListings []sentListing
 	// pendingValues holds the stream's records that are not yet applied, and any after them, oldest first.
 	pendingValues []*pendingValue
 	stage
@@ -49,6 +51,9 @@ type stream struct {
 type request struct {
 	wire.StreamRequest
 	isVerification bool
+	// maxWatermark is the stream's watermark from before the verification became necessary.
+	// It is zero if the key has been in doubt since an earlier stream.
+	maxWatermark time.Duration
 	// watches are the prefixes that the request lists for the first time.
 	watches []*prefixWatch
 	// ownWriteClock is the last of the client's own writes that the source must have.
@@ -124,10 +129,27 @@ func (p *partition) queueVerification(key string, held record.Version) *request 
 }
 
 func (p *partition) markVerification(target *request) {
-	if !target.isVerification {
-		target.isVerification = true
-		p.verificationCount++
+	maxWatermark := p.streamWatermark
+	for _, open := range p.requests[:p.sentCount] {
+		// The answer to one verification can make another necessary.
+		if open.isVerification && open.RequestID == p.startedRequest {
+			maxWatermark = min(maxWatermark, open.maxWatermark)
+		}
 	}
+	if target.isVerification {
+		target.maxWatermark = min(target.maxWatermark, maxWatermark)
+		return
+	}
+	target.isVerification, target.maxWatermark = true, maxWatermark
+	p.verificationCount++
+}
+
+// isVerifiedThrough reports whether the stream has reconciled, and has completed the verifications up
+// to requestID. On a slow cluster later ones overlap, so that the stream is never verified as a whole.
+func (p *partition) isVerifiedThrough(requestID uint64) bool {
+	return p.isVerified() || p.phase == phaseFollowing && len(p.stagedRecords) == 0 && !slices.ContainsFunc(p.requests, func(open *request) bool {
+		return open.isVerification && (open.RequestID <= requestID || open.maxWatermark == 0)
+	})
 }
 
 // queueRefresh loads key again, after a barrier that starts after this call. It
@@ -241,18 +263,23 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 		p.requests, p.sentCount = p.requests[1:], p.sentCount-1
 		p.completeRequest(completed, progress.IsHistoryLost)
 	}
-	if p.publishGroups(); !p.isVerified() {
+	if p.publishGroups(); p.phase != phaseFollowing || len(p.stagedRecords) > 0 {
 		return
 	}
-	if int64(progress.Watermark) > p.getWatermark() {
-		p.setWatermark(int64(progress.Watermark))
+	watermark := progress.Watermark
+	p.streamWatermark = watermark
+	for index := 0; p.verificationCount > 0 && index < len(p.requests); index++ {
+		if open := p.requests[index]; open.isVerification {
+			watermark = min(watermark, open.maxWatermark)
+		}
 	}
-	if len(progress.Cursors) > 0 {
+	if int64(watermark) > p.getWatermark() {
+		p.setWatermark(int64(watermark))
+	}
+	if len(progress.Cursors) > 0 && p.verificationCount == 0 {
 		p.cursors = progress.Cursors
 	}
-	if len(p.sentListings) > 0 {
-		p.completeListings()
-	}
+	p.completeListings()
 }
 
 func (p *partition) completeRequest(completed *request, isHistoryLost bool) {

@@ -287,17 +287,24 @@ func (p *partition) queueListing(operation wire.StreamOperation, watch *prefixWa
 	p.listings[watch] = current
 }
 
+// sentListing is complete once the verifications up to lastRequestID are.
+type sentListing struct {
+	watch         *prefixWatch
+	lastRequestID uint64
+}
+
 // finishListing follows the last record of the listing of watch.
 func (p *partition) finishListing(watch *prefixWatch) {
 	if current, isOpen := p.listings[watch]; isOpen {
 		watch.absenceTime, current.phase = p.view.loop.Now(), listingSent
-		p.listings[watch], p.sentListings = current, append(p.sentListings, watch)
+		p.listings[watch], p.sentListings = current, append(p.sentListings, sentListing{watch, p.view.lastRequestID})
 	}
 }
 
-// completeListings follows the arrival of every value that the finished listings named.
+// completeListings completes the finished listings whose values have all arrived.
 func (p *partition) completeListings() {
-	for _, watch := range p.sentListings {
+	for ; len(p.sentListings) > 0 && p.isVerifiedThrough(p.sentListings[0].lastRequestID); p.sentListings = p.sentListings[1:] {
+		watch := p.sentListings[0].watch
 		if _, isOpen := p.listings[watch]; !isOpen {
 			continue
 		}
@@ -307,5 +314,4 @@ func (p *partition) completeListings() {
 		}
 		p.view.sendTask.Defer()
 	}
-	p.sentListings = nil
 }

@@ -112,6 +112,7 @@ var mutations = []mutation{
 	disableCondition("view-keeps-purged-key", "view/reconcile.go", "found.getState().confirmedRequestID < p.firstRequestID"),
 	disableCondition("view-ignores-lost-history", "view/reconcile.go", "p.phase == phaseResuming && isHistoryLost"),
 	newMutation("cursor-precedes-its-barrier", "feed/stream.go", "if watermark > s.cursorTime {", "if s.cursors = f.replica.ListLogPositions(s.span.First); true {"),
+	skipStatement("verification-does-not-limit-watermark", "view/partition.go", "watermark = min(watermark, open.maxWatermark)"),
 	newMutation("progress-overtakes-large-value", "view/partition.go", "len(p.pendingValues) - 1; last >= 0", "len(p.pendingValues) - 1; false"),
 
 	// Backups.
