@@ -28,7 +28,10 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 			})
 		}
 	})
-	for _, counter := range []Counter{SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups} {
+	for _, counter := range []Counter{
+		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups,
+		Transfers, AddressChanges, OutageRollbacks, UnmountedStarts, AvailabilityChecks, FailuresDuringMoves,
+	} {
 		require.Positive(t, counts[counter], "no seed had any %s", counter)
 	}
 }
