@@ -173,7 +173,9 @@ func (n *testNode) Fail(cause error) {
 }
 
 func (n *testNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	require.True(n.cluster.t, n.controller.HandleMessage(connection, message))
+	var router eventloop.Router
+	n.controller.AddRoutes(&router)
+	require.True(n.cluster.t, router.Dispatch(connection, message))
 }
 
 func (n *testNode) HandleClose(connection eventloop.Connection, _ error) {

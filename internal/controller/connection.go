@@ -70,7 +70,7 @@ func (c *Controller) dialNode(address string, handler eventloop.Handler) eventlo
 	dialed := &localConnection{loop: c.config.Loop, handler: handler}
 	accepted := &localConnection{loop: c.config.Loop, peer: dialed}
 	accepted.handler = &handlerFuncs{
-		onMessage: func(message wire.Message) { c.HandleMessage(accepted, message) },
+		onMessage: func(message wire.Message) { c.handleMessage(accepted, message) },
 		onClose:   func(error) { c.HandleClose(accepted) },
 	}
 	dialed.peer = accepted

@@ -155,21 +155,17 @@ func (c *Controller) getRingVersion() uint64 {
 	return 0
 }
 
-// HandleMessage handles a message on an accepted connection. It returns false if
-// the message is not for the controller.
-func (c *Controller) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch message.(type) {
-	case *wire.Heartbeat, *wire.RaftEnvelope, *wire.Inspect, *wire.Locate, *wire.ForwardedCommand, *wire.Command, *wire.OpenWriter:
-		if c.ensureStarted() {
-			c.dispatchMessage(connection, message)
-		}
-		return true
-	default:
-		return false
-	}
+// AddRoutes makes router pass the control plane's messages to the controller.
+func (c *Controller) AddRoutes(router *eventloop.Router) {
+	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
+		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter))
 }
 
-func (c *Controller) dispatchMessage(connection eventloop.Connection, message wire.Message) {
+// handleMessage handles a message on an accepted connection.
+func (c *Controller) handleMessage(connection eventloop.Connection, message wire.Message) {
+	if !c.ensureStarted() {
+		return
+	}
 	switch message := message.(type) {
 	case *wire.Heartbeat:
 		if current := c.getLeader(); current != nil {

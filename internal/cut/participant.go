@@ -94,17 +94,10 @@ func (p *Participant) Close() {
 // GetSnapshotCount returns the number of open snapshots.
 func (p *Participant) GetSnapshotCount() int { return len(p.captures) }
 
-// HandleMessage reports whether message belongs to the protocol, and handles it if so.
-func (p *Participant) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch request := message.(type) {
-	case *wire.SnapshotCommand:
-		p.handleCommand(connection, request)
-	case *wire.ReadSnapshot:
-		p.handleRead(connection, request)
-	default:
-		return false
-	}
-	return true
+// AddRoutes makes router pass an export's requests to the participant.
+func (p *Participant) AddRoutes(router *eventloop.Router) {
+	eventloop.AddRoute(router, p.handleCommand)
+	eventloop.AddRoute(router, p.handleRead)
 }
 
 func (p *Participant) isTarget(target wire.SnapshotTarget) bool {

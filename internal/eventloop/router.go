@@ -28,6 +28,13 @@ func (r *Router) AddRoutes(isIncluded func(wire.Kind) bool, handle func(Connecti
 	}
 }
 
+// AddRouteForAll makes handle receive the messages that have the type of one of examples.
+func (r *Router) AddRouteForAll(handle func(Connection, wire.Message), examples ...wire.Message) {
+	for _, example := range examples {
+		r.setHandler(example.Kind(), handle)
+	}
+}
+
 func (r *Router) setHandler(kind wire.Kind, handle func(Connection, wire.Message)) {
 	if r.handlers[kind] != nil {
 		panic(fmt.Sprintf("eventloop: message kind %d has two routes", kind))

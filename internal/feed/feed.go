@@ -181,33 +181,30 @@ func (f *Feed) GetStats() Stats {
 	return stats
 }
 
-// HandleMessage reports whether message belongs to the read path, and handles it if so.
-func (f *Feed) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Read:
-		f.handleRead(connection, message)
-	case *wire.OpenStream:
-		f.openStream(connection, message)
-	case *wire.StreamRequest:
-		if target := f.findStream(connection, message.StreamID); target != nil {
-			f.handleStreamRequest(target, message)
+// AddRoutes makes router pass reads and the messages of view streams to the feed.
+func (f *Feed) AddRoutes(router *eventloop.Router) {
+	eventloop.AddRoute(router, f.handleRead)
+	eventloop.AddRoute(router, f.openStream)
+	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.StreamRequest) {
+		if target := f.findStream(connection, request.StreamID); target != nil {
+			f.handleStreamRequest(target, request)
 		}
-	case *wire.CloseStream:
-		if target := f.findStream(connection, message.StreamID); target != nil {
+	})
+	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.CloseStream) {
+		if target := f.findStream(connection, request.StreamID); target != nil {
 			f.closeStream(target)
 		}
-	case *wire.SetTick:
-		if target := f.findStream(connection, message.StreamID); target != nil {
-			f.setTick(target, message.TickTime, message.Interval)
+	})
+	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.SetTick) {
+		if target := f.findStream(connection, request.StreamID); target != nil {
+			f.setTick(target, request.TickTime, request.Interval)
 		}
-	case *wire.FeedPull:
+	})
+	eventloop.AddRoute(router, func(connection eventloop.Connection, pull *wire.FeedPull) {
 		if sender := f.clientsByConnection[connection]; sender != nil {
-			f.handlePull(sender, message)
+			f.handlePull(sender, pull)
 		}
-	default:
-		return false
-	}
-	return true
+	})
 }
 
 // HandleClose ends the streams of connection.

@@ -261,9 +261,9 @@ func TestSubscriptionsDoNotWaitForOtherLoads(t *testing.T) {
 	cluster.World.RunFor(10 * time.Millisecond)
 	serving := cluster.Nodes[0].Feed
 	reconcilePrefixes := func(streamID uint64, prefixes ...string) {
-		serving.HandleMessage(discardingConnection{}, &wire.OpenStream{StreamID: streamID, Span: wholeRing})
+		cluster.Nodes[0].HandleMessage(discardingConnection{}, &wire.OpenStream{StreamID: streamID, Span: wholeRing})
 		for index, prefix := range prefixes {
-			serving.HandleMessage(discardingConnection{}, &wire.StreamRequest{
+			cluster.Nodes[0].HandleMessage(discardingConnection{}, &wire.StreamRequest{
 				StreamID: streamID, RequestID: uint64(index + 1), Operation: wire.WatchPrefixes, Keys: []wire.KeyVersion{{Key: prefix}},
 			})
 		}

@@ -65,6 +65,7 @@ type Node struct {
 	replica    *replica.Replica
 	feed       *feed.Feed
 	controller *controller.Controller
+	router     eventloop.Router
 	cut        *cut.Participant
 
 	identity identity
@@ -123,6 +124,7 @@ func New(config Config) (*Node, error) {
 	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
 	controllerConfig.IsDiskTrusted = config.IsDiskTrusted
 	n.controller = controller.New(controllerConfig)
+	n.addRoutes()
 	n.applyRing()
 	return n, nil
 }
@@ -176,18 +178,23 @@ func (n *Node) applyRing() {
 	n.feed.HandleRing()
 }
 
+// addRoutes fills the one table by which the node dispatches the messages of accepted connections.
+func (n *Node) addRoutes() {
+	eventloop.AddRoute(&n.router, n.handleHello)
+	// Only a server's list of connected writers needs this message.
+	eventloop.AddRoute(&n.router, func(eventloop.Connection, *wire.CloseWriter) {})
+	n.replica.AddRoutes(&n.router)
+	n.feed.AddRoutes(&n.router)
+	n.controller.AddRoutes(&n.router)
+	n.cut.AddRoutes(&n.router)
+}
+
 // HandleMessage implements eventloop.Handler.
 func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if n.isStopped || n.cut.HoldMessage(n, connection, message) {
 		return
 	}
-	if hello, isHello := message.(*wire.Hello); isHello {
-		n.handleHello(connection, hello)
-		return
-	}
-	if _, isAdvisory := message.(*wire.CloseWriter); isAdvisory ||
-		n.replica.HandleMessage(connection, message) || n.feed.HandleMessage(connection, message) ||
-		n.controller.HandleMessage(connection, message) || n.cut.HandleMessage(connection, message) {
+	if n.router.Dispatch(connection, message) {
 		return
 	}
 	n.refuse(connection, &wire.Refusal{Reason: fmt.Sprintf("a node does not accept a message of kind %d on this connection", message.Kind())})

@@ -122,7 +122,6 @@ type Replica struct {
 	retainedSpans []ring.Span
 	verification  verification
 	ticker        ticker
-	router        eventloop.Router
 }
 
 // New returns a replica with no ring.
@@ -150,7 +149,6 @@ func New(config Config) *Replica {
 		RequestTimeout: config.RequestTimeout, PurgeDelay: config.PurgeDelay, ComparisonInterval: config.ComparisonInterval,
 		BatchKeyCount: config.BatchKeyCount,
 	})
-	r.AddRoutes(&r.router)
 	r.startTicker()
 	return r
 }
@@ -180,14 +178,8 @@ func (r *Replica) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, r.admission.HandlePrepare)
 	eventloop.AddRoute(router, r.voter.HandleFence)
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
-	router.AddRoutes(func(kind wire.Kind) bool {
-		return kind.IsReplication() || kind == new(wire.RingUpdate).Kind() || kind == new(wire.Refusal).Kind()
-	}, r.node.Peers.HandleMessage)
-}
-
-// HandleMessage reports whether message has a route to the replica.
-func (r *Replica) HandleMessage(connection eventloop.Connection, message wire.Message) bool {
-	return r.router.Dispatch(connection, message)
+	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
+	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))
 }
 
 // HandleClose handles the end of any connection.

@@ -8,26 +8,10 @@ import (
 // The messages in this file address one node, and are not forwarded. They have
 // no request ID: a connection carries one request at a time.
 
-func init() {
-	register[InspectDigests]()
-	register[InspectDigestsReply]()
-	register[InspectRecords]()
-	register[InspectRecordsReply]()
-	register[Scrub]()
-	register[ScrubReply]()
-	register[StartRepair]()
-	register[StartRepairReply]()
-	register[InspectWriters]()
-	register[InspectWritersReply]()
-}
-
 // InspectDigests asks a voter to run a barrier and summarize the range with RangeEpoch.
 type InspectDigests struct {
 	RangeEpoch uint64
 }
-
-// Kind implements Message.
-func (*InspectDigests) Kind() Kind { return 100 }
 
 // Transcode implements Message.
 func (m *InspectDigests) Transcode(c *Codec) { Integer(c, &m.RangeEpoch) }
@@ -39,9 +23,6 @@ type InspectDigestsReply struct {
 	Digests             []uint64
 	KeyCount, LiveBytes int64
 }
-
-// Kind implements Message.
-func (*InspectDigestsReply) Kind() Kind { return 101 }
 
 // Transcode implements Message.
 func (m *InspectDigestsReply) Transcode(c *Codec) {
@@ -72,9 +53,6 @@ type InspectRecords struct {
 	LastSlot   ring.Slot
 }
 
-// Kind implements Message.
-func (*InspectRecords) Kind() Kind { return 102 }
-
 // Transcode implements Message.
 func (m *InspectRecords) Transcode(c *Codec) {
 	Integer(c, &m.RangeEpoch)
@@ -90,9 +68,6 @@ type InspectRecordsReply struct {
 	Next ScanPosition
 }
 
-// Kind implements Message.
-func (*InspectRecordsReply) Kind() Kind { return 103 }
-
 // Transcode implements Message.
 func (m *InspectRecordsReply) Transcode(c *Codec) {
 	Integer(c, &m.Status)
@@ -105,9 +80,6 @@ type Scrub struct {
 	Span ring.Span
 }
 
-// Kind implements Message.
-func (*Scrub) Kind() Kind { return 104 }
-
 // Transcode implements Message.
 func (m *Scrub) Transcode(c *Codec) { c.Span(&m.Span) }
 
@@ -118,9 +90,6 @@ type ScrubReply struct {
 	// CorruptKeys is a sample of the corrupt keys.
 	CorruptKeys []string
 }
-
-// Kind implements Message.
-func (*ScrubReply) Kind() Kind { return 105 }
 
 // Transcode implements Message.
 func (m *ScrubReply) Transcode(c *Codec) {
@@ -134,17 +103,11 @@ type StartRepair struct {
 	Span ring.Span
 }
 
-// Kind implements Message.
-func (*StartRepair) Kind() Kind { return 106 }
-
 // Transcode implements Message.
 func (m *StartRepair) Transcode(c *Codec) { c.Span(&m.Span) }
 
 // StartRepairReply says that the repair has started.
 type StartRepairReply struct{}
-
-// Kind implements Message.
-func (*StartRepairReply) Kind() Kind { return 107 }
 
 // Transcode implements Message.
 func (*StartRepairReply) Transcode(*Codec) {}
@@ -155,9 +118,6 @@ type InspectWriters struct {
 	Name string
 }
 
-// Kind implements Message.
-func (*InspectWriters) Kind() Kind { return 108 }
-
 // Transcode implements Message.
 func (m *InspectWriters) Transcode(c *Codec) { c.String(&m.Name) }
 
@@ -165,9 +125,6 @@ func (m *InspectWriters) Transcode(c *Codec) { c.String(&m.Name) }
 type InspectWritersReply struct {
 	Names []string
 }
-
-// Kind implements Message.
-func (*InspectWritersReply) Kind() Kind { return 109 }
 
 // Transcode implements Message.
 func (m *InspectWritersReply) Transcode(c *Codec) { List(c, &m.Names, (*Codec).String) }

@@ -1,10 +1,5 @@
 package wire
 
-func init() {
-	register[StagedValue]()
-	register[BulkVote]()
-}
-
 // BulkValueBytes is the size above which a value travels on a connection's bulk stream.
 const BulkValueBytes = 64 << 10
 
@@ -13,9 +8,6 @@ type StagedValue struct {
 	StageID uint64
 	Value   []byte
 }
-
-// Kind implements Message.
-func (*StagedValue) Kind() Kind { return 58 }
 
 // Transcode implements Message.
 func (m *StagedValue) Transcode(c *Codec) {
@@ -27,9 +19,6 @@ func (m *StagedValue) Transcode(c *Codec) {
 type BulkVote struct {
 	Vote Vote
 }
-
-// Kind implements Message.
-func (*BulkVote) Kind() Kind { return 59 }
 
 // Transcode implements Message.
 func (m *BulkVote) Transcode(c *Codec) { transcodeVote(c, &m.Vote) }

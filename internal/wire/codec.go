@@ -26,44 +26,11 @@ const (
 // ErrMalformed reports bytes that are not a valid message.
 var ErrMalformed = errors.New("malformed message")
 
-// Kind is the first byte of a message. Its block says who may send it:
-// 1-39 clients and replies to them, 40-79 nodes, 80-119 operators and replies to them.
-type Kind uint8
-
-// IsRead reports whether k belongs to plain reads and view streams.
-func (k Kind) IsRead() bool { return 13 <= k && k <= 29 }
-
-// IsClient reports whether k is in the block of clients.
-func (k Kind) IsClient() bool { return k <= 39 }
-
-// IsPeer reports whether k is in the block of nodes.
-func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
-
-// IsReplication reports whether k is exchanged between the replicas of a range.
-func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 }
-
-// IsOperator reports whether k is in the block of operators.
-func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
-
 // Message is a pointer to a message struct.
 type Message interface {
 	Kind() Kind
 	// Transcode passes every field to codec, which encodes or decodes it.
 	Transcode(codec *Codec)
-}
-
-var constructors [256]func() Message
-
-// register makes the message type T decodable.
-func register[T any, P interface {
-	*T
-	Message
-}]() {
-	kind := P(new(T)).Kind()
-	if constructors[kind] != nil {
-		panic(fmt.Sprintf("wire: kind %d is registered twice", kind))
-	}
-	constructors[kind] = func() Message { return P(new(T)) }
 }
 
 // Codec encodes or decodes messages, so that each lists its fields only once.

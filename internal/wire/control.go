@@ -7,13 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[OpenWriter]()
-	register[OpenWriterReply]()
-	register[Command]()
-	register[CommandReply]()
-}
-
 // OpenWriter asks any node for a new epoch of a writer name. It needs no Hello.
 type OpenWriter struct {
 	RequestID uint64
@@ -27,9 +20,6 @@ type OpenWriter struct {
 	// Lease, unless zero, is how long the epoch lasts without an ActionRenewLease.
 	Lease time.Duration
 }
-
-// Kind implements Message.
-func (*OpenWriter) Kind() Kind { return 30 }
 
 // Transcode implements Message.
 func (m *OpenWriter) Transcode(c *Codec) {
@@ -62,9 +52,6 @@ type OpenWriterReply struct {
 	// Adoptions has those from and to the name.
 	Adoptions []record.Adoption
 }
-
-// Kind implements Message.
-func (*OpenWriterReply) Kind() Kind { return 31 }
 
 // Transcode implements Message.
 func (m *OpenWriterReply) Transcode(c *Codec) {
@@ -141,9 +128,6 @@ type CommandToken struct {
 	IsLeaderless bool `json:",omitempty"`
 }
 
-// Kind implements Message.
-func (*Command) Kind() Kind { return 80 }
-
 // Transcode implements Message.
 func (m *Command) Transcode(c *Codec) { c.JSON(m) }
 
@@ -167,9 +151,6 @@ type CommandReply struct {
 	Events    []WriterEvent    `json:",omitempty"`
 	Cursor    WriterCursor     `json:",omitzero"`
 }
-
-// Kind implements Message.
-func (*CommandReply) Kind() Kind { return 81 }
 
 // Transcode implements Message.
 func (m *CommandReply) Transcode(c *Codec) { c.JSON(m) }

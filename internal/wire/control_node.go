@@ -7,17 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[Heartbeat]()
-	register[HeartbeatReply]()
-	register[Redirect]()
-	register[Inspect]()
-	register[InspectReply]()
-	register[ForwardedCommand]()
-	register[ForwardedReply]()
-	register[RaftEnvelope]()
-}
-
 // NodeReport is the state of a node's disk and ranges.
 type NodeReport struct {
 	// DiskID is durable. It is zero while the node has no valid one.
@@ -74,9 +63,6 @@ type Heartbeat struct {
 	Report      NodeReport
 }
 
-// Kind implements Message.
-func (*Heartbeat) Kind() Kind { return 60 }
-
 // Transcode implements Message.
 func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.ClusterID)
@@ -123,9 +109,6 @@ type HeartbeatReply struct {
 	Deltas []ring.Delta
 }
 
-// Kind implements Message.
-func (*HeartbeatReply) Kind() Kind { return 61 }
-
 // Transcode implements Message.
 func (m *HeartbeatReply) Transcode(c *Codec) {
 	Integer(c, &m.Session)
@@ -153,9 +136,6 @@ type Redirect struct {
 	RingVersion uint64
 }
 
-// Kind implements Message.
-func (*Redirect) Kind() Kind { return 62 }
-
 // Transcode implements Message.
 func (m *Redirect) Transcode(c *Codec) { c.JSON(m) }
 
@@ -167,9 +147,6 @@ type Inspect struct {
 	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion.
 	NeedsRing bool
 }
-
-// Kind implements Message.
-func (*Inspect) Kind() Kind { return 63 }
 
 // Transcode implements Message.
 func (m *Inspect) Transcode(c *Codec) { c.JSON(m) }
@@ -190,9 +167,6 @@ type InspectReply struct {
 	Wait string
 }
 
-// Kind implements Message.
-func (*InspectReply) Kind() Kind { return 64 }
-
 // Transcode implements Message.
 func (m *InspectReply) Transcode(c *Codec) { c.JSON(m) }
 
@@ -204,9 +178,6 @@ type ForwardedCommand struct {
 	FormationAddress string
 }
 
-// Kind implements Message.
-func (*ForwardedCommand) Kind() Kind { return 65 }
-
 // Transcode implements Message.
 func (m *ForwardedCommand) Transcode(c *Codec) { c.JSON(m) }
 
@@ -214,9 +185,6 @@ func (m *ForwardedCommand) Transcode(c *Codec) { c.JSON(m) }
 type ForwardedReply struct {
 	Reply CommandReply
 }
-
-// Kind implements Message.
-func (*ForwardedReply) Kind() Kind { return 66 }
 
 // Transcode implements Message.
 func (m *ForwardedReply) Transcode(c *Codec) { c.JSON(m) }
@@ -245,9 +213,6 @@ type RaftEnvelope struct {
 	// Payload is a raftpb.Message, or empty.
 	Payload []byte
 }
-
-// Kind implements Message.
-func (*RaftEnvelope) Kind() Kind { return 67 }
 
 // Transcode implements Message.
 func (m *RaftEnvelope) Transcode(c *Codec) {

@@ -10,12 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[FeedPull]()
-	register[FeedBatch]()
-	register[FeedValue]()
-}
-
 // FeedPull answers a FeedBatch with NeedsPull, or a FeedValue. It returns byte credit
 // to the streams of its connection.
 type FeedPull struct {
@@ -28,9 +22,6 @@ type FeedPull struct {
 	// TransitTime is the time from FeedBatch.SentTime until the client had applied that batch, or zero.
 	TransitTime time.Duration
 }
-
-// Kind implements Message.
-func (*FeedPull) Kind() Kind { return 18 }
 
 // Transcode implements Message.
 func (m *FeedPull) Transcode(c *Codec) {
@@ -89,9 +80,6 @@ type FeedBatch struct {
 	SentTime time.Duration
 }
 
-// Kind implements Message.
-func (*FeedBatch) Kind() Kind { return 19 }
-
 // Transcode implements Message.
 func (m *FeedBatch) Transcode(c *Codec) {
 	List(c, &m.Updates, transcodeStreamUpdate)
@@ -127,9 +115,6 @@ type FeedValue struct {
 	// SentLargeBytes is the credit for large values used on this connection so far.
 	SentLargeBytes uint64
 }
-
-// Kind implements Message.
-func (*FeedValue) Kind() Kind { return 20 }
 
 // Transcode implements Message.
 func (m *FeedValue) Transcode(c *Codec) {

@@ -2,11 +2,6 @@ package wire
 
 import "github.com/helmsgate/ringkv/internal/ring"
 
-func init() {
-	register[InspectHealth]()
-	register[InspectHealthReply]()
-}
-
 // AcceptingRange is a range in which a node can vote for a write now.
 type AcceptingRange struct {
 	Span ring.Span
@@ -22,9 +17,6 @@ func transcodeAcceptingRange(c *Codec, accepting *AcceptingRange) {
 // InspectHealth asks one node where it can vote. It needs no controller.
 type InspectHealth struct{}
 
-// Kind implements Message.
-func (*InspectHealth) Kind() Kind { return 118 }
-
 // Transcode implements Message.
 func (*InspectHealth) Transcode(*Codec) {}
 
@@ -35,9 +27,6 @@ type InspectHealthReply struct {
 	Node      ring.NodeID
 	Accepting []AcceptingRange
 }
-
-// Kind implements Message.
-func (*InspectHealthReply) Kind() Kind { return 119 }
 
 // Transcode implements Message.
 func (m *InspectHealthReply) Transcode(c *Codec) {

@@ -6,13 +6,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[Hello]()
-	register[RingUpdate]()
-	register[Refusal]()
-	register[Suspicion]()
-}
-
 // Hello opens a client's connection. The node answers with a RingUpdate, at once
 // or when it has joined a cluster, and sends another whenever its ring changes.
 // A node other than the expected one sends a Refusal, and reads no later message.
@@ -27,9 +20,6 @@ type Hello struct {
 	// IsCheckOnly asks for no RingUpdate.
 	IsCheckOnly bool
 }
-
-// Kind implements Message.
-func (*Hello) Kind() Kind { return 1 }
 
 // Transcode implements Message.
 func (m *Hello) Transcode(c *Codec) {
@@ -69,9 +59,6 @@ func (m *RingUpdate) ResolveRing(current *ring.Ring) (*ring.Ring, error) {
 	return current.ApplyDeltas(m.Deltas...)
 }
 
-// Kind implements Message.
-func (*RingUpdate) Kind() Kind { return 2 }
-
 // Transcode implements Message.
 func (m *RingUpdate) Transcode(c *Codec) {
 	Integer(c, &m.Version)
@@ -94,9 +81,6 @@ type Refusal struct {
 	Reason string
 	Cause  RefusalCause
 }
-
-// Kind implements Message.
-func (*Refusal) Kind() Kind { return 3 }
 
 // Transcode implements Message.
 func (m *Refusal) Transcode(c *Codec) {
@@ -125,9 +109,6 @@ func CheckReceiver(address string, clusterID uint64, id ring.NodeID, expectedClu
 type Suspicion struct {
 	Node ring.NodeID
 }
-
-// Kind implements Message.
-func (*Suspicion) Kind() Kind { return 4 }
 
 // Transcode implements Message.
 func (m *Suspicion) Transcode(c *Codec) { Integer(c, &m.Node) }

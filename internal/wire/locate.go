@@ -2,11 +2,6 @@ package wire
 
 import "github.com/helmsgate/ringkv/internal/ring"
 
-func init() {
-	register[Locate]()
-	register[LocateReply]()
-}
-
 // NodeAddress says at which address a node runs.
 type NodeAddress struct {
 	Node    ring.NodeID
@@ -20,9 +15,6 @@ type Locate struct {
 	Nodes                  []ring.NodeID
 }
 
-// Kind implements Message.
-func (*Locate) Kind() Kind { return 68 }
-
 // Transcode implements Message.
 func (m *Locate) Transcode(c *Codec) { c.JSON(m) }
 
@@ -32,9 +24,6 @@ type LocateReply struct {
 	// Others has those of Locate.Nodes for which the sender may know a newer address.
 	Others []NodeAddress
 }
-
-// Kind implements Message.
-func (*LocateReply) Kind() Kind { return 69 }
 
 // Transcode implements Message.
 func (m *LocateReply) Transcode(c *Codec) { c.JSON(m) }

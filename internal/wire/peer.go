@@ -7,13 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[PeerHello]()
-	register[Witness]()
-	register[WriterEpochs]()
-	register[Exchange]()
-}
-
 // PeerHello opens the one connection between two neighbors. Each end sends it first.
 type PeerHello struct {
 	ClusterID uint64
@@ -25,9 +18,6 @@ type PeerHello struct {
 	DiskID      uint64
 	RingVersion uint64
 }
-
-// Kind implements Message.
-func (*PeerHello) Kind() Kind { return 40 }
 
 // Transcode implements Message.
 func (m *PeerHello) Transcode(c *Codec) {
@@ -47,9 +37,6 @@ type Witness struct {
 	Position record.Position
 }
 
-// Kind implements Message.
-func (*Witness) Kind() Kind { return 41 }
-
 // Transcode implements Message.
 func (m *Witness) Transcode(c *Codec) {
 	Integer(c, &m.DiskID)
@@ -60,9 +47,6 @@ func (m *Witness) Transcode(c *Codec) {
 type WriterEpochs struct {
 	Writers []record.Writer
 }
-
-// Kind implements Message.
-func (*WriterEpochs) Kind() Kind { return 42 }
 
 // Transcode implements Message.
 func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer) }
@@ -146,9 +130,6 @@ type Exchange struct {
 func (m *Exchange) IsEmpty() bool {
 	return len(m.Proposals) == 0 && len(m.Votes) == 0 && m.CreditBytes == 0 && len(m.HeldStageIDs) == 0 && len(m.ReleasedStageIDs) == 0
 }
-
-// Kind implements Message.
-func (*Exchange) Kind() Kind { return 43 }
 
 // Transcode implements Message.
 func (m *Exchange) Transcode(c *Codec) {

@@ -5,17 +5,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[Pull]()
-	register[PullReply]()
-	register[Fetch]()
-	register[FetchReply]()
-	register[CompareSlots]()
-	register[CompareSlotsReply]()
-	register[ComparePages]()
-	register[ComparePagesReply]()
-}
-
 // PeerRequest is the common part of the requests that a follower sends to its source.
 type PeerRequest struct {
 	RequestID  uint64
@@ -53,9 +42,6 @@ type Pull struct {
 	HeldRuns []ProposalRun
 }
 
-// Kind implements Message.
-func (*Pull) Kind() Kind { return 44 }
-
 // NewReply implements PeerRequestMessage.
 func (*Pull) NewReply() PeerReplyMessage { return new(PullReply) }
 
@@ -79,9 +65,6 @@ type Fetch struct {
 	PeerRequest
 	Keys []HeldKey
 }
-
-// Kind implements Message.
-func (*Fetch) Kind() Kind { return 45 }
 
 // NewReply implements PeerRequestMessage.
 func (*Fetch) NewReply() PeerReplyMessage { return new(FetchReply) }
@@ -114,9 +97,6 @@ type CompareSlots struct {
 	// Digests is in slot order, and omits empty slots.
 	Digests []SlotValue
 }
-
-// Kind implements Message.
-func (*CompareSlots) Kind() Kind { return 46 }
 
 // NewReply implements PeerRequestMessage.
 func (*CompareSlots) NewReply() PeerReplyMessage { return new(CompareSlotsReply) }
@@ -153,9 +133,6 @@ type ComparePages struct {
 	// MaxKeyCount limits the keys that the source scans.
 	MaxKeyCount int
 }
-
-// Kind implements Message.
-func (*ComparePages) Kind() Kind { return 47 }
 
 // NewReply implements PeerRequestMessage.
 func (*ComparePages) NewReply() PeerReplyMessage { return new(ComparePagesReply) }

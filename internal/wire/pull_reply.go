@@ -59,9 +59,6 @@ type PullReply struct {
 	DurableRuns []ProposalRun
 }
 
-// Kind implements Message.
-func (*PullReply) Kind() Kind { return 48 }
-
 // Transcode implements Message.
 func (m *PullReply) Transcode(c *Codec) {
 	m.transcode(c)
@@ -81,9 +78,6 @@ type FetchReply struct {
 	States []KeyState
 }
 
-// Kind implements Message.
-func (*FetchReply) Kind() Kind { return 49 }
-
 // Transcode implements Message.
 func (m *FetchReply) Transcode(c *Codec) {
 	m.transcode(c)
@@ -99,9 +93,6 @@ type CompareSlotsReply struct {
 	// KeyCount counts the source's keys in the compared slots. The other two describe those in DifferingSlots.
 	KeyCount, DifferingKeyCount, DifferingBytes int64
 }
-
-// Kind implements Message.
-func (*CompareSlotsReply) Kind() Kind { return 50 }
 
 // Transcode implements Message.
 func (m *CompareSlotsReply) Transcode(c *Codec) {
@@ -121,9 +112,6 @@ type ComparePagesReply struct {
 	// Locations has, for each of States, the position of its value in the source's files, as a hint for the order of fetches.
 	Locations []uint64
 }
-
-// Kind implements Message.
-func (*ComparePagesReply) Kind() Kind { return 51 }
 
 // Transcode implements Message.
 func (m *ComparePagesReply) Transcode(c *Codec) {

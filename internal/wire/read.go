@@ -7,11 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[Read]()
-	register[ReadReply]()
-}
-
 // MaxKeysPerRequest is the limit on the keys of one Read or StreamRequest.
 const MaxKeysPerRequest = 256
 
@@ -45,9 +40,6 @@ type Read struct {
 	MaxBytes uint32
 }
 
-// Kind implements Message.
-func (*Read) Kind() Kind { return 13 }
-
 // Transcode implements Message.
 func (m *Read) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -76,9 +68,6 @@ type ReadReply struct {
 	NextKey string
 	HasMore bool
 }
-
-// Kind implements Message.
-func (*ReadReply) Kind() Kind { return 14 }
 
 // Transcode implements Message.
 func (m *ReadReply) Transcode(c *Codec) {

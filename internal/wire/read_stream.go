@@ -7,13 +7,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[OpenStream]()
-	register[StreamRequest]()
-	register[CloseStream]()
-	register[SetTick]()
-}
-
 // MaxOpenStreamRequests is the limit on the requests of one stream that are sent
 // and not yet reported complete.
 const MaxOpenStreamRequests = 64
@@ -28,9 +21,6 @@ type OpenStream struct {
 	// ClientTime is as in FeedPull.
 	ClientTime time.Duration
 }
-
-// Kind implements Message.
-func (*OpenStream) Kind() Kind { return 15 }
 
 // Transcode implements Message.
 func (m *OpenStream) Transcode(c *Codec) {
@@ -104,9 +94,6 @@ type StreamRequest struct {
 	ReplayAge time.Duration
 }
 
-// Kind implements Message.
-func (*StreamRequest) Kind() Kind { return 16 }
-
 // Transcode implements Message.
 func (m *StreamRequest) Transcode(c *Codec) {
 	Integer(c, &m.StreamID)
@@ -126,9 +113,6 @@ type CloseStream struct {
 	StreamID uint64
 }
 
-// Kind implements Message.
-func (*CloseStream) Kind() Kind { return 17 }
-
 // Transcode implements Message.
 func (m *CloseStream) Transcode(c *Codec) { Integer(c, &m.StreamID) }
 
@@ -139,9 +123,6 @@ type SetTick struct {
 	// A zero Interval asks for every change at once.
 	TickTime, Interval time.Duration
 }
-
-// Kind implements Message.
-func (*SetTick) Kind() Kind { return 21 }
 
 // Transcode implements Message.
 func (m *SetTick) Transcode(c *Codec) {

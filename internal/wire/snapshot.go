@@ -8,12 +8,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-func init() {
-	register[SnapshotCommand]()
-	register[SnapshotReply]()
-	register[ReadSnapshot]()
-}
-
 // GetScanPosition returns the position of key.
 func GetScanPosition(key string) ScanPosition {
 	return ScanPosition{Slot: uint32(ring.HashKey(key)), Key: key}
@@ -69,9 +63,6 @@ type SnapshotCommand struct {
 	Duration  time.Duration
 }
 
-// Kind implements Message.
-func (*SnapshotCommand) Kind() Kind { return 110 }
-
 // Transcode implements Message.
 func (m *SnapshotCommand) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -90,9 +81,6 @@ type ReadSnapshot struct {
 	MaxKeyCount int
 	Known       []KeyVersion
 }
-
-// Kind implements Message.
-func (*ReadSnapshot) Kind() Kind { return 111 }
 
 // Transcode implements Message.
 func (m *ReadSnapshot) Transcode(c *Codec) {
@@ -126,9 +114,6 @@ type SnapshotReply struct {
 	Records []record.Record
 	Next    ScanPosition
 }
-
-// Kind implements Message.
-func (*SnapshotReply) Kind() Kind { return 112 }
 
 // Transcode implements Message.
 func (m *SnapshotReply) Transcode(c *Codec) {

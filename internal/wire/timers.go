@@ -2,20 +2,12 @@ package wire
 
 import "time"
 
-func init() {
-	register[ListTimers]()
-	register[ListTimersReply]()
-}
-
 // ListTimers asks for a page of the source's remaining times to live in a range.
 type ListTimers struct {
 	PeerRequest
 	// End is the End of the last reply, or zero for the first page.
 	End int
 }
-
-// Kind implements Message.
-func (*ListTimers) Kind() Kind { return 54 }
 
 // NewReply implements PeerRequestMessage.
 func (*ListTimers) NewReply() PeerReplyMessage { return new(ListTimersReply) }
@@ -40,9 +32,6 @@ type ListTimersReply struct {
 	// End is zero after the last page.
 	End int
 }
-
-// Kind implements Message.
-func (*ListTimersReply) Kind() Kind { return 55 }
 
 // Transcode implements Message.
 func (m *ListTimersReply) Transcode(c *Codec) {

@@ -8,11 +8,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-func init() {
-	register[Transfer]()
-	register[TransferReply]()
-}
-
 // FilePosition is a point in the order of a source's files. Only that source interprets it.
 type FilePosition struct {
 	Rank, Item uint64
@@ -35,9 +30,6 @@ type Transfer struct {
 	OmitsValues                bool
 	MaxKeyCount, MaxValueBytes int
 }
-
-// Kind implements Message.
-func (*Transfer) Kind() Kind { return 52 }
 
 // NewReply implements PeerRequestMessage.
 func (*Transfer) NewReply() PeerReplyMessage { return new(TransferReply) }
@@ -80,9 +72,6 @@ func (m *TransferReply) Release() {
 		m.memory, m.Records = nil, nil
 	}
 }
-
-// Kind implements Message.
-func (*TransferReply) Kind() Kind { return 53 }
 
 // Transcode implements Message. All keys come first, then all headers, then all values, so that decoding reads no value.
 func (m *TransferReply) Transcode(c *Codec) {

@@ -2,18 +2,6 @@ package wire
 
 import "github.com/helmsgate/ringkv/internal/record"
 
-func init() {
-	register[Prepare]()
-	register[PrepareReply]()
-	register[Write]()
-	register[WriteReply]()
-	register[Fence]()
-	register[FenceReply]()
-	register[ListOwned]()
-	register[ListOwnedReply]()
-	register[CloseWriter]()
-}
-
 // Prepare asks a voter to run phase 1 for a key.
 type Prepare struct {
 	RequestID   uint64
@@ -28,9 +16,6 @@ type Prepare struct {
 	// HasBacklog is as in Write.
 	HasBacklog bool
 }
-
-// Kind implements Message.
-func (*Prepare) Kind() Kind { return 5 }
 
 // Transcode implements Message.
 func (m *Prepare) Transcode(c *Codec) {
@@ -58,9 +43,6 @@ type PrepareReply struct {
 	Window int
 }
 
-// Kind implements Message.
-func (*PrepareReply) Kind() Kind { return 6 }
-
 // Transcode implements Message.
 func (m *PrepareReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -84,9 +66,6 @@ type Write struct {
 	HasBacklog bool
 }
 
-// Kind implements Message.
-func (*Write) Kind() Kind { return 7 }
-
 // Transcode implements Message.
 func (m *Write) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -106,9 +85,6 @@ type WriteReply struct {
 	Window int
 }
 
-// Kind implements Message.
-func (*WriteReply) Kind() Kind { return 8 }
-
 // Transcode implements Message.
 func (m *WriteReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -122,9 +98,6 @@ type Fence struct {
 	Writer    record.Writer
 }
 
-// Kind implements Message.
-func (*Fence) Kind() Kind { return 9 }
-
 // Transcode implements Message.
 func (m *Fence) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -136,9 +109,6 @@ type FenceReply struct {
 	RequestID uint64
 	Status    Status
 }
-
-// Kind implements Message.
-func (*FenceReply) Kind() Kind { return 10 }
 
 // Transcode implements Message.
 func (m *FenceReply) Transcode(c *Codec) {
@@ -157,9 +127,6 @@ type ListOwned struct {
 	// Adopted, unless zero, asks instead for the records of its name up to its epoch, and fences those epochs.
 	Adopted record.Writer
 }
-
-// Kind implements Message.
-func (*ListOwned) Kind() Kind { return 11 }
 
 // Transcode implements Message.
 func (m *ListOwned) Transcode(c *Codec) {
@@ -181,9 +148,6 @@ type ListOwnedReply struct {
 	HasMore bool
 }
 
-// Kind implements Message.
-func (*ListOwnedReply) Kind() Kind { return 12 }
-
 // Transcode implements Message.
 func (m *ListOwnedReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
@@ -198,9 +162,6 @@ func (m *ListOwnedReply) Transcode(c *Codec) {
 type CloseWriter struct {
 	Writer record.Writer
 }
-
-// Kind implements Message.
-func (*CloseWriter) Kind() Kind { return 39 }
 
 // Transcode implements Message.
 func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }

@@ -23,6 +23,7 @@ type Node struct {
 	Address string
 	Process *simnet.Process
 	Feed    *feed.Feed
+	router  eventloop.Router
 	// IsIsolated cuts the node off from the other nodes, but not from clients.
 	IsIsolated bool
 	// IsDiskFailing makes every disk read fail.
@@ -55,6 +56,8 @@ func (n *Node) Start() {
 	config.Loop, config.Store, config.Replica = n.Process, n, n
 	n.Feed, n.ring, n.connections, n.barrierStart = feed.New(config), n.cluster.Ring, nil, 0
 	n.head.LogEpoch++
+	n.router = eventloop.Router{}
+	n.Feed.AddRoutes(&n.router)
 	n.Feed.HandleRing()
 	n.head.Entry++
 	n.Process.Listen(n)
@@ -81,6 +84,8 @@ func (n *Node) runAfter(delay simnet.Delay, callback func()) {
 
 func (n *Node) adoptRing() {
 	n.ring = n.cluster.Ring
+	n.router = eventloop.Router{}
+	n.Feed.AddRoutes(&n.router)
 	n.Feed.HandleRing()
 	n.head.Entry++
 	for _, connection := range n.connections {
@@ -101,7 +106,7 @@ func (n *Node) expose(key string, writeCount int) {
 
 // HandleMessage implements eventloop.Handler.
 func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if n.Feed.HandleMessage(connection, message) {
+	if n.router.Dispatch(connection, message) {
 		return
 	}
 	if !slices.Contains(n.connections, connection) {

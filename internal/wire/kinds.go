@@ -1,0 +1,176 @@
+package wire
+
+// Kind is the first byte of a message. Its block says who may send it:
+// 1-39 clients and replies to them, 40-79 nodes, 80-119 operators and replies to them.
+type Kind uint8
+
+// IsRead reports whether k belongs to plain reads and view streams.
+func (k Kind) IsRead() bool { return 13 <= k && k <= 29 }
+
+// IsClient reports whether k is in the block of clients.
+func (k Kind) IsClient() bool { return k <= 39 }
+
+// IsPeer reports whether k is in the block of nodes.
+func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
+
+// IsReplication reports whether k is exchanged between the replicas of a range.
+func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 }
+
+// IsOperator reports whether k is in the block of operators.
+func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
+
+// The kind of each message. A released kind keeps its number and its fields.
+
+func (*Hello) Kind() Kind                { return 1 }
+func (*RingUpdate) Kind() Kind           { return 2 }
+func (*Refusal) Kind() Kind              { return 3 }
+func (*Suspicion) Kind() Kind            { return 4 }
+func (*Prepare) Kind() Kind              { return 5 }
+func (*PrepareReply) Kind() Kind         { return 6 }
+func (*Write) Kind() Kind                { return 7 }
+func (*WriteReply) Kind() Kind           { return 8 }
+func (*Fence) Kind() Kind                { return 9 }
+func (*FenceReply) Kind() Kind           { return 10 }
+func (*ListOwned) Kind() Kind            { return 11 }
+func (*ListOwnedReply) Kind() Kind       { return 12 }
+func (*Read) Kind() Kind                 { return 13 }
+func (*ReadReply) Kind() Kind            { return 14 }
+func (*OpenStream) Kind() Kind           { return 15 }
+func (*StreamRequest) Kind() Kind        { return 16 }
+func (*CloseStream) Kind() Kind          { return 17 }
+func (*FeedPull) Kind() Kind             { return 18 }
+func (*FeedBatch) Kind() Kind            { return 19 }
+func (*FeedValue) Kind() Kind            { return 20 }
+func (*SetTick) Kind() Kind              { return 21 }
+func (*OpenWriter) Kind() Kind           { return 30 }
+func (*OpenWriterReply) Kind() Kind      { return 31 }
+func (*CloseWriter) Kind() Kind          { return 39 }
+func (*PeerHello) Kind() Kind            { return 40 }
+func (*Witness) Kind() Kind              { return 41 }
+func (*WriterEpochs) Kind() Kind         { return 42 }
+func (*Exchange) Kind() Kind             { return 43 }
+func (*Pull) Kind() Kind                 { return 44 }
+func (*Fetch) Kind() Kind                { return 45 }
+func (*CompareSlots) Kind() Kind         { return 46 }
+func (*ComparePages) Kind() Kind         { return 47 }
+func (*PullReply) Kind() Kind            { return 48 }
+func (*FetchReply) Kind() Kind           { return 49 }
+func (*CompareSlotsReply) Kind() Kind    { return 50 }
+func (*ComparePagesReply) Kind() Kind    { return 51 }
+func (*Transfer) Kind() Kind             { return 52 }
+func (*TransferReply) Kind() Kind        { return 53 }
+func (*ListTimers) Kind() Kind           { return 54 }
+func (*ListTimersReply) Kind() Kind      { return 55 }
+func (*StagedValue) Kind() Kind          { return 58 }
+func (*BulkVote) Kind() Kind             { return 59 }
+func (*Heartbeat) Kind() Kind            { return 60 }
+func (*HeartbeatReply) Kind() Kind       { return 61 }
+func (*Redirect) Kind() Kind             { return 62 }
+func (*Inspect) Kind() Kind              { return 63 }
+func (*InspectReply) Kind() Kind         { return 64 }
+func (*ForwardedCommand) Kind() Kind     { return 65 }
+func (*ForwardedReply) Kind() Kind       { return 66 }
+func (*RaftEnvelope) Kind() Kind         { return 67 }
+func (*Locate) Kind() Kind               { return 68 }
+func (*LocateReply) Kind() Kind          { return 69 }
+func (*Command) Kind() Kind              { return 80 }
+func (*CommandReply) Kind() Kind         { return 81 }
+func (*InspectDigests) Kind() Kind       { return 100 }
+func (*InspectDigestsReply) Kind() Kind  { return 101 }
+func (*InspectRecords) Kind() Kind       { return 102 }
+func (*InspectRecordsReply) Kind() Kind  { return 103 }
+func (*Scrub) Kind() Kind                { return 104 }
+func (*ScrubReply) Kind() Kind           { return 105 }
+func (*StartRepair) Kind() Kind          { return 106 }
+func (*StartRepairReply) Kind() Kind     { return 107 }
+func (*InspectWriters) Kind() Kind       { return 108 }
+func (*InspectWritersReply) Kind() Kind  { return 109 }
+func (*SnapshotCommand) Kind() Kind      { return 110 }
+func (*ReadSnapshot) Kind() Kind         { return 111 }
+func (*SnapshotReply) Kind() Kind        { return 112 }
+func (*InspectActivity) Kind() Kind      { return 113 }
+func (*InspectActivityReply) Kind() Kind { return 114 }
+func (*InspectHealth) Kind() Kind        { return 118 }
+func (*InspectHealthReply) Kind() Kind   { return 119 }
+
+// constructors holds, by kind, a function that returns an empty message.
+var constructors = [256]func() Message{
+	1:   newMessage[Hello],
+	2:   newMessage[RingUpdate],
+	3:   newMessage[Refusal],
+	4:   newMessage[Suspicion],
+	5:   newMessage[Prepare],
+	6:   newMessage[PrepareReply],
+	7:   newMessage[Write],
+	8:   newMessage[WriteReply],
+	9:   newMessage[Fence],
+	10:  newMessage[FenceReply],
+	11:  newMessage[ListOwned],
+	12:  newMessage[ListOwnedReply],
+	13:  newMessage[Read],
+	14:  newMessage[ReadReply],
+	15:  newMessage[OpenStream],
+	16:  newMessage[StreamRequest],
+	17:  newMessage[CloseStream],
+	18:  newMessage[FeedPull],
+	19:  newMessage[FeedBatch],
+	20:  newMessage[FeedValue],
+	21:  newMessage[SetTick],
+	30:  newMessage[OpenWriter],
+	31:  newMessage[OpenWriterReply],
+	39:  newMessage[CloseWriter],
+	40:  newMessage[PeerHello],
+	41:  newMessage[Witness],
+	42:  newMessage[WriterEpochs],
+	43:  newMessage[Exchange],
+	44:  newMessage[Pull],
+	45:  newMessage[Fetch],
+	46:  newMessage[CompareSlots],
+	47:  newMessage[ComparePages],
+	48:  newMessage[PullReply],
+	49:  newMessage[FetchReply],
+	50:  newMessage[CompareSlotsReply],
+	51:  newMessage[ComparePagesReply],
+	52:  newMessage[Transfer],
+	53:  newMessage[TransferReply],
+	54:  newMessage[ListTimers],
+	55:  newMessage[ListTimersReply],
+	58:  newMessage[StagedValue],
+	59:  newMessage[BulkVote],
+	60:  newMessage[Heartbeat],
+	61:  newMessage[HeartbeatReply],
+	62:  newMessage[Redirect],
+	63:  newMessage[Inspect],
+	64:  newMessage[InspectReply],
+	65:  newMessage[ForwardedCommand],
+	66:  newMessage[ForwardedReply],
+	67:  newMessage[RaftEnvelope],
+	68:  newMessage[Locate],
+	69:  newMessage[LocateReply],
+	80:  newMessage[Command],
+	81:  newMessage[CommandReply],
+	100: newMessage[InspectDigests],
+	101: newMessage[InspectDigestsReply],
+	102: newMessage[InspectRecords],
+	103: newMessage[InspectRecordsReply],
+	104: newMessage[Scrub],
+	105: newMessage[ScrubReply],
+	106: newMessage[StartRepair],
+	107: newMessage[StartRepairReply],
+	108: newMessage[InspectWriters],
+	109: newMessage[InspectWritersReply],
+	110: newMessage[SnapshotCommand],
+	111: newMessage[ReadSnapshot],
+	112: newMessage[SnapshotReply],
+	113: newMessage[InspectActivity],
+	114: newMessage[InspectActivityReply],
+	118: newMessage[InspectHealth],
+	119: newMessage[InspectHealthReply],
+}
+
+func newMessage[T any, P interface {
+	*T
+	Message
+}]() Message {
+	return P(new(T))
+}
