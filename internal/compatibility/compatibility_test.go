@@ -82,6 +82,9 @@ func checkKeys(t *testing.T, client *ringkv.Client, expected map[string]expected
 		require.Equal(t, expected[item.Key].Owner, item.Owner, "key %q", item.Key)
 		if item.Found {
 			expectedLiveKeys = append(expectedLiveKeys, item.Key)
+			_, ttl, err := client.GetTTL(ctx, item.Key)
+			require.NoError(t, err)
+			require.Equal(t, strings.HasSuffix(item.Key, "/expiring"), ttl > 0, "key %q", item.Key)
 		}
 	}
 	for item, err := range client.Scan(ctx, "") {

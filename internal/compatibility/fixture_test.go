@@ -32,7 +32,7 @@ const (
 	waitTimeout = 2 * time.Minute
 )
 
-// nodeAddresses are fixed, because a data directory belongs to its node's address.
+// nodeAddresses are those that the fixtures' rings and expected states name.
 var nodeAddresses = []string{"127.0.0.1:11901", "127.0.0.1:11902", "127.0.0.1:11903"}
 
 // expectedState is the contents of expectedName.

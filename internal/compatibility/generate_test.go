@@ -66,6 +66,20 @@ func (w *workload) writeEveryKind(prefix string, writer, other *ringkv.Writer) {
 	item, err := writer.Acquire(ctx, prefix+"acquired")
 	w.recordKey(item.Key, writer.Name(), "", item.Version, err)
 
+	version, err = writer.Put(ctx, prefix+"expiring", value, ringkv.TTL(ringkv.MaxTTL))
+	w.recordKey(prefix+"expiring", writer.Name(), hashValue(value, true), version, err)
+
+	var batch ringkv.Batch
+	members := []string{prefix + "{" + prefix + "}/gold", prefix + "{" + prefix + "}/items"}
+	for _, key := range members {
+		batch.Put(key, value)
+	}
+	committed, err := writer.CommitAsync(&batch).WaitItems(ctx, members...)
+	require.NoError(w.t, err)
+	for index, key := range members {
+		w.recordKey(key, writer.Name(), hashValue(value, true), committed[index].Version, nil)
+	}
+
 	w.putValue(writer, prefix+"forced", value)
 	item, err = other.Acquire(ctx, prefix+"forced", ringkv.Force())
 	w.recordKey(item.Key, other.Name(), hashValue(value, true), item.Version, err)
