@@ -114,6 +114,6 @@ saved marks. Queued commits are not coalesced.
 | One `Put` of 3,000 bytes | 1.99, 1.36, 1.33 | 20,300, 22,300, 22,200 | 5.7, 4.0, 3.8 |
 | `Commit` | 0.81, 1.47, 1.61 | 13,900, 15,000, 13,000 | 22.7, 10.1, 12.2 |
 | 10 `PutAsync` | 1.46, 1.46, 1.81 | 12,100, 11,600, 10,400 | 9.5, 10.3, 12.6 |
-| `AcquireGroup` | 2.07, 1.44, 2.60 | LASTROW |
+| `AcquireGroup` | 2.07, 1.44, 2.60 | 7,300, 6,400, 7,800 | 32.5, 17.0, 14.8 |
 
 One caller waits about as long as for one write. At saturation a commit costs about 1.6 writes, since each key is still an index update and two log entries on each voter.

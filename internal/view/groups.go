@@ -60,6 +60,8 @@ type stagedRecord struct {
 type stage struct {
 	stagedRecords []stagedRecord
 	stagedIndexes map[string]int
+	// The records wait for the verifications up to lastBlockingID, whose keys may be behind them.
+	lastBlockingID uint64
 }
 
 // stageRecord reports whether saved, which is borrowed memory, waits for publishGroups.
@@ -96,25 +98,29 @@ func (p *partition) stageRecord(saved *record.Record, presence wire.ValuePresenc
 	return true, nil
 }
 
-// publishGroups applies the staged records if the stream is verified.
+// publishGroups applies the staged records, unless a readable key may be behind them.
 func (p *partition) publishGroups() {
 	v := p.view
 	if v.commitWaiterCount > 0 {
 		v.sendTask.Defer()
 	}
-	if len(p.stagedRecords) == 0 || !p.isVerified() {
+	if p.phase != phaseFollowing {
+		p.lastBlockingID = v.lastRequestID
+	}
+	if len(p.stagedRecords) == 0 || !p.hasCompletedVerifications(p.lastBlockingID) {
 		return
 	}
 	// The absence of a key with an overlay is inconclusive. It starts a verification, for which the others wait.
 	for index := range p.stagedRecords {
-		if staged := &p.stagedRecords[index]; staged.decoded == nil {
+		if staged := &p.stagedRecords[index]; staged.decoded == nil && !staged.isDiscarded {
 			found := v.table.lookUp(staged.Key)
 			if found.entry.isVisible() && (found.getState().isOverlay || !hasStarted(staged.startedRequest, found.getState().minRequestID)) {
 				p.applyStaged(staged)
+				p.lastBlockingID = v.lastRequestID
 			}
 		}
 	}
-	if !p.isVerified() {
+	if !p.hasCompletedVerifications(p.lastBlockingID) {
 		return
 	}
 	v.groupLock.runPublication(func() {
@@ -125,8 +131,13 @@ func (p *partition) publishGroups() {
 	clear(p.stagedRecords)
 	clear(p.stagedIndexes)
 	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
-		p.stage = stage{}
+		p.stagedRecords, p.stagedIndexes = nil, nil
 	}
+}
+
+// hasCompletedVerifications ignores those after lastID, which on a slow cluster may always be open.
+func (p *partition) hasCompletedVerifications(lastID uint64) bool {
+	return p.phase == phaseFollowing && !slices.ContainsFunc(p.requests, func(open *request) bool { return open.isVerification && open.RequestID <= lastID })
 }
 
 func (p *partition) applyStaged(staged *stagedRecord) {

@@ -20,7 +20,7 @@ var commitMutations = []mutation{
 	disableCondition("commit-fed-from-inconsistent-slot", "feed/groups.go", "!f.replica.IsSlotConsistent(next.slot)"),
 	newMutation("commit-read-from-inconsistent-slot", "feed/groups.go", "if !request.IsAtomic || !slices", "if true || !slices"),
 	disableCondition("commit-watermark-passes-group", "feed/stream.go", "s.groups.hasChange"),
-	newMutation("commit-published-during-reconcile", "view/groups.go", "if len(p.stagedRecords) == 0 || !p.isVerified() {", "for index := range p.stagedRecords {\np.applyStaged(&p.stagedRecords[index])\n}\nif len(p.stagedRecords) == 0 {"),
+	newMutation("commit-published-during-reconcile", "view/groups.go", "return p.phase == phaseFollowing && !slices", "return true || !slices"),
 	newMutation("commit-overlaid-without-previous", "view/groups.go", "found.entry.version == previous ||", "true ||"),
 	newMutation("commit-overlaid-by-plain-read", "view/get.go", " && !saved.Grouped", ""),
 	newMutation("commit-intent-is-exported", "cut/participant.go", "p.omitIntentRanges(p.listVotedRanges())", "p.listVotedRanges()"),
