@@ -97,9 +97,10 @@ A model that wrote none of it looked for counterexamples, first in this page and
 - A forced acquisition of grouped keys takes three round trips, and a busy owner would prepare again within them every time. A preempted write of grouped keys therefore waits 6 to 12 hedge delays.
   Without the wait, the acquisition came only after all 200 queued commits in 5 of 6 simulated runs.
 - The first version sent a large commit inline, ahead of every vote on its link. Its values are now staged as one. A view still gets a large grouped value inline.
+- A view first kept grouped records back during any verification. On a slow cluster those overlap without end, so it now waits only for those of its reconcile, or of an absence in the group.
 - The first random workload made 4 commits in a seed and almost no recovery. Stalling connections at their next grouped record raised aborts from 9 to 40 in about 2,000 seeds.
 - Random seeds are weak against the recovery rules. Of 22 planted bugs, 12 failed within 300 seeds, and 10 survived 700 or more: they need a torn state and a particular quorum.
-  Directed tests that write such states into the stores catch those 10.
+  Directed tests that write such states into the stores catch those 10, and seeds now catch 3 of them by checking rules 1 and 4 directly.
 - The only two failing seeds were the checker's fault: an earlier commit can be acknowledged after a later one was cancelled, since it waits for the client's view.
 
 ## Cost
