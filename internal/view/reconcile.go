@@ -60,9 +60,10 @@ func (p *partition) startPhase(phase reconcilePhase) {
 
 // finishPhase follows the completion of awaitedRequestID.
 func (p *partition) finishPhase(isHistoryLost bool) {
-	p.absenceTime = p.view.loop.Now()
 	switch {
 	case p.phase == phaseListing:
+		// A list of changes names each absent key, but a listing only omits them.
+		p.absenceTime = p.view.loop.Now()
 		p.startPhase(phaseSweeping)
 	case p.phase == phaseResuming && isHistoryLost:
 		p.startPhase(phaseListing)
