@@ -58,4 +58,16 @@ Simulated, 6 nodes at 2,000 writes/s, slowest write-to-visible latency (`TestVie
 - **Cheap moves still stampede.** On 60 real nodes whose network was saturated, nodes sent 15 to 24 records for each write, where 7.7 were due.
   The simulator showed the same kind of effect with 1% of the packets stalled for up to 2 s: 961 moves and 10.2 records for each 6 due. Each move
   resends what changed during the lag. A move that interrupts a reconcile, or whose source then answers, now doubles the client's margins: 303 moves
-  and 6.7 records, at about the same p99. That was not repeated on the real nodes.
+  and 6.7 records, at about the same p99. That was one seed, with views fed by the origin. With three ranges on each source it was 22 to 41% too many
+  records again, since moves away from stale sources had no limit. A source that answers is now kept for 4 times the margin's widening: 6 to 10% over
+  four seeds. Neither fix was repeated on the real nodes.
+
+## Verifications that overlap
+
+While any key was in doubt, a view froze its watermark, and held back its own writes' refreshes and its prefix loads until none was. With 400 ms
+flushes a barrier takes seconds, so there was always one. Each verification now limits the watermark only to the value that preceded it, and a
+waiter needs only the verifications before its own (`TestOverlappingRefreshesHoldUpNeitherWritesNorTheWatermark`).
+
+That did not cure the run that showed the problem. With 400 ms flushes on all nodes for 17 s, saves took 3 to 10 s, and the highest lag of any view still
+grew for the whole fault. Barriers timed out at first, so streams reopened, and each reconcile took several barriers. The lag is too high there, never too low.
+A resumption also made every create in flight wait for a barrier, for no reason; that is removed, and its effect on this run is not measured.
