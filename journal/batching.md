@@ -63,6 +63,7 @@ CPUs were idle: this machine's kernel packs threads onto few virtual CPUs. A thr
 | Servers on CPUs 0-13, clients on 14-31 | 2.06 / 6.2 ms. The waits stayed, at 67% and 50% |
 | Each node on two CPUs of its own | The nodes' wait fell to 15%, but the host took 35% of the CPU time, so its latencies mean nothing |
 | `GOMAXPROCS=192` for the clients, so that each blocks in its own `epoll_wait` | 2.43 / 8.4 and 2.08 / 6.8 ms: no gain |
+| A scheduler slice of 100 or 500 µs for the nodes' threads (`sched_setattr`) | Undecided: 8 runs on an 8-vCPU machine all lost 23 to 38% of their CPU time to the host, and showed no gain |
 
 ## What bounds the CPU
 
