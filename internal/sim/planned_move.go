@@ -37,11 +37,13 @@ func (f *injector) checkPlannedMove() {
 			f.After(drawDuration(f.random, 0, f.settings.world.NetworkDelay.Maximum*pickElement[time.Duration](f.random, 0, 2, 8, 32)), func() { target = failed })
 		}
 	}
-	// The writes end, as in any run: some seeds retain fewer log entries than arrive in one round trip.
+	// The writes end early only in a seed that may retain fewer log entries than arrive in one round trip.
+	retention := f.settings.node.Storage
+	hasLongLog := retention.MaxRetainedEntries >= 64 && retention.LogRetentionBytes >= 64<<10
 	hasLeft, hasFullDisk, writesEndAt := false, false, f.Now()+f.settings.duration
 	f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.advertisedAddress}, func(*wire.CommandReply) { hasLeft = true })
 	f.waitUntil("a step of the planned move", func() bool {
-		if prober.openCount == 0 && f.Now() < writesEndAt {
+		if prober.openCount == 0 && (hasLongLog || f.Now() < writesEndAt) {
 			prober.submitWrite(history.Put, key, 0)
 		}
 		hasFullDisk = hasFullDisk || len(f.listMachines(func(m *machine) bool { return m.isRunning() && m.node.GetStore().IsFull() })) > 0
