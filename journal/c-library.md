@@ -86,6 +86,7 @@ key about the same as Go's. A single read is three times dearer than one in a ba
 The first latency probe spun on the view, and measured a p99 of 6.8 to 7.9 ms from C and 7.1 to 7.7 ms from Go, while a reader that blocked in the
 agent saw 2.1 to 5.8 ms. The spinning thread delayed the ones that woke on its core. With a short sleep between polls, C's p99 differed from Go's by +0.03, +0.82 and
 -0.29 ms in three runs, so the aim of 0.5 ms held in two. The p50 is 0.04 to 0.18 ms higher, probably the wake-up of the thread that executes the queue.
+At commit 98f826a, with commits in the table and a faster data path, the p99 differed by +0.06, +0.27 and +0.05 ms, and the tick had not slowed.
 
 ## Commits
 
