@@ -129,6 +129,8 @@ type DiskLoss struct {
 	// Observer is the Read.Observer of the node's replica.
 	Observer string
 	Time     time.Duration
+	// ReadCount is the length of History.Reads at Time. It orders the loss among the reads of that instant.
+	ReadCount int
 }
 
 // Copy is what one replica holds for a key after the cluster has converged.
@@ -176,7 +178,7 @@ func (h *History) Check() error {
 	for _, key := range h.splitByKey() {
 		if err := errors.Join(
 			key.checkOutcomes(), key.checkSurvival(), key.checkVersionOrder(), key.checkCallOrder(), key.checkDeletions(),
-			key.checkLag(), key.checkConvergence(), key.checkCatchUp(h.DiskLosses), key.checkOwnership(h.Listings),
+			key.checkLag(), key.checkConvergence(), key.checkCatchUp(h), key.checkOwnership(h.Listings),
 		); err != nil {
 			return fmt.Errorf("key %q: %w", key.name, err)
 		}

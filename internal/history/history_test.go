@@ -117,7 +117,10 @@ var checkCases = map[string]struct {
 	"replica is missing":  {func(b *builder) { b.addCopies(2, "y", 2) }, ErrNotConverged},
 	"convergence is slow": {func(b *builder) { b.ConvergenceTime = time.Minute }, ErrNotConverged},
 
-	"old disk answers": {func(b *builder) { b.DiskLosses = []DiskLoss{{"view", b.advanceTime()}}; b.addRead("x", 1) }, ErrStaleDisk},
+	"old disk answers": {func(b *builder) {
+		b.DiskLosses = []DiskLoss{{"view", b.advanceTime(), len(b.Reads)}}
+		b.addRead("x", 1)
+	}, ErrStaleDisk},
 
 	"successor misses a write": {func(b *builder) { b.addWrite(zoneB, Force, "x", 3) }, ErrOwnership},
 	"owned key is taken":       {func(b *builder) { b.addWrite(zoneB, Acquire, "y", 3) }, ErrOwnership},

@@ -180,13 +180,13 @@ func (k *keyHistory) checkConvergence() error {
 
 // checkCatchUp checks P7: after a disk loss, a replica's answers reflect everything
 // saved before it, whatever lag they report.
-func (k *keyHistory) checkCatchUp(losses []DiskLoss) error {
-	for _, loss := range losses {
-		bound := k.findNewestVersion(loss.Time)
-		if index := slices.IndexFunc(k.reads, func(read *Read) bool {
-			return read.Observer == loss.Observer && read.Start >= loss.Time && !k.reflects(read.Content, read.Version, read.End, bound)
+func (k *keyHistory) checkCatchUp(h *History) error {
+	for _, loss := range h.DiskLosses {
+		bound, reads := k.findNewestVersion(loss.Time), h.Reads[loss.ReadCount:]
+		if index := slices.IndexFunc(reads, func(read Read) bool {
+			return read.Observer == loss.Observer && read.Key == k.name && !k.reflects(read.Content, read.Version, read.End, bound)
 		}); index >= 0 {
-			return fmt.Errorf("%w: %v, after a disk loss at %v, misses %v", ErrStaleDisk, k.reads[index], loss.Time, bound)
+			return fmt.Errorf("%w: %v, after a disk loss at %v, misses %v", ErrStaleDisk, &reads[index], loss.Time, bound)
 		}
 	}
 	return nil

@@ -220,7 +220,7 @@ func (c *cluster) startNode(m *machine) {
 	c.logf("start %s", m.address)
 	if m.hasLostData {
 		m.hasLostData = false
-		c.history.DiskLosses = append(c.history.DiskLosses, history.DiskLoss{Observer: m.address, Time: c.Now()})
+		c.history.DiskLosses = append(c.history.DiskLosses, history.DiskLoss{Observer: m.address, Time: c.Now(), ReadCount: len(c.history.Reads)})
 	}
 	process := c.StartProcess(m.address)
 	config := c.settings.node

@@ -125,6 +125,11 @@ func (c *cluster) startWriter(name string) *client {
 
 // checkTakeover checks that the cluster accepts writes, and that the stored values can be read.
 func (c *cluster) checkTakeover() {
+	var converged []record.Header
+	for _, key := range c.settings.keys {
+		state, _ := c.listVoters(key)[0].node.GetStore().Get(key)
+		converged = append(converged, state.Saved)
+	}
 	successor := c.startWriter("successor")
 	if c.err != nil {
 		return
@@ -135,7 +140,9 @@ func (c *cluster) checkTakeover() {
 	}
 	c.waitUntil("the final acquisitions", func() bool { return successor.openCount == 0 })
 	for index, write := range writes {
-		if final := c.history.FinalCopies[index*ring.ReplicaCount]; write.Outcome != history.Saved || write.Content != final.Content {
+		final := c.history.FinalCopies[index*ring.ReplicaCount]
+		isExplained := write.Content == final.Content || !write.Content.Found && c.confirmOwnerFenced(converged[index])
+		if write.Outcome != history.Saved || !isExplained {
 			c.fail(fmt.Errorf("%w: key %q converged to %v, and was followed by the %v", history.ErrOwnership, write.Key, final.Content, write))
 		}
 	}

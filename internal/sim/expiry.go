@@ -91,3 +91,15 @@ func (c *cluster) isAwaitingExpiry(saved record.Header) bool {
 		return owner.GetIdentity() == saved.Owner && !owner.IsStopped() && !owner.client.process.IsCrashed()
 	})
 }
+
+// confirmOwnerFenced reports whether saved is ephemeral and its writer is fenced. Nodes may
+// delete the key before the writer learns of the fence, which takes at most its next renewal.
+func (c *cluster) confirmOwnerFenced(saved record.Header) bool {
+	if !saved.IsEphemeral {
+		return false
+	}
+	for deadline := c.Now() + c.getLongestLease(); !c.isAwaitingExpiry(saved) && c.Now() < deadline && c.err == nil; {
+		c.advanceTime(millisecond)
+	}
+	return c.isAwaitingExpiry(saved)
+}

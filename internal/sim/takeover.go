@@ -9,8 +9,10 @@ import (
 
 // drawLease returns no lease, or one that a fault may outlast.
 func (c *cluster) drawLease() time.Duration {
-	return pickElement(c.random, 0, 0, c.settings.faultDuration, 4*c.settings.faultDuration)
+	return pickElement(c.random, 0, 0, c.settings.faultDuration, c.getLongestLease())
 }
+
+func (c *cluster) getLongestLease() time.Duration { return 4 * c.settings.faultDuration }
 
 // adoptRecentWriter adopts one of the last epochs that any client opened, dead or alive. Several clients may ask for the same.
 func adoptRecentWriter(cl *client, _ string) {
