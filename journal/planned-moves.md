@@ -28,6 +28,9 @@ Three consequences were not obvious:
 
 - A drain of C is no barrier for D, since C and D are no quorum.
 - If D fails, the controller cannot return to A, B, C: D may have voted with A. The range continues as a removal to A, B.
+  The first version of that removal left only A and B as previous voters, and made C a learner at once. Seed 68409 of a long run then wiped B before A had drained it:
+  one lost disk stopped the range until `recover --accept-data-loss`, although A, C and D held everything. The swap now lasts until A and B have drained each other, and D is then removed like any voter.
+  Remembering all four nodes in the ring would also work, and would change its stored form.
 - `OpenWriter` must fence two of the old three as well as two of the new.
 
 The first planted bug, a D that votes without its drain, survived 6,000 random seeds: it needs a write that only A and C hold at the moment of the

@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -106,5 +107,38 @@ func TestIncomingVoterTakesNoBarrierFromOutgoingVoter(t *testing.T) {
 		swap.setCutLinks([2]*machine{s.a, swap.incoming}, [2]*machine{s.b, swap.incoming})
 		s.saveWrite(s.a, firstWriter, history.Put, version)
 		s.advanceTime(200 * millisecond)
+	})
+}
+
+// Only b and the outgoing voter c hold a write when the incoming voter fails, so c must keep its role until a has that write.
+func TestDiskLossAfterFailureOfIncomingVoterNeedsNoOperator(t *testing.T) {
+	runDirected(t, 4, func(s *scenario) {
+		_, version := s.createKey()
+		swap := startSwap(s, func(current *ring.Range) bool { return current.Joining != 0 })
+		swap.setCutLinks([2]*machine{s.a, s.b}, [2]*machine{s.a, s.c},
+			[2]*machine{swap.incoming, s.a}, [2]*machine{swap.incoming, s.b}, [2]*machine{swap.incoming, s.c})
+		saved := s.saveWrite(s.b, firstWriter, history.Put, version)
+		swap.holdsReport = nil
+		s.HoldMessages(swap.isHeld)
+		s.requireThat("the swap", func() bool { return s.getRange().IsSwapping() })
+		s.stopNode(swap.incoming, killProcess)
+		s.requireThat("the failure of the incoming voter", func() bool { return !s.ring.FindNodeByAddress(swap.incoming.address).State.IsRunning() })
+		s.startNode(swap.incoming)
+		s.advanceTime(100 * millisecond)
+		s.replaceDisk(s.b, vfs.NewMemory())
+		s.startNode(s.b)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+func TestRangeRegainsThreeVotersAfterIncomingVoterFails(t *testing.T) {
+	runDirected(t, 4, func(s *scenario) {
+		created, _ := s.createKey()
+		swap := startSwap(s, (*ring.Range).IsSwapping)
+		s.stopNode(swap.incoming, killProcess)
+		s.requireThat("the return of c", func() bool { return s.getRange().HasVoter(s.getID(s.c)) && !s.getRange().IsChanging() })
+		s.HoldMessages(nil)
+		s.startNode(swap.incoming)
+		s.requireFinalContent(created.Content)
 	})
 }

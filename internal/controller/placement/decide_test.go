@@ -118,6 +118,8 @@ func (m *placementModel) catchUp(id ring.NodeID, current *ring.Range) {
 	sources, sourceCount := m.listRunning(removeID(m.listVoting(current), id)), 1
 	if incoming, _ := current.FindSwap(); id == incoming {
 		sources, sourceCount = m.listRunning(current.Previous), ring.QuorumSize
+	} else if current.HasVoter(id) {
+		sources = removeID(sources, incoming)
 	}
 	isLearner := !current.HasVoter(id)
 	if isLearner && (len(current.Voters) == ring.ReplicaCount || len(current.Previous) > 0) {

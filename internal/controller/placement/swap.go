@@ -86,10 +86,10 @@ func (d *draft) advanceSwap(current *ring.Range) {
 	switch {
 	case d.isCaughtUp(incoming, current):
 		current.Previous = nil
-	// The incoming voter may have voted, so the old three cannot simply return. Each quorum of
-	// either epoch has one of the two that stay, which continue as after a removal.
-	case hasFailed && !slices.ContainsFunc(staying, func(id ring.NodeID) bool { return !d.getHealth(id).isLive() }):
-		current.Voters, current.Previous, current.Learners = staying, staying, addID(current.Learners, outgoing)
+	// The incoming voter may have voted, so the old three cannot simply return. It is removed like any other voter, once
+	// the two that stay have drained each other: until then a write may be on only one of them and the outgoing voter.
+	case hasFailed && !slices.ContainsFunc(staying, func(id ring.NodeID) bool { return !d.getHealth(id).isLive() || !d.isCaughtUp(id, current) }):
+		current.Voters, current.Previous, current.Learners = staying, current.Voters, addID(current.Learners, outgoing)
 	default:
 		return
 	}

@@ -118,7 +118,8 @@ type rangeState struct {
 
 // RangeProgress describes how far a range has followed its sources.
 type RangeProgress struct {
-	// IsCaughtUp says that every source was drained in this epoch, durably.
+	// IsCaughtUp says that every source was drained in this epoch, durably. In a swap, the incoming
+	// voter needs any two of the previous voters, and each voter that stays needs the other.
 	IsCaughtUp bool
 	// LastDrain is the start of the last drain of any source, or zero.
 	LastDrain   time.Duration

@@ -269,7 +269,7 @@ func (s *stream) endResyncIfDone() {
 	}
 }
 
-// handleDrain starts a barrier, and reports the range as caught up once every stream is drained.
+// handleDrain starts a barrier, and reports the range as caught up once its sources are drained.
 func (e *Engine) handleDrain(drainedStream *stream) {
 	state := drainedStream.state
 	if state.CanVote() && state.HasVoter(drainedStream.peer.ID) {
@@ -278,16 +278,23 @@ func (e *Engine) handleDrain(drainedStream *stream) {
 	if state.IsIncoming {
 		e.loop.Defer(e.config.OnRestored)
 	}
-	isDrained := func() bool { return state.countDrainedStreams() >= min(len(state.streams), ring.QuorumSize) }
-	if !state.isCaughtUp && isDrained() {
+	if !state.isCaughtUp && state.isDrained(e.node.ID) {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
 		e.store.Sync(func() {
-			if !state.isCaughtUp && isDrained() && drainedStream.isCurrent() && state.resyncCount == resyncCount {
+			if !state.isCaughtUp && state.isDrained(e.node.ID) && drainedStream.isCurrent() && state.resyncCount == resyncCount {
 				state.isCaughtUp = true
 				e.config.OnCaughtUp()
 			}
 		})
 	}
+}
+
+// isDrained reports whether the sources that RangeProgress.IsCaughtUp names were drained in this epoch.
+func (state *rangeState) isDrained(self ring.NodeID) bool {
+	if incoming, _ := state.FindSwap(); incoming != 0 && incoming != self && state.IsVoter {
+		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.peer.ID != incoming && s.drained.Time == 0 })
+	}
+	return state.countDrainedStreams() >= min(len(state.streams), ring.QuorumSize)
 }
 
 // replaceSilentSource moves a learner to the next voter if its source does not answer.

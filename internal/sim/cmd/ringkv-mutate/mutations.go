@@ -77,6 +77,7 @@ var mutations = []mutation{
 	newMutation("incoming-voter-drains-one-voter", "replica/antientropy/antientropy.go", "countDrainedStreams() >= ring.QuorumSize", "countDrainedStreams() >= 1"),
 	newMutation("outgoing-voter-serves-no-drain", "replica/antientropy/source.go", "state.IsOutgoing && state.Trust == role.TrustFull", "false"),
 	newMutation("barrier-drains-outgoing-voter", "replica/antientropy/stream.go", " && state.HasVoter(drainedStream.peer.ID)", ""),
+	newMutation("swap-is-abandoned-without-drain", "controller/placement/swap.go", ".isLive() || !d.isCaughtUp(id, current)", ".isLive()"),
 	newMutation("swap-ends-without-drain", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
 
 	// Takeover.
