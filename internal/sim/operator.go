@@ -52,10 +52,10 @@ func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.Comman
 	if command.Action != wire.ActionStatus && c.random.IntN(4) == 0 {
 		// A paused node, or a hedged attempt, delivers a duplicate whose reply nobody reads.
 		o.process.After(drawDuration(c.random, 0, 8*c.settings.faultDuration), func() {
-			o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(wire.Message) {})
+			o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(wire.Message) {})
 		})
 	}
-	o.sendRequest(pickElement(c.random, c.listAddresses()...), &command, func(message wire.Message) {
+	o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(message wire.Message) {
 		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
 			repeated := command
 			repeated.Token = reply.Token
