@@ -78,9 +78,16 @@ func startProcess(t *testing.T, environment []string, arguments ...string) *proc
 	t.Helper()
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	p, command := &process{t: t, arguments: arguments}, exec.Command(executable, arguments...)
+	return startCommand(t, environment, exec.Command(executable, arguments...))
+}
+
+// startCommand starts command, which runs the test's executable as the program.
+func startCommand(t *testing.T, environment []string, command *exec.Cmd) *process {
+	t.Helper()
+	p := &process{t: t, arguments: command.Args[1:]}
 	command.Env = append(append(os.Environ(), runMainVariable+"=1", credentialsVariable+"="), environment...)
 	command.Stdout, command.Stderr = &p.stdout, &p.stderr
+	var err error
 	p.Process, err = localcluster.Start(command)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -89,7 +96,7 @@ func startProcess(t *testing.T, environment []string, arguments ...string) *proc
 			t.Error("the race detector reported a race in a child process")
 		}
 		if t.Failed() && p.stderr.String() != "" {
-			t.Logf("standard error of %.200q:\n%s", arguments, p.stderr.String())
+			t.Logf("standard error of %.200q:\n%s", p.arguments, p.stderr.String())
 		}
 	})
 	return p

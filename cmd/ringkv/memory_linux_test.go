@@ -18,12 +18,17 @@ import (
 
 const testMemoryBytes = 256 << 20
 
-// startLimitedCluster starts three nodes with testMemoryBytes each. checkPeaks requires that their peak resident
-// size, which the kernel records, is within that. The race detector multiplies it, so it skips the test.
-func startLimitedCluster(t *testing.T) (cluster *testCluster, checkPeaks func()) {
+// skipUnderRaceDetector skips t under the race detector, which multiplies the resident size.
+func skipUnderRaceDetector(t *testing.T) {
 	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("the race detector has memory of its own")
 	}
+}
+
+// startLimitedCluster starts three nodes with testMemoryBytes each. checkPeaks requires that their peak resident
+// size, which the kernel records, is within that.
+func startLimitedCluster(t *testing.T) (cluster *testCluster, checkPeaks func()) {
+	skipUnderRaceDetector(t)
 	cluster = startCluster(t, 3, "")
 	for _, node := range cluster.nodes {
 		node.kill()
@@ -58,15 +63,13 @@ func runClients(cluster *testCluster, count int, duration time.Duration, work fu
 	group.Wait()
 }
 
-func TestNodeStaysWithinItsMemoryUnderOverload(t *testing.T) {
-	const clientCount, keysPerClient = 24, 4
-	cluster, checkPeaks := startLimitedCluster(t)
-	defer checkPeaks()
+// overloadWithLargeValues makes each client write and read values of one size, up to the largest, as fast as it can.
+func overloadWithLargeValues(cluster *testCluster, clientCount int, duration time.Duration) {
+	const keysPerClient = 4
 	random := make([]byte, 4<<20)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(random)
-	// Each client writes and reads values of one size, up to the largest, as fast as it can.
 	var savedCount atomic.Int64
-	runClients(cluster, clientCount, 6*time.Second, func(ctx context.Context, number int, client *ringkv.Client) {
+	runClients(cluster, clientCount, duration, func(ctx context.Context, number int, client *ringkv.Client) {
 		writer, err := client.OpenWriter(ctx, fmt.Sprint("zone-", number))
 		if err != nil {
 			return
@@ -84,41 +87,82 @@ func TestNodeStaysWithinItsMemoryUnderOverload(t *testing.T) {
 		}
 		group.Wait()
 	})
-	t.Logf("%d writes were saved", savedCount.Load())
-	require.Greater(t, savedCount.Load(), int64(clientCount))
-	cluster.requireConvergence()
+	cluster.t.Logf("%d writes were saved", savedCount.Load())
+	require.Greater(cluster.t, savedCount.Load(), int64(clientCount))
 }
 
-func TestNodeWithFullIndexRefusesNewKeysAndRestarts(t *testing.T) {
-	cluster, checkPeaks := startLimitedCluster(t)
-	defer checkPeaks()
-	writer := cluster.openWriter("zone")
-	formatKey := func(number int) string { return fmt.Sprintf("%01000d", number) }
-	putKey := func(number int) error {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		_, err := writer.Put(ctx, formatKey(number), []byte("value"))
-		return err
-	}
+// overloadWithSmallValues makes each client keep thousands of writes of 100 B, 1 KB or 10 KB pending.
+func overloadWithSmallValues(cluster *testCluster, clientCount int, duration time.Duration) {
+	const keysPerClient = 2000
+	var savedCount atomic.Int64
+	runClients(cluster, clientCount, duration, func(ctx context.Context, number int, client *ringkv.Client) {
+		writer, err := client.OpenWriter(ctx, fmt.Sprint("zone-", number))
+		if err != nil {
+			return
+		}
+		value := make([]byte, []int{100, 1000, 10_000}[number%3])
+		_, _ = rand.NewChaCha8([32]byte{1}).Read(value)
+		var group sync.WaitGroup
+		for keyIndex := range keysPerClient {
+			group.Go(func() {
+				for key := fmt.Sprint("value/", number, "/", keyIndex); ctx.Err() == nil; {
+					if _, err := writer.Put(ctx, key, value); err == nil {
+						savedCount.Add(1)
+					}
+				}
+			})
+		}
+		group.Wait()
+	})
+	cluster.t.Logf("%d writes were saved", savedCount.Load())
+	require.Greater(cluster.t, savedCount.Load(), int64(clientCount*keysPerClient))
+}
+
+func formatLongKey(number int) string { return fmt.Sprintf("%01000d", number) }
+
+func putLongKey(t *testing.T, writer *ringkv.Writer, number int) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := writer.Put(ctx, formatLongKey(number), []byte("value"))
+	return err
+}
+
+// fillIndex writes long keys, numbered from 1, until the nodes refuse new ones. It returns their writer.
+func fillIndex(cluster *testCluster) *ringkv.Writer {
+	t, writer := cluster.t, cluster.openWriter("zone")
 	var keyCount atomic.Int64
 	var group sync.WaitGroup
 	for range 256 {
 		group.Go(func() {
-			for number := keyCount.Add(1); number < testMemoryBytes/1000 && putKey(int(number)) == nil; number = keyCount.Add(1) {
+			for number := keyCount.Add(1); number < testMemoryBytes/1000 && putLongKey(t, writer, int(number)) == nil; number = keyCount.Add(1) {
 			}
 		})
 	}
 	group.Wait()
 	t.Logf("%d keys were offered", keyCount.Load())
 	require.Greater(t, keyCount.Load(), int64(30_000))
-	require.ErrorContains(t, putKey(0), "full index")
+	require.ErrorContains(t, putLongKey(t, writer, 0), "full index")
+	return writer
+}
+
+func TestNodeStaysWithinItsMemoryUnderOverload(t *testing.T) {
+	cluster, checkPeaks := startLimitedCluster(t)
+	defer checkPeaks()
+	overloadWithLargeValues(cluster, 24, 6*time.Second)
+	cluster.requireConvergence()
+}
+
+func TestNodeWithFullIndexRefusesNewKeysAndRestarts(t *testing.T) {
+	cluster, checkPeaks := startLimitedCluster(t)
+	defer checkPeaks()
+	writer := fillIndex(cluster)
 
 	restarted := cluster.nodes[0]
 	checkPeaks()
 	restarted.kill()
 	restarted.process = startProcess(t, nil, restarted.arguments...)
 	cluster.getStatus("--wait")
-	require.NoError(t, putKey(1))
-	_, err := writer.Delete(t.Context(), formatKey(2))
+	require.NoError(t, putLongKey(t, writer, 1))
+	_, err := writer.Delete(t.Context(), formatLongKey(2))
 	require.NoError(t, err)
 }
