@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has too little space to take over part of a neighbor's arc."
           description: "Add nodes."
+      - alert: RingkvIndexFull
+        expr: ringkv_index_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped copying keys because its index is full."
+          description: "Raise --memory-bytes or add nodes."
       - alert: RingkvIndexNearLimit
         expr: ringkv_index_bytes > 0.75 * ringkv_index_limit_bytes
         for: 15m

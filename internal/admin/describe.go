@@ -42,6 +42,8 @@ func DescribeNodeState(status wire.NodeStatus) string {
 	switch {
 	case status.IsDiskFull:
 		return string(status.State) + ", disk full"
+	case status.IsIndexFull:
+		return string(status.State) + ", index full"
 	case !status.HasAnswered && status.State.IsRunning():
 		return string(status.State) + ", no answer"
 	default:

@@ -334,7 +334,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsDiskFull {
+		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
 			continue
 		}
 		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}

@@ -156,7 +156,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if answer := l.findAnswer(node.ID); answer != nil {
-			node.HasAnswered, node.IsDiskFull = true, answer.Report.IsDiskFull
+			node.HasAnswered, node.IsDiskFull, node.IsIndexFull = true, answer.Report.IsDiskFull, answer.Report.IsIndexFull
 			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
 			for _, report := range answer.Report.Ranges {
 				if current := rangesByEpoch[report.Epoch]; current != nil && current.HasVoter(node.ID) {
@@ -208,6 +208,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "did not answer with a confirmed disk"
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
+	case node.IsIndexFull:
+		return "has a full index: raise --memory-bytes, or add a node"
 	case node.Lag > l.config.DemoteAfter && isNeeded:
 		return fmt.Sprintf("lags by %v, and a range needs it: keep it running, and start or reconnect its neighbors", node.Lag.Round(time.Second))
 	case node.Lag > l.config.DemoteAfter:

@@ -254,7 +254,7 @@ func (n *Node) GetController() *controller.Controller { return n.controller }
 func (n *Node) GetReport() controller.Report {
 	stats := n.store.GetStats()
 	report := controller.Report{
-		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsFull(),
+		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexFull(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(),
 	}
 	for _, status := range n.replica.GetRangeStatuses() {

@@ -24,8 +24,8 @@ type snapshot struct {
 	network   transport.Stats
 	batchTime latency.Histogram
 
-	isReady, isDiskFull           bool
-	loopDelay, lag, batchInterval time.Duration
+	isReady, isDiskFull, isIndexFull bool
+	loopDelay, lag, batchInterval    time.Duration
 	// ring is nil before the node has joined.
 	ring               *ring.Ring
 	nodeID             ring.NodeID
@@ -67,7 +67,8 @@ func (s *Server) takeSnapshot(requestTime time.Duration) snapshot {
 		refusedClientCount: s.node.GetRefusedClientCount(),
 		nodeID:             s.node.GetID(),
 		isReady:            s.findReadinessProblem() == nil,
-		isDiskFull:         s.node.GetStore().IsFull(),
+		isDiskFull:         s.node.GetStore().IsDiskFull(),
+		isIndexFull:        s.node.GetStore().IsIndexFull(),
 	}
 	for _, status := range s.node.GetReplica().GetRangeStatuses() {
 		if status.IsVoter {
@@ -147,11 +148,12 @@ func addReplicaMetrics(c *collector) {
 }
 
 func addStorageMetrics(c *collector) {
-	c.AddFlag("disk_full", "Whether the node refuses writes for lack of space.", func(s *snapshot) bool { return s.isDiskFull })
+	c.AddFlag("disk_full", "Whether the node refuses writes for lack of disk space.", func(s *snapshot) bool { return s.isDiskFull })
 	c.AddGauge("disk_free_bytes", "Free space of the data directory's file system.", func(s *snapshot) float64 { return float64(s.storage.FreeBytes) })
 	c.AddGauge("disk_used_bytes", "Size of the store's files.", func(s *snapshot) float64 { return float64(s.storage.DiskBytes) })
 	c.AddGauge("keys", "Keys with any state, tombstones included.", func(s *snapshot) float64 { return float64(s.storage.KeyCount) })
 	c.AddGauge("index_bytes", "Memory of the index of keys.", func(s *snapshot) float64 { return float64(s.storage.IndexBytes) })
+	c.AddFlag("index_full", "Whether the index has no memory for the keys of other replicas.", func(s *snapshot) bool { return s.isIndexFull })
 	c.AddGauge("index_limit_bytes", "Size of the index at which the node refuses new keys.", func(s *snapshot) float64 { return float64(s.storage.IndexLimitBytes) })
 	c.AddGauge("cache_bytes", "Memory of the value cache.", func(s *snapshot) float64 { return float64(s.storage.CacheBytes) })
 	c.AddGauge("unsettled_keys", "Keys with a pending record.", func(s *snapshot) float64 { return float64(s.storage.UnsettledKeyCount) })

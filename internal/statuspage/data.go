@@ -94,7 +94,7 @@ func getNodeClass(status wire.NodeStatus) string {
 	switch {
 	case status.State == ring.NodeMaintenance || status.State == ring.NodeLeaving && status.HasAnswered:
 		return nodePlanned
-	case status.State != ring.NodeUp || !status.HasAnswered || status.IsDiskFull:
+	case status.State != ring.NodeUp || !status.HasAnswered || status.IsFull():
 		return nodeFailed
 	default:
 		return nodeUp

@@ -21,7 +21,7 @@ type verdict struct {
 func getConditions(status *wire.ClusterStatus) []admin.RangeCondition {
 	isWorking := map[string]bool{}
 	for _, member := range status.Nodes {
-		isWorking[member.Address] = member.HasAnswered && !member.IsDiskFull
+		isWorking[member.Address] = member.HasAnswered && !member.IsFull()
 	}
 	conditions := make([]admin.RangeCondition, len(status.Ranges))
 	for index, current := range status.Ranges {

@@ -60,10 +60,15 @@ func (s *Store) IsBacklogged() bool {
 
 // IsFull reports that the caller should stop copying values and keys from other replicas. A
 // reserve of segment files admits the other mutations. It clears when space returns.
-func (s *Store) IsFull() bool {
+func (s *Store) IsFull() bool { return s.IsDiskFull() || s.IsIndexFull() }
+
+// IsDiskFull reports whether a lack of disk space causes IsFull.
+func (s *Store) IsDiskFull() bool { return s.space.IsFull() }
+
+// IsIndexFull reports whether a lack of memory for the index causes IsFull.
+func (s *Store) IsIndexFull() bool {
 	cellBytes, freeBytes := s.index.GetCellBytes()
-	return s.space.IsFull() || s.index.GetMemoryBytes()-freeBytes > s.config.MemoryBytes/16*maxIndexSixteenths ||
-		cellBytes > index.MaxCellBytes
+	return s.index.GetMemoryBytes()-freeBytes > s.config.MemoryBytes/16*maxIndexSixteenths || cellBytes > index.MaxCellBytes
 }
 
 // CheckSpace returns [ErrDiskFull] or [ErrIndexFull] if the caller should refuse a client's change

@@ -74,6 +74,8 @@ func TestMemoryLimitShrinksCacheAndRefusesNewKeys(t *testing.T) {
 		h.store.AppendPromise(formatKey(keyCount), 1)
 	}
 	require.Less(t, h.store.GetStats().IndexBytes, int64(memoryBytes))
+	require.True(t, h.store.IsIndexFull())
+	require.False(t, h.store.IsDiskFull())
 }
 
 // limitedFS refuses to open a file or a directory while maxCount files are open.

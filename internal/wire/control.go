@@ -182,6 +182,7 @@ type NodeStatus struct {
 	// HasAnswered means that the node reported after the request began.
 	HasAnswered bool `json:"answered"`
 	IsDiskFull  bool `json:"disk_full"`
+	IsIndexFull bool `json:"index_full"`
 	// SlotCount counts the slots in which the node votes.
 	SlotCount   int   `json:"slot_count"`
 	StoredBytes int64 `json:"stored_bytes"`
@@ -189,6 +190,9 @@ type NodeStatus struct {
 	// Lag is the highest lag of the ranges in which the node votes.
 	Lag time.Duration `json:"lag_ns"`
 }
+
+// IsFull reports whether the node lacks disk space or memory for further keys.
+func (s NodeStatus) IsFull() bool { return s.IsDiskFull || s.IsIndexFull }
 
 // RangeStatus describes one range in a ClusterStatus.
 type RangeStatus struct {

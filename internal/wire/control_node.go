@@ -14,6 +14,8 @@ type NodeReport struct {
 	// Position is the end of the durable log.
 	Position   record.Position
 	IsDiskFull bool
+	// IsIndexFull means that the index has no memory for the keys of other replicas.
+	IsIndexFull bool
 	// IsDiskStalled means that a commit has recently taken as long as a node may be silent.
 	IsDiskStalled bool
 	// UnreachableNodes lists the present and former neighbors that have been silent for as long, and do not answer a probe.
@@ -25,6 +27,9 @@ type NodeReport struct {
 	// Accepting lists the ranges in which the node can vote for a write now.
 	Accepting []AcceptingRange
 }
+
+// IsFull reports whether the node lacks disk space or memory for further keys.
+func (r NodeReport) IsFull() bool { return r.IsDiskFull || r.IsIndexFull }
 
 // RangeReport is a node's progress in one range epoch.
 type RangeReport struct {
@@ -75,7 +80,7 @@ func (m *Heartbeat) Transcode(c *Codec) {
 	Integer(c, &m.Session)
 	c.Position(&m.CheckedPosition)
 	Integer(c, &m.Probe)
-	c.Flags(&m.IsConfirmed, &m.Report.IsDiskFull, &m.Report.IsDiskStalled)
+	c.Flags(&m.IsConfirmed, &m.Report.IsDiskFull, &m.Report.IsDiskStalled, &m.Report.IsIndexFull)
 	List(c, &m.Report.UnreachableNodes, Integer)
 	Integer(c, &m.Report.DiskID)
 	c.Position(&m.Report.Position)

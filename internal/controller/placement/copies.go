@@ -93,7 +93,7 @@ func (d *draft) hasCapacity(id ring.NodeID, bytes int64) bool {
 		return true
 	}
 	report := &observed.Report
-	return !report.IsDiskFull && (report.FreeBytes <= 0 || bytes <= (report.StoredBytes+report.FreeBytes)/100*maxFillPercent)
+	return !report.IsFull() && (report.FreeBytes <= 0 || bytes <= (report.StoredBytes+report.FreeBytes)/100*maxFillPercent)
 }
 
 // estimateBytes returns the live data in span, in proportion to the reports for the

@@ -140,7 +140,7 @@ func (d *draft) getHealth(id ring.NodeID) health {
 		return healthDown
 	case !observed.IsReporting:
 		return healthUnknown
-	case observed.Report.IsDiskFull:
+	case observed.Report.IsFull():
 		return healthFull
 	case d.Members[id].IsInMaintenance:
 		return healthMaintenance
@@ -238,7 +238,7 @@ func (d *draft) updateTargets() {
 		arc, hasArc := arcs[node.ID]
 		d.needsPlan = d.needsPlan || hasArc != flags.isPlanned()
 		if flags.isPlanned() {
-			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc, IsFull: d.getObservation(node.ID).Report.IsDiskFull}
+			candidate := ring.Candidate{ID: node.ID, Rack: node.Rack, Arc: arc, IsFull: d.getObservation(node.ID).Report.IsFull()}
 			if !hasArc && flags.PreviousArc.Length > 0 {
 				candidate.Arc, candidate.IsReturning = flags.PreviousArc, true
 			}
