@@ -18,6 +18,9 @@ import (
 // cgroupVariable names a cgroup directory, of version 1 or 2, in which the tests may create cgroups with a memory limit.
 const cgroupVariable = "RINGKV_TEST_CGROUP"
 
+// cgroupClientCount is enough clients of large values to take a node without a limit to twice testMemoryBytes.
+const cgroupClientCount = 96
+
 // memoryCgroup is the cgroup of one node.
 type memoryCgroup struct {
 	t *testing.T
@@ -73,12 +76,14 @@ func startCgroupCluster(t *testing.T, flags ...string) (cluster *testCluster, gr
 
 func TestCgroupLimitIsTheDefaultAndNoNodeIsKilled(t *testing.T) {
 	for name, applyLoad := range map[string]func(cluster *testCluster){
-		"large values": func(cluster *testCluster) { overloadWithLargeValues(cluster, 96, 10*time.Second) },
+		"large values": func(cluster *testCluster) {
+			require.Greater(cluster.t, overloadWithLargeValues(cluster, cgroupClientCount, 10*time.Second), cgroupClientCount)
+		},
 		"small values": func(cluster *testCluster) { overloadWithSmallValues(cluster, 24, 10*time.Second) },
 		"full index and large values": func(cluster *testCluster) {
-			overloadWithLargeValues(cluster, 96, 3*time.Second) // A full index admits only existing keys.
+			overloadWithLargeValues(cluster, cgroupClientCount, 3*time.Second) // A full index admits only existing keys.
 			fillIndex(cluster)
-			overloadWithLargeValues(cluster, 96, 10*time.Second)
+			require.Greater(cluster.t, overloadWithLargeValues(cluster, cgroupClientCount, 10*time.Second), cgroupClientCount)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,6 +104,6 @@ func TestCgroupLimitIsTheDefaultAndNoNodeIsKilled(t *testing.T) {
 // This is the control of the test above: the limit is enforced, and the load can exceed it.
 func TestCgroupKillsNodeWhoseFlagExceedsTheLimit(t *testing.T) {
 	cluster, groups := startCgroupCluster(t, "--memory-bytes", "64GiB")
-	overloadWithLargeValues(cluster, 96, 10*time.Second)
+	overloadWithLargeValues(cluster, cgroupClientCount, 10*time.Second)
 	require.True(t, slices.ContainsFunc(groups, memoryCgroup.hasOOMKill), "the kernel killed no node")
 }

@@ -64,7 +64,8 @@ func runClients(cluster *testCluster, count int, duration time.Duration, work fu
 }
 
 // overloadWithLargeValues makes each client write and read values of one size, up to the largest, as fast as it can.
-func overloadWithLargeValues(cluster *testCluster, clientCount int, duration time.Duration) {
+// It returns the number of saved writes.
+func overloadWithLargeValues(cluster *testCluster, clientCount int, duration time.Duration) int {
 	const keysPerClient = 4
 	random := make([]byte, 4<<20)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(random)
@@ -88,7 +89,7 @@ func overloadWithLargeValues(cluster *testCluster, clientCount int, duration tim
 		group.Wait()
 	})
 	cluster.t.Logf("%d writes were saved", savedCount.Load())
-	require.Greater(cluster.t, savedCount.Load(), int64(clientCount))
+	return int(savedCount.Load())
 }
 
 // overloadWithSmallValues makes each client keep thousands of writes of 100 B, 1 KB or 10 KB pending.
@@ -148,7 +149,8 @@ func fillIndex(cluster *testCluster) *ringkv.Writer {
 func TestNodeStaysWithinItsMemoryUnderOverload(t *testing.T) {
 	cluster, checkPeaks := startLimitedCluster(t)
 	defer checkPeaks()
-	overloadWithLargeValues(cluster, 24, 6*time.Second)
+	const clientCount = 24
+	require.Greater(t, overloadWithLargeValues(cluster, clientCount, 6*time.Second), clientCount)
 	cluster.requireConvergence()
 }
 
