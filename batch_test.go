@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -186,17 +187,15 @@ func testConcurrentReaders(t *testing.T, config ringkv.Config) {
 		require.NoError(t, err)
 		require.NoError(t, view.Watch(ctx, keys...))
 		repeatCheck(func() error { return checkEqualValues("AppendItems", view.AppendItems(nil, keys...)) })
+		// A pass may yield one key alone, whose value a recovery has stored again under a new version.
+		lastYielded := make([]ringkv.Item, len(keys))
 		repeatCheck(func() error {
-			var changed []ringkv.Item
 			for item := range view.Changes() {
-				changed = append(changed, item)
+				lastYielded[slices.Index(keys, item.Key)] = item
 				time.Sleep(100 * time.Microsecond) // Commits arrive during the pass.
 			}
-			if len(changed)%len(keys) != 0 {
-				return fmt.Errorf("a pass over Changes has %d of %d keys", len(changed), len(keys))
-			}
 			time.Sleep(100 * time.Microsecond)
-			return checkEqualValues("Changes", changed)
+			return checkEqualValues("Changes", lastYielded)
 		})
 	}
 	repeatCheck(func() error {

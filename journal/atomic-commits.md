@@ -118,3 +118,9 @@ saved marks. Queued commits are not coalesced.
 | `AcquireGroup` | 2.07, 1.44, 2.60 | 7,300, 6,400, 7,800 | 32.5, 17.0, 14.8 |
 
 One caller waits about as long as for one write. At saturation a commit costs about 1.6 writes, since each key is still an index update and two log entries on each voter.
+
+## A test that was too strict
+
+`TestCommit/concurrent_readers` required each pass over `Changes` to yield all ten keys or none, and failed on a starved machine with one key. In all 14
+failures that we then provoked, that key had the same value as the other nine, under a recovery's new version. That is no part of a commit. The test now keeps
+the last yielded item of each key, and requires them to agree after every pass, which is the promise itself.
