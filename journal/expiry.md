@@ -44,3 +44,20 @@ in a dense array instead, which a voter scans in steps. A key without a timer pa
   found it in 1 of its first 600 seeds. A voter now takes over in a random half of its passes.
 - **A key that expired between a backup's cut and its read** would have been exported with its whole TTL. The tombstone's ID now gives it a nanosecond.
 - **Retiring a writer** released its keys by writing their values again, which cleared their deadlines.
+- **A pass that began just before a mass expiry took over the other voters' keys** for its whole length, and 3,000 collisions needed a recovery. A pass now takes over
+  1,000 keys at most, unless the number of overdue keys has stopped falling.
+- **My first two tests of "never after a newer write" passed with that check removed.** The voter that I had cut off proposed nothing in time. The test now holds
+  the messages of whichever voter proposes first.
+
+## A million keys at once
+
+Three nodes and 7,500 writes/s on an 8-vCPU virtual machine.
+
+| variant | seconds | visible p99 before, during, ms |
+|---|---|---|
+| 16 expiries in flight at each voter | 87 | 7.6, 30.6 |
+| 64 in flight | Not valid: the tool missed the end | 14 to 25 in each second |
+| 16, with about 110 purges in a tick instead of 1,024, and the limit on takeovers (3 runs) | 64 to 74 | 7.3 to 8.6, 11.0 to 12.8 |
+
+The purges, 10 s after the deletes, were a quarter of the loop's time. I chose latency: a key that is late is harmless, and the same loop serves the game.
+Another fifth is the map from a key's cell to its timer, which a field in the cell would remove.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -80,15 +81,27 @@ func TestDeadlineSurvivesTheReplacementOfEveryDisk(t *testing.T) {
 	})
 }
 
-// A misses the write that clears the TTL, and then proposes the expiry.
-func TestStaleVoterExpiresNoNewerWrite(t *testing.T) {
+// The other two voters save a write that clears the TTL while the phase 1 of the expiry is on its way to them.
+func TestPhaseOneOfAnExpiryFindsANewerWrite(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		owner := s.startWriter("first")
-		deadline := s.putExpiring(owner, 150*millisecond)
+		s.putExpiring(owner, 100*millisecond)
 		s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
-		s.Partition([]string{s.a.address}, append(s.listAddresses(), owner.address))
-		saved := s.saveThroughClient(owner, history.Put, s.key)
-		s.advanceTime(max(0, deadline+500*millisecond-s.Now()))
+		next, proposer, origin := s.getState(s.a).Saved.Version, "", s.a
+		next.Counter++
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			if exchange, isExchange := message.(*wire.Exchange); isExchange && proposer == "" && len(exchange.Proposals) > 0 && exchange.Proposals[0].Promise != 0 {
+				proposer = from
+			}
+			return from == proposer
+		})
+		s.requireThat("phase 1", func() bool { return proposer != "" })
+		if proposer == origin.address {
+			origin = s.b
+		}
+		saved := s.saveWrite(origin, owner.writer.GetIdentity(), history.Put, next)
+		s.Heal()
+		s.advanceTime(100 * millisecond)
 		s.requireFinalContent(saved.Content)
 	})
 }

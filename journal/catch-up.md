@@ -1,0 +1,54 @@
+# Catching up in bulk
+
+## Problem
+
+Replicas must converge within 30 s of a ten-minute pause, which is 4.5 million writes. With every key distinct, `deff221` took 71 s with
+300-byte values and 90 s with 3 KB. Under load a returning node could fail to finish at all, and a learner that restarted began again.
+`verify` took over 8 minutes for 10 million keys. The receiver's loop was the limit: each key was named three times, fetched,
+and inserted into two ordered sets.
+
+## Design
+
+The source streams its saved records in the order of its files. The existing comparison still follows, and decides when the copy
+is complete. So a transfer is only an optimization: it may miss or repeat anything, and resuming needs no exact position.
+The planted bug `transfer-skips-resync` shows that the comparison is needed.
+
+## Small values: each step
+
+An empty or paused node, 3 million keys of 300 bytes, on an idle 8-vCPU virtual machine with the sources in a tmpfs.
+
+| change | seconds | limit afterwards |
+|---|---|---|
+| Stream in file order, insert key by key | 23.5, 25.2 | Ordered inserts (35 to 50%), page faults, checkpoints |
+| Sort and merge the ordered sets on workers, pool the buffers, postpone checkpoints. Measured only together | 7.8 to 9.0 | The receiver's loop |
+| Split the merge of a large set | 7.6 to 8.4 | The gain is within the noise |
+| Encode keys, headers and values apart, and reuse the source's buffers | 7.0 to 8.0 | The receiver's loop |
+
+Streaming alone gained little. The receiver's index was the cost.
+
+## Large values
+
+10 KB values ran at 650 to 796 MB/s there, 36 to 46% of the disk's limit. Both loops are busy copying: one connection carries the
+range, and each value passes through the socket and the log's buffer on the loop. A bulk window of 2 MiB instead of 512 KiB gained 12%, and was not adopted.
+More unanswered requests gained nothing alone. Reaching 80% of a 2.9 GB/s disk needs
+several connections, and appends off the loop. That is not built.
+
+## Pacing
+
+7,500 writes/s of 3 KB during a copy of 10 KB values, one run each.
+
+| baseline for the p99 of saves | MB/s | visible p99 before, during, ms | verdict |
+|---|---|---|---|
+| A decaying histogram | 495 | 3.9, 18.5 | An earlier overload stayed in the baseline |
+| The lower quartile of recent intervals | 85 | 8.8, 13.6 | Noise that the copy did not cause kept it at its floor |
+| The same, with a tolerance that grows if the floor does not help | 152 | 2.6, 4.8 | 35 GB would take 4 minutes (extrapolated) |
+| The same, with twice the tolerance below 400 MiB/s | 291 | 3.7, 6.4 | Chosen |
+
+## `verify`
+
+It read the values range by range, in an order that is random on disk. Each node now scrubs its files once, in file order.
+
+## Results
+
+[performance-paths.md](../docs/performance-paths.md#catch-up) has them. The targets were 10 s for 300-byte values, 500,000 keys/s for an empty node and
+80% of the disk for 10 KB; all three are missed. A handoff of a real 35 GB range was started once, and cut off by my own time limit on the run.
