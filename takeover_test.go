@@ -101,6 +101,9 @@ func testInterruptedAdoption(t *testing.T, config ringkv.Config) {
 	requireKeys(t, keys[:1], third.Adopt(t.Context(), "second", second.Epoch()), 1)
 	_, err := takeKeys(second.Adopt(t.Context(), "first", zone.Epoch()), 0)
 	require.ErrorIs(t, err, ringkv.ErrFenced)
+	// The third writer has the keys of the first, but did not win its epoch.
+	_, err = takeKeys(third.Adopt(t.Context(), "first", zone.Epoch()), 0)
+	require.ErrorIs(t, err, ringkv.ErrFenced)
 
 	_, restarted := startWriter(t, config, "third")
 	requireKeys(t, keys, restarted.Scan(t.Context(), ""), 0)

@@ -44,3 +44,9 @@ demands those keys only if no other call competes for either name.
 With a 2 s lease, one of three rescuers held all 1,000 players of a killed or paused zone after 1.90 to 1.99 s, against a target of 3 s. These are 10 runs of
 `TestOneRescuerAdoptsAllPlayersOfAFailedZone` at `7f1ae89`, with 3 nodes on one idle 8-core virtual machine and no other load. The figure is below the lease
 because that runs from the last renewal, and the test always fails the zone at about the same time after one.
+
+## Two winners of one epoch
+
+The independent check saw `Adopt` of one epoch succeed for two names: the winner, and the name that had adopted the winner. The controller took the
+second call for a repetition, since that name owned the keys by then, and the simulator's checker exempted the case. No key had two owners, but the promise is
+one winner. The second call now gets `ErrFenced`, and the exemption is gone.

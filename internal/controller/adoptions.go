@@ -56,7 +56,7 @@ func (s *state) applyEpochEnd(writer storedWriter) {
 	s.Writers[writer.Name] = ended
 }
 
-// applyAdoption decides who gets the keys of an epoch. A repetition by their present owner succeeds.
+// applyAdoption decides who gets the keys of an epoch. Only the winner may repeat the call, and only until it is adopted in turn.
 func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	adopter, target := change.Adopter, change.Target
 	current := s.Writers[target.Name]
@@ -66,8 +66,8 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	switch {
 	case s.hasEnded(adopter):
 		return wire.NewFailure(wire.StatusFenced, "epoch %d of the adopting name %q has ended", adopter.Epoch, adopter.Name)
-	case index >= 0 && s.Adoptions[index].Owner != adopter.Name:
-		return wire.NewFailure(wire.StatusFenced, "its keys were adopted by %q", s.Adoptions[index].Owner)
+	case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):
+		return wire.NewFailure(wire.StatusFenced, "its keys were adopted, and now belong to %q", s.Adoptions[index].Owner)
 	case index >= 0:
 	case current.Epoch == 0 || current.Epoch != target.Epoch || current.IsRetired || current.State == epochAdopted:
 		return wire.NewFailure(wire.StatusFenced, "the name was opened again, retired or adopted, and is at epoch %d", current.Epoch)

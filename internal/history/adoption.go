@@ -50,13 +50,11 @@ func (all adoptions) separates(stamp, successor record.Writer) bool {
 	})
 }
 
-// checkWinners checks that two names win one epoch only if one has adopted the other.
+// checkWinners checks that no two names win one epoch.
 func (all adoptions) checkWinners() error {
 	for index, first := range all {
 		for _, second := range all[:index] {
-			if first.IsWon && second.IsWon && first.Target == second.Target && first.Adopter.Name != second.Adopter.Name &&
-				!all.mayInherit(first.Adopter.Name, record.Writer{Name: second.Adopter.Name}, first.End) &&
-				!all.mayInherit(second.Adopter.Name, record.Writer{Name: first.Adopter.Name}, second.End) {
+			if first.IsWon && second.IsWon && first.Target == second.Target && first.Adopter.Name != second.Adopter.Name {
 				return fmt.Errorf("%w: %v and %v both adopted %v", ErrOwnership, first.Adopter, second.Adopter, first.Target)
 			}
 		}
