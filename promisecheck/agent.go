@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -60,8 +61,7 @@ func (l *workload) writeThroughAgent(client *redis.Client, random *rand.Rand, ke
 	w.End, w.Outcome = l.history.getTime(), outcomeSaved
 	if err != nil {
 		w.Error, w.Outcome = err.Error(), outcomeUnknown
-		switch strings.Fields(w.Error)[0] {
-		case "UNAVAILABLE", "NOTOWNER", "FENCED", "OVERLOADED", "ERR":
+		if !errors.Is(classifyError(err), ringkv.ErrOutcomeUnknown) {
 			w.Outcome = outcomeRefused
 		}
 	}
@@ -84,10 +84,7 @@ func (l *workload) readThroughAgent(client *redis.Client, key string) (ringkv.It
 	if err != nil {
 		return ringkv.Item{}, false
 	}
-	text, isFound := reply[0].(string)
-	item := ringkv.Item{Key: key, Value: []byte(text), Found: isFound, Lag: time.Duration(reply[2].(int64)) * time.Microsecond}
-	_, err = fmt.Sscanf(reply[1].(string), "%d.%d", &item.Version.Generation, &item.Version.Counter)
-	requireNoError(err)
+	item := parseItem(key, reply)
 	l.history.addItem(read{Reader: "agent", Client: "agent", Start: start, End: l.history.getTime()}, item)
 	return item, true
 }

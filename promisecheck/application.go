@@ -33,18 +33,29 @@ type applicationConfig struct {
 	Epoch           int
 	Seed            uint64
 	Profile         string
+	// Server is set for a server, whose Epoch only numbers the process.
+	Server *serverConfig
 }
 
 // applicationReport is sent by an application process on its standard output.
 type applicationReport struct {
 	Batch      batch
 	Violations []violation
+	Calls      []call
 	OpenTime   time.Duration
 	// BegunWrite is sent before the call, so that a write of a killed process is known.
 	BegunWrite *write
 }
 
-// runApplication is a zone server with a writer and a view. It runs until it is killed.
+func connectUntilSuccess(addresses []string) *ringkv.Client {
+	for {
+		if client, err := ringkv.Connect(context.Background(), getClientConfig(addresses)); err == nil {
+			return client
+		}
+	}
+}
+
+// runApplication is a zone server with a writer and a view. It runs until it is killed, or until runServer returns.
 func runApplication() {
 	var config applicationConfig
 	requireNoError(gob.NewDecoder(os.Stdin).Decode(&config))
@@ -61,10 +72,21 @@ func runApplication() {
 	l.onBeginWrite = func(w *write) { sendReport(applicationReport{BegunWrite: w}) }
 	l.lastValueID.Store(uint64(config.Epoch+1) << 32)
 	ctx, random := context.Background(), rand.New(rand.NewPCG(config.Seed, uint64(config.Epoch)))
-	client, err := ringkv.Connect(ctx, getClientConfig(config.Addresses))
-	for err != nil {
-		client, err = ringkv.Connect(ctx, getClientConfig(config.Addresses))
+	go func() {
+		for range time.Tick(20 * time.Millisecond) {
+			var report applicationReport
+			// The calls are taken first, so that the reads of a completed adoption are never lost.
+			h.update(func() { report.Calls, report.Violations, h.calls, h.violations = h.calls, h.violations, nil, nil })
+			report.Batch = h.takeBatch()
+			sendReport(report)
+		}
+	}()
+	if config.Server != nil {
+		l.onBeginCall = func(c call) { sendReport(applicationReport{Calls: []call{c}}) }
+		l.runServer(config, random)
+		os.Exit(0)
 	}
+	client := connectUntilSuccess(config.Addresses)
 	o := l.openOwner(ctx, client, session{applicationName, config.Epoch})
 	o.clientName = fmt.Sprintf("%s-%d", applicationName, config.Epoch)
 	sendReport(applicationReport{OpenTime: h.openTimes[o.session]})
@@ -76,12 +98,7 @@ func runApplication() {
 		}
 		o.writeZoneKeys(ctx, random, keys)
 	}(forkRandom(random))
-	go o.readApplicationView(ctx, forkRandom(random), config.Keys)
-	for range time.Tick(20 * time.Millisecond) {
-		report := applicationReport{Batch: h.takeBatch()}
-		h.update(func() { report.Violations, h.violations = h.violations, nil })
-		sendReport(report)
-	}
+	o.readApplicationView(ctx, forkRandom(random), config.Keys)
 }
 
 // readApplicationView reads often, so that some reads follow a pause before the client has received anything.
@@ -115,12 +132,13 @@ type application struct {
 	opened, exited chan struct{}
 }
 
-func (f *injector) startApplication(epoch int, keys []string) *application {
+func (f *injector) startApplication(config applicationConfig) *application {
 	path, err := os.Executable()
 	requireNoError(err)
 	h := f.history
 	var input bytes.Buffer
-	requireNoError(gob.NewEncoder(&input).Encode(applicationConfig{f.getAddresses(), keys, h.origin, epoch, f.seed, f.profileName}))
+	config.Addresses, config.Origin, config.Seed, config.Profile = f.getAddresses(), h.origin, f.seed, f.profileName
+	requireNoError(gob.NewEncoder(&input).Encode(config))
 	reports, output, err := os.Pipe()
 	requireNoError(err)
 	defer output.Close()
@@ -133,9 +151,9 @@ func (f *injector) startApplication(epoch int, keys []string) *application {
 	go func() {
 		defer close(a.exited)
 		defer reports.Close()
-		a.receiveReports(h, gob.NewDecoder(reports), epoch)
-		if state := a.process.WaitForExit(); state.Exited() {
-			h.addViolation("process-exit", "", "application %d ended with %v", epoch, state)
+		a.receiveReports(h, gob.NewDecoder(reports), config.Epoch)
+		if state := a.process.WaitForExit(); state.Exited() && !state.Success() {
+			h.addViolation("process-exit", "", "application %d ended with %v", config.Epoch, state)
 		}
 	}()
 	return a
@@ -168,6 +186,9 @@ func (a *application) receiveReports(h *history, decoder *gob.Decoder, epoch int
 			r.IsPausable = true
 			h.addRead(*r)
 		}
+		for _, c := range report.Calls {
+			h.addCall(c)
+		}
 		for _, v := range report.Violations {
 			h.addViolation(v.Check, v.Key, "%s", v.Detail)
 		}
@@ -197,7 +218,7 @@ func (a *application) kill() {
 func (f *injector) injectApplicationFaults(ctx context.Context, random *rand.Rand, keys []string) {
 	var predecessor *application
 	for epoch := 0; ctx.Err() == nil; epoch++ {
-		current := f.startApplication(epoch, keys)
+		current := f.startApplication(applicationConfig{Epoch: epoch, Keys: keys})
 		// Epochs must open in order, so a process is not paused before it has opened its name.
 		select {
 		case <-current.opened:

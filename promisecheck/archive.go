@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 )
 
@@ -37,13 +38,24 @@ type archive struct {
 	shards        [shardCount]shard
 	outcomeCounts map[outcome]int
 	readCount     int
+	// featureCounts counts the saved writes of servers, by interface and by key prefix.
+	featureCounts map[string]int
 }
 
-func getShardIndex(key string) uint32 { return crc32.ChecksumIEEE([]byte(key)) % shardCount }
+// getTag returns the {tag} of key, or else key.
+func getTag(key string) string {
+	if start, end := strings.IndexByte(key, '{'), strings.IndexByte(key, '}'); 0 <= start && start < end {
+		return key[start:end]
+	}
+	return key
+}
+
+// getShardIndex keeps the keys of a commit together.
+func getShardIndex(key string) uint32 { return crc32.ChecksumIEEE([]byte(getTag(key))) % shardCount }
 
 func createArchive(h *history, directory string) *archive {
 	requireNoError(os.MkdirAll(directory, 0o700))
-	a := &archive{history: h, outcomeCounts: map[outcome]int{}}
+	a := &archive{history: h, outcomeCounts: map[outcome]int{}, featureCounts: map[string]int{}}
 	for index := range a.shards {
 		file, err := os.Create(filepath.Join(directory, fmt.Sprintf("%d.gob.gz", index)))
 		requireNoError(err)
@@ -71,6 +83,12 @@ func (a *archive) flushHistory() {
 		b := &batches[getShardIndex(w.Key)]
 		b.Writes = append(b.Writes, w)
 		a.outcomeCounts[w.Outcome]++
+		if w.Outcome == outcomeSaved && w.CommitID != 0 {
+			interfaceName, _, _ := strings.Cut(w.Client, "-")
+			prefix, _, _ := strings.Cut(w.Key, "/")
+			a.featureCounts[interfaceName]++
+			a.featureCounts[prefix]++
+		}
 	}
 	for _, r := range taken.Reads {
 		b := &batches[getShardIndex(r.Key)]
@@ -82,6 +100,11 @@ func (a *archive) flushHistory() {
 	}
 }
 
+// describeCoverage shows how much the servers did. It follows checkShards.
+func (a *archive) describeCoverage() string {
+	return fmt.Sprintf("server-writes=%v adoptions=%d", a.featureCounts, len(a.history.writers.winners))
+}
+
 // loadShard returns the history of one shard's keys. The shard's compressor must be closed.
 func (a *archive) loadShard(index uint32) *history {
 	file, err := os.Open(a.shards[index].file.Name())
@@ -89,7 +112,7 @@ func (a *archive) loadShard(index uint32) *history {
 	defer file.Close()
 	decompressor, err := gzip.NewReader(file)
 	requireNoError(err)
-	h := &history{openTimes: a.history.openTimes, outages: a.history.outages, clientOutages: a.history.clientOutages, healthy: a.history.healthy}
+	h := &history{timeline: a.history.timeline}
 	for decoder := gob.NewDecoder(decompressor); ; {
 		var b batch
 		if err = decoder.Decode(&b); errors.Is(err, io.EOF) {
@@ -100,20 +123,32 @@ func (a *archive) loadShard(index uint32) *history {
 	}
 }
 
-// checkShards ends the recording, and adds the violations of every shard to the history.
-func (a *archive) checkShards() {
-	a.flushHistory()
+func (a *archive) visitShards(visit func(*history)) {
 	var group sync.WaitGroup
 	semaphore := make(chan struct{}, parallelShardCount)
-	for index, s := range a.shards {
-		requireNoError(errors.Join(s.compressor.Close(), s.file.Close()))
+	for index := range uint32(shardCount) {
 		semaphore <- struct{}{}
 		group.Go(func() {
 			defer func() { <-semaphore }()
-			h := a.loadShard(uint32(index))
-			checkHistory(h)
-			a.history.update(func() { a.history.violations = append(a.history.violations, h.violations...) })
+			visit(a.loadShard(index))
 		})
 	}
 	group.Wait()
+}
+
+// checkShards ends the recording, and adds the violations of every shard to the history.
+func (a *archive) checkShards() {
+	a.flushHistory()
+	for _, s := range a.shards {
+		requireNoError(errors.Join(s.compressor.Close(), s.file.Close()))
+	}
+	summary := newHistory()
+	a.visitShards(func(h *history) { summary.update(func() { summary.summarizeKeys(h) }) })
+	a.history.lastSavedStarts, a.history.backupCut = summary.lastSavedStarts, summary.backupCut
+	a.history.writers = indexCalls(a.history.calls)
+	checkCalls(a.history)
+	a.visitShards(func(h *history) {
+		checkHistory(h)
+		a.history.update(func() { a.history.violations = append(a.history.violations, h.violations...) })
+	})
 }

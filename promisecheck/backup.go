@@ -74,21 +74,16 @@ func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	client, err := ringkv.Connect(ctx, getClientConfig(destination.getAddresses()))
 	requireNoError(err)
 	defer client.Close()
-	valueIDs := map[string]uint64{}
-	for _, key := range l.allKeys {
-		valueIDs[key] = 0
-	}
+	template := read{Reader: backupReader, Start: export.Start, End: export.End, IsPausable: true, IsAtomic: true}
 	for item, err := range client.Scan(ctx, "") {
 		if err != nil {
 			l.history.addViolation("backup", "", "scan of the destination: %v", err)
 			return
 		}
-		valueIDs[item.Key] = l.history.getValueID(item)
+		l.history.addItem(template, ringkv.Item{Key: item.Key, Value: item.Value, Found: true})
 		if name, _, _ := strings.Cut(item.Key, "/"); strings.HasPrefix(name, "zone-") && item.Owner != name {
 			l.history.addViolation("backup", item.Key, "owner is %q, expected %q", item.Owner, name)
 		}
 	}
-	for key, id := range valueIDs {
-		l.history.addRead(read{Key: key, Reader: backupReader, Start: export.Start, End: export.End, ValueID: id, IsPausable: true})
-	}
+	l.history.fullScans = append(l.history.fullScans, template)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -56,7 +57,43 @@ type keyChecker struct {
 	byValue map[uint64]*write
 }
 
-// checkHistory appends to h.violations every promise that h breaks.
+// summarizeKeys adds to t what the checks of other keys need from the keys of h.
+func (t *timeline) summarizeKeys(h *history) {
+	isExported := map[uint64]bool{}
+	for _, r := range h.reads {
+		if r.Reader == backupReader && r.ValueID != 0 {
+			isExported[r.ValueID] = true
+		}
+	}
+	for _, w := range h.writes {
+		if w.Kind == kindPut && w.Outcome == outcomeSaved {
+			t.lastSavedStarts[w.Session] = max(t.lastSavedStarts[w.Session], w.Start)
+		}
+		if !w.isAcquire() && isExported[w.ValueID] {
+			t.backupCut = max(t.backupCut, w.Start)
+		}
+	}
+}
+
+// completeScans adds the reads of full scans that lack the key, and moves those of the backup to its cut.
+func (c *keyChecker) completeScans() {
+	for _, scan := range c.history.fullScans {
+		// An imported key goes on expiring.
+		isExempt := scan.Reader == backupReader && c.canExpire()
+		if !isExempt && !slices.ContainsFunc(c.reads, func(r *read) bool { return r.Reader == scan.Reader }) {
+			scan.Key = c.key
+			c.reads = append(c.reads, &scan)
+		}
+	}
+	for _, r := range c.reads {
+		if r.Reader == backupReader {
+			// A consistent cut has every write that was saved before its last write began.
+			r.Start = max(r.Start, c.history.backupCut)
+		}
+	}
+}
+
+// checkHistory appends to h.violations every promise that the keys of h break.
 func checkHistory(h *history) {
 	checkers := map[string]*keyChecker{}
 	getChecker := func(key string) *keyChecker {
@@ -81,6 +118,8 @@ func checkHistory(h *history) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(checkers)) {
 		c := checkers[key]
+		c.addExpiries()
+		c.completeScans()
 		slices.SortStableFunc(c.writes, func(a, b *write) int { return cmp.Compare(a.Start, b.Start) })
 		slices.SortStableFunc(c.saved, func(a, b *write) int { return a.Version.Compare(b.Version) })
 		c.checkAcknowledgments()
@@ -89,7 +128,12 @@ func checkHistory(h *history) {
 		c.checkVersionOrder()
 		c.checkFreshness()
 		c.checkMonotonicReads()
+		c.checkUnversionedWrites()
+		c.checkOwners()
+		c.checkTakeover()
+		c.checkLateExpiry()
 	}
+	checkCommits(checkers)
 }
 
 func (c *keyChecker) report(check, format string, arguments ...any) {
@@ -102,16 +146,9 @@ func (c *keyChecker) hasLaterWrite(previous state, deadline time.Duration, isMat
 	if w := c.byValue[previous.valueID]; w != nil {
 		previousStart = w.Start
 	}
-	count := sort.Search(len(c.writes), func(i int) bool { return c.writes[i].Start > deadline })
-	for _, w := range slices.Backward(c.writes[:count]) {
-		if !isMatch(w) || w.Outcome == outcomeRefused || w.End < previousStart {
-			continue
-		}
-		if w.Version.IsZero() || w.Version.Compare(previous.version) > 0 {
-			return true
-		}
-	}
-	return false
+	return c.findLastWrite(deadline, func(w *write) bool {
+		return w.End >= previousStart && (w.Version.IsZero() || w.Version.Compare(previous.version) > 0) && isMatch(w)
+	}) != nil
 }
 
 func isDelete(w *write) bool { return w.Kind == kindDelete }
@@ -126,33 +163,48 @@ func (c *keyChecker) isAtLeast(r *read, required state) bool {
 
 // checkAcknowledgments checks that no write is saved without a quorum, or by a fenced writer.
 func (c *keyChecker) checkAcknowledgments() {
-	for _, w := range c.saved {
-		if isInsideAny(c.history.outages, w.Start, w.End) || w.Client != "agent" && isInsideAny(c.history.clientOutages, w.Start, w.End) {
+	for _, w := range c.writes {
+		if w.Outcome != outcomeSaved || w.Version.IsZero() && w.ValueID == 0 {
+			continue
+		}
+		isGoClient := !strings.HasPrefix(w.Client, interfaceAgent) && !strings.HasPrefix(w.Client, interfaceLibrary)
+		if isInsideAny(c.history.outages, w.Start, w.End) || isGoClient && isInsideAny(c.history.clientOutages, w.Start, w.End) {
 			c.report("quorum", "%+v was saved while fewer than 2 nodes were reachable", *w)
 		}
 		successor := session{w.Session.Name, w.Session.Epoch + 1}
 		if openTime, exists := c.history.openTimes[successor]; exists && w.Start > openTime {
 			c.report("fencing", "%+v was saved, but began after %+v opened at %v", *w, successor, openTime)
 		}
+		if fenceTime, exists := c.history.writers.fenceTimes[w.Session]; exists && w.Start > fenceTime {
+			c.report("fencing", "%+v was saved, but its writer was adopted or opened again by %v", *w, fenceTime)
+		} else if deathTime, exists := c.history.writers.deathTimes[w.Session]; exists && w.Start > deathTime {
+			c.report("lease-fencing", "%+v was saved, but its writer was reported dead at %v", *w, deathTime)
+		}
 	}
 }
 
-// checkOwnership checks that a key passes to another name only by Force, Release or Delete.
+// checkOwnership checks that a key passes to another owner only by Force, Release, Delete or Adopt.
 func (c *keyChecker) checkOwnership() {
 	for index := 1; index < len(c.saved); index++ {
 		previous, next := c.saved[index-1], c.saved[index]
-		if previous.Session.Name == next.Session.Name || next.Kind == kindForce ||
+		if c.history.writers.isSameOwner(previous.Session, next.Session) || next.Kind == kindForce ||
 			previous.Kind == kindDelete || previous.Kind == kindRelease {
 			continue
 		}
-		isTransfer := func(w *write) bool {
-			return w != next && w.End >= previous.Start &&
-				(w.Kind == kindDelete || w.Kind == kindRelease || w.Kind == kindForce && w.Session.Name == next.Session.Name)
-		}
-		if !c.hasLaterWrite(getState(previous), next.End, isTransfer) {
+		if !c.canTransfer(previous, next) {
 			c.report("ownership", "%+v took the key from %+v", *next, *previous)
 		}
 	}
+}
+
+// canTransfer reports whether other calls can have passed the key from the owner of previous to that of next.
+func (c *keyChecker) canTransfer(previous, next *write) bool {
+	canInherit := func(w *write) bool { return c.history.writers.canInherit(w.Session, next.Session.Name, next.End) }
+	return c.hasLaterWrite(getState(previous), next.End, func(w *write) bool {
+		// An expiry ends with the write that it deletes, which can precede an acquisition.
+		return w != next && (w.End >= previous.Start || w.Start > w.End) &&
+			(w.Kind == kindDelete || w.Kind == kindRelease || w.Kind == kindForce && (w.Session.Name == next.Session.Name || canInherit(w)))
+	}) || canInherit(previous)
 }
 
 // checkValueOrigins checks that every value read was written to this key, and not refused.
@@ -233,6 +285,10 @@ func (c *keyChecker) checkFreshness() {
 			bySession[w.Session] = getNewer(bySession[w.Session], getState(w))
 		}
 	}
+	sessionsByName := map[string][]session{}
+	for s := range bySession {
+		sessionsByName[s.Name] = append(sessionsByName[s.Name], s)
+	}
 	for _, r := range c.reads {
 		if r.Reader == backupReader && r.ValueID != 0 {
 			c.checkBackupValue(r)
@@ -245,8 +301,10 @@ func (c *keyChecker) checkFreshness() {
 		}
 		require("stale-read", all.getBefore(r.Start-r.Lag))
 		require("own-write", byClient[r.Client].getBefore(r.Start))
-		for epoch := range r.Session.Epoch {
-			require("predecessor-write", bySession[session{r.Session.Name, epoch}])
+		for _, predecessor := range sessionsByName[r.Session.Name] {
+			if predecessor.Epoch < r.Session.Epoch {
+				require("predecessor-write", bySession[predecessor])
+			}
 		}
 		if r.Lag >= time.Second && r.Lag != unknownLag && !r.IsPausable && isInsideAny(c.history.healthy, r.Start, r.End) {
 			c.report("healthy-lag", "%+v", *r)
@@ -254,7 +312,7 @@ func (c *keyChecker) checkFreshness() {
 	}
 }
 
-// checkBackupValue checks that no write that was saved before the export supersedes the value of r, which has no version.
+// checkBackupValue checks that no write that was saved before the backup's cut supersedes the value of r, which has no version.
 func (c *keyChecker) checkBackupValue(r *read) {
 	exported := c.byValue[r.ValueID]
 	for _, w := range c.saved {

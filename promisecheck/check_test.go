@@ -39,6 +39,13 @@ func addTestRead(h *history, startSeconds int, valueID, counter uint64) *read {
 	return h.reads[len(h.reads)-1]
 }
 
+func checkWholeHistory(h *history) {
+	h.summarizeKeys(h)
+	h.writers = indexCalls(h.calls)
+	checkCalls(h)
+	checkHistory(h)
+}
+
 // Each case extends a history in which value 1 is saved at 1 s as 1.1, and value 2 at 2 s as 1.2.
 func TestCheckHistory(t *testing.T) {
 	cases := []struct {
@@ -122,7 +129,7 @@ func TestCheckHistory(t *testing.T) {
 			addTestWrite(h, firstSession, kindPut, 1, 1, 1)
 			addTestWrite(h, firstSession, kindPut, 2, 2, 2)
 			testCase.extend(h)
-			checkHistory(h)
+			checkWholeHistory(h)
 			if testCase.expectedCheck == "" {
 				require.Empty(t, h.violations)
 				return

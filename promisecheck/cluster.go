@@ -71,6 +71,9 @@ func (c *cluster) removeData() {
 			requireNoError(syscall.Unmount(filepath.Dir(node.directory), 0))
 		}
 	}
+	for index := 0; c.hasSlowDisks && index < volumeCount; index++ {
+		requireNoError(syscall.Unmount(c.getVolumeDirectory(index), 0))
+	}
 	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
 }
 
@@ -88,32 +91,44 @@ func getClientConfig(addresses []string) ringkv.Config {
 // startNodes starts the initial nodes and forms the cluster.
 func (c *cluster) startNodes() {
 	requireNoError(os.MkdirAll(c.directory, 0o700))
+	if c.hasSlowDisks {
+		c.mountVolumes()
+	}
 	for range c.nodeCount {
 		c.addresses = append(c.addresses, c.allocateAddress())
 	}
 	for _, address := range c.addresses {
-		c.addNode(address).hasJoined = true
+		c.addNode(address, "").hasJoined = true
 	}
 	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
 	c.addresses = nil
 }
 
-func (c *cluster) addNode(address string) *process {
+// addNode starts a node. Unless movedDirectory is empty, the node takes over that data directory.
+func (c *cluster) addNode(address, movedDirectory string) *process {
 	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
 	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
 	if c.hasFullDisks {
 		requireNoError(os.MkdirAll(node.directory, 0o700))
 		requireNoError(syscall.Mount("tmpfs", node.directory, "tmpfs", 0, "size="+tmpfsSize))
 		node.directory = filepath.Join(node.directory, name)
+	} else if c.hasSlowDisks {
+		node.directory = filepath.Join(c.getVolumeDirectory(len(c.nodes)), name)
+	}
+	if movedDirectory != "" {
+		runProgram("mv", movedDirectory, node.directory)
 	}
 	node.isPersistent = c.isSoak && len(c.nodes) < 2
 	node.location = localcluster.Node{DataDirectory: node.directory, Address: address}
-	if c.hasNetworkFaults {
+	if c.hasNetworkFaults || c.hasSlowLinks {
 		node.location.Address = c.allocateAddress()
 		node.proxy = c.startProxy(node, node.location.Address)
 	}
 	node.flags = []string{"--advertise", address, "--replace-after", c.replaceAfter.String()}
 	node.flags = append(node.flags, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
+	if c.hasOverload {
+		node.flags = append(node.flags, "--memory-bytes", "256MiB")
+	}
 	if node.isPersistent {
 		node.location.HTTPAddress = c.allocateAddress()
 	}

@@ -5,7 +5,9 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,6 +19,8 @@ type injector struct {
 	gate       sync.RWMutex
 	countMutex sync.Mutex
 	counts     map[string]int
+	// serverCount numbers the server processes.
+	serverCount atomic.Int32
 }
 
 func getRandomDuration(random *rand.Rand, limit time.Duration) time.Duration {
@@ -32,31 +36,36 @@ func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
 }
 
 // injectFaults returns once ctx has ended and every fault is healed.
-func (f *injector) injectFaults(ctx context.Context, agent *process, keys []string) {
+func (f *injector) injectFaults(ctx context.Context, agent *process, load *workload) {
 	var group sync.WaitGroup
-	group.Go(func() { f.injectApplicationFaults(ctx, rand.New(rand.NewPCG(f.seed, 5)), keys) })
+	group.Go(func() { f.injectApplicationFaults(ctx, rand.New(rand.NewPCG(f.seed, 5)), load.allKeys) })
 	group.Go(func() { f.injectAgentPauses(ctx, rand.New(rand.NewPCG(f.seed, 6)), agent) })
-	for lane := range uint64(2) {
+	group.Go(func() { f.injectAgentRestarts(ctx, rand.New(rand.NewPCG(f.seed, 8))) })
+	for index, interfaceName := range slices.Repeat(f.getInterfaces(), 2) {
+		group.Go(func() { f.injectServerFaults(ctx, rand.New(rand.NewPCG(f.seed, uint64(100+index))), interfaceName) })
+	}
+	repeatFault := func(stream uint64, maxGap time.Duration, inject func(context.Context, *rand.Rand)) {
 		group.Go(func() {
-			random := rand.New(rand.NewPCG(f.seed, lane))
-			for sleepUntilDone(ctx, getRandomDuration(random, f.faultGap)) {
-				f.injectProcessFault(ctx, random)
+			random := rand.New(rand.NewPCG(f.seed, stream))
+			for sleepUntilDone(ctx, getRandomDuration(random, maxGap)) {
+				inject(ctx, random)
 			}
 		})
 	}
+	repeatFault(0, f.faultGap, f.injectProcessFault)
+	repeatFault(1, f.faultGap, f.injectProcessFault)
 	if f.hasNetworkFaults {
-		group.Go(func() {
-			random := rand.New(rand.NewPCG(f.seed, 4))
-			for sleepUntilDone(ctx, getRandomDuration(random, f.faultGap/4)) {
-				f.injectNetworkFault(ctx, random)
-			}
-		})
-		group.Go(func() {
-			random := rand.New(rand.NewPCG(f.seed, 7))
-			for sleepUntilDone(ctx, getRandomDuration(random, 2*f.faultGap)) {
-				f.injectPartition(ctx, random)
-			}
-		})
+		repeatFault(4, f.faultGap/4, f.injectNetworkFault)
+		repeatFault(7, 2*f.faultGap, f.injectPartition)
+	}
+	if f.hasSlowLinks {
+		repeatFault(9, 2*f.faultGap, f.injectSlowLinks)
+	}
+	if f.hasSlowDisks {
+		repeatFault(10, 2*f.faultGap, f.injectSlowDisk)
+	}
+	if f.hasOverload {
+		repeatFault(11, 3*f.faultGap, func(ctx context.Context, random *rand.Rand) { f.injectOverload(ctx, random, load.overloadWriters) })
 	}
 	random := rand.New(rand.NewPCG(f.seed, 2))
 	for sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second)) && f.injectStructuralFault(ctx, random) {

@@ -56,6 +56,10 @@ type write struct {
 	Outcome outcome
 	Version ringkv.Version
 	Error   string
+	// CommitID is shared by the writes of one commit.
+	CommitID    uint64
+	TTL         time.Duration
+	IsEphemeral bool
 }
 
 func (w *write) isAcquire() bool { return w.Kind == kindAcquire || w.Kind == kindForce }
@@ -72,14 +76,27 @@ type read struct {
 	Lag        time.Duration
 	// IsPausable marks a reader that may be paused while the cluster is healthy.
 	IsPausable bool
+	Owner      string
+	// IsAtomic marks the reads of a call that must show no part of a commit. They share Reader, Session and Start.
+	IsAtomic bool
+	// IsAdopted marks an item that Adopt yielded.
+	IsAdopted bool
 }
 
 type interval struct{ Start, End time.Duration }
 
-// isInsideAny reports whether one of intervals, which are sorted and disjoint, contains start and end.
-func isInsideAny(intervals []interval, start, end time.Duration) bool {
+// findInterval returns the one of intervals, which are sorted and disjoint, that contains start and end.
+func findInterval(intervals []interval, start, end time.Duration) (_ interval, exists bool) {
 	count := sort.Search(len(intervals), func(i int) bool { return intervals[i].Start >= start })
-	return count > 0 && end < intervals[count-1].End
+	if count == 0 || end >= intervals[count-1].End {
+		return interval{}, false
+	}
+	return intervals[count-1], true
+}
+
+func isInsideAny(intervals []interval, start, end time.Duration) bool {
+	_, exists := findInterval(intervals, start, end)
+	return exists
 }
 
 type violation struct{ Check, Key, Detail string }
@@ -91,7 +108,16 @@ type history struct {
 	origin time.Duration
 	writes []*write
 	reads  []*read
-	// openTimes holds the time at which each OpenWriter returned.
+	calls  []call
+	timeline
+	// eventLog receives the faults, and the violations that are found during the run.
+	eventLog   io.Writer
+	violations []violation
+}
+
+// timeline is the part of a history that the checks of all keys share.
+type timeline struct {
+	// openTimes holds the time at which each OpenWriter returned, except for servers, which record calls.
 	openTimes map[session]time.Duration
 	// outages holds the intervals in which fewer than 2 node processes existed.
 	outages []interval
@@ -99,13 +125,18 @@ type history struct {
 	clientOutages []interval
 	// healthy holds the intervals in which the cluster was healthy and had no fault.
 	healthy []interval
-	// eventLog receives the faults, and the violations that are found during the run.
-	eventLog   io.Writer
-	violations []violation
+	// fullScans holds the template of each scan of all keys. A key without a read by its Reader was absent.
+	fullScans []read
+	// writers, lastSavedStarts and backupCut are derived by summarizeKeys and indexCalls.
+	writers *writerIndex
+	// lastSavedStarts holds the start of each session's last saved put.
+	lastSavedStarts map[session]time.Duration
+	// backupCut is the start of the last write that the backup has.
+	backupCut time.Duration
 }
 
 func newHistory() *history {
-	return &history{origin: getMonotonicTime(), openTimes: map[session]time.Duration{}}
+	return &history{origin: getMonotonicTime(), timeline: timeline{openTimes: map[session]time.Duration{}, lastSavedStarts: map[session]time.Duration{}}}
 }
 
 func (h *history) getTime() time.Duration { return getMonotonicTime() - h.origin }
@@ -132,11 +163,13 @@ func (h *history) update(change func()) {
 
 func (h *history) addWrite(w *write) { h.update(func() { h.writes = append(h.writes, w) }) }
 
+func (h *history) addCall(c call) { h.update(func() { h.calls = append(h.calls, c) }) }
+
 func (h *history) addRead(r read) { h.update(func() { h.reads = append(h.reads, &r) }) }
 
 // addItem records item, with the reader and the times of template.
 func (h *history) addItem(template read, item ringkv.Item) {
-	template.Key, template.Version, template.Lag = item.Key, item.Version, item.Lag
+	template.Key, template.Version, template.Lag, template.Owner = item.Key, item.Version, item.Lag, item.Owner
 	template.ValueID = h.getValueID(item)
 	if template.Session.Name != "" {
 		template.Lag = 0

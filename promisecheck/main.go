@@ -31,7 +31,9 @@ type options struct {
 	duration, replaceAfter, faultGap time.Duration
 	hasNetworkFaults, hasCorruption  bool
 	hasFullDisks, hasTLS             bool
-	isSoak                           bool
+	hasSlowLinks, hasSlowDisks       bool
+	hasOverload, isSoak              bool
+	libraryHost                      string
 }
 
 // requireNoError ends the program if the check itself cannot go on. Its child processes end with it.
@@ -69,6 +71,10 @@ func main() {
 	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also partition the network, and stall and reset connections, through a proxy for each node")
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
 	flag.BoolVar(&c.hasFullDisks, "full-disk", false, "mount a tmpfs for each node, and fill them; run under unshare --mount, as root")
+	flag.BoolVar(&c.hasSlowLinks, "slow-link", false, "also limit the rate of connections and delay them, through a proxy for each node")
+	flag.BoolVar(&c.hasSlowDisks, "slow-disk", false, "put the nodes on 3 loop devices, and freeze them; run under unshare --mount, as root")
+	flag.BoolVar(&c.hasOverload, "overload", false, "also write as fast as possible for seconds, to nodes with 256 MiB of memory")
+	flag.StringVar(&c.libraryHost, "library-host", "", "path of the built library_host, through which servers use the C library")
 	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
@@ -99,8 +105,8 @@ func main() {
 	stopArchiving()
 	records.checkShards()
 	c.removeData()
-	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s violations=%d\n",
-		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, summary, len(c.history.violations))
+	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s %s violations=%d\n",
+		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, records.describeCoverage(), summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
 		reportViolations(records, c.directory)
 		os.Exit(1)
@@ -127,7 +133,7 @@ func runScenario(c *cluster) string {
 	faults := &injector{cluster: c, counts: map[string]int{}}
 	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}
 	stopSampling := startTask(sampler.sampleResources)
-	faults.injectFaults(faultContext, agent, load.allKeys)
+	faults.injectFaults(faultContext, agent, load)
 	stopSampling()
 	sampler.checkSeries()
 	stopWriters()
@@ -135,9 +141,12 @@ func runScenario(c *cluster) string {
 	healTime := time.Now()
 	isConverged := waitForConvergence(load)
 	convergenceTime := time.Since(healTime)
+	export, exportError := waitForExport()
+	if isConverged {
+		faults.runHealthyTakeover(load)
+	}
 	stopReaders()
 	load.readers.Wait()
-	export, exportError := waitForExport()
 	if isConverged {
 		faults.checkDepartures()
 		load.checkFinalState()
@@ -190,6 +199,12 @@ func reportViolations(records *archive, directory string) {
 	saveLines := func(name string, lines []string) {
 		requireNoError(os.WriteFile(filepath.Join(directory, name), []byte(strings.Join(lines, "\n")+"\n"), 0o600))
 	}
+	var calls []string
+	for _, c := range records.history.calls {
+		calls = append(calls, fmt.Sprintf("%011.6f %+v", c.Start.Seconds(), c))
+	}
+	slices.Sort(calls)
+	saveLines("calls.txt", calls)
 	counts := map[string]int{}
 	for _, v := range records.history.violations {
 		if counts[v.Check]++; counts[v.Check] > 3 {

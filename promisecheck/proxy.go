@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // proxy forwards the connections that others dial to one node. The node's own dials bypass it,
@@ -19,6 +20,23 @@ type proxy struct {
 	stall sync.RWMutex
 	// resetCount is incremented to close each open connection at its next data, which is lost.
 	resetCount atomic.Int64
+	slowLink   atomic.Pointer[slowLink]
+}
+
+// slowLink is a rate that all connections of a proxy share, and a delay before each read is forwarded.
+type slowLink struct {
+	mutex         sync.Mutex
+	bitsPerSecond float64
+	delay         time.Duration
+	idleTime      time.Time
+}
+
+func (l *slowLink) waitForTransmission(byteCount int) {
+	l.mutex.Lock()
+	wait := max(0, time.Until(l.idleTime)) + time.Duration(float64(8*byteCount)/l.bitsPerSecond*float64(time.Second))
+	l.idleTime = time.Now().Add(wait)
+	l.mutex.Unlock()
+	time.Sleep(wait + l.delay)
 }
 
 // startProxy serves until its listener is closed.
@@ -55,6 +73,9 @@ func (p *proxy) forwardBytes(source, destination, accepted net.Conn) {
 	var passedPartition *partition
 	for {
 		byteCount, err := source.Read(buffer)
+		if link := p.slowLink.Load(); link != nil {
+			link.waitForTransmission(byteCount)
+		}
 		for current := p.partition.Load(); current != nil && current != passedPartition; current = p.partition.Load() {
 			if passedPartition = current; current.isBlocking(accepted, p.node) {
 				<-current.healed

@@ -134,6 +134,24 @@ func (l *workload) runPlainReads(ctx context.Context, random *rand.Rand, client 
 	}
 }
 
+const finalScanReader = "final-scan"
+
+// recordFinalScan reads every key, so that those which only other processes know are checked too.
+func (l *workload) recordFinalScan(client *ringkv.Client) {
+	template := read{Reader: finalScanReader, Start: l.history.getTime(), IsAtomic: true}
+	items, err := collectItems(client.Scan(context.Background(), ""))
+	if err != nil {
+		l.history.addViolation("final-read", "", "Scan: %v", err)
+		return
+	}
+	template.End = l.history.getTime()
+	for _, item := range items {
+		item.Lag = 0
+		l.history.addItem(template, item)
+	}
+	l.history.fullScans = append(l.history.fullScans, template)
+}
+
 // checkFinalState compares the views with a new client's reads, once the replicas are identical.
 func (l *workload) checkFinalState() {
 	// Any older lag would break the promise for a healthy cluster.
@@ -160,6 +178,7 @@ func (l *workload) checkFinalState() {
 		l.history.addItem(read{Reader: "final", Start: start, End: l.history.getTime()}, item)
 		finalValues[item.Key] = l.history.getValueID(item)
 	}
+	l.recordFinalScan(client)
 	for _, view := range l.views {
 		l.readChanges(view)
 		for _, key := range view.keys {

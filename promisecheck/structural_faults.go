@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -19,7 +18,7 @@ import (
 )
 
 func (f *injector) pickStructuralFault(random *rand.Rand) string {
-	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace", "maintenance"}[random.IntN(7)]
+	kind := []string{"wipe", "restore", "restore", "join", "leave", "replace", "maintenance", "move", "exchange"}[random.IntN(9)]
 	memberCount := len(f.getMembers())
 	switch {
 	case f.hasCorruption && random.IntN(2) == 0:
@@ -38,15 +37,18 @@ func (f *injector) pickStructuralFault(random *rand.Rand) string {
 func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
 	kind := f.pickStructuralFault(random)
 	if kind == "join" {
-		f.recordFault(kind, f.addNode(f.allocateAddress()))
+		f.recordFault(kind, f.addNode(f.allocateAddress(), ""))
 		return true
+	}
+	if kind == "exchange" {
+		return !f.exchangeAddresses(ctx, random) || f.waitForRecovery(ctx, random, kind)
 	}
 	nodes := f.lockNodes(random, 1, true)
 	if len(nodes) == 0 {
 		return true
 	}
 	node := nodes[0]
-	if !node.hasJoined && (kind == "maintenance" || kind == "full-disk") {
+	if !node.hasJoined && (kind == "maintenance" || kind == "full-disk" || kind == "move") {
 		node.mutex.Unlock()
 		return true
 	}
@@ -56,6 +58,9 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 	case "leave", "replace":
 		// The node stays locked, so that no other fault restarts it.
 		err = f.retireNode(ctx, random, node, kind == "replace")
+	case "move":
+		// The old address stays locked.
+		f.moveNode(ctx, random, node)
 	case "maintenance":
 		err = f.runMaintenance(ctx, random, node)
 		node.mutex.Unlock()
@@ -70,8 +75,52 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		f.history.addViolation(kind, "", "%s at %v: %v", node.address, f.history.getTime(), err)
 		return false
 	}
+	return f.waitForRecovery(ctx, random, kind)
+}
+
+func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, kind string) bool {
 	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
 	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy()
+}
+
+// moveNode restarts node, which is locked, with its data directory at a new address.
+func (f *injector) moveNode(ctx context.Context, random *rand.Rand, node *process) {
+	f.stopNode(node, syscall.SIGKILL)
+	sleepUntilDone(ctx, getRandomDuration(random, 4*time.Second))
+	node.isDeparted.Store(true)
+	if node.proxy != nil {
+		requireNoError(node.proxy.listener.Close())
+	}
+	moved := f.addNode(f.allocateAddress(), node.directory)
+	moved.hasJoined = true
+	f.history.addEvent("moved %s to %s", node.address, moved.address)
+}
+
+// exchangeAddresses restarts 2 or all nodes, each with the data directory of the next. It returns false if it found fewer than 2.
+func (f *injector) exchangeAddresses(ctx context.Context, random *rand.Rand) bool {
+	var nodes []*process
+	for _, node := range f.lockNodes(random, []int{2, 1000}[random.IntN(2)], true) {
+		defer node.mutex.Unlock()
+		if node.hasJoined {
+			nodes = append(nodes, node)
+		}
+	}
+	if len(nodes) < 2 {
+		return false
+	}
+	f.recordFault("exchange", nodes...)
+	for _, node := range nodes {
+		f.stopNode(node, syscall.SIGKILL)
+		runProgram("mv", node.directory, node.directory+".exchanged")
+	}
+	for index, node := range nodes {
+		runProgram("mv", nodes[(index+1)%len(nodes)].directory+".exchanged", node.directory)
+	}
+	for _, node := range nodes {
+		sleepUntilDone(ctx, getRandomDuration(random, 500*time.Millisecond))
+		f.restartNode(node)
+	}
+	return true
 }
 
 // retireNode removes node for good. If isReplaced, it is first down for longer than --replace-after.
@@ -104,7 +153,7 @@ func (f *injector) damageDirectory(ctx context.Context, random *rand.Rand, node 
 	case "wipe":
 		requireNoError(os.RemoveAll(node.directory))
 	default:
-		requireNoError(exec.Command("cp", "-a", node.directory, snapshotDirectory).Run())
+		runProgram("cp", "-a", node.directory, snapshotDirectory)
 		f.restartNode(node)
 		node.mutex.Unlock()
 		sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{time.Second, 13 * time.Second}[random.IntN(2)]))

@@ -32,8 +32,11 @@ type workload struct {
 	allKeys           []string
 	clients           []*ringkv.Client
 	views             []watchedView
+	overloadWriters   []*owner
 	// onBeginWrite, if set, is called before each write is sent.
 	onBeginWrite func(*write)
+	// onBeginCall records a call of a server before it is sent.
+	onBeginCall func(call)
 }
 
 // owner is an open writer.
@@ -65,9 +68,9 @@ func (l *workload) connectClient() *ringkv.Client {
 }
 
 // openOwner retries OpenWriter, and returns nil if ctx ends first.
-func (l *workload) openOwner(ctx context.Context, client *ringkv.Client, s session) *owner {
+func (l *workload) openOwner(ctx context.Context, client *ringkv.Client, s session, options ...ringkv.WriterOption) *owner {
 	for ctx.Err() == nil {
-		writer, err := client.OpenWriter(ctx, s.Name)
+		writer, err := client.OpenWriter(ctx, s.Name, options...)
 		if err == nil {
 			l.history.update(func() { l.history.openTimes[s] = l.history.getTime() })
 			return &owner{workload: l, client: client, clientName: fmt.Sprintf("%p", client), writer: writer, session: s}
@@ -78,9 +81,14 @@ func (l *workload) openOwner(ctx context.Context, client *ringkv.Client, s sessi
 }
 
 func (o *owner) beginWrite(kind writeKind, key string, size int) (*write, []byte) {
-	w := &write{Key: key, Kind: kind, Client: o.clientName, Session: o.session}
+	return o.beginWriteFrom(write{Key: key, Kind: kind}, size)
+}
+
+func (o *owner) beginWriteFrom(template write, size int) (*write, []byte) {
+	w := &template
+	w.Client, w.Session = o.clientName, o.session
 	var value []byte
-	if kind == kindPut || kind == kindRelease {
+	if w.Kind == kindPut || w.Kind == kindRelease {
 		w.ValueID = o.lastValueID.Add(1)
 		value = encodeValue(w.ValueID, size)
 	}
@@ -98,7 +106,7 @@ func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	} else {
 		w.Error, w.Outcome = err.Error(), outcomeUnknown
 		matchCount := 0
-		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrClosed} {
+		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrInvalid, ringkv.ErrClosed} {
 			if errors.Is(err, refusal) {
 				matchCount++
 				w.Outcome = outcomeRefused
@@ -117,9 +125,13 @@ func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	o.history.addWrite(w)
 }
 
+func pickTimeout(random *rand.Rand) time.Duration {
+	return []time.Duration{getRandomDuration(random, 5*time.Millisecond), 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 2 * time.Second}[random.IntN(5)]
+}
+
 // runWrite makes one blocking call, sometimes with a timeout that interrupts it, and reports whether it was saved.
 func (o *owner) runWrite(random *rand.Rand, kind writeKind, key string, size int) bool {
-	timeout := []time.Duration{getRandomDuration(random, 5*time.Millisecond), 100 * time.Millisecond, 100 * time.Millisecond, time.Second, 2 * time.Second}[random.IntN(5)]
+	timeout := pickTimeout(random)
 	w, value := o.beginWrite(kind, key, size)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -311,4 +323,7 @@ func (l *workload) startWriters(ctx context.Context, random *rand.Rand) {
 	requireNoError(o.writer.Flush(ctx))
 	start(o.writeColdKeys, coldKeys)
 	start(o.writeTransientKeys, nil)
+	if l.hasOverload {
+		l.overloadWriters = l.openOverloadWriters()
+	}
 }

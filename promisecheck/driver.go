@@ -1,0 +1,170 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// change is one write of a commit, or a single write.
+type change struct {
+	*write
+	value []byte
+}
+
+// driver is one of the product's interfaces: the Go client, the agent or the C library.
+// Its errors match those of the Go client. One goroutine calls its read methods.
+type driver interface {
+	// openWriter ignores a lease or an ifEpoch of 0.
+	openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error)
+	watchWriters(prefix string) (poll func() ([]ringkv.WriterEvent, error))
+	watchPrefix(prefix string) error
+	readView(keys []string) ([]ringkv.Item, error)
+	fetchItems(keys []string) ([]ringkv.Item, error)
+	// takeChanges returns a completed pass over the view's changes.
+	takeChanges() ([]ringkv.Item, error)
+}
+
+type driverWriter interface {
+	getEpoch() int
+	// startWrite sends one change as a plain write, and several as a commit.
+	// wait returns their versions, which are zero if the interface has none.
+	startWrite(changes []change, timeout time.Duration) (wait func() ([]ringkv.Version, error))
+	acquireGroup(keys []string, isForced bool) ([]ringkv.Item, error)
+	// adoptKeys can return items together with an error.
+	adoptKeys(target session) ([]ringkv.Item, error)
+	loadOwnKeys(prefix string) ([]ringkv.Item, error)
+	closeWriter()
+}
+
+type goDriver struct {
+	client *ringkv.Client
+	view   *ringkv.View
+}
+
+type goWriter struct{ writer *ringkv.Writer }
+
+func newGoDriver(client *ringkv.Client) *goDriver {
+	view, err := client.NewView(ringkv.ViewConfig{})
+	requireNoError(err)
+	return &goDriver{client, view}
+}
+
+func (d *goDriver) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+	var options []ringkv.WriterOption
+	if lease != 0 {
+		options = append(options, ringkv.WithLease(lease))
+	}
+	if ifEpoch != 0 {
+		options = append(options, ringkv.IfEpoch(uint64(ifEpoch)))
+	}
+	writer, err := d.client.OpenWriter(context.Background(), name, options...)
+	return goWriter{writer}, err
+}
+
+func (d *goDriver) watchWriters(prefix string) func() ([]ringkv.WriterEvent, error) {
+	watch := d.client.NewWriterWatch(prefix)
+	return func() ([]ringkv.WriterEvent, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+		defer cancel()
+		return watch.Poll(ctx)
+	}
+}
+
+func (d *goDriver) watchPrefix(prefix string) error {
+	return d.view.WatchPrefix(context.Background(), prefix)
+}
+
+func (d *goDriver) readView(keys []string) ([]ringkv.Item, error) {
+	return d.view.AppendItems(nil, keys...), nil
+}
+
+func (d *goDriver) fetchItems(keys []string) ([]ringkv.Item, error) {
+	return d.client.GetMany(context.Background(), keys...)
+}
+
+func (d *goDriver) takeChanges() ([]ringkv.Item, error) {
+	return slices.Collect(d.view.Changes()), nil
+}
+
+func (w goWriter) getEpoch() int { return int(w.writer.Epoch()) }
+
+func (w *write) getPutOptions() (options []ringkv.PutOption) {
+	if w.TTL != 0 {
+		options = append(options, ringkv.TTL(w.TTL))
+	}
+	if w.IsEphemeral {
+		options = append(options, ringkv.Ephemeral())
+	}
+	return options
+}
+
+func (w goWriter) startWrite(changes []change, timeout time.Duration) func() ([]ringkv.Version, error) {
+	var batch ringkv.Batch
+	var keys []string
+	for _, c := range changes {
+		keys = append(keys, c.Key)
+		switch c.Kind {
+		case kindPut:
+			batch.Put(c.Key, c.value, c.getPutOptions()...)
+		case kindRelease:
+			batch.Release(c.Key, c.value)
+		default:
+			batch.Delete(c.Key)
+		}
+	}
+	var future *ringkv.Future
+	if first := changes[0]; len(changes) == 1 && first.Kind == kindPut {
+		future = w.writer.PutAsync(first.Key, first.value, first.getPutOptions()...)
+	} else {
+		future = w.writer.CommitAsync(&batch)
+	}
+	timer := time.AfterFunc(timeout, future.Cancel)
+	return func() ([]ringkv.Version, error) {
+		defer timer.Stop()
+		version, err := future.Wait(context.Background())
+		if err != nil || len(keys) == 1 {
+			return []ringkv.Version{version}, err
+		}
+		items, err := future.WaitItems(context.Background(), keys...)
+		var versions []ringkv.Version
+		for _, item := range items {
+			versions = append(versions, item.Version)
+		}
+		return versions, err
+	}
+}
+
+func (w goWriter) acquireGroup(keys []string, isForced bool) ([]ringkv.Item, error) {
+	var options []ringkv.AcquireOption
+	if isForced {
+		options = append(options, ringkv.Force())
+	}
+	return w.writer.AcquireGroup(context.Background(), keys, options...)
+}
+
+func collectItems(sequence iter.Seq2[ringkv.Item, error]) (items []ringkv.Item, _ error) {
+	for item, err := range sequence {
+		if err != nil {
+			return items, err
+		}
+		items = append(items, item)
+	}
+	return items, nil
+}
+
+func (w goWriter) adoptKeys(target session) ([]ringkv.Item, error) {
+	return collectItems(w.writer.Adopt(context.Background(), target.Name, uint64(target.Epoch)))
+}
+
+func (w goWriter) loadOwnKeys(prefix string) ([]ringkv.Item, error) {
+	return collectItems(w.writer.Scan(context.Background(), prefix))
+}
+
+// closeWriter drops the errors of asynchronous writes, which the history already holds.
+func (w goWriter) closeWriter() { _ = w.writer.Close() }

@@ -1,0 +1,222 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/redis/go-redis/v9"
+)
+
+// redisDriver uses the agent, or library_host, which serves the same commands from the C library.
+type redisDriver struct {
+	socketPath string
+	reader     redisConnection
+}
+
+// redisConnection is one connection without timeouts, so a write has ended when its call returns.
+type redisConnection struct{ client *redis.Client }
+
+type redisWriter struct {
+	redisConnection
+	epoch int
+}
+
+var errorsByFirstWord = map[string]error{
+	"UNAVAILABLE": ringkv.ErrUnavailable, "NOTOWNER": ringkv.ErrNotOwner, "FENCED": ringkv.ErrFenced,
+	"OVERLOADED": ringkv.ErrOverloaded, "ERR": ringkv.ErrInvalid, "EXECABORT": ringkv.ErrInvalid,
+}
+
+// classifyError wraps err in the Go client's error of the same meaning.
+func classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	word, _, _ := strings.Cut(err.Error(), " ")
+	class, isRefusal := errorsByFirstWord[word]
+	if !isRefusal {
+		class = ringkv.ErrOutcomeUnknown
+	}
+	return fmt.Errorf("%w: %w", class, err)
+}
+
+func connectRedis(socketPath string) redisConnection {
+	return redisConnection{redis.NewClient(&redis.Options{Network: "unix", Addr: socketPath, Protocol: 2, DisableIdentity: true,
+		MaxRetries: -1, ReadTimeout: -1, WriteTimeout: -1, PoolSize: 1, PoolTimeout: time.Hour})}
+}
+
+func (c redisConnection) runCommand(arguments ...any) ([]any, error) {
+	reply, err := c.client.Do(context.Background(), arguments...).Result()
+	elements, _ := reply.([]any)
+	return elements, classifyError(err)
+}
+
+// parseItem parses [value, version, lag] and an optional owner.
+func parseItem(key string, fields []any) ringkv.Item {
+	text, isFound := fields[0].(string)
+	item := ringkv.Item{Key: key, Value: []byte(text), Found: isFound, Lag: time.Duration(fields[2].(int64)) * time.Microsecond}
+	_, err := fmt.Sscanf(fields[1].(string), "%d.%d", &item.Version.Generation, &item.Version.Counter)
+	requireNoError(err)
+	if len(fields) > 3 {
+		item.Owner, _ = fields[3].(string)
+	}
+	return item
+}
+
+// parseKeyedItem parses a key that is followed by the fields of parseItem.
+func parseKeyedItem(fields []any) ringkv.Item { return parseItem(fields[0].(string), fields[1:]) }
+
+func (c redisConnection) readItems(command string, keys []string, options ...any) (items []ringkv.Item, _ error) {
+	arguments := []any{command}
+	for _, key := range keys {
+		arguments = append(arguments, key)
+	}
+	reply, err := c.runCommand(append(arguments, options...)...)
+	for index, fields := range reply {
+		items = append(items, parseItem(keys[index], fields.([]any)))
+	}
+	return items, err
+}
+
+func (d *redisDriver) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+	arguments := []any{"RKV.OPEN", name}
+	if ifEpoch != 0 {
+		arguments = append(arguments, "IFEPOCH", ifEpoch)
+	}
+	if lease != 0 {
+		arguments = append(arguments, "LEASE", lease.Milliseconds())
+	}
+	w := &redisWriter{redisConnection: connectRedis(d.socketPath)}
+	if _, err := w.runCommand(arguments...); err != nil {
+		w.closeWriter()
+		return nil, err
+	}
+	reply, err := w.runCommand("RKV.WRITER")
+	requireNoError(err)
+	w.epoch = int(reply[1].(int64))
+	return w, nil
+}
+
+func (d *redisDriver) watchWriters(prefix string) func() ([]ringkv.WriterEvent, error) {
+	connection := connectRedis(d.socketPath)
+	return func() (events []ringkv.WriterEvent, _ error) {
+		reply, err := connection.runCommand("RKV.WRITERS", prefix, "BLOCK", 1000)
+		for _, element := range reply {
+			fields := element.([]any)
+			events = append(events, ringkv.WriterEvent{Name: fields[0].(string), Epoch: uint64(fields[1].(int64)), IsAlive: fields[2].(int64) == 1})
+		}
+		return events, err
+	}
+}
+
+func (d *redisDriver) watchPrefix(prefix string) error {
+	_, err := d.reader.runCommand("RKV.WATCH", prefix)
+	return err
+}
+
+func (d *redisDriver) readView(keys []string) ([]ringkv.Item, error) {
+	return d.reader.readItems("RKV.ITEMS", keys)
+}
+
+func (d *redisDriver) fetchItems(keys []string) ([]ringkv.Item, error) {
+	return d.reader.readItems("RKV.MGET", keys)
+}
+
+// takeChanges repeats RKV.CHANGES until it is empty, because one reply may end inside a commit.
+func (d *redisDriver) takeChanges() (items []ringkv.Item, _ error) {
+	for {
+		reply, err := d.reader.runCommand("RKV.CHANGES")
+		if len(reply) == 0 {
+			return items, err
+		}
+		for _, fields := range reply {
+			items = append(items, parseKeyedItem(fields.([]any)))
+		}
+	}
+}
+
+func (w *redisWriter) getEpoch() int { return w.epoch }
+
+func (c change) listArguments() []any {
+	switch {
+	case c.Kind == kindDelete:
+		return []any{"DEL", c.Key}
+	case c.Kind == kindRelease:
+		return []any{"RKV.RELEASE", c.Key, c.value}
+	case c.TTL != 0:
+		return []any{"SET", c.Key, c.value, "PX", c.TTL.Milliseconds()}
+	case c.IsEphemeral:
+		return []any{"SET", c.Key, c.value, "EPHEMERAL"}
+	}
+	return []any{"SET", c.Key, c.value}
+}
+
+func (w *redisWriter) startWrite(changes []change, _ time.Duration) func() ([]ringkv.Version, error) {
+	pipeline := w.client.TxPipeline()
+	if len(changes) == 1 {
+		pipeline = w.client.Pipeline()
+	}
+	for _, c := range changes {
+		pipeline.Do(context.Background(), c.listArguments()...)
+	}
+	_, err := pipeline.Exec(context.Background())
+	return func() ([]ringkv.Version, error) { return make([]ringkv.Version, len(changes)), classifyError(err) }
+}
+
+func (w *redisWriter) acquireGroup(keys []string, isForced bool) ([]ringkv.Item, error) {
+	if isForced {
+		return w.readItems("RKV.MACQUIRE", keys, "FORCE")
+	}
+	return w.readItems("RKV.MACQUIRE", keys)
+}
+
+// resolveItems returns the items of a reply. The agent sends keys alone, and promises that reads return their newest values.
+func (w *redisWriter) resolveItems(elements []any) (items []ringkv.Item) {
+	var keys []string
+	for _, element := range elements {
+		if key, isKey := element.(string); isKey {
+			keys = append(keys, key)
+		} else {
+			items = append(items, parseKeyedItem(element.([]any)))
+		}
+	}
+	for chunk := range slices.Chunk(keys, 500) {
+		chunkItems, err := w.readItems("RKV.ITEMS", chunk)
+		for err != nil {
+			time.Sleep(retryInterval)
+			chunkItems, err = w.readItems("RKV.ITEMS", chunk)
+		}
+		items = append(items, chunkItems...)
+	}
+	return items
+}
+
+func (w *redisWriter) adoptKeys(target session) ([]ringkv.Item, error) {
+	reply, err := w.runCommand("RKV.ADOPT", target.Name, target.Epoch)
+	return w.resolveItems(reply), err
+}
+
+func (w *redisWriter) loadOwnKeys(prefix string) (items []ringkv.Item, _ error) {
+	for cursor := any("0"); ; {
+		reply, err := w.runCommand("RKV.OWNED", cursor, "MATCH", prefix+"*", "COUNT", 500)
+		if err != nil {
+			return items, err
+		}
+		items = append(items, w.resolveItems(reply[1].([]any))...)
+		if cursor = reply[0]; cursor == "0" {
+			return items, nil
+		}
+	}
+}
+
+func (w *redisWriter) closeWriter() {
+	if err := w.client.Close(); !errors.Is(err, redis.ErrClosed) {
+		requireNoError(err)
+	}
+}

@@ -1,0 +1,424 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+)
+
+const (
+	serverPrefix = "server-"
+	// contestedName is opened with IfEpoch by every server.
+	contestedName = "contested"
+	// Players are groups that move between servers by Release, AcquireGroup, Force and Adopt.
+	playerPrefix = "player/"
+	// Assets are never deleted or released, so only an adoption gives them another owner.
+	assetPrefix    = "asset/"
+	timerPrefix    = "timer/"
+	presencePrefix = "presence/"
+
+	playerCount    = 24
+	playerKeyCount = 4
+	serverLease    = 1500 * time.Millisecond
+	maxTimerTTL    = 2 * time.Second
+	retryInterval  = 50 * time.Millisecond
+
+	interfaceGo      = "go"
+	interfaceAgent   = "agent"
+	interfaceLibrary = "library"
+)
+
+// serverConfig makes an application process a server.
+type serverConfig struct {
+	Name, Interface string
+	// Program is the ringkv binary, or library_host.
+	Program, Directory string
+	// Lifetime is the time after which the server closes its writer and exits.
+	Lifetime time.Duration
+}
+
+// server is an application process with a leased writer, which uses commits, expiry and takeover through one driver.
+type server struct {
+	*owner
+	driver driver
+	writer driverWriter
+	mutex  sync.Mutex
+	assets []string
+}
+
+func isListening(socketPath string) bool {
+	connection, err := net.Dial("unix", socketPath)
+	if err == nil {
+		connection.Close()
+	}
+	return err == nil
+}
+
+// startHost starts the server's own agent or library_host, in its process group, and returns its socket's path.
+func (l *workload) startHost(config applicationConfig) string {
+	path := filepath.Join(config.Server.Directory, fmt.Sprintf("host-%d", config.Epoch))
+	addresses := strings.Join(config.Addresses, ",")
+	arguments := []string{path + ".socket", addresses}
+	if config.Server.Interface == interfaceAgent {
+		arguments = []string{"agent", "--listen", "unix:" + path + ".socket", "--write-timeout", "1s", "--cluster", addresses}
+	}
+	logFile, err := os.Create(path + ".log")
+	requireNoError(err)
+	for {
+		command := exec.Command(config.Server.Program, arguments...)
+		command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		requireNoError(command.Start())
+		exited := make(chan error, 1)
+		go func() { exited <- command.Wait() }()
+		// An agent exits if it reaches no node at its start.
+		for len(exited) == 0 {
+			if isListening(path + ".socket") {
+				go func() {
+					if err := <-exited; command.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
+						l.history.addViolation("process-exit", "", "the host of %s ended with %v; see %s.log", config.Server.Name, err, path)
+					}
+				}()
+				return path + ".socket"
+			}
+			time.Sleep(retryInterval)
+		}
+	}
+}
+
+// runServer returns at the end of the server's lifetime, or soon after it is fenced.
+func (l *workload) runServer(config applicationConfig, random *rand.Rand) {
+	s := &server{owner: &owner{workload: l, clientName: fmt.Sprintf("%s-%d", config.Server.Interface, config.Epoch)}}
+	if config.Server.Interface == interfaceGo {
+		s.driver = newGoDriver(connectUntilSuccess(config.Addresses))
+	} else {
+		socketPath := l.startHost(config)
+		s.driver = &redisDriver{socketPath, connectRedis(socketPath)}
+	}
+	go s.readPlayers(forkRandom(random))
+	s.openName(config.Server.Name, serverLease)
+	go s.contestName(forkRandom(random))
+	go s.writePlayers(forkRandom(random))
+	go s.writeAssets(forkRandom(random))
+	go s.writeTimers(forkRandom(random))
+	go s.adoptServers(forkRandom(random))
+	for deadline := time.Now().Add(config.Server.Lifetime); !s.isFenced.Load(); time.Sleep(retryInterval) {
+		if time.Now().After(deadline) {
+			s.beginCall(call{Kind: callInterrupt, Target: s.session})
+			s.writer.closeWriter()
+			break
+		}
+	}
+	// The writes of this interval must fail.
+	time.Sleep(300 * time.Millisecond)
+}
+
+func (s *server) beginCall(c call) call {
+	c.Client, c.Caller, c.Start, c.Outcome = s.clientName, s.session, s.history.getTime(), outcomeUnknown
+	s.onBeginCall(c)
+	return c
+}
+
+func (s *server) finishCall(c call, err error) {
+	c.End, c.Outcome = s.history.getTime(), outcomeSaved
+	if err != nil {
+		c.Outcome, c.Error = outcomeUnknown, err.Error()
+	}
+	s.history.addCall(c)
+}
+
+func (s *server) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+	c := s.beginCall(call{Kind: callOpen, Target: session{Name: name}, Lease: lease, IfEpoch: ifEpoch})
+	writer, err := s.driver.openWriter(name, lease, ifEpoch)
+	if err == nil {
+		c.Target.Epoch = writer.getEpoch()
+	}
+	s.finishCall(c, err)
+	return writer, err
+}
+
+func (s *server) openName(name string, lease time.Duration) {
+	writer, err := s.openWriter(name, lease, 0)
+	for err != nil {
+		time.Sleep(retryInterval)
+		writer, err = s.openWriter(name, lease, 0)
+	}
+	s.writer, s.session = writer, session{name, writer.getEpoch()}
+}
+
+// watchWriters returns a poll function that also records its events.
+func (s *server) watchWriters(prefix string) func() ([]ringkv.WriterEvent, error) {
+	poll := s.driver.watchWriters(prefix)
+	return func() ([]ringkv.WriterEvent, error) {
+		events, err := poll()
+		if err != nil {
+			time.Sleep(retryInterval)
+		}
+		for _, event := range events {
+			now := s.history.getTime()
+			s.history.addCall(call{Kind: callEvent, Client: s.clientName, Target: session{event.Name, int(event.Epoch)}, IsAlive: event.IsAlive, Start: now, End: now})
+		}
+		return events, err
+	}
+}
+
+// contestName opens contestedName at the last epoch that it has seen, as the other servers do.
+func (s *server) contestName(random *rand.Rand) {
+	epoch := 0
+	for poll := s.watchWriters(contestedName); ; time.Sleep(getRandomDuration(random, time.Second)) {
+		// The second poll often returns the same change to several servers at once.
+		for range 2 {
+			events, _ := poll()
+			for _, event := range events {
+				epoch = int(event.Epoch)
+			}
+		}
+		if writer, err := s.openWriter(contestedName, 0, epoch); err == nil {
+			writer.closeWriter()
+		}
+	}
+}
+
+// startChanges sends templates as one write or commit. wait records the outcome, and reports whether it was saved.
+func (s *server) startChanges(random *rand.Rand, templates ...write) (wait func() bool) {
+	changes, commitID := make([]change, len(templates)), s.lastValueID.Add(1)
+	for index, template := range templates {
+		template.CommitID = commitID
+		changes[index].write, changes[index].value = s.beginWriteFrom(template, s.pickSize(random))
+	}
+	waitForVersions := s.writer.startWrite(changes, pickTimeout(random))
+	return func() bool {
+		versions, err := waitForVersions()
+		if err != nil {
+			versions = make([]ringkv.Version, len(changes))
+		}
+		for index, c := range changes {
+			s.finishWrite(c.write, versions[index], err)
+		}
+		return err == nil
+	}
+}
+
+func getPlayerKeys(player int) (keys []string) {
+	for index := range playerKeyCount {
+		keys = append(keys, fmt.Sprintf("%s{%d}/%d", playerPrefix, player, index))
+	}
+	return keys
+}
+
+// recordItems records the result of one call that began at template.Start.
+func (s *server) recordItems(template read, items []ringkv.Item) {
+	template.End = s.history.getTime()
+	for _, item := range items {
+		s.history.addItem(template, item)
+	}
+}
+
+func (s *server) acquireKeys(keys []string, kind writeKind) bool {
+	var writes []*write
+	for _, key := range keys {
+		w, _ := s.beginWrite(kind, key, 0)
+		writes = append(writes, w)
+	}
+	items, err := s.writer.acquireGroup(keys, kind == kindForce)
+	if err == nil {
+		s.recordItems(read{Session: s.session, Start: writes[0].Start, IsAtomic: true}, items)
+	} else {
+		items = make([]ringkv.Item, len(keys))
+	}
+	for index, w := range writes {
+		w.ValueID = s.history.getValueID(items[index])
+		s.finishWrite(w, items[index].Version, err)
+	}
+	return err == nil
+}
+
+// writePlayers acquires a player, commits to subsets of its keys, and sometimes releases it.
+func (s *server) writePlayers(random *rand.Rand) {
+	for ; ; time.Sleep(getRandomDuration(random, 10*time.Millisecond)) {
+		keys := getPlayerKeys(random.IntN(1 + random.IntN(playerCount)))
+		// One failed acquisition in four is followed by a commit, which must fail too.
+		if !s.acquireKeys(keys, []writeKind{kindAcquire, kindAcquire, kindForce}[random.IntN(3)]) && random.IntN(4) > 0 {
+			continue
+		}
+		for isSaved := true; isSaved && random.IntN(6) > 0; {
+			var waits []func() bool
+			for range 1 + random.IntN(3) {
+				var templates []write
+				for _, index := range random.Perm(len(keys))[:1+random.IntN(len(keys))] {
+					kind := kindPut
+					if random.IntN(8) == 0 {
+						kind = kindDelete
+					}
+					templates = append(templates, write{Key: keys[index], Kind: kind})
+				}
+				waits = append(waits, s.startChanges(random, templates...))
+			}
+			for _, wait := range waits {
+				isSaved = wait() && isSaved
+			}
+		}
+		if random.IntN(2) == 0 {
+			var templates []write
+			for _, key := range keys {
+				templates = append(templates, write{Key: key, Kind: kindRelease})
+			}
+			s.startChanges(random, templates...)()
+		}
+	}
+}
+
+// readPlayers reads whole players from the view, from the cluster, and from a copy that only the view's changes update.
+func (s *server) readPlayers(random *rand.Rand) {
+	for s.driver.watchPrefix(playerPrefix) != nil {
+		time.Sleep(retryInterval)
+	}
+	changedItems := map[string]ringkv.Item{}
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		keys := getPlayerKeys(random.IntN(1 + random.IntN(playerCount)))
+		template := read{Reader: s.clientName, Client: s.clientName, Start: s.history.getTime(), IsAtomic: true}
+		switch random.IntN(4) {
+		case 0:
+			template.Reader += "-plain"
+			if items, err := s.driver.fetchItems(keys); err == nil {
+				s.recordItems(template, items)
+			}
+		case 1:
+			changes, err := s.driver.takeChanges()
+			requireNoError(err)
+			for _, item := range changes {
+				changedItems[item.Key] = item
+			}
+			for _, player := range []int{0, random.IntN(playerCount)} {
+				var items []ringkv.Item
+				for _, key := range getPlayerKeys(player) {
+					item := changedItems[key]
+					item.Key, item.Lag = key, unknownLag
+					items = append(items, item)
+				}
+				s.recordItems(read{Reader: s.clientName + "-changes", Start: s.history.getTime(), IsAtomic: true}, items)
+			}
+		default:
+			items, err := s.driver.readView(keys)
+			if err != nil {
+				s.history.addViolation("local-read", keys[0], "%s: %v", s.clientName, err)
+			}
+			s.recordItems(template, items)
+		}
+	}
+}
+
+// getOwnKey returns a key that no other session creates.
+func (s *server) getOwnKey(prefix string, index int) string {
+	return fmt.Sprintf("%s{%s.%d}/", prefix, s.clientName, index)
+}
+
+func (s *server) addAssets(items []ringkv.Item) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, item := range items {
+		if strings.HasPrefix(item.Key, assetPrefix) {
+			s.assets = append(s.assets, item.Key)
+		}
+	}
+}
+
+// writeAssets creates assets, alone or in pairs, and overwrites those that it has created or adopted.
+func (s *server) writeAssets(random *rand.Rand) {
+	for index := 0; ; index++ {
+		time.Sleep(getRandomDuration(random, 20*time.Millisecond))
+		key := s.getOwnKey(assetPrefix, index)
+		if index%16 == 0 {
+			templates := []write{{Key: key + "0", Kind: kindPut}, {Key: key + "1", Kind: kindPut}}
+			s.startChanges(random, templates[:1+random.IntN(2)]...)()
+			s.addAssets([]ringkv.Item{{Key: key + "0"}})
+			continue
+		}
+		s.mutex.Lock()
+		key = s.assets[random.IntN(len(s.assets))]
+		s.mutex.Unlock()
+		s.startChanges(random, write{Key: key, Kind: kindPut})()
+	}
+}
+
+// writeTimers writes keys at intervals close to their TTL, so that puts and acquisitions race with expiry.
+func (s *server) writeTimers(random *rand.Rand) {
+	for ; ; time.Sleep(getRandomDuration(random, 30*time.Millisecond)) {
+		w := write{Key: s.getOwnKey(timerPrefix, random.IntN(30)), Kind: kindPut}
+		switch random.IntN(8) {
+		case 0:
+			s.acquireKeys([]string{w.Key}, kindAcquire)
+			continue
+		case 1:
+			w.Key, w.IsEphemeral = s.getOwnKey(presencePrefix, random.IntN(10)), true
+		case 2:
+		default:
+			w.TTL = time.Millisecond + getRandomDuration(random, getRandomDuration(random, maxTimerTTL)+1).Truncate(time.Millisecond)
+		}
+		s.startChanges(random, w)()
+	}
+}
+
+// loadAssets repeats the scan of the name's assets until it completes or the writer is fenced.
+func (s *server) loadAssets() error {
+	for {
+		start := s.history.getTime()
+		items, err := s.writer.loadOwnKeys(assetPrefix)
+		s.recordItems(read{Session: s.session, Start: start}, items)
+		s.addAssets(items)
+		if err == nil || isFinalError(err) {
+			return err
+		}
+		time.Sleep(retryInterval)
+	}
+}
+
+func isFinalError(err error) bool {
+	return errors.Is(err, ringkv.ErrFenced) || errors.Is(err, ringkv.ErrClosed) || strings.Contains(err.Error(), "client is closed")
+}
+
+// adoptServer follows the manual: it repeats a failed Adopt, and then loads the keys that the earlier attempts took.
+func (s *server) adoptServer(target session) {
+	c := s.beginCall(call{Kind: callAdopt, Target: target})
+	for attemptCount := 1; ; attemptCount++ {
+		start := s.history.getTime()
+		items, err := s.writer.adoptKeys(target)
+		s.recordItems(read{Session: s.session, Start: start, IsAdopted: true}, items)
+		s.addAssets(items)
+		c.KeyCount += len(items)
+		if err == nil && attemptCount > 1 {
+			err = s.loadAssets()
+		}
+		if err == nil || isFinalError(err) {
+			s.finishCall(c, err)
+			return
+		}
+		time.Sleep(retryInterval)
+	}
+}
+
+// adoptServers races with the other servers for each dead one, and sometimes adopts one under a live lease.
+func (s *server) adoptServers(random *rand.Rand) {
+	if s.loadAssets() != nil {
+		return
+	}
+	for poll := s.watchWriters(serverPrefix); ; {
+		events, _ := poll()
+		for _, event := range events {
+			if event.Name != s.session.Name && (!event.IsAlive || random.IntN(40) == 0) {
+				go s.adoptServer(session{event.Name, int(event.Epoch)})
+			}
+		}
+	}
+}
