@@ -104,6 +104,11 @@ func main() {
 	summary := runScenario(c)
 	stopArchiving()
 	records.checkShards()
+	for _, name := range c.getInterfaces() {
+		if records.featureCounts[name] == 0 {
+			c.history.addViolation("coverage", "", "no server saved a write through the interface %q", name)
+		}
+	}
 	c.removeData()
 	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s %s violations=%d\n",
 		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, records.describeCoverage(), summary, len(c.history.violations))

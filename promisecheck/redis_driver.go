@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -21,7 +22,11 @@ type redisDriver struct {
 }
 
 // redisConnection is one connection without timeouts, so a write has ended when its call returns.
-type redisConnection struct{ client *redis.Client }
+type redisConnection struct {
+	client *redis.Client
+	// mutex keeps other commands out of a transaction. A pipeline of go-redis would use another connection.
+	mutex *sync.Mutex
+}
 
 type redisWriter struct {
 	redisConnection
@@ -48,13 +53,23 @@ func classifyError(err error) error {
 
 func connectRedis(socketPath string) redisConnection {
 	return redisConnection{redis.NewClient(&redis.Options{Network: "unix", Addr: socketPath, Protocol: 2, DisableIdentity: true,
-		MaxRetries: -1, ReadTimeout: -1, WriteTimeout: -1, PoolSize: 1, PoolTimeout: time.Hour})}
+		MaxRetries: -1, ReadTimeout: -1, WriteTimeout: -1, PoolSize: 1, ConnMaxIdleTime: -1}), new(sync.Mutex)}
 }
 
-func (c redisConnection) runCommand(arguments ...any) ([]any, error) {
-	reply, err := c.client.Do(context.Background(), arguments...).Result()
-	elements, _ := reply.([]any)
-	return elements, classifyError(err)
+func (c redisConnection) runCommand(arguments ...any) ([]any, error) { return c.runCommands(arguments) }
+
+// runCommands returns the elements of the last reply, or the first error.
+func (c redisConnection) runCommands(commands ...[]any) (elements []any, _ error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, arguments := range commands {
+		reply, err := c.client.Do(context.Background(), arguments...).Result()
+		if err != nil {
+			return nil, classifyError(err)
+		}
+		elements, _ = reply.([]any)
+	}
+	return elements, nil
 }
 
 // parseItem parses [value, version, lag] and an optional owner.
@@ -158,15 +173,15 @@ func (c change) listArguments() []any {
 }
 
 func (w *redisWriter) startWrite(changes []change, _ time.Duration) func() ([]ringkv.Version, error) {
-	pipeline := w.client.TxPipeline()
-	if len(changes) == 1 {
-		pipeline = w.client.Pipeline()
-	}
+	var commands [][]any
 	for _, c := range changes {
-		pipeline.Do(context.Background(), c.listArguments()...)
+		commands = append(commands, c.listArguments())
 	}
-	_, err := pipeline.Exec(context.Background())
-	return func() ([]ringkv.Version, error) { return make([]ringkv.Version, len(changes)), classifyError(err) }
+	if len(changes) > 1 {
+		commands = slices.Concat([][]any{{"MULTI"}}, commands, [][]any{{"EXEC"}})
+	}
+	_, err := w.runCommands(commands...)
+	return func() ([]ringkv.Version, error) { return make([]ringkv.Version, len(changes)), err }
 }
 
 func (w *redisWriter) acquireGroup(keys []string, isForced bool) ([]ringkv.Item, error) {

@@ -20,8 +20,8 @@ import (
 
 const rescuerName = "rescuer"
 
-func (f *injector) getInterfaces() []string {
-	if f.libraryHost == "" {
+func (o *options) getInterfaces() []string {
+	if o.libraryHost == "" {
 		return []string{interfaceGo, interfaceAgent}
 	}
 	return []string{interfaceGo, interfaceAgent, interfaceLibrary}

@@ -131,7 +131,7 @@ struct Connection {
         const std::string &name = command[0];
         bool is_forced = command.back() == "FORCE";
         std::vector<ringkv_bytes> keys = get_keys(command, command.size() - is_forced);
-        if (name == "exec") return commit_transaction();
+        if (name == "EXEC") return commit_transaction();
         if (transaction) {
             transaction->push_back(command);
             return "+QUEUED\r\n";
@@ -156,7 +156,7 @@ struct Connection {
         }
         if (name == "RKV.WRITERS") return poll_writers(command[1]);
         if (name == "RKV.WRITER") return "*2\r\n$-1\r\n" + format_number(':', ringkv_get_epoch(writer));
-        if (name == "multi") {
+        if (name == "MULTI") {
             transaction.emplace();
         } else if (name == "SET") {
             run_call(ringkv_put_with_options, writer, keys[0], keys[1], get_write(command).options);
