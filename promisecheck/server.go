@@ -388,7 +388,7 @@ func isFinalError(err error) bool {
 	return errors.Is(err, ringkv.ErrFenced) || errors.Is(err, ringkv.ErrClosed) || strings.Contains(err.Error(), "client is closed")
 }
 
-// adoptServer follows the manual: it repeats a failed Adopt, and then loads the keys that the earlier attempts took.
+// adoptServer follows the manual: it repeats a failed Adopt. Outside Go, it then loads the keys that the earlier attempts took.
 func (s *server) adoptServer(target session) {
 	c := s.beginCall(call{Kind: callAdopt, Target: target})
 	for attemptCount := 1; ; attemptCount++ {
@@ -397,7 +397,7 @@ func (s *server) adoptServer(target session) {
 		s.recordItems(read{Session: s.session, Start: start, IsAdopted: true}, items)
 		s.addAssets(items)
 		c.KeyCount += len(items)
-		if err == nil && attemptCount > 1 {
+		if _, isGo := s.writer.(goWriter); err == nil && attemptCount > 1 && !isGo {
 			err = s.loadAssets()
 		}
 		if err == nil || isFinalError(err) {
@@ -413,11 +413,15 @@ func (s *server) adoptServers(random *rand.Rand) {
 	if s.loadAssets() != nil {
 		return
 	}
+	// Two calls for one target would divide its keys between them.
+	isAttempted := map[session]bool{}
 	for poll := s.watchWriters(serverPrefix); ; {
 		events, _ := poll()
 		for _, event := range events {
-			if event.Name != s.session.Name && (!event.IsAlive || random.IntN(40) == 0) {
-				go s.adoptServer(session{event.Name, int(event.Epoch)})
+			target := session{event.Name, int(event.Epoch)}
+			if event.Name != s.session.Name && !isAttempted[target] && (!event.IsAlive || random.IntN(40) == 0) {
+				isAttempted[target] = true
+				go s.adoptServer(target)
 			}
 		}
 	}
