@@ -2,7 +2,12 @@ package latency
 
 import "time"
 
-// Peak is the longest recent duration. It forgets a sample after one to two times Window.
+// minLifetimeFactor times a sample is the least time for which a Peak keeps it. Otherwise
+// an operation that takes longer than Window would be forgotten before the next one ends.
+const minLifetimeFactor = 2
+
+// Peak is the longest recent duration. It forgets a sample after one to two windows. A
+// window lasts for Window, or longer for a sample that minLifetimeFactor applies to.
 type Peak struct {
 	Window            time.Duration
 	current, previous time.Duration
@@ -12,7 +17,7 @@ type Peak struct {
 // Add counts a duration that ended at the time now.
 func (p *Peak) Add(now, duration time.Duration) {
 	p.advanceWindow(now)
-	p.current = max(p.current, duration)
+	p.current, p.windowEnd = max(p.current, duration), max(p.windowEnd, now+minLifetimeFactor*duration-p.Window)
 }
 
 // Get returns the peak at the time now, or zero if there is no recent sample.

@@ -17,3 +17,10 @@ func TestPeakForgetsAfterTwoWindows(t *testing.T) {
 	peak.Add(131, 5)
 	require.Zero(t, peak.Get(1000))
 }
+
+func TestPeakKeepsASampleThatIsLongerThanItsWindow(t *testing.T) {
+	peak := Peak{Window: 10}
+	peak.Add(100, 30)
+	require.EqualValues(t, 30, peak.Get(159))
+	require.Zero(t, peak.Get(170))
+}

@@ -34,7 +34,7 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 		return
 	}
 	delay := v.getRecoveryDelay(now)
-	if state.Barriers.HasWaiters() && state.HasSuspectedVoter() {
+	if state.Barriers.HasWaiters() && state.HasSuspectedVoter() && !v.areDisksSlow(now) {
 		delay /= 8 // A view is failing over, and the origin is probably gone.
 	}
 	// Voters take turns in the order of the voter list.

@@ -36,6 +36,12 @@ func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
 	return max(v.config.RecoveryDelay, recoveryDelayFactor*stepTime)
 }
 
+// areDisksSlow reports whether recent commits of this node and of every neighbor took over RecoveryDelay.
+// A healthy origin is then silent for long enough to be suspected.
+func (v *Voter) areDisksSlow(now time.Duration) bool {
+	return min(v.commitTime.Get(now), v.GetNeighborCommitTime()) > v.config.RecoveryDelay
+}
+
 // GetNeighborCommitTime returns the longest recent commit of the neighbor whose disk is the fastest.
 func (v *Voter) GetNeighborCommitTime() (fastest time.Duration) {
 	for _, c := range v.channels {

@@ -22,6 +22,8 @@ type Hardware struct {
 	// DiskBytesPerSecond is shared by all requests. SyncTime adds to each durable one, in parallel.
 	DiskBytesPerSecond int
 	SyncTime           time.Duration
+	// IsSyncSerial makes a durable request wait for the running flush, and share the next one.
+	IsSyncSerial bool
 }
 
 // resource serves one request at a time.
@@ -47,14 +49,23 @@ type resources struct {
 	runQueue deque.Deque[*event]
 	// ioEnd is when the disk requests of the running blocking work end.
 	ioEnd time.Duration
+	// flushEnd is the end of the last flush under Hardware.IsSyncSerial.
+	flushEnd time.Duration
 }
 
 // ChargeDisk makes the running work of RunBlocking last as long as a disk request of byteCount.
 func (p *Process) ChargeDisk(byteCount int, isDurable bool) {
 	r := &p.resources
 	r.ioEnd = max(r.ioEnd, r.disk.reserveBytes(p.world.now, byteCount, p.Hardware.DiskBytesPerSecond))
-	if isDurable {
+	switch {
+	case !isDurable:
+	case !p.Hardware.IsSyncSerial:
 		r.ioEnd += p.Hardware.SyncTime
+	case r.ioEnd <= r.flushEnd-p.Hardware.SyncTime:
+		r.ioEnd = r.flushEnd
+	default:
+		r.flushEnd = max(r.flushEnd, r.ioEnd) + p.Hardware.SyncTime
+		r.ioEnd = r.flushEnd
 	}
 }
 
