@@ -10,12 +10,12 @@ import (
 // maxCommitWait is the age of an unfinished commit past which the disk counts as stalled.
 const maxCommitWait = 2 * time.Second
 
-// GetCommitWait returns for how long the oldest unfinished commit has waited.
+// GetCommitWait returns for how long an entry has waited without any commit finishing. A backlog on a slow disk does not count.
 func (r *Replica) GetCommitWait() time.Duration {
 	if r.node.Store.GetDurable().Entry >= r.ticker.awaitedEntry {
 		return 0
 	}
-	return r.node.Loop.Now() - r.ticker.awaitStart
+	return r.node.Loop.Now() - max(r.ticker.awaitStart, r.ticker.durableSince)
 }
 
 // ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.

@@ -31,6 +31,9 @@ type ticker struct {
 	// The log entry awaitedEntry has not been durable since awaitStart.
 	awaitedEntry             uint64
 	awaitStart, nextDiskHint time.Duration
+	// durableEntry has been the last durable entry since durableSince.
+	durableEntry uint64
+	durableSince time.Duration
 }
 
 func (r *Replica) getTickInterval() time.Duration {
@@ -98,6 +101,10 @@ const slowDiskFactor = 3
 func (r *Replica) checkDisk(now, lateness time.Duration) {
 	t, store := &r.ticker, r.node.Store
 	t.awaitStart += lateness
+	t.durableSince += lateness
+	if entry := store.GetDurable().Entry; entry != t.durableEntry {
+		t.durableEntry, t.durableSince = entry, now
+	}
 	// An entry that nobody waits for is written up to two ticks later.
 	minWait := r.config.SuspicionTimeout + 2*r.config.TickInterval
 	switch {
