@@ -8,8 +8,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxExchangeBytes is the size past which an Exchange is sent at once.
-const maxExchangeBytes = 128 << 10
+// maxExchangeBytes is the size past which an Exchange is sent at once. A neighbor votes only on a whole
+// Exchange, so one that holds all open proposals would leave a slow link idle until the votes return.
+const maxExchangeBytes = 32 << 10
 
 // channel is the write path's state for one link to a neighbor.
 type channel struct {
