@@ -12,8 +12,12 @@ import (
 
 func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
 	t.Parallel()
-	// These seeds limit the link, the CPU, the disk's bandwidth and its sync time.
-	for _, seed := range []uint64{1, 3, 4, 5} {
+	// The seeds past the contiguous range once showed a window, a limit, a demotion or a message size that did not fit slow hardware.
+	seeds := []uint64{22, 48, 68, 192, 199}
+	for seed := range uint64(20) {
+		seeds = append(seeds, seed+1)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			require.NoError(t, RunOverload(seed, Options{}).Err, "go run ./internal/sim/cmd/ringkv-sim -overload -replay %d", seed)

@@ -195,15 +195,22 @@ func (c *Controller) canQueue(source *flow) bool {
 // cannot fill the link and the socket buffers, where no queue is visible and none takes turns.
 func (c *Controller) getWindow(source *flow) int {
 	class := source.class
-	// One limit is open, and as much again waits.
-	total := c.getLimit(class) + min(c.getLimit(class), c.limits.MaxQueuedCost/8)
+	// One limit is open, and as much again waits. A probe raises only the first, since a window cannot be taken back.
+	waitingCost := c.getLimit(class)
+	if class == &c.small {
+		waitingCost = cmp.Or(c.limiter.probe.previousLimit, waitingCost)
+	}
+	total := c.getLimit(class) + min(waitingCost, c.limits.MaxQueuedCost/8)
 	proportionalShare := int64(total) * int64(source.cost) / int64(max(class.openCost+class.queuedCost, 1))
 	share := max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
+	// A flow that is idle keeps its window, and all of them may start at once.
+	idleShare, startWindow := max(total/max(len(class.flows), 1), 1), c.limits.MinOpenCost
 	if c.limiter.isDiskSlow {
-		// Each doubling would take a slow round trip.
-		return share
+		startWindow = idleShare // Each doubling would take a slow round trip.
+	} else if c.limiter.isCongested(c.loop.Now()) {
+		startWindow = min(startWindow, idleShare)
 	}
-	return min(share, max(2*source.peakCost, c.limits.MinOpenCost))
+	return min(share, max(2*source.peakCost, startWindow))
 }
 
 func (c *Controller) admitWaiting() {

@@ -15,6 +15,9 @@ const (
 	// latency above the target, or cutsAfterFailedProbe if the last probe found a queue.
 	probeFactor                           = 3
 	cutsBeforeProbe, cutsAfterFailedProbe = 2, 32
+	// Two rounds in sequence above congestionFactor target latencies make the path congested for congestionLifetime.
+	congestionFactor   = 2
+	congestionLifetime = 30 * time.Second
 )
 
 // limiter sets the cost that may be open at once: enough to saturate the slowest resource on
@@ -38,6 +41,8 @@ type limiter struct {
 	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
 	changeTime        time.Duration
 	remainingCutCount int
+	// Until congestedUntil, the limit follows the measured throughput, and does not return to its initial value.
+	congestedUntil time.Duration
 	// probe is zero unless the current round is one.
 	probe probe
 }
@@ -62,7 +67,19 @@ func newLimiter(minLimit int) limiter {
 }
 
 func (l *limiter) getTargetLatency() time.Duration {
-	return max(2*l.baseLatency+targetQueueDelay, l.probedLatency*4/3)
+	return max(l.getBaseTargetLatency(), l.probedLatency*4/3)
+}
+
+func (l *limiter) getBaseTargetLatency() time.Duration { return 2*l.baseLatency + targetQueueDelay }
+
+func (l *limiter) isCongested(now time.Duration) bool { return now < l.congestedUntil }
+
+// getIdleLimit returns the limit that needs no throughput to justify it.
+func (l *limiter) getIdleLimit(now time.Duration) int {
+	if l.isCongested(now) {
+		return l.minLimit
+	}
+	return initialLimitFactor * l.minLimit
 }
 
 // handleSlowDisk follows a request that met no queue, and whose latency is above the target
@@ -106,7 +123,16 @@ func (l *limiter) endRound(latency, now time.Duration) {
 	lastLatency := l.lastLatency
 	l.probedLatency, l.lastLatency = min(l.probedLatency, latency), latency
 	target := l.getTargetLatency()
-	if usefulLimit := max(initialLimitFactor*l.minLimit, probeFactor*l.getCostWithin(target, now)); l.limit > usefulLimit && l.probe.previousLimit == 0 {
+	sustainedLatency, targetCost := min(latency, lastLatency), l.getCostWithin(target, now)
+	if sustainedLatency > congestionFactor*l.getBaseTargetLatency() {
+		l.congestedUntil = now + congestionLifetime
+	}
+	switch usefulLimit := max(l.getIdleLimit(now), probeFactor*targetCost); {
+	case l.probe.previousLimit != 0:
+	case sustainedLatency > congestionFactor*target && !l.round.isLimited:
+		// A slow path has a queue long before a load reaches the initial limit.
+		l.limit = min(l.limit, targetCost+l.minLimit)
+	case l.limit > usefulLimit:
 		// A limit that a past burst has raised would let the next spike build a long queue.
 		l.limit -= (l.limit - usefulLimit) / 4
 	}
@@ -118,17 +144,19 @@ func (l *limiter) endRound(latency, now time.Duration) {
 		if !l.round.isLimited {
 			l.remainingCutCount, l.unqueuedCost, l.unqueuedLatency = cutsBeforeProbe, l.getCostWithin(latency, now), latency
 		}
-		if l.round.isLimited || l.limit < initialLimitFactor*l.minLimit {
-			l.setLimit(scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit)
+		if raisedLimit := scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit; l.round.isLimited {
+			l.setLimit(max(l.limit, min(raisedLimit, probeFactor*targetCost+l.minLimit)))
+		} else if l.limit < l.getIdleLimit(now) {
+			l.setLimit(raisedLimit)
 		}
 	case !l.round.isLimited:
 	case l.remainingCutCount == 0 && latency > target*5/4:
 		// A neighbor's probe may have lengthened one of the two rounds.
-		l.probe.previousLatency = min(latency, lastLatency)
+		l.probe.previousLatency = sustainedLatency
 		l.startProbe(now)
 	default:
 		// The added minimum gives equal shares to nodes that meet at one resource.
-		l.limit = min(l.limit, l.getCostWithin(target, now)+l.minLimit)
+		l.limit = min(l.limit, targetCost+l.minLimit)
 		l.changeTime, l.remainingCutCount = now, max(l.remainingCutCount-1, 0)
 	}
 }
@@ -147,6 +175,11 @@ func (l *limiter) startProbe(now time.Duration) {
 func (l *limiter) endProbe(latency, now time.Duration) {
 	if latency > l.probe.previousLatency*6/5 {
 		l.limit, l.changeTime, l.remainingCutCount, l.probe = l.probe.previousLimit, now, cutsAfterFailedProbe, probe{}
+		return
+	}
+	if latency < l.probe.previousLatency*5/6 {
+		// A slow path would be as slow as before. This was a queue, and the load has fallen.
+		l.limit, l.remainingCutCount, l.probe = l.probe.previousLimit, cutsBeforeProbe, probe{}
 		return
 	}
 	l.probedLatency = latency
