@@ -205,7 +205,8 @@ func (p *epollPoller) wake() {
 
 func (p *epollPoller) setTimer(delay time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-	_ = unix.TimerfdSettime(p.timerDescriptor, 0, &setting, nil) // fails only for invalid arguments
+	// A raw call does not wake Go's monitor thread. It fails only for invalid arguments.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // attach duplicates the descriptor and closes stream, which takes the socket out

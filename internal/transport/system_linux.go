@@ -3,6 +3,7 @@ package transport
 import (
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,7 +14,8 @@ func readSuspendClock() time.Duration { return readSystemClock(unix.CLOCK_BOOTTI
 
 func readSystemClock(clockID int32) time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(clockID, &now) // fails only for an invalid clock
+	// unix.ClockGettime would wake Go's monitor thread in an idle process. The call fails only for an invalid clock.
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clockID), uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }
 
