@@ -56,7 +56,9 @@ type cluster struct {
 	staleLookups map[lookup]*machine
 
 	// These let faults follow protocol events.
-	onRingChange          func(previous, current *ring.Ring)
+	onRingChange func(previous, current *ring.Ring)
+	// ledger is nil in a run without commits.
+	ledger                *ledger
 	onMessage, onDelivery func(from, to string, message wire.Message)
 }
 

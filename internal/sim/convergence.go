@@ -93,6 +93,9 @@ func (c *cluster) findKeyDivergence(key string) string {
 					sampled.observer, isLoaded, getItemContent(item), item.Version, item.Lag, expected)
 			}
 		}
+		if problem := c.ledger.findStaleAccount(cl, key, expected); problem != "" {
+			return problem
+		}
 	}
 	return ""
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/view"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -94,11 +95,22 @@ func (l *ledger) checkCuts(cuts []history.Cut) {
 // checkConvergence is cluster.checkConvergence with the ledger's keys, and then reports any partial commit.
 func (l *ledger) checkConvergence(haveFaultsEnded func() bool) {
 	c := l.cluster
-	c.settings.keys = slices.Concat(c.settings.keys, l.keys)
+	c.settings.keys, c.ledger = slices.Concat(c.settings.keys, l.keys), l
 	c.checkConvergence(haveFaultsEnded)
 	if l.checkReplicas(); l.violation != nil && !c.hasAcceptedLoss {
 		c.err = l.violation
 	}
+}
+
+// findStaleAccount describes how the ledger view of cl differs from the voters' record of key, or returns "". l may be nil.
+func (l *ledger) findStaleAccount(cl *client, key string, expected record.Header) string {
+	if l == nil || l.tellers[cl] == nil {
+		return ""
+	}
+	if item, isLoaded := l.tellers[cl].accountView.Get(key); isLoaded && getItemContent(item) != l.cluster.getContent(expected) {
+		return fmt.Sprintf("the ledger view of %s holds %v at version %v, and the voters %+v", cl.address, getItemContent(item), item.Version, expected)
+	}
+	return ""
 }
 
 func (t *teller) openView() {
