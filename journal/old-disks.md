@@ -43,6 +43,18 @@ ends that until it has followed a leader again. A machine that is powered off re
   A node that answers without the replica now counts, unless it is further ahead and may have left the group normally.
 - A full disk cannot finish a drain, so it skips that step once the controller has confirmed it. Otherwise three full nodes could not restart and take deletes.
 
+## What a long run found
+
+Six of 420,000 simulator seeds failed here.
+
+- **An old envelope vouched for a new disk** (seed 1908546). A replica dialed a peer just after it was cut off, and queued envelopes that called it current. The dial
+  completed after an outage, at a process that had started from an old snapshot. The two elected a leader without their only witness, and a committed entry was lost.
+  Each connection now has a random token, and an envelope testifies only if it echoes the receiver's. A limit on an envelope's age would need a common clock.
+- The same token shows a connection that leads to the wrong, paused node and would never fail (seed 1921108).
+- **A wait for a node that had left the group normally** never ended, if the replica that replaced it had lost its disk (four seeds; in one of them only the applied ring was behind). The
+  group of the newest ring now testifies in its place. Accepting the longest log of any witness was simpler, but ignores a new member that is only absent.
+- A restarted replica could verify itself before it had replayed its log, while its snapshot named it as the only voter. An earlier run found that.
+
 ## The window that remains
 
 With a neighbor absent, a node relies on the positions that its other neighbors and the controller stored. Neighbors store them every 200 ms.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +21,8 @@ const (
 	maxRaftQueuedBytes = 8 << 20
 	// maxStampCount limits the stamps kept, of members and of recent others.
 	maxStampCount = 16
+	// maxUnconfirmedTimeouts is how many election timeouts a peer that is sending has to echo a new connection's token.
+	maxUnconfirmedTimeouts = 4
 )
 
 // raftPeers carries a replica's messages, and detects a rollback of its state.
@@ -34,18 +37,24 @@ type raftPeers struct {
 	connections map[uint64]raftConnection
 	// senderAddresses finds peers that the applied state does not list yet.
 	senderAddresses map[uint64]string
+	// receivedTokens has the last wire.RaftEnvelope.Token of each peer.
+	receivedTokens map[uint64]uint64
 
 	processID, startWriteCount uint64
 }
 
 type raftConnection struct {
 	eventloop.Connection
-	address string
+	address  string
+	token    uint64
+	dialedAt time.Duration
+	// isConfirmed means that the peer has echoed token.
+	isConfirmed bool
 }
 
 func newRaftPeers(replica *raftReplica) raftPeers {
 	return raftPeers{
-		replica: replica, connections: map[uint64]raftConnection{}, senderAddresses: map[uint64]string{},
+		replica: replica, connections: map[uint64]raftConnection{}, senderAddresses: map[uint64]string{}, receivedTokens: map[uint64]uint64{},
 		processID: replica.config.Loop.Random().Uint64(), startWriteCount: replica.storage.header.WriteCount,
 	}
 }
@@ -75,7 +84,8 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	connection := p.connections[envelope.To]
 	if connection.address != address {
 		p.closeConnections(func(id uint64) bool { return id == envelope.To })
-		connection.address = address
+		loop := p.replica.config.Loop
+		connection = raftConnection{address: address, token: loop.Random().Uint64(), dialedAt: loop.Now()}
 		connection.Connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(cause error) {
 			delete(p.connections, envelope.To)
 			if errors.Is(cause, syscall.ECONNREFUSED) {
@@ -88,6 +98,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
 		envelope.ClusterID, envelope.From, envelope.Stamps = header.ClusterID, header.ReplicaID, header.Stamps
 		envelope.Sender, envelope.IsCurrent = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.updateCurrency()
+		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		connection.Send(envelope)
 	}
@@ -105,6 +116,7 @@ func (p *raftPeers) closeConnections(shouldClose func(id uint64) bool) {
 func (p *raftPeers) forgetRemovedPeers() {
 	applied := p.replica.state
 	maps.DeleteFunc(p.senderAddresses, func(id uint64, _ string) bool { return applied.findReplica(id) == nil })
+	maps.DeleteFunc(p.receivedTokens, func(id, _ uint64) bool { return applied.findReplica(id) == nil })
 	maps.DeleteFunc(p.replica.witnesses.peers, func(id uint64, _ *witnessState) bool { return applied.findReplica(id) == nil })
 	p.closeConnections(func(id uint64) bool { return applied.findReplica(id) == nil })
 }
@@ -119,9 +131,13 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 				envelope.Sender.Address, stamp.WriteCount, p.startWriteCount)
 		}
 	}
-	p.senderAddresses[envelope.From] = envelope.Sender.Address
-	if envelope.NeedsStamps {
-		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From})
+	p.senderAddresses[envelope.From], p.receivedTokens[envelope.From] = envelope.Sender.Address, envelope.Token
+	isFresh := p.checkEchoedToken(envelope)
+	if isFresh {
+		p.replica.witnesses.recordTestimony(envelope)
+	}
+	if needsStamps := !isFresh && !p.replica.witnesses.isVerified; needsStamps || envelope.NeedsStamps {
+		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From, NeedsStamps: needsStamps})
 	}
 	message := &raftpb.Message{}
 	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
@@ -147,6 +163,21 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	}
 	p.replica.stepMessage(message)
 	return nil
+}
+
+// checkEchoedToken reports whether envelope was sent after its sender heard from this process. It closes
+// a connection of which the sender has long heard nothing, since that may lead to another, paused node.
+func (p *raftPeers) checkEchoedToken(envelope *wire.RaftEnvelope) bool {
+	connection, exists := p.connections[envelope.From]
+	if exists && connection.token == envelope.EchoedToken {
+		connection.isConfirmed = true
+		p.connections[envelope.From] = connection
+		return true
+	}
+	if exists && !connection.isConfirmed && p.replica.config.Loop.Now()-connection.dialedAt > maxUnconfirmedTimeouts*p.replica.getElectionTimeout() {
+		p.closeConnections(func(id uint64) bool { return id == envelope.From })
+	}
+	return false
 }
 
 // mergeStamp keeps the higher stamp of a replica. When the list is full, it drops

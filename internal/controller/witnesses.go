@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -25,6 +26,9 @@ type witnesses struct {
 	timer   eventloop.Timer
 	// peers is keyed by replica ID.
 	peers map[uint64]*witnessState
+	// inspectedDisks has the disk ID with which each inspected node last answered.
+	inspectedDisks map[ring.NodeID]uint64
+	isInspecting   map[ring.NodeID]bool
 
 	startedAt                   time.Duration
 	isVerified, hasCurrentStamp bool
@@ -44,7 +48,6 @@ type witnesses struct {
 type witnessState struct {
 	// hasTestified means that it has sent its stamps, or has lost them with its disk.
 	hasTestified bool
-	isInspecting bool
 	// accountedAt is the last time at which it sent its stamps, or its machine refused a connection.
 	accountedAt time.Duration
 	// followedAt is the last time at which it answered this replica as its leader.
@@ -55,6 +58,7 @@ func startWitnesses(replica *raftReplica) *witnesses {
 	now := replica.config.Loop.Now()
 	w := &witnesses{
 		replica: replica, peers: map[uint64]*witnessState{},
+		inspectedDisks: map[ring.NodeID]uint64{}, isInspecting: map[ring.NodeID]bool{},
 		startedAt: now, checkedAt: now, gapAt: now, isVerified: !replica.isRestarted,
 	}
 	w.timer = replica.config.Loop.After(0, w.handleTimer)
@@ -92,11 +96,17 @@ func (w *witnesses) handleTimer() {
 	}
 }
 
+// recordTestimony notes an envelope whose stamps show no rollback, and that was sent after this process
+// started. One that waited in a queue since before then says nothing about the writes that followed it.
+func (w *witnesses) recordTestimony(envelope *wire.RaftEnvelope) {
+	w.getPeer(envelope.From).hasTestified = true
+	w.hasCurrentStamp = w.hasCurrentStamp || envelope.IsCurrent
+}
+
 // recordStamps notes an envelope whose stamps show no rollback. isFromLeader and isFromFollower describe its Raft message.
 func (w *witnesses) recordStamps(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
 	peer, now := w.getPeer(envelope.From), w.replica.config.Loop.Now()
-	peer.hasTestified, peer.accountedAt = true, now
-	w.hasCurrentStamp = w.hasCurrentStamp || envelope.IsCurrent
+	peer.accountedAt = now
 	if !w.isVerified && w.allowsLog(envelope.LastTerm, envelope.LastIndex) {
 		w.lastTerm, w.lastIndex = envelope.LastTerm, envelope.LastIndex
 	}
@@ -139,22 +149,58 @@ func (w *witnesses) updateCurrency() bool {
 
 // checkForLostDisk stops the wait for a voter whose node runs without that replica, on an empty or older disk. It has
 // no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change.
+// The replicas of the newest ring must then testify in its place.
 func (w *witnesses) checkForLostDisk(id uint64) {
-	r, peer := w.replica, w.getPeer(id)
+	r := w.replica
 	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
-	if node == nil || peer.isInspecting {
+	if node == nil {
 		return
 	}
-	peer.isInspecting = true
-	address := r.peers.findAddress(id)
+	w.inspectNode(node.ID, r.peers.findAddress(id), func(reply *wire.InspectReply) {
+		hasLostReplica := reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version)
+		if reply.ReplicaID != id && (hasLostReplica || reply.AppliedIndex == 0 && w.checkNewestGroup(node.ID, reply.RingVersion)) {
+			w.getPeer(id).hasTestified = true
+		}
+	})
+}
+
+// checkNewestGroup reports whether the node's ring has at least minVersion, and each of its controller replicas has testified
+// or runs on another disk. It skips this replica and skipped, and inspects the nodes that are not accounted for.
+func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) bool {
+	r := w.replica
+	current := r.config.Host.GetRing()
+	if current == nil || current.Version < minVersion {
+		return false
+	}
+	isAccounted := true
+	for _, nodeID := range current.Controllers {
+		hasTestified := slices.ContainsFunc(r.peers.listOtherVoters(), func(id uint64) bool {
+			return r.state.findReplica(id).Node == nodeID && w.getPeer(id).hasTestified
+		})
+		diskID := w.inspectedDisks[nodeID]
+		if nodeID == skipped || nodeID == r.controller.identity.Node || hasTestified || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
+			continue
+		}
+		isAccounted = false
+		w.inspectNode(nodeID, r.controller.ResolveAddress(nodeID), func(*wire.InspectReply) {})
+	}
+	return isAccounted
+}
+
+// inspectNode passes handle the answer of node id, or of an empty node at its address, unless a request to it is open.
+func (w *witnesses) inspectNode(id ring.NodeID, address string, handle func(*wire.InspectReply)) {
+	r := w.replica
+	if w.isInspecting[id] {
+		return
+	}
+	w.isInspecting[id] = true
 	callNode(r.controller, address, &wire.Inspect{}, r.getElectionTimeout(), func(reply *wire.InspectReply, err error) {
-		peer.isInspecting = false
-		if err != nil || reply.Address != address || reply.Node != 0 && (reply.Node != node.ID || reply.ClusterID != r.storage.header.ClusterID) || reply.DiskID == 0 || reply.ReplicaID == id {
+		delete(w.isInspecting, id)
+		if err != nil || reply.Address != address || reply.Node != 0 && (reply.Node != id || reply.ClusterID != r.storage.header.ClusterID) || reply.DiskID == 0 {
 			return
 		}
-		if reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version) {
-			peer.hasTestified = true
-		}
+		w.inspectedDisks[id] = reply.DiskID
+		handle(reply)
 	})
 }
 

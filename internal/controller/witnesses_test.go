@@ -99,6 +99,32 @@ func TestReplicaThatMissedCommitsDoesNotVouch(t *testing.T) {
 	}
 }
 
+// The old leader dials just after it is cut off, so its queued envelopes say that it is current.
+func TestEnvelopeFromBeforeARestartDoesNotVouch(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		c.world.RunFor(3 * time.Second)
+		stale, followers := c.getLeader(), c.listFollowers()
+		witness, rolledBack := followers[0], followers[1]
+		c.world.Partition([]string{stale.address}, []string{witness.address, rolledBack.address})
+		stale.process.ResetConnections("")
+		c.world.RunFor(3 * time.Second)
+		backup := rolledBack.disk.clone()
+		epoch := c.sendCommand(witness, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
+		require.Positive(t, epoch)
+		witness.process.Kill()
+		rolledBack.process.Kill()
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		c.world.Heal()
+		c.requireNoLeader()
+
+		witness.start()
+		c.waitUntilHealthy(15 * time.Second)
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
 // The rolled-back replica and two that missed the commits are a majority of five.
 func TestRolledBackReplicaDoesNotCountAsItsOwnWitness(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {

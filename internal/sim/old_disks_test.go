@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/history"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -106,5 +109,26 @@ func TestSixNodesRestartAfterAPowerLossWithOneDead(t *testing.T) {
 		s.startNodesExcept(s.b)
 		successor := s.startWriter("survivor")
 		s.saveThroughClient(successor, history.Force, s.key)
+	})
+}
+
+// The restarted replica knows only the group from before the change, of which one member has since left normally.
+func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T) {
+	runDirected(t, 4, func(s *scenario) {
+		created, _ := s.createKey()
+		s.requireThat("three controller replicas", func() bool { return len(s.ring.Controllers) == ring.ReplicaCount })
+		isReplica := func(m *machine) bool { return slices.Contains(s.ring.Controllers, s.getID(m)) }
+		replicas, successor := s.listMachines(isReplica), s.listMachines(func(m *machine) bool { return !isReplica(m) })[0]
+		stale, leaving := replicas[0], replicas[1]
+		s.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: leaving.address}, func(*wire.CommandReply) {})
+		s.requireThat("the start of the leave", func() bool { return s.ring.FindNode(s.getID(leaving)).State == ring.NodeLeaving })
+		s.stopNode(stale, losePower)
+		s.requireThat("the change of the group", func() bool { return isReplica(successor) && !isReplica(leaving) })
+		s.advanceTime(2 * s.settings.node.Controller.DemoteAfter)
+		s.replaceDisk(successor, vfs.NewMemory())
+		s.startNode(successor)
+		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
+		s.startNode(stale)
+		s.requireFinalContent(created.Content)
 	})
 }

@@ -207,6 +207,8 @@ type RaftEnvelope struct {
 	ClusterID uint64
 	Sender    NodeAddress
 	From, To  uint64
+	// Token is random for each connection. EchoedToken is the last one that the sender got from the receiver.
+	Token, EchoedToken uint64
 	// Stamps holds the highest stamp that the sender knows of each replica.
 	Stamps []WriteStamp
 	// LastTerm and LastIndex describe the last entry of the sender's Raft log.
@@ -226,6 +228,8 @@ func (m *RaftEnvelope) Transcode(c *Codec) {
 	c.String(&m.Sender.Address)
 	Integer(c, &m.From)
 	Integer(c, &m.To)
+	Integer(c, &m.Token)
+	Integer(c, &m.EchoedToken)
 	List(c, &m.Stamps, func(c *Codec, stamp *WriteStamp) {
 		Integer(c, &stamp.ReplicaID)
 		Integer(c, &stamp.ProcessID)
