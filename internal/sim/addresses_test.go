@@ -57,3 +57,18 @@ func TestNeighborRefusesCopyOfConnectedNode(t *testing.T) {
 		require.Equal(s.t, &wire.Refusal{Reason: fmt.Sprintf("node %d is connected from %s", original.ID, s.a.address)}, reply)
 	})
 }
+
+// The leader's machine accepts the connections that the other two replicas mean for each other, and never refuses them.
+func TestReplicasLeaveAConnectionToTheWrongPausedNode(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		isLeader := func(m *machine) bool { return m.node.GetController().GetStats().IsLeader }
+		leader, followers := s.listMachines(isLeader)[0], s.listMachines(func(m *machine) bool { return !isLeader(m) })
+		leader.process.Pause()
+		s.staleLookups[lookup{followers[0].address, followers[1].address}] = leader
+		followers[0].process.ResetConnections(followers[1].address)
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		clear(s.staleLookups)
+		s.requireThat("a new leader", func() bool { return isLeader(followers[0]) || isLeader(followers[1]) })
+		leader.process.Resume()
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -83,3 +84,31 @@ func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
 		require.ErrorIs(s.t, results[1], cut.ErrLost)
 	})
 }
+
+// A record can reach a node on a connection that it has accepted, or on one that it has dialed.
+func TestHoldingNodeStoresNoRecord(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		created, next := s.createKey()
+		hold := &wire.SnapshotCommand{
+			RequestID: 1, Action: wire.SnapshotHold, Duration: cut.MaxHoldDuration,
+			Target: wire.SnapshotTarget{ClusterID: s.ring.ClusterID, Incarnation: s.ring.Incarnation, Node: s.getID(s.c), CutID: 1},
+		}
+		coordinator := &openCall{}
+		connection := s.operator.process.Dial(s.c.address, coordinator)
+		connection.Send(hold)
+		s.requireThat("the hold", func() bool { return coordinator.hasReply })
+		for _, origin := range []*machine{s.a, s.b} {
+			s.saveWrite(origin, firstWriter, history.Put, next)
+			next.Counter++
+		}
+		s.advanceTime(50 * millisecond)
+		require.Equal(s.t, created.Version, s.getState(s.c).GetNewest().Version)
+		connection.Close()
+	})
+}
+
+// openCall is the handler of a connection that stays open after its reply.
+type openCall struct{ hasReply bool }
+
+func (c *openCall) HandleMessage(eventloop.Connection, wire.Message) { c.hasReply = true }
+func (*openCall) HandleClose(eventloop.Connection, error)            {}

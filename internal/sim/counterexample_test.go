@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/history"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -386,6 +387,34 @@ func TestLearnerCopiesAgainBeforeItJoins(t *testing.T) {
 		s.HoldMessages(filter)
 		s.advanceTime(100 * millisecond)
 		require.False(s.t, s.getRange().HasVoter(s.getID(s.c)))
+		s.requireFinalContent(history.Content{})
+	})
+}
+
+// C has taken its last look at a live key, which is then deleted. After a purge, C would revive it as a voter.
+func TestTombstoneOutlastsAnAddition(t *testing.T) {
+	runDirectedWithStaging(t, 3, func(s *scenario) {
+		_, next := s.createKey()
+		s.stopNode(s.c, killProcess)
+		s.awaitRemoval(s.c)
+		s.startNode(s.c)
+		hasReported, holdsReport := false, true
+		filter := func(from, to string, message wire.Message) bool {
+			if heartbeat, isHeartbeat := message.(*wire.Heartbeat); isHeartbeat && from == s.c.address {
+				report, _ := placement.FindRangeReport(&heartbeat.Report, s.getRange().Epoch)
+				hasReported = hasReported || report.IsCaughtUp && s.getRange().Joining != 0
+				return hasReported && holdsReport
+			}
+			return hasReported && to == s.c.address && isReplicationMessage(message)
+		}
+		s.HoldMessages(filter)
+		s.requireThat("the report", func() bool { return hasReported })
+		s.saveWrite(s.a, firstWriter, history.Delete, next)
+		s.advanceTime(300 * millisecond)
+		require.True(s.t, s.getState(s.a).Saved.Deleted && s.getState(s.b).Saved.Deleted)
+		holdsReport = false
+		s.HoldMessages(filter)
+		s.requireThat("the promotion", func() bool { return s.getRange().HasVoter(s.getID(s.c)) })
 		s.requireFinalContent(history.Content{})
 	})
 }

@@ -64,6 +64,8 @@ var mutations = []mutation{
 	newMutation("restored-directory-skips-drain", "replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
 	newMutation("voter-skips-witnesses-without-controller", "replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
 	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
+	disableCondition("unconfirmed-raft-connection-stays", "controller/raft_peers.go", "!connection.isConfirmed"),
+	newMutation("old-envelope-vouches", "controller/raft_peers.go", "if isFresh {", "if true {"),
 	newMutation("restarted-replica-vouches", "controller/witnesses.go", "w.hasCurrentStamp || envelope.IsCurrent", "true"),
 	newMutation("empty-volume-condemns-intact-disk", "controller/placement/decide.go", "d.admitDisks(false)", "d.admitDisks(true)"),
 	newMutation("removal-commits-without-drain", "controller/placement/voters.go",
