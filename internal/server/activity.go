@@ -9,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -35,6 +36,9 @@ type activityRecorder struct {
 	// lastSaveLatency is the node's histogram at lastPointTime.
 	lastSaveLatency latency.Histogram
 	history         []activity.Point
+	// sizes are the ranges of the last point, when the change log ended at sizesHead.
+	sizes     []activity.RangeSize
+	sizesHead record.Position
 }
 
 func newActivityRecorder(loop eventloop.Loop, pageURL string) *activityRecorder {
@@ -66,18 +70,30 @@ func (r *activityRecorder) takePoint(now time.Duration) (point activity.Point) {
 	for connection := range r.node.Clients() {
 		point.ReaderLag = max(point.ReaderLag, r.node.GetFeed().GetClientStats(connection).Lag)
 	}
+	if head := r.node.GetStore().GetHead(); head != r.sizesHead {
+		r.sizesHead, r.sizes = head, nil
+	}
 	for _, status := range r.node.GetReplica().GetRangeStatuses() {
 		if status.IsServing {
-			size := activity.RangeSize{Span: status.Range.Span}
-			r.node.GetStore().ScanSlotSummaries(size.Span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
-				size.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
-				size.LiveBytes += summary.LiveBytes
-				return true
-			})
-			point.Ranges = append(point.Ranges, size)
+			point.Ranges = append(point.Ranges, r.measureRange(status.Range.Span))
 		}
 	}
+	r.sizes = point.Ranges
 	return point
+}
+
+// measureRange scans the slots of span, unless no key has changed since the last point.
+func (r *activityRecorder) measureRange(span ring.Span) activity.RangeSize {
+	if index := slices.IndexFunc(r.sizes, func(size activity.RangeSize) bool { return size.Span == span }); index >= 0 {
+		return r.sizes[index]
+	}
+	size := activity.RangeSize{Span: span}
+	r.node.GetStore().ScanSlotSummaries(span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		size.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
+		size.LiveBytes += summary.LiveBytes
+		return true
+	})
+	return size
 }
 
 func (r *activityRecorder) listClients() (clients []activity.Client) {
