@@ -53,7 +53,7 @@ Six of 420,000 simulator seeds failed here.
 - The same token shows a connection that leads to the wrong, paused node and would never fail (seed 1921108).
 - **A wait for a node that had left the group normally** never ended, if the replica that replaced it had lost its disk (four seeds; in one of them only the applied ring was behind). The
   group of the newest ring now testifies in its place. Accepting the longest log of any witness was simpler, but ignores a new member that is only absent.
-- A restarted replica could verify itself before it had replayed its log, while its snapshot named it as the only voter. An earlier run found that.
+- A restarted replica could verify itself before it had replayed its log, while its snapshot named it as the only voter. It then needed no witness, and a rolled-back node lost a saved write (an earlier run).
 
 ## The window that remains
 
