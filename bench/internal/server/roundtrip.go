@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,6 +30,8 @@ func (f *Firewall) AddRoundTrip(roundTrip time.Duration) (err error) {
 }
 
 func redirectLoopback(delay time.Duration) error {
+	// Each queue's thread keeps a processor, which it would otherwise wait for after every system call.
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + delayQueueCount)
 	for range delayQueueCount {
 		descriptor, err := openDelayQueue()
 		if err != nil {
@@ -52,7 +55,7 @@ func openDelayQueue() (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return 0, err
 	}
@@ -61,21 +64,29 @@ func openDelayQueue() (int, error) {
 }
 
 // reflectPackets writes each packet back after delay. A failed transfer is a lost packet, which TCP retransmits.
+// One thread does both, so that no packet waits for Go's scheduler to pass it on.
 func reflectPackets(descriptor int, delay time.Duration) {
 	type packet struct {
 		data  []byte
 		dueAt time.Time
 	}
-	packets := make(chan packet, delayQueueLength)
-	go func() {
-		for delayed := range packets {
-			sleepUntil(delayed.dueAt)
-			_, _ = unix.Write(descriptor, delayed.data)
-		}
-	}()
+	runtime.LockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // without it, a packet is 50 µs late
+	var packets []packet
 	for buffer := make([]byte, maxPacketBytes); ; {
-		if byteCount, err := unix.Read(descriptor, buffer); err == nil {
-			packets <- packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
+		for ; len(packets) > 0 && !time.Now().Before(packets[0].dueAt); packets = packets[1:] {
+			_, _ = unix.Write(descriptor, packets[0].data)
 		}
+		if byteCount, err := unix.Read(descriptor, buffer); err == nil {
+			if len(packets) < delayQueueLength {
+				packets = append(packets, packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)})
+			}
+			continue
+		}
+		var timeout *unix.Timespec
+		if len(packets) > 0 {
+			timeout = new(unix.NsecToTimespec(max(0, int64(time.Until(packets[0].dueAt)))))
+		}
+		_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, timeout, nil)
 	}
 }
