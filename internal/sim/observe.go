@@ -45,6 +45,10 @@ func (c *cluster) observeSend(from, to string, message wire.Message) {
 	}
 	if sender := c.findMachine(from); sender != nil && sender.isRunning() {
 		c.observeRing(sender.node.GetRing())
+		// An empty node takes the ID that the ring has for its address, which after a rotation may be another than before.
+		if id := sender.node.GetID(); sender.movedID != 0 && id != 0 {
+			sender.movedID = id
+		}
 	}
 	if c.onMessage != nil {
 		c.onMessage(from, to, message)
