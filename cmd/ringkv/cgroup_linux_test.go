@@ -30,7 +30,7 @@ type memoryCgroup struct {
 
 // createMemoryCgroup returns a new cgroup in parentDirectory with a limit of testMemoryBytes and no swap.
 func createMemoryCgroup(t *testing.T, parentDirectory string) memoryCgroup {
-	directory, err := os.MkdirTemp(parentDirectory, "node")
+	directory, err := os.MkdirTemp(parentDirectory, "node") //nolint:usetesting // The directory is a cgroup.
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, os.Remove(directory)) })
 	group, swapFile := memoryCgroup{t, directory, "memory.max", "memory.events"}, "memory.swap.max"

@@ -52,3 +52,31 @@ func TestSerialFlushesCauseNoTimeoutOrRecovery(t *testing.T) {
 		}
 	}).Err)
 }
+
+func TestBacklogStaysBoundedWhenSlowFlushesBecomeSlower(t *testing.T) {
+	t.Parallel()
+	const syncTime = 800 * millisecond
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 6}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 4800}
+		for index := range 8 {
+			load.writers = append(load.writers, c.startLoadWriter(fmt.Sprint("zone", index), 2500, 1700))
+		}
+		runPhase := func(phaseSyncTime, duration time.Duration) {
+			for index, m := range c.machines {
+				// Disks of equal speed would flush in step.
+				m.process.Hardware = simnet.Hardware{SyncTime: phaseSyncTime + time.Duration(index)*7*millisecond, IsSyncSerial: true}
+			}
+			load.writers[0].maxLatency = 0
+			c.advanceTime(duration)
+		}
+		load.runTick()
+		c.advanceTime(2 * time.Second)
+		runPhase(syncTime/2, time.Second)
+		runPhase(syncTime, 10*time.Second)
+		runPhase(syncTime, 5*time.Second)
+		assert.Less(t, load.writers[0].maxLatency, 5*syncTime, "simulated time")
+	}).Err)
+}

@@ -101,7 +101,7 @@ type queuedRequest struct {
 func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MinOpenCost = cmp.Or(limits.MinOpenCost, 256<<10)
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
-	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost)}
+	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetCommitTime)}
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
 	c.admitTask = eventloop.NewTask(loop, c.admitWaiting)
 	return c

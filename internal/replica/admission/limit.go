@@ -9,6 +9,8 @@ const (
 	minRoundDuration = 20 * time.Millisecond
 	// baseRiseDivisor damps the rise of the base latency, so that the start of a spike barely moves it.
 	baseRiseDivisor = 32
+	// throughputAverageCount is the number of rounds that limiter.fastCostPerSecond mostly reflects.
+	throughputAverageCount = 16
 	// These multiply Limits.MinOpenCost. Above lightLoadFactor, a latency may include a queue.
 	lightLoadFactor, initialLimitFactor, maxLimitFactor = 4, 16, 128
 	// A probe multiplies the limit by probeFactor. It follows cutsBeforeProbe cuts that left the
@@ -27,6 +29,7 @@ const (
 // and have no queue. A probe decides that: it raises the limit, which lengthens only a queue.
 type limiter struct {
 	limit, minLimit int
+	getCommitTime   func() time.Duration
 	// baseLatency is the lowest of any round, and rises under a light load. probedLatency is
 	// the lowest since the last probe that found no queue.
 	baseLatency, probedLatency time.Duration
@@ -36,6 +39,8 @@ type limiter struct {
 	// These are the mean open cost and latency of the last round that was neither limited nor above the target.
 	unqueuedCost    int
 	unqueuedLatency time.Duration
+	// fastCostPerSecond is the mean throughput of such rounds that were also within the base target.
+	fastCostPerSecond int
 	// isDiskSlow is set from handleSlowDisk until a round is not limited, or is above the target.
 	isDiskSlow bool
 	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
@@ -62,8 +67,8 @@ type probe struct {
 	previousLatency time.Duration
 }
 
-func newLimiter(minLimit int) limiter {
-	return limiter{limit: initialLimitFactor * minLimit, minLimit: minLimit, remainingCutCount: cutsBeforeProbe}
+func newLimiter(minLimit int, getCommitTime func() time.Duration) limiter {
+	return limiter{limit: initialLimitFactor * minLimit, minLimit: minLimit, getCommitTime: getCommitTime, remainingCutCount: cutsBeforeProbe}
 }
 
 func (l *limiter) getTargetLatency() time.Duration {
@@ -86,7 +91,18 @@ func (l *limiter) getIdleLimit(now time.Duration) int {
 // because of its commits. No probe is needed to tell that the path has become slow.
 func (l *limiter) handleSlowDisk(latency, now time.Duration) {
 	// Later requests also wait for the commit before theirs.
-	l.probedLatency, l.changeTime, l.round = 2*latency, now, round{startTime: now}
+	l.adoptDiskLatency(2*latency, now)
+}
+
+// isSlowerDisk reports whether the round that ends at now has about the throughput that the path had when it was
+// fast, or less, at a latency that its commits explain. That is no overload, so a cut would only add to the backlog.
+func (l *limiter) isSlowerDisk(latency, now time.Duration) bool {
+	return l.probedLatency > l.getBaseTargetLatency() && latency < 3*l.getCommitTime()/2 &&
+		l.getCostWithin(time.Second, now) < l.fastCostPerSecond*5/4
+}
+
+func (l *limiter) adoptDiskLatency(latency, now time.Duration) {
+	l.probedLatency, l.changeTime, l.round = latency, now, round{startTime: now}
 	l.isDiskSlow = true
 	// The same throughput now needs more open requests.
 	l.setLimit(max(l.limit, scaleCost(l.unqueuedCost, l.getTargetLatency(), max(l.unqueuedLatency, 1))))
@@ -143,6 +159,9 @@ func (l *limiter) endRound(latency, now time.Duration) {
 		l.remainingCutCount = max(l.remainingCutCount, cutsBeforeProbe)
 		if !l.round.isLimited {
 			l.remainingCutCount, l.unqueuedCost, l.unqueuedLatency = cutsBeforeProbe, l.getCostWithin(latency, now), latency
+			if latency <= l.getBaseTargetLatency() {
+				l.fastCostPerSecond += (l.getCostWithin(time.Second, now) - l.fastCostPerSecond) / throughputAverageCount
+			}
 		}
 		if raisedLimit := scaleCost(l.limit, min(target, 2*latency), latency) + l.minLimit; l.round.isLimited {
 			l.setLimit(max(l.limit, min(raisedLimit, probeFactor*targetCost+l.minLimit)))
@@ -150,6 +169,9 @@ func (l *limiter) endRound(latency, now time.Duration) {
 			l.setLimit(raisedLimit)
 		}
 	case !l.round.isLimited:
+	case l.isSlowerDisk(latency, now):
+		l.adoptDiskLatency(latency, now)
+		l.setLimit(max(l.limit, scaleCost(l.fastCostPerSecond, 2*latency, time.Second)))
 	case l.remainingCutCount == 0 && latency > target*5/4:
 		// A neighbor's probe may have lengthened one of the two rounds.
 		l.probe.previousLatency = sustainedLatency
