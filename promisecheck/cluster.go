@@ -159,7 +159,7 @@ func (c *cluster) getAddresses() []string {
 	return addresses
 }
 
-func (c *cluster) startNode(node *process, joinAddresses []string) {
+func (c *cluster) startNode(node *process, joinAddresses []string, extraFlags ...string) {
 	if c.runningCount.Add(1) == 2 {
 		c.history.update(func() {
 			if count := len(c.history.outages); count > 0 {
@@ -167,7 +167,7 @@ func (c *cluster) startNode(node *process, joinAddresses []string) {
 			}
 		})
 	}
-	c.startProcess(node, node.location.ListArguments(joinAddresses, node.flags...)...)
+	c.startProcess(node, node.location.ListArguments(joinAddresses, slices.Concat(node.flags, extraFlags)...)...)
 }
 
 func (c *cluster) stopNode(node *process, signal syscall.Signal) {

@@ -36,8 +36,8 @@ type driverWriter interface {
 	// wait returns their versions, which are zero if the interface has none.
 	startWrite(changes []change, timeout time.Duration) (wait func() ([]ringkv.Version, error))
 	acquireGroup(keys []string, isForced bool) ([]ringkv.Item, error)
-	// adoptKeys can return items together with an error.
-	adoptKeys(target session) ([]ringkv.Item, error)
+	// adoptKeys can return items together with an error. Only the Go client has a timeout for it.
+	adoptKeys(target session, timeout time.Duration) ([]ringkv.Item, error)
 	loadOwnKeys(prefix string) ([]ringkv.Item, error)
 	closeWriter()
 }
@@ -158,8 +158,10 @@ func collectItems(sequence iter.Seq2[ringkv.Item, error]) (items []ringkv.Item, 
 	return items, nil
 }
 
-func (w goWriter) adoptKeys(target session) ([]ringkv.Item, error) {
-	return collectItems(w.writer.Adopt(context.Background(), target.Name, uint64(target.Epoch)))
+func (w goWriter) adoptKeys(target session, timeout time.Duration) ([]ringkv.Item, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return collectItems(w.writer.Adopt(ctx, target.Name, uint64(target.Epoch)))
 }
 
 func (w goWriter) loadOwnKeys(prefix string) ([]ringkv.Item, error) {

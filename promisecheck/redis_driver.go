@@ -212,7 +212,7 @@ func (w *redisWriter) resolveItems(elements []any) (items []ringkv.Item) {
 	return items
 }
 
-func (w *redisWriter) adoptKeys(target session) ([]ringkv.Item, error) {
+func (w *redisWriter) adoptKeys(target session, _ time.Duration) ([]ringkv.Item, error) {
 	reply, err := w.runCommand("RKV.ADOPT", target.Name, target.Epoch)
 	return w.resolveItems(reply), err
 }

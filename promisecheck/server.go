@@ -389,18 +389,22 @@ func isFinalError(err error) bool {
 }
 
 // adoptServer follows the manual: it repeats a failed Adopt. Outside Go, it then loads the keys that the earlier attempts took.
-func (s *server) adoptServer(target session) {
+// With isAbandoned it makes one short attempt, so that the remaining keys must pass to its own adopter.
+func (s *server) adoptServer(random *rand.Rand, target session, isAbandoned bool) {
 	c := s.beginCall(call{Kind: callAdopt, Target: target})
 	for attemptCount := 1; ; attemptCount++ {
-		start := s.history.getTime()
-		items, err := s.writer.adoptKeys(target)
+		start, timeout := s.history.getTime(), pickTimeout(random)
+		if isAbandoned {
+			timeout = getRandomDuration(random, 15*time.Millisecond)
+		}
+		items, err := s.writer.adoptKeys(target, timeout)
 		s.recordItems(read{Session: s.session, Start: start, IsAdopted: true}, items)
 		s.addAssets(items)
 		c.KeyCount += len(items)
 		if _, isGo := s.writer.(goWriter); err == nil && attemptCount > 1 && !isGo {
 			err = s.loadAssets()
 		}
-		if err == nil || isFinalError(err) {
+		if err == nil || isAbandoned || isFinalError(err) {
 			s.finishCall(c, err)
 			return
 		}
@@ -421,7 +425,7 @@ func (s *server) adoptServers(random *rand.Rand) {
 			target := session{event.Name, int(event.Epoch)}
 			if event.Name != s.session.Name && !isAttempted[target] && (!event.IsAlive || random.IntN(40) == 0) {
 				isAttempted[target] = true
-				go s.adoptServer(target)
+				go s.adoptServer(forkRandom(random), target, random.IntN(3) == 0)
 			}
 		}
 	}

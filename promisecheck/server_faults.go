@@ -111,7 +111,7 @@ func (f *injector) runHealthyTakeover(load *workload) {
 	stopReading()
 	stopWatching()
 	for name, epoch := range epochs {
-		group.Go(func() { rescuer.adoptServer(session{name, epoch}) })
+		group.Go(func() { rescuer.adoptServer(rand.New(rand.NewPCG(f.seed, uint64(epoch))), session{name, epoch}, false) })
 	}
 	group.Wait()
 }

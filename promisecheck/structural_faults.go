@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -273,11 +274,36 @@ func (f *injector) runWithoutFaults(arguments ...string) error {
 	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
 }
 
+// overrideMissingWitness does what the manual asks of an operator when a cluster of 3 or 4 nodes, one of which has departed,
+// waits for that one after a restart. It does nothing in a larger cluster, or unless status advises the override.
+func (f *injector) overrideMissingWitness() {
+	const flag = "--trust-copied-directory"
+	f.gate.Lock()
+	defer f.gate.Unlock()
+	members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
+	if len(members) > 3 {
+		return
+	}
+	// Nodes that have just restarted wait briefly for each other.
+	time.Sleep(3 * time.Second)
+	output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
+	f.history.addEvent("status: %s", output)
+	if !bytes.Contains(output, []byte(flag)) {
+		return
+	}
+	f.recordFault("trust-directory", members...)
+	for _, node := range members {
+		f.stopNode(node, syscall.SIGTERM)
+		f.startNode(node, f.getAddresses(), flag)
+	}
+}
+
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
 func (f *injector) removeNode(node *process) error {
 	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
 		return nil
 	}
+	f.overrideMissingWitness()
 	err := f.runWithoutFaults("leave", node.address)
 	if err != nil && !node.hasJoined && strings.Contains(err.Error(), "no node of the cluster advertises") {
 		// The node was killed before it joined.
