@@ -80,8 +80,14 @@ func (d *goDriver) watchPrefix(prefix string) error {
 	return d.view.WatchPrefix(context.Background(), prefix)
 }
 
+// readView polls for up to 1 ms, and returns the first read that shows a change. That one is the likeliest to be torn.
 func (d *goDriver) readView(keys []string) ([]ringkv.Item, error) {
-	return d.view.AppendItems(nil, keys...), nil
+	first, items := d.view.AppendItems(nil, keys...), d.view.AppendItems(nil, keys...)
+	hasSameVersion := func(a, b ringkv.Item) bool { return a.Version == b.Version }
+	for start := time.Now(); time.Since(start) < time.Millisecond && slices.EqualFunc(first, items, hasSameVersion); {
+		items = d.view.AppendItems(items[:0], keys...)
+	}
+	return items, nil
 }
 
 func (d *goDriver) fetchItems(keys []string) ([]ringkv.Item, error) {

@@ -178,7 +178,7 @@ func checkLease(h *history, open call) {
 	for _, c := range h.writers.callsByName[open.Target.Name] {
 		if c.Start < deathTime && c.Start != open.Start {
 			isInterrupted = true
-			// Only a pause, which names no epoch, leaves the writer open. A killed agent's writer is not closed, but a killed server's can be.
+			// Only a pause, which names no epoch, cannot end the writer before its lease does.
 			isEnded = isEnded || c.Kind != callInterrupt || c.Target == open.Target
 		}
 		deadline := c.Start + open.Lease + expiryDelay

@@ -4,6 +4,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
 #include <cstdio>
 #include <cstdlib>
 #include <memory>
@@ -127,6 +129,18 @@ struct Connection {
         return reply;
     }
 
+    // Polls for up to 1 ms, and returns the first read that shows a change. That one is the likeliest to be torn.
+    std::string read_view(const std::vector<ringkv_bytes> &keys) {
+        std::vector<ringkv_item> first(keys.size()), items(keys.size());
+        auto has_same_version = [](const ringkv_item &a, const ringkv_item &b) { return a.generation == b.generation && a.counter == b.counter; };
+        auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(1);
+        require_ok(ringkv_get_many(reader, keys.data(), keys.size(), first.data()));
+        do {
+            require_ok(ringkv_get_many(reader, keys.data(), keys.size(), items.data()));
+        } while (std::equal(first.begin(), first.end(), items.begin(), has_same_version) && std::chrono::steady_clock::now() < deadline);
+        return format_items(items.data(), items.size(), false);
+    }
+
     std::string run_command(const Command &command) {
         const std::string &name = command[0];
         bool is_forced = command.back() == "FORCE";
@@ -136,11 +150,7 @@ struct Connection {
             transaction->push_back(command);
             return "+QUEUED\r\n";
         }
-        if (name == "RKV.ITEMS") {
-            std::vector<ringkv_item> items(keys.size());
-            require_ok(ringkv_get_many(reader, keys.data(), keys.size(), items.data()));
-            return format_items(items.data(), items.size(), false);
-        }
+        if (name == "RKV.ITEMS") return read_view(keys);
         if (name == "RKV.CHANGES") {
             const ringkv_item *items;
             size_t count;
