@@ -195,7 +195,7 @@ func waitForConvergence(load *workload) bool {
 		sleepUntilDone(ctx, 200*time.Millisecond)
 	}
 	load.history.addViolation("convergence", "", "writes incomplete or replicas not identical after %v; status: %v; verify: %v", convergenceTimeout,
-		load.runCommand(context.Background(), "status", "--wait", "--timeout", "2s"), load.runCommand(context.Background(), "verify", "--quick"))
+		load.runCommand(context.Background(), "status", "--wait", "--timeout", "10s"), load.runCommand(context.Background(), "verify", "--quick"))
 	return false
 }
 
