@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -28,10 +27,7 @@ func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
 func TestDisksThatBecomeSlowDelayWritesOnlyByTheirCommits(t *testing.T) {
 	t.Parallel()
 	const syncTime = 400 * millisecond
-	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3}
-	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
-	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
-		c.OnSend, c.OnDeliver = nil, nil
+	runSlowDiskScenario(t, 3, func(c *cluster) {
 		load := openLoop{cluster: c, random: c.random, writesPerSecond: 6000}
 		for index := range 20 {
 			load.writers = append(load.writers, c.startLoadWriter(fmt.Sprint("zone", index), 1000, 1000))
@@ -48,5 +44,5 @@ func TestDisksThatBecomeSlowDelayWritesOnlyByTheirCommits(t *testing.T) {
 				w.maxLatency = 0
 			}
 		}
-	}).Err)
+	})
 }

@@ -13,14 +13,21 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// runSlowDiskScenario runs scenario on nodeCount nodes with the production timeouts and segment size.
+func runSlowDiskScenario(t *testing.T, nodeCount int, scenario func(c *cluster)) {
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: nodeCount}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		scenario(c)
+	}).Err)
+}
+
 // A commit waits for the running flush and for its own, which together exceed the nodes' least request timeout.
 func TestSerialFlushesCauseNoTimeoutOrRecovery(t *testing.T) {
 	t.Parallel()
 	const syncTime = 800 * millisecond
-	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 6}
-	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
-	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
-		c.OnSend, c.OnDeliver = nil, nil
+	runSlowDiskScenario(t, 6, func(c *cluster) {
 		load := openLoop{cluster: c, random: c.random, writesPerSecond: 1000}
 		for index := range 4 {
 			added := c.startLoadWriter(fmt.Sprint("zone", index), 300, 500)
@@ -50,16 +57,13 @@ func TestSerialFlushesCauseNoTimeoutOrRecovery(t *testing.T) {
 		for _, m := range c.machines {
 			assert.Zero(t, m.node.GetReplica().GetStats().Recoveries)
 		}
-	}).Err)
+	})
 }
 
 func TestBacklogStaysBoundedWhenSlowFlushesBecomeSlower(t *testing.T) {
 	t.Parallel()
 	const syncTime = 800 * millisecond
-	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 6}
-	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
-	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
-		c.OnSend, c.OnDeliver = nil, nil
+	runSlowDiskScenario(t, 6, func(c *cluster) {
 		load := openLoop{cluster: c, random: c.random, writesPerSecond: 4800}
 		for index := range 8 {
 			load.writers = append(load.writers, c.startLoadWriter(fmt.Sprint("zone", index), 2500, 1700))
@@ -78,5 +82,5 @@ func TestBacklogStaysBoundedWhenSlowFlushesBecomeSlower(t *testing.T) {
 		runPhase(syncTime, 10*time.Second)
 		runPhase(syncTime, 5*time.Second)
 		assert.Less(t, load.writers[0].maxLatency, 5*syncTime, "simulated time")
-	}).Err)
+	})
 }
