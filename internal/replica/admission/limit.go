@@ -9,6 +9,8 @@ const (
 	minRoundDuration = 20 * time.Millisecond
 	// baseRiseDivisor damps the rise of the base latency, so that the start of a spike barely moves it.
 	baseRiseDivisor = 32
+	// Above maxProbedDiskLatency, cuts and probes would take many seconds. Below it, a busy CPU can pass for a slow disk.
+	maxProbedDiskLatency = 250 * time.Millisecond
 	// throughputAverageCount is the number of rounds that limiter.fastCostPerSecond mostly reflects.
 	throughputAverageCount = 16
 	// These multiply Limits.MinOpenCost. Above lightLoadFactor, a latency may include a queue.
@@ -43,6 +45,8 @@ type limiter struct {
 	fastCostPerSecond int
 	// isDiskSlow is set from handleSlowDisk until a round is not limited, or is above the target.
 	isDiskSlow bool
+	// areProbesTooSlow is set from a handleSlowDisk above maxProbedDiskLatency until a round is within the base target.
+	areProbesTooSlow bool
 	// changeTime is that of the last cut or probe. Requests that were admitted earlier give no latency sample.
 	changeTime        time.Duration
 	remainingCutCount int
@@ -91,13 +95,14 @@ func (l *limiter) getIdleLimit(now time.Duration) int {
 // because of its commits. No probe is needed to tell that the path has become slow.
 func (l *limiter) handleSlowDisk(latency, now time.Duration) {
 	// Later requests also wait for the commit before theirs.
+	l.areProbesTooSlow = l.areProbesTooSlow || latency > maxProbedDiskLatency
 	l.adoptDiskLatency(2*latency, now)
 }
 
 // isSlowerDisk reports whether the round that ends at now has about the throughput that the path had when it was
 // fast, or less, at a latency that its commits explain. That is no overload, so a cut would only add to the backlog.
 func (l *limiter) isSlowerDisk(latency, now time.Duration) bool {
-	return l.probedLatency > l.getBaseTargetLatency() && latency < 3*l.getCommitTime()/2 &&
+	return l.areProbesTooSlow && latency < 3*l.getCommitTime()/2 &&
 		l.getCostWithin(time.Second, now) < l.fastCostPerSecond*5/4
 }
 
@@ -136,6 +141,7 @@ func (l *limiter) endRound(latency, now time.Duration) {
 		l.baseLatency += (latency - l.baseLatency) / baseRiseDivisor
 	}
 	l.isDiskSlow = l.isDiskSlow && l.round.isLimited && latency <= l.getTargetLatency()
+	l.areProbesTooSlow = l.areProbesTooSlow && latency > l.getBaseTargetLatency()
 	lastLatency := l.lastLatency
 	l.probedLatency, l.lastLatency = min(l.probedLatency, latency), latency
 	target := l.getTargetLatency()
