@@ -34,4 +34,17 @@ About 170 connections a second were closed at each node in the second run.
 Our first guess for what lies outside Go's heap, 48 MiB, gave a peak of 250 MiB with only 24 clients. It is now 72 MiB at that size.
 
 `RLIMIT_DATA` at 256 MiB is no stand-in for a cgroup: the nodes died of it, since it counts address space that the runtime has already released.
-No run was made under a cgroup's limit, which also counts socket buffers.
+
+## Under a cgroup
+
+Each of three nodes had a version 1 cgroup of 256 MiB without swap, and no flag. Two runs on an 8-vCPU machine (`cgroup_linux_test.go`):
+
+| load | peak resident size, MiB | killed |
+|---|---|---|
+| 96 clients, values of 64 KiB to 4 MiB | 201 to 205 | none |
+| 24 clients with 2,000 pending writes each, 100 B to 10 KB | 198 to 203 | none |
+| A full index, then the first load | 212 to 229 | none |
+| The first load with `--memory-bytes 64GiB` | | at least one, in both runs |
+
+Nothing needed a fix. Version 1 leaves socket buffers out of the limit, and version 2, which we could not run, counts them. With version 1's
+separate socket accounting turned on, they peaked at 15 MiB for a node. The sum of the two peaks, 244 MiB, would fit with little to spare.

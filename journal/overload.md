@@ -81,3 +81,52 @@ The hedge delay was capped at 1 s, learned only from phase 2, and rose by an eig
 until its attempts preempted each other. It now learns from both phases, and adopts a latency at once when two round trips in sequence exceed
 the delay, which one stall cannot cause. A request's timeout is at least four hedge delays, plus time for the large values ahead of it. A large value
 is repeated only when its node is suspected. An estimate of the link's speed was built first and removed: a staged value also waits at its origin.
+
+## The start of a spike on slow hardware
+
+Eight of the first 200 overload seeds failed. We had blamed the clients' first windows and hedges. A timeline of limits and queues showed that the node was the cause.
+It had seen a queue of 400 ms seconds earlier, and learned nothing: only a load that reached the limit could cut it, and an idle limit returned to 4 MiB, which is
+several seconds of a 10 Mbit/s link. The figures are simulated, and each row includes those above it.
+
+| change | effect |
+|---|---|
+| Two rounds above twice the target cut the limit, reached or not. For 30 s it then grows only under a backlog, and start windows share it | Shares of seeds 22, 44, 59, 68: 0.74, 0.46, 0.42, 0.15 became 0.79, 0.90, 1.07, 0.72. Seed 57 passed, but its measured capacity fell by a quarter |
+| A raise is at most three times what the throughput justifies | No share changed by over 0.01 |
+| A slow disk grants an idle client its share, not the whole total | No gain: seed 48 went from 0.92 to 0.84 |
+| A probe during which latency falls is taken back. It had taken the end of a load for a slow path | Seed 68: 0.72 to 0.90. Seed 22: 0.79 to 0.86 |
+| After congestion, the limit decays to the throughput | Mixed: seed 22 fell to 0.73, and the lag of seed 68 from 4.1 to 1.4 s |
+| A probe does not triple the part of the windows that waits | Seed 22: 0.85 |
+| An exchange ends at 32 KiB, not 128 | Seed 199: 0.67 to 0.97. We had guessed the pause for a lagging voter; removing that changed nothing |
+| Congestion is judged against the base target, since a disk's own queue raises the other | The quiet writer of seed 48: 1.6 to 0.7 s |
+| A disk is stalled only while no commit ends | Seed 192 no longer demotes a slow disk with a backlog |
+
+Seeds 1 to 200 now pass. Of 201 to 400, which we had not looked at, one fails: it was 366 by a share of 0.7498, and is now 361, unexplained, by a quiet writer's 2.4 s on slow CPUs.
+Seed 39 already passed before these changes.
+
+These rules need a recent queue as evidence, and the simulator's capacity measurement gives them one. A first spike after 30 quiet seconds still starts from the idle limit, and is not tested.
+The cost: for 30 s after congestion, 1 to 2% of a normal load waited briefly at the limit. `helmsgate-small` at 23,000 writes/s on three nodes, alternating: p50 of 5.4, 5.1 and 3.1 ms became
+4.9, 4.4 and 3.0, and p99 of 17.0, 15.4 and 7.6 became 15.2, 12.8 and 15.0.
+
+On real processes with 10 KB values, six alternating pairs saved 8, 23, -2, 11, 9 and 13% more in the spike. The highest lag in a spike fell from 3.7 to 1.0 s. The share still ranged from 0.74 to 1.03,
+because the best closed loop of 2 s varies by a third between runs. With 1 KB values on one core, 22% of one capacity phase was the kernel clearing new pages, against 6% in its spike.
+
+With 1 KB values, some runs did not recover within 6 s: a quiet writer took hundreds of milliseconds, and the lag passed 11 s. That was one run of four before these changes, and two of three with the rule
+for slower disks below. After we restricted that rule to latencies above 250 ms, it was none of five. We did not capture such a run with a profile, so the cause is unknown, and may remain.
+
+## Flushes of 400 ms
+
+Six nodes, 4,800 writes/s, all disks slow for 17 s. The benchmark's disk serves flushes in turn, so a commit takes 0.8 to 1.7 s. Steal was 2 to 3%, and 9% in the second row.
+
+| build | recoveries | retries | save p99 of the worst second, s | highest lag, s |
+|---|---|---|---|---|
+| Before | 4,133; 3,086 | 5,504; 4,964 | 10.0; 14.5 | 17.8; 17.6 |
+| A commit time is remembered for twice its length, with the changes above | 82 | 285 | 8.4 | 17.7 |
+| Also: no cut below the throughput from before the fault (the second run with the 250 ms restriction) | 0; 0 | 119; 86 | 5.6; 10.2 | 14.9; 17.3 |
+| Diagnostic only: the second row with segments of 128 MiB | 0 | 1,246 | 10.1, and 3.2 once steady | 7.4, and 3.4 once steady |
+
+Timeouts followed the longest commit of the last 1 to 2 s, so a longer commit was forgotten before the next ended. They fell to their minimums, and recoveries preempted
+healthy writes. The simulator showed it once its disk could serve flushes in turn. There, too, cuts let the backlog grow without end when slow flushes became slower: a save took 5.8 s, and now 2.5.
+
+The lag is not cured. The last row points at segment turnover. A new 16 MiB file takes several syncs in sequence, probably as long as the load needs to fill one, so that the log waits for files.
+Barriers then take 2 to 8 s. Views change source when the fault starts, and a trace showed their reconciles waiting for up to three barriers in sequence. Sharing one sync
+among several new files is the next step. It touches the full-disk reserve, and was not tried.
