@@ -83,7 +83,7 @@ var mutations = []mutation{
 	newMutation("swap-ends-without-drain", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
 
 	// Takeover.
-	newMutation("second-adopter-wins-too", "controller/adoptions.go", "case index >= 0 && s.Adoptions[index].Owner != adopter.Name:", "case false:"),
+	newMutation("second-adopter-wins-too", "controller/adoptions.go", "case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):", "case false:"),
 	disableCondition("reopened-name-is-adopted", "controller/adoptions.go", "current.Epoch != target.Epoch"),
 	disableCondition("adoption-is-not-inherited", "controller/adoptions.go", "earlier.Owner == target.Name"),
 	skipStatement("reopened-name-keeps-adopted-keys", "writer/open.go", "o.writer.adoptions = reply.Adoptions"),

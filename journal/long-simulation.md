@@ -1,0 +1,38 @@
+# A long simulator run after many protocol changes
+
+## Problem
+
+Swaps, witnesses, moved addresses, takeover, expiry and commits were each tested with a few thousand seeds. Failures at a rate of 1 in 100,000 needed more.
+
+## Runs
+
+| commit | seeds | failed |
+|---|---|---|
+| `3c009c9` | 280,000 of all classes | 19 |
+| After the fix of swaps | 140,000 that end in 6 to 9 | 9 |
+| After the fix of the wait for a departed witness | 196,000 with commits | 2 |
+| After the connection tokens | 123,200 that end in 6 to 9 | 1 |
+
+Each fix was checked by applying it to the commit of the failing seed, unless it changed the random draws. Each product bug has a directed test that fails without its fix.
+
+| seeds | cause | fault of |
+|---|---|---|
+| 1 | An envelope from before an outage [vouched for a restored disk](old-disks.md#what-a-long-run-found), and the controller lost a committed entry | the product |
+| 3 | An [abandoned swap](planned-moves.md) left a range that one lost disk stopped until an operator accepted data loss | the product |
+| 4 | A restarted controller replica waited for ever for a node that no longer had its replica | the product |
+| 2 | A Raft connection led to the wrong, paused node, and was never dialed again | the product |
+| 14 | The last acquisition missed an ephemeral key, whose writer was fenced and did not know it yet. The check now requires that writer to learn it within a lease | the checker |
+| 1 | A replica was read at the instant of its disk's loss, but before it. Reads and losses are now ordered by index | the checker |
+| 2 | The last acquisition re-created a purged key while a view of a commit's keys was far behind, which the guarantees allow. Those views must now converge first | the checker |
+| 3 | After a rotation and a move, no address that the operator knew led to the only intact node | the harness |
+| 1 | After a rotation, an empty node took another node's ID, and the harness lost track of it | the harness |
+
+The last one shows a weakness that remains. A displaced member gets a placeholder address until it reports. An empty node at that address is taken for that member with a new disk, so
+an intact disk that starts later is discarded and copied again. No write is lost, because its roles end by the ordinary removal first.
+
+The rarest bug was the worst, and it appeared as a lack of progress, not as a broken promise. I first took it for one more endless wait.
+
+## Deliberate bugs
+
+With 10,000 seeds each, 88 of 91 were caught. The survivors were a purge during an addition, a backup's hold that ignores dialed connections, and an expiry that
+ignores a newer write. A test of chains of writes had once caught the second. Each now has a test that builds its state directly.
