@@ -1,0 +1,31 @@
+# The rebuilt data path beside its predecessor and Valkey
+
+Measured by an author who wrote none of the data path, after [tuning Valkey](peers.md#valkey-1), on an idle 32-vCPU machine with 6 nodes and 40 clients.
+Stores alternate, and every run is listed in order. A * marks a run in which the host took over 3% of the CPU time. No run had a violation.
+
+## `helmsgate-small`, 30 s
+
+| writes/s | store | visible p50, ms | visible p99, ms | server CPU, µs | library CPU, µs | generator's lateness p99, ms |
+|---|---|---|---|---|---|---|
+| 15,300 | `deff221` | 3.42, 2.94, 3.04 | 9.92, 7.71, 7.36 | 339, 336, 337 | 246, 227, 226 | 0.71, 0.54, 0.57 |
+| | `cce289d` | 1.85, 1.76, 1.69 | 7.36, 6.88, 6.27 | 297, 300, 299 | 250, 269, 246 | 1.35, 1.25, 1.22 |
+| | Valkey | 3.94, 3.82, 3.68 | 7.74, 6.82, 6.37 | 191, 180, 179 | 166, 182, 172 | 0.69, 0.68, 0.62 |
+| | `cce289d`, `--batch-interval=5ms` | 5.92, 6.05, 5.82 | 16.1, 12.9, 11.1 | 149, 152, 143 | 165, 157, 161 | 0.64, 0.70, 0.64 |
+| 76,600 | `deff221` | 47,186*, 23.6*, 8.89 | 62,390*, 266*, 44.8 | 137*, 85*, 87 | 180*, 105*, 93 | 59,507*, 59*, 2.8 |
+| | `eaf1073` | 330*, 10.5, 8.51 | 13,697*, 38.1, 22.7 | 68*, 70, 65 | 86*, 81, 77 | 58*, 2.6, 1.8 |
+| | Valkey | 35.6*, 9.54, 11.2 | 10,158*, 29.6, 30.6 | 62*, 55, 56 | 82*, 79, 81 | 110*, 1.9, 2.3 |
+
+The first run of `deff221` at the higher rate lost 68% of its CPU time, and 332 writes failed.
+
+The median improved 1.7 times, and the p99 only 1.1 times, which leaves it equal to Valkey's. A node's own save takes 3.0 to 3.6 ms at p99, and a commit 1.7 to 1.9 ms.
+With a batch interval of 5 ms, ringkv uses less CPU than Valkey but has about twice its p99, so that is no comparison at equal latency.
+
+## Sending from the caller
+
+The generator is twice as late with the new client, which sends in the caller of `PutAsync`. Waking the client's loop instead had cut the p99 on a busy machine.
+On the idle one it only moved the delay, and was worse in every pair. Runs of 10 s at `014d338`:
+
+| `PutAsync` | visible p50, ms | visible p99, ms | lateness p99, ms |
+|---|---|---|---|
+| **Sends** (kept) | 2.08*, 1.92, 1.86, 1.84 | 7.10*, 6.94, 6.69, 6.21 | 1.42*, 1.19, 1.09, 1.08 |
+| Wakes the loop | 2.38*, 2.13, 1.91, 2.00 | 7.36*, 7.23, 7.42, 8.51 | 0.95*, 0.77, 0.72, 0.75 |
