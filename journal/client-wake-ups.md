@@ -44,3 +44,15 @@ deliveries, and it runs callbacks off the loop. Its profile is flat: system call
 | Several outstanding writes for each key | About 3% of price writes wait for an earlier one, for half a round trip on average (computed from the Zipf distribution). |
 | A cheaper codec, or none for small values | Compression is under 3% of the client process. |
 | Futures from a slab | It saves about 0.1 µs (estimated), and one retained future would keep its neighbors alive. |
+
+## Does sending from the caller cost the tail?
+
+With it, the benchmark's generator was 1.1 ms late at p99 instead of 0.6, and on a busy machine turning it off took the visible p99 from 7.8 to 5.7 ms in one
+pair of runs. That was noise. On the idle machine, three alternating pairs of 10 s:
+
+| | visible p50, ms | visible p99, ms | generator's lateness at p99, ms |
+|---|---|---|---|
+| **The caller sends** | 1.92, 1.86, 1.84 | 6.9, 6.7, 6.2 | 1.09 |
+| The caller wakes the loop | 2.13, 1.91, 2.00 | 7.2, 7.4, 8.5 | 0.75 |
+
+The delay only moves from the caller to the loop, and grows.
