@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -72,6 +73,10 @@ func (e *exporter) readCut() {
 		e.process.After(drawDuration(c.random, 0, e.maxPageDelay), done)
 	}, func(err error) {
 		c.logf("exporter read cut %x: %v: %v", reading.GetID(), e.current.Records, err)
+		if errors.Is(err, cut.ErrLost) {
+			reading.DiscardCut(e.takeCut)
+			return
+		}
 		if err != nil {
 			e.resumeCut()
 			return
