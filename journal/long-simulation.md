@@ -32,6 +32,12 @@ an intact disk that starts later is discarded and copied again. No write is lost
 
 The rarest bug was the worst, and it appeared as a lack of progress, not as a broken promise. I first took it for one more endless wait.
 
+## The million
+
+Six of 1,000,000 seeds failed at `2e7efff`; [the testing page](../docs/testing.md#results) lists them. Seed 277379 is a gap in my fix of the endless wait: a member of the newest group
+counts only if the waiting replica's own state lists it, although that member has sent its stamps. For seed 721999, a limit of 90 s, as a diagnosis only, showed health after 33.5 s.
+Sparing a founding node's disk narrows a fault, so the product's part remains: an `init` that is repeated with its cluster ID, while all of its nodes run on empty directories, forms an empty cluster with that ID.
+
 ## Deliberate bugs
 
 With 10,000 seeds each, 88 of 91 were caught. The survivors were a purge during an addition, a backup's hold that ignores dialed connections, and an expiry that
