@@ -274,21 +274,22 @@ func (f *injector) runWithoutFaults(arguments ...string) error {
 	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
 }
 
-// overrideMissingWitness does what the manual asks of an operator when a cluster of 3 or 4 nodes, one of which has departed,
-// waits for that one after a restart. It does nothing in a larger cluster, or unless status advises the override.
-func (f *injector) overrideMissingWitness() {
+// overrideMissingWitness does what the manual asks of an operator when a cluster of 3 or 4 nodes, of which departed is dead,
+// waits for that one after a restart. It does nothing in a larger cluster, or unless status names departed and advises the override.
+func (f *injector) overrideMissingWitness(departed *process) {
 	const flag = "--trust-copied-directory"
 	f.gate.Lock()
 	defer f.gate.Unlock()
 	members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
-	if len(members) > 3 {
+	if len(members) > 3 || !departed.isExitExpected.Load() {
 		return
 	}
 	// Nodes that have just restarted wait briefly for each other.
 	time.Sleep(3 * time.Second)
 	output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
 	f.history.addEvent("status: %s", output)
-	if !bytes.Contains(output, []byte(flag)) {
+	isAdvice := func(line string) bool { return strings.Contains(line, flag) && strings.Contains(line, departed.address) }
+	if !slices.ContainsFunc(strings.Split(string(output), "\n"), isAdvice) {
 		return
 	}
 	f.recordFault("trust-directory", members...)
@@ -303,7 +304,7 @@ func (f *injector) removeNode(node *process) error {
 	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
 		return nil
 	}
-	f.overrideMissingWitness()
+	f.overrideMissingWitness(node)
 	err := f.runWithoutFaults("leave", node.address)
 	if err != nil && !node.hasJoined && strings.Contains(err.Error(), "no node of the cluster advertises") {
 		// The node was killed before it joined.
