@@ -81,3 +81,39 @@ those runs passed, and took far longer than the copy, so the measurement now com
 | The same repeat, only after `recover` restarted the controller (`fc19599`) | Yes. The controller's majority lost its disks | Kept |
 | The simulator skips a loss of quorum that would leave no disk with a ring | Yes. Nothing promises to recover from the loss of every disk | Kept |
 | `removeNode` here (`bf72a87`) | No. It accepted "no node advertises" for any node, although a repeated `leave` succeeds, and never checked that the node was gone | Accepted only for a node that `status` never listed in a healthy cluster. A departed node must not be listed |
+
+## Third check: commits, takeover, expiry and the C library
+
+A third model that wrote none of the system listed the promises of the new features from the requirements and the manual. It read the
+implementation only to diagnose a report, and to plant bugs. The [README](../promisecheck/README.md#results) has the final runs.
+
+**One workload for three interfaces.** A second Go runtime cannot be loaded into the checker safely, and three workloads would drift apart. So a small
+C++ program serves the agent's commands from the C library, and one driver speaks to both. The cost is that the library's write versions are not checked.
+
+**No new model for each feature.** A commit is one write for each key, with a shared ID. An expiry is a delete of unknown outcome that starts at its earliest
+legal time and ends with its write. The existing checks of each key then apply unchanged. A consistent cut is a read that starts when the last write in the backup began.
+
+| planted bug, one run of 30 s | reported as |
+|---|---|
+| A TTL is 10% short | 20 `lost-value`, 6 `stale-read` |
+| An expiry is 3 s late | 46 `late-expiry` |
+| A replica saves a commit's keys one by one | 4,519 `partial-commit`, and six other checks |
+| A lapse fences nothing | 23 `late-expiry`, 1 `lease-fencing` |
+| Adopting a winner does not yield what it had not yet acquired | Missed at first: an adoption takes milliseconds, so hardly a winner died inside one. With a third of the Go adoptions abandoned within 15 ms: 104 `orphan` |
+
+**3. Two names won one epoch.** After W had adopted X, and V had adopted W, V's `Adopt` of X succeeded instead of failing with `ErrFenced`. It appeared in every
+run that was read before the fix. No key was lost, since V owned them. `8e123a9` refuses it.
+
+**4. A cluster of four nodes stopped until an operator acted**, in seeds 411 and 456, the second after one death, one restart and one pause. One controller
+replica was dead, and another restarted and waited for it as a witness of its disk. No leader was elected, `leave` failed, and `verify` could not check 4 of 5 ranges.
+This is the documented price of distrusting every disk, but the manual did not say that a pause has that effect too, nor recommend five nodes. It now does both.
+That the paused node of seed 456 was the third replica is inferred, not logged.
+
+The rule that `leave` succeeds within 30 s was therefore stricter than the manual. The checker now does what `status` advises, and then applies that rule.
+Another model reviewed this, and found that it would also have hidden a wait with every node running. It now requires at most four nodes, a dead one, and advice that names it.
+
+Errors of the checker:
+
+- go-redis sends a pipeline on another connection, which had no writer, so the first runs saved nothing through the agent or the library and did not say so. `coverage` now fails such a run.
+- A server adopted one epoch twice at once, alive and then dead. The two calls divided the keys, which looked like `adoption-keys`.
+- In seed 413 two library hosts died of SIGBUS and SIGSEGV, in the second in which a script overwrote the loaded `libringkv.so`.
