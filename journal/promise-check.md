@@ -112,8 +112,21 @@ That the paused node of seed 456 was the third replica is inferred, not logged.
 The rule that `leave` succeeds within 30 s was therefore stricter than the manual. The checker now does what `status` advises, and then applies that rule.
 Another model reviewed this, and found that it would also have hidden a wait with every node running. It now requires at most four nodes, a dead one, and advice that names it.
 
+**5. A writer that was reported dead went on saving** (seed 1105, `7602bcc`, open). A partition isolated two nodes with the Go clients at 21.23 s. The lease lapsed on the
+other side, where a watcher saw it at 21.61 s. The writer resumed from a pause, and saved 11 key writes at about 22.7 s, presumably on the two isolated nodes. No adoption missed
+a write. The manual said that a lapse fences the writer, and now states this limit; `lease-fencing` is unchanged, and will report it again. A fix would withhold the event
+until the nodes have the fence. The same gap could let an ephemeral key expire while its writer still saves elsewhere, which no run showed.
+
+**6. A view caught up 0.15 s too late** (the same run, open). After a restart of all nodes, a partition and a stall of 4.7 s, one view's lag on one key stayed near 3.8 s for about
+1.2 s after the stall ended. The lag was never understated. The cause was not traced.
+
+In seed 1035 the export's deadline passed during finding 4, 25 s before the checker applied the override. That deadline counts from the end of `-duration`, not from the recovery.
+
+Before the final runs, 31 runs at `8e123a9` failed only in seeds 411, 413 and 456, and 47 on commits between that and `7602bcc` did not fail.
+
 Errors of the checker:
 
 - go-redis sends a pipeline on another connection, which had no writer, so the first runs saved nothing through the agent or the library and did not say so. `coverage` now fails such a run.
+- Two runs before `8e123a9` also reported `unacquired-owner`, `adoption-keys` or `ownership`. I attribute that to finding 3, which misleads the checker about the winner, and did not read their histories.
 - A server adopted one epoch twice at once, alive and then dead. The two calls divided the keys, which looked like `adoption-keys`.
 - In seed 413 two library hosts died of SIGBUS and SIGSEGV, in the second in which a script overwrote the loaded `libringkv.so`.
