@@ -288,7 +288,9 @@ func (f *injector) overrideMissingWitness(departed *process) {
 	time.Sleep(3 * time.Second)
 	output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
 	f.history.addEvent("status: %s", output)
-	isAdvice := func(line string) bool { return strings.Contains(line, flag) && strings.Contains(line, departed.address) }
+	isAdvice := func(line string) bool {
+		return strings.Contains(line, flag) && strings.Contains(line, departed.address)
+	}
 	if !slices.ContainsFunc(strings.Split(string(output), "\n"), isAdvice) {
 		return
 	}
