@@ -20,6 +20,24 @@ The first run of `deff221` at the higher rate lost 68% of its CPU time, and 332 
 The median improved 1.7 times, and the p99 only 1.1 times, which leaves it equal to Valkey's. A node's own save takes 3.0 to 3.6 ms at p99, and a commit 1.7 to 1.9 ms.
 With a batch interval of 5 ms, ringkv uses less CPU than Valkey but has about twice its p99, so that is no comparison at equal latency.
 
+## Faults and variants, 10 s, at `bfca66a`
+
+| fault | p99 of the node's keys in the fault's worst second, ms | p99 of all keys in the run's worst second | p99 of the worst class outside the fault |
+|---|---|---|---|
+| Kill | 10.4, 6.9, 7.6 | 8.3, 10.9, 9.9 | 7.8, 12.9, 10.3 |
+| Pause | 12.3, 7.5, 9.3 | 8.9, 7.3, 9.2 | 7.2, 6.3, 7.2 |
+| Partition | 8.0, 7.9, 13.1 | 9.5, 41.2, 15.7 | 10.1, 9.3, 44.3 |
+| Silent kill | 12.4, 8.7, 9.3 | 57.1, 59.1, 47.9 | 35.1, 16.9, 13.5 |
+
+After a silent kill or a partition, the slowest second is outside the fault. We suspect the node's return, and did not look at the timeline.
+
+| variant | store | visible p50, ms | visible p99, ms | server CPU, µs |
+|---|---|---|---|---|
+| `hot-prefix` | ringkv | 2.70, 2.45, 2.33 | 9.02, 7.90, 7.42 | 234, 228, 228 |
+| | Valkey | 4.35, 4.13, 3.92 | 10.1, 7.42, 9.09 | 128, 126, 124 |
+| `megabyte-churn` | ringkv | 3.21, 3.06, 3.06 | 30.7, 18.8, 15.0 | 324, 320, 316 |
+| | Valkey | 6.43, 5.60, 5.44 | 43.8, 19.6, 16.3 | 225, 205, 200 |
+
 ## Sending from the caller
 
 The generator is twice as late with the new client, which sends in the caller of `PutAsync`. Waking the client's loop instead had cut the p99 on a busy machine.
