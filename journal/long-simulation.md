@@ -36,7 +36,9 @@ The rarest bug was the worst, and it appeared as a lack of progress, not as a br
 
 Six of 1,000,000 seeds failed at `2e7efff`; [the testing page](../docs/testing.md#results) lists them. Seed 277379 is a gap in my fix of the endless wait: a member of the newest group
 counts only if the waiting replica's own state lists it, although that member has sent its stamps. For seed 721999, a limit of 90 s, as a diagnosis only, showed health after 33.5 s.
-Sparing a founding node's disk narrows a fault, so the product's part remains: an `init` that is repeated with its cluster ID, while all of its nodes run on empty directories, forms an empty cluster with that ID.
+For seeds 584207 and 897356 I first spared a founding node's disk, which hid the product's fault: a delayed duplicate of `init`, while all of its nodes ran on empty directories, formed an empty cluster
+with the same ID. Now `init` needs a token, like the other commands that are not idempotent. It is the sum of the nodes' disk IDs, so a duplicate has none that is valid for other disks.
+`TestDelayedInitFormsNoClusterOnOtherDisks` fails without it. The simulator spares no disk any more, and 4,000 seeds passed. The extra round trip changes every seed, so the two were not replayed.
 
 ## Deliberate bugs
 

@@ -131,3 +131,25 @@ func TestOverlappingRecoverAttemptsFormOneGroup(t *testing.T) {
 		require.Len(t, formedIDs, 1, "second attempt after %d steps", delay)
 	}
 }
+
+func TestDelayedInitFormsNoClusterOnOtherDisks(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.world.RunFor(time.Second)
+	attempts := []wire.Command{c.newInitCommand(), c.newInitCommand()}
+	attempts[1].Token = c.sendAttempt(c.nodes[0], attempts[0]).Token
+	c.repeatUntilDone(attempts[1])
+	for _, node := range c.nodes {
+		node.crash()
+		node.wipeDisk()
+	}
+	for _, node := range c.nodes {
+		node.start()
+	}
+	c.world.RunFor(time.Second)
+	for _, node := range c.nodes {
+		for _, attempt := range attempts {
+			c.sendAttempt(node, attempt)
+			require.Zero(t, c.nodes[0].controller.getClusterID(), "token %v sent to node %s", attempt.Token, node.address)
+		}
+	}
+}

@@ -53,8 +53,10 @@ func TestInitWaitsForNodesAndRunsOnce(t *testing.T) {
 func TestConcurrentInitsFormOneCluster(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newTestCluster(t, seed, 4)
+		token := c.sendAttempt(c.nodes[0], c.newInitCommand()).Token
 		for index, node := range c.nodes {
 			command := c.newInitCommand()
+			command.Token = token
 			command.ClusterID += uint64(index)
 			c.startCommand(node, command, func(wire.CommandReply) {})
 		}

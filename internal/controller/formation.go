@@ -115,6 +115,7 @@ func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyF
 
 func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []inspection, done replyFunc) {
 	var nodes []ring.Node
+	var token wire.CommandToken
 	for _, result := range results {
 		if result.err == nil && result.reply.ClusterID != 0 && result.reply.ClusterID != command.ClusterID {
 			done(newAlreadyFormedFailure(result.address, result.reply.ClusterID))
@@ -135,6 +136,7 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 			return
 		}
 		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
+		token.DiskIDSum += result.reply.DiskID
 	}
 	slices.SortFunc(nodes, func(a, b ring.Node) int { return cmp.Compare(a.Address, b.Address) })
 	switch {
@@ -143,6 +145,9 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	case nodes[0].Address != c.config.Address,
 		slices.ContainsFunc(results, func(result inspection) bool { return result.reply.ClusterID != 0 }):
 		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
+	case command.Token != token:
+		// A delayed duplicate must not form the cluster again, on nodes whose volumes are unmounted.
+		done(wire.CommandReply{Token: token})
 	default:
 		c.formGroup(newState(placement.NewInitial(command.ClusterID, nodes)))
 		c.commands.forwardCommand(command, done)

@@ -68,11 +68,6 @@ func (f *injector) unmountVolumes(*machine) {
 	}
 	f.counts[UnmountedStarts]++
 	affected := voters[f.random.IntN(2):]
-	hasIntactFounder := slices.ContainsFunc(f.machines[:f.settings.nodeCount], func(m *machine) bool { return !slices.Contains(affected, m) })
-	if len(affected) == len(f.listAddresses()) || !hasIntactFounder {
-		// With no disk left among the nodes that it names, a delayed duplicate of init would form a new cluster.
-		affected = affected[1:]
-	}
 	volumes := make([]*vfs.Memory, len(affected))
 	for index, m := range affected {
 		f.stopNode(m, pickElement(f.random, killProcess, losePower))

@@ -117,10 +117,12 @@ type Command struct {
 	Token CommandToken `json:",omitzero"`
 }
 
-// CommandToken orders the commands that are not idempotent: leave, maintenance and
+// CommandToken orders the commands that are not idempotent: init, leave, maintenance and
 // recover. An attempt without a valid token changes nothing and gets one. A command takes
 // effect at most once for its token, and never after a conflicting one with a later token.
 type CommandToken struct {
+	// DiskIDSum identifies the empty disks on which ActionInit may form a cluster.
+	DiskIDSum uint64 `json:",omitempty"`
 	// RingVersion is the version that the leader created to issue the token.
 	RingVersion uint64
 	// IsLeaderless marks a token that only allows ActionRecover to restart the controller,
