@@ -302,6 +302,8 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 		s.a.process.ResetConnections("")
 		s.a.node.GetReplica().StartRepair(s.getRange().Span)
 		s.Heal()
+		// Otherwise A could get the value from C first, and never ask B for it.
+		s.Block(s.c.address, s.a.address)
 		s.HoldMessages(func(from, to string, message wire.Message) bool {
 			var states []wire.KeyState
 			switch reply := message.(type) {
@@ -317,6 +319,7 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 			return hasValue
 		})
 		s.requireThat("the batch", func() bool { return isHeld })
+		s.Unblock(s.c.address, s.a.address)
 		next.Counter++
 		s.saveWrite(s.c, firstWriter, history.Delete, next)
 		s.advanceTime(time.Second / 2)
