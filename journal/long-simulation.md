@@ -39,6 +39,7 @@ counts only if the waiting replica's own state lists it, although that member ha
 For seeds 584207 and 897356 I first spared a founding node's disk, which hid the product's fault: a delayed duplicate of `init`, while all of its nodes ran on empty directories, formed an empty cluster
 with the same ID. Now `init` needs a token, like the other commands that are not idempotent. It is the sum of the nodes' disk IDs, so a duplicate has none that is valid for other disks.
 `TestDelayedInitFormsNoClusterOnOtherDisks` fails without it. The simulator spares no disk any more, and 4,000 seeds passed. The extra round trip changes every seed, so the two were not replayed.
+An independent review accepted the fix, and named what remains: an `init` process that is still retrying accepts a new token, so it forms the cluster again if all disks change before it finishes.
 
 ## Deliberate bugs
 
