@@ -35,7 +35,8 @@ The rarest bug was the worst, and it appeared as a lack of progress, not as a br
 ## The million
 
 Six of 1,000,000 seeds failed at `2e7efff`; [the testing page](../docs/testing.md#results) lists them. Seed 277379 is a gap in my fix of the endless wait: a member of the newest group
-counts only if the waiting replica's own state lists it, although that member has sent its stamps. For seed 721999, a limit of 90 s, as a diagnosis only, showed health after 33.5 s.
+counts only if the waiting replica's own state lists it, although that member has sent its stamps. A candidate fix counts testimony by node as well as by replica ID. It is not merged, because it widens a safety rule and has no directed test.
+For seed 721999, a limit of 90 s, as a diagnosis only, showed health after 33.5 s.
 For seeds 584207 and 897356 I first spared a founding node's disk, which hid the product's fault: a delayed duplicate of `init`, while all of its nodes ran on empty directories, formed an empty cluster
 with the same ID. Now `init` needs a token, like the other commands that are not idempotent. It is the sum of the nodes' disk IDs, so a duplicate has none that is valid for other disks.
 `TestDelayedInitFormsNoClusterOnOtherDisks` fails without it. The simulator spares no disk any more, and 4,000 seeds passed. The extra round trip changes every seed, so the two were not replayed.
