@@ -1,22 +1,27 @@
-// Package ringkv is the client of a ringkv cluster: a replicated key-value store in
-// which each key has one owning [Writer], and readers keep a [View] in their own memory.
-//
-// All types are safe for concurrent use. A process normally needs one [Client].
 package ringkv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/transport"
 	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -51,8 +56,12 @@ type Config struct {
 	DisableCompression bool
 }
 
+// loopHandle gives the C library the event loop of a Client.
+type loopHandle = client.Handle[*transport.Loop]
+
 // Client is a connection to a cluster.
 type Client struct {
+	loopHandle
 	config     Config
 	loop       *transport.Loop
 	network    *transport.Network
@@ -134,4 +143,297 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 			client.loop.Call(func() { cancel(client.session.Explain(fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err()))) })
 		}
 	}
+}
+
+// Connect returns a client once a node has sent it the ring. It retries while the
+// nodes are unreachable, and then fails with ErrUnavailable. It fails at once if
+// every address rejects the client's credential or format version, or belongs to another cluster than Config.ClusterID.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	credentials, err := security.Load(config.CredentialsFile, nil)
+	if err != nil {
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	config.Addresses = slices.Compact(slices.Sorted(slices.Values(config.Addresses)))
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
+	c.loop, c.callbacks = startLoop()
+	c.loopHandle = client.NewHandle(c.loop)
+	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
+	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
+	c.loop.Call(func() {
+		core := client.New(client.Config{
+			Session: session.Config{
+				Loop: c.loop, Network: c.network, Addresses: config.Addresses, ClusterID: config.ClusterID,
+				Logger: newLoopLogger(config.Logger, c.callbacks), OnDiscoveryError: watcher.handleError,
+			},
+			View: view.Config{ReadTimeout: config.Timeout},
+		})
+		c.session, c.reader, c.dispatcher = core.Session, core.Reader, core.Dispatcher
+		c.session.AddListener(watcher)
+	})
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	select {
+	case err = <-watcher.result:
+	case <-ctx.Done():
+		c.loop.Call(func() { err = fmt.Errorf("%w: %w: %w", ErrUnavailable, ctx.Err(), watcher.joinCauses()) })
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("connect: %w", err), c.Close())
+	}
+	return c, nil
+}
+
+func (c Config) validate() error {
+	if len(c.Addresses) == 0 {
+		return errors.New("Config.Addresses is empty")
+	}
+	for _, address := range c.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("Config.Addresses has %q, expected HOST:PORT: %w", address, err)
+		}
+	}
+	if c.LocalAddress != "" && net.ParseIP(c.LocalAddress) == nil {
+		return fmt.Errorf("Config.LocalAddress is %q, expected an IP address", c.LocalAddress)
+	}
+	if c.Timeout < 0 {
+		return fmt.Errorf("Config.Timeout is %v, expected a positive duration", c.Timeout)
+	}
+	return nil
+}
+
+// connectWatcher waits for the first ring, and keeps each address's last error.
+type connectWatcher struct {
+	addresses []string
+	causes    map[string]error
+	result    chan error
+	isDone    bool
+}
+
+func (w *connectWatcher) finish(err error) {
+	if !w.isDone {
+		w.isDone = true
+		w.result <- err
+	}
+}
+
+func (w *connectWatcher) handleError(address string, cause error) {
+	if w.isDone {
+		return
+	}
+	if errors.Is(cause, transport.ErrCredentials) {
+		cause = fmt.Errorf("%w: %w", ErrDenied, cause)
+	}
+	w.causes[address] = cause
+	mayRecover := slices.ContainsFunc(w.addresses, func(address string) bool {
+		cause := w.causes[address]
+		return !errors.Is(cause, ErrDenied) && !errors.Is(cause, ErrWrongCluster) && !errors.Is(cause, transport.ErrIncompatible)
+	})
+	if !mayRecover {
+		w.finish(w.joinCauses())
+	}
+}
+
+func (w *connectWatcher) joinCauses() error {
+	causes := make([]error, len(w.addresses))
+	for index, address := range w.addresses {
+		cause := cmp.Or(w.causes[address], errors.New("no ring yet: the node is unreachable or has not joined a cluster"))
+		causes[index] = fmt.Errorf("%s: %w", address, cause)
+	}
+	return errors.Join(causes...)
+}
+
+func (w *connectWatcher) HandleRing(_, _ *ring.Ring)                 { w.finish(nil) }
+func (*connectWatcher) HandleMessage(ring.NodeID, wire.Message) bool { return false }
+func (*connectWatcher) HandleDisconnect(ring.NodeID)                 {}
+func (*connectWatcher) HandleSuspicion(ring.NodeID)                  {}
+
+// ClusterID returns the ID of the cluster that the client is connected to, or zero after Close.
+func (c *Client) ClusterID() (id uint64) {
+	c.loop.Call(func() { id = c.session.GetRing().ClusterID })
+	return id
+}
+
+// Get reads key from one replica. The item may lack writes of other clients that
+// were saved within its Lag. It reflects this client's acknowledged writes, and is
+// never older than what this client has read before.
+//
+// An absent or deleted key is not an error: Found is false. If no replica answers
+// within ctx and Config.Timeout, Get fails with ErrUnavailable.
+func (c *Client) Get(ctx context.Context, key string) (Item, error) {
+	items, err := c.getItems(ctx, []string{key})
+	if err != nil {
+		return Item{}, fmt.Errorf("get %.64q: %w", key, err)
+	}
+	return convertItem(items[0]), nil
+}
+
+// GetMany is Get for each key, with one request for each range. The items are in
+// the order of keys. They are not a snapshot, but show no part of a commit.
+func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
+	items, err := c.getItems(ctx, slices.Clone(keys))
+	if err != nil {
+		return nil, fmt.Errorf("get %d keys: %w", len(keys), err)
+	}
+	converted := make([]Item, len(items))
+	for index, item := range items {
+		converted[index] = convertItem(item)
+	}
+	return converted, nil
+}
+
+func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {
+	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.Get(keys, done) })
+}
+
+// scanPage is one result of view.Scanner, whose lags are as of arrivalTime.
+type scanPage struct {
+	items       []view.Item
+	hasMore     bool
+	arrivalTime time.Duration
+}
+
+// Scan yields the keys under prefix that have a value, in key order, with the
+// guarantees of Get for each. It is not a snapshot: a key that is written during
+// the scan may appear in either state. An error ends the iteration.
+func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		scanner := c.reader.NewScanner(prefix)
+		for hasMore := true; hasMore; {
+			page, err := callLoop(ctx, c, func(done func(scanPage, error)) func(error) {
+				return scanner.Next(func(items []view.Item, hasMore bool, err error) {
+					done(scanPage{items, hasMore, c.loop.Now()}, err)
+				})
+			})
+			if err != nil {
+				yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
+				return
+			}
+			hasMore = page.hasMore
+			for _, item := range page.items {
+				item.Lag += c.loop.Now() - page.arrivalTime
+				if !yield(convertItem(item), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// callbackCloseTimeout bounds the wait of Client.Close for the queued callbacks, one of
+// which may be its caller.
+const callbackCloseTimeout = time.Second
+
+// callback is a call of user code.
+type callback interface{ run() }
+
+// callbackFunc adapts a function to callback.
+type callbackFunc func()
+
+func (f callbackFunc) run() { f() }
+
+// callbackQueue runs a Client's callbacks in order, on the loop's callback goroutine, so
+// that none can delay the loop. Each producer bounds what it has in the queue.
+type callbackQueue struct {
+	loop *transport.Loop
+	// taken holds the callbacks that are running. Only the callback goroutine uses it.
+	taken []callback
+	// batch holds the callbacks of the loop's current batch. Only the loop uses it.
+	batch       []callback
+	publishTask *eventloop.Task
+
+	mutex sync.Mutex
+	// queued holds the callbacks that the goroutine has yet to take.
+	queued []callback
+}
+
+// startLoop returns a new event loop, and the queue for its callbacks.
+func startLoop() (*transport.Loop, *callbackQueue) {
+	q := &callbackQueue{}
+	q.loop = transport.NewClientLoop(q.runCallbacks)
+	q.publishTask = eventloop.NewTask(q.loop, q.publishBatch)
+	return q.loop, q
+}
+
+// add queues added. Call it on the loop.
+func (q *callbackQueue) add(added callback) {
+	q.batch = append(q.batch, added)
+	q.publishTask.Defer()
+}
+
+// publishBatch wakes the goroutine once for all callbacks of a batch.
+func (q *callbackQueue) publishBatch() {
+	q.mutex.Lock()
+	q.queued = append(q.queued, q.batch...)
+	q.mutex.Unlock()
+	clear(q.batch)
+	q.batch = q.batch[:0]
+	q.loop.RequestCallbacks()
+}
+
+func (q *callbackQueue) runCallbacks() {
+	q.mutex.Lock()
+	q.taken, q.queued = q.queued, q.taken[:0]
+	q.mutex.Unlock()
+	for _, next := range q.taken {
+		next.run()
+	}
+	clear(q.taken)
+}
+
+// waitUntilDone waits for the last callbacks of a closed loop, or for callbackCloseTimeout.
+func (q *callbackQueue) waitUntilDone() {
+	select {
+	case <-q.loop.CallbacksDone():
+	case <-time.After(callbackCloseTimeout):
+	}
+}
+
+// maxQueuedLogRecords is the backlog past which log records are dropped.
+const maxQueuedLogRecords = 1024
+
+// callbackHandler takes the log records of the event loop, and runs the user's handler as a callback.
+type callbackHandler struct {
+	slog.Handler
+	callbacks   *callbackQueue
+	queuedCount *atomic.Int64
+}
+
+// newLoopLogger returns the logger that the event loop uses for logger, which may be nil.
+func newLoopLogger(logger *slog.Logger, callbacks *callbackQueue) *slog.Logger {
+	if logger == nil {
+		return nil
+	}
+	return slog.New(callbackHandler{Handler: logger.Handler(), callbacks: callbacks, queuedCount: new(atomic.Int64)})
+}
+
+// Enabled leaves the decision to the callback, because it too is user code.
+func (callbackHandler) Enabled(context.Context, slog.Level) bool { return true }
+
+func (h callbackHandler) Handle(ctx context.Context, entry slog.Record) error {
+	if h.queuedCount.Load() >= maxQueuedLogRecords {
+		return nil
+	}
+	h.queuedCount.Add(1)
+	entry = entry.Clone()
+	h.callbacks.add(callbackFunc(func() {
+		h.queuedCount.Add(-1)
+		if h.Handler.Enabled(ctx, entry.Level) {
+			_ = h.Handler.Handle(ctx, entry) // As slog.Logger does.
+		}
+	}))
+	return nil
+}
+
+func (h callbackHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	h.Handler = h.Handler.WithAttrs(attributes)
+	return h
+}
+
+func (h callbackHandler) WithGroup(name string) slog.Handler {
+	h.Handler = h.Handler.WithGroup(name)
+	return h
 }

@@ -1,11 +1,15 @@
 package ringkv
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"time"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // Size limits, in bytes.
@@ -53,4 +57,51 @@ func getViewItem(item *Item) *view.Item { return (*view.Item)(unsafe.Pointer(ite
 func convertItem(source view.Item) (item Item) {
 	*getViewItem(&item) = source
 	return item
+}
+
+// MaxTTL is the limit on a time to live.
+const MaxTTL = record.MaxTTL
+
+// PutOption is an option of [Writer.Put] and [Writer.PutAsync].
+type PutOption struct{ timer writer.Timer }
+
+// TTL makes the cluster delete the key once ttl has passed since the write was saved: never earlier, and in a healthy
+// cluster within 2 s. Acquire keeps that deadline, another TTL replaces it, and a Put without one clears it.
+func TTL(ttl time.Duration) PutOption {
+	if ttl == 0 {
+		ttl = -1 // A Timer with no TTL is valid.
+	}
+	return PutOption{writer.Timer{TTL: ttl}}
+}
+
+// Ephemeral makes the cluster delete the key when this writer closes, is fenced or loses its lease.
+// The writer must have a lease. A Put without this option makes the key persistent again.
+func Ephemeral() PutOption { return PutOption{writer.Timer{IsEphemeral: true}} }
+
+func combinePutOptions(options []PutOption) (timer writer.Timer) {
+	for _, option := range options {
+		timer.TTL, timer.IsEphemeral = cmp.Or(option.timer.TTL, timer.TTL), timer.IsEphemeral || option.timer.IsEphemeral
+	}
+	return timer
+}
+
+func (w *Writer) checkTimer(timer writer.Timer) error {
+	switch {
+	case timer.TTL < 0 || timer.TTL > MaxTTL:
+		return fmt.Errorf("%w: a TTL must be positive and at most %v", ErrInvalid, MaxTTL)
+	case timer.IsEphemeral && !w.core.HasLease():
+		return fmt.Errorf("%w: Ephemeral needs a writer that was opened with WithLease", ErrInvalid)
+	}
+	return nil
+}
+
+// GetTTL reads key as Get does, and also returns how long it has left to live. That is zero
+// if the key is absent or has no TTL, and at least a nanosecond otherwise.
+func (c *Client) GetTTL(ctx context.Context, key string) (Item, time.Duration, error) {
+	var ttl time.Duration
+	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.GetWithTTL(key, &ttl, done) })
+	if err != nil {
+		return Item{}, 0, fmt.Errorf("get the TTL of %.64q: %w", key, err)
+	}
+	return convertItem(items[0]), ttl, nil
 }

@@ -3,11 +3,15 @@ package ringkv
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -260,4 +264,284 @@ func newAcquiredItem(result writer.Result) (Item, error) {
 
 func newTooLargeError(field string, byteCount, limit int) error {
 	return fmt.Errorf("%w: %s of %d bytes exceeds the limit of %d", ErrTooLarge, field, byteCount, limit)
+}
+
+// CheckEpoch asks one node whether the writer is fenced, and writes nothing. It returns
+// ErrFenced if so, and ErrUnavailable if that node does not answer. A nil result is no
+// lock: the name can be opened at any time, and a node can learn of that late.
+func (w *Writer) CheckEpoch(ctx context.Context) error {
+	ctx, cancel := w.client.applyTimeout(ctx)
+	defer cancel()
+	_, err := callLoop(ctx, w.client, func(done func(struct{}, error)) func(error) {
+		return w.core.CheckEpoch(func(err error) { done(struct{}{}, err) })
+	})
+	if err != nil {
+		return fmt.Errorf("check the epoch of writer %q: %w", w.Name(), err)
+	}
+	return nil
+}
+
+// WriterOption is an option of [Client.OpenWriter].
+type WriterOption func(*writerOptions)
+
+type writerOptions struct {
+	writer.Options
+	errorHandler func(key string, err error)
+	hasLease     bool
+}
+
+// WithErrorHandler has handler called for each failed asynchronous write, one call at
+// a time, on a goroutine of its own. It misses failures if it falls 65,536 behind.
+func WithErrorHandler(handler func(key string, err error)) WriterOption {
+	return func(options *writerOptions) { options.errorHandler = handler }
+}
+
+// WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
+// ErrOverloaded. The default is 256 MiB. Each write counts 256 bytes beyond its key and value.
+func WithMaxPendingBytes(byteCount int64) WriterOption {
+	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }
+}
+
+// WithMaxCachedKeys limits the keys whose version the writer caches, at about 150 bytes
+// each beyond the key. The default is 1,048,576. The next write to an evicted key takes
+// an extra round trip. An evicted key still costs up to 40 bytes while the name owns it, so
+// that Put never creates a key again that another owner has taken and deleted. Such a key is
+// forgotten only after keyCount further evictions.
+func WithMaxCachedKeys(keyCount int) WriterOption {
+	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
+}
+
+// IfEpoch makes OpenWriter fail with ErrFenced, and fence nobody, if the name has been
+// opened or adopted since the Writer whose [Writer.Epoch] was epoch. Of several calls with one epoch,
+// at most one succeeds. After ErrUnavailable, repeat the call on the same Client.
+//
+// The controller remembers at least the 6,000 names that were opened last. Any other
+// name is at epoch zero.
+func IfEpoch(epoch uint64) WriterOption {
+	return func(options *writerOptions) { options.IsConditional, options.ExpectedEpoch = true, epoch }
+}
+
+// OpenWriter opens name, and fences any earlier Writer of that name in any process.
+// It needs a majority of the controller replicas.
+func (c *Client) OpenWriter(ctx context.Context, name string, options ...WriterOption) (*Writer, error) {
+	opened, err := c.openWriter(ctx, name, options)
+	if err != nil {
+		return nil, fmt.Errorf("open writer %.64q: %w", name, err)
+	}
+	return opened, nil
+}
+
+func (c *Client) openWriter(ctx context.Context, name string, options []WriterOption) (*Writer, error) {
+	var settings writerOptions
+	for _, option := range options {
+		option(&settings)
+	}
+	switch {
+	case name == "":
+		return nil, errors.New("the name is empty")
+	case len(name) > MaxWriterNameBytes:
+		return nil, newTooLargeError("name", len(name), MaxWriterNameBytes)
+	case settings.hasLease && (settings.Lease < MinLease || settings.Lease > MaxLease):
+		return nil, fmt.Errorf("the lease is %v, expected %v to %v", settings.Lease, MinLease, MaxLease)
+	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
+		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
+	}
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	core, err := callLoop(ctx, c, func(done func(*writer.Writer, error)) func(error) {
+		return c.dispatcher.OpenWriter(name, settings.Options, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, failures: failureLog{handler: settings.errorHandler}}
+	opened.onSubmitted = opened.takeSubmitted
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.writers == nil {
+		return nil, errClientClosed
+	}
+	c.writers[opened] = struct{}{}
+	return opened, nil
+}
+
+// scanWindow is the number of keys that Writer.Scan acquires concurrently.
+const scanWindow = 256
+
+// Scan acquires the keys under prefix that this name owns, and yields those that have
+// a value, in key order. A restarted process loads its state with it. It misses no key
+// of a write that a predecessor was told is saved. An error ends the sequence.
+func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		keys, err := w.listKeys(ctx, prefix)
+		if err != nil {
+			yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
+			return
+		}
+		w.resumeKeys(ctx, keys, false, yield)
+	}
+}
+
+// resumeKeys acquires those of keys that the name owns, and yields the ones with a value. It returns the keys that it has not come to.
+func (w *Writer) resumeKeys(ctx context.Context, keys []string, isInherited bool, yield func(Item, error) bool) (remaining []string) {
+	var window []*Future
+	defer func() {
+		for _, future := range window {
+			future.Cancel()
+		}
+	}()
+	for ; len(keys) > 0; keys = keys[1:] {
+		for len(window) < min(scanWindow, len(keys)) {
+			window = append(window, w.submit(writer.Operation{Kind: writer.KindResume, Key: keys[len(window)], IsInherited: isInherited}))
+		}
+		item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
+		window = window[1:]
+		switch {
+		case errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found:
+		case err != nil:
+			yield(item, err)
+			return keys
+		case !yield(item, nil):
+			return keys[1:]
+		}
+	}
+	return nil
+}
+
+func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) {
+	if len(prefix) > MaxKeyBytes {
+		return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
+	}
+	return callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
+		return w.core.ListKeys(prefix, w.client.config.Timeout, done)
+	})
+}
+
+const (
+	// MinLease and MaxLease bound the argument of [WithLease].
+	MinLease, MaxLease = 100 * time.Millisecond, 24 * time.Hour
+	// closeReportTimeout bounds the wait of Writer.Close for the controller. Past it the lease lapses by itself.
+	closeReportTimeout = time.Second
+)
+
+// WithLease makes the controller fence the writer, and report it to [Client.WatchWriters], once it has had
+// no renewal for duration. The client renews four times in each. No lease lapses without a controller leader.
+func WithLease(duration time.Duration) WriterOption {
+	return func(options *writerOptions) { options.Lease, options.hasLease = duration, true }
+}
+
+// WriterEvent is the state of a writer name.
+type WriterEvent struct {
+	Name string
+	// Epoch is that of the name's last Writer.
+	Epoch uint64
+	// IsAlive is false once that Writer is closed, has lost its lease, or is adopted or retired.
+	// A Writer without a lease whose process dies stays alive.
+	IsAlive bool
+}
+
+// WatchWriters yields the present state of each writer name that starts with prefix, and then every change.
+// The events of one name never go back, but some may be skipped. It waits while the controller has no
+// leader. The sequence ends with an error when ctx ends or the client closes.
+func (c *Client) WatchWriters(ctx context.Context, prefix string) iter.Seq2[WriterEvent, error] {
+	return func(yield func(WriterEvent, error) bool) {
+		for watch := c.NewWriterWatch(prefix); ; {
+			events, err := watch.Poll(ctx)
+			if err != nil {
+				yield(WriterEvent{}, err)
+				return
+			}
+			for _, event := range events {
+				if !yield(event, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WriterWatch is [Client.WatchWriters] in batches, which shows where the present state ends.
+// It holds no resources between polls.
+type WriterWatch struct {
+	client *Client
+	prefix string
+	// turn has an element during a poll.
+	turn chan struct{}
+	core *writer.WriterWatch
+}
+
+// NewWriterWatch returns a watch of the writer names that start with prefix.
+func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
+	return &WriterWatch{client: c, prefix: prefix, turn: make(chan struct{}, 1), core: c.dispatcher.NewWriterWatch(prefix)}
+}
+
+// Poll returns the present state of every name the first time. Later it returns the changes since, or none
+// after about a second. It waits while the controller has no leader, until ctx ends. A failure loses no event.
+func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		// callLoop fails at once.
+	}
+	events, err := callLoop(ctx, w.client, func(done func([]wire.WriterEvent, error)) func(error) { return w.core.Poll(done) })
+	if err != nil {
+		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, err)
+	}
+	converted := make([]WriterEvent, len(events))
+	for index, event := range events {
+		converted[index] = WriterEvent(event)
+	}
+	return converted, nil
+}
+
+// Adopt fences the Writer of name that has epoch, even under a live lease, and takes all of its keys, with those
+// that its name has adopted. It yields the keys that have a value, in key order. An error ends the sequence.
+//
+// The controller decides once: any other caller gets ErrFenced and no key, and so does a call after the name was
+// opened again. That error does not fence w. A later Writer of name owns none of the keys. They belong to the name
+// of w even if the sequence ends early, and a repeated call yields the rest. [Writer.Scan] yields them all.
+func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		target := record.Writer{Name: name, Epoch: epoch}
+		keys, err := w.listAdoptedKeys(ctx, target)
+		if err != nil {
+			yield(Item{}, fmt.Errorf("adopt epoch %d of writer %.64q: %w", epoch, name, err))
+			return
+		}
+		// A key that was acquired and not yielded names w, so the next listing would miss it.
+		keys = slices.Compact(slices.Sorted(slices.Values(append(keys, w.swapUnyieldedKeys(target, nil)...))))
+		w.swapUnyieldedKeys(target, w.resumeKeys(ctx, keys, true, yield))
+	}
+}
+
+func (w *Writer) listAdoptedKeys(ctx context.Context, target record.Writer) ([]string, error) {
+	if target.Name == w.Name() {
+		return nil, errors.New("a writer cannot adopt its own name; use Scan")
+	}
+	ctx, cancel := w.client.applyTimeout(ctx)
+	defer cancel()
+	return callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
+		return w.core.Adopt(target, w.client.config.Timeout, done)
+	})
+}
+
+// swapUnyieldedKeys stores keys for the next Adopt of target, and returns those stored before.
+func (w *Writer) swapUnyieldedKeys(target record.Writer, keys []string) []string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previous := w.unyieldedKeys[target]
+	if delete(w.unyieldedKeys, target); len(keys) > 0 {
+		w.unyieldedKeys[target] = keys
+	}
+	return previous
+}
+
+// confirmClose lets watchers learn of the close of a leased writer at once.
+func (w *Writer) confirmClose() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeReportTimeout)
+	defer cancel()
+	_, _ = callLoop(ctx, w.client, func(done func(struct{}, error)) func(error) {
+		return w.core.ConfirmClose(func(err error) { done(struct{}{}, err) })
+	})
 }

@@ -11,8 +11,8 @@ import (
 	"unicode"
 
 	"github.com/helmsgate/ringkv"
+	internalclient "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/invariant"
-	"github.com/helmsgate/ringkv/internal/viewhook"
 )
 
 // client is the target of a ringkv_client.
@@ -62,4 +62,4 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 
 // waitForMirrors returns once the tables have what the client's views had at the call.
 // A mirror publishes at the end of the loop's batch, which a call on the loop waits for.
-func (c client) waitForMirrors() { viewhook.GetLoop(c.Client).Call(func() {}) }
+func (c client) waitForMirrors() { internalclient.GetTarget(c.Client).Call(func() {}) }

@@ -12,12 +12,12 @@ import (
 	"sync"
 
 	"github.com/helmsgate/ringkv"
+	internalclient "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/transport"
 	internalview "github.com/helmsgate/ringkv/internal/view"
-	"github.com/helmsgate/ringkv/internal/viewhook"
 )
 
 const (
@@ -50,7 +50,7 @@ func openMirror(client *ringkv.Client, maxBytes int64) (*mirror, error) {
 		return nil, err
 	}
 	m := &mirror{
-		source: source, core: viewhook.GetCore(source), loop: viewhook.GetLoop(client),
+		source: source, core: internalclient.GetTarget(source), loop: internalclient.GetTarget(client),
 		changedKeys: map[string]struct{}{}, watermarks: new([C.BRIDGE_BUCKET_COUNT]C.int64_t), prefixReferences: map[string]int{},
 		table: C.bridge_create_table(C.int64_t(cmp.Or(maxBytes, ringkv.DefaultViewMaxBytes))),
 	}

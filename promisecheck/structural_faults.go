@@ -277,7 +277,7 @@ func (f *injector) runWithoutFaults(arguments ...string) error {
 // overrideMissingWitness does what the manual asks of an operator when a cluster of 3 or 4 nodes, of which departed is dead,
 // waits for that one after a restart. It does nothing in a larger cluster, or unless status names departed and advises the override.
 func (f *injector) overrideMissingWitness(departed *process) {
-	const flag = "--trust-copied-directory"
+	const flag = "--skip-disk-verification"
 	f.gate.Lock()
 	defer f.gate.Unlock()
 	members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })

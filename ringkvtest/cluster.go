@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/server"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/activity"
+	"github.com/helmsgate/ringkv/internal/operations/activity"
 )
 
 type activityJSON struct {

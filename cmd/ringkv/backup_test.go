@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/admin"
-	"github.com/helmsgate/ringkv/internal/backup"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 )
 
 const chainCount, chainLength = 32, 4

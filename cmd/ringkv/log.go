@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/helmsgate/ringkv/internal/logqueue"
 	"github.com/helmsgate/ringkv/internal/printable"
 )
 
@@ -34,7 +33,7 @@ func (f *logFlags) register(flags *pflag.FlagSet) {
 // newLogger returns the logger of a long-running process. From then on, a standard
 // error that is blocked or closed costs lines, and neither stalls nor ends the process.
 func (f *logFlags) newLogger() (logger *slog.Logger, err error) {
-	queue := logqueue.New(os.Stderr, func(lineCount int) {
+	queue := newLogQueue(os.Stderr, func(lineCount int) {
 		logger.Warn("log lines were dropped, because standard error was blocked or failed", "line_count", lineCount)
 	})
 	output, options := printable.NewWriter(queue), &slog.HandlerOptions{Level: f.level}

@@ -74,7 +74,7 @@ func TestMovedDirectoriesStartWithAllNeighborsOrWhenTrusted(t *testing.T) {
 
 	moveDirectories()
 	for _, node := range c.nodes[:2] {
-		c.run("node", "--data-dir", node.directory, "--listen", node.address, "--trust-copied-directory")
+		c.run("node", "--data-dir", node.directory, "--listen", node.address, "--skip-disk-verification")
 	}
 	require.Equal(t, "value\n", c.run("get", "--timeout", "1m", "key").requireSuccess())
 }

@@ -45,6 +45,8 @@ func (l *localConnection) SendBulk(message wire.Message) { l.Send(message) }
 
 func (*localConnection) GetProgress() eventloop.Progress { return eventloop.Progress{} }
 
+func (*localConnection) GetFormatVersion() uint8 { return wire.FormatVersion }
+
 func (*localConnection) GetQueuedBytes() int { return 0 }
 
 func (l *localConnection) Close() {

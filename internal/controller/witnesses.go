@@ -262,7 +262,7 @@ func (w *witnesses) describeWait() string {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
 	}
 	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; "+
-		"if that is impossible and the disk of %[1]s was not restored from a copy or snapshot, restart %[1]s once with --trust-copied-directory",
+		"if that is impossible and the disk of %[1]s was not restored from a copy or snapshot, restart %[1]s once with --skip-disk-verification",
 		r.config.Address, awaited)
 }
 

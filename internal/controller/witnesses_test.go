@@ -35,7 +35,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 		problems := fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems)
 		for _, node := range survivors {
 			require.Contains(t, problems, "node "+node.address+" has restarted, and waits for "+dead.address+" to confirm")
-			require.Contains(t, problems, "restart "+node.address+" once with --trust-copied-directory")
+			require.Contains(t, problems, "restart "+node.address+" once with --skip-disk-verification")
 		}
 
 		if seed%2 == 0 {

@@ -78,6 +78,9 @@ type Connection interface {
 	GetProgress() Progress
 	// GetQueuedBytes returns the encoded bytes not yet handed to the network.
 	GetQueuedBytes() int
+	// GetFormatVersion returns the negotiated version of the wire format. The connection may carry only the
+	// message kinds of that version. Before the handshake ends, those are the kinds of [wire.MinFormatVersion].
+	GetFormatVersion() uint8
 	// Close sends what is queued, if it can, and ends the connection. The local
 	// handler gets no further call, not even HandleClose.
 	Close()

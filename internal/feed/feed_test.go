@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -250,6 +250,7 @@ type discardingConnection struct{ eventloop.Connection }
 
 func (discardingConnection) Send(wire.Message)               {}
 func (discardingConnection) GetProgress() eventloop.Progress { return eventloop.Progress{} }
+func (discardingConnection) GetFormatVersion() uint8         { return wire.FormatVersion }
 func (discardingConnection) GetQueuedBytes() int             { return 0 }
 
 func TestSubscriptionsDoNotWaitForOtherLoads(t *testing.T) {

@@ -18,7 +18,7 @@ type RangeStatus struct {
 	IsCaughtUp bool
 	// IsServing says that a voter has completed a barrier.
 	IsServing bool
-	// Lag is the time since the start of the last barrier, or of a learner's last drain.
+	// Lag is the time since the start of the last barrier, or of a learner's last full pull.
 	Lag         time.Duration
 	CopiedBytes int64
 }
@@ -32,7 +32,7 @@ func (r *Replica) GetRangeStatuses() []RangeStatus {
 		}
 		progress, start := r.engine.GetProgress(state), state.Barriers.GetStart().Time
 		if !state.IsVoter {
-			start = progress.LastDrain
+			start = progress.LastFullPull
 		}
 		statuses = append(statuses, RangeStatus{
 			Range: state.Range, IsVoter: state.IsVoter, IsCaughtUp: progress.IsCaughtUp,

@@ -38,7 +38,7 @@ func startTransferCluster(t *testing.T) (*testCluster, *transferTraffic) {
 	return c, traffic
 }
 
-// storeKeys puts the keys from first to before end in the stores of ids, and lets those nodes drain each other.
+// storeKeys puts the keys from first to before end in the stores of ids, and lets those nodes full pull each other.
 func (c *testCluster) storeKeys(first, end int, generation uint64, ids ...ring.NodeID) {
 	for index := first; index < end; index++ {
 		value := fmt.Appendf(make([]byte, 0, transferValueBytes), "%*d", transferValueBytes, index)

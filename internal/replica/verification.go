@@ -18,7 +18,7 @@ import (
 // goes through the values of role.Trust:
 //
 //  1. Witnesses compare the last position that they saw in this node's log. That exposes any rollback but the shortest.
-//  2. The node drains the other voters. That returns the writes whose positions they had not stored before their own crash.
+//  2. The node fully pulls the other voters. That returns the writes whose positions they had not stored before their own crash.
 //
 // With all three voters present, this is exact. Otherwise the controller stands in for the absent ones.
 // journal/old-disks.md has the reasons.
@@ -77,7 +77,7 @@ func (r *Replica) checkVerification() {
 		if state.IsOutgoing && state.Trust == role.TrustNone && r.maySkipAbsentVoters() {
 			state.Trust, hasChanged = role.TrustFull, true
 		}
-		if state.IsIncoming && r.engine.HasDrainedPrevious(state) {
+		if state.IsIncoming && r.engine.HasPulledPrevious(state) {
 			state.IsIncoming, hasChanged = false, true
 			r.engine.RequestPulls(state)
 		}
@@ -101,7 +101,7 @@ func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 }
 
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
-	// A full disk cannot finish a drain, and must vote for the deletes that free space.
+	// A full disk cannot finish a full pull, and must vote for the deletes that free space.
 	maySkip, isFull := r.maySkipAbsentVoters(), r.node.Store.IsFull()
 	return !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool {
 		isRestored, isServing := r.engine.GetRestoration(state, neighbor)

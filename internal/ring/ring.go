@@ -83,8 +83,8 @@ type Range struct {
 	// It changes with Span, Voters or Joining, and when Previous becomes non-empty.
 	Epoch  uint64   `json:"Epoch"`
 	Voters []NodeID `json:"Voters"`
-	// Previous holds the intact voters from before a removal, until the two remaining voters have drained
-	// each other, or from before a swap, until the incoming voter has drained two. Its members keep their data.
+	// Previous holds the intact voters from before a removal, until the two remaining voters have fully pulled
+	// each other, or from before a swap, until the incoming voter has fully pulled two. Its members keep their data.
 	Previous []NodeID `json:"Previous"`
 	// Learners copy the range from one voter, and neither vote nor serve.
 	Learners []NodeID `json:"Learners"`

@@ -6,11 +6,11 @@ import (
 	"net"
 	"net/url"
 
-	"github.com/helmsgate/ringkv/internal/activity"
-	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/monitor"
+	"github.com/helmsgate/ringkv/internal/operations/activity"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/statuspage"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/statuspage"
 )
 
 func (s *Server) startHTTP() (err error) {

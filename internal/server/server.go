@@ -10,11 +10,11 @@ import (
 	"net"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/admin"
 	"github.com/helmsgate/ringkv/internal/controller"
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/node"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/replica"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/storage"

@@ -19,7 +19,7 @@ func (h *harness) editFormatCopies(edit func(copyIndex int, header []byte)) {
 	}
 }
 
-// The fixtures of internal/compatibility test the files of version 1. This tests the change of the version.
+// The fixtures of internal/testing/compatibility test the files of version 1. This tests the change of the version.
 func TestUpgradeFromVersion1SurvivesCrashAtEachOperation(t *testing.T) {
 	original := startHarness(t, 1, getSmallConfig(1))
 	original.runWorkload(60)

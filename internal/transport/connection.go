@@ -67,8 +67,7 @@ func (c *Connection) GetPeerCertificate() *x509.Certificate {
 	return c.cipher.peerCertificate
 }
 
-// GetFormatVersion returns the negotiated version of the wire format. The connection may carry only the
-// message kinds of that version. Before the handshake ends, those are the kinds of [wire.MinFormatVersion].
+// GetFormatVersion implements eventloop.Connection.
 func (c *Connection) GetFormatVersion() uint8 { return max(c.formatVersion, wire.MinFormatVersion) }
 
 // GetQueuedBytes implements [eventloop.Connection].

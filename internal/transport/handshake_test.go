@@ -30,11 +30,11 @@ func TestPreambleOfAnotherRelease(t *testing.T) {
 	defer loop.Close()
 	client := newRecordingHandler()
 	dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte("ringkv\x01\x00")), client)
-	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2; upgrade the peer")
+	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 3; upgrade the peer")
 
-	// A later release that still speaks version 2.
+	// The previous release.
 	network := NewNetwork(loop, Config{})
-	connection := dialAndSend(network, startRawServer(t, []byte("ringkv\x04\x20")), newRecordingHandler())
+	connection := dialAndSend(network, startRawServer(t, []byte("ringkv\x02\x00")), newRecordingHandler())
 	require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)
 	loop.Call(func() { require.EqualValues(t, 2, connection.(*Connection).GetFormatVersion()) })
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// FormatVersion is the newest version of the wire format that this build speaks.
-	FormatVersion = 2
+	FormatVersion = 3
 	// MinFormatVersion is the oldest. A connection uses the newest that both ends speak.
 	MinFormatVersion = 2
 	// MaxMessageBytes is the limit on one encoded message.

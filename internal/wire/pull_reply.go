@@ -50,9 +50,9 @@ type PullReply struct {
 	// IsCursorLost says that Pull.After is zero, truncated or unknown. The puller
 	// must resync, and follow the log from Cursor.
 	IsCursorLost bool
-	// IsDrained says that Cursor was the durable end of the log.
-	IsDrained bool
-	Cursor    record.Position
+	// IsAtEnd says that Cursor was the durable end of the log.
+	IsAtEnd bool
+	Cursor  record.Position
 	// SourceCursors holds the source's cursors in the other voters' logs, for a learner.
 	SourceCursors []Cursor
 	// DurableRuns are the proposals that the source has accepted durably.
@@ -63,7 +63,7 @@ type PullReply struct {
 func (m *PullReply) Transcode(c *Codec) {
 	m.transcode(c)
 	List(c, &m.States, transcodeKeyState)
-	c.Flags(&m.IsCursorLost, &m.IsDrained)
+	c.Flags(&m.IsCursorLost, &m.IsAtEnd)
 	c.Position(&m.Cursor)
 	List(c, &m.DurableRuns, transcodeProposalRun)
 	List(c, &m.SourceCursors, func(c *Codec, cursor *Cursor) {

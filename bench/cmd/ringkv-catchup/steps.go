@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/server"
-	"github.com/helmsgate/ringkv/internal/admin"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 

@@ -42,7 +42,7 @@ type Inputs struct {
 	Replicas []Replica
 	// IsChangingMembership means that Replicas may lack one that is proposed and not yet applied.
 	IsChangingMembership bool
-	// StalledEpochs marks the removals whose drain takes too long.
+	// StalledEpochs marks the removals whose full pull takes too long.
 	StalledEpochs    map[uint64]bool
 	Commands         []wire.Command
 	MaxCopiesPerNode int

@@ -93,7 +93,7 @@ func (m *placementModel) listRunning(ids []ring.NodeID) []ring.NodeID {
 	return running
 }
 
-// listVoting returns the voters of current, without an incoming one that has not drained.
+// listVoting returns the voters of current, without an incoming one that has not fully pulled.
 func (m *placementModel) listVoting(current *ring.Range) []ring.NodeID {
 	if incoming, _ := current.FindSwap(); incoming != 0 && !m.getNode(incoming).caughtUpEpochs[current.Epoch] {
 		return removeID(current.Voters, incoming)
@@ -181,7 +181,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 			require.NoError(m.t, CheckTransition(m.current.Ring, next.Ring))
 			for _, old := range m.current.Ring.Ranges {
 				if old.Joining != 0 && next.Ring.FindRange(old.First).HasVoter(old.Joining) {
-					require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the drain of range %+v", old)
+					require.True(m.t, m.getNode(old.Joining).caughtUpEpochs[old.Epoch], "promotion before the full pull of range %+v", old)
 				}
 			}
 		} else {
@@ -323,7 +323,7 @@ func TestSecondLossDuringHandoffNeedsNoOperator(t *testing.T) {
 	}
 }
 
-func TestUndrainedSurvivorWaitsForRecovery(t *testing.T) {
+func TestUnpulledSurvivorWaitsForRecovery(t *testing.T) {
 	m := newPlacementModel(t, 1, 3, 0)
 	m.isStalled = true
 	m.wipeNode(m.getNode(1))

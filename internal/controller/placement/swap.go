@@ -11,7 +11,7 @@ import (
 //
 //  1. The caught-up learner becomes Joining beside the three voters, under a new epoch.
 //  2. Once it has caught up in that epoch, a new epoch has it in Voters, and the old three in Previous.
-//     The two that stay save writes at once. The incoming voter takes part once it has drained any two of
+//     The two that stay save writes at once. The incoming voter takes part once it has fully pulled any two of
 //     Previous in this epoch: those have stopped the old epoch, and hold every write that it saved.
 //  3. Once it reports that, a new epoch clears Previous.
 //
@@ -78,7 +78,7 @@ func (d *draft) startSwap(current *ring.Range) {
 	}
 }
 
-// advanceSwap ends a swap once its incoming voter has drained, or has failed while the two that stay have not.
+// advanceSwap ends a swap once its incoming voter has fully pulled, or has failed while the two that stay have not.
 func (d *draft) advanceSwap(current *ring.Range) {
 	incoming, outgoing := current.FindSwap()
 	staying := removeID(current.Voters, incoming)
@@ -87,7 +87,7 @@ func (d *draft) advanceSwap(current *ring.Range) {
 	case d.isCaughtUp(incoming, current):
 		current.Previous = nil
 	// The incoming voter may have voted, so the old three cannot simply return. It is removed like any other voter, once
-	// the two that stay have drained each other: until then a write may be on only one of them and the outgoing voter.
+	// the two that stay have fully pulled each other: until then a write may be on only one of them and the outgoing voter.
 	case hasFailed && !slices.ContainsFunc(staying, func(id ring.NodeID) bool { return !d.getHealth(id).isLive() || !d.isCaughtUp(id, current) }):
 		current.Voters, current.Previous, current.Learners = staying, current.Voters, addID(current.Learners, outgoing)
 	default:

@@ -10,7 +10,7 @@ import (
 // A voter set changes by one node at a time, so that old and new quorums meet.
 //
 // Removal: Voters becomes two of the three in Previous, under a new epoch. Once
-// both have drained each other in that epoch, Previous is cleared.
+// both have fully pulled each other in that epoch, Previous is cleared.
 //
 // Addition: a learner that has caught up becomes Joining, under a new epoch. Once
 // it has caught up in that epoch too, it becomes a voter, under another.

@@ -9,8 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -37,8 +37,8 @@ type Node struct {
 	ring        *ring.Ring
 	connections []eventloop.Connection
 	positions   map[string]position
-	// drainedCount is the length of Cluster.writeOrder that barriers have exposed.
-	drainedCount int
+	// exposedCount is the length of Cluster.writeOrder that barriers have exposed.
+	exposedCount int
 	barrierStart time.Duration
 	head         record.Position
 }
@@ -136,8 +136,8 @@ func (n *Node) RunBarrier(_ ring.Slot, done func(ok bool)) {
 	}
 	start, writeCount := n.Process.Now(), len(n.cluster.writeOrder)
 	n.runAfter(simnet.Delay{Minimum: n.ExtraBarrierDelay, Maximum: n.ExtraBarrierDelay + time.Millisecond}, func() {
-		for ; n.drainedCount < writeCount; n.drainedCount++ {
-			key := n.cluster.writeOrder[n.drainedCount]
+		for ; n.exposedCount < writeCount; n.exposedCount++ {
+			key := n.cluster.writeOrder[n.exposedCount]
 			n.expose(key, len(n.cluster.History[key]))
 		}
 		n.barrierStart = max(n.barrierStart, start)

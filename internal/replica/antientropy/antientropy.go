@@ -4,7 +4,7 @@
 // that it lacks (batch.go) and merges them (merge.go), and serves the same to its
 // neighbors (source.go). Without a cursor it compares digests (resync), after a bulk transfer
 // (transfer.go) if the difference is large. This repairs whatever the write path missed, copies ranges to
-// learners, and gives the drains that barriers and purges rely on.
+// learners, and gives the full pulls that barriers and purges rely on.
 package antientropy
 
 import (
@@ -40,7 +40,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnCaughtUp reports that a range has caught up in its epoch.
 	OnCaughtUp func()
-	// OnRestored reports a change in the result of GetRestoration or HasDrainedPrevious.
+	// OnRestored reports a change in the result of GetRestoration or HasPulledPrevious.
 	OnRestored func()
 	// OnSourceChange reports that a learner follows another neighbor.
 	OnSourceChange func()
@@ -99,13 +99,13 @@ type rangeState struct {
 	// streams has one element for each other voter or, on a learner, for its source.
 	// The incoming voter of a swap also has one for the outgoing voter.
 	streams []*stream
-	// isCaughtUp says that every stream, or two of three, was drained in this epoch, durably.
+	// isCaughtUp says that every stream, or two of three, was fully pulled in this epoch, durably.
 	isCaughtUp  bool
 	resyncCount int
 	copiedBytes int64
-	// translatedCursors holds a learner's source's cursors, as of its last drain.
+	// translatedCursors holds a learner's source's cursors, as of its last full pull.
 	translatedCursors []wire.Cursor
-	// pullPages holds the last page sent to each neighbor that has not drained this node's log.
+	// pullPages holds the last page sent to each neighbor that has not fully pulled this node's log.
 	pullPages map[ring.NodeID]pullPage
 	// scans serves the neighbors' transfers.
 	scans  map[ring.NodeID]*sourceScan
@@ -118,12 +118,12 @@ type rangeState struct {
 
 // RangeProgress describes how far a range has followed its sources.
 type RangeProgress struct {
-	// IsCaughtUp says that every source was drained in this epoch, durably. In a swap, the incoming
+	// IsCaughtUp says that every source was fully pulled in this epoch, durably. In a swap, the incoming
 	// voter needs any two of the previous voters, and each voter that stays needs the other.
 	IsCaughtUp bool
-	// LastDrain is the start of the last drain of any source, or zero.
-	LastDrain   time.Duration
-	CopiedBytes int64
+	// LastFullPull is the start of the last full pull of any source, or zero.
+	LastFullPull time.Duration
+	CopiedBytes  int64
 }
 
 // New returns an Engine with no range.
@@ -151,26 +151,26 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	state := role.FindEpoch(e.ranges, current.Epoch)
 	result := RangeProgress{IsCaughtUp: state.isCaughtUp, CopiedBytes: state.copiedBytes}
 	for _, s := range state.streams {
-		result.LastDrain = max(result.LastDrain, s.drained.Time)
+		result.LastFullPull = max(result.LastFullPull, s.fullPull.Time)
 	}
 	return result
 }
 
-// GetRestoration reports, for another voter of one of the node's ranges, whether the node has durably drained it
-// under role.TrustWitnessed, and whether it serves such a drain.
+// GetRestoration reports, for another voter of one of the node's ranges, whether the node has durably fully pulled it
+// under role.TrustWitnessed, and whether it serves such a full pull.
 func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isRestored, isServing bool) {
 	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
 	return s.isRestored, source.IsUsable() && !s.isRefused
 }
 
-// HasDrainedPrevious reports whether the incoming voter of a swap has drained a quorum of the previous voters in this epoch.
-func (e *Engine) HasDrainedPrevious(current *role.Range) bool {
-	return role.FindEpoch(e.ranges, current.Epoch).countDrainedStreams() >= ring.QuorumSize
+// HasPulledPrevious reports whether the incoming voter of a swap has fully pulled a quorum of the previous voters in this epoch.
+func (e *Engine) HasPulledPrevious(current *role.Range) bool {
+	return role.FindEpoch(e.ranges, current.Epoch).countPulledStreams() >= ring.QuorumSize
 }
 
-func (state *rangeState) countDrainedStreams() (count int) {
+func (state *rangeState) countPulledStreams() (count int) {
 	for _, s := range state.streams {
-		if s.drained.Time != 0 {
+		if s.fullPull.Time != 0 {
 			count++
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 )
 
 // measurePacedRate returns the cost a second in the last 10 of 40 s, if getSlowdown gives the effect of each interval's rate.

@@ -36,7 +36,7 @@ func (e *Engine) findPurgeableSlot(span ring.Span) ring.Slot {
 // purgeTombstones removes unowned tombstones and abandoned promises.
 //
 // A key qualifies when every other voter durably holds its last change and has
-// been drained since, so that no older record of it is stored or in flight. The
+// been fully pulled since, so that no older record of it is stored or in flight. The
 // slot's floor then refuses a delayed write. A voter change suspends purges,
 // because its learner must see every tombstone before it may merge.
 func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {

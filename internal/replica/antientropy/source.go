@@ -78,7 +78,7 @@ func isWithinSpan(request wire.PeerRequestMessage, span ring.Span) bool {
 // maxPullPageDoublings keeps a reply with keys of the largest size under wire.MaxMessageBytes.
 const maxPullPageDoublings = 3
 
-// pullPage sizes the replies to a neighbor that has not drained the log. They stay
+// pullPage sizes the replies to a neighbor that has not fully pulled the log. They stay
 // small, which keeps the loop responsive, unless the neighbor falls further behind.
 type pullPage struct {
 	backlogEntries uint64
@@ -108,7 +108,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		reply.IsCursorLost = true
 		return
 	}
-	reply.IsDrained = true
+	reply.IsAtEnd = true
 	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
 	keyLimit := e.config.BatchKeyCount << page.doublingCount
 	var listedKeys map[string]bool
@@ -117,7 +117,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 			return true
 		}
 		if len(reply.States) == keyLimit {
-			reply.IsDrained, reply.Cursor.Entry = false, entry-1
+			reply.IsAtEnd, reply.Cursor.Entry = false, entry-1
 			return false
 		}
 		if listedKeys == nil {
@@ -127,11 +127,11 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
-	if reply.IsDrained && state.CanVote() {
+	if reply.IsAtEnd && state.CanVote() {
 		reply.DurableRuns = e.config.WritePath.ListDurableRuns(state.Range)
 	}
 	delete(state.pullPages, neighbor.ID)
-	if !reply.IsDrained {
+	if !reply.IsAtEnd {
 		state.pullPages[neighbor.ID] = page
 	}
 	e.store.PrefetchKeys(len(reply.States), func(index int) string { return reply.States[index].Key })
@@ -140,7 +140,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		held, exists := e.store.Get(key)
 		reply.States[index] = wire.NewKeyState(key, held, exists)
 	}
-	if reverse == nil && reply.IsDrained {
+	if reverse == nil && reply.IsAtEnd {
 		for _, s := range state.streams {
 			if s.heldCursor != (record.Position{}) {
 				reply.SourceCursors = append(reply.SourceCursors, wire.Cursor{Node: s.peer.ID, Position: s.heldCursor})

@@ -34,7 +34,7 @@ const (
 // stream follows one neighbor's log for one range epoch.
 //
 // It works on one batch at a time: a pull or a resync step, then the fetches of
-// the values that the batch lacks. So a state read before a drain is never
+// the values that the batch lacks. So a state read before a full pull is never
 // applied after it, which is what makes a purge safe.
 type stream struct {
 	state *rangeState
@@ -58,10 +58,10 @@ type stream struct {
 	isRefused bool
 	// batch is the work in progress, or nil.
 	batch *batch
-	// drained is the start of the last pull that reached the end of the log.
-	drained barrier.Timestamp
-	// isRestored says that a drain begun under role.TrustWitnessed is durable. Its source may have had no
-	// more trust, so it does not count as drained.
+	// fullPull is the start of the last pull that reached the end of the log.
+	fullPull barrier.Timestamp
+	// isRestored says that a full pull begun under role.TrustWitnessed is durable. Its source may have had no
+	// more trust, so it does not count as fully pulled.
 	isRestored bool
 	// unfetched holds the values taken from resync whose fetches a lost connection ended.
 	unfetched []resync.MissingValue
@@ -73,7 +73,7 @@ type stream struct {
 	lastAnswer time.Duration
 
 	// peerHeldEntry is how far the neighbor holds this node's log, and
-	// confirmedEntry is its value at the start of the last drain.
+	// confirmedEntry is its value at the start of the last full pull.
 	peerHeldEntry, confirmedEntry uint64
 }
 
@@ -127,7 +127,7 @@ func (e *Engine) RestartPulls() {
 
 // needsPull reports whether a pull is due, or a barrier waits for one.
 func (s *stream) needsPull() bool {
-	return s.isPullDue || s.isComplete() && s.state.Barriers.HasWaiterAfter(s.drained)
+	return s.isPullDue || s.isComplete() && s.state.Barriers.HasWaiterAfter(s.fullPull)
 }
 
 // advanceStream starts whatever s can do now.
@@ -176,7 +176,7 @@ func (e *Engine) sendPull(s *stream) {
 	s.isPullDue = false
 	pull := &wire.Pull{After: s.cursor, Held: s.heldCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
 	startBatch(e, s, pull, func(reply *wire.PullReply, current *batch) {
-		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsDrained || reply.IsCursorLost {
+		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsAtEnd || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
 		}
 		if reply.IsCursorLost {
@@ -185,24 +185,24 @@ func (e *Engine) sendPull(s *stream) {
 		}
 		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
 		current.states = reply.States
-		if len(reply.States) > 0 && s.state.IsVoter && reply.IsDrained {
+		if len(reply.States) > 0 && s.state.IsVoter && reply.IsAtEnd {
 			// A missing value is probably on its way from its origin.
 			current.fetchTime = e.loop.Now() + e.config.ActivePullInterval/2
 		}
 		current.onComplete = func() {
 			s.cursor = reply.Cursor
-			s.isPullDue = !reply.IsDrained || s.isPullDue && s.resync == nil
+			s.isPullDue = !reply.IsAtEnd || s.isPullDue && s.resync == nil
 			switch {
-			case !reply.IsDrained || !s.isComplete():
+			case !reply.IsAtEnd || !s.isComplete():
 			case isRestoring:
 				e.store.Sync(func() {
 					s.isRestored = true
 					e.config.OnRestored()
 				})
 			default:
-				s.drained, s.confirmedEntry = start, peerHeldEntry
+				s.fullPull, s.confirmedEntry = start, peerHeldEntry
 				s.state.translatedCursors = reply.SourceCursors
-				e.handleDrain(s)
+				e.handleFullPull(s)
 			}
 		}
 	})
@@ -221,7 +221,7 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
 	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil
 	if !s.state.IsVoter {
-		s.state.isCaughtUp, s.state.translatedCursors, s.drained = false, nil, barrier.Timestamp{}
+		s.state.isCaughtUp, s.state.translatedCursors, s.fullPull = false, nil, barrier.Timestamp{}
 	}
 }
 
@@ -269,19 +269,19 @@ func (s *stream) endResyncIfDone() {
 	}
 }
 
-// handleDrain starts a barrier, and reports the range as caught up once its sources are drained.
-func (e *Engine) handleDrain(drainedStream *stream) {
-	state := drainedStream.state
-	if state.CanVote() && state.HasVoter(drainedStream.peer.ID) {
-		state.Barriers.HandleDrain(drainedStream.drained)
+// handleFullPull starts a barrier, and reports the range as caught up once its sources are fully pulled.
+func (e *Engine) handleFullPull(pulledStream *stream) {
+	state := pulledStream.state
+	if state.CanVote() && state.HasVoter(pulledStream.peer.ID) {
+		state.Barriers.HandleFullPull(pulledStream.fullPull)
 	}
 	if state.IsIncoming {
 		e.loop.Defer(e.config.OnRestored)
 	}
-	if !state.isCaughtUp && state.isDrained(e.node.ID) {
+	if !state.isCaughtUp && state.isFullyPulled(e.node.ID) {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
 		e.store.Sync(func() {
-			if !state.isCaughtUp && state.isDrained(e.node.ID) && drainedStream.isCurrent() && state.resyncCount == resyncCount {
+			if !state.isCaughtUp && state.isFullyPulled(e.node.ID) && pulledStream.isCurrent() && state.resyncCount == resyncCount {
 				state.isCaughtUp = true
 				e.config.OnCaughtUp()
 			}
@@ -289,12 +289,12 @@ func (e *Engine) handleDrain(drainedStream *stream) {
 	}
 }
 
-// isDrained reports whether the sources that RangeProgress.IsCaughtUp names were drained in this epoch.
-func (state *rangeState) isDrained(self ring.NodeID) bool {
+// isFullyPulled reports whether the sources that RangeProgress.IsCaughtUp names were fully pulled in this epoch.
+func (state *rangeState) isFullyPulled(self ring.NodeID) bool {
 	if incoming, _ := state.FindSwap(); incoming != 0 && incoming != self && state.IsVoter {
-		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.peer.ID != incoming && s.drained.Time == 0 })
+		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.peer.ID != incoming && s.fullPull.Time == 0 })
 	}
-	return state.countDrainedStreams() >= min(len(state.streams), ring.QuorumSize)
+	return state.countPulledStreams() >= min(len(state.streams), ring.QuorumSize)
 }
 
 // replaceSilentSource moves a learner to the next voter if its source does not answer.

@@ -19,7 +19,7 @@ type timerSync struct {
 // syncTimers requests one page in each tick.
 func (e *Engine) syncTimers(s *stream) {
 	pass := &s.timers
-	if pass.isDone || pass.isRequested || !s.isComplete() || s.drained.Time == 0 || !s.peer.IsUsable() {
+	if pass.isDone || pass.isRequested || !s.isComplete() || s.fullPull.Time == 0 || !s.peer.IsUsable() {
 		return
 	}
 	if e.store.GetTimerCount() == 0 {

@@ -1,8 +1,8 @@
 // Package barrier tracks the time before which a voter exposes every saved write of a range.
 //
-// A barrier drains one other voter, then waits until the pending records held at
+// A barrier fully pulls one other voter, then waits until the pending records held at
 // that moment are settled. Every saved write is durable on this voter or that
-// one, so the replica then exposes every write saved before the drain began.
+// one, so the replica then exposes every write saved before the full pull began.
 package barrier
 
 import (
@@ -41,7 +41,7 @@ func (c *Clock) takeSequence() uint64 {
 	return c.sequence
 }
 
-// openBarrier has drained a voter, and waits for unsettled records.
+// openBarrier has fully pulled a voter, and waits for unsettled records.
 type openBarrier struct {
 	start Timestamp
 	// trackedCount is the number of the last record that the barrier waits for.
@@ -65,9 +65,9 @@ type Tracker struct {
 	// trackedCount counts the records ever added to unsettled.
 	trackedCount int
 	open         []openBarrier
-	// completedStart is the start of the last completed barrier, and lastDrain that of the last opened one.
+	// completedStart is the start of the last completed barrier, and lastFullPull that of the last opened one.
 	completedStart Timestamp
-	lastDrain      time.Duration
+	lastFullPull   time.Duration
 	waiters        []Waiter
 }
 
@@ -95,7 +95,7 @@ func (t *Tracker) AddWaiter(waiter Waiter) bool {
 // HasWaiters reports whether any request waits for a barrier.
 func (t *Tracker) HasWaiters() bool { return len(t.waiters) > 0 }
 
-// HasWaiterAfter reports whether a request needs a drain that starts after start.
+// HasWaiterAfter reports whether a request needs a full pull that starts after start.
 func (t *Tracker) HasWaiterAfter(start Timestamp) bool {
 	return t.HasWaiters() && t.waiters[len(t.waiters)-1].sequence > start.Sequence
 }
@@ -107,13 +107,13 @@ func (t *Tracker) TakeWaiters() []Waiter {
 	return waiters
 }
 
-// HandleDrain opens a barrier for a drain that began at start and has just ended.
-func (t *Tracker) HandleDrain(start Timestamp) {
+// HandleFullPull opens a barrier for a full pull that began at start and has just ended.
+func (t *Tracker) HandleFullPull(start Timestamp) {
 	if len(t.open) == maxOpenBarriers {
 		t.open = t.open[:maxOpenBarriers-1]
 	}
 	t.open = append(t.open, openBarrier{start, t.trackedCount})
-	t.lastDrain = max(t.lastDrain, start.Time)
+	t.lastFullPull = max(t.lastFullPull, start.Time)
 	t.CompleteBarriers()
 }
 

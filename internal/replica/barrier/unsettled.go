@@ -60,11 +60,11 @@ func (t *Tracker) trimSettled() int {
 
 // ScanOverdue passes to tryRecovery, from the oldest limit records, the key of each that has been unsettled
 // for delay. If tryRecovery returns true, the record's delay starts again. A neighbor may know that a
-// record is saved, so only one that is older than the last drain, by half of delay, qualifies.
+// record is saved, so only one that is older than the last full pull, by half of delay, qualifies.
 func (t *Tracker) ScanOverdue(now, delay time.Duration, limit int, tryRecovery func(key string) bool) {
 	for index := range min(t.unsettled.Len(), limit) {
 		pending := t.unsettled.At(index)
-		if pending.arrival+delay <= now && pending.arrival+delay/2 <= t.lastDrain && !t.isSettled(pending) && tryRecovery(pending.key) {
+		if pending.arrival+delay <= now && pending.arrival+delay/2 <= t.lastFullPull && !t.isSettled(pending) && tryRecovery(pending.key) {
 			pending.arrival = now
 			t.unsettled.Set(index, pending)
 		}

@@ -142,7 +142,7 @@ func (v *Voter) appendIntents(state *rangeState, slot ring.Slot, proposed *wire.
 }
 
 // appendGrouped is appendPending for a grouped record. It has no proposalSource, so pulls list all its entries,
-// and a drain tells whether it is saved. An intent that is chosen alone stays pending, so the result has no version.
+// and a full pull tells whether it is saved. An intent that is chosen alone stays pending, so the result has no version.
 func (v *Voter) appendGrouped(state *rangeState, slot ring.Slot, pending *record.Record) appendedRecord {
 	if pending.Link != nil {
 		state.MarkSaved(slot, pending.Key, pending.Link.Previous)

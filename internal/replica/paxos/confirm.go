@@ -6,7 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxConfirmationBarriers bounds the barriers of one wait for a saved record. A barrier drains
+// maxConfirmationBarriers bounds the barriers of one wait for a saved record. A barrier fully pulls
 // only one voter, and what it fetches leaves the slot inconsistent until the next.
 const maxConfirmationBarriers = 4
 

@@ -17,7 +17,7 @@ import (
 
 // Every node keeps the highest epoch of every writer name. A connection between
 // neighbors starts with the whole table, unless both have the same, and carries each increase before any
-// later reply, so a node that has drained a neighbor also has its table.
+// later reply, so a node that has fully pulled a neighbor also has its table.
 
 const (
 	writerMetadataPrefix = "replica/writer/"

@@ -10,7 +10,7 @@ import (
 // So while all voters get every proposal, a pull lists next to nothing.
 //
 // The puller may hold such a record only as pending. That is enough for a barrier and
-// for a drain, but not for a purge, so the entries of tombstones are always listed.
+// for a full pull, but not for a purge, so the entries of tombstones are always listed.
 
 // sourceTableLength covers the entries between two pulls at any sustainable rate.
 const sourceTableLength = 1 << 14

@@ -41,7 +41,7 @@ type Trust uint8
 const (
 	// TrustNone neither pulls nor answers.
 	TrustNone Trust = iota
-	// TrustWitnessed has found no evidence of a rollback. It drains the other voters, and answers only those that do the same.
+	// TrustWitnessed has found no evidence of a rollback. It fully pulls the other voters, and answers only those that do the same.
 	TrustWitnessed
 	// TrustFull votes.
 	TrustFull
@@ -52,9 +52,9 @@ type Range struct {
 	*ring.Range
 	node    *Node
 	IsVoter bool
-	// IsOutgoing marks the voter that a swap replaces. It neither votes nor pulls, and serves the incoming voter's drain.
+	// IsOutgoing marks the voter that a swap replaces. It neither votes nor pulls, and serves the incoming voter's full pull.
 	IsOutgoing bool
-	// IsIncoming marks the voter that a swap adds, until it has drained two of Previous.
+	// IsIncoming marks the voter that a swap adds, until it has fully pulled two of Previous.
 	IsIncoming bool
 	Trust      Trust
 	// IsClosed marks a Range that a later ring has replaced.

@@ -23,7 +23,7 @@ func getSampleOperations() (encoded []byte) {
 	return encoded
 }
 
-// The fixtures of internal/compatibility lack pending records and some kinds of operation.
+// The fixtures of internal/testing/compatibility lack pending records and some kinds of operation.
 func TestOperationEncodingIsStable(t *testing.T) {
 	const expected = "01036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000000003" +
 		"00000002036b6579010005010102030409047a6f6e6500000000c8000000020000000102030409047a6f6e65000000000000" +

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+const (
+	// releasingWriterName writes the keys that have no owner.
+	releasingWriterName = "ringkv-import"
+	maxConcurrentWrites = 512
+	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
+	maxOpenWriters = 4096
+	maxCachedKeys  = 2 * maxConcurrentWrites
+	// maxEntriesBeforeReopen bounds the evicted keys that the writers remember.
+	maxEntriesBeforeReopen = 1 << 22
+)
+
+func (e Entry) getWriterName() string { return cmp.Or(e.Owner, releasingWriterName) }
+
+// DestinationConfig configures NewClusterDestination.
+type DestinationConfig struct {
+	Client *ringkv.Client
+	Admin  *admin.Client
+	// Identity is that of both clients' credential, or zero if they have none.
+	Identity security.Identity
+	// IsForced fences the live processes that hold an owner's name, takes keys from owners
+	// that the entries do not name, and writes a retired owner's keys as released.
+	IsForced bool
+}
+
+// clusterDestination writes entries with ordinary writers, so that versions never go back.
+type clusterDestination struct {
+	DestinationConfig
+	// checkedNames holds the writer names of the checked entries, and retiredNames those of them that are retired.
+	checkedNames, retiredNames map[string]bool
+	// addedBytes holds, for each slot, the growth that the checked entries cause on each replica.
+	addedBytes []int64
+
+	writers map[string]func() (*ringkv.Writer, error)
+	// entryCount counts the entries since the writers were last closed.
+	entryCount int
+}
+
+// NewClusterDestination returns a Destination that writes to a cluster.
+func NewClusterDestination(config DestinationConfig) Destination {
+	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
+	return &clusterDestination{
+		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{},
+		addedBytes: make([]int64, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
+	}
+}
+
+// WriteEntries implements Destination.
+func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) error {
+	if len(d.writers) >= maxOpenWriters || d.entryCount >= maxEntriesBeforeReopen {
+		if err := d.closeWriters(); err != nil {
+			return err
+		}
+	}
+	d.entryCount += len(entries)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentWrites)
+	for _, entry := range entries {
+		if d.retiredNames[entry.Owner] {
+			entry.Owner = ""
+		}
+		name := entry.getWriterName()
+		if d.writers[name] == nil {
+			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) {
+				return d.Client.OpenWriter(ctx, name, ringkv.WithMaxCachedKeys(maxCachedKeys))
+			})
+		}
+		getWriter := d.writers[name]
+		group.Go(func() error {
+			writer, err := getWriter()
+			if err == nil {
+				err = d.writeEntry(ctx, writer, entry)
+			}
+			if err != nil {
+				return fmt.Errorf("import key %q: %w", entry.Key, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (d *clusterDestination) closeWriters() error {
+	var errs []error
+	for _, getWriter := range d.writers {
+		writer, err := getWriter()
+		if err == nil {
+			err = writer.Close()
+		}
+		errs = append(errs, err)
+	}
+	clear(d.writers)
+	d.entryCount = 0
+	return errors.Join(errs...)
+}
+
+// writeEntry acquires explicitly only an existing key, which saves a write for each new one.
+func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+	err := writeOwnedEntry(ctx, writer, entry)
+	if !errors.Is(err, ringkv.ErrNotOwner) {
+		return err
+	}
+	var options []ringkv.AcquireOption
+	if d.IsForced {
+		options = append(options, ringkv.Force())
+	}
+	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
+		return err
+	}
+	return writeOwnedEntry(ctx, writer, entry)
+}
+
+func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (err error) {
+	switch {
+	case entry.IsAbsent:
+		if _, err = writer.Delete(ctx, entry.Key); err == nil && entry.Owner != "" {
+			_, err = writer.Acquire(ctx, entry.Key)
+		}
+	case entry.TTL > 0:
+		if _, err = writer.Put(ctx, entry.Key, entry.Value, ringkv.TTL(entry.TTL)); err == nil && entry.Owner == "" {
+			if _, err = writer.Release(ctx, entry.Key, nil); errors.Is(err, ringkv.ErrNotOwner) {
+				err = nil // The key has expired, or has another owner, since the Put.
+			}
+		}
+	case entry.Owner == "":
+		if entry.Value == nil {
+			entry.Value = []byte{} // Release keeps the stored value if given nil.
+		}
+		_, err = writer.Release(ctx, entry.Key, entry.Value)
+	default:
+		_, err = writer.Put(ctx, entry.Key, entry.Value)
+	}
+	return err
+}

@@ -1,0 +1,102 @@
+package statuspage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/operations/activity"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	maxTableRows = 10
+	// maxOpenProblems are always visible, and the others behind a disclosure.
+	maxOpenProblems = 3
+	// maxOtherPages is the number of nodes that a stale page links to.
+	maxOtherPages = 6
+	// slowLag is the lag that a healthy cluster stays under.
+	slowLag = time.Second
+)
+
+// The CSS classes of nodes, in the order of the table.
+const nodeFailed, nodePlanned, nodeUp = "failed", "planned", "up"
+
+// pageData is the input of pageTemplate. It has Failure, or else Status and the rest.
+type pageData struct {
+	Address string
+	Failure error
+
+	Status                 *wire.ClusterStatus
+	Verdict                verdict
+	Problems, MoreProblems []string
+	Graphs                 []graph
+	// Handoff is nil unless data is moving.
+	Handoff           *handoff
+	Nodes, OtherPages []nodeRow
+	Drawing           drawing
+	Keys              []activity.Usage
+	Clients           []clientRow
+	SilentNodeCount   int
+}
+
+type nodeRow struct {
+	wire.NodeStatus
+	// PageURL is empty if it is unknown.
+	PageURL string
+}
+
+type clientRow struct {
+	activity.Client
+	IsSlow bool
+}
+
+func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summary) pageData {
+	openCount := min(len(status.Problems), maxOpenProblems)
+	data := pageData{
+		Address: h.config.Address, Status: status, Verdict: getVerdict(status),
+		Problems: status.Problems[:openCount], MoreProblems: status.Problems[openCount:],
+		Graphs: drawGraphs(summary.History), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
+		Keys:    activity.SelectBusiest(summary.Keys, activity.ByLargestShare, summary.Total, maxTableRows),
+		Clients: selectClients(summary), SilentNodeCount: len(summary.SilentNodes),
+	}
+	maps.Copy(h.pageURLs, summary.PageURLs)
+	for _, member := range status.Nodes {
+		row := nodeRow{member, h.pageURLs[member.ID]}
+		data.Nodes = append(data.Nodes, row)
+		if row.PageURL != "" && member.Address != h.config.Address && getNodeClass(member) == nodeUp && len(data.OtherPages) < maxOtherPages {
+			data.OtherPages = append(data.OtherPages, row)
+		}
+	}
+	getRank := func(row nodeRow) int {
+		return slices.Index([]string{nodeFailed, nodePlanned, nodeUp}, getNodeClass(row.NodeStatus))
+	}
+	slices.SortStableFunc(data.Nodes, func(a, b nodeRow) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return data
+}
+
+// selectClients returns the slow clients, in up to half of the rows, and then the busiest.
+func selectClients(summary activity.Summary) (rows []clientRow) {
+	others := summary.Clients
+	for ; len(others) > 0 && others[0].Lag > slowLag && len(rows) < maxTableRows/2; others = others[1:] {
+		rows = append(rows, clientRow{others[0], true})
+	}
+	for _, client := range activity.SelectBusiest(others, activity.ByLargestShare, summary.Total, maxTableRows-len(rows)) {
+		rows = append(rows, clientRow{client, client.Lag > slowLag})
+	}
+	return rows
+}
+
+// getNodeClass returns the CSS class that colors a node.
+func getNodeClass(status wire.NodeStatus) string {
+	switch {
+	case status.State == ring.NodeMaintenance || status.State == ring.NodeLeaving && status.HasAnswered:
+		return nodePlanned
+	case status.State != ring.NodeUp || !status.HasAnswered || status.IsFull():
+		return nodeFailed
+	default:
+		return nodeUp
+	}
+}

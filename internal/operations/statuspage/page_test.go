@@ -1,0 +1,80 @@
+package statuspage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/operations/activity"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// newStatus returns healthy nodes, each of which votes in 3 adjacent ranges.
+func newStatus(nodeCount int) *wire.ClusterStatus {
+	status := &wire.ClusterStatus{IsHealthy: true, Leader: formatAddress(0), ClusterID: 1 << 63}
+	for index := range nodeCount {
+		status.Nodes = append(status.Nodes, wire.NodeStatus{
+			ID: ring.NodeID(index + 1), Address: formatAddress(index), Rack: fmt.Sprint("rack-", index%3), State: ring.NodeUp, HasAnswered: true,
+			SlotCount: 3 * ring.SlotCount / nodeCount, StoredBytes: 100 << 30, FreeBytes: 150 << 30, Lag: 21 * time.Millisecond,
+		})
+		voters := []string{formatAddress(index), formatAddress((index + 1) % nodeCount), formatAddress((index + 2) % nodeCount)}
+		status.Ranges = append(status.Ranges, wire.RangeStatus{
+			FirstSlot: ring.Slot(index * ring.SlotCount / nodeCount), LastSlot: ring.Slot((index+1)*ring.SlotCount/nodeCount - 1),
+			Voters: voters, Target: slices.Clone(voters), IsWritable: true, StoredBytes: 1000,
+		})
+	}
+	return status
+}
+
+func formatAddress(index int) string { return fmt.Sprintf("ringkv-%d.example:7000", index) }
+
+func TestArcsJoinAcrossSlotZeroAndDoNotOverlap(t *testing.T) {
+	arcs := findArcs(newStatus(4), false)
+	require.Len(t, arcs, 4)
+	for _, found := range arcs {
+		require.Equal(t, 3*ring.SlotCount/4, found.end-found.start)
+	}
+	require.Len(t, assignLanes(arcs), 4)
+}
+
+func TestVerdictTellsAMoveFromLostRedundancyFromAnOutage(t *testing.T) {
+	status := newStatus(4)
+	require.Equal(t, "Writes work. The cluster is healthy", getVerdict(status).Text)
+	status.IsHealthy, status.Ranges[0].Learners = false, []string{formatAddress(3)}
+	require.Contains(t, getVerdict(status).Text, "routine move")
+	status.Nodes[0].HasAnswered = false
+	require.Equal(t, "Writes work, but 75% of keys have lost redundancy", getVerdict(status).Text)
+	status.Leader = ""
+	require.Contains(t, getVerdict(status).Text, "no leader")
+	status.Ranges[0].IsWritable = false
+	require.Equal(t, "Outage: writes fail for 25% of keys", getVerdict(status).Text)
+}
+
+func TestHandoffHasOneProgressForAllItsCopies(t *testing.T) {
+	var tracker handoffTracker
+	status, start := newStatus(4), time.Unix(0, 0)
+	require.Nil(t, tracker.update(status, start))
+	status.Ranges[0].Target[0], status.Ranges[1].Target[0] = formatAddress(3), formatAddress(0)
+	status.Ranges[0].Copies = []wire.CopyStatus{{Address: formatAddress(3), CopiedBytes: 200, RemainingBytes: 800}}
+	require.Equal(t, &handoff{CopyCount: 2, CopiedBytes: 200, RemainingBytes: 1800}, tracker.update(status, start))
+	status.Ranges[0].Voters, status.Ranges[0].Copies = status.Ranges[0].Target, nil
+	require.Equal(t, &handoff{1, 1000, 1000, 13 * time.Second}, tracker.update(status, start.Add(10*time.Second)))
+}
+
+func TestPageReportsMissingStatus(t *testing.T) {
+	response := httptest.NewRecorder()
+	NewHandler(Config{
+		GetStatus:   func(context.Context) (*wire.ClusterStatus, error) { return nil, errors.New("the node has not joined") },
+		GetActivity: func(context.Context, int) (activity.Summary, error) { return activity.Summary{}, nil },
+	}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	require.Equal(t, http.StatusServiceUnavailable, response.Code)
+	require.Contains(t, response.Body.String(), "the node has not joined")
+}

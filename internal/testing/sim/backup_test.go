@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// TestBackupsCutChainsOfWritesConsistently issues each write when the one before is saved,
+// across ranges, while the exporter's messages reach the nodes at very different times.
+func TestBackupsCutChainsOfWritesConsistently(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		for index := range 8 {
+			s.settings.keys = append(s.settings.keys, fmt.Sprint("q/", index))
+		}
+		owner := s.startClient()
+		s.requireThat("the ring", owner.isActive)
+		owner.openWriter("a", writer.Options{}, func() {})
+		s.requireThat("the writer", func() bool { return owner.writer != nil })
+		backups := startExporter(s.cluster)
+		backups.maxPageDelay = 0
+		for s.counts[Backups] < 25 {
+			backups.process.StallRandomConnection(drawDuration(s.random, 0, 4*millisecond))
+			write := owner.submitWrite(history.Put, pickElement(s.random, s.settings.keys...), 0)
+			s.requireThat("the write", func() bool { return write.Outcome == history.Saved })
+			require.Less(s.t, len(s.history.Writes), 100_000, "too few backups completed")
+		}
+		backups.finishBackups()
+	})
+}
+
+// TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved needs the pending records of the snapshots.
+func TestBackupHasWriteThatOnlyItsDeadOriginKnewToBeSaved(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		version := s.acquireVersion(s.a, firstWriter)
+		s.Block(s.a.address, s.c.address)
+		write := s.startWrite(s.a, firstWriter, history.Put, version)
+		s.requireThat("the second voter's record", func() bool {
+			state, _ := s.b.node.GetStore().Get(s.key)
+			return len(state.Pending) > 0
+		})
+		s.Block(s.a.address, s.b.address)
+		s.requireThat("the acknowledgement", func() bool { return write.Outcome == history.Saved })
+		s.advanceTime(microsecond)
+		s.stopNode(s.a, killProcess)
+		startExporter(s.cluster).finishBackups()
+	})
+}
+
+// TestCutIsLostWithItsOnlyCopyOfAValue makes an export start over instead of retrying for ever.
+func TestCutIsLostWithItsOnlyCopyOfAValue(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		version := s.acquireVersion(s.a, firstWriter)
+		putValue := func() manualWrite {
+			write := s.startWrite(s.a, firstWriter, history.Put, version)
+			s.requireThat("the write", func() bool { return write.Outcome == history.Saved })
+			version.Counter++
+			return write
+		}
+		s.Partition([]string{s.c.address}, []string{s.a.address, s.b.address})
+		overwritten := putValue()
+		process := s.StartProcess("exporter")
+		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 100 * millisecond})
+		defer coordinator.Close()
+		var results []error
+		addResult := func(err error) { results = append(results, err) }
+		coordinator.TakeCut(addResult)
+		s.requireThat("the cut", func() bool { return len(results) == 1 })
+		require.NoError(s.t, results[0])
+
+		putValue()
+		require.NoError(s.t, s.a.disk.corruptValue(overwritten.Content.Value))
+		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
+		s.stopNode(s.b, killProcess)
+		s.startNode(s.b)
+		s.requireThat("the end of the read", func() bool { return len(results) == 2 })
+		require.ErrorIs(s.t, results[1], cut.ErrLost)
+	})
+}
+
+// A record can reach a node on a connection that it has accepted, or on one that it has dialed.
+func TestHoldingNodeStoresNoRecord(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		created, next := s.createKey()
+		hold := &wire.SnapshotCommand{
+			RequestID: 1, Action: wire.SnapshotHold, Duration: cut.MaxHoldDuration,
+			Target: wire.SnapshotTarget{ClusterID: s.ring.ClusterID, Incarnation: s.ring.Incarnation, Node: s.getID(s.c), CutID: 1},
+		}
+		coordinator := &openCall{}
+		connection := s.operator.process.Dial(s.c.address, coordinator)
+		connection.Send(hold)
+		s.requireThat("the hold", func() bool { return coordinator.hasReply })
+		for _, origin := range []*machine{s.a, s.b} {
+			s.saveWrite(origin, firstWriter, history.Put, next)
+			next.Counter++
+		}
+		s.advanceTime(50 * millisecond)
+		require.Equal(s.t, created.Version, s.getState(s.c).GetNewest().Version)
+		connection.Close()
+	})
+}
+
+// openCall is the handler of a connection that stays open after its reply.
+type openCall struct{ hasReply bool }
+
+func (c *openCall) HandleMessage(eventloop.Connection, wire.Message) { c.hasReply = true }
+func (*openCall) HandleClose(eventloop.Connection, error)            {}

@@ -1,0 +1,127 @@
+package main
+
+// replacement changes the one occurrence of original in a file under internal/.
+type replacement struct {
+	file, original, mutated string
+}
+
+// mutation is one deliberate bug.
+type mutation struct {
+	name         string
+	replacements []replacement
+}
+
+func newMutation(name, file, original, mutated string) mutation {
+	return mutation{name, []replacement{{file, original, mutated}}}
+}
+
+// disableCondition makes a boolean expression false, and keeps its variables in use.
+func disableCondition(name, file, condition string) mutation {
+	return newMutation(name, file, condition, "false && ("+condition+")")
+}
+
+// skipStatement keeps a statement from running.
+func skipStatement(name, file, statement string) mutation {
+	return newMutation(name, file, statement, "if false {\n"+statement+"\n}")
+}
+
+var mutations = []mutation{
+	// The write path.
+	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
+	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
+	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
+	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "proposed.Version.Generation < held.Promise"),
+	newMutation("generation-is-granted-twice", "replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
+	disableCondition("phase-one-ignores-voter-record", "replica/paxos/proposal.go", "p.acceptorRecord != nil"),
+	newMutation("phase-one-ignores-pending-record", "replica/paxos/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
+	disableCondition("origin-appends-superseded-write", "replica/paxos/writer_requests.go", "version.Generation < held.Promise"),
+	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
+	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isListed)"),
+	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "received, 0, received.originDurableID", "received, 0, received.durable.LastID"),
+	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "lastID = min(lastID, received.durable.LastID)", ""),
+	disableCondition("run-continues-over-gap", "wire/peer.go", "previousID != r.LastID"),
+	newMutation("durable-run-includes-unsynced-records", "replica/paxos/runs.go", "append(runs, received.durable)", "append(runs, received.accepted)"),
+
+	// Barriers and pulls.
+	disableCondition("barrier-ignores-pending-records", "replica/barrier/barrier.go", "settledCount < barrier.trackedCount"),
+	newMutation("barrier-starts-at-reply", "replica/antientropy/stream.go", "state.Barriers.HandleFullPull(pulledStream.fullPull)", "state.Barriers.HandleFullPull(e.node.Clock.TakeTimestamp())"),
+	newMutation("truncated-cursor-skips-entries", "replica/antientropy/source.go", " || e.store.CheckPosition(pull.After) != nil", ""),
+	skipStatement("pending-record-is-never-recovered", "replica/paxos/paxos.go", "v.recoverRecords(state, now)"),
+
+	// Purges, copies and disks.
+	skipStatement("purge-ignores-other-voters", "replica/antientropy/purge.go", "lastEntry = min(lastEntry, s.confirmedEntry)"),
+	newMutation("purge-leaves-no-floor", "replica/antientropy/purge.go", "e.store.Purge(key)", "e.store.Drop(key)"),
+	disableCondition("purge-runs-during-voter-change", "replica/antientropy/purge.go", "state.IsChanging()"),
+	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),
+	newMutation("transfer-skips-resync", "replica/antientropy/transfer.go",
+		"s.phase, s.resync = phaseResyncing, resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount)", "s.phase = phaseFollowing"),
+	skipStatement("copy-omits-promises", "replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
+	{"rollback-is-not-detected", []replacement{
+		{"replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/leader_client.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
+		{"controller/raft_peers.go", "stamp.WriteCount > p.startWriteCount", "false"},
+	}},
+	newMutation("restored-directory-skips-full-pull", "replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
+	newMutation("voter-skips-witnesses-without-controller", "replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
+	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
+	disableCondition("unconfirmed-raft-connection-stays", "controller/raft_peers.go", "!connection.isConfirmed"),
+	newMutation("old-envelope-vouches", "controller/raft_peers.go", "if isFresh {", "if true {"),
+	newMutation("restarted-replica-vouches", "controller/witnesses.go", "w.hasCurrentStamp || envelope.IsCurrent", "true"),
+	newMutation("empty-volume-condemns-intact-disk", "controller/placement/decide.go", "d.admitDisks(false)", "d.admitDisks(true)"),
+	newMutation("removal-commits-without-full-pull", "controller/placement/voters.go",
+		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
+	newMutation("learner-joins-without-copy", "controller/placement/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
+	skipStatement("wiped-voter-keeps-voting", "controller/placement/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
+	disableCondition("delayed-command-undoes-later-one", "controller/placement/commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
+
+	// Planned moves.
+	newMutation("incoming-voter-skips-full-pull", "replica/role/role.go", " && !r.IsIncoming", ""),
+	newMutation("incoming-voter-pulls-one-voter", "replica/antientropy/antientropy.go", "countPulledStreams() >= ring.QuorumSize", "countPulledStreams() >= 1"),
+	newMutation("outgoing-voter-serves-no-full-pull", "replica/antientropy/source.go", "state.IsOutgoing && state.Trust == role.TrustFull", "false"),
+	newMutation("barrier-pulls-outgoing-voter", "replica/antientropy/stream.go", " && state.HasVoter(pulledStream.peer.ID)", ""),
+	newMutation("swap-is-abandoned-without-full-pull", "controller/placement/swap.go", ".isLive() || !d.isCaughtUp(id, current)", ".isLive()"),
+	newMutation("swap-ends-without-full-pull", "controller/placement/swap.go", "case d.isCaughtUp(incoming, current):\n\t\tcurrent.Previous = nil\n\t//", "case true:\n\t\tcurrent.Previous = nil\n\t//"),
+
+	// Takeover.
+	newMutation("second-adopter-wins-too", "controller/adoptions.go", "case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):", "case false:"),
+	disableCondition("reopened-name-is-adopted", "controller/adoptions.go", "current.Epoch != target.Epoch"),
+	disableCondition("adoption-is-not-inherited", "controller/adoptions.go", "earlier.Owner == target.Name"),
+	skipStatement("reopened-name-keeps-adopted-keys", "writer/open.go", "o.writer.adoptions = reply.Adoptions"),
+	skipStatement("lapse-fences-nothing", "controller/adoptions.go", "r.config.Host.FenceWriters(fences)"),
+	newMutation("lease-lapses-without-leader", "controller/leases.go", "l.propose(entry{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
+	{"adoption-fences-nothing", []replacement{
+		{"controller/adoptions.go", "len(fences) > 0", "false"},
+		{"replica/paxos/fence.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
+	}},
+
+	// Expiry.
+	disableCondition("expiry-ignores-newer-write", "replica/paxos/expiry.go", "!v.hasExpired(key, result.newest.Header)"),
+	newMutation("key-expires-early", "storage/expiry.go", "s.getUptime() + next.Saved.Expiry.TTL", "s.getUptime() + next.Saved.Expiry.TTL/4"),
+
+	// Identity.
+	disableCondition("client-accepts-any-node", "wire/hello.go", "expectedID != 0 && id != expectedID"),
+	disableCondition("raft-connection-stays-at-wrong-replica", "controller/controller.go", "envelope.To != c.replicaID"),
+	skipStatement("moved-node-is-not-located", "controller/addresses.go", "b.locateNodes(current)"),
+
+	// Clients.
+	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
+	newMutation("recovered-tombstone-proves-too-much", "writer/ownership.go", "reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation", "reply.Newest.Deleted"),
+	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "false"),
+	newMutation("coalesced-write-precedes-older-value", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "true"),
+	skipStatement("unknown-outcome-is-reported-as-refusal", "writer/queue.go", "cause = newUnknownError(cause)"),
+	newMutation("failover-skips-barrier", "view/route.go", "case barrierClock > requiredClock:", "case true:"),
+	skipStatement("slow-view-understates-lag", "feed/stream.go", "watermark = min(watermark, s.changes[0].barrierStart)"),
+	newMutation("clock-follows-slew", "clock/clock.go", "c.slew + c.suspend - c.initialDifference", "c.suspend - c.suspend"),
+	disableCondition("view-keeps-purged-key", "view/reconcile.go", "found.getState().confirmedRequestID < p.firstRequestID"),
+	disableCondition("view-ignores-lost-history", "view/reconcile.go", "p.phase == phaseResuming && isHistoryLost"),
+	newMutation("cursor-precedes-its-barrier", "feed/stream.go", "if watermark > s.cursorTime {", "if s.cursors = f.replica.ListLogPositions(s.span.First); true {"),
+	skipStatement("verification-does-not-limit-watermark", "view/partition.go", "watermark = min(watermark, open.maxWatermark)"),
+	newMutation("progress-overtakes-large-value", "view/partition.go", "len(p.pendingValues) - 1; last >= 0", "len(p.pendingValues) - 1; false"),
+
+	// Backups.
+	newMutation("cut-holds-no-input", "cut/gate.go", "; isCommand {", "; isCommand || true {"),
+	newMutation("cut-ignores-dialed-connections", "cut/gate.go", "return gatedNetwork{network, p}", "return network"),
+	newMutation("cut-reads-one-voter", "cut/reader.go", "voters[1].sendRead(", "voters[0].sendRead("),
+	newMutation("snapshot-omits-pending-records", "storage/snapshot.go", "visitRecord(key, state.GetNewest())", "visitRecord(key, state.Saved)"),
+	skipStatement("snapshot-keeps-no-preimage", "storage/snapshot.go", "p.preimages.Set(added)"),
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// checkConvergence runs once faults and calls have stopped. It waits for the cluster to
+// converge, checks the history, and then checks that a new client can take every key.
+func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
+	start := c.Now()
+	c.waitUntil("operator commands", haveFaultsEnded)
+	c.waitUntilHealthy()
+	problem := c.findDivergence()
+	for ; problem != "" && c.err == nil && c.Now()-start <= history.MaxConvergenceTime; problem = c.findDivergence() {
+		c.advanceTime(c.settings.node.Replica.ActivePullInterval + (c.Now()-start)/8)
+		c.sampleReplicas(pickElement(c.random, c.settings.keys...))
+	}
+	if problem == "" {
+		c.history.ConvergenceTime = c.Now() - start
+		c.recordFinalState()
+	}
+	// A broken promise is usually the cause of any other failure, so it goes first.
+	if err := c.history.Check(); err != nil && !c.hasAcceptedLoss {
+		c.err = err
+	} else if err := c.checkExpiries(); err != nil && !c.hasAcceptedLoss {
+		c.err = err
+	} else if problem != "" {
+		c.fail(fmt.Errorf("%w: %s", history.ErrNotConverged, problem))
+	}
+	if c.err == nil {
+		c.checkTakeover()
+	}
+}
+
+// findDivergence describes something that is not yet in its final state, or returns "".
+func (c *cluster) findDivergence() string {
+	for _, cl := range c.listClients() {
+		stats := cl.dispatcher.GetStats()
+		if cl.openCount+cl.readCount > 0 || cl.isOpening || stats.PendingBytes > 0 || stats.OutstandingRequests > 0 {
+			return fmt.Sprintf("%s has %d open writes or watches and %d open reads; opening a writer: %t", cl.address, cl.openCount, cl.readCount, cl.isOpening)
+		}
+	}
+	for _, placement := range c.ring.Ranges {
+		if len(placement.Voters) != ring.ReplicaCount || placement.IsChanging() {
+			return describeRing(c.ring)
+		}
+	}
+	for _, key := range c.settings.keys {
+		if problem := c.findKeyDivergence(key); problem != "" {
+			return fmt.Sprintf("key %q: %s", key, problem)
+		}
+	}
+	return ""
+}
+
+// findKeyDivergence also expects unowned tombstones, and copies on other nodes, to be gone.
+func (c *cluster) findKeyDivergence(key string) string {
+	voters := c.listVoters(key)
+	var expected record.Header
+	for index, voter := range voters {
+		if !voter.isRunning() {
+			return voter.address + " votes and is not running"
+		}
+		state, exists := voter.node.GetStore().Get(key)
+		if index == 0 {
+			expected = state.Saved
+		}
+		switch {
+		case len(state.Pending) > 0 || state.Saved != expected:
+			return fmt.Sprintf("%s holds %+v, and %s has saved %+v", voter.address, state, voters[0].address, expected)
+		case c.isAwaitingExpiry(expected):
+			return fmt.Sprintf("%s has not expired %+v", voter.address, state)
+		case exists && !expected.IsLive() && expected.Owner.Name == "":
+			return fmt.Sprintf("%s has not purged %+v", voter.address, state)
+		}
+	}
+	for _, m := range c.listMachines((*machine).isRunning) {
+		if state, exists := m.node.GetStore().Get(key); exists && !slices.Contains(voters, m) {
+			return fmt.Sprintf("%s is no voter and still holds %+v", m.address, state)
+		}
+	}
+	for _, cl := range c.listClients() {
+		for _, sampled := range cl.views {
+			item, isLoaded := sampled.Get(key)
+			if isLoaded != sampled.isWatching(key) || isLoaded && (getItemContent(item) != c.getContent(expected) || item.Lag >= history.MaxHealthyLag) {
+				return fmt.Sprintf("%s (loaded: %t) holds %v at version %v with lag %v, and the voters %+v",
+					sampled.observer, isLoaded, getItemContent(item), item.Version, item.Lag, expected)
+			}
+		}
+		if problem := c.ledger.findStaleAccount(cl, key, expected); problem != "" {
+			return problem
+		}
+	}
+	return ""
+}
+
+func (c *cluster) recordFinalState() {
+	for _, key := range c.settings.keys {
+		c.sampleReplicas(key)
+		for _, cl := range c.listClients() {
+			cl.sampleViews(key)
+		}
+		for _, voter := range c.listVoters(key) {
+			state, _ := voter.node.GetStore().Get(key)
+			c.history.FinalCopies = append(c.history.FinalCopies, history.Copy{
+				Node: voter.address, Key: key, Content: c.getContent(state.Saved), Version: state.Saved.Version,
+			})
+		}
+	}
+}
+
+// startWriter returns a new client that has opened name.
+func (c *cluster) startWriter(name string) *client {
+	started := c.startClient()
+	c.waitUntil("a ring at "+started.address, func() bool { return started.session.GetRing() != nil })
+	for c.err == nil && started.writer == nil {
+		started.openWriter(name, writer.Options{}, func() {})
+		c.waitUntil("writer "+name, func() bool { return !started.isOpening })
+	}
+	return started
+}
+
+// checkTakeover checks that the cluster accepts writes, and that the stored values can be read.
+func (c *cluster) checkTakeover() {
+	var converged []record.Header
+	for _, key := range c.settings.keys {
+		state, _ := c.listVoters(key)[0].node.GetStore().Get(key)
+		converged = append(converged, state.Saved)
+	}
+	successor := c.startWriter("successor")
+	if c.err != nil {
+		return
+	}
+	var writes []*history.Write
+	for _, key := range c.settings.keys {
+		writes = append(writes, successor.submitWrite(history.Force, key, 0))
+	}
+	c.waitUntil("the final acquisitions", func() bool { return successor.openCount == 0 })
+	for index, write := range writes {
+		final := c.history.FinalCopies[index*ring.ReplicaCount]
+		isExplained := write.Content == final.Content || !write.Content.Found && c.confirmOwnerFenced(converged[index])
+		if write.Outcome != history.Saved || !isExplained {
+			c.fail(fmt.Errorf("%w: key %q converged to %v, and was followed by the %v", history.ErrOwnership, write.Key, final.Content, write))
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// checkImpairedVoterIsReplaced has a second voter crash after impair has hit one of a and b, which keeps reaching the controller.
+func checkImpairedVoterIsReplaced(t *testing.T, impair func(s *scenario)) {
+	runDirected(t, 7, func(s *scenario) {
+		owner := s.startWriter("owner")
+		impair(s)
+		s.saveThroughClient(owner, history.Put, s.key)
+		isReplaced := func(member ring.Node) bool { return member.State == ring.NodeReplaced }
+		s.requireThat("a replacement", func() bool {
+			return slices.ContainsFunc(s.ring.Nodes, isReplaced) && slices.Equal(s.getRange().Voters, s.getRange().Target) && !s.getRange().IsChanging()
+		})
+		require.False(s.t, s.getRange().HasVoter(s.getID(s.a)) && s.getRange().HasVoter(s.getID(s.b)))
+		s.advanceTime(3 * s.settings.node.Controller.DemoteAfter)
+		require.Len(s.t, slices.DeleteFunc(slices.Clone(s.ring.Nodes), func(member ring.Node) bool { return member.State == ring.NodeUp }), 1,
+			"exactly one node is replaced, and does not take back its arc")
+
+		s.stopNode(s.listVoters(s.key)[0], killProcess)
+		s.saveThroughClient(owner, history.Put, s.key)
+		s.stopNode(s.a, losePower)
+	})
+}
+
+// cutFromPeers stops every message between m and others, except for those of the controller's sessions and Raft group.
+func (s *scenario) cutFromPeers(m *machine, others ...string) {
+	s.HoldMessages(func(from, to string, message wire.Message) bool {
+		_, isProbeReply := message.(*wire.InspectReply)
+		return (from == m.address && slices.Contains(others, to) || to == m.address && slices.Contains(others, from)) &&
+			(isProbeReply || message.Kind().IsReplication())
+	})
+}
+
+func TestVoterWithHungDiskIsReplaced(t *testing.T) {
+	checkImpairedVoterIsReplaced(t, func(s *scenario) { s.a.process.ExtraBlockingDelay = time.Hour })
+}
+
+func TestVoterCutOffFromItsNeighborsIsReplaced(t *testing.T) {
+	checkImpairedVoterIsReplaced(t, func(s *scenario) { s.cutFromPeers(s.a, s.listAddresses()...) })
+}
+
+func TestOneEndOfCutLinkIsReplaced(t *testing.T) {
+	checkImpairedVoterIsReplaced(t, func(s *scenario) { s.cutFromPeers(s.a, s.b.address) })
+}

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const commandRetryDelay = 25 * millisecond
+
+// operator sends commands as the command line does. No fault touches its process.
+type operator struct {
+	cluster *cluster
+	process *simnet.Process
+	// lastProblem is the reason for the last repetition of a command.
+	lastProblem string
+}
+
+func newOperator(c *cluster) *operator {
+	return &operator{cluster: c, process: c.StartProcess("operator")}
+}
+
+// call is one request on a connection of its own.
+type call struct {
+	connection eventloop.Connection
+	timer      eventloop.Timer
+	done       func(reply wire.Message)
+}
+
+func (c *call) HandleMessage(_ eventloop.Connection, reply wire.Message) { c.finish(reply) }
+func (c *call) HandleClose(eventloop.Connection, error)                  { c.finish(nil) }
+
+func (c *call) finish(reply wire.Message) {
+	c.timer.Stop()
+	c.connection.Close()
+	c.done(reply)
+}
+
+// sendRequest passes the first reply to done, or nil if there is none.
+func (o *operator) sendRequest(address string, request wire.Message, done func(reply wire.Message)) {
+	sent := &call{done: done}
+	sent.timer = o.process.After(4*o.cluster.settings.node.Controller.DemoteAfter, func() { sent.finish(nil) })
+	sent.connection = o.process.Dial(address, sent)
+	sent.connection.Send(request)
+}
+
+// repeatCommand sends command to random nodes until isFinal accepts a reply.
+func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.CommandReply) bool) {
+	c := o.cluster
+	if command.Action != wire.ActionStatus && c.random.IntN(4) == 0 {
+		// A paused node, or a hedged attempt, delivers a duplicate whose reply nobody reads.
+		o.process.After(drawDuration(c.random, 0, 8*c.settings.faultDuration), func() {
+			o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(wire.Message) {})
+		})
+	}
+	o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(message wire.Message) {
+		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
+			repeated := command
+			repeated.Token = reply.Token
+			o.repeatCommand(repeated, isFinal)
+		} else if !isReply || !isFinal(reply) {
+			o.process.After(commandRetryDelay, func() { o.repeatCommand(command, isFinal) })
+		}
+	})
+}
+
+// runCommand calls done when command is complete or has been rejected.
+func (o *operator) runCommand(command wire.Command, done func(*wire.CommandReply)) {
+	o.cluster.logf("command %s %s", command.Action, command.Address)
+	o.repeatCommand(command, func(reply *wire.CommandReply) bool {
+		if reply.Status == wire.StatusInvalid || reply.Status == wire.StatusOK && reply.IsDone {
+			o.cluster.logf("command %s %s ended with status %d %s", command.Action, command.Address, reply.Status, reply.Message)
+			done(reply)
+			return true
+		}
+		o.lastProblem = fmt.Sprintf("%s %s: %s", command.Action, command.Address, reply.Message)
+		return false
+	})
+}
+
+// awaitHealth calls done once a status request sent after this call reports a healthy cluster.
+func (o *operator) awaitHealth(done func()) {
+	o.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
+		switch {
+		case reply.Cluster == nil:
+			o.lastProblem = reply.Message
+		case !reply.Cluster.IsHealthy:
+			o.lastProblem = fmt.Sprint(reply.Cluster.Problems)
+		default:
+			o.cluster.logf("status is healthy")
+			done()
+			return true
+		}
+		return false
+	})
+}

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSeedsKeepEveryPromise(t *testing.T) {
+	const groupCount, seedsPerGroup = 8, 50
+	var mutex sync.Mutex
+	var counts Counts
+	t.Run("seeds", func(t *testing.T) {
+		for group := range uint64(groupCount) {
+			firstSeed := 1 + group*seedsPerGroup
+			t.Run(fmt.Sprint(firstSeed), func(t *testing.T) {
+				t.Parallel()
+				for seed := firstSeed; seed < firstSeed+seedsPerGroup; seed++ {
+					result := Run(seed, Options{})
+					require.NoError(t, result.Err, "go run ./internal/testing/sim/cmd/ringkv-sim -replay %d", seed)
+					mutex.Lock()
+					counts.Add(&result.Counts)
+					mutex.Unlock()
+				}
+			})
+		}
+	})
+	for _, counter := range []Counter{
+		SavedWrites, UnknownWrites, Takeovers, Recoveries, Purges, DroppedKeys, Handoffs, Replacements, DiskLosses, Backups, ResumedBackups,
+		Transfers, AddressChanges, OutageRollbacks, UnmountedStarts, AvailabilityChecks, FailuresDuringMoves,
+	} {
+		require.Positive(t, counts[counter], "no seed had any %s", counter)
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1001); seed <= 1030; seed++ {
+		first, replay := Run(seed, Options{}), Run(seed, Options{Log: io.Discard, LogsMessages: seed%10 == 0})
+		require.Equal(t, first.TraceHash, replay.TraceHash, "seed %d", seed)
+		require.Equal(t, first.Counts, replay.Counts, "seed %d", seed)
+	}
+}

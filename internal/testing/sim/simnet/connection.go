@@ -1,0 +1,276 @@
+package simnet
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// The causes given to HandleClose.
+var (
+	ErrClosed = errors.New("connection closed by peer")
+	ErrReset  = errors.New("connection reset or refused")
+	// ErrRefused is the reset that answers a dial to a machine on which no process listens.
+	ErrRefused   = fmt.Errorf("%w: %w", ErrReset, syscall.ECONNREFUSED)
+	ErrTimeout   = errors.New("connection timed out")
+	ErrQueueFull = errors.New("send queue limit exceeded")
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// packet is a message, or the end of the stream if closeCause is set.
+type packet struct {
+	arrival    time.Duration
+	message    wire.Message
+	byteCount  int
+	closeCause error
+	// isFragment marks a part of a bulk message.
+	isFragment bool
+	// transmittedBytes is the part of byteCount that has had its turn on a finite link.
+	transmittedBytes int
+}
+
+// endpoint is one end of a connection, with the packets that it has sent and
+// that have not arrived.
+type endpoint struct {
+	world *World
+	// process and handler are nil at the accepting end until the first packet arrives.
+	process                     *Process
+	handler                     eventloop.Handler
+	localAddress, remoteAddress string
+	peer                        *endpoint
+	isClosed                    bool
+
+	packets     []packet
+	firstPacket int
+	queuedBytes int
+	bulk        bulkStream
+	progress    eventloop.Progress
+	delivery    event
+	// isDeliveryDue is true while delivery is scheduled or the endpoint is stalled.
+	isDeliveryDue bool
+	// unreachableSince is when a partition first stopped the next packet, or zero.
+	unreachableSince time.Duration
+}
+
+// Dial implements eventloop.Network.
+func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Connection {
+	if p.world.ResolveAddress != nil {
+		address = p.world.ResolveAddress(p.address, address)
+	}
+	local := &endpoint{world: p.world, process: p, handler: handler, localAddress: p.address, remoteAddress: address}
+	remote := &endpoint{world: p.world, localAddress: address, remoteAddress: p.address, peer: local}
+	local.peer, local.isClosed = remote, p.isCrashed
+	local.delivery.callback, remote.delivery.callback = local.deliverPacket, remote.deliverPacket
+	if !p.isCrashed {
+		p.endpoints = append(p.endpoints, local)
+		local.enqueue(packet{})
+	}
+	return local
+}
+
+// Send implements eventloop.Connection. It panics on a message that the codec
+// cannot decode or that exceeds wire.MaxMessageBytes.
+func (e *endpoint) Send(message wire.Message) { e.sendMessage(message, e.enqueue) }
+
+func (e *endpoint) sendMessage(message wire.Message, enqueue func(packet)) {
+	if e.isClosed {
+		return
+	}
+	world := e.world
+	world.buffer = world.codec.Encode(world.buffer[:0], message)
+	decoded, err := world.codec.Decode(bytes.Clone(world.buffer)) // The message may refer to its encoding.
+	if err != nil || len(world.buffer) > wire.MaxMessageBytes {
+		panic(fmt.Sprintf("simnet: %s sent an invalid %T of %d bytes: %v", e.localAddress, message, len(world.buffer), err))
+	}
+	world.addToTrace(uint64(crc32.Checksum(world.buffer, castagnoliTable)))
+	wasWithinLimit := e.queuedBytes+e.bulk.unsentBytes <= world.Config.MaxQueuedBytes
+	enqueue(packet{message: decoded, byteCount: len(world.buffer)})
+	if wasWithinLimit && e.queuedBytes+e.bulk.unsentBytes > world.Config.MaxQueuedBytes {
+		e.failAfter(0, ErrQueueFull)
+	}
+	if world.OnSend != nil {
+		world.OnSend(e.localAddress, e.remoteAddress, decoded)
+	}
+}
+
+// GetQueuedBytes implements eventloop.Connection.
+func (e *endpoint) GetQueuedBytes() int {
+	return e.bulk.unsentBytes + max(0, e.queuedBytes-e.world.Config.SocketBufferBytes)
+}
+
+// GetFormatVersion implements eventloop.Connection.
+func (e *endpoint) GetFormatVersion() uint8 {
+	if e.process == nil || e.peer.process == nil {
+		return wire.MinFormatVersion
+	}
+	return min(e.process.FormatVersion, e.peer.process.FormatVersion)
+}
+
+// Close implements eventloop.Connection.
+func (e *endpoint) Close() {
+	if !e.isClosed {
+		for len(e.bulk.unsent) > 0 {
+			e.sendFragment()
+		}
+		e.markClosed()
+		e.enqueue(packet{closeCause: ErrClosed})
+	}
+}
+
+func (e *endpoint) markClosed() {
+	e.isClosed, e.bulk = true, bulkStream{}
+	if e.process != nil {
+		e.process.endpoints = slices.DeleteFunc(e.process.endpoints, func(other *endpoint) bool { return other == e })
+	}
+}
+
+// abort closes e and loses a random suffix of its undelivered packets.
+func (e *endpoint) abort(sendsReset bool) {
+	e.markClosed()
+	keptLength := e.firstPacket + e.world.random.IntN(len(e.packets)-e.firstPacket+1)
+	for _, lost := range e.packets[keptLength:] {
+		e.queuedBytes -= lost.byteCount
+	}
+	e.packets = e.packets[:keptLength]
+	if sendsReset {
+		e.enqueue(packet{closeCause: ErrReset})
+	} else {
+		e.peer.failAfter(e.world.Config.DeadPeerTimeout, ErrTimeout)
+	}
+}
+
+// failAfter aborts e after delay, unless it is closed by then, and tells its handler.
+func (e *endpoint) failAfter(delay time.Duration, cause error) {
+	e.world.schedule(delay, &event{process: e.process, callback: func() { e.fail(cause) }})
+}
+
+func (e *endpoint) fail(cause error) {
+	if e.isClosed {
+		return
+	}
+	e.abort(true)
+	if e.handler != nil {
+		e.handler.HandleClose(e, cause)
+	}
+}
+
+func (e *endpoint) enqueue(next packet) {
+	next.arrival = e.process.chargeMessage(e.world.now, next.byteCount) + e.world.Config.NetworkDelay.Draw(e.world.random)
+	e.packets = append(e.packets, next)
+	e.queuedBytes += next.byteCount
+	e.scheduleDelivery()
+}
+
+func (e *endpoint) scheduleDelivery() {
+	if e.firstPacket == len(e.packets) {
+		e.packets, e.firstPacket = e.packets[:0], 0
+	} else if !e.isDeliveryDue {
+		e.isDeliveryDue = true
+		e.world.schedule(e.packets[e.firstPacket].arrival-e.world.now, &e.delivery)
+	}
+}
+
+// deliverPacket hands the next packet to the peer, or stalls e. A peer with a finite CPU takes several in one turn.
+func (e *endpoint) deliverPacket() {
+	world := e.world
+	for deliveredBytes := 0; e.firstPacket < len(e.packets); {
+		first := &e.packets[e.firstPacket]
+		switch {
+		case first.arrival > world.now || deliveredBytes >= turnBytes:
+			world.schedule(first.arrival-world.now, &e.delivery)
+			return
+		case !e.canDeliver(first.message):
+			world.stalled = append(world.stalled, e)
+			return
+		case e.transmitSegment(first) || deliveredBytes == 0 && e.peer.process.waitForCPU(&e.delivery):
+			return
+		}
+		next := *first
+		*first = packet{}
+		e.firstPacket++
+		e.queuedBytes -= next.byteCount
+		deliveredBytes += max(next.byteCount, 1)
+		continuesTurn := e.peer.process.hasFiniteCPU()
+		if !continuesTurn {
+			e.isDeliveryDue = false
+			e.scheduleDelivery()
+		}
+		if next.isFragment {
+			e.handleFragmentArrival(next)
+		}
+		e.peer.progress.ReceivedBytes += uint64(next.byteCount)
+		e.peer.process.chargeMessage(world.now, next.byteCount)
+		if e.peer.receivePacket(next); !continuesTurn {
+			return
+		}
+	}
+	e.isDeliveryDue = false
+	e.scheduleDelivery()
+}
+
+func (e *endpoint) canDeliver(message wire.Message) bool {
+	world := e.world
+	receiver := e.peer.process
+	if !receiver.isRunning() {
+		receiver = world.processes[e.remoteAddress]
+	}
+	if receiver == nil || world.IsBlocked(e.localAddress, e.remoteAddress) {
+		e.startDeadPeerTimer()
+		return false
+	}
+	e.unreachableSince = 0
+	if e.peer.isClosed || receiver.isCrashed {
+		return true
+	}
+	return !receiver.isPaused && (message == nil || world.shouldHold == nil || !world.shouldHold(e.localAddress, e.remoteAddress, message))
+}
+
+func (e *endpoint) startDeadPeerTimer() {
+	if e.unreachableSince != 0 {
+		return
+	}
+	since := e.world.now + 1
+	e.unreachableSince = since
+	e.world.After(e.world.Config.DeadPeerTimeout, func() {
+		if e.unreachableSince != since {
+			return
+		}
+		e.packets, e.firstPacket, e.queuedBytes, e.bulk = nil, 0, 0, bulkStream{isInFlight: true}
+		e.failAfter(0, ErrTimeout)
+		e.peer.failAfter(0, ErrTimeout)
+	})
+}
+
+func (e *endpoint) receivePacket(next packet) {
+	if e.process == nil && !e.isClosed {
+		if process := e.world.processes[e.localAddress]; process.isRunning() && process.listener != nil {
+			e.process, e.handler = process, process.listener
+			process.endpoints = append(process.endpoints, e)
+		} else {
+			e.isClosed = true
+			e.enqueue(packet{closeCause: ErrRefused})
+		}
+	}
+	switch {
+	case e.isClosed:
+		if !e.peer.isClosed && e.firstPacket == len(e.packets) {
+			e.enqueue(packet{closeCause: ErrReset})
+		}
+	case next.closeCause != nil:
+		e.markClosed()
+		e.handler.HandleClose(e, next.closeCause)
+	case next.message != nil:
+		if e.world.OnDeliver != nil {
+			e.world.OnDeliver(e.remoteAddress, e.localAddress, next.message)
+		}
+		e.handler.HandleMessage(e, next.message)
+	}
+}

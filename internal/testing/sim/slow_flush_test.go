@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// runSlowDiskScenario runs scenario on nodeCount nodes with the production timeouts and segment size.
+func runSlowDiskScenario(t *testing.T, nodeCount int, scenario func(c *cluster)) {
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: nodeCount}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 16<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		scenario(c)
+	}).Err)
+}
+
+// A commit waits for the running flush and for its own, which together exceed the nodes' least request timeout.
+func TestSerialFlushesCauseNoTimeoutOrRecovery(t *testing.T) {
+	t.Parallel()
+	const syncTime = 800 * millisecond
+	runSlowDiskScenario(t, 6, func(c *cluster) {
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 1000}
+		for index := range 4 {
+			added := c.startLoadWriter(fmt.Sprint("zone", index), 300, 500)
+			// Every second writer creates keys.
+			added.lastWrites = append(added.lastWrites, make([]uint64, index%2*5000)...)
+			load.writers = append(load.writers, added)
+		}
+		run := &overloadRun{cluster: c, watching: c.connectClient("reader").Reader.NewView(view.Options{})}
+		run.watchPrefix("zone")
+		load.runTick()
+		c.advanceTime(2 * time.Second)
+		for _, m := range c.machines {
+			m.process.Hardware = simnet.Hardware{SyncTime: syncTime, IsSyncSerial: true}
+		}
+		timeoutCount, maxLag := 0, time.Duration(0)
+		c.OnSend = func(_, _ string, message wire.Message) {
+			if reply, isWriteReply := message.(*wire.WriteReply); isWriteReply && reply.Status == wire.StatusUnknown {
+				timeoutCount++
+			}
+		}
+		for range 200 {
+			c.advanceTime(100 * millisecond)
+			maxLag = max(maxLag, run.watching.GetLag())
+		}
+		assert.Zero(t, timeoutCount)
+		assert.Less(t, maxLag, 5*syncTime, "simulated time")
+		for _, m := range c.machines {
+			assert.Zero(t, m.node.GetReplica().GetStats().Recoveries)
+		}
+	})
+}
+
+func TestBacklogStaysBoundedWhenSlowFlushesBecomeSlower(t *testing.T) {
+	t.Parallel()
+	const syncTime = 800 * millisecond
+	runSlowDiskScenario(t, 6, func(c *cluster) {
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 4800}
+		for index := range 8 {
+			load.writers = append(load.writers, c.startLoadWriter(fmt.Sprint("zone", index), 2500, 1700))
+		}
+		runPhase := func(phaseSyncTime, duration time.Duration) {
+			for index, m := range c.machines {
+				// Disks of equal speed would flush in step.
+				m.process.Hardware = simnet.Hardware{SyncTime: phaseSyncTime + time.Duration(index)*7*millisecond, IsSyncSerial: true}
+			}
+			load.writers[0].maxLatency = 0
+			c.advanceTime(duration)
+		}
+		load.runTick()
+		c.advanceTime(2 * time.Second)
+		runPhase(syncTime/2, time.Second)
+		runPhase(syncTime, 10*time.Second)
+		runPhase(syncTime, 5*time.Second)
+		assert.Less(t, load.writers[0].maxLatency, 5*syncTime, "simulated time")
+	})
+}
