@@ -2,7 +2,6 @@ package controller
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -10,20 +9,6 @@ import (
 )
 
 var errLocalClose = errors.New("local connection closed")
-
-// handlerFuncs adapts functions to eventloop.Handler, for one connection. onMessage may be nil.
-type handlerFuncs struct {
-	onMessage func(wire.Message)
-	onClose   func(cause error)
-}
-
-func (h *handlerFuncs) HandleMessage(_ eventloop.Connection, message wire.Message) {
-	if h.onMessage != nil {
-		h.onMessage(message)
-	}
-}
-
-func (h *handlerFuncs) HandleClose(_ eventloop.Connection, cause error) { h.onClose(cause) }
 
 // localConnection is one end of a connection from a controller to itself: a node
 // may be unable to dial the address that it advertises. It does not copy messages,
@@ -71,35 +56,19 @@ func (c *Controller) dialNode(address string, handler eventloop.Handler) eventlo
 	}
 	dialed := &localConnection{loop: c.config.Loop, handler: handler}
 	accepted := &localConnection{loop: c.config.Loop, peer: dialed}
-	accepted.handler = &handlerFuncs{
-		onMessage: func(message wire.Message) { c.handleMessage(accepted, message) },
-		onClose:   func(error) { c.HandleClose(accepted) },
+	accepted.handler = &eventloop.HandlerFuncs{
+		OnMessage: func(message wire.Message) { c.handleMessage(accepted, message) },
+		OnClose:   func(error) { c.HandleClose(accepted) },
 	}
 	dialed.peer = accepted
 	return dialed
 }
 
-// callNode sends request on a connection of its own, and passes done the reply or an
-// error. It does not call done once the controller is closed.
+// callNode is eventloop.Call, but does not call done once the controller is closed.
 func callNode[Reply wire.Message](c *Controller, address string, request wire.Message, timeout time.Duration, done func(Reply, error)) {
-	var connection eventloop.Connection
-	var timer eventloop.Timer
-	finish := func(reply Reply, err error) {
-		connection.Close()
-		timer.Stop()
+	eventloop.Call(c.config.Loop, c.dialNode, address, request, timeout, func(reply Reply, err error) {
 		if !c.isClosed {
 			done(reply, err)
 		}
-	}
-	var noReply Reply
-	connection = c.dialNode(address, &handlerFuncs{
-		onMessage: func(message wire.Message) {
-			if reply, isReply := message.(Reply); isReply {
-				finish(reply, nil)
-			}
-		},
-		onClose: func(cause error) { finish(noReply, cause) },
 	})
-	timer = c.config.Loop.After(timeout, func() { finish(noReply, fmt.Errorf("no reply within %v", timeout)) })
-	connection.Send(request)
 }

@@ -98,9 +98,9 @@ func (l *leaderClient) chooseCandidate() leaderCandidate {
 func (l *leaderClient) connect(candidate leaderCandidate) {
 	l.stop()
 	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now()}
-	link.connection = l.controller.dialNode(candidate.address, &handlerFuncs{
-		onMessage: l.handleMessage,
-		onClose:   func(cause error) { l.retryLater(leaderCandidate{}, cause) },
+	link.connection = l.controller.dialNode(candidate.address, &eventloop.HandlerFuncs{
+		OnMessage: l.handleMessage,
+		OnClose:   func(cause error) { l.retryLater(leaderCandidate{}, cause) },
 	})
 	l.link = link
 	l.scheduleHeartbeat(link.heardAt + l.config.getHeartbeatInterval())

@@ -86,7 +86,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		p.closeConnections(func(id uint64) bool { return id == envelope.To })
 		loop := p.replica.config.Loop
 		connection = raftConnection{address: address, token: loop.Random().Uint64(), dialedAt: loop.Now()}
-		connection.Connection = p.replica.config.Network.Dial(address, &handlerFuncs{onClose: func(cause error) {
+		connection.Connection = p.replica.config.Network.Dial(address, &eventloop.HandlerFuncs{OnClose: func(cause error) {
 			delete(p.connections, envelope.To)
 			if errors.Is(cause, syscall.ECONNREFUSED) {
 				p.replica.witnesses.recordStoppedProcess(envelope.To)

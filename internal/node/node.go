@@ -44,6 +44,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
+	// OnWrite, if set, observes each record that a client asks to write.
+	OnWrite func(connection eventloop.Connection, key string, byteCount int)
 
 	// Only the tuning fields of these are read.
 	Storage    storage.Config
@@ -75,15 +77,17 @@ type Node struct {
 	// id is the node's ID in ring, or zero.
 	id      ring.NodeID
 	clients clientSet
+	writers connectedWriters
 	// announcementTimer is set while the clients have not been told of the newest ring.
 	announcementTimer eventloop.Timer
+	isDraining        bool
 	isStopped         bool
 }
 
 // New opens the data directory and starts the node. It must run on the loop.
 func New(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{config: config}
+	n := &Node{config: config, writers: newConnectedWriters()}
 	callbacks := host{n}
 
 	storageConfig := config.Storage
@@ -181,8 +185,8 @@ func (n *Node) applyRing() {
 // addRoutes fills the one table by which the node dispatches the messages of accepted connections.
 func (n *Node) addRoutes() {
 	eventloop.AddRoute(&n.router, n.handleHello)
-	// Only a server's list of connected writers needs this message.
-	eventloop.AddRoute(&n.router, func(eventloop.Connection, *wire.CloseWriter) {})
+	n.addWriterRoutes()
+	(&inspector{node: n}).addRoutes(&n.router)
 	n.replica.AddRoutes(&n.router)
 	n.feed.AddRoutes(&n.router)
 	n.controller.AddRoutes(&n.router)
@@ -193,6 +197,9 @@ func (n *Node) addRoutes() {
 func (n *Node) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if n.isStopped || n.cut.HoldMessage(n, connection, message) {
 		return
+	}
+	if n.isDraining && n.id != 0 && message.Kind().IsClient() {
+		connection.Send(&wire.Suspicion{Node: n.id})
 	}
 	if n.router.Dispatch(connection, message) {
 		return
@@ -206,6 +213,7 @@ func (n *Node) HandleClose(connection eventloop.Connection, cause error) {
 		return
 	}
 	n.clients.remove(connection)
+	n.writers.removeConnection(connection)
 	n.replica.HandleClose(connection)
 	n.feed.HandleClose(connection)
 	n.controller.HandleClose(connection)
@@ -225,6 +233,15 @@ func (n *Node) stop() {
 		n.cut.Close()
 	}
 }
+
+// Drain makes the node direct its clients to other voters. It goes on replicating.
+func (n *Node) Drain() { n.isDraining = true }
+
+// IsDraining reports whether Drain was called.
+func (n *Node) IsDraining() bool { return n.isDraining }
+
+// GetRouter returns the table of the node's routes, to which its server may add.
+func (n *Node) GetRouter() *eventloop.Router { return &n.router }
 
 // Close stops the node and closes its store.
 func (n *Node) Close() error {

@@ -174,12 +174,24 @@ func (r *Replica) GetStats() Stats {
 
 // AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
 func (r *Replica) AddRoutes(router *eventloop.Router) {
-	eventloop.AddRoute(router, r.admission.HandleWrite)
-	eventloop.AddRoute(router, r.admission.HandlePrepare)
-	eventloop.AddRoute(router, r.voter.HandleFence)
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
 	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
 	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))
+}
+
+// HandleWrite runs phase 2 for a writer, once admission lets it.
+func (r *Replica) HandleWrite(connection eventloop.Connection, request *wire.Write) {
+	r.admission.HandleWrite(connection, request)
+}
+
+// HandlePrepare runs phase 1 for a writer, once admission lets it.
+func (r *Replica) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
+	r.admission.HandlePrepare(connection, request)
+}
+
+// HandleFence makes the node refuse the lower epochs of a writer's name.
+func (r *Replica) HandleFence(connection eventloop.Connection, request *wire.Fence) {
+	r.voter.HandleFence(connection, request)
 }
 
 // HandleClose handles the end of any connection.

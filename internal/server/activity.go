@@ -25,9 +25,8 @@ const (
 type activityRecorder struct {
 	loop    eventloop.Loop
 	pageURL string
-	// node and writers are set by start.
-	node    *node.Node
-	writers *connectedWriters
+	// node is set by start.
+	node *node.Node
 
 	writes, deliveries *activity.Sampler
 	openReportCount    int
@@ -48,8 +47,9 @@ func newActivityRecorder(loop eventloop.Loop, pageURL string) *activityRecorder 
 	return r
 }
 
-func (r *activityRecorder) start(observed *node.Node, writers *connectedWriters) {
-	r.node, r.writers, r.startTime, r.lastPointTime = observed, writers, r.loop.Now(), r.loop.Now()
+func (r *activityRecorder) start(observed *node.Node) {
+	r.node, r.startTime, r.lastPointTime = observed, r.loop.Now(), r.loop.Now()
+	eventloop.AddRoute(observed.GetRouter(), r.handleRequest)
 	r.loop.After(time.Second, r.handleTick)
 }
 
@@ -100,7 +100,7 @@ func (r *activityRecorder) listClients() (clients []activity.Client) {
 	for connection, id := range r.node.Clients() {
 		stats := r.node.GetFeed().GetClientStats(connection)
 		client := activity.Client{
-			ID: id, Writers: r.writers.listConnectionNames(connection, activity.MaxWriterNames), Lag: stats.Lag,
+			ID: id, Writers: r.node.ListWriterNames(connection, activity.MaxWriterNames), Lag: stats.Lag,
 			WatchedKeyCount: stats.WatchedKeyCount, WatchedPrefixCount: stats.WatchedPrefixCount, BacklogKeyCount: stats.BacklogKeyCount,
 		}
 		if socket, isSocket := connection.(interface{ GetRemoteAddress() string }); isSocket {

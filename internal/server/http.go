@@ -70,7 +70,7 @@ func (s *Server) checkReady(ctx context.Context) error {
 // neither draining nor in maintenance. It runs on the loop.
 func (s *Server) findReadinessProblem() error {
 	current := s.node.GetRing()
-	if s.handler.isDraining {
+	if s.node.IsDraining() {
 		return errors.New("the node is draining")
 	}
 	if current == nil {

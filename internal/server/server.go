@@ -68,9 +68,8 @@ type Server struct {
 	memory      memoryBudget
 	loop        *transport.Loop
 	network     *transport.Network
-	// node and handler belong to the loop, until it is closed.
-	node    *node.Node
-	handler *handler
+	// node belongs to the loop, until it is closed.
+	node *node.Node
 
 	// monitor and adminClient are nil without an HTTP address.
 	monitor     *monitor.Server
@@ -130,6 +129,7 @@ func (s *Server) openNode() error {
 		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord, Limits: s.memory.feed},
 		Replica:       replica.Config{Admission: s.memory.admission},
 		OnFailure:     s.reportFailure,
+		OnWrite:       recorder.writes.AddRecord,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
 			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
@@ -139,9 +139,8 @@ func (s *Server) openNode() error {
 	if err != nil {
 		return err
 	}
-	s.handler = newHandler(opened, recorder)
-	recorder.start(opened, &s.handler.writers)
-	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(s.handler, s.config.Logger)); err != nil {
+	recorder.start(opened)
+	if _, err := s.network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(opened, s.config.Logger)); err != nil {
 		return errors.Join(err, opened.Close())
 	}
 	s.node = opened
@@ -168,7 +167,7 @@ func (s *Server) Failures() <-chan error { return s.failures }
 // Drain directs clients to other nodes and lets the appended writes finish. The
 // node keeps replicating until Close.
 func (s *Server) Drain() {
-	s.loop.Call(func() { s.handler.isDraining = true })
+	s.loop.Call(s.node.Drain)
 	time.Sleep(drainPeriod)
 }
 

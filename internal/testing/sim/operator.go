@@ -22,28 +22,10 @@ func newOperator(c *cluster) *operator {
 	return &operator{cluster: c, process: c.StartProcess("operator")}
 }
 
-// call is one request on a connection of its own.
-type call struct {
-	connection eventloop.Connection
-	timer      eventloop.Timer
-	done       func(reply wire.Message)
-}
-
-func (c *call) HandleMessage(_ eventloop.Connection, reply wire.Message) { c.finish(reply) }
-func (c *call) HandleClose(eventloop.Connection, error)                  { c.finish(nil) }
-
-func (c *call) finish(reply wire.Message) {
-	c.timer.Stop()
-	c.connection.Close()
-	c.done(reply)
-}
-
 // sendRequest passes the first reply to done, or nil if there is none.
 func (o *operator) sendRequest(address string, request wire.Message, done func(reply wire.Message)) {
-	sent := &call{done: done}
-	sent.timer = o.process.After(4*o.cluster.settings.node.Controller.DemoteAfter, func() { sent.finish(nil) })
-	sent.connection = o.process.Dial(address, sent)
-	sent.connection.Send(request)
+	timeout := 4 * o.cluster.settings.node.Controller.DemoteAfter
+	eventloop.Call(o.process, o.process.Dial, address, request, timeout, func(reply wire.Message, _ error) { done(reply) })
 }
 
 // repeatCommand sends command to random nodes until isFinal accepts a reply.

@@ -1,8 +1,7 @@
-package server
+package node
 
 import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
-	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -18,59 +17,60 @@ const (
 	maxReportedCorruptKeys = 10
 )
 
-// inspector answers the requests of verify. It belongs to the loop.
+// inspector answers the requests of verify.
 type inspector struct {
-	node      *node.Node
+	node      *Node
 	openCount int
 }
 
-// handleMessage reports whether message is one of the inspector's requests.
-func (i *inspector) handleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch request := message.(type) {
-	case *wire.InspectDigests:
-		i.admit(connection, &wire.InspectDigestsReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.readDigests(request, reply) })
-	case *wire.InspectRecords:
-		i.admit(connection, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.readRecords(request, reply) })
-	case *wire.Scrub:
-		i.admit(connection, &wire.ScrubReply{Status: wire.StatusOverloaded}, func(reply replyFunc) { i.scrub(request, reply) })
-	case *wire.InspectHealth:
-		reply := &wire.InspectHealthReply{Node: i.node.GetID(), Accepting: i.node.GetReplica().ListAcceptingRanges()}
-		if current := i.node.GetRing(); current != nil {
-			reply.ClusterID = current.ClusterID
-		}
-		connection.Send(reply)
-	case *wire.StartRepair:
-		i.node.GetReplica().StartRepair(request.Span)
+func (i *inspector) addRoutes(router *eventloop.Router) {
+	addLimitedRoute(i, router, &wire.InspectDigestsReply{Status: wire.StatusOverloaded}, i.readDigests)
+	addLimitedRoute(i, router, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, i.readRecords)
+	addLimitedRoute(i, router, &wire.ScrubReply{Status: wire.StatusOverloaded}, i.scrub)
+	eventloop.AddRoute(router, i.reportHealth)
+	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.StartRepair) {
+		i.node.replica.StartRepair(request.Span)
 		connection.Send(&wire.StartRepairReply{})
-	default:
-		return false
+	})
+}
+
+func (i *inspector) reportHealth(connection eventloop.Connection, _ *wire.InspectHealth) {
+	reply := &wire.InspectHealthReply{Node: i.node.id, Accepting: i.node.replica.ListAcceptingRanges()}
+	if i.node.ring != nil {
+		reply.ClusterID = i.node.ring.ClusterID
 	}
-	return true
+	connection.Send(reply)
 }
 
 // replyFunc ends a request. It must be called once.
 type replyFunc func(wire.Message)
 
-func (i *inspector) admit(connection eventloop.Connection, overloadedReply wire.Message, serve func(replyFunc)) {
-	if i.openCount >= maxOpenInspections {
-		connection.Send(overloadedReply)
-		return
-	}
-	i.openCount++
-	serve(func(reply wire.Message) {
-		i.openCount--
-		connection.Send(reply)
+// addLimitedRoute routes requests to serve, and answers overloadedReply while maxOpenInspections are open.
+func addLimitedRoute[T any, P interface {
+	*T
+	wire.Message
+}](i *inspector, router *eventloop.Router, overloadedReply wire.Message, serve func(P, replyFunc)) {
+	eventloop.AddRoute(router, func(connection eventloop.Connection, request P) {
+		if i.openCount >= maxOpenInspections {
+			connection.Send(overloadedReply)
+			return
+		}
+		i.openCount++
+		serve(request, func(reply wire.Message) {
+			i.openCount--
+			connection.Send(reply)
+		})
 	})
 }
 
 // findVotedRange returns the range with epoch if this node votes in it, or nil.
 func (i *inspector) findVotedRange(epoch uint64) *ring.Range {
-	current := i.node.GetRing()
+	current := i.node.ring
 	if current == nil {
 		return nil
 	}
 	for index := range current.Ranges {
-		if candidate := &current.Ranges[index]; candidate.Epoch == epoch && candidate.HasVoter(i.node.GetID()) {
+		if candidate := &current.Ranges[index]; candidate.Epoch == epoch && candidate.HasVoter(i.node.id) {
 			return candidate
 		}
 	}
@@ -85,7 +85,7 @@ func (i *inspector) runBarrier(epoch uint64, done func(ring.Span, wire.Status)) 
 		done(ring.Span{}, wire.StatusWrongNode)
 		return
 	}
-	i.node.GetReplica().RunBarrier(target.First, func(isCompleted bool) {
+	i.node.replica.RunBarrier(target.First, func(isCompleted bool) {
 		switch {
 		case i.findVotedRange(epoch) == nil:
 			done(ring.Span{}, wire.StatusWrongNode)
@@ -101,7 +101,7 @@ func (i *inspector) readDigests(request *wire.InspectDigests, reply replyFunc) {
 	i.runBarrier(request.RangeEpoch, func(span ring.Span, status wire.Status) {
 		result := &wire.InspectDigestsReply{Status: status}
 		for slot := int(span.First); status == wire.StatusOK && slot <= int(span.Last); slot++ {
-			summary := i.node.GetStore().GetSlotSummary(ring.Slot(slot))
+			summary := i.node.store.GetSlotSummary(ring.Slot(slot))
 			result.Digests = append(result.Digests, summary.LiveDigest)
 			result.KeyCount += int64(summary.KeyCount - summary.PurgeableCount)
 			result.LiveBytes += summary.LiveBytes
@@ -129,7 +129,7 @@ func (i *inspector) listPage(request *wire.InspectRecords) *wire.InspectRecordsR
 	lastSlot := min(uint32(request.LastSlot), request.Start.Slot+maxPageSlots-1)
 	keyCount, pageBytes, isFull := 0, 0, false
 	for page.Next.Slot <= lastSlot {
-		i.node.GetStore().ScanSlot(ring.Slot(page.Next.Slot), page.Next.Key, func(key string, state record.State) bool {
+		i.node.store.ScanSlot(ring.Slot(page.Next.Slot), page.Next.Key, func(key string, state record.State) bool {
 			if isFull = keyCount == maxPageKeys || pageBytes >= maxPageBytes; isFull {
 				page.Next.Key = key
 				return false
@@ -150,7 +150,7 @@ func (i *inspector) listPage(request *wire.InspectRecords) *wire.InspectRecordsR
 }
 
 func (i *inspector) scrub(request *wire.Scrub, reply replyFunc) {
-	i.node.GetStore().Scrub(request.Span, func(corruptKeys []string) {
+	i.node.store.Scrub(request.Span, func(corruptKeys []string) {
 		reply(&wire.ScrubReply{
 			CorruptCount: len(corruptKeys),
 			CorruptKeys:  corruptKeys[:min(len(corruptKeys), maxReportedCorruptKeys)],

@@ -1,4 +1,4 @@
-package server
+package node
 
 import (
 	"maps"
@@ -16,7 +16,7 @@ const (
 )
 
 // connectedWriters tracks the writers that use each open connection, so that the
-// command line can avoid fencing a live process. It belongs to the loop.
+// command line can avoid fencing a live process.
 type connectedWriters struct {
 	epochs map[eventloop.Connection]map[string]uint64
 	// highestEpochs tells which connected writers are fenced.
@@ -30,26 +30,44 @@ func newConnectedWriters() connectedWriters {
 	return connectedWriters{epochs: map[eventloop.Connection]map[string]uint64{}, highestEpochs: map[string]uint64{}}
 }
 
-// handleMessage observes message, and reports whether it consumed it.
-func (w *connectedWriters) handleMessage(connection eventloop.Connection, message wire.Message) bool {
-	switch request := message.(type) {
-	case *wire.Write:
-		w.add(connection, request.Writer)
-	case *wire.Prepare:
-		w.add(connection, request.Writer)
-	case *wire.Fence:
-		w.add(connection, request.Writer)
-	case *wire.CloseWriter:
-		if w.epochs[connection][request.Writer.Name] == request.Writer.Epoch {
-			delete(w.epochs[connection], request.Writer.Name)
+// addWriterRoutes routes the requests of writers. A draining node starts no proposal.
+func (n *Node) addWriterRoutes() {
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.Write) {
+		if n.isDraining {
+			connection.Send(&wire.WriteReply{RequestID: request.RequestID, Status: wire.StatusUnavailable})
+			return
 		}
-		w.lastConnection = nil
-		return true
-	case *wire.InspectWriters:
-		connection.Send(&wire.InspectWritersReply{Names: w.listNames(request.Name)})
-		return true
+		n.writers.add(connection, request.Writer)
+		if n.config.OnWrite != nil {
+			for written := range request.ListRecords {
+				n.config.OnWrite(connection, written.Key, len(written.Key)+len(written.Value))
+			}
+		}
+		n.replica.HandleWrite(connection, request)
+	})
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.Prepare) {
+		if n.isDraining {
+			connection.Send(&wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusUnavailable})
+			return
+		}
+		n.writers.add(connection, request.Writer)
+		n.replica.HandlePrepare(connection, request)
+	})
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.Fence) {
+		n.writers.add(connection, request.Writer)
+		n.replica.HandleFence(connection, request)
+	})
+	eventloop.AddRoute(&n.router, n.writers.handleCloseWriter)
+	eventloop.AddRoute(&n.router, func(connection eventloop.Connection, request *wire.InspectWriters) {
+		connection.Send(&wire.InspectWritersReply{Names: n.writers.listNames(request.Name)})
+	})
+}
+
+func (w *connectedWriters) handleCloseWriter(connection eventloop.Connection, request *wire.CloseWriter) {
+	if w.epochs[connection][request.Writer.Name] == request.Writer.Epoch {
+		delete(w.epochs[connection], request.Writer.Name)
 	}
-	return false
+	w.lastConnection = nil
 }
 
 func (w *connectedWriters) add(connection eventloop.Connection, writer record.Writer) {
@@ -91,8 +109,9 @@ func (w *connectedWriters) listNames(onlyName string) []string {
 	return slices.Sorted(maps.Keys(names))
 }
 
-// listConnectionNames returns up to maxCount of the names that connection uses, except fenced ones.
-func (w *connectedWriters) listConnectionNames(connection eventloop.Connection, maxCount int) (names []string) {
+// ListWriterNames returns up to maxCount of the names that connection uses, except fenced ones.
+func (n *Node) ListWriterNames(connection eventloop.Connection, maxCount int) (names []string) {
+	w := &n.writers
 	for name, epoch := range w.epochs[connection] {
 		if epoch >= w.highestEpochs[name] && len(names) < maxCount {
 			names = append(names, name)
