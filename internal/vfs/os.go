@@ -5,7 +5,6 @@ package vfs
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 
@@ -27,28 +26,6 @@ func (OS) GetBlockBytes() int { return osBlockBytes }
 
 // MakeDirectory implements [FS].
 func (OS) MakeDirectory(directory string) error { return MakeDirectory(directory, SyncDirectory) }
-
-// Lock implements [FS].
-func (OS) Lock(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
-			err = ErrLocked
-		}
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
-	}
-	return fileLock{file}, nil
-}
-
-type fileLock struct{ file *os.File }
-
-// Close unlocks explicitly: a child process shares the lock between its fork and its exec.
-func (l fileLock) Close() error {
-	return errors.Join(os.NewSyscallError("flock", unix.Flock(int(l.file.Fd()), unix.LOCK_UN)), l.file.Close())
-}
 
 // List implements [FS].
 func (OS) List(directory string) ([]string, error) {
@@ -73,6 +50,9 @@ func (OS) Open(path string) (File, error) {
 		return nil, err
 	}
 	opened := &osFile{file: file, descriptor: int(file.Fd())}
+	if err := opened.markInUse(); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	opened.dropCleanPages()
 	if isRefused || directFlag == 0 {
 		return opened, nil

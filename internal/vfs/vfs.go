@@ -21,7 +21,8 @@ type FS interface {
 	GetBlockBytes() int
 	// MakeDirectory creates directory and its parents, if they are absent, and makes them durable.
 	MakeDirectory(directory string) error
-	// Lock creates and exclusively locks the file at path, or returns [ErrLocked].
+	// Lock creates and exclusively locks the file at path, or returns [ErrLocked]. When
+	// it succeeds, no write of an earlier holder to a file of the same directory is still in flight.
 	Lock(path string) (io.Closer, error)
 	// List returns the sorted names of the files in directory.
 	List(directory string) ([]string, error)

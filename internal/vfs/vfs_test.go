@@ -58,10 +58,11 @@ func TestImplementationsAgree(t *testing.T) {
 			require.NoError(t, err)
 			require.Positive(t, freeBytes)
 
+			require.NoError(t, fs.MakeDirectory(directory+"/unused"))
 			for range 2 {
-				lock, err := fs.Lock(directory + "/lock")
+				lock, err := fs.Lock(directory + "/unused/lock")
 				require.NoError(t, err)
-				_, err = fs.Lock(directory + "/lock")
+				_, err = fs.Lock(directory + "/unused/lock")
 				require.ErrorIs(t, err, ErrLocked)
 				require.NoError(t, lock.Close())
 			}
