@@ -63,7 +63,7 @@ func newExportCommand() *cobra.Command {
 		Long: `Back up every key, with its owner, while the cluster runs. The file is the state of
 the cluster at one instant just after the export began. An interrupted export leaves
 FILE` + backup.PartialSuffix + `, and the same command resumes it if the nodes still have that state.
-A complete export replaces an existing FILE, but not another cluster's backup.`,
+An existing FILE is replaced only if it is empty or a backup of the same cluster.`,
 		Args: requireBackupFile("output"),
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "taking the cut, and for reading one page of keys")

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/operations/backup"
 )
@@ -143,4 +144,37 @@ func TestImportChecksOwnersBeforeItsFirstWrite(t *testing.T) {
 	cluster.run("import", "--force", path).requireSuccess()
 	expected["player/z"] = [2]string{"", "old"}
 	require.Equal(t, expected, readSettled())
+}
+
+func TestReleasedImportRestoresOnePlayerAndFencesNobody(t *testing.T) {
+	t.Parallel()
+	cluster, path, ctx := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup"), t.Context()
+	zone := cluster.openWriter("zone-1")
+	putAll := func(value string, players ...string) {
+		for _, player := range players {
+			_, err := zone.Put(ctx, player+"/gold", []byte(value))
+			require.NoError(t, err)
+		}
+	}
+	putAll("100", "offline", "online", "stranded", "other")
+	cluster.run("export", path).requireSuccess()
+	putAll("0", "online", "other")
+	_, err := zone.Release(ctx, "offline/gold", []byte("0"))
+	require.NoError(t, err)
+	cluster.run("put", "--writer", "stopped-zone", "--take-ownership", "stranded/gold", "0").requireSuccess()
+	cluster.requireConvergence()
+
+	cluster.run("import", "--released", "--prefix", "offline/", path).requireSuccess()
+	cluster.run("import", "--released", "--prefix", "stranded/", path).requireSuccess()
+	cluster.run("import", "--released", "--prefix", "online/", path).requireFailure(`key "online/gold" belongs to the live writer "zone-1"`)
+	require.Equal(t, [2]string{"zone-1", "0"}, cluster.readAll()["online/gold"])
+	cluster.run("import", "--released", "--force", "--prefix", "online/", path).requireSuccess()
+
+	putAll("1", "other")
+	_, err = zone.Put(ctx, "online/gold", []byte("1"))
+	require.ErrorIs(t, err, ringkv.ErrNotOwner)
+	cluster.requireConvergence()
+	require.Equal(t, map[string][2]string{
+		"offline/gold": {"", "100"}, "stranded/gold": {"", "100"}, "online/gold": {"", "100"}, "other/gold": {"zone-1", "1"},
+	}, cluster.readAll())
 }

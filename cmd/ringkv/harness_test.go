@@ -190,9 +190,9 @@ func (c *testCluster) addNode(address string) *testNode {
 	return added
 }
 
-func (c *testCluster) startNode(node *testNode) {
+func (c *testCluster) startNode(node *testNode, flags ...string) {
 	location := localcluster.Node{DataDirectory: node.directory, Address: node.address, HTTPAddress: node.httpAddress}
-	node.process = c.run(location.ListArguments(c.addresses, "--credentials", c.getCredentials("node"))...)
+	node.process = c.run(append(location.ListArguments(c.addresses, "--credentials", c.getCredentials("node")), flags...)...)
 }
 
 // run starts a command against the cluster, as the operator.

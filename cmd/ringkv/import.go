@@ -27,23 +27,27 @@ import (
 const redisPasswordVariable = "REDISCLI_AUTH"
 
 type importFlags struct {
-	cluster                       *clusterFlags
-	maxResumeAge                  *time.Duration
-	isForced                      bool
-	prefix, sourceURL, writerName string
+	cluster                               *clusterFlags
+	maxResumeAge                          *time.Duration
+	isForced, isReleased, skipsOtherTypes bool
+	prefix, sourceURL, writerName         string
 }
 
 func newImportCommand() *cobra.Command {
 	var options importFlags
 	command := &cobra.Command{
-		Use:   "import FILE | --from redis://HOST:PORT --writer NAME",
+		Use:   "import FILE | --from redis://HOST:PORT --writer NAME|--released",
 		Short: "Write the keys of a backup, or of Redis or Valkey, to a cluster of any size",
 		Long: `Check the whole source against the cluster, then write its keys under their owners' names.
 Existing keys that the source has are overwritten, and others are kept. The same command
-resumes an interrupted import of a file.`,
+resumes an interrupted import of a file. To restore one player while the zones run, use
+--released with --prefix.`,
 		Args: func(command *cobra.Command, arguments []string) error {
 			if command.Flags().Changed("from") {
 				return requireArguments(0, 0)(command, arguments)
+			}
+			if command.Flags().Changed("writer") || options.skipsOtherTypes {
+				return errors.New("--writer and --skip-other-types require --from")
 			}
 			return requireBackupFile("input")(command, arguments)
 		},
@@ -58,11 +62,13 @@ resumes an interrupted import of a file.`,
 	flags := command.Flags()
 	flags.BoolVar(&options.isForced, "force", false,
 		"fence live processes that hold an owner's name, take keys from other owners, and restore a retired owner's keys as released")
+	flags.BoolVar(&options.isReleased, "released", false,
+		"write the keys with no owner, and fence nobody; --force then only takes the keys that a live writer owns")
 	flags.StringVar(&options.prefix, "prefix", "", "import only the keys that start with `PREFIX`")
 	flags.StringVar(&options.sourceURL, "from", "",
 		"copy the string keys of the Redis or Valkey server or cluster at `URL`, redis[s]://[USER@]HOST:PORT[/DB], with the password in $"+redisPasswordVariable)
 	flags.StringVar(&options.writerName, "writer", "", "`NAME` of the writer that gets the keys of --from")
-	command.MarkFlagsRequiredTogether("from", "writer")
+	flags.BoolVar(&options.skipsOtherTypes, "skip-other-types", false, "omit the keys of --from that are not strings, instead of refusing the import")
 	return command
 }
 
@@ -75,7 +81,7 @@ func (f *importFlags) runImport(ctx context.Context, run func(backup.Destination
 	return runBackup(ctx, f.cluster, func(adminClient *admin.Client, current *ring.Ring) error {
 		return f.cluster.runClient(ctx, func(client *ringkv.Client) error {
 			return run(backup.NewClusterDestination(backup.DestinationConfig{
-				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced,
+				Client: client, Admin: adminClient, Identity: credentials.GetIdentity(), IsForced: f.isForced, IsReleased: f.isReleased,
 			}), current)
 		})
 	})
@@ -85,7 +91,7 @@ func (f *importFlags) importFile(ctx context.Context, path string) error {
 	return f.runImport(ctx, func(destination backup.Destination, current *ring.Ring) error {
 		bar := newProgressBar("import")
 		summary, err := backup.Import(ctx, backup.ImportConfig{
-			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix,
+			Path: path, Cluster: getBackupHeader(current), Destination: destination, Prefix: f.prefix, IsReleased: f.isReleased,
 			MaxResumeAge: *f.maxResumeAge, PageTimeout: f.cluster.timeout, Logger: newWarningLogger(), OnProgress: bar.update,
 		})
 		bar.clear()
@@ -97,7 +103,10 @@ func (f *importFlags) importFile(ctx context.Context, path string) error {
 }
 
 func (f *importFlags) importRedis(ctx context.Context) error {
-	if f.writerName == "" || len(f.writerName) > ringkv.MaxWriterNameBytes || !utf8.ValidString(f.writerName) {
+	if (f.writerName == "") != f.isReleased {
+		return errors.New("--from requires either --writer NAME or --released")
+	}
+	if len(f.writerName) > ringkv.MaxWriterNameBytes || !utf8.ValidString(f.writerName) {
 		return fmt.Errorf("--writer must be 1 to %d bytes of UTF-8", ringkv.MaxWriterNameBytes)
 	}
 	trimPadding(&f.sourceURL)
@@ -111,7 +120,7 @@ func (f *importFlags) importRedis(ctx context.Context) error {
 	logging.Disable()
 	return f.runImport(ctx, func(destination backup.Destination, _ *ring.Ring) error {
 		summary, err := backup.ImportRedis(ctx, backup.RedisConfig{
-			Source: source, Owner: f.writerName, Prefix: f.prefix, Destination: destination, PageTimeout: f.cluster.timeout,
+			Source: source, Owner: f.writerName, Prefix: f.prefix, SkipsOtherTypes: f.skipsOtherTypes, Destination: destination, PageTimeout: f.cluster.timeout,
 		})
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"maps"
 	"net"
 	"os/exec"
@@ -49,7 +50,7 @@ func TestImportFromValkey(t *testing.T) {
 	require.NoError(t, source.HSet(ctx, "hash", "field", "value").Err())
 	url := "redis://:" + valkeyPassword + "@" + source.Options().Addr
 	runImport := func(arguments ...string) *process {
-		return cluster.run(append([]string{"import", "--writer", "zone", "--from", url}, arguments...)...)
+		return cluster.run(append([]string{"import", "--writer", "zone", "--from", url, "--skip-other-types"}, arguments...)...)
 	}
 
 	cluster.run("import", "--writer", "zone", "--from", "redis://"+source.Options().Addr).requireFailure("NOAUTH")
@@ -59,6 +60,11 @@ func TestImportFromValkey(t *testing.T) {
 		runImport().requireFailure(expectedText)
 		require.NoError(t, source.Del(ctx, key).Err())
 	}
+	// 2^64 ns and an hour, which is an hour in a time.Duration.
+	require.NoError(t, source.Do(ctx, "set", "ban", "1", "ex", 18446744074+3600).Err())
+	runImport().requireFailure(`key "ban" expires in 1844674`)
+	require.NoError(t, source.Del(ctx, "ban").Err())
+	cluster.run("import", "--writer", "zone", "--from", url, "--force").requireFailure(`key "hash" is a hash`)
 	require.Empty(t, cluster.readAll())
 
 	runImport("--prefix", "[p]*").requireFailure("no key starts with")
@@ -68,8 +74,9 @@ func TestImportFromValkey(t *testing.T) {
 	require.True(t, maps.Equal(expected, cluster.readAll()), "the imported keys differ from those of the source")
 
 	require.NoError(t, source.Set(ctx, "session", "value", time.Hour).Err())
-	runImport("--prefix", "session").requireSuccess()
+	cluster.run("import", "--released", "--from", url, "--prefix", "session").requireSuccess()
 	cluster.requireConvergence()
+	require.Equal(t, [2]string{"", "value"}, cluster.readAll()["session"])
 	require.InDelta(t, time.Hour, cluster.getTTL("session"), float64(time.Minute))
 }
 
@@ -95,4 +102,29 @@ func TestImportFromValkeyClusterReadsEveryShard(t *testing.T) {
 		"import", "--cluster", cluster.addresses[0], "--writer", "zone", "--from", "redis://"+shards[0].Options().Addr).requireSuccess()
 	cluster.requireConvergence()
 	require.Equal(t, map[string][2]string{"a": {"zone", "1"}, "b": {"zone", "0"}}, cluster.readAll())
+}
+
+func TestImportFromValkeyClusterReadsTheDatabaseOfTheURL(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	_, busPort, _ := net.SplitHostPort(allocateAddresses(1)[0])
+	arguments := []string{"--cluster-enabled", "yes", "--cluster-port", busPort}
+	// Clusters have had databases since Valkey 9.
+	hasDatabases := len(startValkey(t).ConfigGet(ctx, "cluster-databases").Val()) > 0
+	if hasDatabases {
+		arguments = append(arguments, "--cluster-databases", "4")
+	}
+	source := startValkey(t, arguments...)
+	require.NoError(t, source.ClusterAddSlotsRange(ctx, 0, 16383).Err())
+	waitUntil(t, "the source takes writes", func() bool { return source.Set(ctx, "key", "database 0", 0).Err() == nil })
+	expected, expectedExitCode := map[string][2]string{}, exitFailure
+	if hasDatabases {
+		database := redis.NewClient(&redis.Options{Addr: source.Options().Addr, Password: valkeyPassword, DB: 3})
+		require.NoError(t, errors.Join(database.Set(ctx, "key", "database 3", 0).Err(), database.Close()))
+		expected["key"], expectedExitCode = [2]string{"zone", "database 3"}, 0
+	}
+	cluster := startCluster(t, 3, "")
+	require.Equal(t, expectedExitCode, cluster.run("import", "--writer", "zone", "--from", "redis://:"+valkeyPassword+"@"+source.Options().Addr+"/3").waitForExit())
+	cluster.requireConvergence()
+	require.Equal(t, expected, cluster.readAll())
 }

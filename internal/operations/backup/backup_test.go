@@ -283,6 +283,22 @@ func TestImportResumesOnlyIntoTheSameCluster(t *testing.T) {
 	}
 }
 
+func TestReleasedImportDoesNotResumeOneThatKeptOwners(t *testing.T) {
+	path, _ := createBackup(t, generateEntries(40, 20), 5)
+	_, err := importEntries(t, path, 2, &memoryDestination{remainingPageCount: 3})
+	require.ErrorIs(t, err, errInterrupted)
+
+	destination := &memoryDestination{remainingPageCount: unlimited}
+	_, err = Import(t.Context(), ImportConfig{
+		Path: path, Cluster: Header{ClusterID: 2}, Destination: destination, IsReleased: true, MaxResumeAge: maxResumeAge, OnProgress: func(int64, int64) {},
+	})
+	require.NoError(t, err)
+	require.Len(t, destination.entries, 40)
+	for _, entry := range destination.entries {
+		require.Empty(t, entry.Owner)
+	}
+}
+
 func TestOldRunsAreNotResumed(t *testing.T) {
 	path, oldTime := filepath.Join(t.TempDir(), "backup"), time.Now().Add(-2*maxResumeAge)
 	_, err := exportEntries(t, path, 1, &memorySource{generateEntries(40, 20), 5, 3})
@@ -312,6 +328,25 @@ func TestExportKeepsTheBackupOfAnotherCluster(t *testing.T) {
 	_, err := exportEntries(t, path, 2, &memorySource{nil, 5, unlimited})
 	require.ErrorContains(t, err, "is a backup of cluster 1")
 	requireContents(t, path, entries)
+}
+
+func TestExportReplacesOnlyAnEmptyFileOrABackup(t *testing.T) {
+	entries := generateEntries(10, 20)
+	path, data := createBackup(t, entries, 5)
+	for _, contents := range [][]byte{[]byte("player,gold\n"), []byte("ring"), data[:len(magic)+4]} {
+		require.NoError(t, os.WriteFile(path, contents, privateMode))
+		_, err := exportEntries(t, path, 1, &memorySource{entries, 5, unlimited})
+		require.ErrorContains(t, err, "is not a backup of this cluster")
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, contents, kept)
+	}
+	for _, contents := range [][]byte{nil, data} {
+		require.NoError(t, os.WriteFile(path, contents, privateMode))
+		_, err := exportEntries(t, path, 1, &memorySource{entries[:3], 5, unlimited})
+		require.NoError(t, err)
+		requireContents(t, path, entries[:3])
+	}
 }
 
 // FuzzDecoder mutates whole files, and payloads inside valid checksums.

@@ -37,6 +37,9 @@ type DestinationConfig struct {
 	// IsForced fences the live processes that hold an owner's name, takes keys from owners
 	// that the entries do not name, and writes a retired owner's keys as released.
 	IsForced bool
+	// IsReleased means that no entry has an owner. The import then fences nobody, even if IsForced,
+	// and takes the keys of every name that no live process holds.
+	IsReleased bool
 }
 
 // clusterDestination writes entries with ordinary writers, so that versions never go back.
@@ -44,8 +47,10 @@ type clusterDestination struct {
 	DestinationConfig
 	// checkedNames holds the writer names of the checked entries, and retiredNames those of them that are retired.
 	checkedNames, retiredNames map[string]bool
-	// addedBytes holds, for each slot, the growth that the checked entries cause on each replica.
-	addedBytes []int64
+	// displacedOwners maps each name that the import takes keys from to one of those keys.
+	displacedOwners map[string]string
+	// slotGrowths is indexed by slot.
+	slotGrowths []growth
 
 	writers map[string]func() (*ringkv.Writer, error)
 	// entryCount counts the entries since the writers were last closed.
@@ -56,8 +61,8 @@ type clusterDestination struct {
 func NewClusterDestination(config DestinationConfig) Destination {
 	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
 	return &clusterDestination{
-		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{},
-		addedBytes: make([]int64, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
+		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
+		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
 }
 
@@ -113,11 +118,12 @@ func (d *clusterDestination) closeWriters() error {
 // writeEntry acquires explicitly only an existing key, which saves a write for each new one.
 func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
 	err := writeOwnedEntry(ctx, writer, entry)
-	if !errors.Is(err, ringkv.ErrNotOwner) {
+	refusal, isRefused := errors.AsType[*ringkv.NotOwnerError](err)
+	if !isRefused {
 		return err
 	}
 	var options []ringkv.AcquireOption
-	if d.IsForced {
+	if _, isDisplaced := d.displacedOwners[refusal.Owner]; isDisplaced || d.IsForced {
 		options = append(options, ringkv.Force())
 	}
 	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {

@@ -75,9 +75,12 @@ func checkRegularFile(path string) error {
 	return err
 }
 
-// checkReplaceable refuses the backup of a cluster other than clusterID. It may be all that
-// is left of that cluster, and a scheduled export of its empty successor must not replace it.
+// checkReplaceable accepts no file at path, an empty one, or a backup of clusterID. The backup of another
+// cluster may be all that is left of it, and a scheduled export of its empty successor must not replace it.
 func checkReplaceable(path string, clusterID uint64) error {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return nil
+	}
 	if err := checkRegularFile(path); err != nil {
 		return err
 	}
@@ -86,7 +89,11 @@ func checkReplaceable(path string, clusterID uint64) error {
 		return err
 	}
 	defer func() { _ = file.Close() }() // The file is only read.
-	if existing, err := newDecoder(file); err == nil && existing.header.ClusterID != clusterID {
+	existing, err := newDecoder(file)
+	if err != nil {
+		return fmt.Errorf("%s exists, and is not a backup of this cluster (%w): delete it, or choose another name", path, err)
+	}
+	if existing.header.ClusterID != clusterID {
 		return fmt.Errorf("%s is a backup of cluster %d, not of cluster %d: delete it, or choose another name",
 			path, existing.header.ClusterID, clusterID)
 	}

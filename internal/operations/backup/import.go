@@ -37,6 +37,8 @@ type ImportConfig struct {
 	Destination Destination
 	// Prefix selects the keys to import.
 	Prefix string
+	// IsReleased removes the owner from every entry.
+	IsReleased bool
 	// MaxResumeAge is the time after its last progress within which an import is continued.
 	MaxResumeAge time.Duration
 	// PageTimeout bounds the time to check or write one page, unless it is zero.
@@ -51,6 +53,7 @@ type importProgress struct {
 	Cluster      Header
 	FileChecksum uint32
 	Prefix       []byte
+	IsReleased   bool
 	Offset       int64
 }
 
@@ -82,7 +85,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
 	}
 	progress := progressFile{
-		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum, Prefix: []byte(config.Prefix)},
+		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased},
 		path:           config.Path + ProgressSuffix, logger: config.Logger,
 	}
 	if isRecent(progress.path, config.MaxResumeAge) {
@@ -138,6 +141,9 @@ func visitPages(
 		}
 		if err == nil {
 			selected := slices.DeleteFunc(current.entries, func(entry Entry) bool { return !strings.HasPrefix(entry.Key, config.Prefix) })
+			for index := 0; config.IsReleased && index < len(selected); index++ {
+				selected[index].Owner = ""
+			}
 			err = runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error { return visit(ctx, selected, input.fileState) })
 		}
 		if err != nil {
@@ -155,13 +161,13 @@ type progressFile struct {
 	isDisabled bool
 }
 
-// load starts from the stored offset if the stored file and cluster match those of p.
+// load starts from the stored offset if the stored file, cluster and options match those of p.
 func (p *progressFile) load() {
 	var stored importProgress
 	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {
 		return
 	}
-	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum && bytes.Equal(stored.Prefix, p.Prefix) {
+	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum && bytes.Equal(stored.Prefix, p.Prefix) && stored.IsReleased == p.IsReleased {
 		p.Offset = stored.Offset
 	}
 }

@@ -23,6 +23,16 @@ const (
 	maxConcurrentChecks = 8
 )
 
+// growth is what entries add to each of their replicas.
+type growth struct {
+	diskBytes, indexBytes int64
+}
+
+func (g *growth) add(other growth) {
+	g.diskBytes += other.diskBytes
+	g.indexBytes += other.indexBytes
+}
+
 // CheckEntries implements Destination.
 func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) error {
 	for _, entry := range entries {
@@ -44,12 +54,16 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 			items, err := d.Client.GetMany(ctx, keys...)
 			for index, existing := range items {
 				entry := batch[index]
-				if !d.IsForced && existing.Owner != "" && existing.Owner != entry.getWriterName() {
+				isDisplacing := existing.Owner != "" && existing.Owner != entry.getWriterName()
+				if isDisplacing && !d.IsForced && !d.IsReleased {
 					return fmt.Errorf("key %q now belongs to writer %q: --force takes it", entry.Key, existing.Owner)
 				}
-				addedBytes := getStoredBytes(entry.Value) - getStoredBytes(existing.Value)
+				added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
 				mutex.Lock()
-				d.addedBytes[ring.HashKey(entry.Key)] += addedBytes
+				d.slotGrowths[ring.HashKey(entry.Key)].add(added)
+				if isDisplacing {
+					d.displacedOwners[existing.Owner] = entry.Key
+				}
 				mutex.Unlock()
 			}
 			return err
@@ -75,14 +89,8 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if err := d.checkCapacity(status); err != nil {
 		return err
 	}
-	if !d.IsForced {
-		connected, err := d.Admin.FilterConnectedWriters(ctx, d.checkedNames)
-		if err != nil {
-			return err
-		}
-		if len(connected) > 0 {
-			return fmt.Errorf("a live process holds the writer name %q: --force fences it", connected[0])
-		}
+	if err := d.checkLiveWriters(ctx); err != nil {
+		return err
 	}
 	if err := d.findRetiredNames(ctx); err != nil {
 		return err
@@ -90,26 +98,54 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	return d.checkRetiredNames()
 }
 
+// checkLiveWriters returns an error if the import would fence a live process or take its keys, and may not.
+func (d *clusterDestination) checkLiveWriters(ctx context.Context) error {
+	names := maps.Clone(d.checkedNames)
+	for name := range d.displacedOwners {
+		names[name] = true
+	}
+	liveNames, err := d.Admin.FilterConnectedWriters(ctx, names)
+	for _, name := range liveNames {
+		switch {
+		case name == releasingWriterName && d.checkedNames[name]:
+			return fmt.Errorf("another import is writing as %q: wait until it has ended", name)
+		case d.IsForced:
+		case d.checkedNames[name]:
+			return fmt.Errorf("a live process holds the writer name %q: --released restores the keys without an owner, and --force fences that process", name)
+		default:
+			return fmt.Errorf("key %q belongs to the live writer %q: --force takes it, and leaves that writer its other keys", d.displacedOwners[name], name)
+		}
+	}
+	if d.IsForced {
+		return nil // A writer credential may not list the names, and a forced import does not depend on them.
+	}
+	return err
+}
+
 // checkCapacity returns an error if a range or a node cannot take its part of the entries.
 func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 	if status.Leader == "" {
 		return errors.New("the controller has no leader, so no writer can be opened")
 	}
-	requiredBytes := map[string]int64{}
+	nodeGrowths := map[string]growth{}
 	for _, target := range status.Ranges {
 		if !target.IsWritable {
 			return fmt.Errorf("slots %d-%d cannot save a write now: see ringkv status", target.FirstSlot, target.LastSlot)
 		}
-		for _, addedBytes := range d.addedBytes[target.FirstSlot : int(target.LastSlot)+1] {
-			for _, address := range target.Voters {
-				requiredBytes[address] += addedBytes
+		// A node that is down or copying gets the keys later.
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(target.Voters, target.Target)))) {
+			sum := nodeGrowths[address]
+			for _, added := range d.slotGrowths[target.FirstSlot : int(target.LastSlot)+1] {
+				sum.add(added)
 			}
+			nodeGrowths[address] = sum
 		}
 	}
 	for _, member := range status.Nodes {
-		if required := requiredBytes[member.Address]; member.HasAnswered && required > member.FreeBytes {
-			return fmt.Errorf("node %s needs at least %s for the keys, and has %s free",
-				member.Address, humanize.IBytes(uint64(required)), humanize.IBytes(uint64(member.FreeBytes)))
+		required := nodeGrowths[member.Address]
+		if member.HasAnswered && required.diskBytes > member.FreeBytes {
+			return fmt.Errorf("node %s needs at least %s of disk space for the keys, and has %s free",
+				member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
 		}
 	}
 	return nil

@@ -20,9 +20,11 @@ const redisScanCount = 1000
 type RedisConfig struct {
 	// Source describes a Redis or Valkey server, or any node of a cluster of them.
 	Source *redis.Options
-	// Owner is the writer name that gets the keys, and Prefix selects them.
+	// Owner is the writer name that gets the keys, or empty to release them. Prefix selects them.
 	Owner, Prefix string
-	Destination   Destination
+	// SkipsOtherTypes omits the keys that are not strings, each of which is otherwise an error.
+	SkipsOtherTypes bool
+	Destination     Destination
 	// PageTimeout bounds the time to read and then check or write one page, unless it is zero.
 	PageTimeout time.Duration
 }
@@ -71,6 +73,11 @@ func connectRedis(ctx context.Context, options *redis.Options) (shards []*redis.
 	}
 	cluster := redis.NewClusterClient(&redis.ClusterOptions{
 		Addrs: []string{options.Addr}, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig, ContextTimeoutEnabled: true,
+		// ClusterOptions has no database number.
+		NewClient: func(shardOptions *redis.Options) *redis.Client {
+			shardOptions.DB = options.DB
+			return redis.NewClient(shardOptions)
+		},
 	})
 	var mutex sync.Mutex
 	err = cluster.ForEachMaster(ctx, func(_ context.Context, shard *redis.Client) error {
@@ -86,7 +93,7 @@ var globCharacter = regexp.MustCompile(`[\\*?\[\]]`)
 
 // visitRedisPages passes the selected string keys of all shards to visit, in pages of bounded size.
 func visitRedisPages(ctx context.Context, config RedisConfig, shards []*redis.Client, visit func(context.Context, []Entry) error) (RedisSummary, error) {
-	reader := redisReader{owner: config.Owner, visit: visit, summary: RedisSummary{SkippedCounts: map[string]int{}}}
+	reader := redisReader{config: config, visit: visit, summary: RedisSummary{SkippedCounts: map[string]int{}}}
 	pattern := globCharacter.ReplaceAllString(config.Prefix, `\$0`) + "*"
 	for _, reader.shard = range shards {
 		for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
@@ -107,7 +114,7 @@ func visitRedisPages(ctx context.Context, config RedisConfig, shards []*redis.Cl
 
 type redisReader struct {
 	shard   *redis.Client
-	owner   string
+	config  RedisConfig
 	visit   func(context.Context, []Entry) error
 	summary RedisSummary
 }
@@ -127,6 +134,8 @@ func (r *redisReader) readKeys(ctx context.Context, keys []string) error {
 		case err != nil:
 			return err
 		case keyType == "none":
+		case keyType != "string" && !r.config.SkipsOtherTypes:
+			return fmt.Errorf("key %.64q is a %s, and only strings can be copied: --prefix selects other keys, and --skip-other-types omits such keys", key, keyType)
 		case keyType != "string":
 			r.summary.SkippedCounts[keyType]++
 		case length > record.MaxValueBytes:
@@ -150,9 +159,10 @@ func newOversizeError(key string, valueBytes int64) error {
 }
 
 func (r *redisReader) readValues(ctx context.Context, keys []string) error {
-	values, lifetimes, pipeline := make([]*redis.StringCmd, len(keys)), make([]*redis.DurationCmd, len(keys)), r.shard.Pipeline()
+	values, lifetimes, pipeline := make([]*redis.StringCmd, len(keys)), make([]*redis.Cmd, len(keys)), r.shard.Pipeline()
 	for index, key := range keys {
-		values[index], lifetimes[index] = pipeline.Get(ctx, key), pipeline.PTTL(ctx, key)
+		// Pipeliner.PTTL converts to a time.Duration, which overflows at 292 years.
+		values[index], lifetimes[index] = pipeline.Get(ctx, key), pipeline.Do(ctx, "pttl", key)
 	}
 	_, _ = pipeline.Exec(ctx) // Each command has its own error.
 	// PTTL returns these for a key that never expires, and for one that does not exist.
@@ -160,18 +170,19 @@ func (r *redisReader) readValues(ctx context.Context, keys []string) error {
 	var entries []Entry
 	for index, key := range keys {
 		value, err := values[index].Bytes()
-		switch lifetime, lifetimeErr := lifetimes[index].Result(); {
-		case errors.Is(err, redis.Nil) || lifetime == absent:
+		switch milliseconds, lifetimeErr := lifetimes[index].Int64(); {
+		case errors.Is(err, redis.Nil) || milliseconds == absent:
 		case err != nil || lifetimeErr != nil:
 			return fmt.Errorf("read key %.64q: %w", key, errors.Join(err, lifetimeErr))
 		case len(key) > record.MaxKeyBytes || len(value) > record.MaxValueBytes:
 			return newOversizeError(key, int64(len(value)))
-		case lifetime > record.MaxTTL:
-			return fmt.Errorf("key %.64q expires in %v, and the limit is %v: change that with PERSIST or EXPIRE", key, lifetime, record.MaxTTL)
-		case lifetime != persistent:
-			entries = append(entries, Entry{Key: key, Owner: r.owner, Value: value, TTL: lifetime + time.Millisecond}) // PTTL rounds down.
+		case milliseconds >= record.MaxTTL.Milliseconds():
+			return fmt.Errorf("key %.64q expires in %d s, and the limit is %.0f s: change that with PERSIST or EXPIRE", key, milliseconds/1000, record.MaxTTL.Seconds())
+		case milliseconds != persistent:
+			ttl := time.Duration(milliseconds+1) * time.Millisecond // PTTL rounds down.
+			entries = append(entries, Entry{Key: key, Owner: r.config.Owner, Value: value, TTL: ttl})
 		default:
-			entries = append(entries, Entry{Key: key, Owner: r.owner, Value: value})
+			entries = append(entries, Entry{Key: key, Owner: r.config.Owner, Value: value})
 		}
 	}
 	r.summary.KeyCount += uint64(len(entries))
