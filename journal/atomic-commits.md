@@ -78,7 +78,21 @@ intent to a client. An abort follows a chosen witness, after which no quorum can
 - **A backup** first pauses commits, and a snapshot in which some key's newest record is an intent is invalid. Any two valid snapshots then have every
   committed member and no other, so an export may change its voters within a slot.
 
-A key that a plain write creates again after its tombstone was purged has no tie to earlier commits.
+### After a purge
+
+A purge erases `Grouped`, so a key that is created again looks as if it had never been in a commit. A view that was cut off for 10 s showed it beside the old
+values of the other keys. Replicas are safe by rule 5. The new record always has a new generation, and readers now treat **a tagged record of another generation than the one that they hold** as grouped.
+
+| path | rule |
+|---|---|
+| A stream | While a slot's group waits or is being read, every tagged key of the slot joins it. That replaced the check for a record that had overtaken a read |
+| A new source | Such a record waits for the reconcile. Other changes are still applied at once |
+| An own write, a plain read | The write waits for the stream, and the read leaves the view alone. An absent key no longer counts as a previous version: commits may have created and deleted it |
+| `GetMany` in pages | A second pass is always read, and such a record in it is a disagreement |
+
+Rejected: holding back every tagged key during a reconcile, which delays them by a barrier at each failover; a mark on the slot that outlives the purge, which needs a new disk format;
+and trusting a lag below the purge delay, which fails with a stopped clock. The cost is that the first write of a tagged key, if the writer's own client watches it, returns only with its delivery.
+3,000 ledger seeds with re-created keys did not find the fault, and each case of `internal/view/groups_test.go` does.
 
 ## Review
 

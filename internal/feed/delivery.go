@@ -159,9 +159,9 @@ func (f *Feed) addChanges(s *stream, creditBytes int, needsProgress bool) int {
 // selectChange reads and encodes the record of next once in a round, however many streams send it.
 func (f *Feed) selectChange(selected *selection, next *change) {
 	shared := &f.round.encodings[next.sequence%uint64(len(f.round.encodings))]
-	if shared.roundID != f.round.id || shared.sequence != next.sequence {
+	if shared.roundID != f.round.id || shared.sequence != next.sequence || selected.stream.groups.isHoldingSlot(next.key) {
 		saved, hasValue := f.store.PeekSaved(next.handle, next.key)
-		if !hasValue || f.isLarge(&saved) || isGrouped(&saved) {
+		if !hasValue || f.isLarge(&saved) || selected.stream.isGrouped(&saved) {
 			f.selectRecord(selected, &saved, hasValue)
 			return
 		}

@@ -41,9 +41,19 @@ type groupQueue struct {
 	isScheduled, isAwaitingBarrier bool
 }
 
-// isGrouped reports whether saved may be part of a commit. An absent key may have been deleted by one.
-func isGrouped(saved *record.Record) bool {
-	return saved.Grouped || saved.Version.IsZero() && ring.HasTag(saved.Key)
+// isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
+// an absent key may have been deleted by a commit, and any tagged key created again after one.
+func (s *stream) isGrouped(saved *record.Record) bool {
+	return saved.Grouped || saved.Version.IsZero() && ring.HasTag(saved.Key) || s.groups.isHoldingSlot(saved.Key)
+}
+
+// isHoldingSlot reports whether key has a tag, and its slot a group that is not sent yet.
+func (q *groupQueue) isHoldingSlot(key string) bool {
+	if len(q.waiting)+len(q.reading) == 0 || !ring.HasTag(key) {
+		return false
+	}
+	slot := ring.HashKey(key)
+	return q.groupsBySlot[slot] != nil || slices.ContainsFunc(q.reading, func(read *group) bool { return read.slot == slot })
 }
 
 // HandleGroupedSaved is HandleSaved for a grouped record.
@@ -180,7 +190,7 @@ func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, tota
 		case !f.refreshBarrier(s):
 		case errors != nil:
 			f.failStream(s, wire.StatusUnavailable)
-		case s.startedRequest != startedRequest || slices.ContainsFunc(records, f.isOvertaken):
+		case s.startedRequest != startedRequest:
 			f.requeueGroups(s)
 		default:
 			for index := range records {
@@ -191,12 +201,6 @@ func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, tota
 			f.finishGroups(s, records)
 		}
 	})
-}
-
-// isOvertaken reports whether the key of read has a newer record, which the stream may have sent outside any group.
-func (f *Feed) isOvertaken(read record.Record) bool {
-	current, _ := f.store.PeekSaved(0, read.Key)
-	return current.Version != read.Version && !isGrouped(&current)
 }
 
 func (f *Feed) requeueGroups(s *stream) {

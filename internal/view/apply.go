@@ -47,22 +47,26 @@ func (p *partition) applyRecords(data []byte) (err error) {
 		}
 		p.view.table.prefetchStates(group.tags[:count])
 		for index := range count {
-			saved := &group.records[index]
-			if saved.Grouped || len(p.stagedRecords) > 0 {
-				if isStaged, err := p.stageRecord(saved, group.presences[index]); err != nil {
-					return err
-				} else if isStaged {
-					continue
-				}
-			}
-			if !p.deferRecord(saved, group.presences[index]) {
-				if err := p.applyRecord(saved, group.tags[index], nil, p.startedRequest); err != nil {
-					return err
-				}
+			if err := p.receiveRecord(&group.records[index], group.presences[index], group.tags[index]); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// receiveRecord applies saved, which is borrowed memory, now or later.
+func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePresence, keyTag tag) error {
+	p.supersedePendingValues(saved)
+	switch {
+	case presence == wire.ValueOmitted:
+		p.confirmStaged(saved.Key)
+	case presence == wire.ValueIncluded && p.mustStage(saved):
+		return p.stageRecord(saved, nil, p.startedRequest)
+	case p.deferRecord(saved, presence):
+		return nil
+	}
+	return p.applyRecord(saved, keyTag, nil, p.startedRequest)
 }
 
 // applyRecord applies the record that the source had when its stream was at startedRequest.

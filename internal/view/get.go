@@ -70,9 +70,9 @@ func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) 
 			item.Value = []byte{}
 		}
 	}
-	// A grouped record would reach a view without the rest of its commit.
-	if !saved.Version.IsZero() && !saved.Grouped {
-		for _, v := range o.reader.views {
+	for _, v := range o.reader.views {
+		// The record must not reach a view without the rest of a commit.
+		if !saved.Version.IsZero() && !v.mayFollowCommit(saved) {
 			v.applyOverlay(saved, o.startTime)
 		}
 	}

@@ -19,10 +19,10 @@ const maxPassCount = 16
 type groupRead struct {
 	// slots has an element for each key: its slot if another tagged key shares it, and otherwise -1. It is nil if none does.
 	slots []int
-	// splitSlots took several replies in this pass, and groupedSlots have a grouped record.
-	splitSlots, groupedSlots map[int]bool
+	// splitSlots took several replies in this pass. In changedSlots, a key may have been in a commit since the last.
+	splitSlots, changedSlots map[int]bool
 	// lastVersions holds the versions of the last pass, by index.
-	lastVersions map[int]record.Version
+	lastVersions []record.Version
 	passCount    int
 }
 
@@ -43,7 +43,7 @@ func (k *keyRead) sortBySlot(indexes []int) {
 			slots[index] = -1
 		}
 	}
-	k.groupRead = groupRead{slots: slots, splitSlots: map[int]bool{}, groupedSlots: map[int]bool{}, lastVersions: map[int]record.Version{}}
+	k.groupRead = groupRead{slots: slots, splitSlots: map[int]bool{}, changedSlots: map[int]bool{}, lastVersions: make([]record.Version, len(k.keys))}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(slots[a], slots[b]) })
 }
 
@@ -68,9 +68,11 @@ func (k *keyRead) finishPage(indexes []int, records []record.Record) error {
 		return nil
 	}
 	for position := range records {
-		if records[position].Grouped {
-			k.groupedSlots[k.slots[indexes[position]]] = true
+		saved, index := &records[position], indexes[position]
+		if last := k.lastVersions[index]; k.passCount == 0 || saved.Version != last && mayFollowCommit(saved, last) {
+			k.changedSlots[k.slots[index]] = true
 		}
+		k.lastVersions[index] = saved.Version
 	}
 	if k.isSplitAt(indexes, len(records)) {
 		k.splitSlots[k.slots[indexes[len(records)]]] = true
@@ -78,15 +80,9 @@ func (k *keyRead) finishPage(indexes []int, records []record.Record) error {
 	if len(k.calls) > 0 || len(k.splitSlots) == 0 {
 		return nil
 	}
-	changedSlots := map[int]bool{}
-	for index, slot := range k.slots {
-		if last, isRead := k.lastVersions[index]; k.splitSlots[slot] && k.groupedSlots[slot] && (!isRead || last != k.items[index].Version) {
-			changedSlots[slot], k.lastVersions[index] = true, k.items[index].Version
-		}
-	}
 	var repeated []int
 	for index, slot := range k.slots {
-		if changedSlots[slot] {
+		if k.splitSlots[slot] && k.changedSlots[slot] {
 			repeated = append(repeated, index)
 		}
 	}
@@ -94,6 +90,7 @@ func (k *keyRead) finishPage(indexes []int, records []record.Record) error {
 		return fmt.Errorf("%w: the keys with the tag of %.64q exceed one reply, and changed in each of %d passes", session.ErrUnavailable, k.keys[repeated[0]], maxPassCount)
 	}
 	clear(k.splitSlots)
+	clear(k.changedSlots)
 	slices.SortStableFunc(repeated, func(a, b int) int { return cmp.Compare(k.slots[a], k.slots[b]) })
 	k.distribute(repeated)
 	return nil

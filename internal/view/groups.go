@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // The grouped records of an update hold each commit whole, together with those that the stream sent before. A view
@@ -64,38 +63,65 @@ type stage struct {
 	lastBlockingID uint64
 }
 
-// stageRecord reports whether saved, which is borrowed memory, waits for publishGroups.
-func (p *partition) stageRecord(saved *record.Record, presence wire.ValuePresence) (isStaged bool, err error) {
+// mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
+// the version held. A purge erases the flag of a grouped key, and the key's next record then has a new generation.
+func mayFollowCommit(saved *record.Record, held record.Version) bool {
+	return saved.Grouped || saved.Version.Generation != held.Generation && ring.HasTag(saved.Key)
+}
+
+func (v *View) mayFollowCommit(saved *record.Record) bool {
+	if saved.Grouped || !ring.HasTag(saved.Key) {
+		return saved.Grouped
+	}
+	found := v.table.lookUp(saved.Key)
+	return mayFollowCommit(saved, getHeldVersion(&found))
+}
+
+// mustStage reports whether saved waits for publishGroups. A source sends no other record ahead of a commit
+// in its slot, but the view may lack commits from before the stream, or hold some back.
+func (p *partition) mustStage(saved *record.Record) bool {
+	if saved.Grouped || len(p.stagedRecords) == 0 && p.hasCompletedVerifications(p.lastBlockingID) {
+		return saved.Grouped
+	}
+	_, isKeyStaged := p.stagedIndexes[saved.Key]
+	return isKeyStaged || p.view.mayFollowCommit(saved)
+}
+
+// confirmStaged follows a version of key that came without its value. Only an absence could undo what that confirms.
+func (p *partition) confirmStaged(key string) {
+	if index, isStaged := p.stagedIndexes[key]; isStaged && p.stagedRecords[index].decoded == nil {
+		p.stagedRecords[index].isDiscarded = true
+	}
+}
+
+// stageRecord keeps saved, which has its value and may be borrowed memory, for publishGroups. decoded, unless nil, is the entry for it.
+func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedRequest uint64) (err error) {
+	if !p.route.span.Contains(ring.HashKey(saved.Key)) {
+		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
+	}
+	if decoded == nil && !saved.Version.IsZero() {
+		if decoded, err = newRecordEntry(saved, 0); err != nil {
+			return err
+		}
+	}
+	staged := stagedRecord{Record: record.Record{Header: saved.Header}, decoded: decoded, startedRequest: startedRequest}
+	if decoded == nil {
+		staged.Key = strings.Clone(saved.Key)
+	} else {
+		staged.Key, staged.Owner.Name = decoded.getKey(), decoded.getOwner()
+	}
 	index, isKeyStaged := p.stagedIndexes[saved.Key]
 	switch {
-	case !saved.Grouped && !isKeyStaged:
-		return false, nil
-	case presence == wire.ValueOmitted:
-		// Only an absence could undo what the version confirms.
-		if isKeyStaged && p.stagedRecords[index].decoded == nil {
-			p.stagedRecords[index].isDiscarded = true
+	case !isKeyStaged:
+		if p.stagedIndexes == nil {
+			p.stagedIndexes = map[string]int{}
 		}
-		return false, nil
-	case presence == wire.ValueFollows || !p.route.span.Contains(ring.HashKey(saved.Key)):
-		return false, fmt.Errorf("key %q cannot be published with its group", saved.Key)
+		p.stagedIndexes[staged.Key], p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, staged)
+	case decoded == nil || startedRequest >= p.stagedRecords[index].startedRequest && saved.Version.Compare(p.stagedRecords[index].Version) >= 0:
+		// Otherwise a later record has overtaken this large one.
+		p.stagedRecords[index] = staged
 	}
-	p.supersedePendingValues(saved)
-	staged := stagedRecord{Record: record.Record{Header: saved.Header}, startedRequest: p.startedRequest}
-	if saved.Version.IsZero() {
-		staged.Key = strings.Clone(saved.Key)
-	} else if staged.decoded, err = newRecordEntry(saved, 0); err != nil {
-		return false, err
-	} else {
-		staged.Key, staged.Owner.Name = staged.decoded.getKey(), staged.decoded.getOwner()
-	}
-	if p.stagedIndexes == nil {
-		p.stagedIndexes = map[string]int{}
-	}
-	if !isKeyStaged {
-		index, p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, stagedRecord{})
-	}
-	p.stagedIndexes[staged.Key], p.stagedRecords[index] = index, staged
-	return true, nil
+	return nil
 }
 
 // publishGroups applies the staged records, unless a readable key may be behind them.
@@ -152,8 +178,8 @@ func (p *partition) applyStaged(staged *stagedRecord) {
 	p.startedRequest = current
 }
 
-// HandleOwnCommit is HandleOwnWrite for the records of a commit, or for one grouped record. A view that
-// lacks the previous version of one may also lack the commit that wrote it, so done waits for its stream.
+// HandleOwnCommit is HandleOwnWrite for the records of a commit, or for one that may follow a commit. A view that lacks
+// the previous version of one may also lack the commit that wrote or deleted it, so done waits for its stream.
 func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duration, done func()) {
 	r.recordOwnWrite(records[0].Key)
 	remainingCount := 1
@@ -190,21 +216,13 @@ func (v *View) hasVersion(key string, version record.Version) bool {
 	return getHeldVersion(&found).Compare(version) >= 0
 }
 
-// hasPrevious reports whether the view has saved, or applyOverlay would put it directly over its previous version.
+// hasPrevious reports whether the view has saved, or the version that its link names as the previous one.
+// An absent key is no such version: commits may have created and deleted it since.
 func (v *View) hasPrevious(saved *record.Record, startTime time.Duration) bool {
-	found, previous := v.table.lookUp(saved.Key), saved.Link.Previous
-	switch p := v.findPartition(found.tag); {
-	case startTime <= v.reader.incarnationTime:
-		return false
-	case found.entry == nil:
-		return previous.IsZero() && p.isListed(saved.Key, listingComplete) && p.getAbsenceTime(saved.Key) < startTime
-	case !found.entry.isVisible() || found.getState().isObsolete:
-		return false
-	case found.entry.version.IsZero():
-		return previous.IsZero() && found.getState().absenceTime < startTime
-	default:
-		return found.entry.version == previous || v.hasVersion(saved.Key, saved.Version)
-	}
+	found := v.table.lookUp(saved.Key)
+	held := getHeldVersion(&found)
+	return startTime > v.reader.incarnationTime && !held.IsZero() &&
+		(saved.Link != nil && held == saved.Link.Previous || held.Compare(saved.Version) >= 0)
 }
 
 // awaitCommit calls done once the stream has delivered records, which are saved. It does not use their values.

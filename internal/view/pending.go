@@ -53,10 +53,8 @@ func (p *partition) supersedePendingValues(saved *record.Record) {
 
 // deferRecord reports whether saved, which is borrowed memory, will be applied later.
 func (p *partition) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
-	p.supersedePendingValues(saved)
 	reader := p.view.reader
-	if presence != wire.ValueFollows &&
-		(presence == wire.ValueOmitted || !reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount) {
+	if presence == wire.ValueIncluded && (!reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount) {
 		return false
 	}
 	added := &pendingValue{Record: *saved, startedRequest: p.startedRequest}
@@ -115,7 +113,15 @@ func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
 }
 
 func (p *partition) applyPendingValue(pending *pendingValue, decoded *entry) {
-	if !pending.isSuperseded && p.applyRecord(&pending.Record, computeTag(pending.Key), decoded, pending.startedRequest) != nil {
+	var err error
+	switch {
+	case pending.isSuperseded:
+	case p.mustStage(&pending.Record):
+		err = p.stageRecord(&pending.Record, decoded, pending.startedRequest)
+	default:
+		err = p.applyRecord(&pending.Record, computeTag(pending.Key), decoded, pending.startedRequest)
+	}
+	if err != nil {
 		p.view.reader.failStream(p)
 		return
 	}

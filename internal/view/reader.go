@@ -173,11 +173,11 @@ func (r *Reader) Close() {
 // HandleOwnWrite makes the client's reads and views reflect saved, a write of its
 // own that was first sent at the loop time startTime, and then calls done.
 //
-// That is before HandleOwnWrite returns, unless a view learned that the key was
-// absent while the write was in flight. The key may then have been deleted and
-// purged after the write, and done waits for a barrier.
+// That is before HandleOwnWrite returns, unless a view learned that the key was absent while the
+// write was in flight, or may lack a commit before it. The key may then have been deleted and
+// purged after the write, or before it, and done waits for the view's stream.
 func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, done func()) {
-	if saved.Grouped {
+	if slices.ContainsFunc(r.views, func(v *View) bool { return v.mayFollowCommit(&saved) && v.isCovering(saved.Key) }) {
 		r.HandleOwnCommit([]record.Record{saved}, startTime, done)
 		return
 	}

@@ -117,6 +117,15 @@ func (c *Cluster) Delete(key, owner string) record.Record {
 	return c.save(record.Record{Key: key, Header: record.Header{Deleted: true, Owner: record.Writer{Name: owner}}})
 }
 
+// Commit saves value under key and deletes deletedKey, which has the same tag. Each node exposes both at once.
+func (c *Cluster) Commit(key string, value []byte, deletedKey string) {
+	delay := c.ReplicationDelay
+	c.ReplicationDelay = simnet.Delay{Minimum: delay.Maximum}
+	c.save(record.Record{Key: key, Header: record.Header{Grouped: true, ValueLength: uint32(len(value))}, Value: value})
+	c.save(record.Record{Key: deletedKey, Header: record.Header{Grouped: true, Deleted: true}})
+	c.ReplicationDelay = delay
+}
+
 func (c *Cluster) save(saved record.Record) record.Record {
 	writes := c.History[saved.Key]
 	switch last := len(writes) - 1; {

@@ -26,6 +26,8 @@ type Node struct {
 	router  eventloop.Router
 	// IsIsolated cuts the node off from the other nodes, but not from clients.
 	IsIsolated bool
+	// IsInconsistent makes every slot count as one that may hold part of a commit.
+	IsInconsistent bool
 	// IsDiskFailing makes every disk read fail.
 	IsDiskFailing bool
 	// ExtraBarrierDelay slows every barrier.
@@ -99,7 +101,11 @@ func (n *Node) expose(key string, writeCount int) {
 	}
 	n.positions[key] = position{writeCount: writeCount}
 	n.head.Entry++
-	if slot := ring.HashKey(key); n.ring != nil && n.ring.FindRange(slot).HasVoter(n.ID) {
+	switch slot := ring.HashKey(key); {
+	case n.ring == nil || !n.ring.FindRange(slot).HasVoter(n.ID):
+	case n.cluster.History[key][writeCount-1].Grouped:
+		n.Feed.HandleGroupedSaved(slot, key)
+	default:
 		n.Feed.HandleSaved(slot, key, 0)
 	}
 }
@@ -127,6 +133,9 @@ func (n *Node) GetRing() *ring.Ring { return n.ring }
 func (n *Node) GetBarrierStart(slot ring.Slot) (time.Duration, bool) {
 	return n.barrierStart, n.barrierStart != 0 && n.ring.FindRange(slot).HasVoter(n.ID)
 }
+
+// IsSlotConsistent implements feed.Replica.
+func (n *Node) IsSlotConsistent(ring.Slot) bool { return !n.IsInconsistent }
 
 // RunBarrier implements feed.Replica.
 func (n *Node) RunBarrier(_ ring.Slot, done func(ok bool)) {

@@ -21,8 +21,7 @@ type ledger struct {
 	faults  *injector
 	prefix  string
 	keys    []string
-	// deletesZeros makes a commit delete a key whose balance is zero. No plain write then creates a key,
-	// which after a purge would have no tie to that commit.
+	// deletesZeros makes a commit delete a key whose balance is zero. A plain acquisition may create it again after its purge.
 	deletesZeros bool
 	cancelsCalls bool
 	interval     time.Duration
@@ -195,11 +194,7 @@ func (t *teller) acquireKeys(keys []string) {
 
 func (t *teller) acquireAccounts() { t.acquireKeys(t.pickKeys()) }
 
-func (t *teller) acquireAccount() {
-	if !t.ledger.deletesZeros {
-		t.acquireKeys(t.pickKeys()[:1])
-	}
-}
+func (t *teller) acquireAccount() { t.acquireKeys(t.pickKeys()[:1]) }
 
 func (t *teller) newPosting(key string, balance int) posting {
 	if balance == 0 && t.ledger.deletesZeros {

@@ -21,7 +21,7 @@ var commitMutations = []mutation{
 	newMutation("commit-read-from-inconsistent-slot", "feed/groups.go", "if !request.IsAtomic || !slices", "if true || !slices"),
 	disableCondition("commit-watermark-passes-group", "feed/stream.go", "s.groups.hasChange"),
 	newMutation("commit-published-during-reconcile", "view/groups.go", "return p.phase == phaseFollowing && !slices", "return true || !slices"),
-	newMutation("commit-overlaid-without-previous", "view/groups.go", "found.entry.version == previous ||", "true ||"),
-	newMutation("commit-overlaid-by-plain-read", "view/get.go", " && !saved.Grouped", ""),
+	newMutation("commit-overlaid-without-previous", "view/groups.go", "held == saved.Link.Previous ||", "true ||"),
+	newMutation("commit-overlaid-by-plain-read", "view/get.go", " && !v.mayFollowCommit(saved)", ""),
 	newMutation("commit-intent-is-exported", "cut/participant.go", "p.omitIntentRanges(p.listVotedRanges())", "p.listVotedRanges()"),
 }
