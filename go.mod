@@ -2,6 +2,9 @@ module github.com/helmsgate/ringkv
 
 go 1.26.0
 
+// The pattern ./... omits the C library, so that it needs no C++ compiler. Name ./libringkv to build it.
+ignore ./libringkv
+
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/chromedp/chromedp v0.24.0

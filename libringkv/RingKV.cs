@@ -4,6 +4,7 @@ using System;
 using System.Collections.Generic;
 using System.Runtime.InteropServices;
 using System.Text;
+using System.Threading;
 
 namespace RingKV
 {
@@ -16,121 +17,211 @@ namespace RingKV
         internal RingKVException(Status status) : base(Native.GetLastError()) { Status = status; }
     }
 
-    /// <summary>Bytes that the library owns. They are valid as long as their <see cref="Item"/>.</summary>
-    [StructLayout(LayoutKind.Sequential)]
+    /// <summary>Tracks the library's memory behind some items. Version advances whenever that memory may be freed.</summary>
+    sealed class Lifetime
+    {
+        public long Version;
+        /// <summary>The calls that advance Version, for an error message.</summary>
+        public string EndingCalls;
+    }
+
+    /// <summary>A key, value or name. An access to memory that the library may have freed throws ObjectDisposedException.</summary>
     public unsafe struct Bytes
     {
-        readonly byte* data;
-        readonly UIntPtr length;
+        readonly Native.Bytes native;
+        readonly Lifetime lifetime;
+        readonly long version;
+        // The contents, for the result of a future, which outlives its native memory.
+        readonly byte[] copy;
 
-        internal Bytes(byte* data, int length) { this.data = data; this.length = (UIntPtr)length; }
-
-        /// <summary>With <see cref="Length"/>, it makes a ReadOnlySpan without a copy.</summary>
-        public byte* Data => data;
-        public int Length => (int)length;
-
-        public byte[] ToArray()
+        internal Bytes(Native.Bytes native, Lifetime lifetime, long version, byte[] copy)
         {
-            var copy = new byte[Length];
-            if (Length > 0) Marshal.Copy((IntPtr)data, copy, 0, Length);
-            return copy;
+            this.native = native;
+            this.lifetime = lifetime;
+            this.version = version;
+            this.copy = copy;
         }
 
+        /// <summary>With <see cref="Length"/>, it makes a ReadOnlySpan without a copy. The pointer is valid until Reader.EndTick, or until the Future is disposed.</summary>
+        public byte* Data => lifetime == null || lifetime.Version == version ? native.Data :
+            throw new ObjectDisposedException(nameof(Bytes), $"the bytes were valid until {lifetime.EndingCalls}: call ToArray or ToString before that");
+        public int Length => native.Length;
+
+        public byte[] ToArray() => copy != null ? (byte[])copy.Clone() : new Native.Bytes(Data, Length).ToArray();
+
         /// <summary>Decodes UTF-8.</summary>
-        public override string ToString() => Length == 0 ? "" : Encoding.UTF8.GetString(data, Length);
+        public override string ToString() => copy != null ? Encoding.UTF8.GetString(copy) : new Native.Bytes(Data, Length).ToString();
     }
 
-    /// <summary>The state of one key. Its bytes are valid until Reader.EndTick, or until its Future is disposed.</summary>
-    [StructLayout(LayoutKind.Sequential)]
+    /// <summary>The state of one key. The bytes of a Reader's item are valid until its EndTick. Those of a Future's item stay valid.</summary>
     public struct Item
     {
-        public Bytes Key, Value, Owner;
-        public ulong Generation, Counter;
-        public long LagNanoseconds;
-        internal int isFound, reserved;
+        internal Native.Item native;
+        internal Lifetime lifetime;
+        internal long version;
+        // The key, value and owner of a future's item.
+        internal byte[][] copies;
 
-        public bool IsFound => isFound != 0;
+        public Bytes Key => new Bytes(native.Key, lifetime, version, copies?[0]);
+        public Bytes Value => new Bytes(native.Value, lifetime, version, copies?[1]);
+        public Bytes Owner => new Bytes(native.Owner, lifetime, version, copies?[2]);
+        public ulong Generation => native.Generation;
+        public ulong Counter => native.Counter;
+        public long LagNanoseconds => native.LagNanoseconds;
+        public bool IsFound => native.IsFound != 0;
+
+        // It stores a reference only if that changes, since each such store runs the collector's write barrier.
+        internal void Borrow(ref Native.Item source, Lifetime owner)
+        {
+            native = source;
+            version = owner.Version;
+            if (lifetime != owner) lifetime = owner;
+            copies = null;
+        }
     }
 
-    /// <summary>Keys in native memory, so that a tick encodes none. Build it once for a working set.</summary>
-    public sealed unsafe class KeyList : IDisposable
+    /// <summary>A native object. Dispose it; it has no finalizer. A later call throws ObjectDisposedException.</summary>
+    public abstract class Handle : IDisposable
     {
-        internal Bytes* Keys;
-        public int Count { get; private set; }
+        readonly IntPtr pointer;
+        // One for each Reference, and one until Dispose. The object is closed at 0.
+        int referenceCount = 1, isDisposed;
 
-        public KeyList(params string[] keys) : this(Array.ConvertAll(keys, Encoding.UTF8.GetBytes)) { }
+        internal Handle(IntPtr pointer) { this.pointer = pointer; }
+        internal abstract void Close(IntPtr closed);
+        /// <summary>If it is true, Dispose waits for the calls of other threads, so that the error of Close is its own.</summary>
+        internal virtual bool CanCloseFail => false;
 
-        public KeyList(byte[][] encoded)
+        /// <summary>Keeps the native object open.</summary>
+        internal struct Reference : IDisposable
         {
-            long byteCount = (long)encoded.Length * sizeof(Bytes);
-            foreach (byte[] key in encoded) byteCount += key.Length;
-            Keys = (Bytes*)Marshal.AllocHGlobal((IntPtr)(byteCount + 1));
-            byte* next = (byte*)(Keys + encoded.Length);
-            foreach (byte[] key in encoded)
+            internal Handle Target;
+
+            public IntPtr Pointer => Target.pointer;
+            public void Dispose() => Target.RemoveReference();
+        }
+
+        internal Reference AddReference()
+        {
+            for (;;)
             {
-                Marshal.Copy(key, 0, (IntPtr)next, key.Length);
-                Keys[Count++] = new Bytes(next, key.Length);
-                next += key.Length;
+                int count = Volatile.Read(ref referenceCount);
+                if (count == 0 || Volatile.Read(ref isDisposed) != 0) throw new ObjectDisposedException(GetType().Name);
+                if (Interlocked.CompareExchange(ref referenceCount, count + 1, count) == count) return new Reference { Target = this };
             }
         }
 
+        void RemoveReference()
+        {
+            if (Interlocked.Decrement(ref referenceCount) == 0) Close(pointer);
+        }
+
         public void Dispose()
         {
-            Marshal.FreeHGlobal((IntPtr)Keys);
-            Keys = null;
-            Count = 0;
+            if (Interlocked.Exchange(ref isDisposed, 1) != 0) return;
+            if (CanCloseFail)
+            {
+                SpinWait.SpinUntil(() => Interlocked.CompareExchange(ref referenceCount, 0, 1) == 1);
+                Close(pointer);
+            }
+            else RemoveReference();
+        }
+
+        internal unsafe delegate Status Operation(IntPtr handle, Native.Bytes* keys, IntPtr* future);
+
+        /// <summary>Starts an operation whose outcome is a future.</summary>
+        internal unsafe Future Start(Operation operation, params string[] keys)
+        {
+            IntPtr future;
+            using (var list = new KeyList(keys))
+            using (Reference self = AddReference()) Native.Check(operation(self.Pointer, list.Keys, &future));
+            return new Future(future);
         }
     }
 
-    /// <summary>A native object. Dispose it, once no thread uses it; it has no finalizer.</summary>
-    public abstract class Handle : IDisposable
+    /// <summary>Keys in native memory, so that a tick encodes none. Build it once for a working set.</summary>
+    public sealed unsafe class KeyList : Handle
     {
-        IntPtr pointer;
+        internal Native.Bytes* Keys => (Native.Bytes*)memory;
+        readonly IntPtr memory;
+        public int Count { get; }
 
-        internal Handle(IntPtr pointer) { this.pointer = pointer; }
-        internal IntPtr Pointer => pointer != IntPtr.Zero ? pointer : throw new ObjectDisposedException(GetType().Name);
-        internal abstract void Close(IntPtr closed);
+        public KeyList(params string[] keys) : this(Array.ConvertAll(keys, Encoding.UTF8.GetBytes)) { }
+        public KeyList(byte[][] encoded) : this(CopyKeys(encoded), encoded.Length) { }
+        KeyList(IntPtr memory, int count) : base(memory) { this.memory = memory; Count = count; }
+        internal override void Close(IntPtr closed) => Marshal.FreeHGlobal(closed);
 
-        public void Dispose()
+        static IntPtr CopyKeys(byte[][] encoded)
         {
-            IntPtr closed = System.Threading.Interlocked.Exchange(ref pointer, IntPtr.Zero);
-            if (closed != IntPtr.Zero) Close(closed);
+            long byteCount = (long)encoded.Length * sizeof(Native.Bytes);
+            foreach (byte[] key in encoded) byteCount += key.Length;
+            var keys = (Native.Bytes*)Marshal.AllocHGlobal((IntPtr)(byteCount + 1));
+            byte* next = (byte*)(keys + encoded.Length);
+            for (int index = 0; index < encoded.Length; next += encoded[index++].Length)
+            {
+                Marshal.Copy(encoded[index], 0, (IntPtr)next, encoded[index].Length);
+                keys[index] = new Native.Bytes(next, encoded[index].Length);
+            }
+            return (IntPtr)keys;
         }
     }
 
     public sealed unsafe class Future : Handle
     {
+        readonly Lifetime lifetime = new Lifetime { EndingCalls = "Future.Dispose" };
+
         internal Future(IntPtr pointer) : base(pointer) { }
-        internal override void Close(IntPtr closed) => Native.ringkv_free_future(closed);
+
+        internal override void Close(IntPtr closed)
+        {
+            lifetime.Version++;
+            Native.ringkv_free_future(closed);
+        }
 
         /// <summary>Status.Pending until the operation is complete. It never blocks.</summary>
-        public Status Status => Native.ringkv_wait(Pointer, 0);
+        public Status Status { get { using (Reference self = AddReference()) return Native.ringkv_wait(self.Pointer, 0); } }
 
         /// <summary>The result of Client.FetchTTL, once it has succeeded.</summary>
-        public long TTLNanoseconds => Native.ringkv_get_ttl(Pointer);
+        public long TTLNanoseconds { get { using (Reference self = AddReference()) return Native.ringkv_get_ttl(self.Pointer); } }
 
-        /// <summary>Blocks, and returns the result or throws the error. The items are valid until Dispose.</summary>
+        /// <summary>Blocks, and returns a copy of the result or throws the error.</summary>
         public Item[] Wait(long timeoutMilliseconds = -1)
         {
-            Native.Check(Native.ringkv_wait(Pointer, timeoutMilliseconds));
-            Item* items = Native.ringkv_get_result(Pointer, out UIntPtr count);
-            return Native.CopyItems(items, count);
+            using (Reference self = AddReference())
+            {
+                Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
+                Native.Item* source = Native.ringkv_get_result(self.Pointer, out UIntPtr count);
+                var items = new Item[(int)count];
+                for (int index = 0; index < items.Length; index++, source++)
+                {
+                    items[index].Borrow(ref *source, lifetime);
+                    items[index].copies = new[] { source->Key.ToArray(), source->Value.ToArray(), source->Owner.ToArray() };
+                }
+                return items;
+            }
         }
 
         /// <summary>Is Wait for WriterWatch.Poll.</summary>
         public WriterEvent[] WaitForWriterEvents(long timeoutMilliseconds = -1)
         {
-            Native.Check(Native.ringkv_wait(Pointer, timeoutMilliseconds));
-            WriterEvent* events = Native.ringkv_get_writer_events(Pointer, out UIntPtr count);
-            var copy = new WriterEvent[(int)count];
-            for (int index = 0; index < copy.Length; index++) copy[index] = events[index];
-            return copy;
+            using (Reference self = AddReference())
+            {
+                Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
+                Native.WriterEvent* source = Native.ringkv_get_writer_events(self.Pointer, out UIntPtr count);
+                var events = new WriterEvent[(int)count];
+                for (int index = 0; index < events.Length; index++, source++)
+                {
+                    events[index] = new WriterEvent { Name = new Bytes(source->Name, lifetime, 0, source->Name.ToArray()), Epoch = source->Epoch, IsAlive = source->IsAlive != 0 };
+                }
+                return events;
+            }
         }
 
         /// <summary>Blocks, throws the error if there is one, and disposes the future.</summary>
         public void WaitAndDispose()
         {
-            using (this) Wait();
+            using (this)
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_wait(self.Pointer, -1));
         }
     }
 
@@ -138,6 +229,7 @@ namespace RingKV
     {
         Client(IntPtr pointer) : base(pointer) { }
         internal override void Close(IntPtr closed) => Native.Check(Native.ringkv_close(closed));
+        internal override bool CanCloseFail => true;
 
         public static Client Connect(string addresses, string credentialsFile = "", ulong clusterID = 0, long timeoutMilliseconds = 0, bool disableCompression = false)
         {
@@ -153,40 +245,40 @@ namespace RingKV
             }
         }
 
-        public Future Fetch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_fetch(Pointer, list.Keys, (UIntPtr)list.Count, future));
+        public Future Fetch(params string[] keys) => Start((handle, list, future) => Native.ringkv_fetch(handle, list, (UIntPtr)keys.Length, future), keys);
 
-        public Future FetchTTL(string key) => Native.Start(new[] { key }, (list, future) => Native.ringkv_fetch_ttl(Pointer, list.Keys[0], future));
+        public Future FetchTTL(string key) => Start((handle, list, future) => Native.ringkv_fetch_ttl(handle, list[0], future), key);
 
         public View OpenView(long maxBytes = 0)
         {
-            Native.Check(Native.ringkv_open_view(Pointer, maxBytes, out IntPtr view));
+            IntPtr view;
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_open_view(self.Pointer, maxBytes, out view));
             return new View(view);
         }
 
         public Writer OpenWriter(string name, ulong ifEpoch = 0, long leaseMilliseconds = 0)
         {
             var options = new Native.WriterOptions { IfEpoch = ifEpoch, LeaseMilliseconds = leaseMilliseconds };
-            Native.Check(Native.ringkv_open_writer(Pointer, Native.EncodeText(name), &options, out IntPtr writer));
+            IntPtr writer;
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_open_writer(self.Pointer, Native.EncodeText(name), &options, out writer));
             return new Writer(writer);
         }
 
         public WriterWatch WatchWriters(string prefix)
         {
             IntPtr watch;
-            using (var list = new KeyList(prefix)) Native.Check(Native.ringkv_open_writer_watch(Pointer, list.Keys[0], out watch));
+            using (var list = new KeyList(prefix))
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_open_writer_watch(self.Pointer, list.Keys[0], out watch));
             return new WriterWatch(watch);
         }
     }
 
-    /// <summary>The state of a writer name. Name is valid until its Future is disposed.</summary>
-    [StructLayout(LayoutKind.Sequential)]
+    /// <summary>The state of a writer name.</summary>
     public struct WriterEvent
     {
         public Bytes Name;
         public ulong Epoch;
-        internal int isAlive;
-
-        public bool IsAlive => isAlive != 0;
+        public bool IsAlive { get; internal set; }
     }
 
     public sealed unsafe class WriterWatch : Handle
@@ -195,7 +287,7 @@ namespace RingKV
         internal override void Close(IntPtr closed) => Native.ringkv_close_writer_watch(closed);
 
         /// <summary>Future.WaitForWriterEvents returns its result.</summary>
-        public Future Poll() => Native.Start(new string[0], (list, future) => Native.ringkv_poll_writers(Pointer, future));
+        public Future Poll() => Start((handle, list, future) => Native.ringkv_poll_writers(handle, future));
     }
 
     public sealed unsafe class View : Handle
@@ -203,51 +295,103 @@ namespace RingKV
         internal View(IntPtr pointer) : base(pointer) { }
         internal override void Close(IntPtr closed) => Native.ringkv_close_view(closed);
 
-        public long LagNanoseconds => Native.ringkv_get_lag(Pointer);
-        public void SetTick(TimeSpan delay, TimeSpan interval) => Native.Check(Native.ringkv_set_tick(Pointer, delay.Ticks * 100, interval.Ticks * 100));
-        public Future Watch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_watch(Pointer, list.Keys, (UIntPtr)list.Count, future));
-        public Future Unwatch(params string[] keys) => Native.Start(keys, (list, future) => Native.ringkv_unwatch(Pointer, list.Keys, (UIntPtr)list.Count, future));
-        public Future WatchPrefix(string prefix) => Native.Start(new[] { prefix }, (list, future) => Native.ringkv_watch_prefix(Pointer, list.Keys[0], future));
-        public Future UnwatchPrefix(string prefix) => Native.Start(new[] { prefix }, (list, future) => Native.ringkv_unwatch_prefix(Pointer, list.Keys[0], future));
+        public long LagNanoseconds { get { using (Reference self = AddReference()) return Native.ringkv_get_lag(self.Pointer); } }
+
+        public void SetTick(TimeSpan delay, TimeSpan interval)
+        {
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_set_tick(self.Pointer, delay.Ticks * 100, interval.Ticks * 100));
+        }
+
+        public Future Watch(params string[] keys) => Start((handle, list, future) => Native.ringkv_watch(handle, list, (UIntPtr)keys.Length, future), keys);
+        public Future Unwatch(params string[] keys) => Start((handle, list, future) => Native.ringkv_unwatch(handle, list, (UIntPtr)keys.Length, future), keys);
+        public Future WatchPrefix(string prefix) => Start((handle, list, future) => Native.ringkv_watch_prefix(handle, list[0], future), prefix);
+        public Future UnwatchPrefix(string prefix) => Start((handle, list, future) => Native.ringkv_unwatch_prefix(handle, list[0], future), prefix);
 
         public Reader OpenReader()
         {
-            Native.Check(Native.ringkv_open_reader(Pointer, out IntPtr reader));
+            IntPtr reader;
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_open_reader(self.Pointer, out reader));
             return new Reader(reader);
         }
     }
 
-    /// <summary>Reads a view from memory. One thread at a time may use it.</summary>
+    /// <summary>Reads a view from memory. One thread at a time may use it and its items.</summary>
     public sealed unsafe class Reader : Handle
     {
+        readonly Lifetime tickLifetime = new Lifetime { EndingCalls = "Reader.EndTick or Dispose" };
+        readonly Lifetime changesLifetime = new Lifetime { EndingCalls = "the next Reader.TakeChanges, EndTick or Dispose" };
+        // The lists that the keys of this tick's items point into.
+        readonly Dictionary<KeyList, Reference> keyLists = new Dictionary<KeyList, Reference>();
+        Native.Item[] nativeItems = new Native.Item[0];
+
         internal Reader(IntPtr pointer) : base(pointer) { }
-        internal override void Close(IntPtr closed) => Native.ringkv_close_reader(closed);
+
+        internal override void Close(IntPtr closed)
+        {
+            InvalidateItems();
+            Native.ringkv_close_reader(closed);
+        }
 
         /// <summary>Returns false if key is not watched. It leaves item.Key empty.</summary>
         public bool TryGet(string key, out Item item)
         {
             byte[] encoded = Encoding.UTF8.GetBytes(key);
-            Status status;
-            fixed (byte* data = encoded) status = Native.ringkv_get(Pointer, new Bytes(data, encoded.Length), out item);
-            item.Key = default(Bytes);
-            return CheckWatched(status);
+            using (Reference self = AddReference())
+            fixed (byte* data = encoded)
+            {
+                Native.Item source;
+                Status status = Native.ringkv_get(self.Pointer, new Native.Bytes(data, encoded.Length), &source);
+                source.Key = default(Native.Bytes);
+                item = default(Item);
+                item.Borrow(ref source, tickLifetime);
+                return CheckWatched(status);
+            }
         }
 
-        /// <summary>Sets an item for each key without allocating, and returns false if any is not watched.</summary>
+        /// <summary>Sets an item for each key, and returns false if any is not watched. It allocates only for a longer list than before.</summary>
         public bool TryGetMany(KeyList keys, Item[] items)
         {
             if (items.Length < keys.Count) throw new ArgumentException($"items has {items.Length} elements for {keys.Count} keys");
-            fixed (Item* results = items) return CheckWatched(Native.ringkv_get_many(Pointer, keys.Keys, (UIntPtr)keys.Count, results));
+            if (nativeItems.Length < keys.Count) nativeItems = new Native.Item[keys.Count];
+            using (Reference self = AddReference())
+            fixed (Native.Item* source = nativeItems)
+            {
+                if (!keyLists.ContainsKey(keys)) keyLists.Add(keys, keys.AddReference());
+                Status status = Native.ringkv_get_many(self.Pointer, keys.Keys, (UIntPtr)keys.Count, source);
+                for (int index = 0; index < keys.Count; index++) items[index].Borrow(ref source[index], tickLifetime);
+                return CheckWatched(status);
+            }
         }
 
         /// <summary>The items are valid until the next TakeChanges or EndTick.</summary>
         public Item[] TakeChanges()
         {
-            Native.Check(Native.ringkv_take_changes(Pointer, out Item* items, out UIntPtr count));
-            return Native.CopyItems(items, count);
+            using (Reference self = AddReference())
+            {
+                changesLifetime.Version++;
+                Native.Check(Native.ringkv_take_changes(self.Pointer, out Native.Item* source, out UIntPtr count));
+                var items = new Item[(int)count];
+                for (int index = 0; index < items.Length; index++) items[index].Borrow(ref source[index], changesLifetime);
+                return items;
+            }
         }
 
-        public void EndTick() => Native.ringkv_end_tick(Pointer);
+        public void EndTick()
+        {
+            using (Reference self = AddReference())
+            {
+                InvalidateItems();
+                Native.ringkv_end_tick(self.Pointer);
+            }
+        }
+
+        void InvalidateItems()
+        {
+            tickLifetime.Version++;
+            changesLifetime.Version++;
+            foreach (Reference reference in keyLists.Values) reference.Dispose();
+            keyLists.Clear();
+        }
 
         static bool CheckWatched(Status status)
         {
@@ -293,8 +437,9 @@ namespace RingKV
     {
         internal Writer(IntPtr pointer) : base(pointer) { }
         internal override void Close(IntPtr closed) => Native.Check(Native.ringkv_close_writer(closed));
+        internal override bool CanCloseFail => true;
 
-        public ulong Epoch => Native.ringkv_get_epoch(Pointer);
+        public ulong Epoch { get { using (Reference self = AddReference()) return Native.ringkv_get_epoch(self.Pointer); } }
 
         /// <summary>Starts a write whose failure only Flush and Dispose report.</summary>
         public void Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Native.Check(StartPut(key, value, options, null));
@@ -306,46 +451,47 @@ namespace RingKV
             return new Future(future);
         }
 
-        public Future Delete(string key) => Native.Start(new[] { key }, (list, future) => Native.ringkv_delete(Pointer, list.Keys[0], future));
-        public Future Acquire(string key, bool isForced = false) => Native.Start(new[] { key }, (list, future) => Native.ringkv_acquire(Pointer, list.Keys[0], isForced ? 1 : 0, future));
-        public Future LoadOwnKeys(string prefix) => Native.Start(new[] { prefix }, (list, future) => Native.ringkv_load_own_keys(Pointer, list.Keys[0], future));
-        public Future Adopt(string name, ulong epoch) => Native.Start(new[] { name }, (list, future) => Native.ringkv_adopt(Pointer, list.Keys[0], epoch, future));
-        public Future Flush() => Native.Start(new string[0], (list, future) => Native.ringkv_flush(Pointer, future));
+        public Future Delete(string key) => Start((handle, list, future) => Native.ringkv_delete(handle, list[0], future), key);
+        public Future Acquire(string key, bool isForced = false) => Start((handle, list, future) => Native.ringkv_acquire(handle, list[0], isForced ? 1 : 0, future), key);
+        public Future LoadOwnKeys(string prefix) => Start((handle, list, future) => Native.ringkv_load_own_keys(handle, list[0], future), prefix);
+        public Future Adopt(string name, ulong epoch) => Start((handle, list, future) => Native.ringkv_adopt(handle, list[0], epoch, future), name);
+        public Future Flush() => Start((handle, list, future) => Native.ringkv_flush(handle, future));
 
         /// <summary>If finalValue is null, the key keeps its value.</summary>
-        public Future Release(string key, byte[] finalValue = null) => Native.Start(new[] { key }, (list, future) =>
+        public Future Release(string key, byte[] finalValue = null) => Start((handle, list, future) =>
         {
             fixed (byte* data = finalValue)
             {
-                var value = new Bytes(data, finalValue?.Length ?? 0);
-                return Native.ringkv_release(Pointer, list.Keys[0], finalValue == null ? null : &value, future);
+                var value = new Native.Bytes(data, finalValue?.Length ?? 0);
+                return Native.ringkv_release(handle, list[0], finalValue == null ? null : &value, future);
             }
-        });
+        }, key);
 
         public Future AcquireGroup(string[] keys, bool isForced = false) =>
-            Native.Start(keys, (list, future) => Native.ringkv_acquire_group(Pointer, list.Keys, (UIntPtr)list.Count, isForced ? 1 : 0, future));
+            Start((handle, list, future) => Native.ringkv_acquire_group(handle, list, (UIntPtr)keys.Length, isForced ? 1 : 0, future), keys);
 
         /// <summary>Dispose the future at once to leave a failure to Flush.</summary>
-        public Future Commit(Batch batch) => Native.Start(batch.Keys.ToArray(), (keys, future) =>
+        public Future Commit(Batch batch) => Start((handle, keys, future) =>
         {
             Native.Write[] writes = batch.Writes.ToArray();
             using (var values = new KeyList(batch.Values.ToArray()))
             {
                 for (int index = 0; index < writes.Length; index++)
                 {
-                    writes[index].Key = keys.Keys[index];
+                    writes[index].Key = keys[index];
                     writes[index].Value = values.Keys[index];
                 }
-                fixed (Native.Write* first = writes) return Native.ringkv_commit(Pointer, first, (UIntPtr)writes.Length, future);
+                fixed (Native.Write* first = writes) return Native.ringkv_commit(handle, first, (UIntPtr)writes.Length, future);
             }
-        });
+        }, batch.Keys.ToArray());
 
         Status StartPut(string key, byte[] value, PutOptions options, IntPtr* future)
         {
             byte[] encoded = Encoding.UTF8.GetBytes(key);
+            using (Reference self = AddReference())
             fixed (byte* keyData = encoded, valueData = value)
             {
-                return Native.ringkv_put_with_options(Pointer, new Bytes(keyData, encoded.Length), new Bytes(valueData, value.Length), options, future);
+                return Native.ringkv_put_with_options(self.Pointer, new Native.Bytes(keyData, encoded.Length), new Native.Bytes(valueData, value.Length), options, future);
             }
         }
     }
@@ -353,6 +499,42 @@ namespace RingKV
     static unsafe class Native
     {
         const string Library = "ringkv";
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct Bytes
+        {
+            public readonly byte* Data;
+            readonly UIntPtr length;
+
+            public Bytes(byte* data, int length) { Data = data; this.length = (UIntPtr)length; }
+            public int Length => (int)length;
+
+            public byte[] ToArray()
+            {
+                var copy = new byte[Length];
+                if (Length > 0) Marshal.Copy((IntPtr)Data, copy, 0, Length);
+                return copy;
+            }
+
+            public override string ToString() => Length == 0 ? "" : Encoding.UTF8.GetString(Data, Length);
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct Item
+        {
+            public Bytes Key, Value, Owner;
+            public ulong Generation, Counter;
+            public long LagNanoseconds;
+            public int IsFound, Reserved;
+        }
+
+        [StructLayout(LayoutKind.Sequential)]
+        public struct WriterEvent
+        {
+            public Bytes Name;
+            public ulong Epoch;
+            public int IsAlive;
+        }
 
         [StructLayout(LayoutKind.Sequential)]
         public struct Config
@@ -380,15 +562,6 @@ namespace RingKV
             public PutOptions Options;
         }
 
-        public delegate Status Operation(KeyList keys, IntPtr* future);
-
-        public static Future Start(string[] keys, Operation operation)
-        {
-            IntPtr future;
-            using (var list = new KeyList(keys)) Check(operation(list, &future));
-            return new Future(future);
-        }
-
         public static void Check(Status status)
         {
             if (status != Status.Ok) throw new RingKVException(status);
@@ -403,13 +576,6 @@ namespace RingKV
             int length = 0;
             while (text[length] != 0) length++;
             return new Bytes(text, length).ToString();
-        }
-
-        public static Item[] CopyItems(Item* items, UIntPtr count)
-        {
-            var copy = new Item[(int)count];
-            for (int index = 0; index < copy.Length; index++) copy[index] = items[index];
-            return copy;
         }
 
         [DllImport(Library)] static extern byte* ringkv_get_last_error();
@@ -431,7 +597,7 @@ namespace RingKV
         [DllImport(Library)] public static extern long ringkv_get_lag(IntPtr view);
         [DllImport(Library)] public static extern Status ringkv_open_reader(IntPtr view, out IntPtr reader);
         [DllImport(Library)] public static extern void ringkv_close_reader(IntPtr reader);
-        [DllImport(Library)] public static extern Status ringkv_get(IntPtr reader, Bytes key, out Item item);
+        [DllImport(Library)] public static extern Status ringkv_get(IntPtr reader, Bytes key, Item* item);
         [DllImport(Library)] public static extern Status ringkv_get_many(IntPtr reader, Bytes* keys, UIntPtr count, Item* items);
         [DllImport(Library)] public static extern Status ringkv_take_changes(IntPtr reader, out Item* items, out UIntPtr count);
         [DllImport(Library)] public static extern void ringkv_end_tick(IntPtr reader);

@@ -18,7 +18,12 @@ struct ringkv_writer_watch {
     uintptr_t handle;
 };
 
+// A symbol of the Go runtime. The reference below makes a linker take the runtime, which nothing calls, from an archive.
+extern "C" void crosscall2();
+
 namespace {
+
+[[gnu::used]] const auto go_runtime_reference = crosscall2;
 
 template <typename Target>
 bridge_request make_request(bridge_operation operation, const Target *target, const ringkv_bytes *arguments = nullptr, size_t argument_count = 0,

@@ -49,7 +49,8 @@ const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_
 int64_t ringkv_get_ttl(ringkv_future *future) { return future != nullptr && future->status == RINGKV_OK ? future->ttl_nanoseconds : 0; }
 
 void ringkv_free_future(ringkv_future *future) {
-    if (future != nullptr && --future->reference_count == 0) delete future;
+    // In a child, destroying the condition variable would wait for threads of the parent.
+    if (future != nullptr && !is_forked_process() && --future->reference_count == 0) delete future;
 }
 
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner) {

@@ -1,8 +1,6 @@
 //go:build linux && cgo
 
-// Command libringkv is the C library. Build it with
-//
-//	go build -buildmode=c-shared -o libringkv.so ./libringkv
+// Command libringkv is the C library, which scripts/build-library.sh builds and installs.
 //
 // Its native half, in C++, implements ringkv.h: it reads from a table in C memory, and queues
 // every other call. This half runs the Go client, executes that queue and fills the table.
@@ -10,6 +8,7 @@ package main
 
 /*
 #cgo CXXFLAGS: -std=c++17 -O2 -Wall -Wextra -fvisibility=hidden
+#cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create
 #include "bridge.h"
 */
 import "C"

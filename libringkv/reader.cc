@@ -216,12 +216,17 @@ void start_tracking_changes(bridge_table &table) {
 ringkv_status ringkv_open_reader(ringkv_view *view, ringkv_reader **reader) {
     if (view == nullptr || reader == nullptr) return report_error(RINGKV_INVALID, "view or reader is NULL");
     *reader = new ringkv_reader{{}, view->table, {}, {}};
+    std::lock_guard lock(view->table->write_mutex);
     view->table->reclaimer.add_reservation(&(*reader)->reservation);
     return RINGKV_OK;
 }
 
 void ringkv_close_reader(ringkv_reader *reader) {
-    if (reader != nullptr) reader->table->reclaimer.remove_reservation(&reader->reservation);
+    if (reader == nullptr) return;
+    {
+        std::lock_guard lock(reader->table->write_mutex);
+        reader->table->reclaimer.remove_reservation(&reader->reservation);
+    }
     delete reader;
 }
 

@@ -6,8 +6,8 @@
 #pragma once
 
 #include <atomic>
+#include <cstddef>
 #include <cstdint>
-#include <mutex>
 #include <vector>
 
 namespace ringkv {
@@ -47,11 +47,12 @@ public:
         return false;
     }
 
+    Block *allocate_block(size_t byte_count);
+
+    // One thread at a time may call the methods below.
     void add_reservation(Reservation *reservation);
     void remove_reservation(Reservation *reservation);
-
-    // Only the writer calls the three methods below. It retires a block after it has unlinked it.
-    Block *allocate_block(size_t byte_count);
+    // block must be unlinked.
     void retire_block(Block *block, size_t byte_count);
     // Frees retired blocks, if enough bytes or time have accumulated to pay for the scan.
     void collect_blocks(int64_t now);
@@ -70,8 +71,6 @@ private:
     // retired_bytes_ is the size of retired_, and kept_bytes_ its size after the last collection.
     size_t retired_bytes_ = 0, kept_bytes_ = 0;
     int64_t collection_time_ = 0;
-
-    std::mutex reservations_mutex_;
     std::vector<Reservation *> reservations_;
 };
 

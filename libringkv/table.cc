@@ -1,8 +1,12 @@
 // The writer's side of a table. reader.cc has the other.
 #include "table.hh"
 
+#include <pthread.h>
+
 #include <algorithm>
 #include <random>
+#include <unordered_set>
+#include <utility>
 
 using namespace ringkv;
 
@@ -36,14 +40,53 @@ uint64_t draw_seed() {
     return std::uniform_int_distribution<uint64_t>()(device) | 1;
 }
 
+// Every table of the process. It is never destroyed, because the Go half runs during exit.
+struct Registry {
+    std::mutex mutex;
+    std::unordered_set<bridge_table *> tables;
+};
+
+Registry &registry = *new Registry;
+
+// A child has only the thread that forked, so no other thread may hold a mutex of a table, or be in a publication.
+void lock_tables() {
+    registry.mutex.lock();
+    for (bridge_table *table : registry.tables) {
+        table->write_mutex.lock();
+        table->changes_mutex.lock();
+    }
+}
+
+void unlock_tables() {
+    for (bridge_table *table : registry.tables) {
+        table->changes_mutex.unlock();
+        table->write_mutex.unlock();
+    }
+    registry.mutex.unlock();
+}
+
+[[maybe_unused]] const int fork_handler_error = pthread_atfork(lock_tables, unlock_tables, unlock_tables);
+
+void submit_change(bridge_table &table, StagedChange change) {
+    if (table.group_bucket != kUnknownBucket) return table.staged_changes.push_back(std::move(change));
+    std::lock_guard lock(table.write_mutex);
+    table.apply_change(change);
+}
+
 }  // namespace
 
 bridge_table::bridge_table(size_t max_reserved_bytes) : hash_seed(draw_seed()), reclaimer(max_reserved_bytes) {
     for (auto &watermark : watermarks) watermark = kNoWatermark;
     resize_cells();
+    std::lock_guard lock(registry.mutex);
+    registry.tables.insert(this);
 }
 
 bridge_table::~bridge_table() {
+    {
+        std::lock_guard lock(registry.mutex);
+        registry.tables.erase(this);
+    }
     CellArray *current = cells;
     for (size_t index = 0; index <= current->mask; index++) operator delete(current->get_cell(index).record);
     operator delete(current);
@@ -91,14 +134,27 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
         const bool needs_group = group_sequence % 2 == 0 && key.find('{') != key.npos;
         if (2 * (used_count + 1) > cells.load()->mask) resize_cells();
         if (needs_group) {
-            bridge_begin_group(this, tag & kTagBucketMask);
+            begin_publication(tag & kTagBucketMask);
             group_stamps[kUnknownBucket] = group_sequence + 1;
         }
         used_count += insert_record(*cells, tag, record);
         record_count++;
-        if (needs_group) bridge_end_group(this);
+        if (needs_group) end_publication();
     }
     return nullptr;
+}
+
+void bridge_table::apply_change(const StagedChange &change) {
+    const Record *record = change.record;
+    const std::string_view key = record == nullptr ? change.removed_key : record->get_key();
+    const Record *previous = replace_record(change.tag, key, change.record);
+    if (record != nullptr && record->has_version()) {
+        if (previous == nullptr || previous->generation != record->generation || previous->counter != record->counter) mark_changed(key);
+    } else if (previous != nullptr && previous->is_found) {
+        // A value that becomes absent is a change, and a tombstone whose version is forgotten is none.
+        // ringkv_take_changes skips a removed key, unless it is under a loaded prefix.
+        mark_changed(key);
+    }
 }
 
 void bridge_table::mark_changed(std::string_view key) {
@@ -134,24 +190,21 @@ void bridge_set_watermarks(bridge_table *table, const int64_t *watermarks) {
 }
 
 void bridge_set_item(bridge_table *table, uint32_t bucket, ringkv_item header, const char *key, const char *value, const char *owner) {
-    std::lock_guard lock(table->write_mutex);
     Record *record = create_record(table->reclaimer, header, key, value, owner);
-    const Record *previous = table->replace_record(table->hash_key(record->get_key()) | bucket, record->get_key(), record);
-    bool has_new_version = previous == nullptr || previous->generation != record->generation || previous->counter != record->counter;
-    // A tombstone whose version is forgotten is no change. A value that becomes absent is.
-    if (record->has_version() ? has_new_version : previous != nullptr && previous->is_found) table->mark_changed(record->get_key());
+    submit_change(*table, {table->hash_key(record->get_key()) | bucket, record, {}});
 }
 
-void bridge_remove_key(bridge_table *table, const char *key, size_t length) {
+void bridge_remove_key(bridge_table *table, const char *key, size_t length) { submit_change(*table, {table->hash_key({key, length}), nullptr, {key, length}}); }
+
+void bridge_begin_group(bridge_table *table, uint32_t bucket) { table->group_bucket = bucket; }
+
+void bridge_end_group(bridge_table *table) {
     std::lock_guard lock(table->write_mutex);
-    const Record *previous = table->replace_record(table->hash_key({key, length}), {key, length}, nullptr);
-    // Under a loaded prefix the key has become absent. Otherwise ringkv_take_changes skips it.
-    if (previous != nullptr && previous->is_found) table->mark_changed({key, length});
+    table->begin_publication(std::exchange(table->group_bucket, kUnknownBucket));
+    for (const StagedChange &change : table->staged_changes) table->apply_change(change);
+    table->end_publication();
+    table->staged_changes.clear();
 }
-
-void bridge_begin_group(bridge_table *table, uint32_t bucket) { table->group_stamps[bucket] = ++table->group_sequence + 1; }
-
-void bridge_end_group(bridge_table *table) { ++table->group_sequence; }
 
 void bridge_set_prefix(bridge_table *table, const char *prefix, size_t length, int is_loaded) {
     std::lock_guard lock(table->write_mutex);

@@ -3,6 +3,7 @@
 
 #include <cstring>
 #include <memory>
+#include <mutex>
 #include <string>
 #include <unordered_map>
 
@@ -51,6 +52,13 @@ struct CellArray : Block {
     size_t get_byte_count() const { return sizeof(CellArray) + (mask + 1) * sizeof(Cell); }
 };
 
+// A change that waits for the end of its group. record is NULL for a removal.
+struct StagedChange {
+    uint64_t tag;
+    Record *record;
+    std::string removed_key;
+};
+
 }  // namespace ringkv
 
 struct bridge_table {
@@ -64,6 +72,9 @@ struct bridge_table {
     ringkv::Cell *find_cell(uint64_t tag, std::string_view key);
     // Sets the record of key, or removes it if record is NULL. It returns the previous record, which is retired.
     const ringkv::Record *replace_record(uint64_t tag, std::string_view key, ringkv::Record *record);
+    void apply_change(const ringkv::StagedChange &change);
+    void begin_publication(uint32_t bucket) { group_stamps[bucket] = ++group_sequence + 1; }
+    void end_publication() { ++group_sequence; }
     void resize_cells();
     void mark_changed(std::string_view key);
 
@@ -82,6 +93,11 @@ struct bridge_table {
     std::atomic<uint64_t> group_stamps[BRIDGE_BUCKET_COUNT + 1] = {};
     ringkv::Reclaimer reclaimer;
 
+    // The open group, which no reader can reach. group_bucket is kUnknownBucket if there is none.
+    uint32_t group_bucket = ringkv::kUnknownBucket;
+    std::vector<ringkv::StagedChange> staged_changes;
+
+    // Readers see a consistent table whenever this is free, so a fork waits for it.
     std::mutex write_mutex;
     // used_count includes the cells of removed keys; record_count does not.
     size_t used_count = 0, record_count = 0;

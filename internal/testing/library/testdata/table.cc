@@ -1,10 +1,12 @@
 // Races readers against the writer of a table, without Go, so that a sanitizer can check it.
+#include <sys/wait.h>
+
 #include <array>
 #include <random>
 #include <thread>
 
-#include "../table.hh"
 #include "check.h"
+#include "table.hh"
 
 namespace {
 
@@ -152,6 +154,29 @@ void test_groups() {
     bridge_close_table(table);
 }
 
+// A child that is forked in the middle of a group reads the state before it.
+void test_fork_in_group() {
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    const ringkv_bytes keys[] = {to_bytes("a{1"), to_bytes("b{1")};
+    for (const ringkv_bytes &key : keys) set_item(table, key.data, 1, 10);
+    publish_watermarks(table);
+    bridge_begin_group(table, '1');
+    set_item(table, keys[0].data, 2, 10);
+    const pid_t child = fork();
+    if (child == 0) {
+        alarm(60);
+        ringkv_reader *reader;
+        ringkv_item items[2];
+        CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK && ringkv_get_many(reader, keys, 2, items) == RINGKV_OK);
+        _exit(items[0].counter != 1 || items[1].counter != 1);
+    }
+    int status;
+    CHECK(waitpid(child, &status, 0) == child && status == 0);
+    bridge_end_group(table);
+    bridge_close_table(table);
+}
+
 // A paused reader keeps one version. A reader that never ends its tick is refused at the limit.
 void test_memory_limit() {
     constexpr size_t value_length = 1 << 20;
@@ -185,5 +210,6 @@ void test_memory_limit() {
 int main() {
     test_concurrent_readers();
     test_groups();
+    test_fork_in_group();
     test_memory_limit();
 }

@@ -1,6 +1,7 @@
-// Calls the library while the runtime collects garbage and handles faults, both of which use signals.
+// Calls the library while the runtime collects garbage, handles faults and starts child processes, all of which use signals.
 using System;
 using System.Collections.Generic;
+using System.Diagnostics;
 using System.Linq;
 using System.Threading;
 using RingKV;
@@ -57,6 +58,58 @@ static class Program
         using (Future group = rescuer.AcquireGroup(new[] { listing, gold })) Require(!group.Wait()[0].IsFound && group.Wait()[1].Value.ToArray()[0] == 7, "the commit");
     }
 
+    static void RequireDisposed(Func<object> access, string description)
+    {
+        try { access(); } catch (ObjectDisposedException) { return; }
+        throw new Exception("expected ObjectDisposedException for " + description);
+    }
+
+    static unsafe void CheckLifetimes(Client client, Writer writer, View view, string key)
+    {
+        string value = new string('v', 1000);
+        writer.Put(key, System.Text.Encoding.UTF8.GetBytes(value));
+        Item acquired;
+        using (Future future = writer.Acquire(key)) acquired = future.Wait()[0];
+        WriterEvent state;
+        using (WriterWatch watch = client.WatchWriters(acquired.Owner.ToString()))
+        using (Future poll = watch.Poll()) state = poll.WaitForWriterEvents().First(each => each.IsAlive);
+        // These reuse the memory of both futures.
+        for (int count = 0; count < 20; count++) writer.PutWithFuture(key + count, new byte[1000]).WaitAndDispose();
+        Require(acquired.Key.ToString() == key && acquired.Value.ToString() == value && acquired.Value.ToArray()[999] == 'v', "an item that outlives its future");
+        Require(state.Name.ToString() == acquired.Owner.ToString(), "an event that outlives its future");
+        RequireDisposed(() => (IntPtr)acquired.Value.Data, "a pointer into a disposed future");
+
+        Reader reader = view.OpenReader();
+        var items = new Item[1];
+        var keys = new KeyList(key);
+        using (keys) reader.TryGetMany(keys, items);
+        using (new KeyList(new string('x', key.Length))) Require(items[0].Key.ToString() == key, "a key that outlives its list");
+        RequireDisposed(() => reader.TryGetMany(new Func<KeyList>(() => { using (var disposed = new KeyList(key)) return disposed; })(), items), "a disposed list");
+        Item change = reader.TakeChanges()[0];
+        reader.TakeChanges();
+        RequireDisposed(() => change.Key.ToString(), "a change after the next TakeChanges");
+        Bytes held = items[0].Value;
+        Require(held.ToString() == value, "a value until the end of its tick");
+        reader.EndTick();
+        RequireDisposed(() => held.ToArray(), "a value after EndTick");
+        reader.TryGet(key, out Item item);
+        reader.Dispose();
+        RequireDisposed(() => item.Value.ToString(), "a value after the reader's Dispose");
+
+        // A future that is disposed during a Wait of another thread stays valid for that call.
+        WriterWatch idleWatch = client.WatchWriters(key);
+        idleWatch.Poll().WaitAndDispose();
+        Future pending = idleWatch.Poll();
+        Exception outcome = null;
+        var waiter = new Thread(() => { try { pending.Wait(); } catch (Exception error) { outcome = error; } });
+        waiter.Start();
+        Thread.Sleep(50);
+        pending.Dispose();
+        idleWatch.Dispose();
+        waiter.Join();
+        Require(outcome is ObjectDisposedException || (outcome as RingKVException)?.Status == Status.Closed, "a closed poll, got " + outcome);
+    }
+
     static void Main(string[] arguments)
     {
         string name = "runtime é/" + Guid.NewGuid();
@@ -66,12 +119,13 @@ static class Program
         {
             CheckTakeover(client, writer, name + " leased");
             view.WatchPrefix(name).WaitAndDispose();
+            CheckLifetimes(client, writer, view, name + "/lifetime");
             List<Thread> threads = Enumerable.Range(0, 3).Select(index => new Thread(() => RunTicks(view, writer, name + index))).ToList();
             threads.ForEach(thread => thread.Start());
             for (int count = 0; count < int.Parse(arguments[1]); count++)
             {
                 GC.Collect();
-                Thread.Sleep(1);
+                using (Process child = Process.Start("true")) child.WaitForExit();
             }
             isStopped = true;
             threads.ForEach(thread => thread.Join());

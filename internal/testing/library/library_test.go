@@ -1,6 +1,7 @@
-//go:build linux && cgo
+//go:build linux
 
-package main
+// Package library tests libringkv from C, C++ and C# programs.
+package library
 
 import (
 	"bufio"
@@ -24,24 +25,35 @@ import (
 )
 
 const (
-	programTimeout = 3 * time.Minute
-	nodeCount      = 4
+	programTimeout  = 3 * time.Minute
+	nodeCount       = 4
+	rootDirectory   = "../../../"
+	sourceDirectory = rootDirectory + "libringkv/"
 )
 
 // fixture holds the built library and the ringkv command.
 type fixture struct{ directory string }
 
 func TestLibrary(t *testing.T) {
+	requirePrograms(t, "cc", "c++")
+	trackSources(t)
 	f := fixture{t.TempDir()}
-	f.run(t, "go", "build", "-buildmode=c-shared", "-o", f.getPath("libringkv.so"), ".")
-	f.run(t, "go", "build", "-o", f.getPath("ringkv"), "../cmd/ringkv")
+	f.run(t, rootDirectory+"scripts/build-library.sh", f.getPath("staging"), "v1.2.3")
+	// Every test then uses an installation that has been moved.
+	require.NoError(t, os.Rename(f.getPath("staging"), f.getPath("prefix")))
+	f.run(t, "go", "build", "-o", f.getPath("ringkv"), rootDirectory+"cmd/ringkv")
 	for name, test := range map[string]func(*testing.T){
 		"calls":      f.testCalls,
 		"guarantees": f.testGuarantees,
+		"host":       f.testHost,
+		"CMake":      f.testCMake,
+		"pkg-config": f.testPkgConfig,
 		"C++ zones": func(t *testing.T) {
-			f.testZones(t, f.compileNative(t, "c++", "-std=c++17", "../examples/zones-cpp/zones.cc"))
+			f.testZones(t, f.compileNative(t, "c++", "-std=c++17", rootDirectory+"examples/zones-cpp/zones.cc"))
 		},
-		"C# zones":       func(t *testing.T) { f.testZones(t, "mono", f.compileManaged(t, "../examples/zones-csharp/Zones.cs")) },
+		"C# zones": func(t *testing.T) {
+			f.testZones(t, "mono", f.compileManaged(t, rootDirectory+"examples/zones-csharp/Zones.cs"))
+		},
 		"managed heap":   f.testManagedRuntimes,
 		"table, address": func(t *testing.T) { f.testTable(t, "address,undefined") },
 		"table, thread":  func(t *testing.T) { f.testTable(t, "thread") },
@@ -53,34 +65,49 @@ func TestLibrary(t *testing.T) {
 	}
 }
 
+func requirePrograms(t *testing.T, names ...string) {
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("%s is not installed; .ci/run installs it", name)
+		}
+	}
+}
+
+// trackSources makes the cached result of this test depend on files that only its child processes read.
+func trackSources(t *testing.T) {
+	for _, directory := range []string{sourceDirectory, sourceDirectory + "packaging", rootDirectory + "scripts", "testdata", "testdata/package"} {
+		_, err := os.ReadDir(directory)
+		require.NoError(t, err)
+	}
+}
+
 func (f fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
 func (f fixture) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), programTimeout)
 	t.Cleanup(cancel)
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "LD_LIBRARY_PATH="+f.directory)
+	command.Env = append(os.Environ(), "LD_LIBRARY_PATH="+f.getPath("prefix/lib"), "PKG_CONFIG_PATH="+f.getPath("prefix/lib/pkgconfig"))
 	return command
 }
 
-func (f fixture) run(t *testing.T, arguments ...string) {
+func (f fixture) run(t *testing.T, arguments ...string) string {
 	t.Helper()
 	output, err := f.newCommand(t, arguments...).CombinedOutput()
 	require.NoError(t, err, "%q: %s", arguments, output)
+	return string(output)
 }
 
 func (f fixture) compileNative(t *testing.T, compiler ...string) string {
 	path := filepath.Join(t.TempDir(), "program")
-	f.run(t, append(compiler, "-O1", "-Wall", "-Wextra", "-Wpedantic", "-Werror", "-pthread", "-I.", "-o", path, "-L"+f.directory, "-lringkv")...)
+	f.run(t, append(compiler, "-O1", "-Wall", "-Wextra", "-Wpedantic", "-Werror", "-pthread", "-I"+f.getPath("prefix/include"), "-o", path, "-L"+f.getPath("prefix/lib"), "-lringkv")...)
 	return path
 }
 
 func (f fixture) compileManaged(t *testing.T, source string) string {
-	if _, err := exec.LookPath("mcs"); err != nil {
-		t.Skip("mcs is not installed; .ci/run installs it")
-	}
+	requirePrograms(t, "mcs")
 	path := filepath.Join(t.TempDir(), "program.exe")
-	f.run(t, "mcs", "-unsafe", "-warnaserror", "-out:"+path, "RingKV.cs", source)
+	f.run(t, "mcs", "-unsafe", "-warnaserror", "-out:"+path, f.getPath("prefix/share/ringkv/RingKV.cs"), source)
 	return path
 }
 
@@ -153,10 +180,42 @@ func (f fixture) testCalls(t *testing.T) {
 	f.run(t, path, addresses)
 }
 
+func (f fixture) testHost(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "host")
+	f.run(t, "c++", "-std=c++17", "-O1", "-pthread", "-I"+f.getPath("prefix/include"), "-o", path, "testdata/host.cc", "-ldl")
+	addresses, _ := f.startCluster(t)
+	f.run(t, path, "libringkv.so.1", addresses)
+}
+
+func (f fixture) testCMake(t *testing.T) {
+	requirePrograms(t, "cmake", "make")
+	directory := t.TempDir()
+	f.run(t, "cmake", "-S", "testdata/package", "-B", directory, "-DCMAKE_PREFIX_PATH="+f.getPath("prefix"))
+	f.run(t, "cmake", "--build", directory)
+	f.run(t, filepath.Join(directory, "zone_shared"))
+	f.run(t, filepath.Join(directory, "zone_static"))
+	require.Contains(t, f.run(t, "readelf", "--dynamic", filepath.Join(directory, "zone_shared")), "[libringkv.so.1]")
+	require.NotContains(t, f.run(t, "readelf", "--dynamic", filepath.Join(directory, "zone_static")), "libringkv")
+}
+
+func (f fixture) testPkgConfig(t *testing.T) {
+	requirePrograms(t, "pkg-config")
+	require.Equal(t, "1.2.3\n", f.run(t, "pkg-config", "--modversion", "ringkv"))
+	path := filepath.Join(t.TempDir(), "zone")
+	for linkFlag, queryFlag := range map[string]string{"-pthread": "--libs", "-static": "--static"} {
+		flags := strings.Fields(f.run(t, "pkg-config", "--cflags", "--libs", queryFlag, "ringkv"))
+		f.run(t, append([]string{"c++", linkFlag, "-o", path, "testdata/package/zone.cc"}, flags...)...)
+		f.run(t, path)
+	}
+}
+
 func (f fixture) testTable(t *testing.T, sanitizers string) {
 	path := filepath.Join(t.TempDir(), "table")
-	f.run(t, "c++", "-std=c++17", "-O1", "-g", "-fsanitize="+sanitizers, "-fno-sanitize-recover=all", "-I.", "-o", path,
-		"testdata/table.cc", "table.cc", "reader.cc", "reclaimer.cc", "future.cc", "queue.cc")
+	arguments := []string{"c++", "-std=c++17", "-O1", "-g", "-fsanitize=" + sanitizers, "-fno-sanitize-recover=all", "-I" + sourceDirectory, "-o", path, "testdata/table.cc"}
+	for _, name := range []string{"table.cc", "reader.cc", "reclaimer.cc", "future.cc", "queue.cc"} {
+		arguments = append(arguments, sourceDirectory+name)
+	}
+	f.run(t, arguments...)
 	// These sanitizers need an address space that some kernels' randomization does not leave.
 	f.run(t, "setarch", "--addr-no-randomize", path)
 }

@@ -1,0 +1,36 @@
+#!/usr/bin/env bash
+# Builds the C library, and installs it under PREFIX with its header, C# binding, CMake package and pkg-config file.
+# To cross-compile, set GOARCH, CC and CXX.
+# Usage: scripts/build-library.sh PREFIX [VERSION]
+set -euo pipefail
+
+mkdir -p "${1:?usage: $0 PREFIX [VERSION]}"/{include,lib/cmake/ringkv,lib/pkgconfig,share/ringkv}
+prefix=$(realpath "$1")
+version=${2:-0}
+cd "$(dirname "$0")/../libringkv"
+
+# Raise the number when a change to ringkv.h breaks programs that are already linked.
+soname=libringkv.so.1
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+export CGO_ENABLED=1
+
+go build -buildmode=c-shared -ldflags "-extldflags=-Wl,-soname,$soname" -o "$build_directory/$soname" .
+go build -buildmode=c-archive -o "$build_directory/parts.a" .
+
+# The static library is one object, whose Go symbols are local. The --wrap flags of main.go then apply to it and not
+# to the program, and its constructors run before the program's, as those of a shared library do.
+find_tool() { "$(go env CC)" -print-prog-name="$1"; }
+"$(find_tool ld)" --relocatable -d --wrap=sigaction --wrap=pthread_create -u sigaction -u pthread_create \
+  --whole-archive "$build_directory/parts.a" -o "$build_directory/ringkv.o"
+"$(find_tool objcopy)" --wildcard --keep-global-symbol={'ringkv_*','_Z*','DW.ref.*'} \
+  --rename-section .init_array=.init_array.00101 "$build_directory/ringkv.o"
+"$(find_tool ar)" rcs "$build_directory/libringkv.a" "$build_directory/ringkv.o"
+
+install -m 644 "$build_directory/$soname" "$build_directory/libringkv.a" "$prefix/lib"
+ln -sf "$soname" "$prefix/lib/libringkv.so"
+install -m 644 ringkv.h "$prefix/include"
+install -m 644 RingKV.cs "$prefix/share/ringkv"
+for path in cmake/ringkv/ringkv-config.cmake cmake/ringkv/ringkv-config-version.cmake pkgconfig/ringkv.pc; do
+  sed "s|@VERSION@|${version#v}|; s|@SONAME@|$soname|" "packaging/$(basename "$path")" >"$prefix/lib/$path"
+done
