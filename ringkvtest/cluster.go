@@ -137,7 +137,7 @@ func (c *Cluster) AddNode() (int, error) {
 }
 
 func (c *Cluster) startServer(index int, address string) (*server.Server, error) {
-	return server.Start(server.Config{
+	return server.Start(context.Background(), server.Config{
 		DataDirectory:     filepath.Join(c.directory, "node-"+strconv.Itoa(index)),
 		ListenAddress:     address,
 		JoinAddresses:     c.GetAddresses(),

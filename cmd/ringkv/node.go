@@ -72,9 +72,12 @@ func runNode(ctx context.Context, config server.Config) error {
 	adviseHugePages(config.MemoryBytes)
 	limitHeap(config.MemoryBytes)
 	restoreGCPercent := collectEagerly()
-	running, err := server.Start(config)
+	running, err := server.Start(ctx, config)
 	restoreGCPercent()
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		config.Logger.Info("stopped before the data directory was converted")
+		return nil
+	} else if err != nil {
 		return err
 	}
 	go limitHeapGrowth(ctx)

@@ -35,9 +35,12 @@ func (i *inspector) addRoutes(router *eventloop.Router) {
 }
 
 func (i *inspector) reportHealth(connection eventloop.Connection, _ *wire.InspectHealth) {
-	reply := &wire.InspectHealthReply{Node: i.node.id, Accepting: i.node.replica.ListAcceptingRanges()}
+	reply := &wire.InspectHealthReply{Accepting: i.node.replica.ListAcceptingRanges()}
 	if i.node.ring != nil {
 		reply.ClusterID = i.node.ring.ClusterID
+		if member := i.node.ring.FindNodeByDisk(i.node.identity.DiskID); member != nil {
+			reply.Node = member.ID
+		}
 	}
 	connection.Send(reply)
 }

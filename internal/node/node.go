@@ -140,15 +140,22 @@ func (n *Node) loadMetadata() error {
 		}
 		n.durableDiskID = n.identity.DiskID
 	}
-	stored := n.store.GetMetadata(ringMetadataName)
-	if stored == nil {
-		return nil
-	}
 	var err error
-	if n.ring, err = ring.DecodeStored(stored); err != nil {
-		return fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
+	n.ring, err = ReadStoredRing(n.store)
+	return err
+}
+
+// ReadStoredRing returns the last ring that the node of store adopted, or nil if it has not joined a cluster.
+func ReadStoredRing(store *storage.Store) (*ring.Ring, error) {
+	stored := store.GetMetadata(ringMetadataName)
+	if stored == nil {
+		return nil, nil
 	}
-	return nil
+	decoded, err := ring.DecodeStored(stored)
+	if err != nil {
+		return nil, fmt.Errorf("decode metadata %q: %w", ringMetadataName, err)
+	}
+	return decoded, nil
 }
 
 func (n *Node) putMetadata(name string, value any) {

@@ -77,8 +77,9 @@ type Server struct {
 	failures    chan error
 }
 
-// Start opens the data directory and listens. The caller must Close the result.
-func Start(config Config) (*Server, error) {
+// Start opens the data directory and listens. With the directory of an older release, it first waits
+// until the cluster has been upgraded or ctx ends. The caller must Close the result.
+func Start(ctx context.Context, config Config) (*Server, error) {
 	if config.AdvertiseAddress == "" {
 		config.AdvertiseAddress = config.ListenAddress
 	}
@@ -102,7 +103,7 @@ func Start(config Config) (*Server, error) {
 		MaxBufferedBytes: s.memory.connectionBytes,
 	})
 	var err error
-	s.loop.Call(func() { err = s.openNode() })
+	s.loop.Call(func() { err = s.openNode(ctx) })
 	if err == nil && config.HTTPAddress != "" {
 		err = s.startHTTP()
 	}
@@ -112,7 +113,7 @@ func Start(config Config) (*Server, error) {
 	return s, nil
 }
 
-func (s *Server) openNode() error {
+func (s *Server) openNode(ctx context.Context) error {
 	s.loop.PaceClients(s.config.BatchInterval)
 	recorder := newActivityRecorder(s.loop, s.getPageURL())
 	opened, err := node.New(node.Config{
@@ -133,6 +134,7 @@ func (s *Server) openNode() error {
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
 			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,
+			BeforeConversion: func(store *storage.Store) error { return s.waitForUpgradedCluster(ctx, store) },
 		},
 		Controller: controller.Config{ReplaceAfter: s.config.ReplaceAfter},
 	})

@@ -22,7 +22,7 @@ func (*InspectHealth) Transcode(*Codec) {}
 
 // InspectHealthReply answers InspectHealth.
 type InspectHealthReply struct {
-	// ClusterID and Node are zero before the sender has joined.
+	// ClusterID is zero before the sender has joined, and Node is zero unless the ring lists its disk.
 	ClusterID uint64
 	Node      ring.NodeID
 	Accepting []AcceptingRange

@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/operations/health"
@@ -19,31 +21,51 @@ const (
 	maxNamedNodes   = 10
 )
 
-// probeNodes asks the nodes, by address, where they can vote. It returns when each has
-// answered or failed, when isSufficient accepts the reports, or after probeTimeout.
+// probe is the outcome of asking the node at address where it can vote.
+type probe struct {
+	address string
+	reply   *wire.InspectHealthReply
+	err     error
+}
+
+// startProbes asks each of addresses at once. It closes the result when all have answered or failed, within probeTimeout.
+func (c *Client) startProbes(ctx context.Context, addresses []string) <-chan probe {
+	probes := make(chan probe, len(addresses))
+	go func() {
+		defer close(probes)
+		// A probe outlives an early return of the caller, which would otherwise close its reusable connection.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		defer cancel()
+		var group sync.WaitGroup
+		for _, address := range addresses {
+			group.Go(func() {
+				reply, err := callNode[*wire.InspectHealthReply](ctx, c, address, &wire.InspectHealth{})
+				probes <- probe{address, reply, err}
+			})
+		}
+		group.Wait()
+	}()
+	return probes
+}
+
+// probeNodes returns the reports of the nodes at addresses, early if isSufficient accepts them. refusals
+// has the error of each node that runs, but does not talk to this process, for example in its wire format.
 func (c *Client) probeNodes(
 	ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool,
-) health.Reports {
-	replies := make(chan *wire.InspectHealthReply, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			// A probe outlives an early return, which would otherwise close its reusable connection.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
-			defer cancel()
-			reply, _ := callNode[*wire.InspectHealthReply](ctx, c, address, &wire.InspectHealth{})
-			replies <- reply
-		}()
-	}
-	reports := health.Reports{}
-	for range addresses {
-		if reply := <-replies; reply != nil && reply.ClusterID == clusterID {
-			reports[reply.Node] = reply.Accepting
-			if len(replies) == 0 && isSufficient(reports) {
+) (reports health.Reports, refusals map[string]error) {
+	reports, refusals = health.Reports{}, map[string]error{}
+	probes := c.startProbes(ctx, slices.Collect(maps.Values(addresses)))
+	for probe := range probes {
+		if isPermanent(probe.err) {
+			refusals[probe.address] = probe.err
+		} else if probe.err == nil && probe.reply.ClusterID == clusterID {
+			reports[probe.reply.Node] = probe.reply.Accepting
+			if len(probes) == 0 && isSufficient(reports) {
 				break
 			}
 		}
 	}
-	return reports
+	return reports, refusals
 }
 
 // CountUnwritableRanges asks the voters of current, and no controller, and returns the number
@@ -63,7 +85,8 @@ func (c *Client) CountUnwritableRanges(ctx context.Context, current *ring.Ring, 
 		unproven = slices.DeleteFunc(unproven, func(candidate ring.Range) bool { return reports.IsWritable(candidate.Span, candidate.Voters) })
 		return len(unproven)
 	}
-	return countUnproven(c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 }))
+	reports, _ := c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 })
+	return countUnproven(reports)
 }
 
 // completeStatus asks the nodes directly about the ranges that no leader has found
@@ -87,11 +110,16 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 			}
 		}
 	}
-	reports := c.probeNodes(ctx, status.ClusterID, addresses, func(health.Reports) bool { return false })
+	reports, refusals := c.probeNodes(ctx, status.ClusterID, addresses, func(health.Reports) bool { return false })
 	if status.Leader == "" {
 		for _, member := range nodesByAddress {
 			_, member.HasAnswered = reports[member.ID]
 		}
+	}
+	silentNodes := map[string]bool{}
+	for id, address := range addresses {
+		_, hasAnswered := reports[id]
+		silentNodes[address] = !hasAnswered && refusals[address] == nil
 	}
 	var silentVoters []string
 	unproven = slices.DeleteFunc(unproven, func(current *wire.RangeStatus) bool {
@@ -100,16 +128,53 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 			voters = append(voters, nodesByAddress[address].ID)
 		}
 		current.IsWritable = reports.IsWritable(ring.Span{First: current.FirstSlot, Last: current.LastSlot}, voters)
-		for index, id := range voters {
-			if _, hasAnswered := reports[id]; !hasAnswered && !current.IsWritable {
-				silentVoters = append(silentVoters, current.Voters[index])
+		for _, address := range current.Voters {
+			if silentNodes[address] && !current.IsWritable {
+				silentVoters = append(silentVoters, address)
 			}
 		}
 		return current.IsWritable
 	})
+	removeNeedlessAdvice(status, silentNodes)
+	if len(refusals) > 0 {
+		first := refusals[slices.Min(slices.Collect(maps.Keys(refusals)))]
+		problem := fmt.Sprintf("%d nodes run, but refuse this command, so their ranges may work: %v", len(refusals), first)
+		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
+	}
 	if len(unproven) > 0 {
 		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(silentVoters))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
+	}
+}
+
+// removeNeedlessAdvice removes each override that can lose data from the problems of status, unless the nodes that it would give
+// up are in silentNodes. The node that wrote a problem may only be cut off from them, or have another wire format.
+func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]bool) {
+	countSilent := func(addresses []string) int {
+		return len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !silentNodes[address] }))
+	}
+	var controllers []string
+	for _, member := range status.Nodes {
+		if member.IsController {
+			controllers = append(controllers, member.Address)
+		}
+	}
+	mayNeedRecovery := 2*countSilent(controllers) >= len(controllers)
+	if status.Leader != "" {
+		mayNeedRecovery = slices.ContainsFunc(status.Ranges, func(current wire.RangeStatus) bool {
+			// A change also needs a quorum of the previous voters, which a status does not list.
+			silentCount := countSilent(current.Voters)
+			return !current.IsWritable && (silentCount >= ring.QuorumSize || silentCount > 0 && current.IsChanging)
+		})
+	}
+	for index, problem := range status.Problems {
+		if strings.HasSuffix(problem, "--accept-data-loss") && !mayNeedRecovery {
+			finding, _, _ := strings.Cut(problem, ": ")
+			status.Problems[index] = finding + ", but the nodes that are needed run: check the network between them, and that they run one release"
+		} else if strings.Contains(problem, " once with --") && countSilent(controllers) == 0 {
+			finding, _, _ := strings.Cut(problem, ": ")
+			status.Problems[index] = finding + ": they run, so check the network between them, and that they run one release"
+		}
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
@@ -88,8 +89,8 @@ func getDataDirectory(parent string, index int) string {
 	return filepath.Join(parent, "node-"+strconv.Itoa(index))
 }
 
-// startNodes runs config on each data directory of parent, until stop or the end of the test.
-func startNodes(t *testing.T, parent string, config server.Config) (client *admin.Client, stop func()) {
+// lockAddresses reserves nodeAddresses until the test ends.
+func lockAddresses(t *testing.T) {
 	require.Eventually(t, func() bool {
 		lock, err := net.Listen("tcp", lockAddress)
 		if err == nil {
@@ -98,22 +99,31 @@ func startNodes(t *testing.T, parent string, config server.Config) (client *admi
 		return err == nil
 	}, waitTimeout, 10*time.Millisecond, "%s is in use", lockAddress)
 	require.NoError(t, server.CheckAddressesFree(nodeAddresses...))
+}
 
-	var nodes []*server.Server
+// startNodes runs config on each data directory of parent, until stop or the end of the test.
+func startNodes(t *testing.T, parent string, config server.Config) (client *admin.Client, stop func()) {
+	lockAddresses(t)
+	nodes := make([]*server.Server, len(nodeAddresses))
 	stop = func() {
 		for _, node := range nodes {
 			require.NoError(t, node.Close())
 		}
 		nodes = nil
 	}
-	t.Cleanup(stop)
 	config.JoinAddresses, config.Logger = nodeAddresses, slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	// Nodes with directories of an older format wait for each other.
+	var group errgroup.Group
 	for index, address := range nodeAddresses {
+		config := config
 		config.DataDirectory, config.ListenAddress = getDataDirectory(parent, index), address
-		node, err := server.Start(config)
-		require.NoError(t, err)
-		nodes = append(nodes, node)
+		group.Go(func() (err error) {
+			nodes[index], err = server.Start(t.Context(), config)
+			return err
+		})
 	}
+	require.NoError(t, group.Wait())
+	t.Cleanup(stop)
 	client = admin.NewClient(nodeAddresses, nil)
 	t.Cleanup(client.Close)
 	return client, stop
