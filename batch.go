@@ -1,6 +1,7 @@
 package ringkv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -37,12 +38,24 @@ func (b *Batch) Delete(key string) {
 	b.addOperation(writer.Operation{Kind: writer.KindDelete, Key: key})
 }
 
-// Release adds a [Writer.Release]. A nil finalValue keeps the value that the key has after the batch's earlier writes.
-func (b *Batch) Release(key string, finalValue []byte) {
-	if index, isWritten := b.indexes[key]; !isWritten || finalValue != nil {
-		b.addOperation(newRelease(key, finalValue))
-	} else if earlier := &b.operations[index]; earlier.Kind == writer.KindPut {
-		*earlier = writer.Operation{Kind: writer.KindRelease, Key: key, Value: earlier.Value}
+// Release adds a [Writer.Release]. A nil finalValue keeps the value and the deadline that the key has after the batch's earlier writes.
+func (b *Batch) Release(key string, finalValue []byte, options ...PutOption) {
+	release := newRelease(key, finalValue, options)
+	index, isWritten := b.indexes[key]
+	if !isWritten {
+		b.addOperation(release)
+		return
+	}
+	earlier := &b.operations[index]
+	release.Timer.IsEphemeral = release.Timer.IsEphemeral || earlier.Timer.IsEphemeral
+	switch {
+	case finalValue != nil:
+		b.addOperation(release)
+	case earlier.Kind != writer.KindDelete:
+		release.Timer.TTL = cmp.Or(release.Timer.TTL, earlier.Timer.TTL)
+		if earlier.Timer = release.Timer; earlier.Kind == writer.KindPut {
+			earlier.Kind = writer.KindRelease
+		}
 	}
 }
 

@@ -1,8 +1,6 @@
 package ringkv
 
 import (
-	"errors"
-
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -23,8 +21,9 @@ var (
 	ErrOverloaded = session.ErrOverloaded
 	// ErrTooLarge means that a key, value or name exceeds its limit.
 	ErrTooLarge = session.ErrTooLarge
-	// ErrInvalid means that an argument or option of a write is not valid.
-	ErrInvalid = errors.New("invalid argument")
+	// ErrInvalid means that an argument or option of a write is not valid, or that
+	// the write would leave an ephemeral key without a leased owner.
+	ErrInvalid = writer.ErrInvalid
 	// ErrClosed means that the client, writer or view was closed.
 	ErrClosed = session.ErrClosed
 	// ErrOutcomeUnknown means that the write may have been applied, or may still be.

@@ -62,7 +62,7 @@ func convertItem(source view.Item) (item Item) {
 // MaxTTL is the limit on a time to live.
 const MaxTTL = record.MaxTTL
 
-// PutOption is an option of [Writer.Put] and [Writer.PutAsync].
+// PutOption is an option of a put or, except for [Ephemeral], of a release.
 type PutOption struct{ timer writer.Timer }
 
 // TTL makes the cluster delete the key once ttl has passed since the write was saved: never earlier, and in a healthy
@@ -75,7 +75,8 @@ func TTL(ttl time.Duration) PutOption {
 }
 
 // Ephemeral makes the cluster delete the key when this writer closes, is fenced or loses its lease.
-// The writer must have a lease. A Put without this option makes the key persistent again.
+// The writer must have a lease. Only a Put without this option makes the key persistent again: a release
+// of the key, and an acquisition by a writer without a lease, fail with ErrInvalid.
 func Ephemeral() PutOption { return PutOption{writer.Timer{IsEphemeral: true}} }
 
 func combinePutOptions(options []PutOption) (timer writer.Timer) {
@@ -85,10 +86,12 @@ func combinePutOptions(options []PutOption) (timer writer.Timer) {
 	return timer
 }
 
-func (w *Writer) checkTimer(timer writer.Timer) error {
+func (w *Writer) checkTimer(kind writer.Kind, timer writer.Timer) error {
 	switch {
 	case timer.TTL < 0 || timer.TTL > MaxTTL:
 		return fmt.Errorf("%w: a TTL must be positive and at most %v", ErrInvalid, MaxTTL)
+	case timer.IsEphemeral && kind != writer.KindPut:
+		return fmt.Errorf("%w: a released key has no owner, so it cannot be ephemeral", ErrInvalid)
 	case timer.IsEphemeral && !w.core.HasLease():
 		return fmt.Errorf("%w: Ephemeral needs a writer that was opened with WithLease", ErrInvalid)
 	}

@@ -85,24 +85,27 @@ func (w *Writer) Delete(ctx context.Context, key string) (Version, error) {
 }
 
 // Release writes finalValue and releases the ownership of key, so that any writer can Acquire it.
-// A nil finalValue keeps the key's value, or its absence. An empty one that is not nil is written.
-func (w *Writer) Release(ctx context.Context, key string, finalValue []byte) (Version, error) {
-	result := w.write(ctx, newRelease(key, finalValue))
+// A nil finalValue keeps the key's value, or its absence, and its deadline. Any other, even an empty one, is
+// written as by Put, which clears the deadline. The option [TTL] sets a new deadline in both cases.
+// The release of an [Ephemeral] key fails with ErrInvalid.
+func (w *Writer) Release(ctx context.Context, key string, finalValue []byte, options ...PutOption) (Version, error) {
+	result := w.write(ctx, newRelease(key, finalValue, options))
 	return Version(result.Version), result.Err
 }
 
 // ReleaseAsync starts a Release and never blocks. It copies finalValue, and retries as PutAsync does.
-func (w *Writer) ReleaseAsync(key string, finalValue []byte) *Future {
-	operation := newRelease(key, finalValue)
+func (w *Writer) ReleaseAsync(key string, finalValue []byte, options ...PutOption) *Future {
+	operation := newRelease(key, finalValue, options)
 	operation.IsAsync = true
 	return w.submit(operation)
 }
 
-func newRelease(key string, finalValue []byte) writer.Operation {
+func newRelease(key string, finalValue []byte, options []PutOption) writer.Operation {
+	release := writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue, Timer: combinePutOptions(options)}
 	if finalValue == nil {
-		return writer.Operation{Kind: writer.KindDisown, Key: key}
+		release.Kind = writer.KindDisown
 	}
-	return writer.Operation{Kind: writer.KindRelease, Key: key, Value: finalValue}
+	return release
 }
 
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write
@@ -206,7 +209,7 @@ func (w *Writer) prepareOperation(operation *writer.Operation) error {
 	case len(operation.Value) > MaxValueBytes:
 		return newTooLargeError("value", len(operation.Value), MaxValueBytes)
 	}
-	if err := w.checkTimer(operation.Timer); err != nil {
+	if err := w.checkTimer(operation.Kind, operation.Timer); err != nil {
 		return err
 	}
 	operation.CopyValue(!w.client.config.DisableCompression)

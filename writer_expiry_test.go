@@ -1,6 +1,7 @@
 package ringkv_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ func TestExpiry(t *testing.T) {
 		"deadline":        testAcquireKeepsAndPutClearsTheDeadline,
 		"ephemeral":       testEphemeralKeys,
 		"invalid options": testInvalidPutOptions,
+		"release":         testDeadlineAfterRelease,
+		"ephemeral move":  testEphemeralKeyKeepsALeasedOwner,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -113,4 +116,69 @@ func testInvalidPutOptions(t *testing.T, config ringkv.Config) {
 		_, err := writer.Put(t.Context(), "invalid", nil, option)
 		require.ErrorIs(t, err, ringkv.ErrInvalid)
 	}
+}
+
+func testDeadlineAfterRelease(t *testing.T, config ringkv.Config) {
+	client, writer := startWriter(t, config, "releaser")
+	twoHours := []ringkv.PutOption{ringkv.TTL(2 * time.Hour)}
+	for name, test := range map[string]struct {
+		finalValue  []byte
+		options     []ringkv.PutOption
+		expectedTTL time.Duration
+	}{
+		"nil value":          {nil, nil, time.Hour},
+		"nil value with TTL": {nil, twoHours, 2 * time.Hour},
+		"value":              {[]byte("final"), nil, 0},
+		"value with TTL":     {[]byte("final"), twoHours, 2 * time.Hour},
+	} {
+		plainKey, memberKey, batchedKey := "{"+name+"}/plain", "{"+name+"}/member", "{"+name+"}/batched"
+		requirePutWith(t, writer, plainKey, ringkv.TTL(time.Hour))
+		_, err := writer.Release(t.Context(), plainKey, test.finalValue, test.options...)
+		require.NoError(t, err)
+		requirePutWith(t, writer, memberKey, ringkv.TTL(time.Hour))
+		var batch ringkv.Batch
+		batch.Release(memberKey, test.finalValue, test.options...)
+		batch.Put(batchedKey, []byte(batchedKey), ringkv.TTL(time.Hour))
+		batch.Release(batchedKey, test.finalValue, test.options...)
+		require.NoError(t, writer.Commit(t.Context(), &batch))
+		for _, key := range []string{plainKey, memberKey, batchedKey} {
+			item, ttl, err := client.GetTTL(t.Context(), key)
+			require.NoError(t, err)
+			require.Equal(t, cmp.Or(string(test.finalValue), key), string(item.Value))
+			require.Empty(t, item.Owner, key)
+			require.Equal(t, test.expectedTTL, ttl.Round(10*time.Minute), key)
+		}
+	}
+}
+
+func testEphemeralKeyKeepsALeasedOwner(t *testing.T, config ringkv.Config) {
+	const onlineKey, goldKey = "{mover}/online", "{mover}/gold"
+	client, first := startWriter(t, config, "leased-1", ringkv.WithLease(time.Minute))
+	_, second := startWriter(t, config, "leased-2", ringkv.WithLease(time.Minute))
+	_, unleased := startWriter(t, config, "unleased")
+	requirePutWith(t, first, goldKey)
+	for _, finalValue := range [][]byte{nil, []byte("final")} {
+		requirePutWith(t, first, onlineKey, ringkv.Ephemeral())
+		_, err := first.Release(t.Context(), onlineKey, finalValue)
+		require.ErrorIs(t, err, ringkv.ErrInvalid)
+		_, err = first.Release(t.Context(), goldKey, finalValue, ringkv.Ephemeral())
+		require.ErrorIs(t, err, ringkv.ErrInvalid)
+		var stored, batched ringkv.Batch
+		stored.Release(onlineKey, finalValue)
+		batched.Put("{mover}/new", nil, ringkv.Ephemeral())
+		batched.Release("{mover}/new", finalValue)
+		for _, batch := range []*ringkv.Batch{&stored, &batched} {
+			batch.Release(goldKey, nil)
+			require.ErrorIs(t, first.Commit(t.Context(), batch), ringkv.ErrInvalid)
+		}
+	}
+	_, err := unleased.AcquireGroup(t.Context(), []string{goldKey, onlineKey}, ringkv.Force())
+	require.ErrorIs(t, err, ringkv.ErrInvalid)
+	requirePutWith(t, first, goldKey)
+
+	items, err := second.AcquireGroup(t.Context(), []string{goldKey, onlineKey}, ringkv.Force())
+	require.NoError(t, err)
+	require.True(t, items[1].Found)
+	require.NoError(t, second.Close())
+	awaitAbsence(t, client, onlineKey, time.Now().Add(maxExpiryDelay))
 }

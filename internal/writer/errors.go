@@ -14,6 +14,7 @@ var (
 	ErrNotOwner       = errors.New("writer does not own the key")
 	ErrFenced         = errors.New("writer is fenced")
 	ErrOutcomeUnknown = errors.New("write outcome unknown")
+	ErrInvalid        = errors.New("invalid argument")
 )
 
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.

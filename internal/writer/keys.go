@@ -21,8 +21,8 @@ type keyState struct {
 	slot     ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
-	// isGrouped is the flag of that record.
-	isGrouped bool
+	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
+	isGrouped, isEphemeral bool
 	// wasOwned is set once the writer has owned the key, until it gives the key up.
 	// Such a key is never acquired implicitly: if it is absent, another owner deleted it. A key with a TTL may have expired instead.
 	wasOwned bool
@@ -32,6 +32,7 @@ type keyState struct {
 func (key *keyState) applySaved(saved *record.Record, kind Kind) (keepsKey bool) {
 	keepsKey = !kind.clearsOwner()
 	key.isLive, key.expiryID, key.wasOwned = !saved.Deleted, saved.Expiry.ID, keepsKey && saved.Expiry.ID == 0
+	key.isEphemeral = saved.IsEphemeral
 	return keepsKey
 }
 

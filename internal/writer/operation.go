@@ -58,7 +58,7 @@ type HandlerFunc func(result Result)
 // HandleResult implements Handler.
 func (f HandlerFunc) HandleResult(result Result) { f(result) }
 
-// Timer says when the value of a put is deleted. The zero Timer means never.
+// Timer says when the value of a put or release is deleted. The zero Timer means never, or for KindDisown no change.
 type Timer struct {
 	TTL         time.Duration
 	IsEphemeral bool

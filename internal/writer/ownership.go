@@ -33,6 +33,11 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 	return prepare
 }
 
+// needsNewest reports whether the leading operation must run phase 1 even if the key has a generation.
+func (q *keyQueue) needsNewest() bool {
+	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral
+}
+
 // handlePrepared starts phase 2 under the generation of reply, or fails the batch.
 // It reports true if phase 1 must be repeated instead.
 func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
@@ -61,6 +66,10 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		// An uncertain write may have made the writer an owner that has now lost the key.
 		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
 		q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
+		return false
+	}
+	if err := q.checkEphemeralOwner(newest); err != nil {
+		q.failBatch(err)
 		return false
 	}
 	if q.uncertainCount == 0 {

@@ -145,9 +145,9 @@ func (q *keyQueue) clearBatch() {
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
-// saved write that the writer owns, and a rewrite always reads the newest record.
+// saved write that the writer owns, and not for an operation that depends on the newest record.
 func (q *keyQueue) startNextBatch(keepsGeneration bool) {
-	if !keepsGeneration || q.key.version.Counter > record.MaxGroupedCounter/2 || q.head != nil && q.head.Kind.rewritesNewest() {
+	if !keepsGeneration || q.key.version.Counter > record.MaxGroupedCounter/2 || q.head != nil && q.needsNewest() {
 		q.key.version = record.Version{}
 	}
 	q.clearBatch()

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -116,11 +117,16 @@ func (c *cluster) recordFinalState() {
 }
 
 // startWriter returns a new client that has opened name.
-func (c *cluster) startWriter(name string) *client {
+func (c *cluster) startWriter(name string) *client { return c.startLeasedWriter(name, 0) }
+
+// probeLease lets a writer take ephemeral keys, and outlasts every run.
+const probeLease = time.Hour
+
+func (c *cluster) startLeasedWriter(name string, lease time.Duration) *client {
 	started := c.startClient()
 	c.waitUntil("a ring at "+started.address, func() bool { return started.session.GetRing() != nil })
 	for c.err == nil && started.writer == nil {
-		started.openWriter(name, writer.Options{}, func() {})
+		started.openWriter(name, writer.Options{Lease: lease}, func() {})
 		c.waitUntil("writer "+name, func() bool { return !started.isOpening })
 	}
 	return started
@@ -133,7 +139,7 @@ func (c *cluster) checkTakeover() {
 		state, _ := c.listVoters(key)[0].node.GetStore().Get(key)
 		converged = append(converged, state.Saved)
 	}
-	successor := c.startWriter("successor")
+	successor := c.startLeasedWriter("successor", probeLease)
 	if c.err != nil {
 		return
 	}

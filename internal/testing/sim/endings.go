@@ -42,7 +42,7 @@ func (f *injector) checkAvailability() {
 	case "disk":
 		target.disk.SetCapacity(1)
 	}
-	prober := f.startWriter("prober")
+	prober := f.startLeasedWriter("prober", probeLease)
 	for _, key := range f.settings.keys {
 		f.saveProbe(prober, key, fmt.Sprintf("despite the %s fault of %s", name, target.address))
 	}

@@ -22,7 +22,7 @@ func (f *injector) checkPlannedMove() {
 		return
 	}
 	key := pickElement(f.random, f.settings.keys...)
-	slot, prober := ring.HashKey(key), f.startWriter("prober")
+	slot, prober := ring.HashKey(key), f.startLeasedWriter("prober", probeLease)
 	f.saveProbe(prober, key, "before a planned move")
 
 	leaving, remainingSteps := pickElement(f.random, f.listVoters(key)...), 1+f.random.IntN(swapStepCount)
