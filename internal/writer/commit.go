@@ -94,7 +94,7 @@ func (w *Writer) submitCommit(c *commit) {
 	var started []*keyQueue
 	for index := range c.members {
 		member := &c.members[index]
-		member.commit, member.sequence = c, w.newSequence()
+		member.commit, member.sequence, member.submittedAt = c, w.newSequence(), c.operation.submittedAt
 		if queue := w.enqueueOperation(member); queue != nil {
 			started = append(started, queue)
 		}
@@ -141,6 +141,9 @@ func (c *commit) areMembersReady(w *Writer) bool {
 // restart follows a preempted proposal. Every member runs phase 1 again, after the preempting writer has had its turn.
 func (c *commit) restart(w *Writer) {
 	c.isSending, c.isUnapplied = false, false
+	if c.isUncertain() {
+		c.applyUncertain(w)
+	}
 	deadline := w.dispatcher.drawYieldDeadline()
 	for index := range c.members {
 		queue := c.getQueue(w, index)
@@ -261,7 +264,7 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 	}
 	queues := c.removeMembers(w)
 	for index, queue := range queues {
-		keepsKey := queue.key.applySaved(&saved.records[index], c.members[index].Kind)
+		keepsKey := queue.key.applySaved(&saved.records[index], &c.members[index])
 		queue.startNextBatch(isAnswered && keepsKey)
 	}
 	c.results, c.operation.isSaved = saved.results, true
@@ -280,19 +283,23 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 
 // fail completes the commit with cause, or with ErrOutcomeUnknown if a proposal may have been appended.
 func (c *commit) fail(w *Writer, cause error) {
-	isUncertain := c.isUncertain()
-	if isUncertain {
+	if c.isUncertain() {
 		cause = newUnknownError(cause)
-	}
-	for index := range c.members {
-		// The writer's own delete may be what makes the key absent.
-		key := w.keys[c.members[index].Key]
-		key.wasOwned = key.wasOwned && (!isUncertain || c.members[index].Kind != KindDelete)
+		c.applyUncertain(w)
 	}
 	for _, queue := range c.removeMembers(w) {
 		queue.startNextBatch(false)
 	}
 	w.completeOperation(c.operation, Result{Err: cause})
+}
+
+// applyUncertain updates the claims on the members for the proposals that may have been committed.
+func (c *commit) applyUncertain(w *Writer) {
+	for _, proposed := range c.proposals {
+		for index := range c.members {
+			w.keys[c.members[index].Key].applyUncertain(&proposed.records[index], &c.members[index])
+		}
+	}
 }
 
 // failCommit is failBatch for a queue that a commit or a member leads.

@@ -18,21 +18,20 @@ type keyState struct {
 	queue *keyQueue
 	// expiryID is that of the newest known record, or zero.
 	expiryID uint64
+	claim    claim
 	slot     ring.Slot
 	// isLive reports whether the newest known record has a value.
 	isLive bool
 	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
 	isGrouped, isEphemeral bool
-	// wasOwned is set once the writer has owned the key, until it gives the key up.
-	// Such a key is never acquired implicitly: if it is absent, another owner deleted it. A key with a TTL may have expired instead.
-	wasOwned bool
 }
 
-// applySaved follows the save of a record for an operation of kind, and reports whether the writer keeps the key.
-func (key *keyState) applySaved(saved *record.Record, kind Kind) (keepsKey bool) {
-	keepsKey = !kind.clearsOwner()
-	key.isLive, key.expiryID, key.wasOwned = !saved.Deleted, saved.Expiry.ID, keepsKey && saved.Expiry.ID == 0
-	key.isEphemeral = saved.IsEphemeral
+// applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
+func (key *keyState) applySaved(saved *record.Record, operation *Operation) (keepsKey bool) {
+	key.isLive, key.isEphemeral, key.expiryID, key.claim = !saved.Deleted, saved.IsEphemeral, saved.Expiry.ID, claim{}
+	if keepsKey = !operation.Kind.clearsOwner(); keepsKey {
+		key.claim = newClaim(saved, operation)
+	}
 	return keepsKey
 }
 
@@ -43,7 +42,7 @@ func (w *Writer) forgetGenerations() {
 	}
 	w.evictedKeys = newEvictedKeys()
 	for _, queue := range w.activeQueues.listElements() {
-		queue.key.version, queue.key.wasOwned = record.Version{}, false
+		queue.key.version, queue.key.claim = record.Version{}, claim{}
 		queue.startRound()
 	}
 }
@@ -52,14 +51,14 @@ func (w *Writer) addKey(name string) *keyState {
 	// The copy keeps the cache from holding a larger string that contains the key.
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
-	key.wasOwned = w.evictedKeys.take(name)
+	key.claim = w.evictedKeys.take(name)
 	return key
 }
 
-// evictKey forgets all of an idle key except wasOwned.
+// evictKey forgets all of an idle key except its claim.
 func (w *Writer) evictKey(key *keyState) {
-	if key.wasOwned {
-		w.rememberEvictedKey(key.name)
+	if key.claim.isSet() {
+		w.rememberEvictedKey(key.name, key.claim)
 	}
 	w.removeKey(key)
 }
@@ -75,7 +74,7 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	key.queue = nil
 	queue.activeLink.unlink()
 	putFreeObject(&w.dispatcher.freeQueues, queue)
-	if key.version.IsZero() && !key.wasOwned {
+	if key.version.IsZero() && !key.claim.isSet() {
 		w.removeKey(key)
 		return
 	}

@@ -49,7 +49,8 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.writer.markFenced()
 		return false
 	}
-	ownerName := q.writer.resolveOwner(newest).Owner.Name
+	resolved := q.writer.resolveOwner(newest)
+	ownerName := resolved.Owner.Name
 	if reply.Status == wire.StatusNotOwner && ownerName == q.writer.identity.Name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
 		q.head.IsInherited = true
@@ -63,14 +64,16 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 			q.startRound()
 			return true
 		}
-		// An uncertain write may have made the writer an owner that has now lost the key.
-		q.key.wasOwned = q.key.wasOwned || q.uncertainCount > 0 && !newest.Version.IsZero()
+		q.applyRefusal(resolved)
 		q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
 		return false
 	}
 	if err := q.checkEphemeralOwner(newest); err != nil {
 		q.failBatch(err)
 		return false
+	}
+	if ownerName != q.writer.identity.Name && !q.isClaimed(newest) {
+		q.key.claim = claim{}
 	}
 	if q.uncertainCount == 0 {
 		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
@@ -121,13 +124,13 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 		// it then would apply it twice, and could revive a deleted key.
 		return newest.Owner == identity || q.isRecordRewritten(newest, reply.Value)
 	default:
-		return isOwnName || !q.key.wasOwned && identity.CanAcquire(newest, record.AcquireImplicit)
+		return isOwnName || !q.isClaimed(newest) && identity.CanAcquire(newest, record.AcquireImplicit)
 	}
 }
 
 // isExpiryOf reports whether newest ended the value with expiryID. An expiry deletes only the newest record of a quorum, so no write lies between.
 func isExpiryOf(newest record.Header, expiryID uint64) bool {
-	return newest.Deleted && newest.Expiry.ID != 0 && newest.Expiry.ID == expiryID
+	return isExpiry(newest) && newest.Expiry.ID == expiryID
 }
 
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.

@@ -179,7 +179,7 @@ func (q *keyQueue) completeBatch() {
 		saved.operations = append(saved.operations, operation)
 	}
 	d.stats.CoalescedWrites += q.batchSize - 1
-	keepsKey := key.applySaved(&q.record, last.Kind)
+	keepsKey := key.applySaved(&q.record, last)
 	if d.config.OnSaved == nil {
 		saved.completeOperations()
 	} else {
@@ -198,8 +198,7 @@ func (q *keyQueue) failBatch(cause error) {
 	last := q.findBatchTail()
 	if q.uncertainCount > 0 {
 		cause = newUnknownError(cause)
-		// The writer's own delete may be what makes the key absent. Its own release cannot.
-		q.key.wasOwned = q.key.wasOwned && last.Kind != KindDelete
+		q.key.applyUncertain(&q.record, last)
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head
