@@ -80,7 +80,7 @@ func (z *zone) releasePlayer(ctx context.Context, name string) (*player, error) 
 	released := z.players[name]
 	delete(z.players, name)
 	var batch ringkv.Batch
-	released.encodeFields(batch.Release)
+	released.encodeFields(func(key string, value []byte) { batch.Release(key, value) })
 	return released, z.writer.Commit(ctx, &batch)
 }
 
