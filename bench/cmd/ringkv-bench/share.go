@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log"
 	"os"
 	"runtime/pprof"
@@ -13,13 +14,17 @@ import (
 
 	"github.com/helmsgate/ringkv/bench/internal/coordinator"
 	"github.com/helmsgate/ringkv/bench/internal/runner"
+	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
+	"github.com/helmsgate/ringkv/bench/internal/target/valkey"
 )
+
+var attachableTargets = map[string]target.AttachFunc{"ringkv": ringkv.Attach, "valkey": valkey.Attach}
 
 // loadProcess holds the flags of the load command.
 type loadProcess struct {
-	tickInterval time.Duration
 	benchmark
+	tickInterval     time.Duration
 	share            runner.Share
 	clusterAddresses []string
 	startUnixSeconds int64
@@ -31,13 +36,17 @@ func newLoadCommand() *cobra.Command {
 	p := &loadProcess{benchmark: benchmark{skipsFaults: true}}
 	command := &cobra.Command{
 		Use:   "load --workload FILE --cluster HOST:PORT,... --coordinator HOST:PORT --process I --processes N --output FILE",
-		Short: "Run a share of the application nodes against a running ringkv cluster",
+		Short: "Run a share of the application nodes against a running cluster",
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return p.runShare(command.Context()) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&p.workloadPath, "workload", "", "workload `FILE`; its faults are skipped")
-	flags.StringSliceVar(&p.clusterAddresses, "cluster", nil, "`HOST:PORT,...` of some nodes of a cluster that holds none of the workload's keys")
+	flags.StringSliceVar(&p.clusterAddresses, "cluster", nil, "`HOST:PORT,...` of some nodes of ringkv, or all of Valkey; they must hold none of the workload's keys")
+	flags.StringVar(&p.TargetName, "target", "ringkv", "`STORE`: ringkv or valkey")
+	flags.StringToStringVar((*map[string]string)(&p.Target.Options), "option", target.Options{}, "setting `NAME=VALUE` of the store, such as credentials=DIR; repeatable")
+	flags.Int64Var(&p.seed, "seed", 0, "replace the workload's seed by `N`")
+	flags.Float64Var(&p.warmupSeconds, "warmup", 0, "run the load for `SECONDS` more before the measurement")
 	flags.StringVar(&p.share.CoordinatorAddress, "coordinator", "", "`HOST:PORT` at which process 0 serves the common clock and the barriers")
 	flags.IntVar(&p.share.ProcessIndex, "process", 0, "`INDEX` of this process, from 0")
 	flags.IntVar(&p.share.ProcessCount, "processes", 1, "`COUNT` of load processes")
@@ -57,8 +66,15 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 	if len(p.clusterAddresses) == 0 || p.share.CoordinatorAddress == "" || p.outputPath == "" {
 		return errors.New("--cluster, --coordinator and --output are required")
 	}
+	attach := attachableTargets[p.TargetName]
+	if attach == nil {
+		return fmt.Errorf("--target is %q, expected ringkv or valkey", p.TargetName)
+	}
 	if err := p.loadWorkload(); err != nil {
 		return err
+	}
+	if p.tickInterval != 0 {
+		p.Target.Options["tick"] = p.tickInterval.String()
 	}
 	if p.startUnixSeconds != 0 {
 		p.share.StartTime = time.Unix(p.startUnixSeconds, 0)
@@ -81,7 +97,8 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if p.share.Cluster, err = ringkv.Attach(ctx, p.Target.Binary, p.clusterAddresses, p.tickInterval); err != nil {
+	p.Target.Workload = p.Workload
+	if p.share.Cluster, err = attach(ctx, p.Target, p.clusterAddresses); err != nil {
 		return err
 	}
 	p.Logger = log.New(os.Stderr, "", 0)
@@ -93,23 +110,38 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 }
 
 func newMergeCommand() *cobra.Command {
-	return &cobra.Command{
+	var faultTexts []string
+	command := &cobra.Command{
 		Use: "merge FILE...", Short: "Combine and check the results of all load processes of one run", Args: cobra.MinimumNArgs(1),
-		RunE: func(_ *cobra.Command, paths []string) (err error) {
-			shares := make([]*runner.ShareResult, len(paths))
-			for index, path := range paths {
-				if shares[index], err = runner.LoadShareResult(path); err != nil {
-					return err
-				}
-			}
-			result, err := runner.MergeShares(shares, log.New(os.Stderr, "", 0))
-			if err != nil {
-				return err
-			}
-			if err := json.NewEncoder(os.Stdout).Encode(result); err != nil || result.Violations == 0 {
-				return err
-			}
-			return exitCode(exitViolation)
-		},
+		RunE: func(_ *cobra.Command, paths []string) error { return mergeFiles(paths, faultTexts) },
 	}
+	command.Flags().StringArrayVar(&faultTexts, "fault", nil, "`NODE:START-END`: the index of a storage node that had a fault, and its seconds of the timeline; repeatable")
+	return command
+}
+
+func mergeFiles(paths, faultTexts []string) (err error) {
+	faults := make([]runner.ExternalFault, len(faultTexts))
+	for index, text := range faultTexts {
+		if faults[index], err = runner.ParseExternalFault(text); err != nil {
+			return err
+		}
+	}
+	var merger runner.Merger
+	for _, path := range paths {
+		share, err := runner.LoadShareResult(path)
+		if err != nil {
+			return err
+		}
+		if err := merger.AddShare(share); err != nil {
+			return err
+		}
+	}
+	result, err := merger.Finish(faults, log.New(os.Stderr, "", 0))
+	if err != nil {
+		return err
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(result); err != nil || result.Violations == 0 {
+		return err
+	}
+	return exitCode(exitViolation)
 }

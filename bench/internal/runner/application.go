@@ -36,12 +36,14 @@ type application struct {
 	tickLatency    histogram.Histogram
 	tickKeys       []string
 	localReadCount int64
-	// maxLags holds the highest lag that a local read reported, for each second of the run.
-	maxLags []time.Duration
+	tickLags       []tickLag
 
 	coldReadMutex   sync.Mutex
 	coldReadLatency histogram.Histogram
 }
+
+// tickLag is the highest lag that the local reads of one tick reported, and the time at which they ended.
+type tickLag struct{ at, lag time.Duration }
 
 // session is the life of one client.
 type session struct {
@@ -57,7 +59,7 @@ type session struct {
 }
 
 func newApplication(r *runner, index int) *application {
-	return &application{runner: r, index: index, maxLags: make([]time.Duration, int(r.Workload.DurationSeconds)+1)}
+	return &application{runner: r, index: index}
 }
 
 // connect starts a client with no local state and opens the node's writers.
@@ -119,7 +121,7 @@ func (a *application) openWriters(ctx context.Context, client target.Client, cla
 func (r *runner) handleChange(s *session, item *target.Item) {
 	now := r.clock.getTime()
 	classIndex, keyIndex, isValid := r.Workload.ParseKey(item.Key)
-	if !isValid || keyIndex >= len(r.classes[classIndex].keys) {
+	if !isValid || keyIndex >= r.classes[classIndex].countKeys() {
 		r.violations.Report(check.UnissuedWrite, "change to key %q, which is not in the workload", item.Key)
 		return
 	}

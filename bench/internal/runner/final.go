@@ -70,7 +70,7 @@ func (r *runner) listLiveSubscribers() (subscribers []*check.Subscriber) {
 // readAllKeys checks that every key holds its last saved write or a later one.
 func (r *runner) readAllKeys(ctx context.Context) error {
 	listAllKeys := func(class *class) (keyIndexes []int) {
-		for keyIndex := range class.keys {
+		for keyIndex := range class.countKeys() {
 			keyIndexes = append(keyIndexes, keyIndex)
 		}
 		return keyIndexes
@@ -118,7 +118,7 @@ func readKeyBatch(ctx context.Context, client target.Client, class *class, keyIn
 	defer cancel()
 	keys := make([]string, len(keyIndexes))
 	for index, keyIndex := range keyIndexes {
-		keys[index] = class.keys[keyIndex]
+		keys[index] = class.getKey(keyIndex)
 	}
 	items, err := client.GetRemote(ctx, keys...)
 	if err != nil {

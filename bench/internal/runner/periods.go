@@ -93,7 +93,7 @@ func (f *faultRunner) checkQuorumRule() {
 				continue
 			}
 			issuedAt, savedAt := class.GetTimes(number)
-			key := class.keys[class.Writes[number].KeyIndex]
+			key := class.getKey(int(class.Writes[number].KeyIndex))
 			shard := f.placements[0].Shards[f.placements[0].FindShard(key)]
 			if !f.hasQuorum(slices.Concat(shard.Voters, shard.Learners), func(fault *fault) bool {
 				return fault.inner.contains(issuedAt) && fault.inner.contains(savedAt)
@@ -112,7 +112,7 @@ func (f *faultRunner) sumChangedBytes(fault *fault) (changedBytes int64) {
 		for number := 1; number < len(class.Writes); number++ {
 			write := class.Writes[number]
 			if fault.outer.contains(write.At) && class.GetState(number) == check.Saved &&
-				containsAny(fault.findVoters(class.keys[write.KeyIndex]), fault.nodeIndexes) {
+				containsAny(fault.findVoters(class.getKey(int(write.KeyIndex))), fault.nodeIndexes) {
 				sizes[write.KeyIndex] = class.GetValueSize(number)
 			}
 		}

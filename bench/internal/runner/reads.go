@@ -60,30 +60,31 @@ func (a *application) runTicks(ctx context.Context) {
 					reads = set.appendReads(reads, int(readCounts[index].GetValue(at)), at, random)
 				}
 			}
-			a.runTick(s, reads, at)
+			a.runTick(s, reads)
 		}
 		s.tickMutex.Unlock()
 	}
 }
 
 // runTick times the reads alone, and checks the answers afterwards.
-func (a *application) runTick(s *session, reads []tickRead, at time.Duration) {
+func (a *application) runTick(s *session, reads []tickRead) {
 	a.tickKeys = a.tickKeys[:0]
 	for index := range reads {
 		a.tickKeys = append(a.tickKeys, reads[index].key)
 	}
 	startedAt := a.runner.clock.getTime()
 	getAnswer := s.client.ReadLocal(a.tickKeys)
-	a.tickLatency.Record(a.runner.clock.getTime() - startedAt)
+	tick := tickLag{at: a.runner.clock.getTime()}
+	a.tickLatency.Record(tick.at - startedAt)
 	a.localReadCount += int64(len(reads))
 
-	maxLag := &a.maxLags[at/time.Second]
 	for index := range reads {
 		read := &reads[index]
 		read.Item, read.IsServed = getAnswer(index)
 		s.subscribers[read.classIndex].CheckLocalRead(&read.LocalRead, startedAt)
-		*maxLag = max(*maxLag, read.Item.Lag)
+		tick.lag = max(tick.lag, read.Item.Lag)
 	}
+	a.tickLags = append(a.tickLags, tick)
 }
 
 func (a *application) runColdReads(ctx context.Context, class *class, group *workload.ReaderGroup, random *rand.Rand) {
@@ -103,7 +104,7 @@ func (a *application) readColdKey(ctx context.Context, s *session, class *class,
 	defer cancel()
 	subscriber := s.subscribers[class.index]
 	previous, startedAt := subscriber.GetLastRemoteRead(keyIndex), a.runner.clock.getTime()
-	items, err := s.client.GetRemote(ctx, class.keys[keyIndex])
+	items, err := s.client.GetRemote(ctx, class.getKey(keyIndex))
 	if err != nil {
 		a.runner.errors.add("cold read", err)
 		return

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
@@ -19,6 +20,7 @@ type Result struct {
 	Visibility
 	FaultVisibleP99       float64 `json:"fault_visible_p99_ms"`
 	WorstSecondVisibleP99 float64 `json:"worst_second_visible_p99_ms"`
+	MaxHealthyLag         float64 `json:"max_healthy_lag_ms"`
 	SaveP50               float64 `json:"save_p50_ms"`
 	SaveP99               float64 `json:"save_p99_ms"`
 	TickP99               float64 `json:"tick_p99_ms"`
@@ -93,6 +95,8 @@ type FaultResult struct {
 
 func roundNumber(value float64) float64 { return math.Round(value*1000) / 1000 }
 
+func toMilliseconds(value time.Duration) float64 { return roundNumber(1000 * value.Seconds()) }
+
 // divideRounded returns 0 for a zero denominator, which JSON could not represent.
 func divideRounded(numerator, denominator float64) float64 {
 	if denominator == 0 {
@@ -113,6 +117,7 @@ func (r *runner) fillResult(result *Result, before, after, final resources) {
 		tickLatency.Merge(&node.tickLatency)
 		coldReadLatency.Merge(&node.coldReadLatency)
 		localReadCount += node.localReadCount
+		result.MaxHealthyLag = max(result.MaxHealthyLag, toMilliseconds(r.findMaxHealthyLag(node.tickLags)))
 	}
 	result.TickP99, result.ColdReadP99 = tickLatency.GetQuantileMilliseconds(0.99), coldReadLatency.GetQuantileMilliseconds(0.99)
 

@@ -80,8 +80,27 @@ func (c *Config) hasSlowVolumes() bool {
 type class struct {
 	*check.History
 	index int
-	// keys holds every key ever used, by index.
-	keys []string
+	// activeKeys holds the keys from firstActiveIndex on. The others are formatted on demand, which saves 50 bytes for each.
+	activeKeys       []string
+	firstActiveIndex int
+}
+
+func newClass(history *check.History, index int) *class {
+	c := &class{History: history, index: index, firstActiveIndex: history.Class.KeyCount - history.Class.ActiveKeyCount}
+	for keyIndex := c.firstActiveIndex; keyIndex < c.countKeys(); keyIndex++ {
+		c.activeKeys = append(c.activeKeys, c.Class.FormatKey(keyIndex))
+	}
+	return c
+}
+
+// countKeys returns the number of key indexes that the run uses.
+func (c *class) countKeys() int { return len(c.FirstWrites) }
+
+func (c *class) getKey(keyIndex int) string {
+	if keyIndex < c.firstActiveIndex {
+		return c.Class.FormatKey(keyIndex)
+	}
+	return c.activeKeys[keyIndex-c.firstActiveIndex]
 }
 
 type runner struct {
@@ -146,11 +165,7 @@ func (r *runner) prepare() (err error) {
 		return err
 	}
 	for index, schedule := range r.schedules {
-		keys := make([]string, len(schedule.FirstWrites))
-		for keyIndex := range keys {
-			keys[keyIndex] = schedule.Class.FormatKey(keyIndex)
-		}
-		r.classes = append(r.classes, &class{check.NewHistory(schedule, &r.violations), index, keys})
+		r.classes = append(r.classes, newClass(check.NewHistory(schedule, &r.violations), index))
 	}
 	for index := range r.Workload.ApplicationNodeCount {
 		r.applications = append(r.applications, newApplication(r, index))

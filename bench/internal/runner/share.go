@@ -63,7 +63,7 @@ func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, er
 		runner:      &runner{Config: config, clock: newClock(), cluster: share.Cluster, share: &share},
 		coordinator: coordinator.Client{Address: share.CoordinatorAddress, ProcessIndex: share.ProcessIndex},
 		result: &ShareResult{
-			Workload: config.Workload, LoadFactor: config.LoadFactor, ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount,
+			Workload: config.Workload, TargetName: config.TargetName, LoadFactor: config.LoadFactor, ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount,
 		},
 	}
 	defer r.closeApplications()
@@ -229,7 +229,7 @@ func (r *shareRunner) checkReplicas(ctx context.Context) time.Duration {
 
 // listShareKeys returns the keys of class that this process owns, watches or has seen a write to.
 func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
-	isSubscribed := make([]bool, len(class.keys))
+	isSubscribed := make([]bool, class.countKeys())
 	for _, node := range r.applications {
 		for _, session := range node.sessions {
 			for _, keyIndex := range session.subscribers[class.index].ListSubscribedKeys() {
@@ -237,7 +237,7 @@ func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
 			}
 		}
 	}
-	for keyIndex := range class.keys {
+	for keyIndex := range class.countKeys() {
 		if isSubscribed[keyIndex] || r.isLocalKey(class, keyIndex) || class.WasKeyObserved(keyIndex) {
 			keyIndexes = append(keyIndexes, keyIndex)
 		}

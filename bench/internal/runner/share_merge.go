@@ -7,7 +7,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
 	"github.com/helmsgate/ringkv/bench/internal/histogram"
@@ -15,70 +14,77 @@ import (
 
 const maxMergedExampleCount = 20
 
-// MergedResult is the report of a run on many machines. Its latencies cover the
-// whole run, because the load processes do not know when faults were applied.
+// MergedResult is the report of a run on many machines.
 type MergedResult struct {
 	Result
-	StartUnixSeconds      float64 `json:"start_unix_s"`
-	ClockError            float64 `json:"clock_error_ms"`
-	RoundTripP50          float64 `json:"round_trip_p50_ms"`
-	RoundTripP99          float64 `json:"round_trip_p99_ms"`
-	SameProcessVisibleP50 float64 `json:"same_process_visible_p50_ms"`
-	SameProcessVisibleP99 float64 `json:"same_process_visible_p99_ms"`
-	SavedBytesPerSecond   float64 `json:"saved_bytes_per_s"`
-	MaxLag                float64 `json:"max_lag_ms"`
-	ConnectSeconds        float64 `json:"connect_s"`
+	StartUnixSeconds      float64       `json:"start_unix_s"`
+	ClockError            float64       `json:"clock_error_ms"`
+	RoundTripP50          float64       `json:"round_trip_p50_ms"`
+	RoundTripP99          float64       `json:"round_trip_p99_ms"`
+	SameProcessVisibleP50 float64       `json:"same_process_visible_p50_ms"`
+	SameProcessVisibleP99 float64       `json:"same_process_visible_p99_ms"`
+	SavedBytesPerSecond   float64       `json:"saved_bytes_per_s"`
+	MaxLag                float64       `json:"max_lag_ms"`
+	ConnectSeconds        float64       `json:"connect_s"`
+	Faults                []MergedFault `json:"faults,omitempty"`
 }
 
-// MergeShares combines the results of all processes of one run, checks each
-// process's reads against the others' writes, and logs the timeline.
-func MergeShares(shares []*ShareResult, logger *log.Logger) (*MergedResult, error) {
-	if err := validateShares(shares); err != nil {
-		return nil, err
+// Merger combines the results of all processes of one run. It holds only their sum and their evidence.
+type Merger struct {
+	total *ShareResult
+	// evidences is indexed by process, and then by class.
+	evidences map[int][]check.Evidence
+}
+
+// AddShare adds the result of one process.
+func (m *Merger) AddShare(share *ShareResult) error {
+	if m.total == nil {
+		m.evidences = map[int][]check.Evidence{}
+		m.total = &ShareResult{
+			Workload: share.Workload, TargetName: share.TargetName, LoadFactor: share.LoadFactor, StartTime: share.StartTime,
+			ProcessIndex: share.ProcessIndex, ProcessCount: share.ProcessCount, Seconds: make([]ShareSecond, len(share.Seconds)),
+			ErrorCounts: map[string]int{}, FirstErrors: map[string]string{}, ViolationCounts: map[check.Kind]int{},
+		}
 	}
-	first := shares[0]
-	total := &ShareResult{
-		Workload: first.Workload, LoadFactor: first.LoadFactor, StartTime: first.StartTime,
-		Seconds: make([]ShareSecond, len(first.Seconds)), ClassVisible: make([]histogram.Histogram, len(first.ClassVisible)),
-		ErrorCounts: map[string]int{}, FirstErrors: map[string]string{}, ViolationCounts: map[check.Kind]int{},
+	if share.StartTime != m.total.StartTime || share.LoadFactor != m.total.LoadFactor || !reflect.DeepEqual(share.Workload, m.total.Workload) {
+		return fmt.Errorf("processes %d and %d differ in start time, load factor or workload", m.total.ProcessIndex, share.ProcessIndex)
 	}
-	for _, share := range shares {
-		total.addShare(share)
+	if m.evidences[share.ProcessIndex] != nil {
+		return fmt.Errorf("two results of process %d, expected one of each of %d", share.ProcessIndex, share.ProcessCount)
+	}
+	m.evidences[share.ProcessIndex] = share.Evidences
+	m.total.addShare(share)
+	return nil
+}
+
+// Finish checks each process's reads against the others' writes, logs the timeline, and returns the
+// report. Its latencies leave out the seconds of faults. It must be called at most once.
+func (m *Merger) Finish(faults []ExternalFault, logger *log.Logger) (*MergedResult, error) {
+	total := m.total
+	if total == nil {
+		return nil, errors.New("no load results")
+	}
+	if len(m.evidences) != total.ProcessCount {
+		return nil, fmt.Errorf("results of %d processes, expected one of each of %d", len(m.evidences), total.ProcessCount)
 	}
 	// Two processes can err in opposite directions.
 	total.ClockError *= 2
-	schedules, err := first.Workload.BuildSchedules(first.LoadFactor)
+	schedules, err := total.Workload.BuildSchedules(total.LoadFactor)
 	if err != nil {
 		return nil, err
 	}
 	var violations check.Violations
 	for classIndex, schedule := range schedules {
 		var evidences []check.Evidence
-		for _, share := range shares {
-			evidences = append(evidences, share.Evidences[classIndex])
+		for _, classEvidences := range m.evidences {
+			evidences = append(evidences, classEvidences[classIndex])
 		}
 		check.NewHistory(schedule, &violations).CheckEvidence(evidences, total.ClockError)
 	}
 	total.addViolations(violations.GetSummary())
 	total.printTimeline(logger)
-	return total.summarizeRun(), nil
-}
-
-func validateShares(shares []*ShareResult) error {
-	if len(shares) == 0 {
-		return errors.New("no load results")
-	}
-	first, isPresent := shares[0], map[int]bool{}
-	for _, share := range shares {
-		if share.StartTime != first.StartTime || share.LoadFactor != first.LoadFactor || !reflect.DeepEqual(share.Workload, first.Workload) {
-			return fmt.Errorf("processes %d and %d differ in start time, load factor or workload", first.ProcessIndex, share.ProcessIndex)
-		}
-		isPresent[share.ProcessIndex] = true
-	}
-	if len(shares) != first.ProcessCount || len(isPresent) != first.ProcessCount {
-		return fmt.Errorf("%d results of %d processes, expected one of each of %d", len(shares), len(isPresent), first.ProcessCount)
-	}
-	return nil
+	result := total.summarizeRun(faults)
+	return result, total.addFaultResults(result, faults)
 }
 
 func (s *ShareResult) addShare(other *ShareResult) {
@@ -94,9 +100,6 @@ func (s *ShareResult) addShare(other *ShareResult) {
 	s.ColdReadLatency.Merge(&other.ColdReadLatency)
 	for index := range s.Seconds {
 		s.Seconds[index].addSecond(&other.Seconds[index])
-	}
-	for index := range s.ClassVisible {
-		s.ClassVisible[index].Merge(&other.ClassVisible[index])
 	}
 	for kind, count := range other.ErrorCounts {
 		s.ErrorCounts[kind] += count
@@ -115,7 +118,9 @@ func (s *ShareResult) addViolations(counts map[check.Kind]int, examples []string
 func (s *ShareSecond) addSecond(other *ShareSecond) {
 	s.Save.Merge(&other.Save)
 	s.Lateness.Merge(&other.Lateness)
-	s.Visible.Merge(&other.Visible)
+	for classIndex, visible := range other.ClassVisible {
+		s.getClassVisible(classIndex).Merge(visible)
+	}
 	s.SameProcessVisible.Merge(&other.SameProcessVisible)
 	for nodeIndex, counts := range other.NodeVisible {
 		for bucket, count := range counts {
@@ -125,6 +130,15 @@ func (s *ShareSecond) addSecond(other *ShareSecond) {
 	s.FailedCount += other.FailedCount
 	s.AcknowledgedCount += other.AcknowledgedCount
 	s.MaxLag = max(s.MaxLag, other.MaxLag)
+}
+
+// sumVisible returns the samples of all classes.
+func (s *ShareSecond) sumVisible() (all *histogram.Histogram) {
+	all = &histogram.Histogram{}
+	for _, visible := range s.ClassVisible {
+		all.Merge(visible)
+	}
+	return all
 }
 
 // findWorstNode returns the storage node whose keys have the highest visible p99.
@@ -145,18 +159,26 @@ func (s *ShareResult) printTimeline(logger *log.Logger) {
 		if row.Save.GetCount() == 0 {
 			continue
 		}
+		visible := row.sumVisible()
 		worstIndex, worstP99 := row.findWorstNode()
 		logger.Printf("%6d %7d %7d %8.1f %8.1f %8.1f %11.1f %11.1f %11.0f %8d %10d %7.0f", second, row.AcknowledgedCount, row.FailedCount,
 			row.Lateness.GetQuantileMilliseconds(0.99), row.Save.GetQuantileMilliseconds(0.5), row.Save.GetQuantileMilliseconds(0.99),
-			row.Visible.GetQuantileMilliseconds(0.5), row.Visible.GetQuantileMilliseconds(0.99), row.Visible.GetQuantileMilliseconds(1),
+			visible.GetQuantileMilliseconds(0.5), visible.GetQuantileMilliseconds(0.99), visible.GetQuantileMilliseconds(1),
 			row.MaxLag.Milliseconds(), worstIndex, worstP99)
 	}
 }
 
-func (s *ShareResult) summarizeRun() *MergedResult {
-	var all ShareSecond
+func (s *ShareResult) summarizeRun(faults []ExternalFault) *MergedResult {
+	var all, healthy ShareSecond
+	var worstSecondP99 float64
 	for index := range s.Seconds {
 		all.addSecond(&s.Seconds[index])
+		if s.isHealthySecond(index, faults) {
+			healthy.addSecond(&s.Seconds[index])
+		}
+		if float64(index) >= s.Workload.WarmupSeconds {
+			worstSecondP99 = max(worstSecondP99, s.Seconds[index].sumVisible().GetQuantileMilliseconds(0.99))
+		}
 	}
 	seconds, savedCount := s.Workload.DurationSeconds, float64(all.AcknowledgedCount)
 	// Acknowledgements after the run belong to a backlog, and do not count toward the rate.
@@ -164,10 +186,11 @@ func (s *ShareResult) summarizeRun() *MergedResult {
 	slices.Sort(s.ViolationExamples)
 	result := &MergedResult{
 		Result: Result{
-			Workload: s.Workload.Name, Target: "ringkv", LoadFactor: s.LoadFactor,
-			SaveP50: all.Save.GetQuantileMilliseconds(0.5), SaveP99: all.Save.GetQuantileMilliseconds(0.99),
+			Workload: s.Workload.Name, Target: s.TargetName, LoadFactor: s.LoadFactor,
+			WorstSecondVisibleP99: worstSecondP99, MaxHealthyLag: toMilliseconds(healthy.MaxLag),
+			SaveP50: healthy.Save.GetQuantileMilliseconds(0.5), SaveP99: healthy.Save.GetQuantileMilliseconds(0.99),
 			TickP99: s.TickLatency.GetQuantileMilliseconds(0.99), ColdReadP99: s.ColdReadLatency.GetQuantileMilliseconds(0.99),
-			GeneratorLatenessP99:   all.Lateness.GetQuantileMilliseconds(0.99),
+			GeneratorLatenessP99:   healthy.Lateness.GetQuantileMilliseconds(0.99),
 			OfferedWritesPerSecond: divideRounded(float64(all.Save.GetCount()), seconds),
 			SavedWritesPerSecond:   divideRounded(timelyCount, float64(len(s.Seconds)-1)), FailedWrites: all.FailedCount,
 			ReadsPerSecond: divideRounded(float64(s.ReadCount), seconds), DeliveriesPerSecond: divideRounded(float64(s.DeliveryCount), seconds),
@@ -177,15 +200,15 @@ func (s *ShareResult) summarizeRun() *MergedResult {
 			ErrorCounts:        s.ErrorCounts, FirstErrors: s.FirstErrors,
 			ViolationCounts: s.ViolationCounts, ViolationExamples: s.ViolationExamples[:min(len(s.ViolationExamples), maxMergedExampleCount)],
 		},
-		StartUnixSeconds: roundNumber(s.StartTime.Seconds()), ClockError: roundNumber(float64(s.ClockError) / float64(time.Millisecond)),
+		StartUnixSeconds: roundNumber(s.StartTime.Seconds()), ClockError: toMilliseconds(s.ClockError),
 		RoundTripP50: s.RoundTrip.GetQuantileMilliseconds(0.5), RoundTripP99: s.RoundTrip.GetQuantileMilliseconds(0.99),
-		SameProcessVisibleP50: all.SameProcessVisible.GetQuantileMilliseconds(0.5),
-		SameProcessVisibleP99: all.SameProcessVisible.GetQuantileMilliseconds(0.99),
+		SameProcessVisibleP50: healthy.SameProcessVisible.GetQuantileMilliseconds(0.5),
+		SameProcessVisibleP99: healthy.SameProcessVisible.GetQuantileMilliseconds(0.99),
 		SavedBytesPerSecond:   divideRounded(float64(s.SavedBytes), seconds),
-		MaxLag:                float64(all.MaxLag.Milliseconds()), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()),
+		MaxLag:                toMilliseconds(all.MaxLag), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()),
 	}
-	for index := range s.ClassVisible {
-		visible := &s.ClassVisible[index]
+	for index := range s.Workload.Classes {
+		visible := healthy.getClassVisible(index)
 		visibility := Visibility{visible.GetQuantileMilliseconds(0.5), visible.GetQuantileMilliseconds(0.99), visible.GetQuantileMilliseconds(0.999)}
 		result.Classes = append(result.Classes, ClassResult{Prefix: s.Workload.Classes[index].Prefix, Visibility: visibility})
 		result.VisibleP50 = max(result.VisibleP50, visibility.VisibleP50)

@@ -17,13 +17,14 @@ import (
 
 const (
 	// A coarse histogram has bucketsPerDoubling buckets for each factor of 2 above coarseMinimum.
-	coarseMinimum      = 16 * time.Millisecond
-	bucketsPerDoubling = 4
+	coarseMinimum      = 4 * time.Millisecond
+	bucketsPerDoubling = 8
 )
 
 // ShareResult is what one load process measured and saw.
 type ShareResult struct {
 	Workload                   *workload.Workload
+	TargetName                 string
 	LoadFactor                 float64
 	ProcessIndex, ProcessCount int
 	// StartTime is a Unix time. ClockError bounds the difference from the coordinator's clock at the start and the end.
@@ -33,9 +34,8 @@ type ShareResult struct {
 	SavedBytes, ReadCount, DeliveryCount                                      int64
 	TickLatency, ColdReadLatency, RoundTrip                                   histogram.Histogram
 	Seconds                                                                   []ShareSecond
-	// ClassVisible and Evidences are indexed by class.
-	ClassVisible []histogram.Histogram
-	Evidences    []check.Evidence
+	// Evidences is indexed by class.
+	Evidences []check.Evidence
 
 	ErrorCounts       map[string]int
 	FirstErrors       map[string]string
@@ -45,7 +45,9 @@ type ShareResult struct {
 
 // ShareSecond describes the writes scheduled in one second.
 type ShareSecond struct {
-	Save, Lateness, Visible histogram.Histogram
+	Save, Lateness histogram.Histogram
+	// ClassVisible has an entry for the index of each class with a sample.
+	ClassVisible map[int]*histogram.Histogram
 	// SameProcessVisible has the samples whose writer and subscriber share a clock.
 	SameProcessVisible histogram.Histogram
 	// NodeVisible has the samples of the keys that each storage node replicated at the start.
@@ -56,7 +58,7 @@ type ShareSecond struct {
 	MaxLag            time.Duration
 }
 
-// CoarseHistogram counts durations to within 19%. Bucket 0 has all up to coarseMinimum.
+// CoarseHistogram counts durations to within 9%. Bucket 0 has all up to coarseMinimum.
 type CoarseHistogram []uint32
 
 func findCoarseBucket(value time.Duration) int {
@@ -94,10 +96,19 @@ func (s *ShareSecond) getNodeVisible(nodeIndex int) *CoarseHistogram {
 	return &s.NodeVisible[nodeIndex]
 }
 
+func (s *ShareSecond) getClassVisible(classIndex int) *histogram.Histogram {
+	if s.ClassVisible == nil {
+		s.ClassVisible = map[int]*histogram.Histogram{}
+	}
+	if s.ClassVisible[classIndex] == nil {
+		s.ClassVisible[classIndex] = &histogram.Histogram{}
+	}
+	return s.ClassVisible[classIndex]
+}
+
 func (r *shareRunner) fillShareResult() {
 	result := r.result
 	result.Seconds = make([]ShareSecond, int(r.Workload.DurationSeconds)+1)
-	result.ClassVisible = make([]histogram.Histogram, len(r.classes))
 	for _, class := range r.classes {
 		r.addShareWrites(class)
 		r.addShareSamples(class)
@@ -106,9 +117,9 @@ func (r *shareRunner) fillShareResult() {
 		result.TickLatency.Merge(&node.tickLatency)
 		result.ColdReadLatency.Merge(&node.coldReadLatency)
 		result.ReadCount += node.localReadCount + node.coldReadLatency.GetCount()
-		for second, lag := range node.maxLags {
-			result.Seconds[second].MaxLag = max(result.Seconds[second].MaxLag, lag)
-		}
+	}
+	for second, lag := range r.listMaxLags() {
+		result.Seconds[second].MaxLag = lag
 	}
 	r.errors.mutex.Lock()
 	result.ErrorCounts, result.FirstErrors = maps.Clone(r.errors.counts), maps.Clone(r.errors.firstErrors)
@@ -141,15 +152,16 @@ func (r *shareRunner) addShareSamples(class *class) {
 	if !class.Class.HasSubscribers() {
 		return
 	}
-	shardIndexes := make([]int32, len(class.keys))
-	for keyIndex, key := range class.keys {
-		shardIndexes[keyIndex] = int32(r.placement.FindShard(key))
+	shardIndexes := make([]int32, class.countKeys())
+	for keyIndex, firstWrite := range class.FirstWrites {
+		if firstWrite != 0 {
+			shardIndexes[keyIndex] = int32(r.placement.FindShard(class.getKey(keyIndex)))
+		}
 	}
 	addSample := func(sample check.Sample) {
 		write, latency := &class.Writes[sample.Number], min(sample.Latency, r.Workload.GetDuration())
 		second := &r.result.Seconds[write.At/time.Second]
-		second.Visible.Record(latency)
-		r.result.ClassVisible[class.index].Record(latency)
+		second.getClassVisible(class.index).Record(latency)
 		if r.isLocalKey(class, int(write.KeyIndex)) {
 			second.SameProcessVisible.Record(latency)
 		}

@@ -6,19 +6,22 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/bench/internal/coordinator"
+	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	t.Parallel()
 	const processCount = 2
-	cluster, err := ringkv.Attach(t.Context(), binaryPath, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses(), 0)
+	cluster, err := ringkv.Attach(t.Context(), target.Config{Binary: binaryPath}, ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses())
 	require.NoError(t, err)
 	server, err := coordinator.Listen("127.0.0.1:0", processCount)
 	require.NoError(t, err)
@@ -42,14 +45,45 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	require.NoError(t, group.Wait())
 
 	logger := log.New(io.Discard, "", 0)
-	result, err := MergeShares(shares, logger)
+	var merger Merger
+	require.NoError(t, merger.AddShare(shares[0]))
+	require.ErrorContains(t, merger.AddShare(shares[0]), "expected one of each of 2")
+	_, err = merger.Finish(nil, logger)
+	require.ErrorContains(t, err, "expected one of each of 2")
+	require.NoError(t, merger.AddShare(shares[1]))
+	result, err := merger.Finish(nil, logger)
 	require.NoError(t, err)
 	require.Empty(t, result.ViolationExamples)
 	require.InDelta(t, 300, result.OfferedWritesPerSecond, 0)
 	require.Zero(t, result.FailedWrites)
-	for _, figure := range []float64{result.VisibleP99, result.SameProcessVisibleP99, result.SaveP99, result.DeliveriesPerSecond, result.ClockError, result.RoundTripP50} {
+	for _, figure := range []float64{result.VisibleP99, result.SameProcessVisibleP99, result.SaveP99, result.DeliveriesPerSecond, result.ClockError, result.RoundTripP50, result.MaxHealthyLag} {
 		require.Positive(t, figure, "%+v", result)
 	}
-	_, err = MergeShares([]*ShareResult{shares[0], shares[0]}, logger)
-	require.ErrorContains(t, err, "expected one of each of 2")
+}
+
+func TestMergeSeparatesTheSecondsOfFaults(t *testing.T) {
+	total := &ShareResult{
+		Workload: &workload.Workload{DurationSeconds: 4, WarmupSeconds: 1, StorageNodeCount: 3, Classes: make([]workload.Class, 1)},
+		Seconds:  make([]ShareSecond, 5),
+	}
+	for second, latency := range []time.Duration{2048 * time.Millisecond, 16 * time.Millisecond, 512 * time.Millisecond, 32 * time.Millisecond} {
+		row := &total.Seconds[second]
+		row.MaxLag = 2 * latency
+		row.getClassVisible(0).Record(latency)
+		row.getNodeVisible(1).addCount(findCoarseBucket(latency), 1)
+	}
+	fault, err := ParseExternalFault("1:2-3")
+	require.NoError(t, err)
+	faults := []ExternalFault{fault}
+	result := total.summarizeRun(faults)
+	require.NoError(t, total.addFaultResults(result, faults))
+	require.Equal(t, []MergedFault{{ExternalFault: fault, VisibleP99: 512, HealthyVisibleP99: 32, MaxLag: 1024}}, result.Faults)
+	require.InDelta(t, 64, result.MaxHealthyLag, 0)
+	require.InEpsilon(t, 32, result.VisibleP99, 0.01)
+
+	require.ErrorContains(t, total.addFaultResults(result, []ExternalFault{{3, 1, 2}}), "expected one of 3 nodes")
+	for _, text := range []string{"", "1:3-3", "-1:2-3", "1:2-3s"} {
+		_, err := ParseExternalFault(text)
+		require.ErrorContains(t, err, "expected NODE:START-END")
+	}
 }

@@ -40,7 +40,7 @@ func (r *runner) computeStatistics() *statistics {
 		for number := 1; number < len(class.Writes); number++ {
 			s.addWrite(r, class, number)
 			if write := class.Writes[number]; class.Class.HasSubscribers() && !r.faults.isHealthy(write.At) {
-				windows[int32(number)] = r.faults.listWindows(class.keys[write.KeyIndex], write.At)
+				windows[int32(number)] = r.faults.listWindows(class.getKey(int(write.KeyIndex)), write.At)
 			}
 		}
 		for _, node := range r.applications {
@@ -169,17 +169,36 @@ func (s *statistics) computeRecoverySeconds(r *runner, fault *fault) float64 {
 	return roundNumber(max(0, float64(second)-end))
 }
 
+// listMaxLags returns the highest lag that a local read reported in each second of the run.
+func (r *runner) listMaxLags() []time.Duration {
+	maxLags := make([]time.Duration, int(r.Workload.DurationSeconds)+1)
+	for _, node := range r.applications {
+		for _, tick := range node.tickLags {
+			second := min(int(tick.at/time.Second), len(maxLags)-1)
+			maxLags[second] = max(maxLags[second], tick.lag)
+		}
+	}
+	return maxLags
+}
+
+// findMaxHealthyLag returns the highest lag of the ticks that ended after the warmup and outside faults.
+func (r *runner) findMaxHealthyLag(ticks []tickLag) (maxLag time.Duration) {
+	for _, tick := range ticks {
+		if tick.at >= r.getWarmup() && r.faults.isHealthy(tick.at) {
+			maxLag = max(maxLag, tick.lag)
+		}
+	}
+	return maxLag
+}
+
 // printTimeline logs one row for the writes scheduled in each second. Times are in milliseconds.
 func (s *statistics) printTimeline(r *runner) {
 	r.Logger.Print("second  writes failed  late_p99  save_p50  save_p99  visible_p50 visible_p99 visible_max   lag_max")
+	maxLags := r.listMaxLags()
 	for second := range s.timeline {
 		row := &s.timeline[second]
 		if row.save.GetCount() == 0 {
 			continue
-		}
-		var maxLag time.Duration
-		for _, node := range r.applications {
-			maxLag = max(maxLag, node.maxLags[second])
 		}
 		marker := ""
 		if start := time.Duration(second) * time.Second; !r.faults.isHealthy(start) || !r.faults.isHealthy(start+time.Second-inFlightMargin) {
@@ -188,6 +207,6 @@ func (s *statistics) printTimeline(r *runner) {
 		r.Logger.Printf("%6d %7d %6d %9.2f %9.2f %9.2f %12.2f %11.2f %11.2f %9.1f%s", second, row.save.GetCount(), row.failedCount,
 			row.lateness.GetQuantileMilliseconds(0.99), row.save.GetQuantileMilliseconds(0.5), row.save.GetQuantileMilliseconds(0.99),
 			row.visible.GetQuantileMilliseconds(0.5), row.visible.GetQuantileMilliseconds(0.99), row.visible.GetQuantileMilliseconds(1),
-			maxLag.Seconds()*1000, marker)
+			toMilliseconds(maxLags[second]), marker)
 	}
 }

@@ -45,7 +45,7 @@ func (a *application) watchWorkingSets(ctx context.Context) error {
 func (a *application) watchWorkingSet(ctx context.Context, s *session, set *workingSet) error {
 	class, subscriber := set.class, s.subscribers[set.class.index]
 	if set.group.WorkingSet.IsPrefix {
-		for keyIndex := a.index % class.Class.PrefixCount; keyIndex < len(class.keys); keyIndex += class.Class.PrefixCount {
+		for keyIndex := a.index % class.Class.PrefixCount; keyIndex < class.countKeys(); keyIndex += class.Class.PrefixCount {
 			set.subscriptions = append(set.subscriptions, subscriber.GetSubscription(keyIndex))
 		}
 		return s.client.WatchPrefix(ctx, class.Class.FormatSubPrefix(a.index))
@@ -54,7 +54,7 @@ func (a *application) watchWorkingSet(ctx context.Context, s *session, set *work
 	for range set.group.WorkingSet.KeyCount {
 		if keyIndex, isDrawn := set.drawMember(a.runner.clock.getTime()); isDrawn {
 			set.subscriptions = append(set.subscriptions, subscriber.GetSubscription(keyIndex))
-			keys = append(keys, class.keys[keyIndex])
+			keys = append(keys, class.getKey(keyIndex))
 		}
 	}
 	return s.client.Watch(ctx, keys...)
@@ -90,7 +90,7 @@ func (w *workingSet) appendReads(reads []tickRead, count int, at time.Duration, 
 			rank = len(candidates) - 1 - rank
 		}
 		subscription := candidates[rank]
-		reads = append(reads, tickRead{subscription.PrepareRead(), w.class.keys[subscription.KeyIndex], w.class.index})
+		reads = append(reads, tickRead{subscription.PrepareRead(), w.class.getKey(subscription.KeyIndex), w.class.index})
 	}
 	return reads
 }
@@ -120,7 +120,7 @@ func (a *application) replaceMember(ctx context.Context, s *session, set *workin
 	defer cancel()
 	subscriber := s.subscribers[set.class.index]
 	subscription := subscriber.GetSubscription(keyIndex)
-	err := s.client.Watch(ctx, set.class.keys[keyIndex])
+	err := s.client.Watch(ctx, set.class.getKey(keyIndex))
 
 	s.tickMutex.Lock()
 	if !s.isLoaded.Load() {
@@ -136,7 +136,7 @@ func (a *application) replaceMember(ctx context.Context, s *session, set *workin
 
 	a.runner.errors.add("watch", err)
 	if err == nil {
-		s.client.Unwatch(set.class.keys[subscription.KeyIndex])
+		s.client.Unwatch(set.class.getKey(subscription.KeyIndex))
 	}
 	s.tickMutex.Lock()
 	delete(set.members, subscription.KeyIndex)

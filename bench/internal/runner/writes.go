@@ -81,7 +81,7 @@ func (r *runner) issueWrite(session *session, write scheduledWrite) {
 	class, number := write.class, write.number
 	r.pendingCount.Add(1)
 	class.RecordIssue(number, r.clock.getTime())
-	session.writers[class.index][write.writerIndex].Write(class.keys[class.Writes[number].KeyIndex], write.value, func(err error) {
+	session.writers[class.index][write.writerIndex].Write(class.getKey(int(class.Writes[number].KeyIndex)), write.value, func(err error) {
 		class.RecordCompletion(number, r.clock.getTime(), err)
 		r.errors.add("write", err)
 		r.pendingCount.Add(-1)
@@ -134,7 +134,7 @@ func writeKeys(ctx context.Context, class *class, writer target.Writer, keyIndex
 				return nil, err
 			}
 		}
-		writer.Write(class.keys[keyIndex], value, func(err error) {
+		writer.Write(class.getKey(keyIndex), value, func(err error) {
 			if err != nil {
 				failures.Lock()
 				failures.keyIndexes, failures.lastError = append(failures.keyIndexes, keyIndex), err

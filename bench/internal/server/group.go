@@ -43,6 +43,15 @@ func NewGroup(config GroupConfig) *Group {
 	return &Group{config: config}
 }
 
+// NewRemoteGroup describes storage nodes on other machines, each by its addresses. They count as running, and cannot be controlled.
+func NewRemoteGroup(nodeAddresses [][]string) *Group {
+	group := &Group{}
+	for index, addresses := range nodeAddresses {
+		group.nodes = append(group.nodes, &Process{Index: index, Addresses: addresses, isRemote: true})
+	}
+	return group
+}
+
 // GetDirectory returns the directory for the files of the run.
 func (g *Group) GetDirectory() string { return g.config.Directory }
 

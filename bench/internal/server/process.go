@@ -27,6 +27,7 @@ type Process struct {
 	cpuList     string
 	groupID     uint32
 	volume      *volume
+	isRemote    bool
 
 	mutex   sync.Mutex
 	running *localcluster.Process
@@ -97,7 +98,7 @@ func (p *Process) GetCrashes() []error {
 func (p *Process) GetState() (startCount int, isRunning bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.startCount, p.running != nil && !p.isPaused
+	return p.startCount, p.isRemote || p.running != nil && !p.isPaused
 }
 
 // ExpectExit keeps the next exit from counting as a crash.

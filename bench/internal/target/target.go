@@ -47,6 +47,9 @@ type Config struct {
 // StartFunc starts a cluster and returns once it accepts writes.
 type StartFunc func(context.Context, Config) (Cluster, error)
 
+// AttachFunc returns the running cluster that has nodes at addresses. Config.Servers is not used.
+type AttachFunc func(ctx context.Context, config Config, addresses []string) (Cluster, error)
+
 // Cluster is a running store. Storage node indexes are those of Config.Servers.
 type Cluster interface {
 	Connect(context.Context, ClientConfig) (Client, error)

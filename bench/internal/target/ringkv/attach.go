@@ -1,21 +1,26 @@
 package ringkv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
-// Attach returns the running cluster that has nodes at addresses. binary is the
-// ringkv command, which is run on this machine for status and verify. Node indexes
-// are positions in the sorted addresses of all nodes, and there are no counters.
-func Attach(ctx context.Context, binary string, addresses []string, tickInterval time.Duration) (target.Cluster, error) {
-	c := &cluster{Config: target.Config{Binary: binary}, isCompressed: true, tickInterval: tickInterval,
-		httpClient: http.DefaultClient, attachedAddresses: addresses}
+// Attach implements target.AttachFunc. config.Binary is run on this machine for status and verify.
+// Node indexes are positions in the sorted addresses of all nodes, and there are no counters.
+func Attach(ctx context.Context, config target.Config, addresses []string) (target.Cluster, error) {
+	config.Binary = cmp.Or(config.Binary, "ringkv")
+	c := &cluster{Config: config, httpClient: http.DefaultClient, attachedAddresses: addresses}
+	options := c.newOptions()
+	options.StringVar(&c.credentialsDirectory, "credentials", "", "directory with operator.pem and writer.pem")
+	options.BoolVar(&c.skipsValueVerification, "quick-verify", false, "compare the replicas without reading every stored value")
+	if err := config.Options.Apply(options); err != nil {
+		return nil, err
+	}
 	current, err := c.getStatus(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("attach to %v: %w", addresses, err)

@@ -69,14 +69,21 @@ type cluster struct {
 	httpScheme           string
 	// attachedAddresses and attachedVoters are set by Attach, in place of Servers.
 	attachedAddresses, attachedVoters []string
+	skipsValueVerification            bool
+}
+
+// newOptions returns the options that Start and Attach share.
+func (c *cluster) newOptions() *flag.FlagSet {
+	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
+	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
+	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
+	return options
 }
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 	c := &cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
-	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
-	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
-	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
+	options := c.newOptions()
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
@@ -233,6 +240,9 @@ func (c *cluster) CheckConvergence(ctx context.Context) error {
 }
 
 func (c *cluster) VerifyValues(ctx context.Context) error {
+	if c.skipsValueVerification {
+		return nil
+	}
 	_, err := c.runClusterCommand(ctx, "verify")
 	return err
 }

@@ -102,6 +102,9 @@ type Config struct {
 	// needs it, or a returning server could forward a write that a later one has replaced.
 	RepeatsBatches bool
 	IsCompressed   bool
+	// GetChangeSignal, unless it is nil, returns a channel that closes when the store next announces a failure
+	// or a new leader in shard. A replica that has a role is then probed on that signal, and once a second.
+	GetChangeSignal func(shard int) <-chan struct{}
 }
 
 // NewOptions returns the options that all stores share. The current fields of c are the defaults.

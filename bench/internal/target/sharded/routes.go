@@ -40,7 +40,11 @@ type shardRoutes struct {
 // monitorReplica probes one replica until the cluster closes, so that a silent one delays no other.
 func (c *cluster) monitorReplica(shard int, node *server.Process) {
 	hasFaults := len(c.Workload.Faults) > 0
-	for {
+	for c.lifetime.Err() == nil {
+		var changed <-chan struct{}
+		if c.GetChangeSignal != nil {
+			changed = c.GetChangeSignal(shard)
+		}
 		ctx, cancel := context.WithTimeout(c.lifetime, probeTimeout)
 		status, err := c.driver.GetStatus(ctx, shard, node)
 		cancel()
@@ -49,11 +53,13 @@ func (c *cluster) monitorReplica(shard int, node *server.Process) {
 			c.applyStatus(shard, node, status)
 		}
 		interval := c.ProbeInterval
-		if !hasFaults && c.checkRoutes(shard) == nil {
+		if changed != nil && status != (Status{}) || changed == nil && !hasFaults && c.checkRoutes(shard) == nil {
 			interval = time.Second
 		}
-		if !waitForRetry(c.lifetime, interval) {
-			return
+		select {
+		case <-c.lifetime.Done():
+		case <-changed:
+		case <-time.After(interval):
 		}
 	}
 }

@@ -5,6 +5,7 @@ package valkey
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
@@ -32,6 +34,8 @@ client-output-buffer-limit pubsub 1gb 0 0
 `
 	// faultConfiguration spares a paused replica a full resync. It costs CPU and tail latency; see journal/peers.md.
 	faultConfiguration = "repl-backlog-size 256mb\n"
+	// shardNamePrefix and the shard's number are its name in a Sentinel.
+	shardNamePrefix = "shard"
 	// nodeScript runs one server for each address, with the executable $0 and the flags $@. It ends with the first of them.
 	nodeScript = `for file in valkey*.conf; do setpriv --pdeathsig KILL "$0" "$PWD/$file" "$@" & done; wait -n`
 )
@@ -42,16 +46,25 @@ type driver struct {
 	// monitors maps the address of each server to a connection.
 	monitors  map[string]valkey.Client
 	sentinels []valkey.Client
+	// announcements is indexed by shard. It is nil unless the cluster is attached and has Sentinels.
+	announcements []atomic.Pointer[announcement]
+	stopFollowing context.CancelFunc
 }
 
-// Start implements target.StartFunc.
-func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
+// newDriver also returns the options that Start and Attach share.
+func newDriver(config target.Config) (*driver, *flag.FlagSet) {
 	d := &driver{monitors: map[string]valkey.Client{}, Config: sharded.Config{
 		Config: config, ReadableCount: sharded.ReplicaCount - 1, ProbeInterval: 20 * time.Millisecond, MaxLaneCount: 8, ConfirmsThroughReader: true,
 	}}
 	options := d.NewOptions("valkey")
 	options.IntVar(&d.ShardsPerGroup, "primaries", 1, "primaries on each 3 storage nodes; each node runs this many servers")
 	options.IntVar(&d.MaxInFlightCount, "in-flight", 64, "most unconfirmed batches of one connection")
+	return d, options
+}
+
+// Start implements target.StartFunc.
+func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
+	d, options := newDriver(config)
 	downAfter := options.Duration("down-after", 500*time.Millisecond, "Sentinel's failure detection time")
 	if err := config.Options.Apply(options); err != nil {
 		return nil, err
@@ -108,7 +121,12 @@ func (d *driver) startServers(ctx context.Context, process *server.Process, conf
 	if err := process.Start(); err != nil {
 		return nil, err
 	}
-	for _, address := range process.Addresses {
+	return dialServers(ctx, process.Addresses)
+}
+
+// dialServers waits for each of addresses to accept a connection. With an error, it also returns the connections so far.
+func dialServers(ctx context.Context, addresses []string) (clients []valkey.Client, err error) {
+	for _, address := range addresses {
 		if err := target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error {
 			client, err := dialServer(address, &net.Dialer{Timeout: time.Second})
 			if err == nil {
@@ -177,6 +195,10 @@ func (d *driver) startSentinels(ctx context.Context, downAfter time.Duration) er
 			return err
 		}
 	}
+	return d.waitForSentinels(ctx)
+}
+
+func (d *driver) waitForSentinels(ctx context.Context) error {
 	return target.RetryUntilSuccess(ctx, 100*time.Millisecond, func() error {
 		for _, sentinel := range d.sentinels {
 			if info, _ := runCommand(ctx, sentinel, "INFO", "sentinel").ToString(); strings.Count(info, "slaves=2,sentinels=3") < d.countShards() {
@@ -204,7 +226,7 @@ func (d *driver) getInfo(ctx context.Context, address string, sections ...string
 // findPrimary returns the address of the primary of shard in the newest configuration of any Sentinel.
 func (d *driver) findPrimary(ctx context.Context, shard int) (address string, err error) {
 	address, newestEpoch := d.getFirstPrimary(shard), 0
-	name := "shard" + strconv.Itoa(shard)
+	name := shardNamePrefix + strconv.Itoa(shard)
 	for _, sentinel := range d.sentinels {
 		builder := sentinel.B()
 		// During a failover, only the second command already returns the promoted replica.
@@ -224,10 +246,10 @@ func (d *driver) findPrimary(ctx context.Context, shard int) (address string, er
 
 // GetStatus reports a replica as readable while it follows the primary and appends to a complete log.
 func (d *driver) GetStatus(ctx context.Context, shard int, node *server.Process) (sharded.Status, error) {
-	primary, err := d.findPrimary(ctx, shard)
+	primary, downAddresses, err := d.getRoles(ctx, shard)
 	address := d.getAddress(shard, node)
-	if err != nil || primary == address {
-		return sharded.Status{IsLeader: err == nil}, err
+	if err != nil || primary == address || slices.Contains(downAddresses, address) {
+		return sharded.Status{IsLeader: primary == address}, err
 	}
 	info, err := d.getInfo(ctx, address, "replication", "persistence")
 	return sharded.Status{IsReadable: info["master_host"]+":"+info["master_port"] == primary && info["master_link_status"] == "up" &&
@@ -262,6 +284,9 @@ func (d *driver) GetPeerSentBytes(ctx context.Context, node *server.Process) (se
 }
 
 func (d *driver) Close() {
+	if d.stopFollowing != nil {
+		d.stopFollowing()
+	}
 	for _, client := range d.monitors {
 		client.Close()
 	}
