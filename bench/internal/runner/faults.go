@@ -53,6 +53,8 @@ type faultRunner struct {
 	placements     []*target.Placement
 	lastFetchedAt  time.Duration
 	removedIndexes []int
+	// placementSamples is in the order of the requests' ends.
+	placementSamples []placementSample
 }
 
 func newFaultRunner(r *runner) (*faultRunner, error) {
@@ -73,6 +75,12 @@ func newFaultRunner(r *runner) (*faultRunner, error) {
 }
 
 func (f *faultRunner) start(ctx context.Context, group *errgroup.Group) {
+	if len(f.list) > 0 {
+		group.Go(func() error {
+			f.samplePlacements(ctx)
+			return nil
+		})
+	}
 	for _, fault := range f.list {
 		group.Go(func() error {
 			if err := f.runFault(ctx, fault); err != nil {

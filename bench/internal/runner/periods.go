@@ -8,12 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/workload"
 )
 
-const (
-	// inFlightMargin extends a fault backwards, over the writes in flight when it starts.
-	inFlightMargin = 50 * time.Millisecond
-	// defaultReplaceAfter is the shortest outage after which a store replaces a node by itself.
-	defaultReplaceAfter = 5 * time.Minute
-)
+// inFlightMargin extends a fault backwards, over the writes in flight when it starts.
+const inFlightMargin = 50 * time.Millisecond
 
 // interval is the times from start to just before end.
 type interval struct{ start, end time.Duration }
@@ -77,31 +73,6 @@ func (f *faultRunner) listWindows(key string, at time.Duration) (windows []fault
 		}
 	}
 	return windows
-}
-
-// checkQuorumRule reports the writes that were issued and acknowledged while 2 of
-// their 3 replicas were stopped. It needs replica sets that cannot have changed.
-func (f *faultRunner) checkQuorumRule() {
-	w := f.Workload
-	if len(f.list) == 0 || w.HasAction(workload.ActionJoin, workload.ActionLeave) ||
-		w.ReplaceAfterSeconds != 0 || w.GetDuration() >= defaultReplaceAfter {
-		return
-	}
-	for _, class := range f.classes {
-		for number := 1; number < len(class.Writes); number++ {
-			if class.GetState(number) != check.Saved {
-				continue
-			}
-			issuedAt, savedAt := class.GetTimes(number)
-			key := class.getKey(int(class.Writes[number].KeyIndex))
-			shard := f.placements[0].Shards[f.placements[0].FindShard(key)]
-			if !f.hasQuorum(slices.Concat(shard.Voters, shard.Learners), func(fault *fault) bool {
-				return fault.inner.contains(issuedAt) && fault.inner.contains(savedAt)
-			}) {
-				f.violations.Report(check.SavedWithoutQuorum, "key %s: write %d was issued at %v and acknowledged at %v", key, number, issuedAt, savedAt)
-			}
-		}
-	}
 }
 
 // sumChangedBytes returns the size of the values that the target of fault missed:

@@ -80,10 +80,10 @@ func (f *faultRunner) refreshPlacement(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
-	placement, err := f.cluster.GetPlacement(ctx)
+	sample, err := f.fetchPlacement(ctx)
 	f.lastFetchedAt = f.clock.getTime()
 	if err == nil {
-		f.placements = append(f.placements, placement)
+		f.placements, f.placementSamples = append(f.placements, sample.placement), append(f.placementSamples, sample)
 	} else if len(f.placements) == 0 {
 		return fmt.Errorf("get placement: %w", err)
 	}

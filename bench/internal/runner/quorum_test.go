@@ -1,0 +1,38 @@
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
+)
+
+// Nodes 0 and 1 are stopped from 2 s to 20 s. Spare node 3 is a learner at 5 s and 6 s, and a voter at 7 s.
+func TestQuorumRuleCountsASpareOnlyOnceItMayBeAVoter(t *testing.T) {
+	newSample := func(second time.Duration, shard target.Shard) placementSample {
+		placement := &target.Placement{FindShard: func(string) int { return 0 }, Shards: []target.Shard{shard}}
+		return placementSample{placement, interval{second * time.Second, (second + 1) * time.Second}}
+	}
+	copying := target.Shard{Voters: []int{1, 2}, Learners: []int{3}}
+	samples := []placementSample{newSample(0, target.Shard{Voters: []int{0, 1, 2}}), newSample(5, copying), newSample(6, copying), newSample(7, target.Shard{Voters: []int{1, 2, 3}})}
+	stopped := interval{2 * time.Second, 20 * time.Second}
+	for savedAt, expectedCount := range map[time.Duration]int{
+		time.Second: 0, 3 * time.Second: 1, 5900 * time.Millisecond: 1, 6500 * time.Millisecond: 0, 10 * time.Second: 0,
+	} {
+		r := &runner{Config: newTestConfig(t), clock: newClock()}
+		require.NoError(t, r.prepare())
+		r.classes[0].RecordIssue(1, savedAt-time.Millisecond)
+		r.classes[0].RecordCompletion(1, savedAt, nil)
+		f := &faultRunner{runner: r, placementSamples: samples}
+		for nodeIndex := range 2 {
+			f.list = append(f.list, &fault{Fault: workload.Fault{Action: workload.ActionKill}, nodeIndexes: []int{nodeIndex}, inner: stopped})
+		}
+		f.checkQuorumRule()
+		counts, _ := r.violations.GetSummary()
+		require.Equal(t, expectedCount, counts[check.SavedWithoutQuorum], "write saved at %v", savedAt)
+	}
+}
