@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/printable"
 )
 
-const rateColumns = "WRITES/S\tWRITTEN/S\tDELIVERIES/S\tDELIVERED/S"
+const rateColumns = "WRITES/S\tWRITTEN/S\tREADS/S\tREAD/S\tDELIVERIES/S\tDELIVERED/S"
 
 // getActivity returns the traffic of all clients, and warns of the nodes that it lacks.
 func getActivity(ctx context.Context, cluster *clusterFlags) (summary activity.Summary, err error) {
@@ -32,7 +31,8 @@ func getActivity(ctx context.Context, cluster *clusterFlags) (summary activity.S
 }
 
 func formatRates(rates activity.Rates) string {
-	return fmt.Sprintf("%s\t%s\t%s\t%s", activity.FormatRate(rates.Writes), formatBytes(int64(rates.WrittenBytes)),
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%s", activity.FormatRate(rates.Writes), formatBytes(int64(rates.WrittenBytes)),
+		activity.FormatRate(rates.Reads), formatBytes(int64(rates.ReadBytes)),
 		activity.FormatRate(rates.Deliveries), formatBytes(int64(rates.DeliveredBytes)))
 }
 
@@ -62,18 +62,18 @@ func newTopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "top",
 		Short: "Show the busiest keys, prefixes and clients",
-		Long: `Show the busiest keys, prefixes and clients of the last 10 seconds, by writes, bytes and
+		Long: `Show the busiest keys, prefixes and clients of the last 10 seconds, by writes, reads, bytes and
 deliveries to views. The rates are estimated from a sample. A prefix ends at a key's
 first / or :, or at the end of its {tag}.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "the command"), addJSONFlag(command)
 	count := command.Flags().Uint16("count", 10, "`NUMBER` of rows in each list")
-	orderName := command.Flags().String("sort", "share", "`ORDER` of the lists: writes, bytes, deliveries, or share for the largest share of any rate")
+	orderName := command.Flags().String("sort", "share", "`ORDER` of the lists: writes, reads, bytes, deliveries, or share for the largest share of any rate")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		order := activity.Orders[*orderName]
 		if order == nil {
-			return fmt.Errorf("--sort is %q, expected share, writes, bytes or deliveries", *orderName)
+			return fmt.Errorf("--sort is %q, expected share, writes, reads, bytes or deliveries", *orderName)
 		}
 		summary, err := getActivity(command.Context(), cluster)
 		if err != nil {
@@ -115,7 +115,7 @@ func newClientsCommand() *cobra.Command {
 		Use:   "clients",
 		Short: "Show each client's address, writers, watches, backlog and lag",
 		Long: `Show each connected client process, the highest lag first. Its backlog is the changed keys
-that wait on the nodes for it to read. Its lag is the nodes' estimate for its views.`,
+that wait on the nodes for it to read. Its lag is the highest of its views.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster, isJSON := newClusterFlags(command, defaultRequestTimeout, "the command"), addJSONFlag(command)
@@ -127,10 +127,10 @@ that wait on the nodes for it to read. Its lag is the nodes' estimate for its vi
 		if *isJSON {
 			return printJSON(map[string]any{"clients": summary.Clients, "silent_nodes": summary.SilentNodes})
 		}
-		rows := []string{"CLIENT\tKEYS\tPREFIXES\tBACKLOG\tLAG\tWRITES/S\tDELIVERIES/S\tWRITERS"}
+		rows := []string{"CLIENT\tKEYS\tPREFIXES\tBACKLOG\tLAG\tWRITES/S\tREADS/S\tDELIVERIES/S\tWRITERS"}
 		for _, client := range summary.Clients {
-			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%v\t%s\t%s\t%s", client.Address, client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
-				client.Lag.Round(time.Millisecond), activity.FormatRate(client.Writes), activity.FormatRate(client.Deliveries), client.FormatWriters()))
+			rows = append(rows, fmt.Sprintf("%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s", client.Address, client.WatchedKeyCount, client.WatchedPrefixCount, client.BacklogKeyCount,
+				client.FormatLag(), activity.FormatRate(client.Writes), activity.FormatRate(client.Reads), activity.FormatRate(client.Deliveries), client.FormatWriters()))
 		}
 		return printTable(rows)
 	}

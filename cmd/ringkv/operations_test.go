@@ -32,10 +32,10 @@ func TestPausedQuorumRefusesWritesAndViewsReportLag(t *testing.T) {
 	view, err := cluster.connect().NewView(ringkv.ViewConfig{})
 	require.NoError(t, err)
 	require.NoError(t, view.Watch(t.Context(), "key"))
-	loadedAt := time.Now()
-	waitUntil(t, "the lag of the idle key is under 1 s, over 1 s after its load", func() bool {
-		return time.Since(loadedAt) > time.Second && view.Lag() < time.Second
-	})
+	// Heartbeats slow down as a key stays idle, so the samples cover several of the slowest.
+	for loadedAt := time.Now(); time.Since(loadedAt) < 4*time.Second; time.Sleep(pollInterval) {
+		require.Less(t, view.Lag(), time.Second, "lag of the idle key, %v after its load", time.Since(loadedAt))
+	}
 
 	cluster.nodes[0].sendSignal(syscall.SIGSTOP)
 	cluster.nodes[1].sendSignal(syscall.SIGSTOP)

@@ -58,8 +58,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Store   Store
 	Replica Replica
-	// OnDelivery, unless nil, sees each record that is being sent to a view.
-	OnDelivery func(connection eventloop.Connection, key string, byteCount int)
+	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.
+	OnDelivery, OnRead func(connection eventloop.Connection, key string, byteCount int)
 
 	Limits
 	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half. Large

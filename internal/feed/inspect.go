@@ -12,7 +12,8 @@ type ClientStats struct {
 	WatchedKeyCount, WatchedPrefixCount int
 	// BacklogKeyCount counts the changes that wait to be sent.
 	BacklogKeyCount int
-	// Lag estimates the views' lag from what was sent to them, and from when they last answered.
+	// Lag estimates the views' lag from what was sent to them, and from when they last answered. It misses
+	// a view without a source, so it stands in only for a client that sends no wire.LagReport.
 	Lag time.Duration
 }
 

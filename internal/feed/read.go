@@ -131,7 +131,11 @@ func (f *Feed) scanPage(span ring.Span, prefix, startKey string, maxKeyCount int
 // sendReply lets other messages overtake a reply with a large value.
 func (f *Feed) sendReply(connection eventloop.Connection, reply *wire.ReadReply, valueBytes int) {
 	for index := range reply.Records {
-		if saved := &reply.Records[index]; saved.Expiry.TTL > 0 {
+		saved := &reply.Records[index]
+		if f.config.OnRead != nil {
+			f.config.OnRead(connection, saved.Key, len(saved.Key)+len(saved.Value))
+		}
+		if saved.Expiry.TTL > 0 {
 			saved.Expiry.TTL = f.store.GetRemainingTTL(saved.Key, saved.Expiry)
 		}
 	}

@@ -82,6 +82,9 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 		n.clients.refusedCount++
 		return
 	}
+	if n.readers[hello.ClientID].Connection != connection {
+		delete(n.readers, hello.ClientID) // The client has reconnected, and may now report to other nodes.
+	}
 	n.clients.add(connection, hello.ClientID)
 	if n.ring == nil {
 		return // announceRing answers once the node has joined.

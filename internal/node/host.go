@@ -56,10 +56,20 @@ func (h host) Fail(cause error) {
 }
 
 func (h host) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
+	h.countSaved(slot)
 	h.feed.HandleSaved(slot, key, handle)
 }
 
-func (h host) HandleGroupedSaved(slot ring.Slot, key string) { h.feed.HandleGroupedSaved(slot, key) }
+func (h host) HandleGroupedSaved(slot ring.Slot, key string) {
+	h.countSaved(slot)
+	h.feed.HandleGroupedSaved(slot, key)
+}
+
+func (h host) countSaved(slot ring.Slot) {
+	if counts := h.config.SavedCounts; counts != nil {
+		counts[slot]++
+	}
+}
 
 func (h host) HandleSuspicion(suspect ring.NodeID) {
 	h.clients.broadcast(&wire.Suspicion{Node: suspect})

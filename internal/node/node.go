@@ -46,6 +46,8 @@ type Config struct {
 	OnFailure func(error)
 	// OnWrite, if set, observes each record that a client asks to write.
 	OnWrite func(connection eventloop.Connection, key string, byteCount int)
+	// SavedCounts, if set, is incremented for each record that becomes saved in a slot in which the node votes.
+	SavedCounts *[ring.SlotCount]uint32
 
 	// Only the tuning fields of these are read.
 	Storage    storage.Config
@@ -77,6 +79,7 @@ type Node struct {
 	// id is the node's ID in ring, or zero.
 	id      ring.NodeID
 	clients clientSet
+	readers map[uint64]Reader
 	writers connectedWriters
 	// announcementTimer is set while the clients have not been told of the newest ring.
 	announcementTimer eventloop.Timer
@@ -87,7 +90,7 @@ type Node struct {
 // New opens the data directory and starts the node. It must run on the loop.
 func New(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Node{config: config, writers: newConnectedWriters()}
+	n := &Node{config: config, readers: map[uint64]Reader{}, writers: newConnectedWriters()}
 	callbacks := host{n}
 
 	storageConfig := config.Storage
@@ -192,6 +195,7 @@ func (n *Node) applyRing() {
 // addRoutes fills the one table by which the node dispatches the messages of accepted connections.
 func (n *Node) addRoutes() {
 	eventloop.AddRoute(&n.router, n.handleHello)
+	eventloop.AddRoute(&n.router, n.handleLagReport)
 	n.addWriterRoutes()
 	(&inspector{node: n}).addRoutes(&n.router)
 	n.replica.AddRoutes(&n.router)
@@ -219,6 +223,7 @@ func (n *Node) HandleClose(connection eventloop.Connection, cause error) {
 	if n.isStopped || n.cut.HoldClose(n, connection, cause) {
 		return
 	}
+	n.removeReader(connection, cause)
 	n.clients.remove(connection)
 	n.writers.removeConnection(connection)
 	n.replica.HandleClose(connection)

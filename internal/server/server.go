@@ -127,10 +127,11 @@ func (s *Server) openNode(ctx context.Context) error {
 		IsDiskTrusted: s.config.IsDiskTrusted,
 		Logger:        s.config.Logger,
 		MaxClients:    s.descriptors.clientCount,
-		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord, Limits: s.memory.feed},
+		Feed:          feed.Config{OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:       replica.Config{Admission: s.memory.admission},
 		OnFailure:     s.reportFailure,
 		OnWrite:       recorder.writes.AddRecord,
+		SavedCounts:   &recorder.savedCounts,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
 			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,

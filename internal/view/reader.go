@@ -101,6 +101,7 @@ type Reader struct {
 	partitionsByStream map[uint64]*partition
 	sources            []*source
 	monitorTask        *eventloop.Task
+	lagReporter        *lagReporter
 	silenceMargin      time.Duration
 	// marginTime is when silenceMargin last changed.
 	marginTime    time.Duration
@@ -138,6 +139,7 @@ func NewReader(config Config) *Reader {
 		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
 	}
 	r.monitorTask = eventloop.NewTask(r.loop, r.monitorSources)
+	r.lagReporter = newLagReporter(r)
 	r.session.AddListener(r)
 	if current := r.session.GetRing(); current != nil {
 		r.HandleRing(nil, current)
@@ -168,6 +170,7 @@ func (r *Reader) Close() {
 		open.fail(errReaderClosed)
 	}
 	r.monitorTask.Stop()
+	r.lagReporter.task.Stop()
 }
 
 // HandleOwnWrite makes the client's reads and views reflect saved, a write of its

@@ -79,6 +79,7 @@ func (r *Reader) NewView(options Options) *View {
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
+		r.lagReporter.scheduleReport()
 	}
 	return v
 }

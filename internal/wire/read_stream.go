@@ -116,6 +116,29 @@ type CloseStream struct {
 // Transcode implements Message.
 func (m *CloseStream) Transcode(c *Codec) { Integer(c, &m.StreamID) }
 
+const (
+	// LagReportFormatVersion is the first with LagReport.
+	LagReportFormatVersion = 3
+	// A client with views sends a LagReport to up to MaxLagReceivers nodes in each LagReportInterval.
+	LagReportInterval = time.Second
+	MaxLagReceivers   = 3
+)
+
+// LagReport tells a node the highest lag of the sender's views, which only operators read. It has no reply.
+type LagReport struct {
+	Lag time.Duration
+	// Receivers lists all nodes that get this report. It is empty in the last report to a node.
+	Receivers []ring.NodeID
+}
+
+// Transcode implements Message.
+func (m *LagReport) Transcode(c *Codec) {
+	Integer(c, &m.Lag)
+	if List(c, &m.Receivers, Integer[ring.NodeID]); c.isDecoding && len(m.Receivers) > MaxLagReceivers {
+		c.Fail("lag report with %d receivers, limit %d", len(m.Receivers), MaxLagReceivers)
+	}
+}
+
 // SetTick lets a stream hold its changes until just before the client's next tick. It has no reply.
 type SetTick struct {
 	StreamID uint64

@@ -60,6 +60,7 @@ func (n *Node) Start() {
 	n.head.LogEpoch++
 	n.router = eventloop.Router{}
 	n.Feed.AddRoutes(&n.router)
+	eventloop.AddRoute(&n.router, func(eventloop.Connection, *wire.LagReport) {})
 	n.Feed.HandleRing()
 	n.head.Entry++
 	n.Process.Listen(n)
@@ -88,6 +89,7 @@ func (n *Node) adoptRing() {
 	n.ring = n.cluster.Ring
 	n.router = eventloop.Router{}
 	n.Feed.AddRoutes(&n.router)
+	eventloop.AddRoute(&n.router, func(eventloop.Connection, *wire.LagReport) {})
 	n.Feed.HandleRing()
 	n.head.Entry++
 	for _, connection := range n.connections {

@@ -32,7 +32,7 @@ func TestSamplesEstimateRatesAtAnyLoad(t *testing.T) {
 		samples := sampler.CopySamples()
 		require.Less(t, len(samples), 3*samplesPerSecond*int(Window.Seconds()))
 		report := Report{Clients: []Client{{ID: 1}}}
-		report.AddSamples(samples, nil, Window, 1)
+		report.AddSamples(samples, nil, nil, Window, 1)
 		require.Equal(t, "hot/{a}/x", string(report.Keys[0].Name))
 		require.InEpsilon(t, 0.3*float64(rate), report.Keys[0].Writes, 0.15)
 		require.InEpsilon(t, rate, report.Clients[0].Writes, 0.11)
@@ -40,21 +40,78 @@ func TestSamplesEstimateRatesAtAnyLoad(t *testing.T) {
 	}
 }
 
-func TestMergeCountsEachClientAndRangeOnce(t *testing.T) {
-	low, high := RangeSize{ring.Span{Last: 99}, 1, 10}, RangeSize{ring.Span{First: 100, Last: ring.SlotCount - 1}, 2, 20}
+func TestMergeCountsEachClientOnce(t *testing.T) {
 	summary := MergeReports([]*Report{
-		{
-			Clients: []Client{{ID: 1, Writers: []string{"a"}, WatchedKeyCount: 3, WatchedPrefixCount: 1}},
-			History: []Point{{Ranges: []RangeSize{low}}, {Load{SavedWritesPerSecond: 5, SaveP99: 2}, []RangeSize{low}}},
-		},
-		{
-			Clients: []Client{{ID: 1, Writers: []string{"a", "b"}, WatchedKeyCount: 4, WatchedPrefixCount: 1}, {ID: 2, Lag: time.Second}},
-			History: []Point{{Load{SavedWritesPerSecond: 6, SaveP99: 1}, []RangeSize{high, low}}},
-		},
-	})
+		{Clients: []Client{{ID: 1, Writers: []string{"a"}, WatchedKeyCount: 3, WatchedPrefixCount: 1}}},
+		{Clients: []Client{{ID: 1, Writers: []string{"a", "b"}, WatchedKeyCount: 4, WatchedPrefixCount: 1}, {ID: 2, Lag: time.Second}}},
+	}, requestTime)
 	require.Equal(t, []Client{{ID: 2, Writers: []string{}, Lag: time.Second}, {ID: 1, Writers: []string{"a", "b"}, WatchedKeyCount: 7, WatchedPrefixCount: 1}}, summary.Clients)
-	require.False(t, summary.History[0].HasSize)
-	require.Equal(t, ClusterPoint{Load{SavedWritesPerSecond: 11, SaveP99: 2}, 3, 30, true}, summary.History[1])
+}
+
+var requestTime = time.Unix(1000, 0).Add(pointDelay)
+
+// newReport returns a report of two ranges, each with one of rates in each of the last points. A negative rate is a missing point.
+// The node's clock and the phase of its points depend on its ID.
+func newReport(node ring.NodeID, rates ...float64) *Report {
+	report := &Report{Node: node, Time: time.Duration(node) * time.Hour, ArrivalTime: requestTime}
+	for index, rate := range rates {
+		end := report.Time - pointDelay - time.Duration(len(rates)-1-index)*PointInterval + time.Duration(node)*PointInterval/4
+		if rate >= 0 {
+			report.History = append(report.History, Point{Load: Load{SaveP99: time.Duration(node)}, Start: end - PointInterval, End: end, Ranges: []RangeLoad{
+				{Span: ring.Span{Last: 99}, KeyCount: 1, LiveBytes: 10, SavedWritesPerSecond: rate},
+				{Span: ring.Span{First: 100, Last: ring.SlotCount - 1}, KeyCount: 2, LiveBytes: 20, SavedWritesPerSecond: rate},
+			}})
+		}
+	}
+	return report
+}
+
+func listRates(history []ClusterPoint, count int) (rates []float64) {
+	for _, point := range history[len(history)-count:] {
+		if rates = append(rates, point.SavedWritesPerSecond); !point.HasAllRanges {
+			rates[len(rates)-1] = -1
+		}
+	}
+	return rates
+}
+
+func TestHistoryShowsAnOutageWhicheverNodesAnswer(t *testing.T) {
+	expected, survivor := []float64{-1, 100, 100, 0, 0, 100}, newReport(1, 50, 50, 0, 0, 50)
+	cutOff := newReport(2, 50, 0, 0, 0, 0)
+	for index := range cutOff.History[1:] {
+		cutOff.History[index+1].Ranges[0].IsStale, cutOff.History[index+1].Ranges[1].IsStale = true, true
+	}
+	for name, reports := range map[string][]*Report{
+		"two are silent":     {survivor},
+		"two were paused":    {survivor, newReport(2, 50, 50, -1, -1, 50), newReport(3, 50, 50, -1, -1, 90)},
+		"two have restarted": {survivor, newReport(2, 50), newReport(3, 90)},
+		"one is cut off":     {cutOff, survivor},
+	} {
+		require.Equal(t, expected, listRates(mergeHistories(reports, requestTime), 6), name)
+	}
+	before := mergeHistories([]*Report{survivor, newReport(2, 50)}, requestTime)
+	require.Equal(t, ClusterPoint{time.Unix(1000, 0), Load{SavedWritesPerSecond: 100, SaveP99: 2}, 3, 30, true}, before[PointCount-1])
+
+	restarted := newReport(1, 10)
+	restarted.ArrivalTime = requestTime.Add(PointInterval)
+	require.Equal(t, append(expected, 20), listRates(ExtendHistory(before, mergeHistories([]*Report{restarted}, restarted.ArrivalTime)), 7))
+}
+
+func TestReaderIsSilentOnlyIfNoReceiverHearsIt(t *testing.T) {
+	reports := []*Report{newReport(1, 0), newReport(2, 0), newReport(3, 0)}
+	for index, report := range reports {
+		report.SilentReaders = []SilentReader{{ID: 7, Lag: time.Minute, Receivers: []ring.NodeID{1, 2, 3}}}
+		report.History[0].SilentReaders = report.SilentReaders
+		if summary := MergeReports(reports, requestTime); index < len(reports)-1 {
+			require.Empty(t, summary.Clients)
+			require.Zero(t, summary.History[PointCount-1].ReaderLag)
+		}
+	}
+	for _, answering := range [][]*Report{reports, reports[:1]} {
+		summary := MergeReports(answering, requestTime)
+		require.Equal(t, []Client{{ID: 7, Writers: []string{}, Lag: time.Minute, IsSilent: true}}, summary.Clients)
+		require.Equal(t, time.Minute, summary.History[PointCount-1].ReaderLag)
+	}
 }
 
 // BenchmarkAddRecord is the cost for each write at a million writes a second.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,6 +17,18 @@ func FormatRate(rate float64) string {
 		return strconv.FormatFloat(rate, 'f', 1, 64)
 	}
 	return humanize.Comma(int64(math.Round(rate)))
+}
+
+// FormatLag returns the lag of c, or "-" if it has no view.
+func (c Client) FormatLag() string {
+	switch lag := c.Lag.Round(time.Millisecond); {
+	case c.IsSilent:
+		return lag.Round(time.Second).String() + ", no answer"
+	case c.Lag <= 0:
+		return "-"
+	default:
+		return lag.String()
+	}
 }
 
 // FormatWriters returns the writer names of c as one printable line.

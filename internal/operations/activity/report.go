@@ -21,6 +21,8 @@ type Client struct {
 	WatchedPrefixCount int           `json:"watched_prefixes"`
 	BacklogKeyCount    int           `json:"backlog_keys"`
 	Lag                time.Duration `json:"lag_ns"`
+	// IsSilent means that the process has stopped reporting: it is paused, cut off or gone. Lag then includes the silence.
+	IsSilent bool `json:"silent"`
 	Rates
 }
 
@@ -32,22 +34,28 @@ type Report struct {
 	Total          Rates
 	Keys, Prefixes []Usage
 	Clients        []Client
-	// History is oldest first, and ends less than PointInterval ago.
+	SilentReaders  []SilentReader `json:",omitempty"`
+	// History is oldest first.
 	History []Point
+	// Time is the node's clock when it reported, and ArrivalTime the reader's when the report arrived.
+	Time        time.Duration
+	ArrivalTime time.Time `json:"-"`
 }
 
 // AddSamples sets the rates of r and of its Clients, from samples taken during period.
 // It then keeps the maxClientCount busiest clients, and as many with the highest lag.
-func (r *Report) AddSamples(writes, deliveries []Sample, period time.Duration, maxClientCount int) {
+func (r *Report) AddSamples(writes, reads, deliveries []Sample, period time.Duration, maxClientCount int) {
 	keys, prefixes, clients := usageTable{}, usageTable{}, map[uint64]*Client{}
 	for index := range r.Clients {
 		clients[r.Clients[index].ID] = &r.Clients[index]
 	}
-	for index, sample := range slices.Concat(writes, deliveries) {
+	for index, sample := range slices.Concat(writes, reads, deliveries) {
 		rate := float64(sample.Weight) / period.Seconds()
 		rates := Rates{Writes: rate, WrittenBytes: rate * float64(sample.Bytes)}
-		if index >= len(writes) {
-			rates = Rates{Deliveries: rate, DeliveredBytes: rate * float64(sample.Bytes)}
+		if index >= len(writes)+len(reads) {
+			rates = Rates{Deliveries: rate, DeliveredBytes: rates.WrittenBytes}
+		} else if index >= len(writes) {
+			rates = Rates{Reads: rate, ReadBytes: rates.WrittenBytes}
 		}
 		r.Total.add(rates)
 		keys.add(sample.Key, rates)
@@ -83,11 +91,20 @@ type Summary struct {
 	SilentNodes []string
 }
 
-// MergeReports returns the summary of reports.
-func MergeReports(reports []*Report) Summary {
-	summary := Summary{PageURLs: map[ring.NodeID]string{}, Clients: []Client{}, History: mergeHistories(reports)}
+// MergeReports returns the summary of reports, which were requested at requestTime.
+func MergeReports(reports []*Report, requestTime time.Time) Summary {
+	summary := Summary{PageURLs: map[ring.NodeID]string{}, Clients: []Client{}, History: mergeHistories(reports, requestTime)}
 	keys, prefixes, clientIndexes := usageTable{}, usageTable{}, map[uint64]int{}
+	addClient := func(client Client) {
+		if _, isListed := clientIndexes[client.ID]; !isListed {
+			clientIndexes[client.ID] = len(summary.Clients)
+			summary.Clients = append(summary.Clients, Client{ID: client.ID, Address: client.Address, Writers: []string{}})
+		}
+		summary.Clients[clientIndexes[client.ID]].merge(client)
+	}
+	silentReaders := map[ring.NodeID][]SilentReader{}
 	for _, report := range reports {
+		silentReaders[report.Node] = report.SilentReaders
 		summary.PageURLs[report.Node] = report.PageURL
 		summary.Total.add(report.Total)
 		for _, usage := range report.Keys {
@@ -97,12 +114,11 @@ func MergeReports(reports []*Report) Summary {
 			prefixes.add(string(usage.Name), usage.Rates)
 		}
 		for _, client := range report.Clients {
-			if _, isListed := clientIndexes[client.ID]; !isListed {
-				clientIndexes[client.ID] = len(summary.Clients)
-				summary.Clients = append(summary.Clients, Client{ID: client.ID, Address: client.Address, Writers: []string{}})
-			}
-			summary.Clients[clientIndexes[client.ID]].merge(client)
+			addClient(client)
 		}
+	}
+	for _, reader := range confirmSilentReaders(silentReaders) {
+		addClient(Client{ID: reader.ID, Address: reader.Address, Lag: reader.Lag, IsSilent: true})
 	}
 	summary.Keys, summary.Prefixes = keys.listUsages(), prefixes.listUsages()
 	sortByLag(summary.Clients)
@@ -117,6 +133,6 @@ func (c *Client) merge(other Client) {
 	c.WatchedKeyCount += other.WatchedKeyCount
 	c.WatchedPrefixCount = max(c.WatchedPrefixCount, other.WatchedPrefixCount)
 	c.BacklogKeyCount += other.BacklogKeyCount
-	c.Lag = max(c.Lag, other.Lag)
+	c.Lag, c.IsSilent = max(c.Lag, other.Lag), c.IsSilent || other.IsSilent
 	c.add(other.Rates)
 }

@@ -12,8 +12,11 @@ const maxUsageCount = 100
 
 // Rates are estimates for each second of the last Window. Bytes are those of keys and stored values.
 type Rates struct {
-	Writes         float64 `json:"writes_per_second"`
-	WrittenBytes   float64 `json:"written_bytes_per_second"`
+	Writes       float64 `json:"writes_per_second"`
+	WrittenBytes float64 `json:"written_bytes_per_second"`
+	// Reads counts the records of plain reads and scans. A read from a view reaches no node.
+	Reads          float64 `json:"reads_per_second"`
+	ReadBytes      float64 `json:"read_bytes_per_second"`
 	Deliveries     float64 `json:"deliveries_per_second"`
 	DeliveredBytes float64 `json:"delivered_bytes_per_second"`
 }
@@ -21,6 +24,8 @@ type Rates struct {
 func (r *Rates) add(other Rates) {
 	r.Writes += other.Writes
 	r.WrittenBytes += other.WrittenBytes
+	r.Reads += other.Reads
+	r.ReadBytes += other.ReadBytes
 	r.Deliveries += other.Deliveries
 	r.DeliveredBytes += other.DeliveredBytes
 }
@@ -32,6 +37,7 @@ type Order func(rates, total Rates) float64
 func ByLargestShare(rates, total Rates) float64 {
 	getShare := func(part, whole float64) float64 { return part / cmp.Or(whole, 1) }
 	return max(getShare(rates.Writes, total.Writes), getShare(rates.WrittenBytes, total.WrittenBytes),
+		getShare(rates.Reads, total.Reads), getShare(rates.ReadBytes, total.ReadBytes),
 		getShare(rates.Deliveries, total.Deliveries), getShare(rates.DeliveredBytes, total.DeliveredBytes))
 }
 
@@ -39,9 +45,13 @@ func ByLargestShare(rates, total Rates) float64 {
 var Orders = map[string]Order{
 	"share":      ByLargestShare,
 	"writes":     func(rates, _ Rates) float64 { return rates.Writes },
-	"bytes":      func(rates, _ Rates) float64 { return rates.WrittenBytes + rates.DeliveredBytes },
+	"reads":      func(rates, _ Rates) float64 { return rates.Reads },
+	"bytes":      func(rates, _ Rates) float64 { return rates.WrittenBytes + rates.GetSentBytes() },
 	"deliveries": func(rates, _ Rates) float64 { return rates.Deliveries },
 }
+
+// GetSentBytes returns the rate of bytes from nodes to clients.
+func (r Rates) GetSentBytes() float64 { return r.ReadBytes + r.DeliveredBytes }
 
 // GetRates returns r, so that a type that embeds Rates can be ranked.
 func (r Rates) GetRates() Rates { return r }

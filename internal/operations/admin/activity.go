@@ -17,7 +17,7 @@ const activityTimeout = 1500 * time.Millisecond
 // GetActivity merges the reports of the running nodes of currentRing, each with its
 // maxClientCount busiest and slowest clients. It fails only if no node answers.
 func (c *Client) GetActivity(ctx context.Context, currentRing *ring.Ring, maxClientCount int) (activity.Summary, error) {
-	addresses := listRunningAddresses(currentRing)
+	addresses, requestTime := listRunningAddresses(currentRing), time.Now()
 	ctx, cancel := context.WithTimeout(ctx, activityTimeout)
 	defer cancel()
 	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*activity.Report, error) {
@@ -28,7 +28,7 @@ func (c *Client) GetActivity(ctx context.Context, currentRing *ring.Ring, maxCli
 		if err != nil {
 			return nil, err
 		}
-		report := new(activity.Report)
+		report := &activity.Report{ArrivalTime: time.Now()}
 		if err := json.Unmarshal(reply.Report, report); err != nil {
 			return nil, fmt.Errorf("decode the report of node %s: %w", address, err)
 		}
@@ -43,7 +43,7 @@ func (c *Client) GetActivity(ctx context.Context, currentRing *ring.Ring, maxCli
 			silentNodes = append(silentNodes, addresses[index])
 		}
 	}
-	summary := activity.MergeReports(reports)
+	summary := activity.MergeReports(reports, requestTime)
 	summary.SilentNodes = silentNodes
 	return summary, err
 }

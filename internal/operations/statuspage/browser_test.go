@@ -74,7 +74,7 @@ func newSummary(nodeCount int) activity.Summary {
 	summary := activity.Summary{PageURLs: map[ring.NodeID]string{}, Total: activity.Rates{Writes: 150_000}}
 	for index := range nodeCount {
 		summary.PageURLs[ring.NodeID(index+1)] = fmt.Sprintf("http://ringkv-%d.example:7080/", index)
-		rates := activity.Rates{Writes: 9000 / float64(index+1), WrittenBytes: 3e7 / float64(index+1), Deliveries: 72_000 / float64(index+1)}
+		rates := activity.Rates{Writes: 9000 / float64(index+1), WrittenBytes: 3e7 / float64(index+1), Reads: 1200, Deliveries: 72_000 / float64(index+1)}
 		summary.Keys = append(summary.Keys, activity.Usage{Name: fmt.Appendf(nil, "player/{%d}/position", 1000+index), Rates: rates})
 		summary.Clients = append(summary.Clients, activity.Client{
 			ID: uint64(index), Address: fmt.Sprintf("10.0.1.%d:51234", index), Writers: []string{fmt.Sprint("zone-", index)}, Rates: rates, Lag: 24 * time.Millisecond,
@@ -84,7 +84,7 @@ func newSummary(nodeCount int) activity.Summary {
 	summary.Clients[0].Writers, summary.Clients[0].Lag = []string{markup}, 4*time.Second
 	for index := range activity.PointCount {
 		load := activity.Load{SavedWritesPerSecond: float64(140_000 + index%7*2000), SaveP99: time.Duration(2+index%3) * time.Millisecond, ReaderLag: 24 * time.Millisecond}
-		summary.History = append(summary.History, activity.ClusterPoint{Load: load, KeyCount: 2e8, LiveBytes: 2 << 40, HasSize: true})
+		summary.History = append(summary.History, activity.ClusterPoint{Load: load, KeyCount: 2e8, LiveBytes: 2 << 40, HasAllRanges: true})
 	}
 	return summary
 }
@@ -133,12 +133,28 @@ func TestPageInABrowser(t *testing.T) {
 			b.evaluateText("nodes.scrollTop = 0")
 			b.saveScreenshot(fmt.Sprint("outage-", width))
 
+			require.Equal(t, "true", b.evaluateText(`[...nodes.querySelectorAll(".rack, .rack *")].every(element => element.scrollWidth <= element.clientWidth)`))
+
+			// A selected row shows its new state, and marks the figures that the selection holds.
+			require.NotContains(t, b.evaluateText("document.body.innerText"), "outdated text")
+			b.evaluateText(`getSelection().selectAllChildren(nodes.querySelector("[data-key='5']"))`)
+			killed := newStatus(nodeCount)
+			killed.IsHealthy, killed.Nodes[4].State, killed.Nodes[4].HasAnswered = false, ring.NodeDown, false
+			status.Store(killed)
+			b.waitForFirstLine("Writes work, but 5% of keys")
+			require.Equal(t, "down", b.evaluateText(`nodes.querySelector("[data-key='5'] b").innerText`))
+			require.Equal(t, "100 GiB,150 GiB,21ms", b.evaluateText(`[...nodes.querySelectorAll("[data-frozen]")].map(cell => cell.textContent)`))
+			require.Contains(t, b.evaluateText("document.body.innerText"), "outdated text")
+			b.saveScreenshot(fmt.Sprint("selected-", width))
+			b.evaluateText("getSelection().empty()")
+
 			status.Store(newStatus(nodeCount))
 			isHung.Store(true)
 			b.waitForFirstLine("Stale since ")
 			require.Equal(t, "http://ringkv-1.example:7080/", b.evaluateText(`stale.querySelector("a").href`))
 			isHung.Store(false)
 			b.waitForFirstLine("Writes work. The cluster is healthy")
+			require.NotContains(t, b.evaluateText("document.body.innerText"), "outdated text")
 			server.Close()
 			b.waitForFirstLine("Stale since ")
 			require.NotContains(t, b.evaluateText("document.title + document.body.innerText"), "healthy")

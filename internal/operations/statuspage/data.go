@@ -55,10 +55,11 @@ type clientRow struct {
 
 func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summary) pageData {
 	openCount := min(len(status.Problems), maxOpenProblems)
+	h.history = activity.ExtendHistory(h.history, summary.History)
 	data := pageData{
 		Address: h.config.Address, Status: status, Verdict: getVerdict(status),
 		Problems: status.Problems[:openCount], MoreProblems: status.Problems[openCount:],
-		Graphs: drawGraphs(summary.History), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
+		Graphs: drawGraphs(h.history, summary.Clients), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
 		Keys:    activity.SelectBusiest(summary.Keys, activity.ByLargestShare, summary.Total, maxTableRows),
 		Clients: selectClients(summary), SilentNodeCount: len(summary.SilentNodes),
 	}

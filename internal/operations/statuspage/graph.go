@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,18 +35,24 @@ func formatDuration(nanoseconds float64) string {
 }
 
 var allSeries = []series{
-	{"Keys", func(p activity.ClusterPoint) (float64, bool) { return float64(p.KeyCount), p.HasSize }, func(count float64) string { return humanize.Comma(int64(count)) }},
-	{"Stored bytes", func(p activity.ClusterPoint) (float64, bool) { return float64(p.LiveBytes), p.HasSize }, formatBytes},
-	{"Saved writes/s", func(p activity.ClusterPoint) (float64, bool) { return p.SavedWritesPerSecond, true }, activity.FormatRate},
+	{"Keys", func(p activity.ClusterPoint) (float64, bool) { return float64(p.KeyCount), p.HasAllRanges }, func(count float64) string { return humanize.Comma(int64(count)) }},
+	{"Stored bytes", func(p activity.ClusterPoint) (float64, bool) { return float64(p.LiveBytes), p.HasAllRanges }, formatBytes},
+	{"Saved writes/s", func(p activity.ClusterPoint) (float64, bool) { return p.SavedWritesPerSecond, p.HasAllRanges }, activity.FormatRate},
 	{"Save latency, p99", func(p activity.ClusterPoint) (float64, bool) { return float64(p.SaveP99), p.SaveP99 > 0 }, formatDuration},
-	{"Highest reader lag", func(p activity.ClusterPoint) (float64, bool) { return float64(p.ReaderLag), p.ReaderLag > 0 }, formatDuration},
 }
 
-func drawGraphs(history []activity.ClusterPoint) (graphs []graph) {
+var readerLagSeries = series{"Highest reader lag", func(p activity.ClusterPoint) (float64, bool) { return float64(p.ReaderLag), p.ReaderLag > 0 }, formatDuration}
+
+// drawGraphs takes clients with the highest lag first.
+func drawGraphs(history []activity.ClusterPoint, clients []activity.Client) (graphs []graph) {
 	for _, drawn := range allSeries {
 		graphs = append(graphs, drawn.drawGraph(history))
 	}
-	return graphs
+	// The last point is a few seconds old, which a lag that grows would show.
+	if history = slices.Clone(history); len(history) > 0 && len(clients) > 0 {
+		history[len(history)-1].ReaderLag = clients[0].Lag
+	}
+	return append(graphs, readerLagSeries.drawGraph(history))
 }
 
 func (s series) drawGraph(history []activity.ClusterPoint) graph {

@@ -70,6 +70,7 @@ type handler struct {
 	statusCode int
 	renderTime time.Time
 	handoffs   handoffTracker
+	history    []activity.ClusterPoint
 	// pageURLs keeps the last known page of each node, also while it does not answer.
 	pageURLs map[ring.NodeID]string
 }

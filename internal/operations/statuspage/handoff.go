@@ -1,6 +1,7 @@
 package statuspage
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -28,15 +29,22 @@ func (h *handoff) GetTotalBytes() int64 { return max(h.CopiedBytes+h.RemainingBy
 // GetPercent returns the finished part.
 func (h *handoff) GetPercent() int64 { return 100 * h.CopiedBytes / h.GetTotalBytes() }
 
-// sumCopies returns the copies that status shows. A node that does not answer receives none.
-func sumCopies(status *wire.ClusterStatus) (sum handoff) {
-	hasAnswered := map[string]bool{}
+// listReceivers returns the addresses of the nodes that can take a copy now. A failed node, or one in maintenance, stays a target and gets none.
+func listReceivers(status *wire.ClusterStatus) map[string]bool {
+	receivers := map[string]bool{}
 	for _, member := range status.Nodes {
-		hasAnswered[member.Address] = member.HasAnswered
+		if getNodeClass(member) == nodeUp {
+			receivers[member.Address] = true
+		}
 	}
+	return receivers
+}
+
+// sumCopies returns the copies to receivers that status shows. A spare is a learner and no target.
+func sumCopies(status *wire.ClusterStatus, receivers map[string]bool) (sum handoff) {
 	for _, current := range status.Ranges {
-		for _, address := range current.Target {
-			if slices.Contains(current.Voters, address) || !hasAnswered[address] {
+		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(current.Target, current.Learners)))) {
+			if slices.Contains(current.Voters, address) || !receivers[address] {
 				continue
 			}
 			progress := wire.CopyStatus{RemainingBytes: current.StoredBytes}
@@ -57,17 +65,20 @@ type handoffTracker struct {
 	// totalBytes is the highest sum so far. The times are zero while there is no handoff.
 	totalBytes, firstCopiedBytes int64
 	firstTime, lastTime          time.Time
+	receivers                    map[string]bool
 }
 
 // update returns the handoff of status, or nil if there is none.
 func (t *handoffTracker) update(status *wire.ClusterStatus, now time.Time) *handoff {
-	current := sumCopies(status)
+	receivers := listReceivers(status)
+	current := sumCopies(status, receivers)
 	if current.CopyCount == 0 || status.Leader == "" {
 		*t = handoffTracker{}
 		return nil
 	}
-	if now.Sub(t.lastTime) > maxSampleGap {
-		*t = handoffTracker{firstCopiedBytes: current.CopiedBytes, firstTime: now}
+	// The copies of a receiver that has failed vanish from the sum too, and are not finished.
+	if now.Sub(t.lastTime) > maxSampleGap || !maps.Equal(receivers, t.receivers) {
+		*t = handoffTracker{firstCopiedBytes: current.CopiedBytes, firstTime: now, receivers: receivers}
 	}
 	t.totalBytes, t.lastTime = max(t.totalBytes, current.CopiedBytes+current.RemainingBytes), now
 	current.CopiedBytes = t.totalBytes - current.RemainingBytes

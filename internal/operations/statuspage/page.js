@@ -19,12 +19,16 @@ function getIdentity(node) {
 
 /**
  * Makes current look like next. It keeps every node that it can, and with it the scroll
- * positions, the open disclosures and the selection. Selected text stays as it is, except in the verdict.
+ * positions, the open disclosures and the selection. Selected text stays as it is, and is marked if it is outdated.
+ * The verdict and the nodes' states, which have data-live, always change.
  * @param {Node} current @param {Node} next
  */
 function updateNode(current, next) {
   if (!(current instanceof Element)) {
-    if (current.nodeValue !== next.nodeValue && (!isSelected(current) || current.parentElement.matches("h1"))) {
+    if (current.nodeValue === next.nodeValue) return;
+    if (isSelected(current) && !current.parentElement.hasAttribute("data-live")) {
+      current.parentElement.setAttribute("data-frozen", "");
+    } else {
       current.nodeValue = next.nodeValue;
     }
     return;
@@ -48,7 +52,11 @@ function updateChildren(current, next) {
     return child ?? nextChild;
   });
   for (const child of [...unused.values()].flat()) {
-    if (!child.dataset?.key || !isSelected(child)) child.remove();
+    if (child.dataset?.key && isSelected(child)) {
+      child.setAttribute("data-frozen", "");
+    } else {
+      child.remove();
+    }
   }
   // Moving a node would end its selection, so the others move around it.
   let previous = null;

@@ -22,7 +22,7 @@ func newStatus(nodeCount int) *wire.ClusterStatus {
 	status := &wire.ClusterStatus{IsHealthy: true, Leader: formatAddress(0), ClusterID: 1 << 63}
 	for index := range nodeCount {
 		status.Nodes = append(status.Nodes, wire.NodeStatus{
-			ID: ring.NodeID(index + 1), Address: formatAddress(index), Rack: fmt.Sprint("rack-", index%3), State: ring.NodeUp, HasAnswered: true,
+			ID: ring.NodeID(index + 1), Address: formatAddress(index), Rack: fmt.Sprint("eu-central-1-rack-", index%3), State: ring.NodeUp, HasAnswered: true,
 			SlotCount: 3 * ring.SlotCount / nodeCount, StoredBytes: 100 << 30, FreeBytes: 150 << 30, Lag: 21 * time.Millisecond,
 		})
 		voters := []string{formatAddress(index), formatAddress((index + 1) % nodeCount), formatAddress((index + 2) % nodeCount)}
@@ -67,6 +67,18 @@ func TestHandoffHasOneProgressForAllItsCopies(t *testing.T) {
 	require.Equal(t, &handoff{CopyCount: 2, CopiedBytes: 200, RemainingBytes: 1800}, tracker.update(status, start))
 	status.Ranges[0].Voters, status.Ranges[0].Copies = status.Ranges[0].Target, nil
 	require.Equal(t, &handoff{1, 1000, 1000, 13 * time.Second}, tracker.update(status, start.Add(10*time.Second)))
+}
+
+func TestHandoffCountsOnlyCopiesThatCanProceed(t *testing.T) {
+	var tracker handoffTracker
+	status, start := newStatus(4), time.Unix(0, 0)
+	status.Nodes[0].State, status.Ranges[0].Voters = ring.NodeMaintenance, status.Ranges[0].Voters[1:]
+	require.Nil(t, tracker.update(status, start))
+
+	status.Ranges[0].Learners, status.Ranges[3].Target[1] = []string{formatAddress(3)}, formatAddress(2)
+	require.Equal(t, &handoff{CopyCount: 2, RemainingBytes: 2000}, tracker.update(status, start))
+	status.Nodes[2].HasAnswered = false
+	require.Equal(t, &handoff{CopyCount: 1, RemainingBytes: 1000}, tracker.update(status, start.Add(time.Second)))
 }
 
 func TestPageReportsMissingStatus(t *testing.T) {
