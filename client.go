@@ -56,12 +56,18 @@ type Config struct {
 	DisableCompression bool
 }
 
-// loopHandle gives the C library the event loop of a Client.
-type loopHandle = client.Handle[*transport.Loop]
+// clientHandle gives the C library and the agent what they need of a Client beyond its methods.
+type clientHandle = client.Handle[clientAccess]
+
+type clientAccess struct {
+	*transport.Loop
+	// ScanKeys is Client.Scan with view.Reader.NewKeyScanner.
+	ScanKeys func(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error]
+}
 
 // Client is a connection to a cluster.
 type Client struct {
-	loopHandle
+	clientHandle
 	config     Config
 	loop       *transport.Loop
 	network    *transport.Network
@@ -160,7 +166,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.loopHandle = client.NewHandle(c.loop)
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
@@ -300,8 +306,16 @@ type scanPage struct {
 // guarantees of Get for each. It is not a snapshot: a key that is written during
 // the scan may appear in either state. An error ends the iteration.
 func (c *Client) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return c.runScan(ctx, prefix, c.reader.NewScanner)
+}
+
+func (c *Client) scanKeys(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error] {
+	return c.runScan(ctx, prefix, func(prefix string) *view.Scanner { return c.reader.NewKeyScanner(prefix, bufferBytes) })
+}
+
+func (c *Client) runScan(ctx context.Context, prefix string, newScanner func(prefix string) *view.Scanner) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scanner := c.reader.NewScanner(prefix)
+		scanner := newScanner(prefix)
 		for hasMore := true; hasMore; {
 			page, err := callLoop(ctx, c, func(done func(scanPage, error)) func(error) {
 				return scanner.Next(func(items []view.Item, hasMore bool, err error) {

@@ -50,7 +50,7 @@ func openMirror(client *ringkv.Client, maxBytes int64) (*mirror, error) {
 		return nil, err
 	}
 	m := &mirror{
-		source: source, core: internalclient.GetTarget(source), loop: internalclient.GetTarget(client),
+		source: source, core: internalclient.GetTarget(source), loop: internalclient.GetTarget(client).Loop,
 		changedKeys: map[string]struct{}{}, watermarks: new([C.BRIDGE_BUCKET_COUNT]C.int64_t), prefixReferences: map[string]int{},
 		table: C.bridge_create_table(C.int64_t(cmp.Or(maxBytes, ringkv.DefaultViewMaxBytes))),
 	}

@@ -79,6 +79,8 @@ type server struct {
 	budget     *replyBudget
 	changes    *changeFeed
 	cursors    cursorTable
+	// overflowed wakes runMaintenance when a change has taken the view past the limit.
+	overflowed chan struct{}
 	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
 	tlsConfig    *tls.Config
 	passwordHash []byte
@@ -103,7 +105,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.WriteTimeout < 0 || config.MaxBytes < 0 {
 		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
 	}
-	s := &server{config: config, startedAt: time.Now()}
+	s := &server{config: config, startedAt: time.Now(), overflowed: make(chan struct{}, 1)}
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
 	}
@@ -144,12 +146,12 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (s *server) openViewAndWriter(ctx context.Context) error {
 	s.changes = newChangeFeed()
-	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.changes.handleChange})
+	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.handleChange})
 	if err != nil {
 		return err
 	}
 	s.changes.view = view
-	s.cache = newCache(view, s.config.MaxBytes, s.changes.handleUnwatch)
+	s.cache = newCache(view, s.config.MaxBytes, s.changes)
 	s.budget = newReplyBudget(s.cache, s.config.MaxBytes)
 	if s.config.OnConnect != nil {
 		s.config.OnConnect(s.client, view)
@@ -160,13 +162,33 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 	return s.openSharedWriter(ctx)
 }
 
+// handleChange is the view's OnChange.
+func (s *server) handleChange(ringkv.Item) {
+	if s.changes.handleChange(); s.cache.view.GetBytes() > s.config.MaxBytes {
+		select {
+		case s.overflowed <- struct{}{}:
+		default:
+		}
+	}
+}
+
 // runMaintenance bounds the memory that grows without any command: values that other
 // processes write, and changes that no client collects.
 func (s *server) runMaintenance(ctx context.Context) {
-	runPeriodically(ctx, maintenanceInterval, func() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ticker.C:
+			s.changes.runMaintenance()
+		case <-s.overflowed:
+		case <-ctx.Done():
+		}
 		s.cache.evictEntries(s.cache.getTargetBytes())
-		s.changes.runMaintenance()
-	})
+		for prefix, isDropped := s.cache.dropExcessPrefix(); isDropped; prefix, isDropped = s.cache.dropExcessPrefix() {
+			s.config.Logger.Warn("dropped a watched prefix that outgrew --max-bytes", "prefix", prefix)
+		}
+	}
 }
 
 // acceptConnections returns when ctx has ended and so has every connection.

@@ -27,6 +27,11 @@ func newReplyBudget(cache *cache, maxBytes int64) *replyBudget {
 	return &replyBudget{cache: cache, maxBytes: maxBytes, maxReplyBytes: max(maxBytes/2, minReplyBudgetBytes)}
 }
 
+// getAvailableBytes returns what one reply can reserve without an eviction, once no other is being sent.
+func (b *replyBudget) getAvailableBytes() int64 {
+	return min(max(b.maxBytes-b.cache.view.GetBytes(), minReplyBudgetBytes), b.maxReplyBytes)
+}
+
 // tryReserve reserves byteCount and returns nil, or returns a channel that signals a release.
 func (b *replyBudget) tryReserve(byteCount int64) <-chan struct{} {
 	b.mutex.Lock()

@@ -24,12 +24,12 @@ const (
 )
 
 // cache decides what the agent's view watches. A read watches its keys, and the CLOCK
-// algorithm evicts the least used. A prefix is evicted only when no connection holds it.
+// algorithm evicts the least used. A prefix that a connection holds is dropped only if such
+// prefixes alone exceed the limit.
 type cache struct {
-	view *ringkv.View
-	// onUnwatch is called after keys or prefixes have been unwatched.
-	onUnwatch func(keys, prefixes []string)
-	maxBytes  int64
+	view     *ringkv.View
+	feed     *changeFeed
+	maxBytes int64
 	// replyBytes is the part of maxBytes that replyBudget has given to replies.
 	replyBytes               atomic.Int64
 	missCount, evictionCount atomic.Int64
@@ -56,11 +56,13 @@ type cacheEntry struct {
 	holderCount int
 	// element is nil while the entry is held.
 	element *list.Element
+	// isDropped is set when a held prefix is removed. The entry then owns no reference.
+	isDropped atomic.Bool
 }
 
-func newCache(view *ringkv.View, maxBytes int64, onUnwatch func(keys, prefixes []string)) *cache {
+func newCache(view *ringkv.View, maxBytes int64, feed *changeFeed) *cache {
 	return &cache{
-		view: view, onUnwatch: onUnwatch, maxBytes: maxBytes, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
+		view: view, feed: feed, maxBytes: maxBytes, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
 		usedFlags: make([]atomic.Uint32, min(max(maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
 	}
 }
@@ -128,13 +130,13 @@ func (c *cache) addKeys(keys []string) {
 }
 
 // holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
-func (c *cache) holdPrefix(ctx context.Context, prefix string) error {
+func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, error) {
 	err := c.view.WatchPrefix(ctx, prefix)
 	for errors.Is(err, ringkv.ErrViewFull) && c.evictEntries(c.view.GetBytes()/2) {
 		err = c.view.WatchPrefix(ctx, prefix)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c.mutex.Lock()
 	entry, isDuplicate := c.prefixes[prefix]
@@ -150,26 +152,53 @@ func (c *cache) holdPrefix(ctx context.Context, prefix string) error {
 	if isDuplicate {
 		c.view.UnwatchPrefix(prefix)
 	}
-	return nil
+	return entry, nil
 }
 
-// releasePrefix ends one hold. After the last, prefix stays watched until it is evicted
+// releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted
 // if keepsWatching is set, so that a client that reconnects finds it loaded.
-func (c *cache) releasePrefix(prefix string, keepsWatching bool) {
+func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	c.mutex.Lock()
-	entry := c.prefixes[prefix]
 	entry.holderCount--
-	isRemoved := entry.holderCount == 0 && !keepsWatching
-	if isRemoved {
-		delete(c.prefixes, prefix)
-	} else if entry.holderCount == 0 {
+	isUnused := entry.holderCount == 0 && !entry.isDropped.Load()
+	if isUnused && keepsWatching {
 		entry.element = c.clock.PushBack(entry)
+	} else if isUnused {
+		delete(c.prefixes, entry.name)
 	}
 	c.mutex.Unlock()
-	if isRemoved {
-		c.view.UnwatchPrefix(prefix)
-		c.onUnwatch(nil, []string{prefix})
+	if isUnused && !keepsWatching {
+		c.unwatchEntries(nil, []string{entry.name})
 	}
+}
+
+func (c *cache) unwatchEntries(keys, prefixes []string) {
+	c.view.Unwatch(keys...)
+	for _, prefix := range prefixes {
+		c.view.UnwatchPrefix(prefix)
+	}
+	c.feed.handleUnwatch(keys, prefixes)
+}
+
+// dropExcessPrefix drops the largest held prefix if those alone take the view past the limit, and returns it.
+// The view's size would not tell: it includes the loads of other commands, which fail instead.
+func (c *cache) dropExcessPrefix() (prefix string, isDropped bool) {
+	if c.view.GetBytes() <= c.maxBytes {
+		return "", false
+	}
+	prefix, isFound := c.feed.findExcessPrefix(c.maxBytes)
+	c.mutex.Lock()
+	entry := c.prefixes[prefix]
+	if isDropped = isFound && entry != nil && entry.holderCount > 0; isDropped {
+		entry.isDropped.Store(true)
+		delete(c.prefixes, prefix)
+	}
+	c.mutex.Unlock()
+	if isDropped {
+		c.feed.handleDrop(entry)
+		c.unwatchEntries(nil, []string{prefix})
+	}
+	return prefix, isDropped
 }
 
 // evictEntries evicts until at most targetBytes are used, and reports whether it evicted any.
@@ -183,11 +212,7 @@ func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
 		}
 		hasEvicted = true
 		c.evictionCount.Add(int64(len(keys)))
-		c.view.Unwatch(keys...)
-		for _, prefix := range prefixes {
-			c.view.UnwatchPrefix(prefix)
-		}
-		c.onUnwatch(keys, prefixes)
+		c.unwatchEntries(keys, prefixes)
 	}
 }
 

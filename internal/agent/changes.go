@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
 )
 
 const (
-	// maxChangesPerReply and maxChangeReplyBytes bound one reply to RKV.CHANGES.
+	// maxChangesPerReply and maxChangeReplyBytes end a reply to RKV.CHANGES.
 	maxChangesPerReply  = 1 << 16
 	maxChangeReplyBytes = 32 << 20
 	// maxPrefixes bounds the prefixes of one connection.
@@ -24,31 +22,45 @@ var errNoWatch = errors.New("this connection has sent no RKV.WATCH: a new or rec
 // runWatch loads its prefix concurrently with other commands, and subscribes when its turn comes.
 func (c *connection) runWatch(arguments [][]byte) error {
 	prefix, cache := string(arguments[0]), c.server.cache
-	release := func() { cache.releasePrefix(prefix, true) }
+	var held *cacheEntry
+	release := func() { cache.releasePrefix(held, true) }
 	subscribe := func() error {
 		if c.subscription == nil {
-			c.subscription = &subscription{prefixes: map[string]struct{}{}, wake: c.input.signalReady}
+			c.subscription = &subscription{prefixes: map[string]*cacheEntry{}, wake: c.input.signalReady}
 		}
-		if _, isWatched := c.subscription.prefixes[prefix]; isWatched {
+		if previous := c.subscription.prefixes[prefix]; previous != nil && previous != held {
+			c.unwatchPrefix(prefix, true)
+		}
+		if c.subscription.prefixes[prefix] != nil {
 			release()
 		} else if len(c.subscription.prefixes) == maxPrefixes {
 			release()
 			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
 		} else {
-			c.server.changes.addPrefix(c.subscription, prefix)
+			c.server.changes.addPrefix(c.subscription, held)
 		}
 		return c.outputOK()
 	}
-	c.startCall(&pendingReply{output: subscribe, undo: release}, func(ctx context.Context) error { return cache.holdPrefix(ctx, prefix) })
+	c.startCall(&pendingReply{output: subscribe, undo: release}, func(ctx context.Context) (err error) {
+		held, err = cache.holdPrefix(ctx, prefix)
+		return err
+	})
 	return nil
 }
 
 func (c *connection) runUnwatch(arguments [][]byte) error {
-	if prefix := string(arguments[0]); c.subscription != nil && c.server.changes.removePrefix(c.subscription, prefix) {
-		c.server.cache.releasePrefix(prefix, false)
+	if c.subscription != nil {
+		c.unwatchPrefix(string(arguments[0]), false)
 	}
 	c.reply.writeOK()
 	return nil
+}
+
+func (c *connection) unwatchPrefix(prefix string, keepsWatching bool) {
+	if held := c.subscription.prefixes[prefix]; held != nil {
+		c.server.changes.removePrefix(c.subscription, prefix)
+		c.server.cache.releasePrefix(held, keepsWatching)
+	}
 }
 
 func (c *connection) closeSubscription() {
@@ -56,8 +68,7 @@ func (c *connection) closeSubscription() {
 		return
 	}
 	for prefix := range c.subscription.prefixes {
-		c.server.changes.removePrefix(c.subscription, prefix)
-		c.server.cache.releasePrefix(prefix, true)
+		c.unwatchPrefix(prefix, true)
 	}
 }
 
@@ -93,19 +104,22 @@ func (c *connection) runChanges(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(items, func(a, b ringkv.Item) int { return strings.Compare(a.Key, b.Key) })
-	if err = c.outputItems(items, format); err != nil {
+	// The changes of one tag may exceed what a reply can reserve. Their values are the view's, which counts them too.
+	defer c.releaseReply()
+	if err := c.reserveReply(min(countReplyBytes(items, format), c.server.budget.getAvailableBytes())); err != nil {
 		c.server.changes.restoreChanges(c.subscription, items)
+		return err
 	}
-	return err
+	c.outputInvalidations()
+	writeItems(&c.output, items, format, c.flushFullOutput)
+	return nil
 }
 
 // waitForChanges returns no items after timeout, or once the connection's input has ended.
 func (c *connection) waitForChanges(timeout time.Duration) ([]ringkv.Item, error) {
 	feed := c.server.changes
-	// The last item may pass maxBytes, and the reply must fit even if the view is full.
-	maxBytes := min(maxChangeReplyBytes, max(c.server.config.MaxBytes-c.server.cache.view.GetBytes(), minReplyBudgetBytes)-ringkv.MaxValueBytes,
-		c.server.budget.maxReplyBytes-ringkv.MaxValueBytes)
+	// The last item may pass maxBytes.
+	maxBytes := min(maxChangeReplyBytes, c.server.budget.getAvailableBytes()-ringkv.MaxValueBytes)
 	if timeout == 0 {
 		return feed.takeChanges(c.subscription, maxBytes)
 	}

@@ -100,21 +100,29 @@ func (s *stagedWrites) stageRelease(arguments [][]byte) error {
 	return nil
 }
 
-// startCommit makes the current command's reply wait for writes. That reply has an element for each
-// of their commands, with an array header if hasHeader is set. A failure is written errorCount times.
-func (c *connection) startCommit(writes *stagedWrites, hasHeader bool, errorCount int) error {
+// submitCommit starts writes, after the connection's earlier calls on their keys.
+func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, err error) {
 	c.keys = append(c.keys[:0], writes.keys...)
 	if c.waitForKeys(c.keys, true); c.ctx.Err() != nil {
-		return nil
+		return nil, c.ctx.Err()
 	}
-	var future *ringkv.Future
 	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.CommitAsync(&writes.batch) }); err != nil {
-		return err
+		return nil, err
 	}
 	if isClosed(future.Done()) {
 		if _, err := future.Wait(c.ctx); errors.Is(err, ringkv.ErrMixedTags) {
-			return fmt.Errorf("%w: nothing was written, because only keys with one {tag} can be written atomically; otherwise %s", err, plainPipelineAdvice)
+			return nil, fmt.Errorf("%w: nothing was written, because only keys with one {tag} can be written atomically; otherwise %s", err, plainPipelineAdvice)
 		}
+	}
+	return future, nil
+}
+
+// startCommit makes the current command's reply wait for writes. That reply has an element for each
+// of their commands, with an array header if hasHeader is set.
+func (c *connection) startCommit(writes *stagedWrites, hasHeader bool) error {
+	future, err := c.submitCommit(writes)
+	if err != nil {
+		return err
 	}
 	replies := writes.replies
 	c.startWrites(writes.byteCount, []*ringkv.Future{future}, func() error {
@@ -125,8 +133,25 @@ func (c *connection) startCommit(writes *stagedWrites, hasHeader bool, errorCoun
 			reply.writeTo(&c.output, future)
 		}
 		return nil
-	}).errorCount = errorCount
+	})
 	return nil
+}
+
+// runCommit returns once writes, if there are any, are complete.
+func (c *connection) runCommit(writes *stagedWrites) (*ringkv.Future, error) {
+	if len(writes.replies) == 0 {
+		return nil, nil
+	}
+	future, err := c.submitCommit(writes)
+	if err != nil {
+		return nil, err
+	}
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	defer context.AfterFunc(ctx, future.Cancel)()
+	_, err = future.Wait(context.Background())
+	return future, err
 }
 
 func (r stagedReply) writeTo(output *replyBuffer, commit *ringkv.Future) {
@@ -149,7 +174,7 @@ func (c *connection) runSetMany(arguments [][]byte) error {
 	if err := writes.stagePairs(arguments); err != nil {
 		return err
 	}
-	return c.startCommit(&writes, false, 1)
+	return c.startCommit(&writes, false)
 }
 
 // runAcquireGroup implements RKV.MACQUIRE key... [FORCE]. That word has no {tag}, so it cannot be one of several keys.

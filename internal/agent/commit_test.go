@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"fmt"
+	"path"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
@@ -102,4 +105,109 @@ func testReadsShowWholeCommits(t *testing.T, config agent.Config) {
 		requireEqualValues(applied)
 	}
 	require.NoError(t, <-result)
+}
+
+func commitValue(t *testing.T, writer *ringkv.Writer, value string, keys ...string) {
+	var batch ringkv.Batch
+	for _, key := range keys {
+		batch.Put(key, []byte(value))
+	}
+	assert.NoError(t, writer.Commit(t.Context(), &batch))
+}
+
+// testLargeCommitsInChanges has a backlog of several replies. Tag 0 alone exceeds the 12 MiB that replies may take.
+func testLargeCommitsInChanges(t *testing.T, config agent.Config) {
+	const commitCount, largeTagCommitCount = 15, 10
+	config.MaxBytes = 24 << 20
+	client, writer := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), openWriter(t, config.Client, "backlog")
+	requireReply(t, client, "OK", "RKV.WATCH", "backlog/")
+	value := strings.Repeat("x", 700<<10)
+	for index := range commitCount {
+		name := fmt.Sprintf("backlog/{%d}/%d/", max(index+1-largeTagCommitCount, 0), index)
+		commitValue(t, writer, value, name+"a", name+"b")
+		waitForValue(t, client, name+"b", value)
+	}
+	replyCount := 0
+	for remainingCount := commitCount; remainingCount > 0; replyCount++ {
+		changes, err := client.Do(t.Context(), "RKV.CHANGES").Slice()
+		require.NoError(t, err)
+		require.NotEmpty(t, changes)
+		keyCounts := map[string]int{}
+		for _, change := range changes {
+			keyCounts[path.Dir(change.([]any)[0].(string))]++
+		}
+		for name, keyCount := range keyCounts {
+			require.Equal(t, 2, keyCount, name)
+		}
+		remainingCount -= len(keyCounts)
+	}
+	require.Greater(t, replyCount, 1)
+}
+
+// readNumber returns the next reply, a bulk string of digits, after it has passed the keys of earlier invalidations to invalidate.
+func (c *rawConnection) readNumber(invalidate func(key string)) int {
+	readLine := func() string {
+		line, err := c.reader.ReadString('\n')
+		require.NoError(c.t, err)
+		return strings.TrimSpace(line)
+	}
+	for readLine() == ">2" {
+		c.requireLines("$10", "invalidate", "*1", "$")
+		invalidate(readLine())
+	}
+	number, err := strconv.Atoi(readLine())
+	require.NoError(c.t, err)
+	return number
+}
+
+func connectTracking(t *testing.T, address string) *rawConnection {
+	connection := connectRaw(t, address)
+	connection.send("HELLO 3\r\nCLIENT TRACKING ON\r\n")
+	connection.requireLines(append(make([]string, 26), "+OK")...)
+	return connection
+}
+
+// testCachedCommits caches one key of each commit, and reads the other from the agent.
+func testCachedCommits(t *testing.T, config agent.Config) {
+	const commitCount, pipelineLength = 1000, 50
+	writer := openWriter(t, config.Client, "cached")
+	commitValue(t, writer, "0", "{cached}a", "{cached}b")
+	connection, done := connectTracking(t, startAgent(t, config)), make(chan struct{})
+	go func() {
+		defer close(done)
+		for number := 1; number <= commitCount; number++ {
+			commitValue(t, writer, strconv.Itoa(number), "{cached}a", "{cached}b")
+		}
+	}()
+	defer func() { <-done }()
+	cached, isCached := 0, false
+	invalidate := func(key string) { isCached = isCached && key != "{cached}a" }
+	for cached < commitCount {
+		require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+		connection.send(strings.Repeat("GET {cached}a\r\nGET {cached}b\r\n", pipelineLength))
+		for range pipelineLength {
+			cached, isCached = connection.readNumber(invalidate), true
+			if other := connection.readNumber(invalidate); isCached {
+				require.Equal(t, cached, other, "the reply shows a commit that the client's cache lacks")
+			}
+		}
+	}
+}
+
+func testTrackedCommands(t *testing.T, config agent.Config) {
+	connection, writer := connectTracking(t, startAgent(t, config)), openWriter(t, config.Client, "ttl")
+	for _, command := range []string{"TTL", "PTTL"} {
+		connection.send(command + " tracked/" + command + "\r\n")
+		connection.requireLines(":-2")
+		putValue(t, writer, "tracked/"+command, "1")
+		connection.requireInvalidation("tracked/" + command)
+	}
+
+	// The invalidation of a cached key precedes the reply. That of a key which the reply shows before its write also follows it.
+	connection.send("GET {exec}a\r\nMULTI\r\nGET {exec}b\r\nMSET {exec}a 1 {exec}b 1\r\nGET {exec}b\r\nEXEC\r\n")
+	connection.requireLines("_", "+OK", "+QUEUED", "+QUEUED", "+QUEUED")
+	connection.requireInvalidation("{exec}a")
+	connection.requireInvalidation("{exec}b")
+	connection.requireLines("*3", "_", "+OK", "$1", "1")
+	connection.requireInvalidation("{exec}b")
 }

@@ -51,15 +51,24 @@ func convertToSet(option string, arguments [][]byte) [][]byte {
 // newTTLCommand returns TTL or PTTL. They read the cluster, since a view has no deadlines.
 func newTTLCommand(unit time.Duration) func(*connection, [][]byte) error {
 	return func(c *connection, _ [][]byte) error {
-		key, result, valueBytes := strings.Clone(c.keys[0]), int64(ttlAbsent), 0
+		keys, isTracked := []string{strings.Clone(c.keys[0])}, c.tracker != nil
+		result, valueBytes, version := int64(ttlAbsent), 0, ringkv.Version{}
 		output := func() error {
+			if isTracked {
+				c.trackClusterRead(keys[0], version)
+			}
 			c.pipeline.observeValue(valueBytes)
 			c.output.writeInteger(result)
 			return nil
 		}
-		c.startCall(&pendingReply{keys: []string{key}, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) error {
-			item, ttl, err := c.server.client.GetTTL(ctx, key)
-			if valueBytes = len(item.Value); ttl > 0 {
+		c.startCall(&pendingReply{keys: keys, byteCount: c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) error {
+			if isTracked {
+				if err := c.server.cache.loadKeys(ctx, keys); err != nil {
+					return err
+				}
+			}
+			item, ttl, err := c.server.client.GetTTL(ctx, keys[0])
+			if valueBytes, version = len(item.Value), item.Version; ttl > 0 {
 				result = int64(ttl.Round(unit) / unit)
 			} else if item.Found {
 				result = ttlPersistent

@@ -152,6 +152,11 @@ func (c *rawConnection) requireLines(prefixes ...string) {
 	}
 }
 
+func (c *rawConnection) requireInvalidation(key string) {
+	c.t.Helper()
+	c.requireLines(">2", "$10", "invalidate", "*1", "$", key+"\r")
+}
+
 func (c *rawConnection) requireClosed() {
 	c.t.Helper()
 	line, err := c.reader.ReadString('\n')

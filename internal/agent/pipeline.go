@@ -57,8 +57,6 @@ type pendingReply struct {
 	// when its turn comes, unless the call or a write has failed.
 	encoded []byte
 	output  func() error
-	// errorCount, if over 1, is the number of commands that the reply answers.
-	errorCount int
 	// undo, if set, reverses a call that succeeded but whose connection ended before output.
 	undo func()
 	// done is nil except for a call. It is closed once err is set.
@@ -132,6 +130,7 @@ func (c *connection) queueReply() {
 	switch {
 	case len(c.reply.bytes) == 0:
 	case len(c.pipeline.replies) == 0:
+		c.outputInvalidations()
 		c.writeOutput(c.reply.bytes)
 	default:
 		c.pushPendingReply(&pendingReply{encoded: slices.Clone(c.reply.bytes)})
@@ -144,16 +143,14 @@ func (c *connection) writeOutput(reply []byte) {
 }
 
 // startWrites makes the current command's reply wait for futures, which write its keys.
-func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) *pendingReply {
-	pending := &pendingReply{
+func (c *connection) startWrites(byteCount int, futures []*ringkv.Future, output func() error) {
+	c.pushPendingReply(&pendingReply{
 		keys:      slices.Clone(c.keys),
 		byteCount: byteCount,
 		futures:   futures,
 		deadline:  time.Now().Add(c.server.config.WriteTimeout),
 		output:    output,
-	}
-	c.pushPendingReply(pending)
-	return pending
+	})
 }
 
 // startCall makes the current command's reply wait for call, which gets a goroutine of its own.
@@ -246,27 +243,18 @@ func (c *connection) outputCompleteReplies() bool {
 }
 
 func (c *connection) outputReply(complete *pendingReply) {
-	if complete.output == nil {
+	if c.outputInvalidations(); complete.output == nil {
 		c.writeOutput(complete.encoded)
 		return
 	}
-	// A client that caches must drop the old value before it learns that its write is saved.
-	c.outputInvalidations()
 	err := cmp.Or(complete.err, joinWriteErrors(complete.futures))
 	if err == nil {
 		err = complete.output()
 	}
 	if err != nil {
-		c.outputErrors(err, max(complete.errorCount, 1))
+		c.output.writeError(err)
 	}
 	c.flushFullOutput()
-}
-
-func (c *connection) outputErrors(err error, count int) {
-	for range count {
-		c.output.writeError(err)
-		c.flushFullOutput()
-	}
 }
 
 // outputOK is the output of a command whose reply is OK.

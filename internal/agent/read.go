@@ -96,6 +96,7 @@ func (c *connection) outputRead(keys []string, format readFormat) error {
 	if err != nil {
 		return err
 	}
+	c.outputInvalidations(keys...)
 	return c.outputItems(items, format)
 }
 

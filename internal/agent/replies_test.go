@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,10 +70,7 @@ func testOwners(t *testing.T, config agent.Config) {
 func testTracking(t *testing.T, config agent.Config) {
 	config.MaxBytes = 100_000
 	connection, writer := connectRaw(t, startAgent(t, config)), openWriter(t, config.Client, "tracked")
-	requireInvalidation := func(key string) {
-		t.Helper()
-		connection.requireLines(">2", "$10", "invalidate", "*1", "$", key+"\r")
-	}
+	requireInvalidation := connection.requireInvalidation
 	other := connectRedis(t, redis.Options{Addr: connection.RemoteAddr().String()})
 	putValue(t, writer, "tracked/a", "1")
 	waitForValue(t, other, "tracked/a", "1")
@@ -91,10 +89,11 @@ func testTracking(t *testing.T, config agent.Config) {
 	connection.send("GET tracked/absent\r\n")
 	connection.requireLines("_")
 	connection.send("RKV.UNWATCH tracked/a\r\n")
-	connection.requireLines("+OK")
 	requireInvalidation("tracked/absent")
+	connection.requireLines("+OK")
 	requireReply(t, other, "OK", "SET", "tracked/large", strings.Repeat("x", 200_000))
 	connection.send("GET tracked/large\r\n")
+	requireInvalidation("tracked/large")
 	connection.requireLines("$200000", "x")
 	requireInvalidation("tracked/large")
 	requireReply(t, other, "OK", "SET", "tracked/evicting", strings.Repeat("x", 90_000))
@@ -105,6 +104,71 @@ func testTracking(t *testing.T, config agent.Config) {
 		requireReply(t, other, 1, "EXISTS", "tracked/evicting")
 	}
 	requireInvalidation("tracked/own")
+}
+
+func getUsedBytes(t *testing.T, client *redis.Client) int {
+	usedBytes, err := strconv.Atoi(client.InfoMap(t.Context(), "memory").Item("Memory", "used_memory"))
+	require.NoError(t, err)
+	return usedBytes
+}
+
+func testGrowingPrefix(t *testing.T, config agent.Config) {
+	const valueBytes, maxBytes = 100_000, 1_000_000
+	config.MaxBytes = maxBytes
+	address, writer, value := startAgent(t, config), openWriter(t, config.Client, "growing"), strings.Repeat("x", valueBytes)
+	client, bystander := connectRedis(t, redis.Options{Addr: address}), connectRedis(t, redis.Options{Addr: address})
+	requireReply(t, client, "OK", "RKV.WATCH", "growing/")
+	requireReply(t, bystander, "OK", "RKV.WATCH", "steady/")
+	putValue(t, writer, "steady/1", value)
+	for index := range 12 {
+		putValue(t, writer, fmt.Sprint("growing/", index), value)
+	}
+	require.Eventually(t, func() bool { return client.Do(t.Context(), "RKV.CHANGES").Err() != nil }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return getUsedBytes(t, client) < 2*valueBytes }, testTimeout, pollInterval)
+	require.Regexp(t, `^OVERLOADED .*"growing/" outgrew`, client.Do(t.Context(), "RKV.CHANGES", "BLOCK", 0).Err(), "the error lasts")
+	requireErrorCode(t, client, "OVERLOADED", "RKV.WATCH", "growing/")
+	requireReply(t, client, value, "GET", "growing/11")
+	require.Len(t, bystander.Do(t.Context(), "RKV.CHANGES").Val(), 1, "neither the drop nor the failed load affects a smaller prefix")
+
+	for index := range 9 {
+		_, err := writer.Delete(t.Context(), fmt.Sprint("growing/", index))
+		require.NoError(t, err)
+	}
+	require.Eventually(t, func() bool { return client.Do(t.Context(), "RKV.WATCH", "growing/").Err() == nil }, testTimeout, pollInterval)
+	changes, err := client.Do(t.Context(), "RKV.CHANGES").Slice()
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(changes, func(change any) bool { return change.([]any)[1] == nil }), 3)
+}
+
+func getHeapBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+// testScanMemory leaves scans unfinished over values that compress well, so that one page has all of them.
+func testScanMemory(t *testing.T, config agent.Config) {
+	const keyCount, valueBytes = 64, 1 << 20
+	client, writer := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), openWriter(t, config.Client, "sparse")
+	for index := range keyCount {
+		putValue(t, writer, fmt.Sprint("sparse/", index), strings.Repeat("x", valueBytes))
+	}
+	reader, err := ringkv.Connect(t.Context(), config.Client)
+	require.NoError(t, err)
+	defer reader.Close()
+	initialBytes, scannedCount := getHeapBytes(), 0
+	for range 4 {
+		require.NoError(t, client.Scan(t.Context(), 0, "sparse/*", 1).Err())
+	}
+	for item, err := range reader.Scan(t.Context(), "sparse/") {
+		require.NoError(t, err)
+		require.Len(t, item.Value, valueBytes)
+		if scannedCount++; scannedCount == 1 {
+			require.Less(t, getHeapBytes()-initialBytes, int64(keyCount*valueBytes/2), "no scan holds a page of decompressed values")
+		}
+	}
+	require.Equal(t, keyCount, scannedCount)
 }
 
 // testReplyMemory has one client leave a large reply unread, while others read.
@@ -118,11 +182,6 @@ func testReplyMemory(t *testing.T, config agent.Config) {
 		command, values = append(command, fmt.Sprint("memory/", index)), append(values, strings.Repeat(string(rune('0'+index)), valueBytes))
 		requireReply(t, client, "OK", "SET", command[index+1], values[index])
 	}
-	getUsedBytes := func() int {
-		usedBytes, err := strconv.Atoi(client.InfoMap(t.Context(), "memory").Item("Memory", "used_memory"))
-		require.NoError(t, err)
-		return usedBytes
-	}
 	requireErrorCode(t, client, "OVERLOADED", command...)
 	requireReply(t, client, 48, append([]any{"EXISTS"}, command[1:]...)...)
 	requireReply(t, client, values[16:32], append([]any{"MGET"}, command[17:33]...)...)
@@ -132,8 +191,8 @@ func testReplyMemory(t *testing.T, config agent.Config) {
 	require.NoError(t, stalled.SetReadBuffer(64<<10))
 	stalled.send(strings.Repeat(fmt.Sprintln(command[:17]...), 3))
 	stalled.requireLines("*16")
-	require.LessOrEqual(t, getUsedBytes(), maxBytes)
-	require.Greater(t, getUsedBytes(), 32*valueBytes, "the unread reply counts")
+	require.LessOrEqual(t, getUsedBytes(t, client), maxBytes)
+	require.Greater(t, getUsedBytes(t, client), 32*valueBytes, "the unread reply counts")
 	requireReply(t, client, values[0], "GET", "memory/0")
 	requireErrorCode(t, client, "OVERLOADED", command[:17]...)
 	require.NoError(t, stalled.Close())

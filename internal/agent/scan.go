@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	maxScanCount     = 10_000
 	// maxCursors bounds the unfinished scans. The least recently used one is dropped.
 	maxCursors = 64
+	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
+	cursorBufferDivisor = 8 * maxCursors
 )
 
 var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern or writer")
@@ -38,13 +41,13 @@ type cursor struct {
 	stop   func()
 }
 
-func newCursor(client *ringkv.Client, source scanSource) *cursor {
-	scan := client.Scan
-	if source.writer != nil {
-		scan = source.writer.Scan
-	}
+func (s *server) newCursor(source scanSource) *cursor {
 	ctx, cancel := context.WithCancel(context.Background())
-	next, stop := iter.Pull2(scan(ctx, source.prefix))
+	items := client.GetTarget(s.client).ScanKeys(ctx, source.prefix, int(s.config.MaxBytes/cursorBufferDivisor))
+	if source.writer != nil {
+		items = source.writer.Scan(ctx, source.prefix)
+	}
+	next, stop := iter.Pull2(items)
 	return &cursor{source: source, next: next, cancel: cancel, stop: stop}
 }
 
@@ -150,7 +153,7 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	var scan *cursor
 	source := scanSource{prefix, writer}
 	if options.cursorID == 0 {
-		scan = newCursor(c.server.client, source)
+		scan = c.server.newCursor(source)
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/helmsgate/ringkv"
 )
 
 // maxTrackedKeys bounds the keys of one tracker. At the limit its client drops its whole cache.
@@ -87,7 +89,7 @@ func (c *connection) stopTracking() {
 	}
 }
 
-// trackKeys must precede the read of keys, with no outputInvalidations before its reply.
+// trackKeys must precede the read of keys. Any outputInvalidations before its reply must be given keys.
 func (c *connection) trackKeys(keys []string) {
 	if c.tracker == nil {
 		return
@@ -105,6 +107,17 @@ func (c *connection) trackKeys(keys []string) {
 	}
 }
 
+// trackClusterRead tracks key for a reply that shows it at version. If the view has another, the reply is invalidated at once.
+func (c *connection) trackClusterRead(key string, version ringkv.Version) {
+	keys := []string{key}
+	c.trackKeys(keys)
+	items, isWatched := c.server.cache.appendCachedItems(nil, keys)
+	if !isWatched || items[0].Version != version {
+		c.invalidateKeys(keys)
+	}
+	c.outputInvalidations(key)
+}
+
 func (c *connection) invalidateKeys(keys []string) {
 	if c.tracker != nil {
 		c.server.changes.mutex.Lock()
@@ -115,8 +128,10 @@ func (c *connection) invalidateKeys(keys []string) {
 	}
 }
 
-// outputInvalidations outputs a push message for each change so far. Call it between replies only.
-func (c *connection) outputInvalidations() {
+// outputInvalidations outputs a push message for each change so far. It precedes every reply, so that a client
+// never has a reply that shows a commit beside a cached value from before that commit. readKeys are the keys
+// of that reply. Their messages are repeated after it, because it may be older than their changes.
+func (c *connection) outputInvalidations(readKeys ...string) {
 	if c.tracker == nil || c.transaction.state == transactionExecuting {
 		return
 	}
@@ -124,7 +139,7 @@ func (c *connection) outputInvalidations() {
 	feed.mutex.Lock()
 	feed.distributeChanges()
 	keys, isFlushDue := target.invalidatedKeys, target.isFlushDue
-	target.invalidatedKeys, target.isFlushDue = nil, false
+	target.invalidatedKeys, target.isFlushDue = intersectKeys(keys, readKeys), isFlushDue && len(readKeys) > 0
 	feed.mutex.Unlock()
 	const header = ">2\r\n$10\r\ninvalidate\r\n"
 	if isFlushDue {
@@ -137,4 +152,16 @@ func (c *connection) outputInvalidations() {
 		c.output.writeString(key)
 		c.flushFullOutput()
 	}
+}
+
+// intersectKeys returns those of keys that are among others.
+func intersectKeys(keys, others []string) []string {
+	if len(keys) == 0 || len(others) == 0 {
+		return nil
+	}
+	others = slices.Sorted(slices.Values(others))
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		_, isMember := slices.BinarySearch(others, key)
+		return !isMember
+	})
 }

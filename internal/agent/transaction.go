@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -16,9 +17,16 @@ type transaction struct {
 	writes                      stagedWrites
 	byteCount                   int
 
-	// While a run of reads is executed, snapshot has their items, unless snapshotError is set.
-	snapshot      map[string]ringkv.Item
-	snapshotError error
+	// snapshot answers the run of reads that is being executed.
+	snapshot snapshot
+}
+
+// snapshot is the outcome of one read of the view, for a run of reads.
+type snapshot struct {
+	keys      []string
+	items     map[string]ringkv.Item
+	byteCount int64
+	err       error
 }
 
 type transactionState uint8
@@ -104,25 +112,45 @@ func (c *connection) runExec([][]byte) error {
 		return errTransactionAborted
 	case readCount == 0 && writeCount > 0:
 		// Pipelined transactions that only write run concurrently. A failure replaces the whole reply.
-		return c.startCommit(&finished.writes, true, 1)
+		return c.startCommit(&finished.writes, true)
 	}
+	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
+	defer c.releaseReply()
+	leading := c.takeSnapshot(finished.leadingReads)
+	commit, commitError := c.runCommit(&finished.writes)
+	trailing := c.takeSnapshot(finished.trailingReads)
+	if err := c.reserveReply(leading.byteCount + trailing.byteCount); err != nil {
+		leading, trailing = snapshot{err: err}, snapshot{err: err}
+	}
+	c.outputInvalidations(slices.Concat(leading.keys, trailing.keys)...)
+
 	c.transaction.state = transactionExecuting
 	c.output.writeArray(readCount + writeCount)
-	c.executeReads(finished.leadingReads)
-	if writeCount > 0 {
-		if err := c.startCommit(&finished.writes, false, writeCount); err != nil {
-			c.outputErrors(err, writeCount)
+	c.executeReads(finished.leadingReads, leading)
+	for _, reply := range finished.writes.replies {
+		if commitError != nil {
+			c.output.writeError(commitError)
+		} else {
+			reply.writeTo(&c.output, commit)
 		}
-		c.finishPendingReplies()
+		c.flushFullOutput()
 	}
-	c.executeReads(finished.trailingReads)
+	c.executeReads(finished.trailingReads, trailing)
 	c.transaction = transaction{}
 	return nil
 }
 
-// executeReads outputs the replies to reads, from one snapshot of their keys.
-func (c *connection) executeReads(reads []request) {
+func (c *connection) executeReads(reads []request, source snapshot) {
+	c.transaction.snapshot = source
+	for _, read := range reads {
+		c.executeRequest(read)
+	}
+	c.finishPendingReplies()
+}
+
+// takeSnapshot reads the keys of reads, and keeps a reservation for their values. The caller must call releaseReply.
+func (c *connection) takeSnapshot(reads []request) snapshot {
 	var keys []string
 	for _, read := range reads {
 		arguments := read.arguments[1:]
@@ -130,44 +158,37 @@ func (c *connection) executeReads(reads []request) {
 			keys = append(keys, string(key))
 		}
 	}
-	defer c.releaseReply()
-	c.transaction.snapshot = map[string]ringkv.Item{}
-	c.transaction.snapshotError = c.takeSnapshot(keys)
-	for _, read := range reads {
-		c.executeRequest(read)
-	}
-	c.finishPendingReplies()
-}
-
-// takeSnapshot fills the transaction's snapshot, and keeps a reservation for it.
-func (c *connection) takeSnapshot(keys []string) error {
 	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
 		c.prepareToBlock()
 		ctx, cancel := c.newCallContext()
 		defer cancel()
 		if err := c.server.cache.loadKeys(ctx, keys); err != nil {
-			return err
+			return snapshot{err: err}
 		}
 	}
 	items, err := c.readItems(nil, keys, formatValues)
+	if err == nil {
+		err = c.reserveReply(countReplyBytes(items, formatValues))
+	}
 	if err != nil {
-		return err
+		return snapshot{err: err}
 	}
+	taken := snapshot{keys: keys, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues)}
 	for _, item := range items {
-		c.transaction.snapshot[item.Key] = item
+		taken.items[item.Key] = item
 	}
-	return c.reserveReply(countReplyBytes(items, formatValues))
+	return taken
 }
 
 // outputFromSnapshot answers a read of connection.keys in a transaction.
 func (c *connection) outputFromSnapshot(format readFormat) error {
-	if c.transaction.snapshotError != nil {
-		return c.transaction.snapshotError
+	if err := c.transaction.snapshot.err; err != nil {
+		return err
 	}
 	c.finishPendingReplies()
 	items := make([]ringkv.Item, len(c.keys))
 	for index, key := range c.keys {
-		items[index] = c.transaction.snapshot[key]
+		items[index] = c.transaction.snapshot.items[key]
 	}
 	writeItems(&c.output, items, format, c.flushFullOutput)
 	return nil

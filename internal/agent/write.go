@@ -149,7 +149,7 @@ func (c *connection) runFlush([][]byte) error {
 		c.prepareToBlock()
 		err = c.flushWriter(writer)
 	}
-	if c.outputInvalidations(); err == nil {
+	if err == nil {
 		c.reply.writeOK()
 	}
 	return err

@@ -60,6 +60,20 @@ func (o *operation) end(err error) {
 // acceptRecord converts a record that a plain read has returned, and lets the views
 // catch up with it. Until setLags, the item's Lag holds watermark.
 func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) (Item, error) {
+	o.updateViews(saved)
+	return decodeItem(saved, watermark)
+}
+
+func (o *operation) updateViews(saved *record.Record) {
+	for _, v := range o.reader.views {
+		// The record must not reach a view without the rest of a commit.
+		if !saved.Version.IsZero() && !v.mayFollowCommit(saved) {
+			v.applyOverlay(saved, o.startTime)
+		}
+	}
+}
+
+func decodeItem(saved *record.Record, watermark time.Duration) (Item, error) {
 	item := Item{Key: saved.Key, Found: saved.IsLive(), Version: saved.Version, Owner: saved.Owner.Name, Lag: watermark}
 	if item.Found {
 		value, err := record.DecompressValue(saved.Header, saved.Value)
@@ -68,12 +82,6 @@ func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) 
 		}
 		if item.Value = value; value == nil {
 			item.Value = []byte{}
-		}
-	}
-	for _, v := range o.reader.views {
-		// The record must not reach a view without the rest of a commit.
-		if !saved.Version.IsZero() && !v.mayFollowCommit(saved) {
-			v.applyOverlay(saved, o.startTime)
 		}
 	}
 	return item, nil

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A scan buffers about scanBufferBytes, shared among the ranges.
+// A scan buffers about scanBufferBytes of stored records, shared among the ranges, and decompresses about as much at once.
 const (
 	scanBufferBytes  = 8 << 20
 	minScanPageBytes = 16 << 10
@@ -20,13 +22,25 @@ type Scanner struct {
 	reader  *Reader
 	prefix  string
 	cursors []*scanCursor
+	// merged holds the unreturned records that precede every cursor's next page, in key order.
+	merged      []scannedRecord
+	bufferBytes int
+	omitsValues bool
+}
+
+// scannedRecord is a key with a value, which stays compressed until it is returned.
+type scannedRecord struct {
+	key string
+	// saved is nil if the scan omits values.
+	saved     *record.Record
+	watermark time.Duration
 }
 
 // scanCursor is the progress of a scan in one span.
 type scanCursor struct {
 	span ring.Span
-	// items holds the unreturned values before nextKey, with watermarks in place of lags.
-	items   []Item
+	// records holds the unmerged records before nextKey.
+	records []scannedRecord
 	nextKey string
 	hasMore bool
 }
@@ -34,7 +48,14 @@ type scanCursor struct {
 // NewScanner returns a Scanner of the keys under prefix that have a value.
 func (r *Reader) NewScanner(prefix string) *Scanner {
 	whole := &scanCursor{span: ring.Span{Last: ring.SlotCount - 1}, hasMore: true}
-	return &Scanner{reader: r, prefix: prefix, cursors: []*scanCursor{whole}}
+	return &Scanner{reader: r, prefix: prefix, cursors: []*scanCursor{whole}, bufferBytes: scanBufferBytes}
+}
+
+// NewKeyScanner returns a Scanner whose items have only Key and Lag. It asks for pages of about bufferBytes in all.
+func (r *Reader) NewKeyScanner(prefix string, bufferBytes int) *Scanner {
+	scanner := r.NewScanner(prefix)
+	scanner.bufferBytes, scanner.omitsValues = min(bufferBytes, scanBufferBytes), true
+	return scanner
 }
 
 // Next calls done with the next items, which may be none, never before it returns.
@@ -45,12 +66,11 @@ func (s *Scanner) Next(done func(items []Item, hasMore bool, err error)) (cancel
 			done(nil, false, err)
 			return
 		}
-		items, hasMore := s.takeItems()
-		done(items, hasMore, nil)
+		done(s.takeItems())
 	})
 	err := checkKeys(s.prefix)
 	for _, cursor := range slices.Clone(s.cursors) {
-		if err == nil && cursor.hasMore && len(cursor.items) == 0 {
+		if err == nil && len(s.merged) == 0 && cursor.hasMore && len(cursor.records) == 0 {
 			s.readPage(read, cursor)
 		}
 	}
@@ -71,20 +91,22 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 	}
 	request := wire.Read{
 		IsScan: true, Prefix: s.prefix, StartKey: cursor.nextKey,
-		MaxBytes: uint32(min(max(scanBufferBytes/len(s.reader.routes), minScanPageBytes), maxPageBytes)),
+		MaxBytes: uint32(min(max(s.bufferBytes/len(s.reader.routes), minScanPageBytes), maxPageBytes)),
 	}
 	read.startCall(target, request, func(reply *wire.ReadReply, watermark time.Duration) error {
 		for index := range reply.Records {
+			saved := &reply.Records[index]
 			// After a merge the range is wider than the cursor.
-			if !cursor.span.Contains(ring.HashKey(reply.Records[index].Key)) {
+			if !cursor.span.Contains(ring.HashKey(saved.Key)) {
 				continue
 			}
-			item, err := read.acceptRecord(&reply.Records[index], watermark)
-			if err != nil {
-				return err
-			}
-			if item.Found {
-				cursor.items = append(cursor.items, item)
+			read.updateViews(saved)
+			switch {
+			case !saved.IsLive():
+			case s.omitsValues:
+				cursor.records = append(cursor.records, scannedRecord{key: strings.Clone(saved.Key), watermark: watermark})
+			default:
+				cursor.records = append(cursor.records, scannedRecord{saved.Key, saved, watermark})
 			}
 		}
 		cursor.nextKey, cursor.hasMore = reply.NextKey, reply.HasMore
@@ -92,22 +114,40 @@ func (s *Scanner) readPage(read *operation, cursor *scanCursor) {
 	}, func() { s.readPage(read, cursor) })
 }
 
-// takeItems returns the buffered items that precede every cursor's next page.
-func (s *Scanner) takeItems() (items []Item, hasMore bool) {
+// mergeRecords moves the records that precede every cursor's next page to merged, and reports whether there are such pages.
+func (s *Scanner) mergeRecords() (hasMore bool) {
 	var endKey string
 	for _, cursor := range s.cursors {
 		if cursor.hasMore && (!hasMore || cursor.nextKey < endKey) {
 			endKey, hasMore = cursor.nextKey, true
 		}
 	}
-	for _, cursor := range s.cursors {
-		count := len(cursor.items)
-		if hasMore {
-			count, _ = slices.BinarySearchFunc(cursor.items, endKey, func(item Item, key string) int { return strings.Compare(item.Key, key) })
-		}
-		items, cursor.items = append(items, cursor.items[:count]...), cursor.items[count:]
+	if len(s.merged) > 0 {
+		return hasMore
 	}
-	slices.SortFunc(items, func(left, right Item) int { return strings.Compare(left.Key, right.Key) })
+	for _, cursor := range s.cursors {
+		count := len(cursor.records)
+		if hasMore {
+			count, _ = slices.BinarySearchFunc(cursor.records, endKey, func(scanned scannedRecord, key string) int { return strings.Compare(scanned.key, key) })
+		}
+		s.merged, cursor.records = append(s.merged, cursor.records[:count]...), cursor.records[count:]
+	}
+	slices.SortFunc(s.merged, func(left, right scannedRecord) int { return strings.Compare(left.key, right.key) })
+	return hasMore
+}
+
+func (s *Scanner) takeItems() (items []Item, hasMore bool, err error) {
+	hasMore = s.mergeRecords()
+	for byteCount := 0; len(s.merged) > 0 && byteCount < s.bufferBytes; s.merged = s.merged[1:] {
+		next := s.merged[0]
+		item := Item{Key: next.key, Lag: next.watermark}
+		if next.saved != nil {
+			if item, err = decodeItem(next.saved, next.watermark); err != nil {
+				return nil, false, err
+			}
+		}
+		items, byteCount = append(items, item), byteCount+int(unsafe.Sizeof(item))+len(item.Key)+len(item.Value)
+	}
 	s.reader.setLags(items)
-	return items, hasMore
+	return items, hasMore || len(s.merged) > 0, nil
 }
