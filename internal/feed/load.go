@@ -196,7 +196,7 @@ func (f *Feed) advanceLoad(s *stream) (cost int) {
 	for current.hasWork() && cost < f.config.SliceKeys && selected.remainingBytes > 0 {
 		switch {
 		case current.Operation == wire.ListChanges:
-			f.selectRecentChange(current, &selected)
+			f.selectRecentChanges(current, &selected)
 		case current.Operation.HasPrefixes():
 			cost += f.selectPrefixPage(current, &selected, f.config.SliceKeys-cost)
 		default:
@@ -212,16 +212,22 @@ func (f *Feed) advanceLoad(s *stream) (cost int) {
 	return max(cost, 1)
 }
 
-func (f *Feed) selectRecentChange(current *load, selected *selection) {
+// skippedChangesPerKey is how many changes that a ListChanges passes over cost as much as one that it sends.
+const skippedChangesPerKey = 32
+
+// selectRecentChanges does the work of one key for a ListChanges.
+func (f *Feed) selectRecentChanges(current *load, selected *selection) {
 	if current.nextSequence < f.history.getFirstSequence() {
 		current.stream.isHistoryLost, current.nextSequence = true, current.endSequence
-		return
 	}
-	if recent := f.history.get(current.nextSequence); f.isWatched(current.stream, recent) {
-		saved, _ := f.store.PeekSaved(0, recent.key)
-		f.selectVersion(selected, &saved)
+	for end := min(current.nextSequence+skippedChangesPerKey, current.endSequence); current.nextSequence < end; {
+		recent := f.history.get(current.nextSequence)
+		if current.nextSequence++; f.isWatched(current.stream, recent) {
+			saved, _ := f.store.PeekSaved(0, recent.key)
+			f.selectVersion(selected, &saved)
+			return
+		}
 	}
-	current.nextSequence++
 }
 
 // selectPrefixPage examines up to maxKeyCount keys under the first prefix of current, and returns their number.

@@ -119,6 +119,9 @@ func (c *testCluster) startNode(id ring.NodeID, disk *vfs.Memory) {
 	config.Loop, config.Network, config.Store, config.Host, config.Logger = n.process, n.process, n.store, n, logger
 	n.replica = New(config)
 	n.replica.AddRoutes(&n.router)
+	eventloop.AddRoute(&n.router, n.replica.HandleWrite)
+	eventloop.AddRoute(&n.router, n.replica.HandlePrepare)
+	eventloop.AddRoute(&n.router, n.replica.HandleFence)
 	n.process.Listen(n)
 	n.AdoptRing(c.ring)
 	c.nodes[id] = n

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/gammazero/deque"
 
@@ -10,44 +9,23 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Bulk messages travel in fragments between the other frames. The receiver acknowledges
-// fragments, and the sender keeps only a window of them unacknowledged. That window shrinks
-// when the round trip grows, so a small message waits behind about bulkDelayTarget of bulk
-// data, wherever on the path the queue is. See journal/slow-parts.md.
-const (
-	maxFragmentBytes   = 128 << 10
-	minBulkWindowBytes = 32 << 10
-	// baseBulkWindowBytes is the limit on the window. It rises by as much for each bulkWindowStep of the shortest round trip.
-	baseBulkWindowBytes = 512 << 10
-	bulkWindowStep      = 250 * time.Microsecond
-	maxBulkWindowBytes  = 8 << 20
-	bulkDelayTarget     = 5 * time.Millisecond
-)
-
-// bulkStream is both directions of a connection's bulk messages.
+// bulkStream is both directions of a connection's bulk messages. They travel in fragments between the other
+// frames. The receiver acknowledges fragments, and the sender keeps only a window of them unacknowledged.
 type bulkStream struct {
 	// unsent holds encoded frames. The first has been sent up to unsentOffset.
 	unsent       deque.Deque[[]byte]
 	unsentOffset int
-	// These count the bytes ever queued, sent and acknowledged.
-	queuedBytes, sentBytes, deliveredBytes uint64
-	inFlight                               deque.Deque[sentFragment]
-	windowBytes                            int
-	shortestRoundTrip                      time.Duration
+	// queuedBytes counts the bytes ever queued.
+	queuedBytes uint64
+	bulkWindow
 
 	parser              frameParser
 	unacknowledgedBytes int
 }
 
-type sentFragment struct {
-	// endOffset is sentBytes after the fragment.
-	endOffset uint64
-	sendTime  time.Duration
-}
-
 func (c *Connection) getBulkStream() *bulkStream {
 	if c.bulk == nil {
-		c.bulk = &bulkStream{windowBytes: baseBulkWindowBytes / 2}
+		c.bulk = &bulkStream{bulkWindow: newBulkWindow()}
 	}
 	return c.bulk
 }
@@ -88,13 +66,14 @@ func (b *bulkStream) isActive() bool {
 // gets no acknowledgement, and has no other message to send.
 func (c *Connection) queueFragments() {
 	bulk := c.bulk
-	for bulk.getUnsentBytes() > 0 && (c.isClosed || int(bulk.sentBytes-bulk.deliveredBytes) < bulk.windowBytes) {
+	if bulk.getUnsentBytes() == 0 {
+		return
+	}
+	for now := readClock(); bulk.getUnsentBytes() > 0 && (c.isClosed || bulk.isOpen()); {
 		frame := bulk.unsent.Front()
-		fragment := frame[bulk.unsentOffset:min(len(frame), bulk.unsentOffset+min(maxFragmentBytes, bulk.windowBytes/2))]
+		fragment := frame[bulk.unsentOffset:][:bulk.addFragment(len(frame)-bulk.unsentOffset, now)]
 		c.lastChunk = appendDoubling(appendFrameHeader(c.getOpenChunk(), frameFragment, len(fragment)), fragment)
 		c.queuedBytes += frameHeaderBytes + len(fragment)
-		bulk.sentBytes += uint64(len(fragment))
-		bulk.inFlight.PushBack(sentFragment{bulk.sentBytes, readClock()})
 		bulk.unsentOffset += len(fragment)
 		c.loop.pacer.isBulkBatch = true
 		if bulk.unsentOffset == len(frame) {
@@ -113,26 +92,8 @@ func (c *Connection) handleAcknowledgement(byteCount int) {
 	if byteCount == 0 {
 		return
 	}
-	roundTrip := readClock() - bulk.inFlight.Front().sendTime
-	bulk.deliveredBytes += uint64(byteCount)
-	for bulk.inFlight.Len() > 0 && bulk.inFlight.Front().endOffset <= bulk.deliveredBytes {
-		bulk.inFlight.PopFront()
-	}
-	bulk.resizeWindow(byteCount, roundTrip)
+	bulk.handleAcknowledgement(byteCount, readClock(), bulk.getUnsentBytes() > 0)
 	c.scheduleFlush()
-}
-
-// resizeWindow doubles or halves the window in each round trip.
-func (b *bulkStream) resizeWindow(acknowledgedBytes int, roundTrip time.Duration) {
-	if b.shortestRoundTrip == 0 || roundTrip < b.shortestRoundTrip {
-		b.shortestRoundTrip = roundTrip
-	}
-	if roundTrip > b.shortestRoundTrip+bulkDelayTarget {
-		b.windowBytes = max(b.windowBytes-acknowledgedBytes/2, minBulkWindowBytes)
-	} else if b.getUnsentBytes() > 0 {
-		limit := min(baseBulkWindowBytes*(1+int64(b.shortestRoundTrip/bulkWindowStep)), maxBulkWindowBytes)
-		b.windowBytes = min(b.windowBytes+acknowledgedBytes, int(limit))
-	}
 }
 
 func (c *Connection) handleFragment(data []byte) {

@@ -13,6 +13,8 @@ const (
 	maxFetchBytes    = 1 << 20
 	maxFetchKeyCount = 1024
 	maxFetchCount    = 8
+	// maxSmallBatchBytes is the size of the missing values up to which a pull never waits for the other stream's fetches.
+	maxSmallBatchBytes = 256 << 10
 	// maxUnsyncedBytes is the backlog of the disk at which a batch waits for it.
 	maxUnsyncedBytes = 16 << 20
 )
@@ -21,6 +23,10 @@ const (
 type batch struct {
 	// states holds those not merged and not yet requested.
 	states []wire.KeyState
+	// awaited holds the states of a voter's pull that the store may still lack, whether requested or not.
+	awaited []wire.KeyState
+	// isSmall says that their values are few enough to be fetched by both streams at once.
+	isSmall bool
 	// isChecked says that every element of states needs a value.
 	isChecked bool
 	// fetches holds the values of each outstanding Fetch, and retries those that a reply omitted.
@@ -42,11 +48,16 @@ func (e *Engine) advanceBatch(s *stream) {
 	if !current.isChecked && len(current.states) > 0 {
 		e.store.PrefetchKeys(len(current.states), func(index int) string { return current.states[index].Key })
 		current.states = slices.DeleteFunc(current.states, func(source wire.KeyState) bool { return e.mergeState(state, &source) })
-		current.isChecked = true
+		if current.isChecked = true; state.IsVoter && !current.isResync {
+			current.awaitStates()
+		}
+	} else if len(current.awaited) > 0 && e.mergeAwaited(s) {
+		e.completeBatch(s)
+		return
 	}
 	isUrgent := state.Barriers.HasWaiters() || slices.ContainsFunc(state.streams, func(other *stream) bool { return other.peer.IsSuspected() })
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+e.config.ActivePullInterval) &&
-		!e.store.IsFull() && !isOtherStreamFetching(s) {
+		!e.store.IsFull() && !s.isFetchBlocked() {
 		// Fetches after a pull keep up with the incoming writes, so only those of a learner's resync yield to clients.
 		fetchBytes, fetchCount := maxFetchBytes, maxFetchCount
 		if current.isResync && s.isResyncPaced && !state.IsVoter {
@@ -57,11 +68,36 @@ func (e *Engine) advanceBatch(s *stream) {
 		}
 	}
 	if !s.hasUnrequestedValue(now) && current.requestCount == 0 {
-		s.batch = nil
-		current.onComplete()
-		for _, other := range state.streams {
-			e.advanceStream(other)
-		}
+		e.completeBatch(s)
+	}
+}
+
+func (b *batch) awaitStates() {
+	missingBytes := 0
+	for index := range b.states {
+		missingBytes += resync.NewMissingValue(&b.states[index]).ValueBytes
+	}
+	b.awaited, b.isSmall = slices.Clone(b.states), missingBytes <= maxSmallBatchBytes
+}
+
+// mergeAwaited reports whether the store has every state of the batch of s. A proposal
+// or the other stream usually brings the values before a fetch does.
+func (e *Engine) mergeAwaited(s *stream) bool {
+	current := s.batch
+	for len(current.awaited) > 0 && e.mergeState(s.state, &current.awaited[0]) {
+		current.awaited = current.awaited[1:]
+	}
+	return len(current.awaited) == 0
+}
+
+func (e *Engine) completeBatch(s *stream) {
+	completed := s.batch
+	if s.batch = nil; completed.requestCount > 0 {
+		s.abandonedBatch = completed
+	}
+	completed.onComplete()
+	for _, other := range s.state.streams {
+		e.advanceStream(other)
 	}
 }
 
@@ -90,9 +126,9 @@ func (s *stream) countPacedSteps() int {
 	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), maxFetchCount)
 }
 
-// isOtherStreamFetching keeps two streams from fetching the same values at once.
-func isOtherStreamFetching(s *stream) bool {
-	return slices.ContainsFunc(s.state.streams, func(other *stream) bool {
+// isFetchBlocked keeps two streams from fetching many values twice, and one stream from piling up fetches that it no longer needs.
+func (s *stream) isFetchBlocked() bool {
+	return s.abandonedBatch != nil && s.abandonedBatch.requestCount > 0 || !s.batch.isSmall && slices.ContainsFunc(s.state.streams, func(other *stream) bool {
 		return other != s && other.batch != nil && other.batch.isChecked && other.batch.requestCount > 0 && !other.peer.IsSuspected()
 	})
 }
@@ -139,6 +175,14 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 	current.requestCount++
 	current.fetches = append(current.fetches, values)
 	sendRequest(s, e.buildFetch(values), func(reply *wire.FetchReply) {
+		resume := func() {
+			current.requestCount--
+			e.advanceStream(s)
+		}
+		if s.batch != current {
+			resume() // A state that was read before a full pull must not be applied after it.
+			return
+		}
 		current.fetches = slices.DeleteFunc(current.fetches, func(other []resync.MissingValue) bool { return &other[0] == &values[0] })
 		omitted, valueBytes := e.mergeFetched(s, values, reply)
 		e.countCopiedBytes(s, valueBytes, current.isResync)
@@ -147,10 +191,6 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 		} else {
 			// The source refused, or cannot read a value until it has repaired it.
 			current.fetchTime = e.loop.Now() + e.config.IdlePullInterval
-		}
-		resume := func() {
-			current.requestCount--
-			e.advanceStream(s)
 		}
 		if e.store.GetUnsyncedBytes() > maxUnsyncedBytes {
 			e.store.Sync(resume)

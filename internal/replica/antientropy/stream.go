@@ -58,6 +58,8 @@ type stream struct {
 	isRefused bool
 	// batch is the work in progress, or nil.
 	batch *batch
+	// abandonedBatch, unless nil, is the last batch that got its values before its fetches had ended.
+	abandonedBatch *batch
 	// fullPull is the start of the last pull that reached the end of the log.
 	fullPull barrier.Timestamp
 	// isRestored says that a full pull begun under role.TrustWitnessed is durable. Its source may have had no
@@ -112,7 +114,7 @@ func (s *stream) resetConnectionState() {
 	if s.transfer != nil {
 		s.transfer = s.transfer.resetConnectionState()
 	}
-	s.batch, s.isPullDue, s.timers.isRequested = nil, true, false
+	s.batch, s.abandonedBatch, s.isPullDue, s.timers.isRequested = nil, nil, true, false
 }
 
 // RestartPulls retries at once the streams that a neighbor or this node was not ready for.

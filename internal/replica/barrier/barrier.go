@@ -6,7 +6,6 @@
 package barrier
 
 import (
-	"slices"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -17,7 +16,8 @@ import (
 )
 
 const (
-	maxOpenBarriers = 16
+	// maxOpenBarriers covers 10 s of pulls from two voters. Past it, the newest barrier replaces the one before.
+	maxOpenBarriers = 1024
 	maxWaiters      = 1 << 16
 )
 
@@ -64,7 +64,7 @@ type Tracker struct {
 	unsettled deque.Deque[unsettledRecord]
 	// trackedCount counts the records ever added to unsettled.
 	trackedCount int
-	open         []openBarrier
+	open         deque.Deque[openBarrier]
 	// completedStart is the start of the last completed barrier, and lastFullPull that of the last opened one.
 	completedStart Timestamp
 	lastFullPull   time.Duration
@@ -109,10 +109,10 @@ func (t *Tracker) TakeWaiters() []Waiter {
 
 // HandleFullPull opens a barrier for a full pull that began at start and has just ended.
 func (t *Tracker) HandleFullPull(start Timestamp) {
-	if len(t.open) == maxOpenBarriers {
-		t.open = t.open[:maxOpenBarriers-1]
+	if t.open.Len() == maxOpenBarriers {
+		t.open.PopBack()
 	}
-	t.open = append(t.open, openBarrier{start, t.trackedCount})
+	t.open.PushBack(openBarrier{start, t.trackedCount})
 	t.lastFullPull = max(t.lastFullPull, start.Time)
 	t.CompleteBarriers()
 }
@@ -120,15 +120,11 @@ func (t *Tracker) HandleFullPull(start Timestamp) {
 // CompleteBarriers completes the barriers whose records are settled, and answers the waiters that are due.
 func (t *Tracker) CompleteBarriers() {
 	settledCount := t.trimSettled()
-	t.open = slices.DeleteFunc(t.open, func(barrier openBarrier) bool {
-		if settledCount < barrier.trackedCount {
-			return false
+	for t.open.Len() > 0 && t.open.Front().trackedCount <= settledCount {
+		if start := t.open.PopFront().start; start.Sequence > t.completedStart.Sequence {
+			t.completedStart = start
 		}
-		if barrier.start.Sequence > t.completedStart.Sequence {
-			t.completedStart = barrier.start
-		}
-		return true
-	})
+	}
 	for len(t.waiters) > 0 {
 		waiter := t.waiters[0]
 		isCompleted := t.completedStart.Sequence > waiter.sequence

@@ -34,7 +34,7 @@ func (t *Tracker) MarkSaved(number int) {
 
 // HandleSaved completes, at the end of the batch, a requested barrier that waited for key.
 func (t *Tracker) HandleSaved(key string) {
-	if t.HasWaiters() && len(t.open) > 0 && t.unsettled.Len() > 0 && t.unsettled.Front().key == key {
+	if t.HasWaiters() && t.open.Len() > 0 && t.unsettled.Len() > 0 && t.unsettled.Front().key == key {
 		t.clock.Loop.Defer(t.CompleteBarriers)
 	}
 }

@@ -66,15 +66,20 @@ func (v *Voter) handleOriginDurable(logEpoch, durableID uint64) {
 	for _, received := range v.inboxes {
 		if received.accepted.LogEpoch == logEpoch && durableID > received.originDurableID {
 			received.originDurableID = durableID
-			v.markRunSaved(received, 0, durableID)
+			v.markDurableSaved(received)
 		}
 	}
 }
 
-// markRunSaved exposes the records from firstID to lastID, which another voter holds durably, as far as they are durable here.
+// markDurableSaved exposes the records that are durable both here and at their origin.
+func (v *Voter) markDurableSaved(received *inbox) {
+	v.markRunSaved(received, 0, min(received.originDurableID, received.durable.LastID))
+}
+
+// markRunSaved exposes the records from firstID to lastID, which two voters hold durably.
 func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
 	records, start, end := &received.records, 0, 0
-	for lastID = min(lastID, received.durable.LastID); end < records.Len() && records.At(end).proposalID <= lastID; end++ {
+	for ; end < records.Len() && records.At(end).proposalID <= lastID; end++ {
 		if records.At(end).proposalID < firstID {
 			start = end + 1
 		}

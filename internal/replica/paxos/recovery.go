@@ -35,7 +35,8 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	}
 	delay := v.getRecoveryDelay(now)
 	if state.Barriers.HasWaiters() && state.HasSuspectedVoter() && !v.areDisksSlow(now) {
-		delay /= 8 // A view is failing over, and the origin is probably gone.
+		// A view is failing over, and the origin is probably gone. Less than the time of a proposal would preempt live writers.
+		delay = max(delay/8, v.getStepTime(now))
 	}
 	// Voters take turns in the order of the voter list.
 	delay += delay * time.Duration(slices.Index(state.Voters, v.node.ID)) / 2

@@ -12,8 +12,8 @@ import (
 // The puller may hold such a record only as pending. That is enough for a barrier and
 // for a full pull, but not for a purge, so the entries of tombstones are always listed.
 
-// sourceTableLength covers the entries between two pulls at any sustainable rate.
-const sourceTableLength = 1 << 14
+// sourceTableLength covers a second at the highest write rate. A pull that is later lists every key, and falls further behind.
+const sourceTableLength = 1 << 17
 
 // proposalSource identifies a proposal in the whole cluster. The zero proposalSource means none.
 type proposalSource struct {
@@ -80,12 +80,13 @@ func (v *Voter) ListDurableRuns(current *role.Range) (runs []wire.ProposalRun) {
 }
 
 // HandleDurableRuns takes the result of ListDurableRuns on another voter. What both have accepted durably
-// is saved, whatever became of its origin. So the failure of an origin leaves few records to recover.
+// is saved, whatever became of its origin. So the failure of an origin leaves few records to recover. What that voter
+// and the origin hold durably is saved too, so neither views nor barriers wait for this node's disk.
 func (v *Voter) HandleDurableRuns(current *role.Range, runs []wire.ProposalRun) {
 	for _, received := range v.inboxes {
 		for _, run := range runs {
 			if received.state.Range == current && run.LogEpoch == received.accepted.LogEpoch {
-				v.markRunSaved(received, run.FirstID, run.LastID)
+				v.markRunSaved(received, run.FirstID, min(run.LastID, max(received.durable.LastID, received.originDurableID)))
 			}
 		}
 	}

@@ -129,6 +129,6 @@ func (v *Voter) sendVotes(voteCount int) {
 		}
 	}
 	for _, received := range v.inboxes {
-		v.markRunSaved(received, 0, received.originDurableID)
+		v.markDurableSaved(received)
 	}
 }

@@ -24,6 +24,8 @@ import (
 type latencyRun struct {
 	*cluster
 	t           *testing.T
+	processes   []*simnet.Process
+	views       []*view.View
 	readers     []*view.Reader
 	dispatchers []*writer.Dispatcher
 	addresses   []string
@@ -99,6 +101,7 @@ func (r *latencyRun) addClient(index int, chosen latencySettings) {
 	watching := reader.NewView(view.Options{OnChange: func(item view.Item) {
 		r.recordVisible(r.keysByName[item.Key], index, int(binary.BigEndian.Uint32(item.Value)))
 	}})
+	r.processes, r.views = append(r.processes, process), append(r.views, watching)
 	for offset := range chosen.watchedClientCount {
 		watching.WatchPrefix(fmt.Sprintf("c%d/", (index+1+offset)%chosen.clientCount), func(err error) {
 			require.NoError(r.t, err)

@@ -58,6 +58,8 @@ type endpoint struct {
 	isDeliveryDue bool
 	// unreachableSince is when a partition first stopped the next packet, or zero.
 	unreachableSince time.Duration
+	// jitter is the sample of Config.LinkJitter that holds until jitterEnd.
+	jitter, jitterEnd time.Duration
 }
 
 // Dial implements eventloop.Network.
@@ -163,10 +165,25 @@ func (e *endpoint) fail(cause error) {
 }
 
 func (e *endpoint) enqueue(next packet) {
-	next.arrival = e.process.chargeMessage(e.world.now, next.byteCount) + e.world.Config.NetworkDelay.Draw(e.world.random)
+	next.arrival = e.process.chargeMessage(e.world.now, next.byteCount) + e.drawDelay()
 	e.packets = append(e.packets, next)
 	e.queuedBytes += next.byteCount
 	e.scheduleDelivery()
+}
+
+// drawDelay returns the latency of the next packet of e.
+func (e *endpoint) drawDelay() time.Duration {
+	world := e.world
+	if world.now >= e.jitterEnd {
+		e.jitter, e.jitterEnd = world.Config.LinkJitter.Draw(world.random), world.now+world.Config.JitterInterval
+	}
+	delay := e.jitter + world.Config.NetworkDelay.Draw(world.random)
+	for _, end := range []*Process{e.process, e.peer.process} {
+		if end != nil {
+			delay += end.Hardware.LinkDelay.Draw(world.random)
+		}
+	}
+	return delay
 }
 
 func (e *endpoint) scheduleDelivery() {

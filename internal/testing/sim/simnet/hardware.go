@@ -17,8 +17,11 @@ const (
 type Hardware struct {
 	// MessageTime and KibibyteTime are the CPU time to send or receive a message, and each KiB of it.
 	MessageTime, KibibyteTime time.Duration
-	// LinkBytesPerSecond applies to each direction.
+	// StallTime is for how long a finite CPU is taken away, as by a hypervisor, after each StallInterval.
+	StallTime, StallInterval Delay
+	// LinkBytesPerSecond and LinkDelay apply to each direction.
 	LinkBytesPerSecond int
+	LinkDelay          Delay
 	// DiskBytesPerSecond is shared by all requests. SyncTime adds to each durable one, in parallel.
 	DiskBytesPerSecond int
 	SyncTime           time.Duration
@@ -46,7 +49,8 @@ func (r *resource) reserveBytes(now time.Duration, byteCount, bytesPerSecond int
 type resources struct {
 	cpu, egress, ingress, disk resource
 	// runQueue holds the events that wait for cpu. A call of runNextEvent is scheduled while it is not empty.
-	runQueue deque.Deque[*event]
+	runQueue  deque.Deque[*event]
+	nextStall time.Duration
 	// ioEnd is when the disk requests of the running blocking work end.
 	ioEnd time.Duration
 	// flushEnd is the end of the last flush under Hardware.IsSyncSerial.
@@ -73,6 +77,9 @@ func (p *Process) ChargeDisk(byteCount int, isDurable bool) {
 func (p *Process) chargeMessage(now time.Duration, byteCount int) time.Duration {
 	if p == nil || byteCount == 0 {
 		return now
+	}
+	if r, random := &p.resources, p.world.random; now >= r.nextStall && p.Hardware.StallTime != (Delay{}) {
+		r.nextStall = r.cpu.reserve(now, p.Hardware.StallTime.Draw(random)) + p.Hardware.StallInterval.Draw(random)
 	}
 	return p.resources.cpu.reserve(now, p.Hardware.MessageTime+p.Hardware.KibibyteTime*time.Duration(byteCount)>>10)
 }

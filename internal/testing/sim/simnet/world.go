@@ -45,6 +45,9 @@ type Config struct {
 	Seed uint64
 	// NetworkDelay is the one-way latency. Default: 50 to 250 µs.
 	NetworkDelay Delay
+	// LinkJitter adds to NetworkDelay. Each direction of a connection draws it anew after each JitterInterval.
+	LinkJitter     Delay
+	JitterInterval time.Duration
 	// BlockingDelay is drawn twice for each RunBlocking call: until work runs,
 	// and from then until done runs. Default: 50 to 500 µs.
 	BlockingDelay Delay

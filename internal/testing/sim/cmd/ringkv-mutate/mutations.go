@@ -38,12 +38,13 @@ var mutations = []mutation{
 	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
 	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isListed)"),
 	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "received, 0, received.originDurableID", "received, 0, received.durable.LastID"),
-	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "lastID = min(lastID, received.durable.LastID)", ""),
+	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "min(received.originDurableID, received.durable.LastID)", "received.originDurableID"),
+	newMutation("voter-exposes-on-one-remote-sync", "replica/paxos/runs.go", "min(run.LastID, max(received.durable.LastID, received.originDurableID))", "run.LastID"),
 	disableCondition("run-continues-over-gap", "wire/peer.go", "previousID != r.LastID"),
 	newMutation("durable-run-includes-unsynced-records", "replica/paxos/runs.go", "append(runs, received.durable)", "append(runs, received.accepted)"),
 
 	// Barriers and pulls.
-	disableCondition("barrier-ignores-pending-records", "replica/barrier/barrier.go", "settledCount < barrier.trackedCount"),
+	newMutation("barrier-ignores-pending-records", "replica/barrier/barrier.go", "trackedCount <= settledCount", "trackedCount <= settledCount+1<<30"),
 	newMutation("barrier-starts-at-reply", "replica/antientropy/stream.go", "state.Barriers.HandleFullPull(pulledStream.fullPull)", "state.Barriers.HandleFullPull(e.node.Clock.TakeTimestamp())"),
 	newMutation("truncated-cursor-skips-entries", "replica/antientropy/source.go", " || e.store.CheckPosition(pull.After) != nil", ""),
 	skipStatement("pending-record-is-never-recovered", "replica/paxos/paxos.go", "v.recoverRecords(state, now)"),
