@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -47,6 +48,13 @@ func (w *Writer) Name() string { return w.core.GetIdentity().Name }
 
 // Epoch returns the number of this opening of the name. A later opening has a higher one.
 func (w *Writer) Epoch() uint64 { return w.core.GetIdentity().Epoch }
+
+// Done returns a channel that is closed once the writer is closed or fenced. In a healthy cluster
+// that follows the fence within 2 s, also if the writer is idle.
+func (w *Writer) Done() <-chan struct{} { return w.core.Done() }
+
+// Err returns nil until [Writer.Done] is closed, and then an error that matches ErrClosed or ErrFenced, whichever came first.
+func (w *Writer) Err() error { return w.core.Err() }
 
 // Acquire takes ownership of key and returns its newest value, which reflects every
 // write that a previous owner is ever told is saved. The key may be absent, released
@@ -287,16 +295,12 @@ func (w *Writer) CheckEpoch(ctx context.Context) error {
 // WriterOption is an option of [Client.OpenWriter].
 type WriterOption func(*writerOptions)
 
-type writerOptions struct {
-	writer.Options
-	errorHandler func(key string, err error)
-	hasLease     bool
-}
+type writerOptions = client.WriterOptions
 
 // WithErrorHandler has handler called for each failed asynchronous write, one call at
 // a time, on a goroutine of its own. It misses failures if it falls 65,536 behind.
 func WithErrorHandler(handler func(key string, err error)) WriterOption {
-	return func(options *writerOptions) { options.errorHandler = handler }
+	return func(options *writerOptions) { options.ErrorHandler = handler }
 }
 
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
@@ -317,9 +321,6 @@ func WithMaxCachedKeys(keyCount int) WriterOption {
 // IfEpoch makes OpenWriter fail with ErrFenced, and fence nobody, if the name has been
 // opened or adopted since the Writer whose [Writer.Epoch] was epoch. Of several calls with one epoch,
 // at most one succeeds. After ErrUnavailable, repeat the call on the same Client.
-//
-// The controller remembers at least the 6,000 names that were opened last. Any other
-// name is at epoch zero.
 func IfEpoch(epoch uint64) WriterOption {
 	return func(options *writerOptions) { options.IsConditional, options.ExpectedEpoch = true, epoch }
 }
@@ -344,7 +345,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 		return nil, errors.New("the name is empty")
 	case len(name) > MaxWriterNameBytes:
 		return nil, newTooLargeError("name", len(name), MaxWriterNameBytes)
-	case settings.hasLease && (settings.Lease < MinLease || settings.Lease > MaxLease):
+	case settings.HasLease && (settings.Lease < MinLease || settings.Lease > MaxLease):
 		return nil, fmt.Errorf("the lease is %v, expected %v to %v", settings.Lease, MinLease, MaxLease)
 	case settings.MaxPendingBytes < 0 || settings.MaxCachedKeys < 0:
 		return nil, fmt.Errorf("negative limit: %d pending bytes, %d cached keys", settings.MaxPendingBytes, settings.MaxCachedKeys)
@@ -357,7 +358,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	if err != nil {
 		return nil, err
 	}
-	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, failures: failureLog{handler: settings.errorHandler}}
+	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, failures: failureLog{handler: settings.ErrorHandler}}
 	opened.onSubmitted = opened.takeSubmitted
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -430,17 +431,32 @@ const (
 // WithLease makes the controller fence the writer, and report it to [Client.WatchWriters], once it has had
 // no renewal for duration. The client renews four times in each. No lease lapses without a controller leader.
 func WithLease(duration time.Duration) WriterOption {
-	return func(options *writerOptions) { options.Lease, options.hasLease = duration, true }
+	return func(options *writerOptions) { options.Lease, options.HasLease = duration, true }
 }
+
+// WriterState is the controller's decision about a Writer.
+type WriterState uint8
+
+const (
+	// WriterAlive also describes a Writer without a lease whose process has died.
+	WriterAlive = WriterState(wire.WriterAlive)
+	// WriterClosed means that the Writer was closed, or its name retired.
+	WriterClosed = WriterState(wire.WriterClosed)
+	// WriterLeaseLapsed means that the Writer stopped renewing its lease. Its keys await [Writer.Adopt] or a restart.
+	WriterLeaseLapsed = WriterState(wire.WriterLeaseLapsed)
+	// WriterAdopted means that another name has adopted its keys.
+	WriterAdopted = WriterState(wire.WriterAdopted)
+)
 
 // WriterEvent is the state of a writer name.
 type WriterEvent struct {
 	Name string
 	// Epoch is that of the name's last Writer.
 	Epoch uint64
-	// IsAlive is false once that Writer is closed, has lost its lease, or is adopted or retired.
-	// A Writer without a lease whose process dies stays alive.
+	// IsAlive is false once that Writer has ended and no range can save its writes. A range that is cut off delays it.
 	IsAlive bool
+	// State is reported as soon as the controller has decided it, which is all that [Writer.Adopt] needs.
+	State WriterState
 }
 
 // WatchWriters yields the present state of each writer name that starts with prefix, and then every change.
@@ -493,7 +509,7 @@ func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
 	}
 	converted := make([]WriterEvent, len(events))
 	for index, event := range events {
-		converted[index] = WriterEvent(event)
+		converted[index] = WriterEvent{Name: event.Name, Epoch: event.Epoch, IsAlive: event.IsAlive, State: WriterState(event.State)}
 	}
 	return converted, nil
 }

@@ -55,6 +55,7 @@ func TestTakeover(t *testing.T) {
 		"reopened name":                    testReopenedNameOwnsNoAdoptedKey,
 		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
 		"events":                           testWriterEvents,
+		"an idle writer is done":           testIdleWriterIsDone,
 		"lease limits":                     testLeaseLimits,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, config) })
@@ -145,25 +146,49 @@ func testWriterEvents(t *testing.T, config ringkv.Config) {
 	client, present := startWriter(t, config, "watched-1", ringkv.WithLease(time.Minute))
 	next, stop := iter.Pull2(client.WatchWriters(t.Context(), "watched-"))
 	defer stop()
-	requireEvent := func(writer *ringkv.Writer, isAlive bool) {
+	// The state of an end may precede the event in which IsAlive is false.
+	requireEvent := func(writer *ringkv.Writer, state ringkv.WriterState) {
 		t.Helper()
 		event, err, _ := next()
 		require.NoError(t, err)
-		require.Equal(t, ringkv.WriterEvent{Name: writer.Name(), Epoch: writer.Epoch(), IsAlive: isAlive}, event)
+		require.Equal(t, ringkv.WriterEvent{Name: writer.Name(), Epoch: writer.Epoch(), IsAlive: event.IsAlive, State: state}, event)
+		if event.IsAlive && state != ringkv.WriterAlive {
+			event, err, _ = next()
+			require.NoError(t, err)
+		}
+		require.Equal(t, ringkv.WriterEvent{Name: writer.Name(), Epoch: writer.Epoch(), IsAlive: state == ringkv.WriterAlive, State: state}, event)
 	}
-	requireEvent(present, true)
+	requireEvent(present, ringkv.WriterAlive)
 	_, unwatched := startWriter(t, config, "unwatched")
 	_, later := startWriter(t, config, "watched-2")
-	requireEvent(later, true)
+	requireEvent(later, ringkv.WriterAlive)
 	assert.NoError(t, present.Close())
-	requireEvent(present, false)
+	requireEvent(present, ringkv.WriterClosed)
 	requireKeys(t, nil, unwatched.Adopt(t.Context(), later.Name(), later.Epoch()), 0)
-	requireEvent(later, false)
+	requireEvent(later, ringkv.WriterAdopted)
 
 	_, reopened := startWriter(t, config, "watched-1", ringkv.IfEpoch(present.Epoch()))
-	requireEvent(reopened, true)
+	requireEvent(reopened, ringkv.WriterAlive)
 	assert.NoError(t, reopened.Close())
-	requireEvent(reopened, false)
+	requireEvent(reopened, ringkv.WriterClosed)
+}
+
+func testIdleWriterIsDone(t *testing.T, config ringkv.Config) {
+	_, idle := startWriter(t, config, "idle")
+	require.NoError(t, idle.Err())
+	_, successor := startWriter(t, config, "idle")
+	select {
+	case <-idle.Done():
+	case <-time.After(time.Minute):
+		t.Fatal("the fenced writer is not done")
+	}
+	require.NoError(t, idle.Close())
+	require.ErrorIs(t, idle.Err(), ringkv.ErrFenced)
+
+	require.NoError(t, successor.Err())
+	require.NoError(t, successor.Close())
+	<-successor.Done()
+	require.ErrorIs(t, successor.Err(), ringkv.ErrClosed)
 }
 
 func testLeaseLimits(t *testing.T, config ringkv.Config) {

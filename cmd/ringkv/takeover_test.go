@@ -52,7 +52,7 @@ func rescueZone(ctx context.Context, client *ringkv.Client, rescuer *ringkv.Writ
 		if err != nil {
 			return nil, err
 		}
-		if event.IsAlive {
+		if event.State != ringkv.WriterLeaseLapsed {
 			continue
 		}
 		for item, err := range rescuer.Adopt(ctx, event.Name, event.Epoch) {

@@ -93,7 +93,7 @@ func (z *zone) adoptDeadZone(ctx context.Context) (outcome string, err error) {
 		if err != nil {
 			return "", err
 		}
-		if event.IsAlive {
+		if event.State != ringkv.WriterLeaseLapsed {
 			continue
 		}
 		initialCount := len(z.players)

@@ -21,6 +21,14 @@ type Config struct {
 	OnSaved func(saved record.Record)
 }
 
+// WriterOptions is what the options of the public OpenWriter set. This module's packages can write options of their own with it.
+type WriterOptions struct {
+	writer.Options
+	ErrorHandler func(key string, err error)
+	// HasLease tells an invalid Lease of zero from none.
+	HasLease bool
+}
+
 // Core is the protocol state of one client. Use it only on the loop.
 type Core struct {
 	Session    *session.Session

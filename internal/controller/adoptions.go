@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -11,49 +12,10 @@ import (
 // key that its adopter has not written by then belongs to its old name again.
 const maxAdoptionBytes = 1 << 20
 
-// epochState says how the last epoch of a writer name has ended. The values are stored.
-type epochState uint8
-
-const (
-	epochOpen epochState = iota
-	// epochClosed had no lease, and is not fenced.
-	epochClosed
-	// epochFenced had a lease, which has lapsed or was given up.
-	epochFenced
-	epochAdopted
-)
-
 // adoptionChange is a wire.ActionAdopt.
 type adoptionChange struct {
 	Adopter storedWriter `json:"Adopter"`
 	Target  storedWriter `json:"Target"`
-}
-
-// storedWriter is the stored form of a record.Writer.
-type storedWriter struct {
-	Name  string `json:"Name"`
-	Epoch uint64 `json:"Epoch"`
-}
-
-func (e writerEntry) isAlive() bool { return e.State == epochOpen && !e.IsRetired }
-
-// hasEnded reports whether the table proves that writer's epoch is over.
-func (s *state) hasEnded(writer storedWriter) bool {
-	current := s.Writers[writer.Name]
-	return current.Epoch > writer.Epoch || current.Epoch == writer.Epoch && !current.isAlive()
-}
-
-// applyEpochEnd closes writer or ends its lease, unless the name has moved on.
-func (s *state) applyEpochEnd(writer storedWriter) {
-	current := s.Writers[writer.Name]
-	if current.Epoch == 0 || current.Epoch != writer.Epoch || !current.isAlive() {
-		return
-	}
-	ended := writerEntry{Epoch: current.Epoch, State: epochClosed}
-	if current.LeaseMilliseconds > 0 {
-		ended.State = epochFenced
-	}
-	s.Writers[writer.Name] = ended
 }
 
 // applyAdoption decides who gets the keys of an epoch. Only the winner may repeat the call, and only until it is adopted in turn.
@@ -69,13 +31,27 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):
 		return wire.NewFailure(wire.StatusFenced, "its keys were adopted, and now belong to %q", s.Adoptions[index].Owner)
 	case index >= 0:
-	case current.Epoch == 0 || current.Epoch != target.Epoch || current.IsRetired || current.State == epochAdopted:
+	case current.Epoch == 0 || current.Epoch != target.Epoch || current.IsRetired || current.State == wire.WriterAdopted:
 		return wire.NewFailure(wire.StatusFenced, "the name was opened again, retired or adopted, and is at epoch %d", current.Epoch)
 	default:
-		s.Writers[target.Name] = writerEntry{Epoch: current.Epoch, State: epochAdopted}
+		s.Writers[target.Name] = s.markAdopted(current)
 		s.addAdoption(target, adopter.Name)
 	}
 	return wire.CommandReply{IsDone: true, Adoptions: s.listAdoptions(adopter.Name)}
+}
+
+// markAdopted returns the entry that follows current at its adoption.
+func (s *state) markAdopted(current writerEntry) writerEntry {
+	adopted := writerEntry{Epoch: current.Epoch, State: wire.WriterAdopted, UnfencedEpoch: current.UnfencedEpoch}
+	if current.isOpen() {
+		adopted.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
+	}
+	if s.FormatVersion >= 3 {
+		// No writer gets the skipped epoch.
+		s.LastWriterEpoch++
+		adopted.AdoptionFence, adopted.UnfencedEpoch = s.LastWriterEpoch+1, cmp.Or(adopted.UnfencedEpoch, current.Epoch+1)
+	}
+	return adopted
 }
 
 // addAdoption gives owner the keys of target, and those that target's name has adopted itself.
@@ -106,43 +82,4 @@ func (s *state) listAdoptions(name string) (adoptions record.Adoptions) {
 		}
 	}
 	return adoptions
-}
-
-// getFence returns the lowest epoch that nodes may still accept for name, or zero if its entry fences nothing.
-func (s *state) getFence(name string) uint64 {
-	switch current := s.Writers[name]; {
-	case current.State == epochFenced || current.State == epochAdopted:
-		return current.Epoch + 1
-	case current.FollowsLease:
-		return current.Epoch
-	default:
-		return 0
-	}
-}
-
-// listWriterNames returns the names whose entries change may alter.
-func (e *entry) listWriterNames() (names []string) {
-	if e.Writer != nil {
-		names = append(names, e.Writer.Name)
-	}
-	if e.Adoption != nil {
-		names = append(names, e.Adoption.Target.Name)
-	}
-	for _, writer := range e.EndedWriters {
-		names = append(names, writer.Name)
-	}
-	return names
-}
-
-// fenceWriters passes the fences of names to this node, from which they spread between neighbors. Every replica does so.
-func (r *raftReplica) fenceWriters(names []string) {
-	var fences []record.Writer
-	for _, name := range names {
-		if epoch := r.state.getFence(name); epoch != 0 {
-			fences = append(fences, record.Writer{Name: name, Epoch: epoch})
-		}
-	}
-	if len(fences) > 0 {
-		r.config.Host.FenceWriters(fences)
-	}
 }

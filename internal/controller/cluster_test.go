@@ -152,6 +152,8 @@ func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) 
 
 func (*testNode) FenceWriters([]record.Writer) {}
 
+func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
+
 func (n *testNode) ConfirmDisk() {
 	require.NotNil(n.cluster.t, n.disk.ring.FindNodeByDisk(n.disk.id))
 	n.isConfirmed = true

@@ -58,6 +58,9 @@ type Host interface {
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// FenceWriters makes the nodes refuse the epochs below those of fences.
 	FenceWriters(fences []record.Writer)
+	// GetWriterFence returns the lowest epoch of name that this node accepts. The node knows every fence
+	// that a quorum of every range had stored before the loop time completeAt.
+	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that
 	// the leader knows no position that the disk lacks. It follows AdoptRing of
 	// that ring, once for each process and disk ID.

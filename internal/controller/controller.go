@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -31,12 +32,13 @@ type Controller struct {
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
 	// An ID is never used again without its state, so an empty replica cannot vote.
-	replicaID   uint64
-	replica     *raftReplica
-	client      leaderClient
-	commands    commandQueue
-	addresses   addressBook
-	impairments impairmentDetector
+	replicaID    uint64
+	replica      *raftReplica
+	client       leaderClient
+	commands     commandQueue
+	fenceQueries fenceQueries
+	addresses    addressBook
+	impairments  impairmentDetector
 
 	isStarted, isClosed bool
 }
@@ -53,6 +55,7 @@ func New(config Config) *Controller {
 	c := &Controller{config: config}
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
+	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
 	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
 	if data := config.Store.GetMetadata(identityName); data != nil {
 		c.identityError = json.Unmarshal(data, &c.identity)
@@ -158,7 +161,7 @@ func (c *Controller) getRingVersion() uint64 {
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
 	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
-		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter))
+		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
 }
 
 // handleMessage handles a message on an accepted connection.
@@ -172,6 +175,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			current.handleHeartbeat(connection, message)
 		} else {
 			c.sendRedirect(connection)
+		}
+	case *wire.FenceBatchReply:
+		if current := c.getLeader(); current != nil {
+			current.fences.handleReply(connection, message)
 		}
 	case *wire.RaftEnvelope:
 		c.handleEnvelope(connection, message)
@@ -187,10 +194,18 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			connection.Send(&reply)
 		})
 	case *wire.OpenWriter:
-		c.runCommand(message.GetCommand(), func(reply wire.CommandReply) {
-			connection.Send(&wire.OpenWriterReply{RequestID: message.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions})
-		})
+		c.handleOpenWriter(connection, message, nil)
+	case *wire.GuardedOpenWriter:
+		c.handleOpenWriter(connection, &message.OpenWriter, &message.Guard)
 	}
+}
+
+func (c *Controller) handleOpenWriter(connection eventloop.Connection, request *wire.OpenWriter, guard *wire.OpenGuard) {
+	command := request.GetCommand()
+	command.Guard = guard
+	c.runCommand(command, func(reply wire.CommandReply) {
+		connection.Send(&wire.OpenWriterReply{RequestID: request.RequestID, Status: reply.Status, Epoch: reply.Epoch, Adoptions: reply.Adoptions})
+	})
 }
 
 // HandleClose removes the state of an accepted connection.

@@ -23,6 +23,10 @@ type leader struct {
 	detector    failureDetector
 	leases      *leaseTable
 	watches     *writerWatches
+	fences      *fenceTracker
+	startedAt   time.Duration
+	// hasAllFences means that this node's table of writers has every confirmed fence.
+	hasAllFences bool
 
 	proposals      map[uint64]replyFunc
 	lastProposalID uint64
@@ -63,14 +67,12 @@ type queuedCommand struct {
 
 func newLeader(replica *raftReplica) *leader {
 	l := &leader{
-		replica: replica, config: replica.config,
+		replica: replica, config: replica.config, startedAt: replica.config.Loop.Now(),
 		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
-	l.leases, l.watches = newLeaseTable(l), newWriterWatches(l)
-	// A replica that has restarted or got a snapshot has not applied every entry itself.
-	replica.fenceWriters(slices.Sorted(maps.Keys(replica.state.Writers)))
+	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
@@ -115,7 +117,8 @@ func (l *leader) handleApplied(change *entry, previous *placement.Placement, rep
 		for _, name := range change.listWriterNames() {
 			delete(l.leases.deadlines, name)
 			l.leases.restartLease(name, 0)
-			l.watches.addEvent(name)
+			l.watches.handleChange(name)
+			l.fences.updateFence(name)
 		}
 	}
 	if done := l.proposals[change.ID]; done != nil {
@@ -183,9 +186,24 @@ func (l *leader) handleTick() {
 		}
 	}
 	l.savePositions()
+	l.fences.scheduleStep()
+	l.raiseFormatVersion()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()
+	}
+}
+
+// raiseFormatVersion commits wire.FormatVersion once every replica, and every other node that may be running, speaks it.
+func (l *leader) raiseFormatVersion() {
+	isOutdated := func(node ring.Node) bool {
+		if open := l.getRecord(node.ID).session; open != nil {
+			return open.connection.GetFormatVersion() < wire.FormatVersion
+		}
+		return node.State.IsRunning() || slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == node.ID })
+	}
+	if l.replica.state.FormatVersion < wire.FormatVersion && l.membership != membershipPending && !slices.ContainsFunc(l.getRing().Nodes, isOutdated) {
+		l.propose(entry{FormatVersion: wire.FormatVersion}, func(wire.CommandReply) {})
 	}
 }
 
@@ -194,14 +212,17 @@ func (l *leader) handleTick() {
 // pause between decisions puts more steps into one version. journal/scale.md has the measurements.
 const maxNodeVersionsPerHeartbeat = 10_000
 
+// getVersionInterval returns the least time between two ring versions.
+func (l *leader) getVersionInterval() time.Duration {
+	return l.config.getHeartbeatInterval() * time.Duration(len(l.getRing().Nodes)) / maxNodeVersionsPerHeartbeat
+}
+
 // scheduleDecision starts a decision after a delay that lets related reports arrive.
 func (l *leader) scheduleDecision() {
 	l.needsDecision = true
 	if !l.isDeciding {
 		l.isDeciding = true
-		interval := l.config.getHeartbeatInterval()
-		earliestTime := l.decidedAt + interval*time.Duration(len(l.getRing().Nodes))/maxNodeVersionsPerHeartbeat
-		l.config.Loop.After(max(interval/500, earliestTime-l.config.Loop.Now()), l.startDecision)
+		l.config.Loop.After(max(l.config.getHeartbeatInterval()/500, l.decidedAt+l.getVersionInterval()-l.config.Loop.Now()), l.startDecision)
 	}
 }
 
@@ -210,6 +231,7 @@ func (l *leader) startDecision() {
 		return
 	}
 	l.needsDecision, l.decidedAt = false, l.config.Loop.Now()
+	l.raiseFormatVersion()
 	l.changeMembership()
 	current, commands := l.getPlacement(), l.commands
 	inputs := l.collectInputs()
@@ -334,7 +356,8 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() {
+		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
+			record.session.connection.GetFormatVersion() < l.replica.state.FormatVersion {
 			continue
 		}
 		spare := placement.Replica{ID: record.session.heartbeat.ReplicaID, Node: node.ID}

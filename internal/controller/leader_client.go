@@ -193,6 +193,10 @@ func (l *leaderClient) handleMessage(message wire.Message) {
 		l.handleReply(message)
 	case *wire.Redirect:
 		l.handleRedirect(message)
+	case *wire.FenceBatch:
+		connection := l.link.connection
+		l.config.Host.FenceWriters(message.Fences)
+		l.config.Store.Sync(func() { connection.Send(&wire.FenceBatchReply{Sequence: message.Sequence}) })
 	case *wire.ForwardedReply:
 		l.controller.commands.finishCommand(message.Reply.RequestID, message.Reply)
 	}

@@ -3,7 +3,6 @@ package controller
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -21,14 +20,15 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	}
 	switch command.Action {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
-		l.propose(entry{Writer: &writerChange{
-			Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
-			LeaseMilliseconds: (command.Lease + time.Millisecond - 1).Milliseconds(),
-		}}, done)
+		l.openWriter(command, done)
 	case wire.ActionRenewLease:
-		done(l.leases.renewLease(storedWriter(command.Writer)))
+		done(l.leases.renewLease(storedWriter(command.Writer), command.Lease))
 	case wire.ActionCloseWriter:
-		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}}, done)
+		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}, IsClose: !command.IsLapse}, func(reply wire.CommandReply) {
+			l.fences.waitForFence(command.Writer.Name, func() { done(reply) })
+		})
+	case wire.ActionCheckFences:
+		done(l.checkFences(command.Writers))
 	case wire.ActionAdopt:
 		l.propose(entry{Adoption: &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}}, done)
 	case wire.ActionWatchWriters:

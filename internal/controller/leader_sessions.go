@@ -63,6 +63,8 @@ type session struct {
 	ringVersion uint64
 	isConfirmed bool
 	repliedAt   time.Duration
+	// The node has durably stored the pending fences up to storedFenceSequence.
+	sentFenceSequence, storedFenceSequence uint64
 }
 
 func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }

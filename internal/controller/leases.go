@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,9 +12,15 @@ import (
 const (
 	// leaseChecksPerHeartbeat sets the resolution of a lease.
 	leaseChecksPerHeartbeat = 20
-	// maxLapsesPerEntry keeps an entry under the size of a Raft message.
-	maxLapsesPerEntry = 512
+	// restoredLeaseMultiple times Config.DemoteAfter is the lease of a lost epoch whose writer has not named its own yet.
+	restoredLeaseMultiple = 5
 )
+
+// leaseRestoration enters a leased epoch that a recovery of the controller has lost.
+type leaseRestoration struct {
+	Writer            storedWriter `json:"Writer"`
+	LeaseMilliseconds int64        `json:"Lease"`
+}
 
 // leaseTable times the leases of one leader's term. A renewal is not replicated, so
 // a new leader restarts every lease. No safety property depends on these times.
@@ -46,7 +53,8 @@ func (t *leaseTable) restartLease(name string, margin time.Duration) {
 }
 
 // renewLease needs no commit. A deposed leader knows less, and so reports an end only if there was one.
-func (t *leaseTable) renewLease(writer storedWriter) wire.CommandReply {
+func (t *leaseTable) renewLease(writer storedWriter, lease time.Duration) wire.CommandReply {
+	t.restoreLease(writer, lease)
 	switch applied := t.leader.replica.state; {
 	case applied.hasEnded(writer):
 		return wire.NewFailure(wire.StatusFenced, "epoch %d of writer name %q has ended", writer.Epoch, writer.Name)
@@ -55,6 +63,18 @@ func (t *leaseTable) renewLease(writer storedWriter) wire.CommandReply {
 	default:
 		t.restartLease(writer.Name, 0)
 		return wire.CommandReply{IsDone: true}
+	}
+}
+
+// restoreLease lets an epoch whose entry a recovery has lost be renewed, and lapse, again. lease is zero if it is unknown.
+func (t *leaseTable) restoreLease(writer storedWriter, lease time.Duration) {
+	applied := t.leader.replica.state
+	if applied.FormatVersion < 3 || !applied.isBeforeRecovery(writer.Epoch) || applied.hasEnded(writer) || writer.Name == "" {
+		return
+	}
+	if current := applied.Writers[writer.Name]; current.Epoch != writer.Epoch || lease != 0 && current.LeaseMilliseconds != roundUpToMilliseconds(lease) {
+		lease = cmp.Or(lease, restoredLeaseMultiple*t.leader.config.DemoteAfter)
+		t.leader.propose(entry{Restoration: &leaseRestoration{Writer: writer, LeaseMilliseconds: roundUpToMilliseconds(lease)}}, func(wire.CommandReply) {})
 	}
 }
 
@@ -88,7 +108,7 @@ func (t *leaseTable) listLapsedWriters(at time.Duration) (lapsed []storedWriter)
 			overdue[name] = true
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(overdue))[:min(len(overdue), maxLapsesPerEntry)] {
+	for _, name := range slices.Sorted(maps.Keys(overdue))[:min(len(overdue), maxWritersPerEntry)] {
 		lapsed = append(lapsed, storedWriter{Name: name, Epoch: t.leader.replica.state.Writers[name].Epoch})
 	}
 	return lapsed

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -13,15 +12,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const (
-	// maxWriterBytes limits the encoded writer table, which is part of each snapshot.
-	maxWriterBytes = 4 << 20
-)
-
 // state is what Raft replicates.
 type state struct {
-	Placement *placement.Placement `json:"Placement"`
-	Replicas  []placement.Replica  `json:"Replicas"`
+	// FormatVersion is zero until every replica speaks version 3 of the wire format. Older replicas ignore
+	// the fields that they do not know, so until then no new rule may decide which epochs are issued.
+	FormatVersion uint8                `json:"FormatVersion,omitempty"`
+	Placement     *placement.Placement `json:"Placement"`
+	Replicas      []placement.Replica  `json:"Replicas"`
 	// Positions holds the last durable log position that each node reported.
 	Positions       map[ring.NodeID]diskPosition `json:"Positions"`
 	LastWriterEpoch uint64                       `json:"LastWriterEpoch"`
@@ -38,16 +35,6 @@ type diskPosition struct {
 	Position record.Position `json:"Position"`
 }
 
-type writerEntry struct {
-	Epoch     uint64     `json:"Epoch"`
-	IsRetired bool       `json:"IsRetired"`
-	State     epochState `json:"State,omitempty"`
-	// LeaseMilliseconds is zero unless the epoch is open and has a lease.
-	LeaseMilliseconds int64 `json:"Lease,omitempty"`
-	// FollowsLease means that the epoch before had a lease or was adopted. The controller then fences it, even if this epoch's client dies first.
-	FollowsLease bool `json:"Follows,omitempty"`
-}
-
 // entry is the data of a Raft entry. One with only an ID proves leadership.
 type entry struct {
 	// ID is unique within the entry's term.
@@ -56,17 +43,30 @@ type entry struct {
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
 	Writer    *writerChange                `json:"Writer,omitempty"`
 	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
-	// EndedWriters were closed, or have lost their lease.
+	// EndedWriters were closed if IsClose or if they have no lease. Otherwise it has lapsed.
 	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
+	IsClose      bool           `json:"IsClose,omitempty"`
+	// ConfirmedFences are stored by a quorum of every range.
+	ConfirmedFences []storedWriter    `json:"ConfirmedFences,omitempty"`
+	Restoration     *leaseRestoration `json:"Restoration,omitempty"`
+	FormatVersion   uint8             `json:"FormatVersion,omitempty"`
 }
 
-type writerChange struct {
-	Name         string `json:"Name"`
-	IsRetirement bool   `json:"IsRetirement"`
-	// OpenID and ExpectedEpoch are those of wire.Command.
-	OpenID            uint64  `json:"OpenID,omitempty"`
-	ExpectedEpoch     *uint64 `json:"ExpectedEpoch,omitempty"`
-	LeaseMilliseconds int64   `json:"Lease,omitempty"`
+// listWriterNames returns the names whose entries e may alter.
+func (e *entry) listWriterNames() (names []string) {
+	if e.Writer != nil {
+		names = append(names, e.Writer.Name)
+	}
+	if e.Adoption != nil {
+		names = append(names, e.Adoption.Target.Name)
+	}
+	if e.Restoration != nil {
+		names = append(names, e.Restoration.Writer.Name)
+	}
+	for _, writer := range slices.Concat(e.EndedWriters, e.ConfirmedFences) {
+		names = append(names, writer.Name)
+	}
+	return names
 }
 
 func newState(initial *placement.Placement) *state {
@@ -108,8 +108,15 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	for _, writer := range change.EndedWriters {
-		s.applyEpochEnd(writer)
+		s.applyEpochEnd(writer, change.IsClose)
 	}
+	for _, fence := range change.ConfirmedFences {
+		s.applyConfirmedFence(fence)
+	}
+	if change.Restoration != nil {
+		s.applyLeaseRestoration(change.Restoration)
+	}
+	s.FormatVersion = max(s.FormatVersion, change.FormatVersion)
 	if change.Adoption != nil {
 		return s.applyAdoption(change.Adoption), nil
 	}
@@ -124,48 +131,4 @@ func (s *state) findReplica(id uint64) *placement.Replica {
 		return &s.Replicas[index]
 	}
 	return nil
-}
-
-func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + 52 }
-
-func (s *state) applyWriterChange(change *writerChange) wire.CommandReply {
-	current, exists := s.Writers[change.Name]
-	if current.IsRetired && !change.IsRetirement {
-		return wire.NewFailure(wire.StatusFenced, "writer name %q is retired", change.Name)
-	}
-	if !exists {
-		entryBytes := getWriterEntryBytes(change.Name)
-		if s.WriterBytes+entryBytes > maxWriterBytes {
-			s.evictOldWriters()
-		}
-		if (change.IsRetirement || change.LeaseMilliseconds > 0) && s.WriterBytes+entryBytes > maxWriterBytes {
-			return wire.NewFailure(wire.StatusInvalid, "retired and leased writer names exceed the limit of %d bytes", maxWriterBytes)
-		}
-		s.WriterBytes += entryBytes
-	}
-	s.LastWriterEpoch++
-	s.Writers[change.Name] = writerEntry{
-		Epoch: s.LastWriterEpoch, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds,
-		FollowsLease: current.LeaseMilliseconds > 0 || current.State == epochFenced || current.State == epochAdopted,
-	}
-	return wire.CommandReply{IsDone: true, Epoch: s.LastWriterEpoch, Adoptions: s.listAdoptions(change.Name)}
-}
-
-// evictOldWriters removes the older half of the names that are not retired and have no lease.
-func (s *state) evictOldWriters() {
-	writers := slices.DeleteFunc(s.listWriters(), func(writer wire.WriterStatus) bool {
-		return writer.IsRetired || s.Writers[writer.Name].LeaseMilliseconds > 0
-	})
-	slices.SortFunc(writers, func(a, b wire.WriterStatus) int { return cmp.Compare(a.Epoch, b.Epoch) })
-	for _, writer := range writers[:(len(writers)+1)/2] {
-		delete(s.Writers, writer.Name)
-		s.WriterBytes -= getWriterEntryBytes(writer.Name)
-	}
-}
-
-func (s *state) listWriters() (writers []wire.WriterStatus) {
-	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		writers = append(writers, wire.WriterStatus{Name: name, Epoch: s.Writers[name].Epoch, IsRetired: s.Writers[name].IsRetired})
-	}
-	return writers
 }

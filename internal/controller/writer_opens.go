@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -9,10 +11,53 @@ import (
 // maxRecentOpens limits state.RecentOpens. A duplicate of an older open counts as a new one.
 const maxRecentOpens = 4096
 
+// writerChange opens or retires a name.
+type writerChange struct {
+	Name         string `json:"Name"`
+	IsRetirement bool   `json:"IsRetirement"`
+	// OpenID, ExpectedEpoch and Guard are those of wire.Command.
+	OpenID            uint64          `json:"OpenID,omitempty"`
+	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
+	Guard             *wire.OpenGuard `json:"Guard,omitempty"`
+	LeaseMilliseconds int64           `json:"Lease,omitempty"`
+	// NodeFence is the name's epoch in the table of the leader's node, which never forgets a name.
+	NodeFence uint64 `json:"NodeFence,omitempty"`
+}
+
 // writerOpen is the epoch that one wire.OpenWriter.OpenID received.
 type writerOpen struct {
 	OpenID uint64 `json:"OpenID"`
 	Epoch  uint64 `json:"Epoch"`
+}
+
+func roundUpToMilliseconds(lease time.Duration) int64 {
+	return (lease + time.Millisecond - 1).Milliseconds()
+}
+
+// openWriter runs wire.ActionOpenWriter or wire.ActionRetireWriter.
+func (l *leader) openWriter(command wire.Command, done replyFunc) {
+	applied := l.replica.state
+	change := &writerChange{
+		Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
+		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
+	}
+	if applied.FormatVersion >= 3 {
+		var completeAt time.Duration
+		change.Guard = command.Guard
+		change.NodeFence, completeAt = l.config.Host.GetWriterFence(command.Name)
+		// This leader passes every later fence to its node itself.
+		l.hasAllFences = l.hasAllFences || completeAt > l.startedAt
+		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !l.hasAllFences {
+			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
+			return
+		}
+		// This reply only makes the client repeat its request, so it needs no commit.
+		if reply, isDecided := applied.checkWriterOpen(change); isDecided && reply.Status == wire.StatusPreempted {
+			done(reply)
+			return
+		}
+	}
+	l.propose(entry{Writer: change}, done)
 }
 
 // findRecentOpen returns the epoch that openID received, or zero.
@@ -23,20 +68,83 @@ func (s *state) findRecentOpen(openID uint64) uint64 {
 	return 0
 }
 
-// applyWriterOpen issues at most one epoch for each OpenID, and none if the name lacks change.ExpectedEpoch or that was adopted.
+// findResumableEpoch returns the epoch after which nobody but maintenance has opened or adopted the name of change, or zero.
+func (s *state) findResumableEpoch(change *writerChange) uint64 {
+	switch current, exists := s.Writers[change.Name]; {
+	case exists && current.State != wire.WriterAdopted:
+		return cmp.Or(current.ResumableEpoch, current.Epoch)
+	case exists || change.NodeFence == 0 || s.isBeforeRecovery(change.NodeFence):
+		return 0
+	default:
+		// The name was evicted, so the nodes hold the fence of its end.
+		return change.NodeFence - 1
+	}
+}
+
+// isUnchanged reports whether the name of change meets its ExpectedEpoch.
+func (s *state) isUnchanged(change *writerChange) bool {
+	expected := *change.ExpectedEpoch
+	current, exists := s.Writers[change.Name]
+	switch {
+	case current.State == wire.WriterAdopted:
+		return false
+	case expected == current.Epoch && exists || expected == change.NodeFence && !exists:
+		return true
+	case change.Guard != nil && change.Guard.RetryID != 0 && change.Guard.RetryID == current.RetryID:
+		return true
+	default:
+		return s.FormatVersion >= 3 && expected != 0 && expected == s.findResumableEpoch(change)
+	}
+}
+
+// checkWriterOpen returns the reply to an open that gets no new epoch: a duplicate, or one whose condition or guard fails.
+func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, isDecided bool) {
+	current, guard, issuedEpoch := s.Writers[change.Name], change.Guard, s.findRecentOpen(change.OpenID)
+	switch {
+	case issuedEpoch != 0 && issuedEpoch == current.Epoch && current.State != wire.WriterAdopted && (guard == nil || current.isOpen()):
+		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch, Adoptions: s.listAdoptions(change.Name)}, true
+	case issuedEpoch != 0 && guard == nil || change.ExpectedEpoch != nil && !s.isUnchanged(change):
+		reply = wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, current.Epoch)
+	case guard != nil && (issuedEpoch != 0 || guard.SeenEpoch != current.Epoch):
+		reply = wire.NewFailure(wire.StatusPreempted, "writer name %q is at epoch %d", change.Name, current.Epoch)
+	default:
+		return wire.CommandReply{}, false
+	}
+	reply.Epoch = current.Epoch
+	return reply, true
+}
+
+// applyWriterOpen issues at most one epoch for each OpenID.
 func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
-	currentEpoch, isAdopted := s.Writers[change.Name].Epoch, s.Writers[change.Name].State == epochAdopted
-	switch issuedEpoch := s.findRecentOpen(change.OpenID); {
-	case issuedEpoch != 0 && issuedEpoch == currentEpoch && !isAdopted:
-		return wire.CommandReply{IsDone: true, Epoch: issuedEpoch, Adoptions: s.listAdoptions(change.Name)}
-	case issuedEpoch != 0 || change.ExpectedEpoch != nil && (*change.ExpectedEpoch != currentEpoch || isAdopted):
-		reply := wire.NewFailure(wire.StatusFenced, "writer name %q is at epoch %d", change.Name, currentEpoch)
-		reply.Epoch = currentEpoch
+	if reply, isDecided := s.checkWriterOpen(change); isDecided {
 		return reply
 	}
-	reply := s.applyWriterChange(change)
-	if reply.Status == wire.StatusOK && change.OpenID != 0 {
-		s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], writerOpen{OpenID: change.OpenID, Epoch: reply.Epoch})
+	current := s.Writers[change.Name]
+	if current.IsRetired && !change.IsRetirement {
+		return wire.NewFailure(wire.StatusFenced, "writer name %q is retired", change.Name)
 	}
-	return reply
+	next := writerEntry{
+		Epoch: s.LastWriterEpoch + 1, IsRetired: change.IsRetirement, LeaseMilliseconds: change.LeaseMilliseconds, UnfencedEpoch: current.UnfencedEpoch,
+	}
+	// Any other predecessor is fenced by the client, and so not by an open that has failed.
+	if current.LeaseMilliseconds > 0 || change.IsRetirement && current.isOpen() {
+		next.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
+	}
+	if guard := change.Guard; guard != nil && guard.IsMaintenance {
+		next.ResumableEpoch, next.RetryID = s.findResumableEpoch(change), current.RetryID
+	} else if guard != nil {
+		next.RetryID = guard.RetryID
+	}
+	if s.FormatVersion >= 3 && !s.reserveWriterEntry(change.Name) || s.FormatVersion < 3 && !s.reserveWriterEntryV2(change) {
+		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)
+		if change.Guard != nil {
+			reply.Status = wire.StatusNoSpace
+		}
+		return reply
+	}
+	s.LastWriterEpoch, s.Writers[change.Name] = next.Epoch, next
+	if change.OpenID != 0 {
+		s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], writerOpen{OpenID: change.OpenID, Epoch: next.Epoch})
+	}
+	return wire.CommandReply{IsDone: true, Epoch: next.Epoch, Adoptions: s.listAdoptions(change.Name)}
 }

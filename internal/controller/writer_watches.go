@@ -14,6 +14,8 @@ const (
 	maxWriterEvents = 4096
 	// maxWriterWatches limits the requests that wait for a change.
 	maxWriterWatches = 1 << 14
+	// fenceWaitsPerHeartbeat sets how long the event of an end waits for its fence.
+	fenceWaitsPerHeartbeat = 10
 )
 
 // writerWatches answers wire.ActionWatchWriters in one leader's term.
@@ -37,10 +39,28 @@ func newWriterWatches(l *leader) *writerWatches {
 
 func (w *writerWatches) describeWriter(name string) wire.WriterEvent {
 	current := w.leader.replica.state.Writers[name]
-	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: current.isAlive()}
+	if current.IsRetired {
+		current.State = wire.WriterClosed
+	}
+	isFullyFenced := w.leader.replica.state.isFullyFenced(storedWriter{Name: name, Epoch: current.Epoch})
+	return wire.WriterEvent{Name: name, Epoch: current.Epoch, IsAlive: !isFullyFenced, State: current.State}
 }
 
-// addEvent follows an entry that may have changed name.
+// handleChange follows an entry that may have changed name. The end of an epoch waits briefly for
+// the confirmation of its fence, so that a healthy cluster reports both in one event.
+func (w *writerWatches) handleChange(name string) {
+	event, l := w.describeWriter(name), w.leader
+	if event.State == wire.WriterAlive || !event.IsAlive {
+		w.addEvent(name)
+		return
+	}
+	l.config.Loop.After(l.config.getHeartbeatInterval()/fenceWaitsPerHeartbeat, func() {
+		if !l.isStopped && w.describeWriter(name) == event {
+			w.addEvent(name)
+		}
+	})
+}
+
 func (w *writerWatches) addEvent(name string) {
 	event := w.describeWriter(name)
 	if event.Epoch == 0 {

@@ -46,6 +46,14 @@ func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.
 
 func (h host) FenceWriters(fences []record.Writer) { h.replica.FenceWriters(fences) }
 
+func (h host) GetWriterFence(name string) (uint64, time.Duration) {
+	return h.replica.GetWriterFence(name)
+}
+
+func (h host) IsFullyFenced(owner record.Writer, isFenced bool) bool {
+	return h.controller.IsFullyFenced(owner, isFenced)
+}
+
 func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }
 
 func (h host) Fail(cause error) {

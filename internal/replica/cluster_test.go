@@ -63,6 +63,8 @@ func (n *testNode) HandleClose(connection eventloop.Connection, _ error) {
 
 func (n *testNode) isCaughtUp() bool { return n.replica.GetRangeStatuses()[0].IsCaughtUp }
 
+func (*testNode) IsFullyFenced(_ record.Writer, isFenced bool) bool { return isFenced }
+
 func (n *testNode) InvalidateDisk(cause error)                    { n.invalidated = cause }
 func (n *testNode) HandleGroupedSaved(ring.Slot, string)          {}
 func (n *testNode) HandleSaved(ring.Slot, string, storage.Handle) {}

@@ -41,6 +41,8 @@ type Host interface {
 	HandleSuspicion(suspect ring.NodeID)
 	// HandleProgress reports that a range has caught up in its epoch.
 	HandleProgress()
+	// IsFullyFenced reports whether no range can save a write of owner. isFenced says whether this node refuses them.
+	IsFullyFenced(owner record.Writer, isFenced bool) bool
 	// ResolveAddress returns the address of a member, which may be newer than that in the ring.
 	ResolveAddress(id ring.NodeID) string
 }
@@ -138,7 +140,8 @@ func New(config Config) *Replica {
 		}),
 	}
 	r.voter = paxos.New(paxos.Config{
-		Node: &r.node, RunBarrier: r.RunBarrier, RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
+		Node: &r.node, RunBarrier: r.RunBarrier, IsFullyFenced: config.Host.IsFullyFenced,
+		RequestTimeout: config.RequestTimeout, RecoveryDelay: config.RecoveryDelay,
 		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
 	r.admission = admission.New(config.Loop, r.voter, config.Admission)
@@ -201,7 +204,17 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 }
 
 // FenceWriters makes this node, and through its neighbors every node, refuse the epochs below those of fences.
-func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.RaiseWriterEpochs(fences...) }
+func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.FenceWriters(fences) }
+
+// GetWriterFence returns the lowest epoch of name that this node accepts, and the start of its last barrier.
+// The node knows every fence that a quorum of every range had stored by then.
+func (r *Replica) GetWriterFence(name string) (epoch uint64, completeAt time.Duration) {
+	for _, state := range r.node.Ranges {
+		start, _ := r.GetBarrierStart(state.First)
+		completeAt = max(completeAt, start)
+	}
+	return r.voter.GetWriterFence(name), completeAt
+}
 
 // HandleCorruptValue replaces the stored values of key with a neighbor's.
 func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(key) }

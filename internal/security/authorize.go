@@ -121,6 +121,8 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name) && i.CanWriteKey(message.Key)
 	case *wire.OpenWriter:
 		return i.CanUseWriter(message.Name)
+	case *wire.GuardedOpenWriter:
+		return i.CanUseWriter(message.Name)
 	case *wire.Fence:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
@@ -159,6 +161,8 @@ func describeRequest(request wire.Message) string {
 		return fmt.Sprintf(writeFormat, request.Key, request.Writer.Name)
 	case *wire.OpenWriter:
 		return fmt.Sprintf(writerFormat, request.Name)
+	case *wire.GuardedOpenWriter:
+		return describeRequest(&request.OpenWriter)
 	case *wire.Command:
 		if request.Action.IsTakeover() {
 			return fmt.Sprintf("%s as writer %.64q", request.Action, request.Writer.Name)
@@ -182,6 +186,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return &wire.PrepareReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.OpenWriter:
 		return &wire.OpenWriterReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.GuardedOpenWriter:
+		return newDeniedReply(&request.OpenWriter)
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.ListOwned:

@@ -40,14 +40,41 @@ func (m *OpenWriter) GetCommand() Command {
 	return command
 }
 
+// OpenGuard keeps an open whose caller has given up from taking effect after a later one.
+type OpenGuard struct {
+	// SeenEpoch must be the name's epoch in the controller's table, or zero if it has none. Otherwise
+	// the reply is StatusPreempted with that epoch, and only a caller that still waits tries again.
+	SeenEpoch uint64 `json:"SeenEpoch,omitempty"`
+	// RetryID, unless zero, is the same in all calls that repeat one conditional open. The
+	// epochs that they have received do not count against its condition.
+	RetryID uint64 `json:"RetryID,omitempty"`
+	// IsMaintenance marks the open of a tool, whose epoch counts against no later condition.
+	IsMaintenance bool `json:"IsMaintenance,omitempty"`
+}
+
+// GuardedOpenWriter replaces OpenWriter from format version 3. A cluster that still has older nodes ignores Guard.
+type GuardedOpenWriter struct {
+	OpenWriter
+	Guard OpenGuard
+}
+
+// Transcode implements Message.
+func (m *GuardedOpenWriter) Transcode(c *Codec) {
+	m.OpenWriter.Transcode(c)
+	Integer(c, &m.Guard.SeenEpoch)
+	Integer(c, &m.Guard.RetryID)
+	c.Flags(&m.Guard.IsMaintenance)
+}
+
 // OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask
 // for a retry, StatusFenced means that the name is retired or at another epoch, and
-// StatusInvalid that it is empty, too long or not UTF-8.
+// StatusInvalid that it is empty, too long or not UTF-8. Only GuardedOpenWriter gets
+// StatusPreempted, and StatusNoSpace if the controller cannot hold another name.
 type OpenWriterReply struct {
 	RequestID uint64
 	Status    Status
 	// Epoch is higher than every epoch issued before the open's first attempt, for any
-	// name. With StatusFenced it is the name's epoch, if that is the cause.
+	// name. With StatusFenced or StatusPreempted it is the name's epoch, if that is the cause.
 	Epoch uint64
 	// Adoptions has those from and to the name.
 	Adoptions []record.Adoption
@@ -104,10 +131,15 @@ type Command struct {
 	// Name is the writer name to act on.
 	Name string `json:",omitempty"`
 	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.
-	OpenID        uint64  `json:",omitempty"`
-	ExpectedEpoch *uint64 `json:",omitempty"`
-	// Lease is that of OpenWriter.
+	OpenID        uint64     `json:",omitempty"`
+	ExpectedEpoch *uint64    `json:",omitempty"`
+	Guard         *OpenGuard `json:",omitempty"`
+	// Lease is that of OpenWriter, also in ActionRenewLease.
 	Lease time.Duration `json:",omitempty"`
+	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
+	IsLapse bool `json:",omitempty"`
+	// Writers is the subject of ActionCheckFences.
+	Writers []record.Writer `json:",omitempty"`
 	// Writer is the sender of a takeover action.
 	Writer record.Writer `json:",omitzero"`
 	Cursor WriterCursor  `json:",omitzero"`
@@ -149,9 +181,10 @@ type CommandReply struct {
 	Writers        []WriterStatus   `json:",omitempty"`
 	Recovered      []RecoveredRange `json:",omitempty"`
 	// Adoptions has those from and to the name that opens, adopts or is retired.
-	Adoptions record.Adoptions `json:",omitempty"`
-	Events    []WriterEvent    `json:",omitempty"`
-	Cursor    WriterCursor     `json:",omitzero"`
+	Adoptions     record.Adoptions `json:",omitempty"`
+	Events        []WriterEvent    `json:",omitempty"`
+	Cursor        WriterCursor     `json:",omitzero"`
+	FencedWriters []record.Writer  `json:",omitempty"`
 }
 
 // Transcode implements Message.

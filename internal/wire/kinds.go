@@ -45,6 +45,7 @@ func (*SetTick) Kind() Kind              { return 21 }
 func (*LagReport) Kind() Kind            { return 29 }
 func (*OpenWriter) Kind() Kind           { return 30 }
 func (*OpenWriterReply) Kind() Kind      { return 31 }
+func (*GuardedOpenWriter) Kind() Kind    { return 32 }
 func (*CloseWriter) Kind() Kind          { return 39 }
 func (*PeerHello) Kind() Kind            { return 40 }
 func (*Witness) Kind() Kind              { return 41 }
@@ -74,6 +75,8 @@ func (*ForwardedReply) Kind() Kind       { return 66 }
 func (*RaftEnvelope) Kind() Kind         { return 67 }
 func (*Locate) Kind() Kind               { return 68 }
 func (*LocateReply) Kind() Kind          { return 69 }
+func (*FenceBatch) Kind() Kind           { return 70 }
+func (*FenceBatchReply) Kind() Kind      { return 71 }
 func (*Command) Kind() Kind              { return 80 }
 func (*CommandReply) Kind() Kind         { return 81 }
 func (*InspectDigests) Kind() Kind       { return 100 }
@@ -120,6 +123,7 @@ var constructors = [256]func() Message{
 	29:  newMessage[LagReport],
 	30:  newMessage[OpenWriter],
 	31:  newMessage[OpenWriterReply],
+	32:  newMessage[GuardedOpenWriter],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],
 	41:  newMessage[Witness],
@@ -149,6 +153,8 @@ var constructors = [256]func() Message{
 	67:  newMessage[RaftEnvelope],
 	68:  newMessage[Locate],
 	69:  newMessage[LocateReply],
+	70:  newMessage[FenceBatch],
+	71:  newMessage[FenceBatchReply],
 	80:  newMessage[Command],
 	81:  newMessage[CommandReply],
 	100: newMessage[InspectDigests],

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // A node counts a writer as live while a connection that named it is open, and the
@@ -39,13 +38,7 @@ func (d *Dispatcher) announceWriters() {
 			}
 			d.scheduleAnnouncement(id)
 		default:
-			for _, open := range d.writers {
-				if open.stopCause == nil {
-					d.sendRequest(id, func(requestID uint64) wire.Message {
-						return &wire.Fence{RequestID: requestID, Writer: open.identity}
-					}, func(wire.Message) {})
-				}
-			}
+			d.repeatFences(id)
 		}
 	}
 }

@@ -3,12 +3,52 @@ package writer
 import (
 	"fmt"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// CheckEpoch repeats the writer's fence at a random node, which refuses it if it knows a
-// higher epoch. It calls done once, possibly before it returns. cancel calls done with cause.
+// scheduleEpochChecks lets an idle writer learn that it is fenced. It needs no controller leader.
+func (d *Dispatcher) scheduleEpochChecks() {
+	if d.hasEpochCheckTimer || len(d.writers) == 0 {
+		return
+	}
+	d.hasEpochCheckTimer = true
+	d.loop.After(d.config.FenceTimeout, func() {
+		d.hasEpochCheckTimer = false
+		d.repeatFences(d.chooseNode())
+		d.scheduleEpochChecks()
+	})
+}
+
+// repeatFences checks the epoch of each open writer at node id.
+func (d *Dispatcher) repeatFences(id ring.NodeID) {
+	for _, open := range d.writers {
+		if open.stopCause == nil {
+			open.repeatFence(id, func(error) {})
+		}
+	}
+}
+
+// repeatFence sends the writer's fence to node id, which refuses it if it knows a higher epoch.
+func (w *Writer) repeatFence(id ring.NodeID, done func(error)) {
+	w.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
+		return &wire.Fence{RequestID: requestID, Writer: w.identity}
+	}, func(message wire.Message) {
+		reply, isReply := message.(*wire.FenceReply)
+		if !isReply {
+			done(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
+			return
+		}
+		if reply.Status == wire.StatusFenced {
+			w.markFenced()
+		}
+		done(w.stopCause)
+	})
+}
+
+// CheckEpoch repeats the writer's fence at a random node. It calls done once, possibly
+// before it returns. cancel calls done with cause.
 func (w *Writer) CheckEpoch(done func(error)) (cancel func(cause error)) {
 	finish := func(err error) {
 		if callback := done; callback != nil {
@@ -18,22 +58,8 @@ func (w *Writer) CheckEpoch(done func(error)) (cancel func(cause error)) {
 	}
 	if w.stopCause != nil {
 		finish(w.stopCause)
-		return finish
+	} else {
+		w.repeatFence(w.dispatcher.chooseNode(), finish)
 	}
-	nodes := w.dispatcher.session.GetRing().Nodes
-	id := nodes[w.dispatcher.loop.Random().IntN(len(nodes))].ID
-	w.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
-		return &wire.Fence{RequestID: requestID, Writer: w.identity}
-	}, func(message wire.Message) {
-		reply, isReply := message.(*wire.FenceReply)
-		if !isReply {
-			finish(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
-			return
-		}
-		if reply.Status == wire.StatusFenced {
-			w.markFenced()
-		}
-		finish(w.stopCause)
-	})
 	return finish
 }

@@ -182,7 +182,7 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 		}
 		connection.Send(&wire.RingUpdate{Version: c.ring.Version, Ring: c.ring})
 		return
-	case *wire.OpenWriter:
+	case *wire.GuardedOpenWriter:
 		c.lastEpoch++
 		reply = &wire.OpenWriterReply{RequestID: message.RequestID, Epoch: c.lastEpoch}
 	case *wire.Fence:

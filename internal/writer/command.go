@@ -26,14 +26,27 @@ type commandCall struct {
 
 // chooseNode returns a random node that is probably running.
 func (d *Dispatcher) chooseNode() ring.NodeID {
-	nodes := d.session.GetRing().Nodes
-	candidates := slices.DeleteFunc(slices.Clone(nodes), func(node ring.Node) bool {
-		return !node.State.IsRunning() || d.session.IsSuspected(node.ID)
-	})
-	if len(candidates) == 0 {
-		candidates = nodes
+	return d.chooseNodeAmong(func(ring.NodeID) bool { return true })
+}
+
+// chooseNodeAmong is chooseNode for the nodes that isAllowed accepts. It returns zero if there is none.
+func (d *Dispatcher) chooseNodeAmong(isAllowed func(ring.NodeID) bool) ring.NodeID {
+	var allowed, running []ring.NodeID
+	for _, node := range d.session.GetRing().Nodes {
+		if !isAllowed(node.ID) {
+			continue
+		}
+		if allowed = append(allowed, node.ID); node.State.IsRunning() && !d.session.IsSuspected(node.ID) {
+			running = append(running, node.ID)
+		}
 	}
-	return candidates[d.loop.Random().IntN(len(candidates))].ID
+	if len(running) == 0 {
+		running = allowed
+	}
+	if len(running) == 0 {
+		return 0
+	}
+	return running[d.loop.Random().IntN(len(running))]
 }
 
 // runCommand calls done once, never before it returns. It repeats command after each hedgeDelay. cancel fails it with cause.

@@ -40,7 +40,7 @@ type Config struct {
 	MaxRetryDelay time.Duration
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
-	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes.
+	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes, and separates two checks of a writer's epoch.
 	FenceTimeout time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
 	MaxWindow int
@@ -82,10 +82,12 @@ type Dispatcher struct {
 	routeRing *ring.Ring
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
+	// hasEpochCheckTimer is set while checkEpochs is scheduled.
+	hasEpochCheckTimer bool
 	// unannouncedNodes have lost the connection that told them of the open writers.
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
-	interruptedOpens []wire.OpenWriter
+	interruptedOpens []wire.GuardedOpenWriter
 	stats            Stats
 	isClosed         bool
 

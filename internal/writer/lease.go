@@ -10,18 +10,21 @@ import (
 const (
 	// renewalsPerLease is how often a lease is renewed, and attemptsPerRenewal how often an unanswered renewal is repeated meanwhile.
 	renewalsPerLease, attemptsPerRenewal = 4, 4
+	// maxRenewalIntervalMultiple times Config.FenceTimeout bounds the time between renewals, from which a recovered controller learns the lease again.
+	maxRenewalIntervalMultiple = 3
 	// watchHedgeDelay exceeds the second for which the controller holds a watch.
 	watchHedgeDelay = 1500 * time.Millisecond
 )
 
 // scheduleRenewal keeps the lease until the writer is closed or fenced.
 func (w *Writer) scheduleRenewal() {
-	d, interval := w.dispatcher, w.options.Lease/renewalsPerLease
+	d := w.dispatcher
+	interval := min(w.options.Lease/renewalsPerLease, maxRenewalIntervalMultiple*d.config.FenceTimeout)
 	timer := d.loop.After(interval, func() {
 		if w.stopCause != nil {
 			return
 		}
-		w.cancelRenewal = d.runCommand(wire.Command{Action: wire.ActionRenewLease, Writer: w.identity}, interval/attemptsPerRenewal,
+		w.cancelRenewal = d.runCommand(wire.Command{Action: wire.ActionRenewLease, Writer: w.identity, Lease: w.options.Lease}, interval/attemptsPerRenewal,
 			func(_ *wire.CommandReply, err error) {
 				if errors.Is(err, ErrFenced) {
 					w.markFenced()
@@ -36,10 +39,10 @@ func (w *Writer) scheduleRenewal() {
 func (w *Writer) HasLease() bool { return w.options.Lease > 0 }
 
 func (w *Writer) newCloseCommand() wire.Command {
-	return wire.Command{Action: wire.ActionCloseWriter, Writer: w.identity}
+	return wire.Command{Action: wire.ActionCloseWriter, Writer: w.identity, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed()}
 }
 
-// ConfirmClose repeats the one report that Close sends to the controller, until it has been recorded.
+// ConfirmClose repeats the one report that Close sends to the controller, until every range has fenced the writer.
 func (w *Writer) ConfirmClose(done func(error)) (cancel func(cause error)) {
 	return w.dispatcher.runCommand(w.newCloseCommand(), openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
 }
@@ -68,10 +71,28 @@ func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(ca
 		w.command.Cursor = reply.Cursor
 		var events []wire.WriterEvent
 		for _, event := range reply.Events {
-			if last := w.reported[event.Name]; event.Epoch > last.Epoch || event.Epoch == last.Epoch && last.IsAlive && !event.IsAlive {
-				w.reported[event.Name], events = event, append(events, event)
+			if merged := mergeEvents(w.reported[event.Name], event); merged != w.reported[event.Name] {
+				w.reported[event.Name], events = merged, append(events, merged)
 			}
 		}
 		done(events, nil)
 	})
+}
+
+// mergeEvents returns the latest state that two events of one name prove. received may be the older one.
+func mergeEvents(last, received wire.WriterEvent) wire.WriterEvent {
+	if !received.IsAlive && received.State == wire.WriterAlive {
+		// A node of format version 2 gives no reason, and its rescuers adopt every writer that has ended.
+		received.State = wire.WriterLeaseLapsed
+	}
+	switch {
+	case received.Epoch > last.Epoch:
+		return received
+	case received.Epoch == last.Epoch:
+		if last.State == wire.WriterAlive || received.State == wire.WriterAdopted {
+			last.State = received.State
+		}
+		last.IsAlive = last.IsAlive && received.IsAlive
+	}
+	return last
 }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ import (
 const (
 	// openHedgeDelay is the wait for an epoch before another node is asked too.
 	openHedgeDelay = 250 * time.Millisecond
+	// minConnectDelay is the first wait for a connection to any node.
+	minConnectDelay = 500 * time.Microsecond
 	// maxInterruptedOpens bounds Dispatcher.interruptedOpens.
 	maxInterruptedOpens = 256
 	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
@@ -24,12 +27,13 @@ const (
 // opening gets an epoch for a name, and then fences the lower epochs.
 type opening struct {
 	dispatcher *Dispatcher
-	// request is sent in every attempt, under a new RequestID.
-	request wire.OpenWriter
+	// request is sent in every attempt, under a new RequestID. Its OpenID changes with its SeenEpoch.
+	request wire.GuardedOpenWriter
 	options Options
 	// done is nil once it has been called.
-	done  func(*Writer, error)
-	timer eventloop.Timer
+	done         func(*Writer, error)
+	timer        eventloop.Timer
+	connectDelay time.Duration
 
 	writer        *Writer
 	fenceDeadline time.Duration
@@ -62,24 +66,34 @@ func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer,
 
 // newOpenRequest continues an interrupted open with the same condition. That one may have
 // advanced the name to an epoch that no Writer has used, which must not fail its own retry.
-func (d *Dispatcher) newOpenRequest(name string, options Options) wire.OpenWriter {
+func (d *Dispatcher) newOpenRequest(name string, options Options) wire.GuardedOpenWriter {
 	for index, interrupted := range d.interruptedOpens {
 		if options.IsConditional && interrupted.Name == name && interrupted.ExpectedEpoch == options.ExpectedEpoch && interrupted.Lease == options.Lease {
 			d.interruptedOpens = slices.Delete(d.interruptedOpens, index, index+1)
 			return interrupted
 		}
 	}
-	return wire.OpenWriter{
-		Name: name, OpenID: d.loop.Random().Uint64() | 1, Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch,
+	request := wire.GuardedOpenWriter{
+		OpenWriter: wire.OpenWriter{Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch},
+		Guard:      wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsMaintenance: options.IsMaintenance},
 	}
+	if options.IsConditional {
+		request.Guard.RetryID = cmp.Or(options.RetryID, request.OpenID)
+	}
+	return request
 }
 
+func (d *Dispatcher) drawID() uint64 { return d.loop.Random().Uint64() | 1 }
+
 func (o *opening) cancel(cause error) {
-	if d := o.dispatcher; o.done != nil && o.request.IsConditional {
-		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
-	}
+	d := o.dispatcher
 	if o.done != nil && o.writer != nil {
 		o.writer.Close()
+		// A retry must not get the epoch that has just been closed.
+		o.request.OpenID = d.drawID()
+	}
+	if o.done != nil && o.request.IsConditional {
+		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
 	}
 	o.finish(nil, cause)
 }
@@ -108,12 +122,25 @@ func (o *opening) requestEpoch() {
 		return
 	}
 	d := o.dispatcher
-	id := d.chooseNode()
+	// The kind of the request depends on the connection's format version.
+	d.session.Connect(d.chooseNode())
+	id := d.chooseNodeAmong(d.session.IsConnected)
+	if id == 0 {
+		o.connectDelay = min(controlRetryDelay, 2*o.connectDelay+minConnectDelay)
+		o.setTimer(o.connectDelay, o.requestEpoch)
+		return
+	}
+	request := o.request
 	d.sendRequest(id, func(requestID uint64) wire.Message {
-		request := o.request
-		request.RequestID = requestID
+		if request.RequestID = requestID; d.session.GetFormatVersion(id) < 3 {
+			return &request.OpenWriter
+		}
 		return &request
-	}, o.handleEpoch)
+	}, func(message wire.Message) {
+		if request.OpenID == o.request.OpenID {
+			o.handleEpoch(message)
+		}
+	})
 	o.setTimer(openHedgeDelay, o.requestEpoch)
 }
 
@@ -135,6 +162,11 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
+	case wire.StatusPreempted:
+		o.request.OpenID, o.request.Guard.SeenEpoch = d.drawID(), reply.Epoch
+		o.requestEpoch()
+	case wire.StatusNoSpace:
+		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
 	case wire.StatusFenced:
 		o.finish(nil, o.newFencedError(reply.Epoch))
 	case wire.StatusDenied:
@@ -151,8 +183,8 @@ func (o *opening) newFencedError(currentEpoch uint64) error {
 	switch {
 	case currentEpoch != 0:
 		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", ErrFenced, currentEpoch)
-	case o.request.ExpectedEpoch != 0:
-		return fmt.Errorf("%w: the name is retired, or the controller has no record of its epoch %d", ErrFenced, o.request.ExpectedEpoch)
+	case o.request.IsConditional:
+		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", ErrFenced, o.request.ExpectedEpoch)
 	default:
 		return fmt.Errorf("%w: the name is retired", ErrFenced)
 	}
@@ -190,8 +222,8 @@ func (o *opening) sendFence(id ring.NodeID) {
 			o.fenceStates[id] = fenceDone
 		} else if isReply && reply.Status == wire.StatusFenced {
 			o.writer.markFenced()
-		} else if isReply && reply.Status == wire.StatusNoSpace && o.done != nil && o.writer.stopCause == nil {
-			o.writer.stopCause = fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id)
+		} else if isReply && reply.Status == wire.StatusNoSpace && o.done != nil {
+			o.writer.stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
 		}
 		o.outstandingCount--
 		o.checkFences()

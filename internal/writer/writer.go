@@ -28,6 +28,11 @@ type Options struct {
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64
+	// RetryID and IsMaintenance are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
+	RetryID       uint64
+	IsMaintenance bool
+	// HasCrashed, if set, is called on the loop when the writer closes. True makes watchers see a lapse of its lease instead.
+	HasCrashed func() bool
 }
 
 // Writer writes under one name and epoch.
@@ -52,13 +57,17 @@ type Writer struct {
 	flushes      []*Flush
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
+	// stopped is closed once stopCause is set, and never before.
+	stopped chan struct{}
 }
 
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
+	writer.stopped = make(chan struct{})
 	dispatcher.writers = append(dispatcher.writers, writer)
+	dispatcher.scheduleEpochChecks()
 	return writer
 }
 
@@ -141,7 +150,7 @@ func (w *Writer) Close() {
 		return
 	}
 	d.writers = slices.Delete(d.writers, index, index+1)
-	w.stopCause = fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed)
+	w.stop(fmt.Errorf("writer %q is %w", w.identity.Name, session.ErrClosed))
 	if w.cancelRenewal != nil {
 		w.cancelRenewal(w.stopCause)
 	}
@@ -169,7 +178,28 @@ func (w *Writer) IsStopped() bool { return w.stopCause != nil }
 // that an attempt that is about to be refused still fails definitely.
 func (w *Writer) markFenced() {
 	if w.stopCause == nil {
-		w.stopCause = fmt.Errorf("%w: name %q was opened again, retired or adopted after epoch %d, or its lease lapsed", ErrFenced, w.identity.Name, w.identity.Epoch)
+		w.stop(fmt.Errorf("%w: name %q was opened again, retired or adopted after epoch %d, or its lease lapsed", ErrFenced, w.identity.Name, w.identity.Epoch))
+	}
+}
+
+// stop sets stopCause, unless the writer has one.
+func (w *Writer) stop(cause error) {
+	if w.stopCause == nil {
+		w.stopCause = cause
+		close(w.stopped)
+	}
+}
+
+// Done returns a channel that is closed once the writer IsStopped. It may be called from any goroutine.
+func (w *Writer) Done() <-chan struct{} { return w.stopped }
+
+// Err returns the first cause that stopped the writer, or nil. It may be called from any goroutine.
+func (w *Writer) Err() error {
+	select {
+	case <-w.stopped:
+		return w.stopCause
+	default:
+		return nil
 	}
 }
 

@@ -58,7 +58,7 @@ func (v *Voter) scanTimers(now time.Duration) {
 	if x.end > 0 && x.due.Len() < maxStepDueKeys {
 		budget := maxStepDueKeys
 		// The delay covers the time from a voter's save to the writer's acknowledgement.
-		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFenced,
+		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFullyFenced,
 			func(key string, slot ring.Slot, lateness time.Duration) bool {
 				if budget--; budget >= 0 && v.isOwnExpiry(slot, lateness) {
 					x.due.PushBack(key)
@@ -97,13 +97,9 @@ func (v *Voter) isOwnExpiry(slot ring.Slot, lateness time.Duration) bool {
 	return v.expirer.overdueCount <= v.expirer.takeoverLimit
 }
 
-func (v *Voter) isFenced(writer record.Writer) bool {
-	return writer.Epoch < v.writerEpochs[writer.Name]
-}
-
 // hasExpired reports whether newest, a record of key, is past its deadline or has lost its ephemeral owner.
 func (v *Voter) hasExpired(key string, newest record.Header) bool {
-	return newest.IsEphemeral && v.isFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTL(key, newest.Expiry) == 1
+	return newest.IsEphemeral && v.isFullyFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTL(key, newest.Expiry) == 1
 }
 
 func (v *Voter) startExpiries() {

@@ -66,6 +66,23 @@ func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
 	}
 }
 
+// FenceWriters stores the controller's fences. A full table skips a new name, all of whose epochs it refuses.
+func (v *Voter) FenceWriters(fences []record.Writer) {
+	v.RaiseWriterEpochs(slices.DeleteFunc(slices.Clone(fences), func(fence record.Writer) bool { return !v.hasSpaceFor(fence.Name) })...)
+}
+
+func (v *Voter) hasSpaceFor(name string) bool {
+	return v.writerEpochs[name] != 0 || v.writerSummary.byteCount < MaxWriterTableBytes
+}
+
+// GetWriterFence returns the lowest epoch of name that this node accepts.
+func (v *Voter) GetWriterFence(name string) uint64 { return v.writerEpochs[name] }
+
+// isFullyFenced reports whether the ephemeral keys of owner are due: no range can save its writes any more.
+func (v *Voter) isFullyFenced(owner record.Writer) bool {
+	return v.config.IsFullyFenced(owner, owner.Epoch < v.writerEpochs[owner.Name])
+}
+
 // admitWriter records the epoch of writer, and returns StatusOK unless it is fenced, invalid or one name too many.
 func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 	switch known := v.writerEpochs[writer.Name]; {
@@ -73,7 +90,7 @@ func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 		return wire.StatusInvalid
 	case writer.Epoch < known:
 		return wire.StatusFenced
-	case known == 0 && v.writerSummary.byteCount >= MaxWriterTableBytes:
+	case known == 0 && !v.hasSpaceFor(writer.Name):
 		return wire.StatusNoSpace
 	case writer.Epoch > known:
 		v.RaiseWriterEpochs(writer)

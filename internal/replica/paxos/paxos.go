@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -25,6 +26,8 @@ type Config struct {
 	Node *role.Node
 	// RunBarrier is replica.Replica.RunBarrier.
 	RunBarrier func(slot ring.Slot, done func(isCompleted bool))
+	// IsFullyFenced is replica.Host.IsFullyFenced.
+	IsFullyFenced func(owner record.Writer, isFenced bool) bool
 
 	RequestTimeout, RecoveryDelay          time.Duration
 	BatchKeyCount, CreditBytes, StageBytes int

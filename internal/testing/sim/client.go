@@ -69,6 +69,11 @@ func (cl *client) stop(mode stopMode) {
 	} else {
 		cl.process.PowerOff()
 	}
+	for _, call := range c.opens {
+		if call.client == cl {
+			call.end = min(call.end, c.Now())
+		}
+	}
 	for _, write := range c.history.Writes {
 		if write.Client == cl.address && write.End == history.Never {
 			write.End = c.Now()
@@ -77,17 +82,19 @@ func (cl *client) stop(mode stopMode) {
 }
 
 // openWriter replaces the client's writer. The old one keeps its incomplete operations.
-func (cl *client) openWriter(name string, options writer.Options, onOpen func()) {
-	cl.isOpening = true
-	cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {
-		cl.writer, cl.isOpening = opened, false
+func (cl *client) openWriter(name string, options writer.Options, onOpen func()) (cancel func(cause error)) {
+	call := &writerOpen{client: cl, name: name, start: cl.cluster.Now(), end: history.Never}
+	cl.isOpening, cl.cluster.opens = true, append(cl.cluster.opens, call)
+	return cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {
+		cl.writer, cl.isOpening, call.end = opened, false, cl.cluster.Now()
 		clear(cl.ownedKeys)
 		if err == nil {
+			call.epoch = opened.GetIdentity().Epoch
 			cl.cluster.logf("%s opened %v", cl.address, opened.GetIdentity())
 			cl.cluster.openedWriters = append(cl.cluster.openedWriters, opened.GetIdentity())
 			cl.cluster.expiries.ephemeralOwners = append(cl.cluster.expiries.ephemeralOwners, ephemeralOwner{opened, cl})
 			onOpen()
-		} else if !errors.Is(err, writer.ErrFenced) {
+		} else if !errors.Is(err, writer.ErrFenced) && !errors.Is(err, session.ErrUnavailable) {
 			cl.cluster.fail(fmt.Errorf("%s: open writer %q: %w", cl.address, name, err))
 		}
 	})

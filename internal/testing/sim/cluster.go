@@ -52,6 +52,7 @@ type cluster struct {
 
 	// openedWriters holds every epoch that a client has opened.
 	openedWriters []record.Writer
+	opens         []*writerOpen
 	// staleLookups holds the names that lead a process to another machine than their advertiser.
 	staleLookups map[lookup]*machine
 

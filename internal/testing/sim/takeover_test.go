@@ -30,7 +30,7 @@ func (s *scenario) watchEnd(owner *client) *time.Duration {
 	var handleEvents func([]wire.WriterEvent, error)
 	handleEvents = func(events []wire.WriterEvent, err error) {
 		require.NoError(s.t, err)
-		if slices.Contains(events, wire.WriterEvent{Name: identity.Name, Epoch: identity.Epoch}) {
+		if slices.ContainsFunc(events, func(event wire.WriterEvent) bool { return event.Epoch == identity.Epoch && !event.IsAlive }) {
 			*endedAt = s.Now()
 		} else {
 			watch.Poll(handleEvents)

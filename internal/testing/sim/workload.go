@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -55,11 +56,14 @@ func reopenWriter(cl *client, _ string) {
 // restartOwner opens name and, as a restarted owner does, often scans for its keys.
 func restartOwner(cl *client, name string) {
 	if c := cl.cluster; !cl.isOpening && cl.isActive() {
-		cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64), Lease: c.drawLease()}, func() {
+		cancel := cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64), Lease: c.drawLease()}, func() {
 			if c.random.IntN(2) == 0 {
 				scanOwnedKeys(cl, "")
 			}
 		})
+		if c.random.IntN(3) == 0 {
+			cl.process.After(drawDuration(c.random, 0, c.settings.faultDuration), func() { cancel(session.ErrUnavailable) })
+		}
 	}
 }
 
@@ -88,6 +92,7 @@ var writeActions = []weighted[clientAction]{
 	{1, newWriteAction(history.Force)},
 	{1, scanOwnedKeys},
 	{1, adoptRecentWriter},
+	{1, closeWriter},
 	{3, putWithTimer},
 }
 
@@ -116,6 +121,7 @@ func startWorkload(c *cluster) *workload {
 	for range c.settings.clientCount {
 		c.startClient()
 	}
+	c.clients[0].watchWriters()
 	w.runStep()
 	return w
 }

@@ -157,6 +157,8 @@ static void test_takeover(void) {
     CHECK(!death.is_alive && ringkv_adopt(writer, to_bytes("leased"), death.epoch, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
     CHECK(is_equal(ringkv_get_result(future, &count)->value, "gold") && count == 1);
     ringkv_free_future(future);
+    const ringkv_writer_event adoption = wait_for_event(watch);
+    CHECK(!adoption.is_alive && adoption.epoch == death.epoch);
     CHECK(ringkv_open_writer(client, "loser", NULL, &loser) == RINGKV_OK && RUN(ringkv_adopt, loser, to_bytes("leased"), death.epoch) == RINGKV_FENCED);
     CHECK(ringkv_close_writer(loser) == RINGKV_OK && ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, 10) == RINGKV_PENDING);
     ringkv_close_writer_watch(watch);

@@ -1,0 +1,85 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxQueriedWriters keeps a wire.ActionCheckFences far under the size of a message.
+const maxQueriedWriters = 1 << 14
+
+// fenceQueries asks the leader about the owners of this node's ephemeral keys.
+type fenceQueries struct {
+	// fencedEpochs has the highest epoch of each name that is known to be fully fenced. Each name is in the node's table of writers too.
+	fencedEpochs map[string]uint64
+	queued       map[record.Writer]struct{}
+	// isRunning is set from the scheduling of a query until the next may start.
+	isRunning bool
+}
+
+// IsFullyFenced reports whether the node has learned that no range can save a write of owner. If it has not, and
+// owner isFenced at this node or may be unknown to the leader after a recovery, it asks the leader for a later call.
+func (c *Controller) IsFullyFenced(owner record.Writer, isFenced bool) bool {
+	q := &c.fenceQueries
+	if !isFenced && placement.GetGroup(owner.Epoch) >= placement.GetGroup(c.getRingVersion()) {
+		return false
+	}
+	if owner.Epoch <= q.fencedEpochs[owner.Name] {
+		return true
+	}
+	if len(q.queued) < maxQueriedWriters {
+		q.queued[owner] = struct{}{}
+	}
+	if !q.isRunning {
+		q.isRunning = true
+		c.config.Loop.Defer(c.queryFences)
+	}
+	return false
+}
+
+func (c *Controller) queryFences() {
+	q := &c.fenceQueries
+	maps.DeleteFunc(q.queued, func(owner record.Writer, _ struct{}) bool { return owner.Epoch <= q.fencedEpochs[owner.Name] })
+	if q.isRunning = len(q.queued) > 0 && !c.isClosed; !q.isRunning {
+		return
+	}
+	owners := slices.SortedFunc(maps.Keys(q.queued), func(a, b record.Writer) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Name, b.Name))
+	})
+	clear(q.queued)
+	c.commands.forwardCommand(wire.Command{Action: wire.ActionCheckFences, Writers: owners}, func(reply wire.CommandReply) {
+		if reply.Status == wire.StatusInvalid {
+			// A leader of format version 2 confirms no fence, so this node's own table decides.
+			reply.FencedWriters = slices.DeleteFunc(slices.Clone(owners), func(owner record.Writer) bool {
+				fence, _ := c.config.Host.GetWriterFence(owner.Name)
+				return fence <= owner.Epoch
+			})
+		}
+		for _, owner := range reply.FencedWriters {
+			q.fencedEpochs[owner.Name] = max(q.fencedEpochs[owner.Name], owner.Epoch)
+		}
+		if len(reply.FencedWriters) == len(owners) {
+			c.config.Loop.Defer(c.queryFences)
+		} else {
+			c.config.Loop.After(c.config.getHeartbeatInterval()/4, c.queryFences)
+		}
+	})
+}
+
+// checkFences needs no commit: a deposed leader knows less, and a fence is never withdrawn.
+func (l *leader) checkFences(owners []record.Writer) wire.CommandReply {
+	reply := wire.CommandReply{IsDone: true}
+	for _, owner := range owners {
+		if l.replica.state.isFullyFenced(storedWriter(owner)) {
+			reply.FencedWriters = append(reply.FencedWriters, owner)
+		} else {
+			l.leases.restoreLease(storedWriter(owner), 0)
+		}
+	}
+	return reply
+}

@@ -1,0 +1,187 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// maxWritersPerEntry keeps an entry, and a wire.FenceBatch, under the size of a Raft message.
+	maxWritersPerEntry = 512
+	// maxFenceWaiters limits the closes of one name whose replies wait for its fence.
+	maxFenceWaiters = 8
+)
+
+// fenceTracker sends the fence of each epoch that ends to every node, and commits its confirmation
+// once a quorum of every range has stored it. A new leader sends the unconfirmed ones again.
+type fenceTracker struct {
+	leader *leader
+	// pending is ordered by sequence, and has at most one element for each name.
+	pending                  []pendingFence
+	lastSequence             uint64
+	isScheduled, isProposing bool
+}
+
+type pendingFence struct {
+	sequence uint64
+	fence    record.Writer
+	waiters  []func()
+}
+
+func newFenceTracker(l *leader) *fenceTracker {
+	t := &fenceTracker{leader: l}
+	names := slices.Sorted(maps.Keys(l.replica.state.Writers))
+	// A replica that has restarted or got a snapshot has not applied every entry itself.
+	l.replica.fenceWriters(names)
+	for _, name := range names {
+		t.appendFence(name, nil)
+	}
+	return t
+}
+
+// fenceWriters passes the fences of names to this node, from which they spread between neighbors. Every replica does so.
+func (r *raftReplica) fenceWriters(names []string) {
+	var fences []record.Writer
+	for _, name := range names {
+		if epoch := r.state.Writers[name].getFence(); epoch != 0 {
+			fences = append(fences, record.Writer{Name: name, Epoch: epoch})
+		}
+	}
+	if len(fences) > 0 {
+		r.config.Host.FenceWriters(fences)
+	}
+}
+
+func (t *fenceTracker) findFence(name string) int {
+	return slices.IndexFunc(t.pending, func(pending pendingFence) bool { return pending.fence.Name == name })
+}
+
+// appendFence queues the fence of name, or calls waiters if that is confirmed.
+func (t *fenceTracker) appendFence(name string, waiters []func()) {
+	current := t.leader.replica.state.Writers[name]
+	if current.UnfencedEpoch == 0 {
+		for _, waiter := range waiters {
+			waiter()
+		}
+		return
+	}
+	t.lastSequence++
+	t.pending = append(t.pending, pendingFence{sequence: t.lastSequence, fence: record.Writer{Name: name, Epoch: current.getFence()}, waiters: waiters})
+	t.scheduleStep()
+}
+
+// updateFence follows an entry that may have changed name.
+func (t *fenceTracker) updateFence(name string) {
+	var waiters []func()
+	if index := t.findFence(name); index >= 0 {
+		if current := t.leader.replica.state.Writers[name]; current.UnfencedEpoch != 0 && current.getFence() == t.pending[index].fence.Epoch {
+			return
+		}
+		waiters = t.pending[index].waiters
+		t.pending = slices.Delete(t.pending, index, index+1)
+	}
+	t.appendFence(name, waiters)
+}
+
+// waitForFence calls done once the fence of name is confirmed, or at once if too many wait for it.
+func (t *fenceTracker) waitForFence(name string, done func()) {
+	if index := t.findFence(name); index >= 0 && len(t.pending[index].waiters) < maxFenceWaiters {
+		t.pending[index].waiters = append(t.pending[index].waiters, done)
+	} else {
+		done()
+	}
+}
+
+// scheduleStep follows any event that may let a fence be sent or confirmed. The delay grows with
+// the node count, so that a step's cost is a constant share of the leader's time.
+func (t *fenceTracker) scheduleStep() {
+	if l := t.leader; !t.isScheduled && len(t.pending) > 0 {
+		t.isScheduled = true
+		l.config.Loop.After(l.getVersionInterval(), func() {
+			if t.isScheduled = false; !l.isStopped {
+				t.sendFences()
+				t.confirmFences()
+			}
+		})
+	}
+}
+
+// listFences returns up to maxWritersPerEntry of the fences after sequence first, up to last, and the sequence that they cover.
+func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, covered uint64) {
+	start, _ := slices.BinarySearchFunc(t.pending, first+1, func(pending pendingFence, sequence uint64) int { return cmp.Compare(pending.sequence, sequence) })
+	for _, pending := range t.pending[start:min(len(t.pending), start+maxWritersPerEntry)] {
+		if pending.sequence <= last {
+			fences, covered = append(fences, pending.fence), pending.sequence
+		}
+	}
+	return fences, covered
+}
+
+// sendFences keeps one batch outstanding in each session.
+func (t *fenceTracker) sendFences() {
+	for _, node := range t.leader.getRing().Nodes {
+		open := t.leader.getRecord(node.ID).session
+		if open == nil || open.connection.GetFormatVersion() < 3 || open.storedFenceSequence < open.sentFenceSequence {
+			continue
+		}
+		if fences, covered := t.listFences(open.sentFenceSequence, t.lastSequence); len(fences) > 0 {
+			open.sentFenceSequence = covered
+			open.connection.Send(&wire.FenceBatch{Sequence: covered, Fences: fences})
+		}
+	}
+}
+
+func (t *fenceTracker) handleReply(connection eventloop.Connection, reply *wire.FenceBatchReply) {
+	if open := t.leader.sessions[connection]; open != nil && reply.Sequence == open.sentFenceSequence {
+		open.storedFenceSequence = reply.Sequence
+		t.scheduleStep()
+	}
+}
+
+// getStoredSequence returns the sequence up to which a quorum of voters has stored the pending fences.
+func (t *fenceTracker) getStoredSequence(voters []ring.NodeID) uint64 {
+	sequences := make([]uint64, max(len(voters), ring.QuorumSize))
+	for index, id := range voters {
+		switch node := t.leader.getRecord(id); {
+		case node == nil || node.session == nil || !t.leader.isAdmitted(node.session):
+		case node.session.connection.GetFormatVersion() < 3:
+			sequences[index] = math.MaxUint64 // It gets fences only from its neighbors, and cannot confirm them.
+		default:
+			sequences[index] = node.session.storedFenceSequence
+		}
+	}
+	slices.Sort(sequences)
+	return sequences[len(sequences)-ring.QuorumSize]
+}
+
+func (t *fenceTracker) confirmFences() {
+	if t.isProposing {
+		return
+	}
+	stored, ranges := t.lastSequence, t.leader.getRing().Ranges
+	for index := range ranges {
+		if stored = min(stored, t.getStoredSequence(ranges[index].Voters)); ranges[index].IsSwapping() {
+			stored = min(stored, t.getStoredSequence(ranges[index].Previous))
+		}
+	}
+	var confirmed []storedWriter
+	fences, _ := t.listFences(0, stored)
+	for _, fence := range fences {
+		confirmed = append(confirmed, storedWriter(fence))
+	}
+	if t.isProposing = len(confirmed) > 0; t.isProposing {
+		t.leader.propose(entry{ConfirmedFences: confirmed}, func(reply wire.CommandReply) {
+			// After a failure, the next tick tries again.
+			if t.isProposing = false; reply.Status == wire.StatusOK {
+				t.scheduleStep()
+			}
+		})
+	}
+}

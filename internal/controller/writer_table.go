@@ -1,0 +1,167 @@
+package controller
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxWriterBytes limits the sum of getWriterEntryBytes over the writer table, which is part of each snapshot.
+const maxWriterBytes = 4 << 20
+
+// storedWriter is the stored form of a record.Writer.
+type storedWriter struct {
+	Name  string `json:"Name"`
+	Epoch uint64 `json:"Epoch"`
+}
+
+// writerEntry describes the last epoch of a name.
+type writerEntry struct {
+	Epoch     uint64           `json:"Epoch"`
+	IsRetired bool             `json:"IsRetired"`
+	State     wire.WriterState `json:"State,omitempty"`
+	// LeaseMilliseconds is zero unless the epoch is open and has a lease.
+	LeaseMilliseconds int64 `json:"Lease,omitempty"`
+	// UnfencedEpoch, unless zero, is the lowest epoch that has ended and that some range may still accept.
+	UnfencedEpoch uint64 `json:"Unfenced,omitempty"`
+	// AdoptionFence exceeds Epoch+1, so that the nodes' tables tell an adopted name from a closed one.
+	AdoptionFence uint64 `json:"AdoptionFence,omitempty"`
+	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of maintenance opens.
+	RetryID        uint64 `json:"RetryID,omitempty"`
+	ResumableEpoch uint64 `json:"Resumable,omitempty"`
+}
+
+func (e writerEntry) isOpen() bool { return e.State == wire.WriterAlive && !e.IsRetired }
+
+// getFence returns the lowest epoch that nodes may still accept, or zero if the controller has nothing to fence.
+func (e writerEntry) getFence() uint64 {
+	switch {
+	case e.State != wire.WriterAlive:
+		return max(e.Epoch+1, e.AdoptionFence)
+	case e.UnfencedEpoch != 0:
+		return e.Epoch
+	default:
+		return 0
+	}
+}
+
+// hasEnded reports whether the table proves that writer's epoch is over.
+func (s *state) hasEnded(writer storedWriter) bool {
+	current, exists := s.Writers[writer.Name]
+	if !exists {
+		// Only names that have ended are evicted.
+		return s.FormatVersion >= 3 && writer.Epoch <= s.LastWriterEpoch && !s.isBeforeRecovery(writer.Epoch)
+	}
+	return current.Epoch > writer.Epoch || current.Epoch == writer.Epoch && !current.isOpen()
+}
+
+// isFullyFenced reports whether writer has ended, and no range can save its writes.
+func (s *state) isFullyFenced(writer storedWriter) bool {
+	unfencedEpoch := s.Writers[writer.Name].UnfencedEpoch
+	return s.hasEnded(writer) && (unfencedEpoch == 0 || writer.Epoch < unfencedEpoch)
+}
+
+// isBeforeRecovery reports whether an earlier Raft group issued epoch. The table may have lost its entry.
+func (s *state) isBeforeRecovery(epoch uint64) bool {
+	return placement.GetGroup(epoch) < placement.GetGroup(s.LastWriterEpoch)
+}
+
+// applyEpochEnd closes writer or ends its lease, unless the name has moved on.
+func (s *state) applyEpochEnd(writer storedWriter, isClose bool) {
+	current := s.Writers[writer.Name]
+	if current.Epoch == 0 || current.Epoch != writer.Epoch || !current.isOpen() {
+		return
+	}
+	current.State = wire.WriterClosed
+	if current.LeaseMilliseconds > 0 && !isClose {
+		current.State = wire.WriterLeaseLapsed
+	}
+	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)
+	s.Writers[writer.Name] = current
+}
+
+// applyConfirmedFence records that a quorum of every range refuses the epochs below that of fence.
+func (s *state) applyConfirmedFence(fence storedWriter) {
+	current := s.Writers[fence.Name]
+	if current.UnfencedEpoch == 0 {
+		return
+	}
+	if current.UnfencedEpoch = max(current.UnfencedEpoch, fence.Epoch); current.UnfencedEpoch >= current.getFence() {
+		current.UnfencedEpoch = 0
+	}
+	s.Writers[fence.Name] = current
+}
+
+// applyLeaseRestoration enters a leased epoch that a recovery has lost, or corrects its lease.
+func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
+	if s.hasEnded(lost.Writer) || !s.reserveWriterEntry(lost.Writer.Name) {
+		return
+	}
+	s.Writers[lost.Writer.Name] = writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
+}
+
+func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + 52 }
+
+// reserveWriterEntry counts a new name against maxWriterBytes, and reports whether the table can hold name.
+func (s *state) reserveWriterEntry(name string) bool {
+	if _, exists := s.Writers[name]; exists {
+		return true
+	}
+	entryBytes := getWriterEntryBytes(name)
+	for s.WriterBytes+entryBytes > maxWriterBytes {
+		// A lapsed name may yet be adopted, and the nodes' tables do not hold a ResumableEpoch.
+		if !s.evictOlderHalf(func(e writerEntry) bool {
+			return e.isEvictable() && e.State != wire.WriterLeaseLapsed && e.ResumableEpoch == 0
+		}) &&
+			!s.evictOlderHalf(writerEntry.isEvictable) {
+			return false
+		}
+	}
+	s.WriterBytes += entryBytes
+	return true
+}
+
+// isEvictable reports whether the name has ended, and a quorum of every range holds its fence.
+func (e writerEntry) isEvictable() bool { return e.State != wire.WriterAlive && e.UnfencedEpoch == 0 }
+
+// reserveWriterEntryV2 is reserveWriterEntry as replicas of format version 2 apply it. They evict open names too.
+func (s *state) reserveWriterEntryV2(change *writerChange) bool {
+	if _, exists := s.Writers[change.Name]; exists {
+		return true
+	}
+	entryBytes := getWriterEntryBytes(change.Name)
+	if s.WriterBytes+entryBytes > maxWriterBytes {
+		s.evictOlderHalf(func(e writerEntry) bool { return !e.IsRetired && e.LeaseMilliseconds == 0 })
+	}
+	if (change.IsRetirement || change.LeaseMilliseconds > 0) && s.WriterBytes+entryBytes > maxWriterBytes {
+		return false
+	}
+	s.WriterBytes += entryBytes
+	return true
+}
+
+// evictOlderHalf removes half of the entries that isCandidate accepts, and reports whether there was one.
+func (s *state) evictOlderHalf(isCandidate func(writerEntry) bool) bool {
+	var candidates []storedWriter
+	for name, current := range s.Writers {
+		if isCandidate(current) {
+			candidates = append(candidates, storedWriter{Name: name, Epoch: current.Epoch})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b storedWriter) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Name, b.Name)) })
+	for _, evicted := range candidates[:(len(candidates)+1)/2] {
+		delete(s.Writers, evicted.Name)
+		s.WriterBytes -= getWriterEntryBytes(evicted.Name)
+	}
+	return len(candidates) > 0
+}
+
+func (s *state) listWriters() (writers []wire.WriterStatus) {
+	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
+		writers = append(writers, wire.WriterStatus{Name: name, Epoch: s.Writers[name].Epoch, IsRetired: s.Writers[name].IsRetired})
+	}
+	return writers
+}

@@ -1,0 +1,149 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// testTable is a state with the table of writer epochs that the nodes keep.
+type testTable struct {
+	*state
+	nodeFences map[string]uint64
+	crowdCount int
+}
+
+func newTestTable() *testTable {
+	table := &testTable{state: newState(nil), nodeFences: map[string]uint64{}}
+	table.FormatVersion = wire.FormatVersion
+	return table
+}
+
+func (t *testTable) openName(name string, expectedEpoch *uint64, guard wire.OpenGuard) wire.CommandReply {
+	guard.SeenEpoch = t.Writers[name].Epoch
+	reply := t.applyWriterOpen(&writerChange{Name: name, ExpectedEpoch: expectedEpoch, Guard: &guard, NodeFence: t.nodeFences[name]})
+	if reply.Status == wire.StatusOK {
+		t.nodeFences[name] = reply.Epoch
+	}
+	return reply
+}
+
+func (t *testTable) startWriter(name string) storedWriter {
+	return storedWriter{Name: name, Epoch: t.openName(name, nil, wire.OpenGuard{}).Epoch}
+}
+
+func (t *testTable) confirmFence(name string) {
+	t.nodeFences[name] = t.Writers[name].getFence()
+	t.applyConfirmedFence(storedWriter{Name: name, Epoch: t.nodeFences[name]})
+}
+
+func (t *testTable) closeWriter(writer storedWriter) {
+	t.applyEpochEnd(writer, true)
+	t.confirmFence(writer.Name)
+}
+
+func (t *testTable) openOtherName() (storedWriter, wire.Status) {
+	t.crowdCount++
+	name := fmt.Sprintf("%0250d", t.crowdCount)
+	reply := t.openName(name, nil, wire.OpenGuard{})
+	return storedWriter{Name: name, Epoch: reply.Epoch}, reply.Status
+}
+
+// cycleOtherNames opens and closes more names than the table holds.
+func (t *testTable) cycleOtherNames() {
+	for range 2 * maxWriterBytes / 250 {
+		other, _ := t.openOtherName()
+		t.closeWriter(other)
+	}
+}
+
+func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
+	table := newTestTable()
+	table.startWriter("open")
+	table.applyEpochEnd(table.startWriter("unconfirmed"), true)
+	table.applyWriterOpen(&writerChange{Name: "retired", IsRetirement: true})
+	table.applyEpochEnd(storedWriter{Name: "lapsed", Epoch: table.applyWriterOpen(&writerChange{Name: "lapsed", LeaseMilliseconds: 1}).Epoch}, false)
+	table.confirmFence("lapsed")
+	table.closeWriter(table.startWriter("closed"))
+	table.cycleOtherNames()
+	require.NotContains(t, table.Writers, "closed")
+	require.Contains(t, table.Writers, "lapsed")
+
+	status := wire.StatusOK
+	for range maxWriterBytes / 250 {
+		_, status = table.openOtherName()
+	}
+	require.Equal(t, wire.StatusNoSpace, status)
+	require.LessOrEqual(t, len(encodeJSON(table.Writers)), maxWriterBytes)
+	for _, name := range []string{"open", "unconfirmed", "retired"} {
+		require.Contains(t, table.Writers, name)
+	}
+	require.NotZero(t, table.startWriter("open").Epoch)
+}
+
+func TestEvictedNameIsUnchangedOnlyAtItsLastEpoch(t *testing.T) {
+	table := newTestTable()
+	rescuer, superseded, successor := table.startWriter("rescuer"), table.startWriter("zone"), table.startWriter("zone")
+	table.closeWriter(successor)
+	adopted := table.startWriter("adopted")
+	table.closeWriter(adopted)
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: adopted}).Status)
+	table.confirmFence(adopted.Name)
+	table.cycleOtherNames()
+	require.NotContains(t, table.Writers, "zone")
+	require.NotContains(t, table.Writers, "adopted")
+
+	for _, refused := range []storedWriter{{Name: "zone"}, superseded, adopted} {
+		require.Equal(t, wire.StatusFenced, table.openName(refused.Name, &refused.Epoch, wire.OpenGuard{}).Status, "%v", refused)
+		require.True(t, table.isFullyFenced(refused))
+	}
+	for _, accepted := range []storedWriter{successor, {Name: "new"}} {
+		require.Equal(t, wire.StatusOK, table.openName(accepted.Name, &accepted.Epoch, wire.OpenGuard{}).Status, "%v", accepted)
+	}
+}
+
+func TestMaintenanceIsNoSuccessor(t *testing.T) {
+	table := newTestTable()
+	superseded, zone := table.startWriter("zone"), table.startWriter("zone")
+	table.closeWriter(zone)
+	for range 2 {
+		table.cycleOtherNames()
+		table.closeWriter(storedWriter{Name: "zone", Epoch: table.openName("zone", nil, wire.OpenGuard{IsMaintenance: true}).Epoch})
+	}
+	require.Equal(t, wire.StatusFenced, table.openName("zone", &superseded.Epoch, wire.OpenGuard{}).Status)
+	require.Equal(t, wire.StatusOK, table.openName("zone", &zone.Epoch, wire.OpenGuard{}).Status)
+	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, wire.OpenGuard{}).Status)
+}
+
+func TestRetryIDOutlastsOnlyItsOwnEpochs(t *testing.T) {
+	table := newTestTable()
+	zone, guard := table.startWriter("zone"), wire.OpenGuard{RetryID: 7}
+	for range 3 {
+		require.Equal(t, wire.StatusOK, table.openName("zone", &zone.Epoch, guard).Status)
+	}
+	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, wire.OpenGuard{RetryID: 8}).Status)
+	table.startWriter("zone")
+	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, guard).Status)
+}
+
+// An older replica would ignore the guard, and issue an epoch that the others refuse.
+func TestGuardAppliesOnlyOnceEveryReplicaIsUpgraded(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	outdated := c.nodes[2]
+	outdated.process.FormatVersion = wire.MinFormatVersion
+	c.repeatUntilDone(c.newInitCommand())
+	c.waitUntilHealthy(time.Second)
+	staleOpen := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Guard: &wire.OpenGuard{SeenEpoch: 1000}}
+	require.Equal(t, wire.StatusOK, c.runCommand(staleOpen).Status)
+
+	outdated.crash()
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, wire.StatusOK, c.runCommand(staleOpen).Status)
+	outdated.start()
+	c.waitUntilHealthy(10 * time.Second)
+	require.Equal(t, wire.StatusPreempted, c.runCommand(staleOpen).Status)
+}

@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// followWriter returns the last event of name that a new client has received.
+func (s *scenario) followWriter(name string) *wire.WriterEvent {
+	watch, last := s.startWriter("watcher").dispatcher.NewWriterWatch(name), &wire.WriterEvent{}
+	var handleEvents func([]wire.WriterEvent, error)
+	handleEvents = func(events []wire.WriterEvent, err error) {
+		require.NoError(s.t, err)
+		for _, event := range events {
+			*last = event
+		}
+		watch.Poll(handleEvents)
+	}
+	watch.Poll(handleEvents)
+	return last
+}
+
+// openWith returns the writer that cl opens, or nil if the name is fenced.
+func (s *scenario) openWith(cl *client, name string, options writer.Options) *writer.Writer {
+	s.t.Helper()
+	cl.openWriter(name, options, func() {})
+	s.requireThat("the open of "+name, func() bool { return !cl.isOpening })
+	return cl.writer
+}
+
+// Each case delays the request of one round, so that it reaches the leader after the open of another process.
+func TestFailedOpenFencesNoLaterOne(t *testing.T) {
+	for name, passedCount := range map[string]int{"first request": 0, "second request": 1} {
+		t.Run(name, func(t *testing.T) {
+			runDirected(t, 3, func(s *scenario) {
+				failing, later, remainingCount := s.startWriter("zone"), s.startWriter("other"), passedCount
+				var passed wire.Message
+				s.HoldMessages(func(from, _ string, message wire.Message) bool {
+					if _, isOpen := message.(*wire.GuardedOpenWriter); !isOpen || from != failing.address {
+						return false
+					}
+					if remainingCount > 0 {
+						remainingCount, passed = remainingCount-1, message
+					}
+					return message != passed
+				})
+				var failure error
+				cancel := failing.dispatcher.OpenWriter("zone", writer.Options{Lease: testLease}, func(_ *writer.Writer, err error) { failure = err })
+				s.advanceTime(50 * millisecond)
+				cancel(session.ErrUnavailable)
+				require.ErrorIs(s.t, failure, session.ErrUnavailable)
+
+				opened, last := s.openWith(later, "zone", writer.Options{Lease: testLease}), s.followWriter("zone")
+				s.HoldMessages(nil)
+				s.advanceTime(2 * testLease)
+				require.Equal(s.t, wire.WriterEvent{Name: "zone", Epoch: opened.GetIdentity().Epoch, IsAlive: true}, *last)
+				s.saveThroughClient(later, history.Put, s.key)
+			})
+		})
+	}
+}
+
+// The first call gets an epoch, whose lease lapses before the call is repeated.
+func TestInterruptedConditionalOpenDoesNotFailItsRetry(t *testing.T) {
+	for name, isHeld := range map[string]func(wire.Message) bool{
+		"before the epoch":  func(message wire.Message) bool { _, isReply := message.(*wire.OpenWriterReply); return isReply },
+		"before the fences": func(message wire.Message) bool { _, isReply := message.(*wire.FenceReply); return isReply },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirected(t, 3, func(s *scenario) {
+				zone, last := s.startWriter("zone"), s.followWriter("zone")
+				options := writer.Options{IsConditional: true, ExpectedEpoch: zone.writer.GetIdentity().Epoch, Lease: testLease}
+				s.HoldMessages(func(_, to string, message wire.Message) bool { return to == zone.address && isHeld(message) })
+				cancel := zone.dispatcher.OpenWriter("zone", options, func(_ *writer.Writer, err error) { require.Error(s.t, err) })
+				s.advanceTime(9 * millisecond)
+				cancel(session.ErrUnavailable)
+				s.HoldMessages(nil)
+				s.requireThat("the end of the unused epoch", func() bool { return last.Epoch > options.ExpectedEpoch && !last.IsAlive })
+
+				require.NotNil(s.t, s.openWith(zone, "zone", options))
+				s.saveThroughClient(zone, history.Put, s.key)
+				require.Nil(s.t, s.openWith(zone, "zone", options), "only one call succeeds")
+			})
+		})
+	}
+}
+
+// The zone is cut off together with two voters of one range, and its ephemeral key is in another.
+func TestWriterIsAliveWhileARangeCanSaveItsWrites(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		index := slices.IndexFunc(s.ring.Ranges, func(current ring.Range) bool {
+			return len(slices.DeleteFunc(slices.Clone(current.Voters), s.getRange().HasVoter)) == 2
+		})
+		if index < 0 {
+			s.t.Fatal("no range shares only one voter with that of the key")
+		}
+		zone, last := s.startLeasedWriter("zone"), s.followWriter("zone")
+		minority := []string{zone.address}
+		for _, id := range slices.DeleteFunc(slices.Clone(s.ring.Ranges[index].Voters), s.getRange().HasVoter) {
+			minority = append(minority, s.findMachineByID(id).address)
+		}
+		require.Equal(s.t, history.Saved, s.awaitOutcome(zone.submitTimedPut(s.key, writer.Timer{IsEphemeral: true})))
+		identity := zone.writer.GetIdentity()
+		s.Partition(minority, slices.DeleteFunc(s.listAddresses(), func(address string) bool { return slices.Contains(minority, address) }))
+
+		s.requireThat("the lapse", func() bool { return last.State == wire.WriterLeaseLapsed })
+		s.advanceTime(4 * testLease)
+		require.NotNil(s.t, s.findAcceptingRange(identity))
+		require.True(s.t, last.IsAlive)
+		require.True(s.t, s.getState(s.a).Saved.IsEphemeral)
+
+		s.Heal()
+		s.requireThat("the end", func() bool { return !last.IsAlive && !s.getState(s.a).Saved.IsEphemeral })
+		require.Nil(s.t, s.findAcceptingRange(identity))
+	})
+}
+
+func TestIdleWriterLearnsOfItsFence(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		idle := s.startWriter("zone").writer
+		s.startWriter("zone")
+		s.advanceTime(2 * s.settings.writer.FenceTimeout)
+		require.ErrorIs(s.t, idle.Err(), writer.ErrFenced)
+	})
+}
+
+// All five controller replicas lose their disks, and with them the leases.
+func TestLeasesSurviveTheLossOfTheController(t *testing.T) {
+	runDirected(t, 7, func(s *scenario) {
+		var survivor *machine
+		for _, member := range s.ring.Nodes {
+			if !slices.Contains(s.ring.Controllers, member.ID) {
+				survivor = s.findMachineByID(member.ID)
+			}
+		}
+		s.settings.keys = nil
+		for slot := 0; len(s.settings.keys) < 2; slot++ {
+			if key := formatValue(slot, 0); slices.Contains(s.listVoters(key), survivor) {
+				s.settings.keys = append(s.settings.keys, key)
+			}
+		}
+		dead, live := s.startLeasedWriter("dead"), s.startLeasedWriter("live")
+		for index, zone := range []*client{dead, live} {
+			require.Equal(s.t, history.Saved, s.awaitOutcome(zone.submitTimedPut(s.settings.keys[index], writer.Timer{IsEphemeral: true})))
+		}
+		s.advanceTime(50 * millisecond)
+		dead.stop(losePower)
+		s.hasAcceptedLoss = true
+		for _, id := range s.ring.Controllers {
+			s.replaceDisk(s.findMachineByID(id), vfs.NewMemory())
+			s.startNode(s.findMachineByID(id))
+		}
+		isRecovered := false
+		s.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) { isRecovered = true })
+		s.requireThat("the recovery", func() bool { return isRecovered })
+
+		getSaved := func(index int) record.Header {
+			state, _ := survivor.node.GetStore().Get(s.settings.keys[index])
+			return state.Saved
+		}
+		s.requireThat("the expiry of the dead zone's key", func() bool { return !getSaved(0).IsEphemeral })
+		require.True(s.t, getSaved(1).IsEphemeral)
+		require.NoError(s.t, live.writer.Err())
+		last := s.followWriter("live")
+		live.stop(losePower)
+		s.advanceTime(2 * testLease)
+		require.Equal(s.t, wire.WriterLeaseLapsed, last.State, "the zone has its own lease again")
+	})
+}
