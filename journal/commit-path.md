@@ -102,3 +102,10 @@ A saved mark is one operation for each key, of about 30 bytes instead of 70. One
 estimated 25 bytes and no CPU time as its gain, and did not build it. The store does not copy values into memory of its own: the received value is the cache's entry.
 
 A prefetch through the handle of a removed key read a stale link, and could panic. The cleaner's use of it exposed that in the corruption test.
+
+## Later
+
+The policy for overlapping commits (`storage/wal/overlap.go`, last in `64074c6`) is deleted, since no real disk gained by it. One requested commit is in flight; full frames still overlap.
+
+A write through io_uring can outlive its process. A killed node's lock was released while a held commit was still in flight, and its successor began to vote. Registering the lock
+file with the ring would also have kept the lock, but ties the loop to the directory. Instead every open file has a shared `flock`, which the kernel keeps until its last request ends, and a start waits for those.

@@ -130,3 +130,34 @@ healthy writes. The simulator showed it once its disk could serve flushes in tur
 The lag is not cured. The last row points at segment turnover. A new 16 MiB file takes several syncs in sequence, probably as long as the load needs to fill one, so that the log waits for files.
 Barriers then take 2 to 8 s. Views change source when the fault starts, and a trace showed their reconciles waiting for up to three barriers in sequence. Sharing one sync
 among several new files is the next step. It touches the full-disk reserve, and was not tried.
+
+## Measuring the disk instead of guessing
+
+This replaces the probes, the congestion mode and both slow-disk modes above (last in `64074c6`). With 400 ms flushes under 8,000 new keys a second on three real nodes, a save took
+6 to 9 s at p99, and overload seeds 419 and 462 saved 75 and 74% of capacity. The log now reports the time of its last commit with at most 256 KiB in flight. The limiter keeps a
+throughput, and its limit is that times the target: three such commits or twice the base latency, plus 20 ms. A slower disk therefore raises the limit at its first commit.
+
+The limit was only one of four causes. The others, found in a simulation of that load:
+
+| cause | change |
+|---|---|
+| A neighbor's credit of 8 MiB returns after its commit, which capped an origin at 7 to 10 MB/s | Credit grows with the disk's latency, up to 4 times |
+| A new log file took two syncs in sequence, so files came at 20 MB/s | Spare files are allocated beside the assignments, while space is ample |
+| A neighbor that was only flushing was suspected, and clients moved their requests. Moved phase 1 requests preempt each other | The silence allowed includes two commits of the node's own disk. A node reports its running commit too |
+| A window doubled once in each slow round trip | The first window grows with the disk's latency |
+
+With the limiter alone the slowest simulated save took 10.8 s. With all four, which were not measured one by one, it takes 2.3 s: two flushes for the first window, and two for each phase.
+On real processes and a busy machine the p99 was 1.9 and 2.5 s with the client's newer choice of origins, and 3.2 and 7.4 s with the older, whose hedges then did the harm.
+
+A path can also become slow where no disk shows it. After a cut the load is limited, so the base latency never rose again: with 40 ms more round trip, the queue model stayed at 2,100 of 10,000 writes/s.
+
+| rule (all simulated) | result |
+|---|---|
+| At a limit of up to 2 or 4 minimums, adopt the latency as the base | A 10 Mbit/s link is always there, and its queue became the base: 2 and 5 of 100 seeds failed |
+| The same, only below the usual throughput | One noisy round was enough: seed 497 saved 67% |
+| **The same for four rounds in sequence** | Seeds 401 to 500 pass |
+| Also estimate throughput from the open cost, since slow disks save in bursts | Too high at the start of a spike: a quiet writer waited 11 s in the queue model |
+| Adopt the latency of any unlimited round near the usual throughput | Seeds 48, 446 and 488 failed |
+
+A loaded disk with slow flushes gets no small commit, so a change from 400 to 800 ms went unseen, and cuts let the backlog grow. Comparing each commit with the last one of its size noticed it on
+one node of three. Above 250 ms, which no lack of bandwidth explains, every commit now counts.

@@ -135,7 +135,7 @@ func New(config Config) *Replica {
 		OnSaved: config.Host.HandleSaved, OnGroupedSaved: config.Host.HandleGroupedSaved, MarkActive: r.markActive,
 		Peers: peer.NewSet(peer.Config{
 			Loop: config.Loop, Network: config.Network, Logger: config.Logger, Handler: peerHandler{r},
-			Address: config.Address, ResolveAddress: config.Host.ResolveAddress,
+			Address: config.Address, ResolveAddress: config.Host.ResolveAddress, GetCommitTime: config.Store.GetCommitTime,
 			SuspicionTimeout: config.SuspicionTimeout, RequestTimeout: config.RequestTimeout, RetryInterval: config.IdlePullInterval,
 		}),
 	}

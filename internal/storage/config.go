@@ -51,8 +51,8 @@ type Config struct {
 	MaxOpenFiles int
 	// SegmentBytes is the size of a segment file. Default 16 MiB.
 	SegmentBytes int64
-	// MaxConcurrentCommits fixes the bound on the group commits in flight, for tests. By default
-	// they overlap only on a slow disk that serves them in parallel.
+	// MaxConcurrentCommits bounds the requested group commits in flight. Default 1: more shorten a write only on a slow disk
+	// that serves flushes in parallel, and cost CPU time on any other. See journal/commit-path.md.
 	MaxConcurrentCommits int
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration
@@ -77,6 +77,7 @@ func (c *Config) applyDefaults() error {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<60)
 	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 16384)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
+	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)

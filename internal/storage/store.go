@@ -10,6 +10,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
@@ -140,6 +141,12 @@ func (s *Store) Sync(done func()) { s.log.Sync(done) }
 // GetUnsyncedBytes returns the size of the mutations that are not durable. The
 // caller bounds it by delaying its appends.
 func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }
+
+// GetDiskLatency returns the time that the disk needs for a commit that meets no backlog.
+func (s *Store) GetDiskLatency() time.Duration { return s.log.GetDiskLatency() }
+
+// GetCommitTime returns GetDiskLatency, or the age of the oldest commit in flight if that is higher.
+func (s *Store) GetCommitTime() time.Duration { return s.log.GetCommitTime() }
 
 // IsDamaged reports whether [Open] found corruption other than a torn tail. The
 // store then holds what could be salvaged, which may lack keys or include

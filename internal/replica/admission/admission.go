@@ -18,12 +18,11 @@ import (
 )
 
 const (
-	// A request expires in the queue after targetFactor target latencies, and no sooner than minExpiry,
-	// which is half of a client's timeout. A refusal before that would only have the value sent again.
-	targetFactor = 8
-	minExpiry    = 5 * time.Second
-	// A flow's peak cost is forgotten after as many target latencies, and no sooner than minPeakLifetime.
-	minPeakLifetime = time.Second
+	// queueTimeout is half of a client's timeout. A refusal before that would only have the value sent again.
+	queueTimeout = 5 * time.Second
+	// A flow's peak cost is forgotten after peakLifetimeFactor target latencies, and no sooner than minPeakLifetime.
+	peakLifetimeFactor = 8
+	minPeakLifetime    = time.Second
 )
 
 // Proposer runs admitted requests. It must send exactly one reply to each, on the given connection.
@@ -32,8 +31,8 @@ type Proposer interface {
 	HandlePrepare(connection eventloop.Connection, request *wire.Prepare)
 	// HasLaggingVoter reports whether a voter that writes do not wait for is about to miss some.
 	HasLaggingVoter() bool
-	// GetCommitTime returns the time of a recent commit that a write waits for.
-	GetCommitTime() time.Duration
+	// GetDiskLatency returns the time of a commit that meets no backlog.
+	GetDiskLatency() time.Duration
 }
 
 // Limits tunes a Controller. A zero field takes its default. Costs are those of wire.GetRequestCost.
@@ -101,7 +100,7 @@ type queuedRequest struct {
 func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MinOpenCost = cmp.Or(limits.MinOpenCost, 256<<10)
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
-	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetCommitTime)}
+	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetDiskLatency)}
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
 	c.admitTask = eventloop.NewTask(loop, c.admitWaiting)
 	return c
@@ -110,7 +109,7 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 // GetStats returns the current counters.
 func (c *Controller) GetStats() Stats {
 	stats := c.stats
-	stats.QueuedCost, stats.OpenCostLimit = c.small.queuedCost+c.large.queuedCost, c.limiter.limit
+	stats.QueuedCost, stats.OpenCostLimit = c.small.queuedCost+c.large.queuedCost, c.limiter.getLimit()
 	return stats
 }
 
@@ -150,7 +149,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		class.flows[connection] = source
 	}
 	now := c.loop.Now()
-	if source.cost+cost >= source.peakCost || now-source.peakTime > c.scaleTimeout(minPeakLifetime) {
+	if source.cost+cost >= source.peakCost || now-source.peakTime > max(peakLifetimeFactor*c.limiter.getTargetLatency(), minPeakLifetime) {
 		source.peakCost, source.peakTime = source.cost+cost, now
 	}
 	switch {
@@ -172,13 +171,9 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 // getLimit returns the open cost at which class admits no more.
 func (c *Controller) getLimit(class *class) int {
 	if class == &c.large {
-		return max(c.limiter.limit, initialLimitFactor*c.limits.MinOpenCost)
+		return max(c.limiter.getLimit(), initialLimitFactor*c.limits.MinOpenCost)
 	}
-	return c.limiter.limit
-}
-
-func (c *Controller) scaleTimeout(minimum time.Duration) time.Duration {
-	return max(targetFactor*c.limiter.getTargetLatency(), minimum)
+	return c.limiter.getLimit()
 }
 
 // canQueue keeps half of a class's memory for the flows that have nothing queued.
@@ -195,26 +190,20 @@ func (c *Controller) canQueue(source *flow) bool {
 // cannot fill the link and the socket buffers, where no queue is visible and none takes turns.
 func (c *Controller) getWindow(source *flow) int {
 	class := source.class
-	// One limit is open, and as much again waits. A probe raises only the first, since a window cannot be taken back.
-	waitingCost := c.getLimit(class)
-	if class == &c.small {
-		waitingCost = cmp.Or(c.limiter.probe.previousLimit, waitingCost)
-	}
-	total := c.getLimit(class) + min(waitingCost, c.limits.MaxQueuedCost/8)
+	// One limit is open, and as much again waits.
+	limit := c.getLimit(class)
+	total := limit + min(limit, c.limits.MaxQueuedCost/8)
 	proportionalShare := int64(total) * int64(source.cost) / int64(max(class.openCost+class.queuedCost, 1))
 	share := max(total/max(class.busyFlowCount, 1), int(proportionalShare), 1)
 	// A flow that is idle keeps its window, and all of them may start at once.
-	idleShare, startWindow := max(total/max(len(class.flows), 1), 1), c.limits.MinOpenCost
-	if c.limiter.isDiskSlow {
-		startWindow = idleShare // Each doubling would take a slow round trip.
-	} else if c.limiter.isCongested(c.loop.Now()) {
-		startWindow = min(startWindow, idleShare)
-	}
+	idleShare := max(total/max(len(class.flows), 1), 1)
+	// Each doubling takes a round trip, so a slow disk needs a larger start.
+	startWindow := min(idleShare, c.limits.MinOpenCost*int(1+diskLatencyFactor*c.proposer.GetDiskLatency()/targetQueueDelay))
 	return min(share, max(2*source.peakCost, startWindow))
 }
 
 func (c *Controller) admitWaiting() {
-	isOverloaded := c.small.queuedCost+c.large.queuedCost > c.limiter.limit/4
+	isOverloaded := c.small.queuedCost+c.large.queuedCost > c.limiter.getLimit()/4
 	if isOverloaded && c.proposer.HasLaggingVoter() && c.pause.extendPause(c.loop.Now()) {
 		c.admitTask.RunAt(c.pause.pausedUntil)
 		return
@@ -234,7 +223,7 @@ func (c *Controller) admitQueued(class *class) {
 		if next.queue.Len() > 0 {
 			class.waitingFlows.PushBack(next)
 		}
-		if now := c.loop.Now(); now-request.arrivalTime > c.scaleTimeout(minExpiry) {
+		if now := c.loop.Now(); now-request.arrivalTime > queueTimeout {
 			c.refuseRequest(next, request.message)
 			next.addCost(-request.cost)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -19,9 +20,11 @@ type writePath struct {
 	world                *simnet.World
 	loop                 eventloop.Loop
 	serviceTime, latency time.Duration
-	idleAt               time.Duration
-	requestCount         int
-	hasLaggingVoter      bool
+	// networkLatency is the part of latency that no disk explains, and diskLatency the other part, as of the last reply.
+	networkLatency, diskLatency time.Duration
+	idleAt                      time.Duration
+	requestCount                int
+	hasLaggingVoter             bool
 }
 
 func newWritePath(serviceTime, latency time.Duration) *writePath {
@@ -32,12 +35,16 @@ func newWritePath(serviceTime, latency time.Duration) *writePath {
 func (p *writePath) HandleWrite(connection eventloop.Connection, request *wire.Write) {
 	p.requestCount++
 	p.idleAt = max(p.idleAt, p.loop.Now()) + p.serviceTime
-	p.loop.After(p.idleAt+p.latency-p.loop.Now(), func() { connection.Send(&wire.WriteReply{RequestID: request.RequestID}) })
+	diskLatency := p.latency - p.networkLatency
+	p.loop.After(p.idleAt+p.latency-p.loop.Now(), func() {
+		p.diskLatency = diskLatency
+		connection.Send(&wire.WriteReply{RequestID: request.RequestID})
+	})
 }
 
 func (p *writePath) HasLaggingVoter() bool { return p.hasLaggingVoter }
 
-func (p *writePath) GetCommitTime() time.Duration { return p.latency }
+func (p *writePath) GetDiskLatency() time.Duration { return p.diskLatency }
 
 func (*writePath) HandlePrepare(eventloop.Connection, *wire.Prepare) { panic("unexpected Prepare") }
 
@@ -145,6 +152,18 @@ func TestLimitFollowsADiskThatBecomesSlow(t *testing.T) {
 		path.world.RunFor(20 * latency)
 		// The highest limit admits 4,700 of these writes.
 		require.Greater(t, path.measure(5*time.Second, client), 0.9*min(10_000, 4500/latency.Seconds()), "latency %v", latency)
+	}
+}
+
+func TestNetworkThatBecomesSlowKeepsTheUsualThroughput(t *testing.T) {
+	for _, delay := range []time.Duration{10 * time.Millisecond, 30 * time.Millisecond, 40 * time.Millisecond, 60 * time.Millisecond, 200 * time.Millisecond} {
+		path := newWritePath(100*time.Microsecond, time.Millisecond)
+		client := path.startClient(admission.New(path.loop, path, admission.Limits{}), 3000, 5)
+		path.world.RunFor(2 * time.Second)
+		usualRate := path.measure(time.Second, client)
+		path.latency, path.networkLatency, client.maxOutstanding = path.latency+delay, delay, 1<<20
+		path.world.RunFor(time.Second + 40*delay)
+		assert.Greater(t, path.measure(5*time.Second, client), usualRate, "delay %v", delay)
 	}
 }
 

@@ -18,8 +18,6 @@ type ticket struct {
 	flow       *flow
 	cost       int
 	admittedAt time.Duration
-	// isUnqueued says that the request met about the load that the node usually has.
-	isUnqueued bool
 }
 
 func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticket {
@@ -30,7 +28,6 @@ func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticke
 		taken = new(ticket)
 	}
 	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
-	taken.isUnqueued = source.class.openCost-cost <= 2*c.limiter.unqueuedCost+c.limits.MinOpenCost/2 && !c.limiter.round.isLimited
 	return taken
 }
 
@@ -55,12 +52,7 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	// An immediate reply has measured no part of the write path.
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
-		now := c.loop.Now()
-		// Any other cause may be a queue on a link, or that of a neighbor.
-		if latency := now - t.admittedAt; t.isUnqueued && latency > c.limiter.getTargetLatency() && latency < 3*c.proposer.GetCommitTime() {
-			c.limiter.handleSlowDisk(latency, now)
-		}
-		c.limiter.addSample(t.cost, t.admittedAt, now)
+		c.limiter.addSample(t.cost, t.admittedAt, c.loop.Now())
 	}
 	class.openCost -= t.cost
 	source.addCost(-t.cost)

@@ -5,15 +5,23 @@ import (
 	"time"
 )
 
+// A neighbor returns credit after its commit. So slow disks get Config.CreditBytes for each creditStep of their latency.
+const (
+	creditStep      = 100 * time.Millisecond
+	maxCreditFactor = 4
+)
+
+func (v *Voter) getCreditBytes() int {
+	return v.config.CreditBytes * int(min(1+v.store.GetDiskLatency()/creditStep, maxCreditFactor))
+}
+
 // HasLaggingVoter reports whether a neighbor that still answers has nearly used up its
 // credit. Past that it misses proposals, and must fetch them at a higher cost.
 func (v *Voter) HasLaggingVoter() bool {
 	return slices.ContainsFunc(v.channels, func(c *channel) bool {
-		return c.usedCreditBytes > v.config.CreditBytes/4*3 && !c.peer.IsSuspected()
+		return c.usedCreditBytes > v.getCreditBytes()/4*3 && !c.peer.IsSuspected()
 	})
 }
 
-// GetCommitTime returns the longest recent commit of this node, or of its fastest neighbor if that is longer.
-func (v *Voter) GetCommitTime() time.Duration {
-	return max(v.commitTime.Get(v.loop.Now()), v.GetNeighborCommitTime())
-}
+// GetDiskLatency returns the time that this node's disk needs for a commit that meets no backlog.
+func (v *Voter) GetDiskLatency() time.Duration { return v.store.GetDiskLatency() }

@@ -93,7 +93,7 @@ func (v *Voter) handleSync() {
 // sendProposals empties a subscribed outbox, as far as the neighbor's credit goes. A
 // proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
-	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.config.CreditBytes {
+	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.getCreditBytes() {
 		p := queue.takeProposal()
 		if p.stage == nil || p.stage.takeHolder(c) {
 			v.sendProposal(c, p)
@@ -133,7 +133,7 @@ func (v *Voter) addOutgoingBytes(c *channel, size int) {
 
 func (v *Voter) sendExchange(c *channel) {
 	outgoing := &c.outgoing
-	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), v.commitTime.Get(v.lastTick)
+	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), max(v.commitTime.Get(v.lastTick), v.limitSample(v.store.GetCommitTime()))
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)

@@ -59,7 +59,7 @@ func (p *Peer) IsSuspected() bool { return p.liveness.isSuspected }
 // IsReachable reports whether a proposal to the neighbor may be answered.
 func (p *Peer) IsReachable() bool {
 	config := &p.set.config
-	return p.IsUsable() && (!p.liveness.isSuspected || config.Loop.Now()-p.liveness.lastHeard < config.RequestTimeout/2)
+	return p.IsUsable() && (!p.liveness.isSuspected || config.Loop.Now()-p.liveness.lastHeard < config.RequestTimeout/2+p.set.diskAllowance)
 }
 
 // GetSuspicionCount returns how many times a neighbor has become suspected.
@@ -68,6 +68,8 @@ func (s *Set) GetSuspicionCount() uint64 { return s.suspicionCount }
 // CheckPeers dials, suspects and disconnects neighbors. lateness is the time for
 // which this process did not run, and which says nothing about them.
 func (s *Set) CheckPeers(now, lateness time.Duration) {
+	// A vote waits for the commit that is in flight, and for its own.
+	s.diskAllowance = 2 * min(s.config.GetCommitTime(), s.config.RequestTimeout)
 	for _, neighbor := range s.peers {
 		state := &neighbor.liveness
 		neighbor.checkProgress()
@@ -78,7 +80,7 @@ func (s *Set) CheckPeers(now, lateness time.Duration) {
 		}
 		silence := time.Duration(0)
 		if state.waitingSince != 0 {
-			silence = now - state.waitingSince
+			silence = now - state.waitingSince - s.diskAllowance
 		}
 		if silence > 2*s.config.RequestTimeout {
 			s.Disconnect(neighbor)

@@ -50,7 +50,7 @@ type Reservation interface {
 	AllocateSpace() bool
 }
 
-// Space creates, assigns and removes segment files, one step at a time.
+// Space creates, assigns and removes segment files. Except in refillPool, it does one step at a time.
 type Space struct {
 	executor    *datadir.Executor
 	table       *Table
@@ -65,6 +65,9 @@ type Space struct {
 	recycledCount   int64
 	pacer           prewritePacer
 	zeros           []byte
+
+	// allocatingCount is the number of files that refillPool is allocating.
+	allocatingCount int
 
 	isFull bool
 	// isBusy is set during a step; the other flags, while a kind of step is delayed.
@@ -180,7 +183,7 @@ func (s *Space) takeFromPool(isWrittenPreferred bool) *poolFile {
 
 // StartNextStep starts the most urgent step, unless one is running.
 func (s *Space) StartNextStep() {
-	if s.isBusy || s.executor.IsStopped() {
+	if s.refillPool(); s.isBusy || s.executor.IsStopped() {
 		return
 	}
 	s.trimPool()
@@ -201,16 +204,32 @@ func (s *Space) StartNextStep() {
 	case s.isAllocationDelayed:
 	case missingBytes > 0 && s.reservation.AllocateSpace():
 	// A spare file must not take the reservation's space, but a checkpoint may be waiting for the log.
-	case len(s.pool) < reserveFileCount && (missingBytes == 0 || len(s.pool) == 0 || s.freeBytes >= s.table.segmentBytes+missingBytes):
-		s.allocateFile()
+	case len(s.pool)+s.allocatingCount < reserveFileCount && (missingBytes == 0 || len(s.pool) == 0 || s.freeBytes >= s.table.segmentBytes+missingBytes):
+		s.isBusy = true
+		s.allocateFile(func() { s.isBusy = false })
 	default:
 		s.prewriteIfDue()
+	}
+}
+
+// refillPool allocates spare files beside the steps and each other, while space is ample. In
+// turn with the assignments, a disk with slow flushes would supply files more slowly than the log fills them.
+func (s *Space) refillPool() {
+	for len(s.pool)+s.allocatingCount < reserveFileCount && !s.isFull && !s.isAllocationDelayed &&
+		s.freeBytes >= ampleFileCount*s.table.segmentBytes+s.reservation.GetMissingBytes() {
+		s.allocatingCount++
+		s.allocateFile(func() { s.allocatingCount-- })
 	}
 }
 
 // RunStep runs work off the loop and then done, which also runs if the disk was full.
 func (s *Space) RunStep(action string, work func() error, done func(isSuccess bool)) {
 	s.isBusy = true
+	s.runWork(action, work, done, func() { s.isBusy = false })
+}
+
+// runWork is RunStep, but calls release before the next step starts.
+func (s *Space) runWork(action string, work func() error, done func(isSuccess bool), release func()) {
 	freeBytes := s.freeBytes
 	s.executor.RunWork(func() error {
 		err := work()
@@ -227,7 +246,7 @@ func (s *Space) RunStep(action string, work func() error, done func(isSuccess bo
 		if done(err == nil); err != nil {
 			s.HandleNoSpace(err)
 		}
-		s.isBusy = false
+		release()
 		s.StartNextStep()
 	})
 }
@@ -345,10 +364,10 @@ func (s *Space) AttachFileNow(target *Segment) error {
 	return directory.Sync()
 }
 
-func (s *Space) allocateFile() {
+func (s *Space) allocateFile(release func()) {
 	s.nextFileNumber++
 	name, created := fmt.Sprintf(freeFileFormat, s.nextFileNumber), &poolFile{fileBytes: s.table.segmentBytes}
-	s.RunStep("allocate "+name, func() (err error) {
+	s.runWork("allocate "+name, func() (err error) {
 		if created.file, _, err = s.executor.Directory.OpenFile(name); err != nil {
 			return err
 		}
@@ -360,7 +379,7 @@ func (s *Space) allocateFile() {
 		if isSuccess {
 			s.addToPool(created)
 		}
-	})
+	}, release)
 }
 
 func (s *Space) removeDiscardedFile() {

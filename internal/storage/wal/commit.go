@@ -37,6 +37,8 @@ type frame struct {
 	lastEntry      uint64
 	// startTime is when the frame was opened, and later when its write began.
 	startTime time.Duration
+	// backlogBytes is the size of the frames that were not durable when its write began, itself included.
+	backlogBytes int64
 	// err and isWritten are set off the loop, in frameWriting.
 	err       error
 	isWritten bool
@@ -141,7 +143,7 @@ func (w *Writer) flush() {
 	if w.executor.IsStopped() {
 		return
 	}
-	if w.isCommitRequested && w.mayStartCommit() {
+	if w.isCommitRequested && len(w.queue) < w.config.MaxConcurrentCommits {
 		w.closeFrame()
 	}
 	w.isFlushDeferred = false
@@ -149,19 +151,10 @@ func (w *Writer) flush() {
 		next := w.queue[w.startedCount]
 		next.header.UndurableCount, next.startTime = uint8(w.startedCount), w.executor.Loop.Now()
 		invariant.Check(next.phase == frameQueued, "a frame was started twice")
-		next.phase = frameWriting
-		w.overlap.recordStart(next.startTime, w.startedCount > 0)
+		next.phase, next.backlogBytes = frameWriting, w.queuedBytes
 		w.startedCount++
 		w.startCommit(next)
 	}
-}
-
-// mayStartCommit reports whether the open frame, if it were closed now, should be written at once.
-func (w *Writer) mayStartCommit() bool {
-	if w.config.MaxConcurrentCommits > 0 {
-		return len(w.queue) < w.config.MaxConcurrentCommits
-	}
-	return len(w.queue) == 0 || len(w.queue) == w.startedCount && len(w.queue) < MaxFramesInFlight && w.overlap.mayOverlap(w.executor.Loop.Now())
 }
 
 func (w *Writer) runWaiters() {
@@ -177,9 +170,7 @@ func (w *Writer) handleCommitDone(commit *frame) {
 	case w.executor.IsStopped():
 	case commit.err == nil:
 		commit.phase = frameWritten
-		latency := w.executor.Loop.Now() - commit.startTime
-		w.counters.CommitLatency.Add(latency)
-		w.overlap.recordLatency(latency, commit.header.UndurableCount > 0)
+		w.recordLatency(commit)
 		w.retireFrames()
 		w.deferFlush()
 		w.runWaiters()

@@ -16,10 +16,9 @@ import (
 const (
 	// targetFrameBytes ends a frame that has grown this large, with or without a Sync.
 	targetFrameBytes = 1 << 20
-	// slowDiskFrameBytes replaces it while a write in flight has taken slowCommitTime. Otherwise
+	// slowDiskFrameBytes replaces it on a slow disk. Otherwise
 	// a disk with 400 ms flushes would store at most 10 MB/s, whatever its bandwidth.
 	slowDiskFrameBytes = 8 << 20
-	slowCommitTime     = 20 * time.Millisecond
 	// MaxFramesInFlight bounds the concurrent writes of complete frames under bulk load.
 	MaxFramesInFlight = 4
 )
@@ -30,7 +29,7 @@ type Config struct {
 	Segments *segment.Table
 	Space    *segment.Space
 	History  *History
-	// MaxConcurrentCommits bounds the requested commits in flight. Zero adapts to the disk.
+	// MaxConcurrentCommits bounds the requested commits in flight.
 	MaxConcurrentCommits int
 	// FlushDelay bounds the time before an operation with no Sync is written.
 	FlushDelay time.Duration
@@ -61,7 +60,8 @@ type Writer struct {
 	executor  *datadir.Executor
 	directory *datadir.Directory
 	counters  Counters
-	overlap   overlapPolicy
+	// diskLatency is the result of GetDiskLatency.
+	diskLatency time.Duration
 
 	// requestedThrough is the last log segment that has a file or is waiting for one.
 	requestedThrough segment.ID
@@ -179,11 +179,7 @@ func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 }
 
 func (w *Writer) isFrameFull(bodyBytes int64) bool {
-	if bodyBytes <= targetFrameBytes {
-		return false
-	}
-	isDiskSlow := w.startedCount > 0 && w.executor.Loop.Now()-w.queue[0].startTime > slowCommitTime
-	return !isDiskSlow || bodyBytes > slowDiskFrameBytes
+	return bodyBytes > targetFrameBytes && (bodyBytes > slowDiskFrameBytes || !w.isDiskSlow())
 }
 
 func (w *Writer) openFrame() {

@@ -84,3 +84,26 @@ func TestBacklogStaysBoundedWhenSlowFlushesBecomeSlower(t *testing.T) {
 		assert.Less(t, load.writers[0].maxLatency, 5*syncTime, "simulated time")
 	})
 }
+
+// The first write of a key takes two phases, and each waits for the running flush and for its own.
+func TestBurstOfNewKeysOnSlowDisksTakesAFewFlushes(t *testing.T) {
+	t.Parallel()
+	const syncTime = 400 * millisecond
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 8000}
+		for index := range 4 {
+			added := c.startLoadWriter(fmt.Sprint("zone", index), 1, 3000)
+			added.lastWrites = append(added.lastWrites, make([]uint64, 5000)...)
+			load.writers = append(load.writers, added)
+		}
+		c.advanceTime(time.Second)
+		for index, m := range c.machines {
+			m.process.Hardware.SyncTime = syncTime + time.Duration(index)*3*millisecond
+		}
+		load.runTick()
+		c.advanceTime(20 * syncTime)
+		for _, w := range load.writers {
+			assert.Less(t, w.maxLatency, 7*syncTime, "simulated time")
+		}
+	})
+}
