@@ -1,4 +1,5 @@
-# Six storage nodes. docs/operations.md has the commands that create the secret and form the cluster.
+# Six storage nodes in three or more availability zones, for Kubernetes 1.35 or later.
+# docs/operations.md has the commands that create the secret and form the cluster.
 apiVersion: v1
 kind: Service
 metadata:
@@ -48,6 +49,13 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: ringkv}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          minDomains: 3
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: ringkv}
       containers:
         - name: node
           # Replace with the image built from deploy/Containerfile, in your registry.
@@ -60,6 +68,10 @@ spec:
             - name: POD_NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
+            # Kubernetes copies this label from the machine to the pod.
+            - name: ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
             - {name: DOMAIN, value: "ringkv.$(POD_NAMESPACE).svc"}
           args:
             - node
@@ -69,6 +81,7 @@ spec:
             - --http=:7080
             - --advertise=$(POD_NAME).$(DOMAIN):7000
             - --join=ringkv-0.$(DOMAIN):7000,ringkv-1.$(DOMAIN):7000,ringkv-2.$(DOMAIN):7000
+            - --rack=$(ZONE)
             - --log-format=json
           ports:
             - {name: cluster, containerPort: 7000}
@@ -92,7 +105,10 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/ringkv}
             - {name: credentials, mountPath: /etc/ringkv, readOnly: true}
+            # Without the label, this stops the container with "missing value for ZONE". It would otherwise run without a rack.
+            - {name: zone-check, mountPath: /zone-check, subPathExpr: $(ZONE), readOnly: true}
       volumes:
+        - {name: zone-check, emptyDir: {}}
         - name: credentials
           # Mode 0440: ringkv refuses a credential that other users can read.
           secret: {secretName: ringkv-node, defaultMode: 288}

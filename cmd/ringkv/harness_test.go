@@ -183,10 +183,10 @@ func (c *testCluster) getCredentials(role string) string {
 	return filepath.Join(c.credentialsDirectory, role+".pem")
 }
 
-func (c *testCluster) addNode(address string) *testNode {
+func (c *testCluster) addNode(address string, flags ...string) *testNode {
 	added := &testNode{address: address, httpAddress: allocateAddresses(1)[0], directory: c.t.TempDir()}
 	c.nodes = append(c.nodes, added)
-	c.startNode(added)
+	c.startNode(added, flags...)
 	return added
 }
 

@@ -40,6 +40,14 @@ func TestSamplesEstimateRatesAtAnyLoad(t *testing.T) {
 	}
 }
 
+func TestRareReadsDoNotOutrankBusyKeys(t *testing.T) {
+	probe, written, read := Rates{Reads: 1, ReadBytes: 26}, Rates{Writes: 20, WrittenBytes: 30_000}, Rates{Reads: 5000, ReadBytes: 5000}
+	total := Rates{Writes: 800, WrittenBytes: 1_200_000, Reads: 1, ReadBytes: 26}
+	require.Equal(t, []Rates{written, probe}, SelectBusiest([]Rates{probe, written}, ByLargestShare, total, 2))
+	total.add(read)
+	require.Equal(t, []Rates{read}, SelectBusiest([]Rates{probe, written, read}, ByLargestShare, total, 1))
+}
+
 func TestMergeCountsEachClientOnce(t *testing.T) {
 	summary := MergeReports([]*Report{
 		{Clients: []Client{{ID: 1, Writers: []string{"a"}, WatchedKeyCount: 3, WatchedPrefixCount: 1}}},

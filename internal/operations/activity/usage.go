@@ -33,11 +33,12 @@ func (r *Rates) add(other Rates) {
 // Order ranks rates, given the total of all that are ranked. Higher is busier.
 type Order func(rates, total Rates) float64
 
-// ByLargestShare puts whatever leads in any one rate near the top.
+// ByLargestShare puts whatever leads in any one rate near the top. Reads are a share of reads and
+// writes together: where all reads come from views, the few others would otherwise fill the list.
 func ByLargestShare(rates, total Rates) float64 {
 	getShare := func(part, whole float64) float64 { return part / cmp.Or(whole, 1) }
 	return max(getShare(rates.Writes, total.Writes), getShare(rates.WrittenBytes, total.WrittenBytes),
-		getShare(rates.Reads, total.Reads), getShare(rates.ReadBytes, total.ReadBytes),
+		getShare(rates.Reads, total.Reads+total.Writes), getShare(rates.ReadBytes, total.ReadBytes+total.WrittenBytes),
 		getShare(rates.Deliveries, total.Deliveries), getShare(rates.DeliveredBytes, total.DeliveredBytes))
 }
 
