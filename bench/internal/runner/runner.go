@@ -21,6 +21,8 @@ import (
 
 const (
 	startTimeout = 2 * time.Minute
+	// settleTimeout bounds the catch-up after the initial load, which saturates the nodes.
+	settleTimeout = 5 * time.Minute
 	// startDelay lets every goroutine of the load start before its first operation.
 	startDelay     = 200 * time.Millisecond
 	requestTimeout = 10 * time.Second
@@ -240,11 +242,14 @@ func (r *runner) loadInitialState(ctx context.Context, result *Result) error {
 	}
 	result.InitialWatchSeconds = roundNumber(time.Since(start).Seconds())
 	r.Logger.Printf("saved the initial keys in %.1f s and loaded the working sets in %.1f s", result.InitialWriteSeconds, result.InitialWatchSeconds)
+	return r.waitForInitialConvergence(ctx)
+}
 
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+func (r *runner) waitForInitialConvergence(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	if err := r.waitForConvergence(ctx); err != nil {
-		return fmt.Errorf("replicas differ %v after the initial load: %w", startTimeout, err)
+		return fmt.Errorf("replicas differ %v after the initial load: %w", settleTimeout, err)
 	}
 	return nil
 }

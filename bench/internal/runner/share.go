@@ -97,6 +97,12 @@ func (r *shareRunner) loadShare(ctx context.Context) (err error) {
 	}{
 		{"connected", &r.result.ConnectTime, func() error { return r.visitApplications(ctx, (*application).connect) }},
 		{"loaded", &r.result.InitialWriteTime, func() error { return r.writeInitialKeys(ctx) }},
+		{"settled", new(time.Duration), func() error {
+			if r.share.ProcessIndex != 0 {
+				return nil
+			}
+			return r.waitForInitialConvergence(ctx)
+		}},
 		{"watching", &r.result.InitialWatchTime, func() error { return r.visitApplications(ctx, (*application).watchWorkingSets) }},
 	} {
 		start := time.Now()
