@@ -106,6 +106,7 @@ func newCommand(name, description string, b *benchmark) *cobra.Command {
 	flags.StringVar(&b.serverFlags, "node-flags", "", "extra `FLAGS` of every storage process, separated by spaces")
 	flags.StringArrayVar(&b.ServerEnvironment, "node-env", nil, "extra environment variable `NAME=VALUE` of every server process; repeatable")
 	flags.StringVar(&b.ServerCPUList, "server-cpus", "", "confine all servers to the CPUs in `LIST`, such as 0-5")
+	flags.IntVar(&b.CPUsPerNode, "cpus-per-node", 0, "give each storage node `N` CPUs of its own, from --server-cpus")
 	flags.StringToStringVar((*map[string]string)(&b.Target.Options), "option", nil, "setting `NAME=VALUE` of the store, such as compression=false or tls=true; repeatable")
 	flags.StringVar(&b.Directory, "data-dir", os.TempDir(), "`DIR` on the disk under test")
 	flags.StringVar(&b.ProfileDirectory, "profile-dir", "", "write CPU profiles of the clients and of ringkv's nodes to `DIR`")

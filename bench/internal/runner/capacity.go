@@ -46,6 +46,6 @@ func FindCapacity(loadFactor float64, run func(loadFactor float64) (*Result, err
 
 func (r *Result) isWithinCapacity() bool {
 	return r.FailedWrites == 0 && !slices.ContainsFunc(r.Classes, func(class ClassResult) bool {
-		return max(class.VisibleP99, class.SaveP99) >= maxP99Milliseconds
+		return !class.HasTooFewWrites && max(class.VisibleP99, class.SaveP99) >= maxP99Milliseconds
 	})
 }

@@ -22,13 +22,15 @@ func (r *runner) waitForConvergence(ctx context.Context) error {
 	return target.RetryUntilSuccess(ctx, 200*time.Millisecond, func() error { return r.cluster.CheckConvergence(ctx) })
 }
 
-// checkFinalState checks the promises that hold once writes and faults have ended.
-func (r *runner) checkFinalState(ctx context.Context, result *Result) error {
+// checkFinalState checks the promises that hold once writes and faults have ended. It returns
+// the resources at convergence, which leave out the reads of its own checks.
+func (r *runner) checkFinalState(ctx context.Context, result *Result) (resources, error) {
 	start := time.Now()
 	convergenceContext, cancel := context.WithTimeout(ctx, convergenceLimit)
 	defer cancel()
 	err := r.waitForConvergence(convergenceContext)
 	result.ConvergenceSeconds = roundNumber(time.Since(start).Seconds())
+	converged := r.sampleResources(ctx)
 	if err != nil {
 		r.violations.Report(check.ConvergenceTimeout, "after %v: %v", convergenceLimit, err)
 	} else if err := r.cluster.VerifyValues(ctx); err != nil {
@@ -54,7 +56,7 @@ func (r *runner) checkFinalState(ctx context.Context, result *Result) error {
 			r.violations.Report(check.ServerCrash, "%v", crash)
 		}
 	}
-	return ctx.Err()
+	return converged, ctx.Err()
 }
 
 // listLiveSubscribers omits the application nodes that a permanent fault keeps from receiving.

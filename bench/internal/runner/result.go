@@ -78,6 +78,8 @@ type ClassResult struct {
 	Prefix string `json:"prefix"`
 	Visibility
 	SaveP99 float64 `json:"save_p99_ms"`
+	// HasTooFewWrites keeps the class out of the run's own latencies, and of the search for capacity.
+	HasTooFewWrites bool `json:"too_few_writes,omitempty"`
 }
 
 // FaultResult describes one fault as it was applied.

@@ -44,8 +44,9 @@ type Config struct {
 	// Target is passed to Start, after Run has set its Workload and Servers.
 	Target            target.Config
 	ServerEnvironment []string
-	// ServerCPUList is server.GroupConfig.CPUList.
+	// ServerCPUList and CPUsPerNode are the CPUList and CPUsPerNode of server.GroupConfig.
 	ServerCPUList string
+	CPUsPerNode   int
 	// FsyncTime, unless it is zero, is the duration of each flush of every node's disk during the load.
 	FsyncTime time.Duration
 	// RoundTrip is added to that of every connection.
@@ -140,6 +141,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		Directory:      directory,
 		Environment:    config.ServerEnvironment,
 		CPUList:        config.ServerCPUList,
+		CPUsPerNode:    config.CPUsPerNode,
 		IsIdentified:   r.firewall != nil,
 		HasSlowVolumes: config.hasSlowVolumes(),
 		HasVolumes:     config.Workload.HasAction(workload.ActionPowerLoss),
@@ -217,10 +219,10 @@ func (r *runner) runCluster(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	after := r.sampleResources(ctx)
-	if err := r.checkFinalState(ctx, result); err != nil {
+	final, err := r.checkFinalState(ctx, result)
+	if err != nil {
 		return nil, err
 	}
-	final := r.sampleResources(ctx)
 	r.closeApplications()
 	result.IdleCPUPercent = r.measureIdleCPU(ctx)
 	r.fillResult(result, before, after, final)

@@ -200,6 +200,18 @@ func TestFaultWindowsCoverReplicatedKeysWithQuorum(t *testing.T) {
 	require.False(t, f.isHealthy(7*time.Second))
 }
 
+func TestClassCountsOnlyWithEnoughWrites(t *testing.T) {
+	s := statistics{healthy: make([]latencies, 2)}
+	for range minClassWriteCount - 1 {
+		s.healthy[0].save.Record(time.Millisecond)
+		s.healthy[0].visible.Record(time.Millisecond)
+	}
+	require.False(t, s.hasTooFewWrites(0) || s.hasTooFewWrites(1), "a short run keeps all its classes")
+	s.healthy[0].save.Record(time.Millisecond)
+	require.False(t, s.hasTooFewWrites(0))
+	require.True(t, s.hasTooFewWrites(1))
+}
+
 func TestFindCapacityBracketsTheLimit(t *testing.T) {
 	for limit, overloadedClass := range map[float64]ClassResult{0.1: {Visibility: Visibility{VisibleP99: 50}}, 1: {SaveP99: 50}, 5.5: {SaveP99: 900}} {
 		result, err := FindCapacity(1, func(loadFactor float64) (*Result, error) {

@@ -112,6 +112,16 @@ func (s *statistics) addSample(r *runner, class *class, sample check.Sample, win
 	}
 }
 
+// minClassWriteCount is the number of writes below which the p99 of a class is about its slowest write.
+const minClassWriteCount = 1000
+
+// hasTooFewWrites is false for every class of a run in which no class with subscribers has minClassWriteCount writes.
+func (s *statistics) hasTooFewWrites(classIndex int) bool {
+	return s.healthy[classIndex].save.GetCount() < minClassWriteCount && slices.ContainsFunc(s.healthy, func(other latencies) bool {
+		return other.save.GetCount() >= minClassWriteCount && other.visible.GetCount() > 0
+	})
+}
+
 func (s *statistics) fillLatencies(r *runner, result *Result) {
 	var save, lateness histogram.Histogram
 	for index, class := range r.classes {
@@ -121,10 +131,13 @@ func (s *statistics) fillLatencies(r *runner, result *Result) {
 			VisibleP99:  healthy.visible.GetQuantileMilliseconds(0.99),
 			VisibleP999: healthy.visible.GetQuantileMilliseconds(0.999),
 		}
-		result.Classes = append(result.Classes, ClassResult{class.Class.Prefix, visibility, healthy.save.GetQuantileMilliseconds(0.99)})
-		result.VisibleP50 = max(result.VisibleP50, visibility.VisibleP50)
-		result.VisibleP99 = max(result.VisibleP99, visibility.VisibleP99)
-		result.VisibleP999 = max(result.VisibleP999, visibility.VisibleP999)
+		hasTooFewWrites := s.hasTooFewWrites(index)
+		result.Classes = append(result.Classes, ClassResult{class.Class.Prefix, visibility, healthy.save.GetQuantileMilliseconds(0.99), hasTooFewWrites})
+		if !hasTooFewWrites {
+			result.VisibleP50 = max(result.VisibleP50, visibility.VisibleP50)
+			result.VisibleP99 = max(result.VisibleP99, visibility.VisibleP99)
+			result.VisibleP999 = max(result.VisibleP999, visibility.VisibleP999)
+		}
 		save.Merge(&healthy.save)
 		lateness.Merge(&healthy.lateness)
 	}

@@ -21,6 +21,8 @@ type GroupConfig struct {
 	Environment []string
 	// CPUList confines all processes to the CPUs in a list such as "0-5", unless it is empty.
 	CPUList string
+	// CPUsPerNode, unless zero, gives each storage node that many CPUs of CPUList, which no other node has.
+	CPUsPerNode int
 	// IsIdentified runs each process under its own group ID, which a Firewall matches.
 	IsIdentified bool
 	// HasVolumes gives each storage node its own file system, which PowerOff needs.
@@ -76,6 +78,11 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 		process.groupID = firstGroupID + uint32(len(g.nodes)+len(g.auxiliary))
 	}
 	var err error
+	if list == &g.nodes {
+		if process.cpuList, err = g.config.getNodeCPUList(process.Index); err != nil {
+			return nil, err
+		}
+	}
 	if process.Addresses, err = localcluster.AllocateAddresses(addressCount); err != nil {
 		return nil, err
 	}
