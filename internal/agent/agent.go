@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/security"
 )
 
@@ -32,6 +33,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// maintenanceInterval is the period of runMaintenance.
 	maintenanceInterval = time.Second
+	// overflowMarginBytes is the growth past the limit that ordinary writes may cause before runMaintenance has evicted.
+	overflowMarginBytes = 4 * ringkv.MaxValueBytes
 	// refusalTimeout bounds the attempt to tell a client why it is refused.
 	refusalTimeout = 100 * time.Millisecond
 )
@@ -150,6 +153,7 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	client.GetTarget(s.client).Call(func() { client.GetTarget(view).SetExpansionLimit(s.config.MaxBytes + overflowMarginBytes) })
 	s.changes.view = view
 	s.cache = newCache(view, s.config.MaxBytes, s.changes)
 	s.budget = newReplyBudget(s.cache, s.config.MaxBytes)

@@ -149,7 +149,7 @@ func getHeapBytes() int64 {
 
 // testScanMemory leaves scans unfinished over values that compress well, so that one page has all of them.
 func testScanMemory(t *testing.T, config agent.Config) {
-	const keyCount, valueBytes = 64, 1 << 20
+	const keyCount, valueBytes = 128, 1 << 20
 	client, writer := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), openWriter(t, config.Client, "sparse")
 	for index := range keyCount {
 		putValue(t, writer, fmt.Sprint("sparse/", index), strings.Repeat("x", valueBytes))
@@ -169,6 +169,14 @@ func testScanMemory(t *testing.T, config agent.Config) {
 		}
 	}
 	require.Equal(t, keyCount, scannedCount)
+
+	// The error has the size that the view reached. One update holds all of a range's values.
+	config.MaxBytes, config.WriterName = valueBytes, ""
+	var reachedBytes int
+	err = connectRedis(t, redis.Options{Addr: startAgent(t, config)}).Do(t.Context(), "RKV.WATCH", "sparse/").Err()
+	_, scanError := fmt.Sscanf(fmt.Sprint(err), `OVERLOADED watch prefix "sparse/": view is full: %d bytes`, &reachedBytes)
+	require.NoError(t, scanError, "got %v", err)
+	require.Less(t, reachedBytes, keyCount*valueBytes/2)
 }
 
 // testReplyMemory has one client leave a large reply unread, while others read.

@@ -61,12 +61,29 @@ func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePrese
 	switch {
 	case presence == wire.ValueOmitted:
 		p.confirmStaged(saved.Key)
+	case p.view.refusesExpansion(saved):
+		return ErrFull
 	case presence == wire.ValueIncluded && p.mustStage(saved):
 		return p.stageRecord(saved, nil, p.startedRequest)
 	case p.deferRecord(saved, presence):
 		return nil
 	}
 	return p.applyRecord(saved, keyTag, nil, p.startedRequest)
+}
+
+// maxUncheckedExpansion is the ratio of a value's size to its compressed size up to which a source's credit bounds a view's growth.
+const maxUncheckedExpansion = 16
+
+// SetExpansionLimit makes a stream fail, and start again later, instead of decompressing highly compressed values
+// into a view that has over maxBytes. One update could hold gigabytes of those. The caller must then unwatch some keys.
+func (v *View) SetExpansionLimit(maxBytes int64) { v.maxExpansionBytes = maxBytes }
+
+func (v *View) refusesExpansion(saved *record.Record) bool {
+	if v.maxExpansionBytes == 0 || v.GetBytes() <= v.maxExpansionBytes || len(saved.Value) == 0 {
+		return false
+	}
+	length, _ := record.GetValueLength(saved.Header, saved.Value)
+	return length > maxUncheckedExpansion*len(saved.Value)
 }
 
 // applyRecord applies the record that the source had when its stream was at startedRequest.

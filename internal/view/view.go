@@ -65,6 +65,8 @@ type View struct {
 	lastRequestID uint64
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
+	// maxExpansionBytes is zero until SetExpansionLimit.
+	maxExpansionBytes int64
 	// commitWaiterCount counts the waiters of awaitCommit.
 	commitWaiterCount int
 	// sendTask sends queued requests, and completes waiters.
