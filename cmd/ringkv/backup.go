@@ -74,7 +74,7 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 			summary, err := backup.Export(command.Context(), backup.ExportConfig{
 				Path:         arguments[0],
 				Header:       getBackupHeader(current),
-				Source:       client.NewCutReader(current, *maxResumeAge, cluster.timeout),
+				Source:       client.NewCutReader(current, *maxResumeAge, cluster.timeout, newWarningLogger()),
 				MaxResumeAge: *maxResumeAge,
 				Logger:       newWarningLogger(),
 				OnProgress:   func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },

@@ -67,7 +67,7 @@ func (c *testCluster) exportWithFault(ctx context.Context, path string, injectFa
 	require.NoError(c.t, err)
 	injectOnce := sync.OnceFunc(injectFault)
 	return backup.Export(ctx, backup.ExportConfig{
-		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout),
+		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout, slog.Default()),
 		MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64) { injectOnce() },
 	})
 }
@@ -107,6 +107,44 @@ func TestExportIsAConsistentCutUnderWritesAndFailures(t *testing.T) {
 	})
 	require.NoError(t, err)
 	requireConsistentBackup()
+}
+
+func TestBackupGivesEveryAdoptedKeyToItsAdopter(t *testing.T) {
+	t.Parallel()
+	const keyCount = 3000
+	source, destination, path := startCluster(t, 3, ""), startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	client := source.connect()
+	owner, err := client.OpenWriter(t.Context(), "first")
+	require.NoError(t, err)
+	for index := range keyCount {
+		owner.PutAsync(getPlayerKey(index), []byte("value"))
+	}
+	require.NoError(t, owner.Close())
+	startAdoption := func(name string) {
+		adopter, err := client.OpenWriter(t.Context(), name)
+		require.NoError(t, err)
+		for _, err := range adopter.Adopt(t.Context(), owner.Name(), owner.Epoch()) {
+			require.NoError(t, err)
+			break
+		}
+		owner = adopter
+	}
+
+	// The pages of the interrupted export name the second writer, so they must not be kept.
+	startAdoption("second")
+	ctx, interrupt := context.WithCancel(t.Context())
+	_, err = source.exportWithFault(ctx, path, interrupt)
+	require.ErrorIs(t, err, context.Canceled)
+	startAdoption("third")
+	source.run("export", path).requireSuccess()
+
+	destination.run("import", path).requireSuccess()
+	destination.requireConvergence()
+	keyCounts := map[string]int{}
+	for _, content := range destination.readAll() {
+		keyCounts[content[0]]++
+	}
+	require.Equal(t, map[string]int{"third": keyCount}, keyCounts)
 }
 
 func TestImportChecksOwnersBeforeItsFirstWrite(t *testing.T) {

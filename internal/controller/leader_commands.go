@@ -33,7 +33,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 		l.propose(entry{Adoption: &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}}, done)
 	case wire.ActionWatchWriters:
 		l.watches.watchWriters(command.Name, command.Cursor, done)
-	case wire.ActionInit, wire.ActionListWriters:
+	case wire.ActionInit, wire.ActionListWriters, wire.ActionListAdoptions:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {
 				l.addProgress(&command, &reply)
@@ -56,6 +56,8 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	switch node := l.getRing().FindNodeByAddress(command.Address); {
 	case command.Action == wire.ActionListWriters:
 		reply.Writers = l.replica.state.listWriters()
+	case command.Action == wire.ActionListAdoptions:
+		reply.Adoptions = l.replica.state.Adoptions
 	case command.Action == wire.ActionInit:
 		reply.Message = l.findInitBlocker()
 	case command.Action == wire.ActionStartMaintenance && node != nil:

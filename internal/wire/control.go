@@ -110,6 +110,8 @@ const (
 	ActionOpenWriter Action = "open-writer"
 	// ActionListWriters sets CommandReply.Writers.
 	ActionListWriters Action = "list-writers"
+	// ActionListAdoptions sets CommandReply.Adoptions to those of all names. A leader of format version 2 refuses it.
+	ActionListAdoptions Action = "list-adoptions"
 	// ActionRetireWriter refuses every later OpenWriter of Name. CommandReply.Epoch
 	// is a new epoch, with which the caller fences the name and releases its keys.
 	ActionRetireWriter Action = "retire-writer"

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -20,20 +23,28 @@ const (
 	// firstHoldMargin doubles after every attemptsPerHoldMargin failed attempts, for a cluster or network with long pauses.
 	firstHoldMargin       = 40 * time.Millisecond
 	attemptsPerHoldMargin = 2
+	// leaderTimeout outlasts several elections.
+	leaderTimeout = 10 * time.Second
 )
 
 // CutReader takes and reads consistent cuts of one cluster and incarnation. It is not safe for concurrent use.
+//
+// A key of an adopted epoch names its old owner until the adopter has acquired it. The reader gives it the adopter's
+// name, by the adoptions that the controller has after the cut. All pages need the same ones, so a cut's ID depends on them.
 type CutReader struct {
 	client *Client
 	config cut.Config
+	logger *slog.Logger
+	// adoptions holds those of the selected cut, by adopted name.
+	adoptions map[string]record.Adoptions
 	// coordinator is that of the last attempt, or nil. It belongs to the loop.
 	coordinator *cut.Coordinator
 }
 
 // NewCutReader returns a reader of the cluster of currentRing. Nodes keep a cut for retention after its last
 // use. timeout, unless it is zero, bounds taking a cut, and reading each page. The reader ends with the client.
-func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Duration) *CutReader {
-	return &CutReader{client: c, config: cut.Config{
+func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Duration, logger *slog.Logger) *CutReader {
+	return &CutReader{client: c, logger: logger, config: cut.Config{
 		Loop: c.loop, Network: c.network, Ring: currentRing, Retention: retention, StallTimeout: timeout,
 	}}
 }
@@ -54,8 +65,37 @@ func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordina
 	return id, err
 }
 
+// loadAdoptions returns a digest of the adoptions, which is zero if there are none.
+func (r *CutReader) loadAdoptions(ctx context.Context) (digest uint64, err error) {
+	leaderContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	r.adoptions = map[string]record.Adoptions{}
+	reply, err := r.client.RunCommand(leaderContext, wire.Command{Action: wire.ActionListAdoptions}, nil)
+	if err != nil {
+		if ctx.Err() == nil {
+			// A cluster that has lost its controller, or is about to be upgraded, needs a backup most.
+			r.logger.Warn("no controller leader listed the adoptions, so a key that its adopter has not acquired keeps its old owner", "error", err)
+		}
+		return 0, ctx.Err()
+	}
+	for _, adoption := range reply.Adoptions {
+		r.adoptions[adoption.Name] = append(r.adoptions[adoption.Name], adoption)
+		digest = xxh3.HashSeed(fmt.Appendf(nil, "%q %d %q", adoption.Name, adoption.LastEpoch, adoption.Owner), digest)
+	}
+	return digest, nil
+}
+
 // TakeCut takes a new cut and returns its ID. It waits for every range to have a quorum.
-func (r *CutReader) TakeCut(ctx context.Context) (id uint64, err error) {
+func (r *CutReader) TakeCut(ctx context.Context) (uint64, error) {
+	id, err := r.takeSnapshots(ctx)
+	if err != nil {
+		return 0, err
+	}
+	digest, err := r.loadAdoptions(ctx)
+	return id ^ digest, err
+}
+
+func (r *CutReader) takeSnapshots(ctx context.Context) (id uint64, err error) {
 	if r.config.StallTimeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, r.config.StallTimeout)
@@ -79,9 +119,13 @@ func (r *CutReader) TakeCut(ctx context.Context) (id uint64, err error) {
 	return id, err
 }
 
-// ResumeCut selects the cut with id, which an earlier reader took.
+// ResumeCut selects the cut with id, which an earlier reader took. It finds none if a writer was adopted since.
 func (r *CutReader) ResumeCut(ctx context.Context, id uint64) error {
-	_, err := r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(error)) { coordinator.ResumeCut(id, done) })
+	digest, err := r.loadAdoptions(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = r.runCoordinator(ctx, func(coordinator *cut.Coordinator, done func(error)) { coordinator.ResumeCut(id^digest, done) })
 	return err
 }
 
@@ -96,6 +140,10 @@ func (r *CutReader) ReadCut(ctx context.Context, intervals []wire.ScanInterval, 
 				return
 			}
 			group.Go(func() error {
+				for index := range page.Records {
+					owner := &page.Records[index].Owner
+					owner.Name = r.adoptions[owner.Name].ResolveOwner(*owner)
+				}
 				err := writePage(page)
 				if err == nil {
 					r.client.loop.Post(onWritten)
