@@ -42,6 +42,8 @@ func (*FeedPull) Kind() Kind             { return 18 }
 func (*FeedBatch) Kind() Kind            { return 19 }
 func (*FeedValue) Kind() Kind            { return 20 }
 func (*SetTick) Kind() Kind              { return 21 }
+func (*ReadHeaders) Kind() Kind          { return 26 }
+func (*ReadHeadersReply) Kind() Kind     { return 27 }
 func (*LagReport) Kind() Kind            { return 29 }
 func (*OpenWriter) Kind() Kind           { return 30 }
 func (*OpenWriterReply) Kind() Kind      { return 31 }
@@ -120,6 +122,8 @@ var constructors = [256]func() Message{
 	19:  newMessage[FeedBatch],
 	20:  newMessage[FeedValue],
 	21:  newMessage[SetTick],
+	26:  newMessage[ReadHeaders],
+	27:  newMessage[ReadHeadersReply],
 	29:  newMessage[LagReport],
 	30:  newMessage[OpenWriter],
 	31:  newMessage[OpenWriterReply],

@@ -165,3 +165,31 @@ type CloseWriter struct {
 
 // Transcode implements Message.
 func (m *CloseWriter) Transcode(c *Codec) { c.Writer(&m.Writer) }
+
+// ReadHeaders asks a voter for its saved records of Keys, which share a range, without their values.
+// It changes nothing and waits for nothing, so the answer may be stale. It needs format version 3.
+type ReadHeaders struct {
+	RequestID   uint64
+	Incarnation uint64
+	Keys        []string
+}
+
+// Transcode implements Message.
+func (m *ReadHeaders) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	Integer(c, &m.Incarnation)
+	List(c, &m.Keys, (*Codec).Key)
+}
+
+// ReadHeadersReply answers ReadHeaders.
+type ReadHeadersReply struct {
+	RequestID uint64
+	// Headers has one for each key, with what remains of its TTL. It is empty if the node cannot answer.
+	Headers []record.Header
+}
+
+// Transcode implements Message.
+func (m *ReadHeadersReply) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	List(c, &m.Headers, (*Codec).Header)
+}

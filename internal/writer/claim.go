@@ -28,8 +28,13 @@ func newClaim(sent *record.Record, operation *Operation) claim {
 	if sent.Expiry.ID == 0 {
 		return claim{generation: sent.Version.Generation, deadline: noDeadline}
 	}
-	ttl := operation.Timer.TTL
-	return claim{generation: sent.Version.Generation, deadline: operation.submittedAt + ttl - ttl/clockToleranceDivisor}
+	// A rewrite has no Timer: it keeps a deadline that only the voters know.
+	return claim{generation: sent.Version.Generation, deadline: getEarliestExpiry(operation.submittedAt, operation.Timer.TTL)}
+}
+
+// getEarliestExpiry returns the time before which ttl cannot pass at a replica that starts it after start.
+func getEarliestExpiry(start, ttl time.Duration) time.Duration {
+	return start + ttl - ttl/clockToleranceDivisor
 }
 
 func (c claim) isSet() bool { return c.generation != 0 }
@@ -40,6 +45,9 @@ func isExpiry(newest record.Header) bool { return newest.Deleted && newest.Expir
 // isClaimed reports whether the claim on the key still lasted when newest, which may be no record, replaced the writer's own.
 func (q *keyQueue) isClaimed(newest record.Header) bool {
 	held := q.key.claim
+	if isExpiryOf(newest, q.key.expiryID) && held.deadline != noDeadline {
+		return false // A voter that did not answer learnDeadline may have an earlier one.
+	}
 	// An expiry takes a generation, and so does the next owner after it.
 	hasNotExpired := !newest.Version.IsZero() && !isExpiry(newest) && newest.GetOriginalGeneration() == held.generation+1
 	return held.isSet() && (q.writer.dispatcher.loop.Now() < held.deadline || hasNotExpired)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -39,6 +40,9 @@ type commit struct {
 	// isUnapplied says that phase 1 has shown, since the last proposal, that none was applied.
 	isUnapplied bool
 	results     []Result
+	// isChecking is set while checkOwners waits. firstMember is the member that it expects to be refused, or nil.
+	isChecking  bool
+	firstMember *Operation
 }
 
 // commitProposal is the members of a commit under one set of versions.
@@ -103,6 +107,9 @@ func (w *Writer) submitCommit(c *commit) {
 		c.fail(w, w.stopCause)
 		return
 	}
+	if c.members[0].getMode() == record.AcquireExplicit {
+		c.checkOwners(w)
+	}
 	for _, queue := range started {
 		queue.advance()
 	}
@@ -116,13 +123,16 @@ func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.uncerta
 func (q *keyQueue) advanceCommit() (isWaiting bool) {
 	w, c := q.writer, q.head.commit
 	isSender := q == c.sender
-	if isSender && !q.key.version.IsZero() || !isSender && !c.isSending && q.key.version.IsZero() {
+	if isSender && !q.key.version.IsZero() || !isSender && !c.isSending && q.key.version.IsZero() && c.canPrepare(q.head) {
 		return false
 	}
 	w.dispatcher.schedule.clearDeadline(q)
 	switch {
 	case isSender && c.isSending:
 		c.restart(w)
+	case q.head == c.firstMember && !q.key.version.IsZero():
+		c.firstMember = nil
+		c.resumeMembers(w)
 	case !isSender && !c.isSending && c.areMembersReady(w):
 		c.propose(w)
 	}
@@ -172,6 +182,7 @@ func (c *commit) propose(w *Writer) {
 	next := commitProposal{records: make([]record.Record, count), results: make([]Result, count), replacedExpiryIDs: make([]uint64, count), startTime: w.dispatcher.loop.Now()}
 	for index := range c.members {
 		queue := c.getQueue(w, index)
+		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
 		queue.key.isGrouped = true
 		queue.formBatch(next.startTime)
 		next.records[index], next.results[index] = queue.record, Result{Version: queue.record.Version, WasLive: queue.key.isLive}
@@ -263,8 +274,9 @@ func (c *commit) complete(w *Writer, saved commitProposal, isAnswered bool) {
 		buffers[index] = c.members[index].buffer
 	}
 	queues := c.removeMembers(w)
+	invariant.Check(len(queues) == len(c.members), "only %d of the %d members of a saved commit led their queues", len(queues), len(c.members))
 	for index, queue := range queues {
-		keepsKey := queue.key.applySaved(&saved.records[index], &c.members[index])
+		keepsKey := w.applySaved(queue.key, &saved.records[index], &c.members[index])
 		queue.startNextBatch(isAnswered && keepsKey)
 	}
 	c.results, c.operation.isSaved = saved.results, true

@@ -259,6 +259,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.FenceReply:
 		requestID = message.RequestID
+	case *wire.ReadHeadersReply:
+		requestID = message.RequestID
 	case *wire.ListOwnedReply:
 		requestID = message.RequestID
 	case *wire.OpenWriterReply:

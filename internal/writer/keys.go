@@ -3,6 +3,7 @@ package writer
 import (
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -27,10 +28,14 @@ type keyState struct {
 }
 
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
-func (key *keyState) applySaved(saved *record.Record, operation *Operation) (keepsKey bool) {
+func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
+	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
+	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
 	key.isLive, key.isEphemeral, key.expiryID, key.claim = !saved.Deleted, saved.IsEphemeral, saved.Expiry.ID, claim{}
 	if keepsKey = !operation.Kind.clearsOwner(); keepsKey {
-		key.claim = newClaim(saved, operation)
+		if key.claim = newClaim(saved, operation); saved.Expiry.ID != 0 && operation.Kind.rewritesNewest() {
+			w.learnDeadline(key, saved.Header)
+		}
 	}
 	return keepsKey
 }
@@ -64,6 +69,7 @@ func (w *Writer) evictKey(key *keyState) {
 }
 
 func (w *Writer) removeKey(key *keyState) {
+	invariant.Check(key.queue == nil, "key %q is removed while it has operations", key.name)
 	key.link.unlink()
 	delete(w.keys, key.name)
 }
@@ -71,6 +77,7 @@ func (w *Writer) removeKey(key *keyState) {
 // releaseQueue makes the key of an empty queue idle.
 func (w *Writer) releaseQueue(queue *keyQueue) {
 	key := queue.key
+	invariant.Check(queue.head == nil && queue.uncertainCount == 0, "the queue of key %q is released with an open operation", key.name)
 	key.queue = nil
 	queue.activeLink.unlink()
 	putFreeObject(&w.dispatcher.freeQueues, queue)

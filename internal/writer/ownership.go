@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -78,6 +79,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	if q.uncertainCount == 0 {
 		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
 	}
+	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	q.key.version = record.Version{Generation: reply.Generation}
 	q.key.isGrouped, q.prepared, q.wasPreparedAbsent = newest.Grouped, newest.Version, !newest.IsLive() && newest.Owner.Name == ""
 	if q.head.Kind.rewritesNewest() {

@@ -179,7 +179,7 @@ func (q *keyQueue) completeBatch() {
 		saved.operations = append(saved.operations, operation)
 	}
 	d.stats.CoalescedWrites += q.batchSize - 1
-	keepsKey := key.applySaved(&q.record, last)
+	keepsKey := q.writer.applySaved(key, &q.record, last)
 	if d.config.OnSaved == nil {
 		saved.completeOperations()
 	} else {

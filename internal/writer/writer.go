@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -217,6 +218,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.isDone = true
 	w.pendingCount--
+	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
 		w.dispatcher.stats.SaveLatency.Add(w.dispatcher.loop.Now() - operation.submittedAt)

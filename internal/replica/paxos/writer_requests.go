@@ -120,12 +120,36 @@ func isSuperseded(held record.State, version record.Version) bool {
 	return version.Generation < held.Promise || version.Compare(held.Saved.Version) <= 0
 }
 
+// canPrepare reports whether phase 1 may start for a key of which this node holds held. It would
+// preempt another writer's pending release or acquisition, so that gets a barrier's time to settle.
+func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) bool {
+	newest := held.GetNewest()
+	canTakeNewest := request.Writer.CanAcquire(newest, request.Mode)
+	return canTakeNewest && newest.Owner.Name == request.Writer.Name ||
+		request.Writer.CanAcquire(held.Saved, request.Mode) && (canTakeNewest || isAfterBarrier)
+}
+
+// HandleReadHeaders answers from memory, if this node could originate a proposal for the keys.
+func (v *Voter) HandleReadHeaders(connection eventloop.Connection, request *wire.ReadHeaders) {
+	reply := &wire.ReadHeadersReply{RequestID: request.RequestID}
+	defer connection.Send(reply)
+	for _, key := range request.Keys {
+		if state := v.findWriterRange(ring.HashKey(key), request.Incarnation); !state.canVote() || !state.HasReachableQuorum() || len(request.Keys) > record.MaxCommitKeys {
+			reply.Headers = nil
+			return
+		}
+		held, _ := v.store.Get(key)
+		held.Saved.Expiry.TTL = v.store.GetRemainingTTL(key, held.Saved.Expiry)
+		reply.Headers = append(reply.Headers, held.Saved)
+	}
+}
+
 // HandlePrepare runs phase 1 for a writer.
 func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
 	slot := ring.HashKey(request.Key)
 	reply := &wire.PrepareReply{RequestID: request.RequestID}
 	// prepare runs phase 1, or reports that it would disturb another owner.
-	prepare := func() (isRefused bool) {
+	prepare := func(isAfterBarrier bool) (isRefused bool) {
 		state := v.findWriterRange(slot, request.Incarnation)
 		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
 			reply.Status = v.checkChange(state, request.Key, 0)
@@ -134,8 +158,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			connection.Send(reply)
 			return false
 		}
-		if held, _ := v.store.Get(request.Key); !request.Writer.CanAcquire(held.Saved, request.Mode) &&
-			!request.Writer.CanAcquire(held.GetNewest(), request.Mode) {
+		if held, _ := v.store.Get(request.Key); !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true
 		}
@@ -150,15 +173,15 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		})
 		return false
 	}
-	if !prepare() {
+	if !prepare(false) {
 		return
 	}
-	// This replica may only be behind, so it refuses after a barrier.
+	// This replica may only be behind, so it refuses after a barrier, which also settles its pending records.
 	v.config.RunBarrier(slot, func(ok bool) {
 		switch {
 		case !ok:
 			reply.Status = wire.StatusUnavailable
-		case !prepare():
+		case !prepare(true):
 			return
 		case request.Writer.IsFencedBy(reply.Newest.Owner):
 			reply.Status = wire.StatusFenced

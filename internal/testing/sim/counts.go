@@ -55,6 +55,7 @@ const (
 	CompletedCommits
 	AbortedCommits
 	GroupReads
+	Sales
 	Events
 	SimulatedMilliseconds
 	counterCount
@@ -65,7 +66,8 @@ var counterNames = [counterCount]string{
 	"bulk transfers", "keys dropped by resync", "translated cursors", "handoffs", "demotions", "splits", "merges", "replacements",
 	"joins", "leaves", "address changes", "faults", "crashes", "disk losses", "second disk losses", "rollbacks during an outage", "starts on unmounted volumes",
 	"corrupt values", "starts delayed by a full disk", "availability checks", "failures during planned moves", "overridden waits for witnesses",
-	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group", "events", "simulated ms",
+	"recoveries with data loss", "backups", "resumed backups", "commits", "commits completed by a recovery", "commits aborted by a recovery", "reads of a whole group",
+	"keys sold", "events", "simulated ms",
 }
 
 // String returns the name of the counter in a report.

@@ -46,16 +46,19 @@ func putWithTimer(cl *client, key string) {
 	}
 }
 
-// submitTimedPut records the expiry as a delete of unknown outcome, which checkExpiries then restricts.
 func (cl *client) submitTimedPut(key string, timer writer.Timer) *history.Write {
-	c := cl.cluster
 	put := cl.submitTimedWrite(history.Put, key, timer, 0)
-	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, key)
-	if timer.TTL > 0 {
-		expiry.Start += timer.TTL - timer.TTL/100 // A node's clock may be fast.
+	cl.cluster.recordExpiry(put, timer.TTL)
+	return put
+}
+
+// recordExpiry records the expiry of put as a delete of unknown outcome, which checkExpiries then restricts. A zero ttl stands for an ephemeral put.
+func (c *cluster) recordExpiry(put *history.Write, ttl time.Duration) {
+	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, put.Key)
+	if ttl > 0 {
+		expiry.Start += ttl - ttl/100 // A node's clock may be fast.
 		c.expiries.puts = append(c.expiries.puts, timedPut{put, expiry.Start})
 	}
-	return put
 }
 
 func (c *cluster) observeExpiry(key string, saved record.Header) {

@@ -262,6 +262,14 @@ func (t *teller) submitPostings(postings []posting) {
 		t.openCount++
 	}
 	c.logf("%s starts %v: %v", t.address, postings, writes)
+	operation := c.submitMembers(owner, members, func(results []writer.Result) { t.finishPostings(owner, writes, results) })
+	if t.ledger.cancelsCalls && c.random.IntN(8) == 0 {
+		t.process.After(drawDuration(c.random, 0, 20*millisecond), func() { owner.Cancel(operation, session.ErrUnavailable) })
+	}
+}
+
+// submitMembers submits a commit or, for one member, a plain write. done gets the result of each member.
+func (c *cluster) submitMembers(owner *writer.Writer, members []writer.Operation, done func([]writer.Result)) *writer.Operation {
 	operation := &members[0]
 	if len(members) > 1 {
 		operation = new(writer.Operation)
@@ -269,24 +277,24 @@ func (t *teller) submitPostings(postings []posting) {
 			c.fail(err)
 		}
 	}
-	operation.Handler = writer.HandlerFunc(func(result writer.Result) { t.finishPostings(owner, operation, writes, result) })
+	operation.Handler = writer.HandlerFunc(func(result writer.Result) {
+		results := slices.Repeat([]writer.Result{result}, len(members))
+		for index := 0; len(members) > 1 && result.Err == nil && index < len(members); index++ {
+			results[index], _ = operation.FindMemberResult(members[index].Key)
+		}
+		done(results)
+	})
 	if err := owner.Reserve(operation); err != nil {
 		c.fail(err)
 	}
 	owner.Submit(operation)
-	if t.ledger.cancelsCalls && c.random.IntN(8) == 0 {
-		t.process.After(drawDuration(c.random, 0, 20*millisecond), func() { owner.Cancel(operation, session.ErrUnavailable) })
-	}
+	return operation
 }
 
-func (t *teller) finishPostings(owner *writer.Writer, operation *writer.Operation, writes []*history.Write, result writer.Result) {
-	acquired := map[string]history.Content{}
-	for _, write := range writes {
-		memberResult := result
-		if len(writes) > 1 && result.Err == nil {
-			memberResult, _ = operation.FindMemberResult(write.Key)
-		}
-		t.finishWrite(write, memberResult)
+func (t *teller) finishPostings(owner *writer.Writer, writes []*history.Write, results []writer.Result) {
+	acquired, result := map[string]history.Content{}, results[0]
+	for index, write := range writes {
+		t.finishWrite(write, results[index])
 		t.callCounts[write.Key]--
 		if owner != t.owner || write != t.lastWrites[write.Key] {
 			continue

@@ -36,6 +36,8 @@ func Run(seed uint64, options Options) Result {
 		var accounts *ledger
 		if seed%3 == 0 {
 			accounts = startLedger(faults)
+		} else if seed%3 == 1 {
+			startMarket(c, load)
 		}
 		var backups *exporter
 		if c.random.IntN(4) == 0 {

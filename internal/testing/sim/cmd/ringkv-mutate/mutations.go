@@ -105,6 +105,10 @@ var mutations = []mutation{
 	skipStatement("moved-node-is-not-located", "controller/addresses.go", "b.locateNodes(current)"),
 
 	// Clients.
+	newMutation("key-with-ttl-has-no-claim", "writer/claim.go", "q.writer.dispatcher.loop.Now() < held.deadline || hasNotExpired", "held.deadline == noDeadline || hasNotExpired && false"),
+	newMutation("unknown-write-keeps-the-later-deadline", "writer/claim.go", "min(next.deadline, key.claim.deadline)", "key.claim.deadline"),
+	skipStatement("acquired-deadline-is-not-learned", "writer/keys.go", "w.learnDeadline(key, saved.Header)"),
+	skipStatement("refused-group-preempts-its-owner", "writer/commit.go", "c.checkOwners(w)"),
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
 	newMutation("recovered-tombstone-proves-too-much", "writer/ownership.go", "reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation", "reply.Newest.Deleted"),
 	newMutation("coalesced-write-follows-its-successor", "writer/ownership.go", "q.uncertainCount > 0 && q.isCopyOfRecord(newest)", "false"),

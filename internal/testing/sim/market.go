@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+var (
+	errOwnKeyRefused    = errors.New("the only writer of a key was refused")
+	errLostKeyRecreated = errors.New("a writer created a key again that another owner had taken and deleted")
+)
+
+// lastingTTL does not pass within a run.
+const lastingTTL = time.Hour
+
+// market runs beside the workload, on two keys of its own. A seller writes them with TTLs, in puts and commits
+// that may time out. It must be refused exactly after a sale, in which a buyer takes a key by force and deletes it.
+// Each step follows the last, until a client stops.
+type market struct {
+	cluster       *cluster
+	load          *workload
+	keys          []string
+	seller, buyer trader
+}
+
+type trader struct {
+	*client
+	owner *writer.Writer
+}
+
+func startMarket(c *cluster, load *workload) {
+	tag := c.random.IntN(1000)
+	m := &market{cluster: c, load: load, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
+	m.openTrader(&m.seller, "seller", func() { m.openTrader(&m.buyer, "buyer", m.listItems) })
+}
+
+func (m *market) openTrader(t *trader, name string, next func()) {
+	c := m.cluster
+	switch t.client = pickElement(c.random, c.listClients()...); {
+	case m.load.isStopped:
+	case !t.isActive():
+		c.After(millisecond, func() { m.openTrader(t, name, next) })
+	default:
+		t.openCount++
+		t.dispatcher.OpenWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64)}, func(opened *writer.Writer, err error) {
+			if t.openCount--; err == nil {
+				t.owner = opened
+				next()
+			}
+		})
+	}
+}
+
+func (m *market) listItems() {
+	c := m.cluster
+	shortTTL := drawDuration(c.random, millisecond, c.settings.faultDuration)
+	ttl, keys := pickElement(c.random, 0, lastingTTL, shortTTL, shortTTL, shortTTL), m.keys[:1+c.random.IntN(2)]
+	timeout := pickElement(c.random, 0, drawDuration(c.random, 0, 4*millisecond))
+	m.submitCall(m.seller, history.Put, keys, ttl, timeout, func(err error) {
+		switch {
+		case errors.Is(err, writer.ErrNotOwner):
+			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
+		case err == nil && ttl != shortTTL && c.random.IntN(2) == 0:
+			m.sellItem(pickElement(c.random, keys...))
+		default:
+			m.listItems()
+		}
+	})
+}
+
+func (m *market) sellItem(key string) {
+	c := m.cluster
+	m.saveCall(m.buyer, history.Force, key, func() {
+		m.saveCall(m.buyer, history.Delete, key, func() {
+			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
+				if err == nil {
+					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
+				}
+				c.counts[Sales]++
+				m.saveCall(m.seller, history.Acquire, key, m.listItems)
+			})
+		})
+	})
+}
+
+// saveCall repeats a call until it is saved.
+func (m *market) saveCall(t trader, kind history.Kind, key string, next func()) {
+	m.submitCall(t, kind, []string{key}, 0, 0, func(err error) {
+		if err == nil {
+			next()
+		} else {
+			m.saveCall(t, kind, key, next)
+		}
+	})
+}
+
+// submitCall writes keys in one operation, after a pause in which they may expire and be purged.
+func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, timeout time.Duration, done func(error)) {
+	c := m.cluster
+	t.process.After(drawDuration(c.random, 0, pickElement(c.random, millisecond, millisecond, 2*c.settings.faultDuration)), func() {
+		if m.load.isStopped {
+			return
+		}
+		writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
+		for index, key := range keys {
+			writes[index] = c.recordWrite(t.address, t.owner.GetIdentity(), kind, key)
+			members[index] = writer.Operation{Key: key, Kind: operationKinds[kind], Value: []byte(writes[index].Content.Value), Timer: writer.Timer{TTL: ttl}}
+			if kind == history.Force {
+				members[index].Mode = record.AcquireForce
+			}
+			if t.openCount++; ttl > 0 {
+				c.recordExpiry(writes[index], ttl)
+			}
+		}
+		operation := c.submitMembers(t.owner, members, func(results []writer.Result) {
+			for index, write := range writes {
+				t.finishWrite(write, results[index])
+			}
+			done(results[0].Err)
+		})
+		if timeout > 0 {
+			t.process.After(timeout, func() { t.owner.Cancel(operation, session.ErrUnavailable) })
+		}
+	})
+}
