@@ -216,3 +216,47 @@ func TestReleasedImportRestoresOnePlayerAndFencesNobody(t *testing.T) {
 		"offline/gold": {"", "100"}, "stranded/gold": {"", "100"}, "online/gold": {"", "100"}, "other/gold": {"zone-1", "1"},
 	}, cluster.readAll())
 }
+
+func TestToolsAreNoSuccessorsOfAStoppedWriter(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	cluster.writeKeys("zone", 10)
+	cluster.run("export", path).requireSuccess()
+	client, zone := cluster.connect(), cluster.openWriter("zone")
+	for _, arguments := range [][]string{{"import", path}, {"put", "--writer", "zone", "data/1", "new"}, {"delete", "--writer", "zone", "data/2"}} {
+		require.NoError(t, zone.Close())
+		cluster.run(arguments...).requireSuccess()
+		var err error
+		zone, err = client.OpenWriter(t.Context(), "zone", ringkv.IfEpoch(zone.Epoch()))
+		require.NoError(t, err, "after %q", arguments)
+	}
+}
+
+func TestToolsReplaceAnEphemeralKeyOnlyWhenForced(t *testing.T) {
+	t.Parallel()
+	cluster, path, ctx := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup"), t.Context()
+	cluster.writeKeys("zone", 4)
+	cluster.run("export", path).requireSuccess()
+	expected := cluster.readAll()
+	presence, err := cluster.connect().OpenWriter(ctx, "presence", ringkv.WithLease(time.Minute))
+	require.NoError(t, err)
+	for key := range expected {
+		_, err := presence.Acquire(ctx, key, ringkv.Force())
+		require.NoError(t, err)
+		_, err = presence.Put(ctx, key, []byte("ephemeral"), ringkv.Ephemeral())
+		require.NoError(t, err)
+	}
+	cluster.requireConvergence()
+	cluster.run("import", "--released", path).requireFailure("live writer")
+	cluster.run("release", "--writer", "support", "--take-ownership", "data/0").requireFailure("ephemeral")
+	require.Equal(t, [2]string{"presence", "ephemeral"}, cluster.readAll()["data/0"])
+
+	cluster.run("import", "--force", "--prefix", "data/0", path).requireSuccess()
+	cluster.run("import", "--force", "--released", "--prefix", "data/1", path).requireSuccess()
+	cluster.run("put", "--writer", "support", "--take-ownership", "--release", "data/2", "new").requireSuccess()
+	cluster.run("delete", "--writer", "support", "--take-ownership", "data/3").requireSuccess()
+	expected["data/1"], expected["data/2"] = [2]string{"", "1"}, [2]string{"", "new"}
+	delete(expected, "data/3")
+	cluster.requireConvergence()
+	require.Equal(t, expected, cluster.readAll())
+}

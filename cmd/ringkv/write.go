@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
@@ -19,6 +20,8 @@ type writeFlags struct {
 	cluster                  *clusterFlags
 	writerName               string
 	isForced, takesOwnership bool
+	// keepsValue marks a command that must not take an ephemeral key, which would end with the command.
+	keepsValue bool
 }
 
 func newWriteFlags(command *cobra.Command) *writeFlags {
@@ -43,7 +46,11 @@ func (f *writeFlags) writeKey(ctx context.Context, key string, write func(contex
 		if err := f.checkNameFree(ctx); err != nil {
 			return err
 		}
-		writer, err := client.OpenWriter(ctx, f.writerName)
+		options := []ringkv.WriterOption{admin.MarkAsTool}
+		if f.takesOwnership && !f.keepsValue {
+			options = append(options, ringkv.WithLease(admin.ToolLease))
+		}
+		writer, err := client.OpenWriter(ctx, f.writerName, options...)
 		if err != nil {
 			return err
 		}
@@ -101,7 +108,7 @@ func newPutCommand() *cobra.Command {
 		}
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
 			if *isReleased {
-				return writer.Release(ctx, arguments[0], value)
+				return backup.PutReleased(ctx, writer, arguments[0], value)
 			}
 			return writer.Put(ctx, arguments[0], value)
 		})
@@ -154,6 +161,7 @@ func newReleaseCommand() *cobra.Command {
 		Args:  requireArguments(1, 1),
 	}
 	write := newWriteFlags(command)
+	write.keepsValue = true
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return write.writeKey(command.Context(), arguments[0], func(ctx context.Context, writer *ringkv.Writer) (ringkv.Version, error) {
 			return writer.Release(ctx, arguments[0], nil)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -71,3 +72,11 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 	}
 	return connected, err
 }
+
+// ToolLease lets a tool take an ephemeral key, which only a writer with a lease may. It is long so that the
+// crash of a tool does not make takeover loops adopt the keys of the name that it used.
+const ToolLease = 24 * time.Hour
+
+// MarkAsTool is a ringkv.WriterOption for a tool that borrows a name. Its epoch is no successor, so the
+// name's stopped owner can still open it with IfEpoch.
+func MarkAsTool(options *client.WriterOptions) { options.IsMaintenance = true }

@@ -82,9 +82,7 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		}
 		name := entry.getWriterName()
 		if d.writers[name] == nil {
-			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) {
-				return d.Client.OpenWriter(ctx, name, ringkv.WithMaxCachedKeys(maxCachedKeys))
-			})
+			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
 		}
 		getWriter := d.writers[name]
 		group.Go(func() error {
@@ -99,6 +97,14 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		})
 	}
 	return group.Wait()
+}
+
+func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {
+	options := []ringkv.WriterOption{admin.MarkAsTool, ringkv.WithMaxCachedKeys(maxCachedKeys)}
+	if len(d.displacedOwners) > 0 {
+		options = append(options, ringkv.WithLease(admin.ToolLease))
+	}
+	return d.Client.OpenWriter(ctx, name, options...)
 }
 
 func (d *clusterDestination) closeWriters() error {
@@ -133,24 +139,34 @@ func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writ
 }
 
 func writeOwnedEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) (err error) {
+	var options []ringkv.PutOption
+	if entry.TTL > 0 {
+		options = append(options, ringkv.TTL(entry.TTL))
+	}
 	switch {
 	case entry.IsAbsent:
 		if _, err = writer.Delete(ctx, entry.Key); err == nil && entry.Owner != "" {
 			_, err = writer.Acquire(ctx, entry.Key)
 		}
-	case entry.TTL > 0:
-		if _, err = writer.Put(ctx, entry.Key, entry.Value, ringkv.TTL(entry.TTL)); err == nil && entry.Owner == "" {
-			if _, err = writer.Release(ctx, entry.Key, nil); errors.Is(err, ringkv.ErrNotOwner) {
-				err = nil // The key has expired, or has another owner, since the Put.
-			}
-		}
 	case entry.Owner == "":
-		if entry.Value == nil {
-			entry.Value = []byte{} // Release keeps the stored value if given nil.
-		}
-		_, err = writer.Release(ctx, entry.Key, entry.Value)
+		_, err = PutReleased(ctx, writer, entry.Key, entry.Value, options...)
 	default:
-		_, err = writer.Put(ctx, entry.Key, entry.Value)
+		_, err = writer.Put(ctx, entry.Key, entry.Value, options...)
 	}
 	return err
+}
+
+// PutReleased writes value and releases key. Unlike Writer.Release, it also replaces an ephemeral value that writer owns.
+func PutReleased(ctx context.Context, writer *ringkv.Writer, key string, value []byte, options ...ringkv.PutOption) (ringkv.Version, error) {
+	if value == nil {
+		value = []byte{} // Release keeps the stored value if given nil.
+	}
+	version, err := writer.Release(ctx, key, value, options...)
+	if !errors.Is(err, ringkv.ErrInvalid) {
+		return version, err
+	}
+	if version, err = writer.Put(ctx, key, value, options...); err != nil {
+		return version, err
+	}
+	return writer.Release(ctx, key, nil)
 }

@@ -167,7 +167,7 @@ func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 	}
 	// A writer credential may not list names, so it tries each. This is the last check, since it fences them.
 	for name := range d.checkedNames {
-		writer, err := d.Client.OpenWriter(ctx, name)
+		writer, err := d.openWriter(ctx, name)
 		if err == nil {
 			err = writer.Close()
 		}
