@@ -26,10 +26,10 @@ func newAgentCommand() *cobra.Command {
 	}
 	cluster, flags := newClusterFlags(command, defaultRequestTimeout, "waiting for an unavailable cluster, at the start and in reads"), command.Flags()
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:6379", "`HOST:PORT` or unix:PATH for Redis clients")
-	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection; its first start fences an earlier process")
+	flags.StringVar(&config.WriterName, "writer", "", "writer `NAME` of every connection")
 	flags.StringVar(&config.StateDirectory, "state-dir", getDefaultStateDirectory(), "`DIRECTORY` that keeps the epoch of --writer across restarts")
 	flags.DurationVar(&config.Lease, "lease", 0, "lease of --writer, after which a dead agent is fenced and reported (default: none)")
-	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer back from a process that opened it after this agent")
+	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer from a live process, or back from one that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
 	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for watched keys and values, and the replies being sent")
 	flags.IntVar(&config.MaxConnections, "max-connections", agent.DefaultMaxConnections, "limit on client connections")

@@ -52,7 +52,7 @@ type Config struct {
 	StateDirectory string
 	// Lease, unless zero, is the lease of WriterName, which the agent renews.
 	Lease time.Duration
-	// ShouldTakeOver opens WriterName whatever the stored epoch.
+	// ShouldTakeOver opens WriterName whatever the stored epoch, and even if a live process holds it.
 	ShouldTakeOver bool
 	// WriteTimeout bounds each command's wait for the cluster.
 	WriteTimeout time.Duration
@@ -135,7 +135,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.client.Close()) }()
-	if err := s.openViewAndWriter(ctx); err != nil {
+	if err := s.openViewAndWriter(ctx, credentials); err != nil {
 		return err
 	}
 	config.Logger.Info("agent is ready", "address", address, "writer", config.WriterName, "tls", s.tlsConfig != nil)
@@ -147,7 +147,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	return nil
 }
 
-func (s *server) openViewAndWriter(ctx context.Context) error {
+func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Credentials) error {
 	s.changes = newChangeFeed()
 	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.handleChange})
 	if err != nil {
@@ -163,7 +163,7 @@ func (s *server) openViewAndWriter(ctx context.Context) error {
 	if s.config.WriterName == "" {
 		return nil
 	}
-	return s.openSharedWriter(ctx)
+	return s.openSharedWriter(ctx, credentials)
 }
 
 // handleChange is the view's OnChange.

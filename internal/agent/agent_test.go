@@ -24,6 +24,8 @@ func TestAgent(t *testing.T) {
 		"long pipeline":               testLongPipeline,
 		"ownership":                   testOwnership,
 		"restart after successor":     testRestartAfterSuccessor,
+		"unstored epoch":              testRestartAfterUnstoredEpoch,
+		"end of a connection":         testOnlyQuitClosesALease,
 		"unusable state":              testUnusableStateFencesNobody,
 		"conditional open":            testConditionalOpen,
 		"half-closed connection":      testHalfClosedConnectionFinishesWrites,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -41,6 +42,11 @@ type connection struct {
 	// writerWatch is nil until RKV.WRITERS with BLOCK, and writerPrefix is its prefix.
 	writerWatch  *ringkv.WriterWatch
 	writerPrefix string
+	// sentWriterEvents has the last event of each name that writerWatch has sent, without its State.
+	sentWriterEvents map[string]ringkv.WriterEvent
+	// hasEndedWithoutQuit makes the lease of RKV.OPEN count as lapsed, since the client may have crashed.
+	hasEndedWithoutQuit atomic.Bool
+	hasQuit             bool
 	// tracker is nil until CLIENT TRACKING ON.
 	tracker *tracker
 
@@ -83,6 +89,7 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	s.writeOrder.removeDraining(c.id)
 	c.stopTracking()
 	c.closeSubscription()
+	c.hasEndedWithoutQuit.Store(!c.hasQuit)
 	c.closeWriter()
 }
 

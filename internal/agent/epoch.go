@@ -22,11 +22,13 @@ type epochFile struct {
 	WriterName    string `json:"writer"`
 	ListenAddress string `json:"listen"`
 	Epoch         uint64 `json:"epoch"`
+	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
+	RetryID uint64 `json:"retry_id,omitempty"`
 
 	path string
 }
 
-// newEpochFile creates Config.StateDirectory, and fails unless it is writable.
+// newEpochFile creates Config.StateDirectory.
 func newEpochFile(config Config, clusterID uint64) (*epochFile, error) {
 	address := config.ListenAddress
 	if path, isUnix := strings.CutPrefix(address, "unix:"); isUnix {
@@ -41,31 +43,28 @@ func newEpochFile(config Config, clusterID uint64) (*epochFile, error) {
 	if err := (vfs.OS{}).MakeDirectory(config.StateDirectory); err != nil {
 		return nil, err
 	}
-	probe, err := renameio.TempFile(config.StateDirectory, path)
-	if err != nil {
-		return nil, err
-	}
-	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path}, probe.Cleanup()
+	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path}, nil
 }
 
-// loadEpoch returns zero if the file does not exist.
-func (f *epochFile) loadEpoch() (uint64, error) {
+// loadEpoch leaves Epoch and RetryID zero if the file does not exist.
+func (f *epochFile) loadEpoch() error {
 	contents, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
 	var stored epochFile
-	if err := json.Unmarshal(contents, &stored); err != nil || stored.Epoch == 0 {
-		return 0, fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
+	if err := json.Unmarshal(contents, &stored); err != nil || stored.Epoch == 0 && stored.RetryID == 0 {
+		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
-	return stored.Epoch, nil
+	f.Epoch, f.RetryID = stored.Epoch, stored.RetryID
+	return nil
 }
 
-// storeEpoch returns once epoch is durable.
-func (f *epochFile) storeEpoch(epoch uint64) error {
-	f.Epoch = epoch
+// storeEpoch returns once epoch and retryID are durable.
+func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
+	f.Epoch, f.RetryID = epoch, retryID
 	contents, err := json.Marshal(f)
 	if err != nil {
 		return err

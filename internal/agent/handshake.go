@@ -90,6 +90,7 @@ func (c *connection) writeHelloReply() {
 func (c *connection) runQuit([][]byte) error {
 	c.output.writeOK()
 	c.flushOutput()
+	c.hasQuit = true
 	c.cancel()
 	return nil
 }

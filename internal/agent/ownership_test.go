@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -35,7 +36,7 @@ func testRestartAfterSuccessor(t *testing.T, config agent.Config) {
 	running := launchAgent(t, config)
 	require.NoError(t, running.checkReady())
 	successorConfig := config
-	successorConfig.ListenAddress = ""
+	successorConfig.ListenAddress, successorConfig.ShouldTakeOver = "", true
 	successor := connectRedis(t, redis.Options{Addr: startAgent(t, successorConfig)})
 	requireReply(t, successor, "OK", "SET", "gold", 5000)
 	require.Eventually(t, func() bool { return running.checkReady() != nil }, testTimeout, pollInterval, "an idle agent must notice its successor")
@@ -52,12 +53,41 @@ func testRestartAfterSuccessor(t *testing.T, config agent.Config) {
 		requireReply(t, superseded, "5000", "GET", "gold")
 	}
 
+	running.stop()
+	otherAddress, emptyDirectory := config, config
+	otherAddress.ListenAddress, emptyDirectory.StateDirectory = config.ListenAddress+"2", t.TempDir()
+	for _, moved := range []agent.Config{otherAddress, emptyDirectory} {
+		require.ErrorContains(t, agent.Run(t.Context(), moved), "a live process holds")
+		requireReply(t, successor, "OK", "SET", "gold", 5000)
+	}
+
 	for _, config.ShouldTakeOver = range []bool{true, false} {
 		running.stop()
 		running = launchAgent(t, config)
 		requireReply(t, connectRedis(t, options), "OK", "SET", "gold", 5001)
 		requireErrorCode(t, successor, "FENCED", "SET", "gold", 0)
 	}
+}
+
+// A start is interrupted after its open, so the file still has the epoch before it.
+func testRestartAfterUnstoredEpoch(t *testing.T, config agent.Config) {
+	config.StateDirectory = t.TempDir()
+	launchAgent(t, config).stop()
+	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*"))
+	require.NoError(t, err)
+	contents, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	interrupted := bytes.Replace(contents, []byte("}"), []byte(`,"retry_id":7}`), 1)
+	for range 3 {
+		require.NoError(t, os.WriteFile(paths[0], interrupted, 0o600))
+		running := launchAgent(t, config)
+		requireReply(t, connectRedis(t, redis.Options{Addr: running.address}), "OK", "SET", "unstored", 1)
+		running.stop()
+	}
+
+	require.NoError(t, openWriter(t, config.Client, config.WriterName).Close())
+	require.NoError(t, os.WriteFile(paths[0], interrupted, 0o600))
+	require.ErrorIs(t, launchAgent(t, config).checkReady(), ringkv.ErrFenced)
 }
 
 func testUnusableStateFencesNobody(t *testing.T, config agent.Config) {

@@ -31,6 +31,13 @@ func (s *server) checkReady() error {
 
 // runProbes lets an idle agent notice that it is fenced or cut off, until ctx ends.
 func (s *server) runProbes(ctx context.Context) {
+	if s.writer != nil {
+		go func() {
+			if <-s.writer.Done(); errors.Is(s.writer.Err(), ringkv.ErrFenced) {
+				s.markFenced()
+			}
+		}()
+	}
 	failureCount := 0
 	runPeriodically(ctx, probeInterval, func() {
 		err := s.probeCluster(ctx)
@@ -52,13 +59,8 @@ func (s *server) runProbes(ctx context.Context) {
 func (s *server) probeCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if _, err := s.client.Get(ctx, rand.Text()); err != nil {
-		return err
-	}
-	if s.writer != nil && errors.Is(s.writer.CheckEpoch(ctx), ringkv.ErrFenced) {
-		s.markFenced()
-	}
-	return nil
+	_, err := s.client.Get(ctx, rand.Text())
+	return err
 }
 
 // runPeriodically calls task once in each interval, until ctx ends.

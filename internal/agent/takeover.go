@@ -32,7 +32,8 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 		defer cancel()
 		watch := c.server.client.NewWriterWatch(prefix)
 		if events, err = watch.Poll(ctx); err == nil && timeout != 0 {
-			c.writerWatch, c.writerPrefix = watch, prefix
+			c.writerWatch, c.writerPrefix, c.sentWriterEvents = watch, prefix, map[string]ringkv.WriterEvent{}
+			events = c.selectNewEvents(events)
 		}
 	}
 	if err != nil {
@@ -59,11 +60,21 @@ func (c *connection) waitForWriterEvents(timeout time.Duration) ([]ringkv.Writer
 		ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(deadline), maxWriterPollDuration))
 		events, err := c.writerWatch.Poll(ctx)
 		cancel()
-		if len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
+		if events = c.selectNewEvents(events); len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
 			return events, err
 		}
 	}
 	return nil, nil
+}
+
+// selectNewEvents drops the events that change only State, which a reply does not have.
+func (c *connection) selectNewEvents(events []ringkv.WriterEvent) (selected []ringkv.WriterEvent) {
+	for _, event := range events {
+		if event.State = ringkv.WriterAlive; c.sentWriterEvents[event.Name] != event {
+			c.sentWriterEvents[event.Name], selected = event, append(selected, event)
+		}
+	}
+	return selected
 }
 
 // runAdopt implements RKV.ADOPT name epoch. Each of its steps has the client's timeout.

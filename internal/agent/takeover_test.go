@@ -7,6 +7,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
 )
 
@@ -34,9 +35,30 @@ func testAdoption(t *testing.T, config agent.Config) {
 
 	requireReply(t, winner, []any{"orphan/a", "orphan/b"}, "RKV.ADOPT", "crashing-1", epoch)
 	requireErrorCode(t, loser, "FENCED", "RKV.ADOPT", "crashing-1", epoch)
+	requireReply(t, winner, []any{}, "RKV.WRITERS", "crashing-", "BLOCK", 10)
 	requireReply(t, winner, []any{"1", "2"}, "MGET", "orphan/a", "orphan/b")
 	requireReply(t, winner, "OK", "SET", "orphan/a", "3")
 	requireErrorCode(t, loser, "NOTOWNER", "SET", "orphan/b", "4")
+}
+
+func testOnlyQuitClosesALease(t *testing.T, config agent.Config) {
+	config.WriterName = ""
+	address := startAgent(t, config)
+	client, err := ringkv.Connect(t.Context(), config.Client)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, client.Close()) }()
+	for lastCommand, expected := range map[string]ringkv.WriterState{"QUIT": ringkv.WriterClosed, "PING": ringkv.WriterLeaseLapsed} {
+		zone := connectRaw(t, address)
+		zone.send("RKV.OPEN ending-" + lastCommand + " LEASE 60000\r\n" + lastCommand + "\r\n")
+		zone.requireLines("+OK", "+")
+		require.NoError(t, zone.Close())
+		for event, err := range client.WatchWriters(t.Context(), "ending-"+lastCommand) {
+			if require.NoError(t, err); !event.IsAlive {
+				require.Equal(t, expected, event.State)
+				break
+			}
+		}
+	}
 }
 
 // testRestartUnderLease checks that an agent resumes a name whose lease has ended, unless it was adopted.
