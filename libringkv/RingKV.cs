@@ -211,7 +211,10 @@ namespace RingKV
                 var events = new WriterEvent[(int)count];
                 for (int index = 0; index < events.Length; index++, source++)
                 {
-                    events[index] = new WriterEvent { Name = new Bytes(source->Name, lifetime, 0, source->Name.ToArray()), Epoch = source->Epoch, IsAlive = source->IsAlive != 0 };
+                    events[index] = new WriterEvent
+                    {
+                        Name = new Bytes(source->Name, lifetime, 0, source->Name.ToArray()), Epoch = source->Epoch, IsAlive = source->IsAlive != 0, State = source->State,
+                    };
                 }
                 return events;
             }
@@ -273,12 +276,15 @@ namespace RingKV
         }
     }
 
+    public enum WriterState { Alive, Closed, LeaseLapsed, Adopted }
+
     /// <summary>The state of a writer name.</summary>
     public struct WriterEvent
     {
         public Bytes Name;
         public ulong Epoch;
         public bool IsAlive { get; internal set; }
+        public WriterState State { get; internal set; }
     }
 
     public sealed unsafe class WriterWatch : Handle
@@ -419,9 +425,9 @@ namespace RingKV
         public Batch Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Add(Native.WriteKind.Put, key, value, options);
         public Batch Delete(string key) => Add(Native.WriteKind.Delete, key, new byte[0]);
 
-        /// <summary>If finalValue is null, the key keeps its value.</summary>
-        public Batch Release(string key, byte[] finalValue = null) =>
-            finalValue == null ? Add(Native.WriteKind.ReleaseKeepValue, key, new byte[0]) : Add(Native.WriteKind.Release, key, finalValue);
+        /// <summary>If finalValue is null, the key keeps its value, and its deadline unless options has a TTL.</summary>
+        public Batch Release(string key, byte[] finalValue = null, PutOptions options = default(PutOptions)) =>
+            finalValue == null ? Add(Native.WriteKind.ReleaseKeepValue, key, new byte[0], options) : Add(Native.WriteKind.Release, key, finalValue, options);
 
         Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions))
         {
@@ -441,6 +447,19 @@ namespace RingKV
 
         public ulong Epoch { get { using (Reference self = AddReference()) return Native.ringkv_get_epoch(self.Pointer); } }
 
+        /// <summary>The future fails with Status.Closed or Status.Fenced once the writer is that, also if it is idle.</summary>
+        public Future Done() => Start((handle, list, future) => Native.ringkv_get_done_future(handle, future));
+
+        /// <summary>Returns null until the future of Done has failed, and then its error.</summary>
+        public RingKVException Err()
+        {
+            using (Reference self = AddReference())
+            {
+                Status status = Native.ringkv_get_writer_error(self.Pointer);
+                return status == Status.Ok ? null : new RingKVException(status);
+            }
+        }
+
         /// <summary>Starts a write whose failure only Flush and Dispose report.</summary>
         public void Put(string key, byte[] value, PutOptions options = default(PutOptions)) => Native.Check(StartPut(key, value, options, null));
 
@@ -457,13 +476,13 @@ namespace RingKV
         public Future Adopt(string name, ulong epoch) => Start((handle, list, future) => Native.ringkv_adopt(handle, list[0], epoch, future), name);
         public Future Flush() => Start((handle, list, future) => Native.ringkv_flush(handle, future));
 
-        /// <summary>If finalValue is null, the key keeps its value.</summary>
-        public Future Release(string key, byte[] finalValue = null) => Start((handle, list, future) =>
+        /// <summary>If finalValue is null, the key keeps its value, and its deadline unless options has a TTL.</summary>
+        public Future Release(string key, byte[] finalValue = null, PutOptions options = default(PutOptions)) => Start((handle, list, future) =>
         {
             fixed (byte* data = finalValue)
             {
                 var value = new Native.Bytes(data, finalValue?.Length ?? 0);
-                return Native.ringkv_release(handle, list[0], finalValue == null ? null : &value, future);
+                return Native.ringkv_release_with_options(handle, list[0], finalValue == null ? null : &value, options, future);
             }
         }, key);
 
@@ -534,6 +553,7 @@ namespace RingKV
             public Bytes Name;
             public ulong Epoch;
             public int IsAlive;
+            public WriterState State;
         }
 
         [StructLayout(LayoutKind.Sequential)]
@@ -604,9 +624,11 @@ namespace RingKV
         [DllImport(Library)] public static extern Status ringkv_open_writer(IntPtr client, byte[] name, WriterOptions* options, out IntPtr writer);
         [DllImport(Library)] public static extern ulong ringkv_get_epoch(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_close_writer(IntPtr writer);
+        [DllImport(Library)] public static extern Status ringkv_get_done_future(IntPtr writer, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_get_writer_error(IntPtr writer);
         [DllImport(Library)] public static extern Status ringkv_put_with_options(IntPtr writer, Bytes key, Bytes value, PutOptions options, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_delete(IntPtr writer, Bytes key, IntPtr* future);
-        [DllImport(Library)] public static extern Status ringkv_release(IntPtr writer, Bytes key, Bytes* finalValue, IntPtr* future);
+        [DllImport(Library)] public static extern Status ringkv_release_with_options(IntPtr writer, Bytes key, Bytes* finalValue, PutOptions options, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire(IntPtr writer, Bytes key, int isForced, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_acquire_group(IntPtr writer, Bytes* keys, UIntPtr count, int isForced, IntPtr* future);
         [DllImport(Library)] public static extern Status ringkv_commit(IntPtr writer, Write* writes, UIntPtr count, IntPtr* future);

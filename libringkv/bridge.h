@@ -30,7 +30,7 @@ typedef enum bridge_operation {
     BRIDGE_CLOSE_WRITER,
     BRIDGE_PUT,         /* arguments: key, value; numbers: TTL, is_ephemeral */
     BRIDGE_DELETE,      /* arguments: key */
-    BRIDGE_RELEASE,     /* arguments: key, and optionally the value */
+    BRIDGE_RELEASE,     /* arguments: key, and optionally the value; numbers: as BRIDGE_PUT */
     BRIDGE_ACQUIRE,     /* arguments: keys; numbers: is_forced */
     BRIDGE_COMMIT,      /* arguments: for each write its key, its value and its bridge_write */
     BRIDGE_LOAD_OWN,    /* arguments: prefix */
@@ -65,11 +65,13 @@ const bridge_request *bridge_take_request(void);
 
 /* Copies an item into the result of an incomplete future. The pointers of header are ignored. */
 void bridge_add_result(ringkv_future *future, ringkv_item header, const char *key, const char *value, const char *owner);
-void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive);
+void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state);
 void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds);
 /* Sets the outcome of an open: the handle, and the writer's epoch or the view's table. */
 typedef struct bridge_table bridge_table;
 void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, bridge_table *table);
+/* Adds the future of ringkv_get_done_future to the outcome of an open. bridge_complete must get it exactly once. */
+ringkv_future *bridge_add_done_future(ringkv_future *future);
 void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length);
 
 /* A table is the native copy of a view. One goroutine at a time may call the functions below on it. */

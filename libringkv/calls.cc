@@ -12,6 +12,9 @@ struct ringkv_client {
 struct ringkv_writer {
     uintptr_t handle;
     uint64_t epoch;
+    ringkv_future *done;
+
+    ~ringkv_writer() { ringkv_free_future(done); }
 };
 
 struct ringkv_writer_watch {
@@ -111,12 +114,26 @@ ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const 
     const ringkv_writer_options settings = options == nullptr ? ringkv_writer_options{} : *options;
     const ringkv_bytes argument = convert_text(name);
     return open_handle(make_request(BRIDGE_OPEN_WRITER, client, &argument, 1, static_cast<int64_t>(settings.if_epoch), settings.lease_milliseconds), writer,
-                       [](const ringkv_future &future) { return new ringkv_writer{future.handle, future.epoch}; });
+                       [](const ringkv_future &future) { return new ringkv_writer{future.handle, future.epoch, future.done}; });
 }
 
 uint64_t ringkv_get_epoch(ringkv_writer *writer) { return writer->epoch; }
 
 ringkv_status ringkv_close_writer(ringkv_writer *writer) { return close_handle(BRIDGE_CLOSE_WRITER, writer); }
+
+ringkv_status ringkv_get_done_future(ringkv_writer *writer, ringkv_future **future) {
+    if (future != nullptr) *future = nullptr;
+    if (writer == nullptr || future == nullptr) return report_error(RINGKV_INVALID, "writer or future is NULL");
+    if (is_forked_process()) return report_fork();
+    (*future = writer->done)->reference_count++;
+    return RINGKV_OK;
+}
+
+ringkv_status ringkv_get_writer_error(ringkv_writer *writer) {
+    if (writer == nullptr) return report_error(RINGKV_INVALID, "writer is NULL");
+    if (is_forked_process()) return report_fork();
+    return writer->done->status == RINGKV_PENDING ? RINGKV_OK : ringkv_wait(writer->done, 0);
+}
 
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future) {
     return ringkv_put_with_options(writer, key, value, {}, future);
@@ -132,8 +149,12 @@ ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_futu
 }
 
 ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future) {
+    return ringkv_release_with_options(writer, key, final_value, {}, future);
+}
+
+ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_put_options options, ringkv_future **future) {
     const ringkv_bytes arguments[] = {key, final_value == nullptr ? ringkv_bytes{} : *final_value};
-    return submit_request(make_request(BRIDGE_RELEASE, writer, arguments, final_value == nullptr ? 1 : 2), future);
+    return submit_request(make_request(BRIDGE_RELEASE, writer, arguments, final_value == nullptr ? 1 : 2, options.ttl_milliseconds, options.is_ephemeral), future);
 }
 
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future) {

@@ -61,8 +61,8 @@ void bridge_add_result(ringkv_future *future, ringkv_item header, const char *ke
     future->items.push_back(header);
 }
 
-void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive) {
-    future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive});
+void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state) {
+    future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive, state});
 }
 
 void bridge_set_ttl(ringkv_future *future, int64_t nanoseconds) {
@@ -74,6 +74,8 @@ void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, 
     future->epoch = epoch;
     future->table = table;
 }
+
+ringkv_future *bridge_add_done_future(ringkv_future *future) { return future->done = new ringkv_future; }
 
 void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length) {
     future->message = std::string_view(message, message_length);

@@ -26,4 +26,5 @@ struct ringkv_future {
     uintptr_t handle = 0;
     uint64_t epoch = 0;
     bridge_table *table = nullptr;
+    ringkv_future *done = nullptr;
 };

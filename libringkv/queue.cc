@@ -61,9 +61,11 @@ int bridge_is_close(bridge_operation operation) {
 
 bool ringkv::is_forked_process() { return is_fork; }
 
+ringkv_status ringkv::report_fork() { return report_error(RINGKV_CLOSED, "libringkv does not survive fork: load it with dlopen in the child, or exec"); }
+
 ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **future) {
     if (future != nullptr) *future = nullptr;
-    if (is_fork) return report_error(RINGKV_CLOSED, "libringkv does not survive fork: load it with dlopen in the child, or exec");
+    if (is_fork) return report_fork();
     if (request.target == 0 && request.operation != BRIDGE_CONNECT) return report_error(RINGKV_INVALID, "the client, view, writer or watch is NULL");
     if (request.arguments == nullptr && request.argument_count > 0) return report_error(RINGKV_INVALID, "keys is NULL, and count is not 0");
     size_t argument_bytes = 0;

@@ -10,5 +10,6 @@ ringkv_status submit_request(bridge_request request, ringkv_future **future);
 
 // Reports whether this process was forked after the library was loaded, and so lacks its threads.
 bool is_forked_process();
+ringkv_status report_fork();
 
 }  // namespace ringkv

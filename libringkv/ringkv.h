@@ -159,6 +159,11 @@ ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const 
 uint64_t ringkv_get_epoch(ringkv_writer *writer);
 /* Blocks for a flush, and returns its error. The name keeps its keys. */
 ringkv_status ringkv_close_writer(ringkv_writer *writer);
+/* The future completes with RINGKV_CLOSED or RINGKV_FENCED, once the writer is that. In a healthy
+ * cluster it follows the fence within 2 s, also if the writer is idle. It may outlive the writer. */
+ringkv_status ringkv_get_done_future(ringkv_writer *writer, ringkv_future **future);
+/* Returns RINGKV_OK until that future completes, and then its status. It never blocks. */
+ringkv_status ringkv_get_writer_error(ringkv_writer *writer);
 /* Each is retried until it is saved or ownership is lost. The result is one item, with key and version. */
 ringkv_status ringkv_put(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_future **future);
 ringkv_status ringkv_delete(ringkv_writer *writer, ringkv_bytes key, ringkv_future **future);
@@ -171,8 +176,11 @@ typedef struct ringkv_put_options {
 } ringkv_put_options;
 
 ringkv_status ringkv_put_with_options(ringkv_writer *writer, ringkv_bytes key, ringkv_bytes value, ringkv_put_options options, ringkv_future **future);
-/* Gives up ownership, and saves *final_value. If final_value is NULL, the key keeps its value. */
+/* Gives up ownership, and saves *final_value. If final_value is NULL, the key keeps its value and its
+ * deadline. The release of an ephemeral key fails with RINGKV_INVALID. */
 ringkv_status ringkv_release(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_future **future);
+/* A TTL in options sets a new deadline, with or without final_value. */
+ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes key, const ringkv_bytes *final_value, ringkv_put_options options, ringkv_future **future);
 /* Takes a key that is absent, released or owned by this name; with is_forced, any key. The result is its newest item. */
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
 /* Acquires the keys under prefix that this name owns. The result has their items, in key order. */
@@ -193,7 +201,7 @@ typedef enum ringkv_write_kind {
 typedef struct ringkv_write {
     ringkv_write_kind kind;
     ringkv_bytes key, value;
-    /* For RINGKV_PUT. */
+    /* For every kind but RINGKV_DELETE. */
     ringkv_put_options options;
 } ringkv_write;
 
@@ -204,11 +212,20 @@ ringkv_status ringkv_acquire_group(ringkv_writer *writer, const ringkv_bytes *ke
 
 /* Takeover. */
 
+typedef enum ringkv_writer_state {
+    RINGKV_WRITER_ALIVE = 0,        /* Also a writer without a lease whose process has died. */
+    RINGKV_WRITER_CLOSED = 1,       /* It was closed, or its name was retired. */
+    RINGKV_WRITER_LEASE_LAPSED = 2, /* Its keys await ringkv_adopt or a restart. */
+    RINGKV_WRITER_ADOPTED = 3
+} ringkv_writer_state;
+
 typedef struct ringkv_writer_event {
     ringkv_bytes name;
     uint64_t epoch;
-    /* 0 once the writer is closed, adopted or retired, or has lost its lease. */
+    /* 0 once the writer has ended, and no range can save its writes. */
     int32_t is_alive;
+    /* A ringkv_writer_state. It is reported as soon as it is decided, which is all that ringkv_adopt needs. */
+    int32_t state;
 } ringkv_writer_event;
 
 ringkv_status ringkv_open_writer_watch(ringkv_client *client, ringkv_bytes prefix, ringkv_writer_watch **watch);

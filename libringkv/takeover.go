@@ -14,6 +14,13 @@ import (
 	"github.com/helmsgate/ringkv"
 )
 
+var writerStates = map[ringkv.WriterState]C.int{
+	ringkv.WriterAlive:       C.RINGKV_WRITER_ALIVE,
+	ringkv.WriterClosed:      C.RINGKV_WRITER_CLOSED,
+	ringkv.WriterLeaseLapsed: C.RINGKV_WRITER_LEASE_LAPSED,
+	ringkv.WriterAdopted:     C.RINGKV_WRITER_ADOPTED,
+}
+
 // writerWatch is the target of a ringkv_writer_watch.
 type writerWatch struct {
 	*ringkv.WriterWatch
@@ -52,7 +59,7 @@ func (w *writerWatch) addEvents(result future) error {
 			if event.IsAlive {
 				isAlive = 1
 			}
-			C.bridge_add_writer_event(result.native, getStringData(event.Name), C.size_t(len(event.Name)), C.uint64_t(event.Epoch), isAlive)
+			C.bridge_add_writer_event(result.native, getStringData(event.Name), C.size_t(len(event.Name)), C.uint64_t(event.Epoch), isAlive, writerStates[event.State])
 		}
 		if !w.hasState.Swap(true) || len(events) > 0 {
 			return nil

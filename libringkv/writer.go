@@ -24,8 +24,11 @@ type writer struct {
 	client client
 	// completions counts the writes so far whose futures are incomplete. Each flush replaces it.
 	completions *sync.WaitGroup
+	// completeDone completes the future of ringkv_get_done_future. Call it once Err is set.
+	completeDone func()
 }
 
+// openWriter returns when the writer has ended.
 func (c client) openWriter(name string, expectedEpoch uint64, lease time.Duration, result future) {
 	var options []ringkv.WriterOption
 	if expectedEpoch != 0 {
@@ -39,7 +42,19 @@ func (c client) openWriter(name string, expectedEpoch uint64, lease time.Duratio
 		result.complete(err)
 		return
 	}
-	result.completeOpen(&writer{Writer: opened, client: c, completions: &sync.WaitGroup{}}, opened.Epoch(), nil)
+	done := future{C.bridge_add_done_future(result.native)}
+	completeDone := sync.OnceFunc(func() { done.complete(opened.Err()) })
+	result.completeOpen(&writer{Writer: opened, client: c, completions: &sync.WaitGroup{}, completeDone: completeDone}, opened.Epoch(), nil)
+	<-opened.Done()
+	completeDone()
+}
+
+// completeOperation completes result once the client's views, and the writer's error, reflect the operation.
+func (w *writer) completeOperation(result future, err error, items ...ringkv.Item) {
+	if w.client.waitForMirrors(); w.Err() != nil {
+		w.completeDone()
+	}
+	result.complete(err, items...)
 }
 
 func (w *writer) startOperation(operation C.bridge_operation, next request) {
@@ -57,7 +72,7 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 		if len(next.arguments) == 2 {
 			finalValue = next.getBytes(1)
 		}
-		w.forwardOutcome(w.ReleaseAsync(key, finalValue), next.future, ringkv.Item{Key: key})
+		w.forwardOutcome(w.ReleaseAsync(key, finalValue, listPutOptions(next.getDuration(0), next.numbers[1] != 0)...), next.future, ringkv.Item{Key: key})
 	case C.BRIDGE_ACQUIRE:
 		w.startAcquire(next.copyStrings(), next.numbers[0] != 0, next.future)
 	case C.BRIDGE_COMMIT:
@@ -81,15 +96,16 @@ func buildBatch(commit request) *ringkv.Batch {
 	for index := 0; index < len(commit.arguments); index += 3 {
 		var header C.bridge_write
 		copy(unsafe.Slice((*byte)(unsafe.Pointer(&header)), unsafe.Sizeof(header)), commit.getBytes(index+2))
+		options := listPutOptions(convertMilliseconds(header.ttl_milliseconds), header.is_ephemeral != 0)
 		switch key, value := commit.copyString(index), commit.getBytes(index+1); header.kind {
 		case C.RINGKV_PUT:
-			batch.Put(key, value, listPutOptions(convertMilliseconds(header.ttl_milliseconds), header.is_ephemeral != 0)...)
+			batch.Put(key, value, options...)
 		case C.RINGKV_DELETE:
 			batch.Delete(key)
 		case C.RINGKV_RELEASE:
-			batch.Release(key, value)
+			batch.Release(key, value, options...)
 		case C.RINGKV_RELEASE_KEEP_VALUE:
-			batch.Release(key, nil)
+			batch.Release(key, nil, options...)
 		}
 	}
 	return &batch
@@ -114,11 +130,10 @@ func (w *writer) forwardOutcome(write *ringkv.Future, result future, items ...ri
 	completions := w.completions
 	completions.Add(1)
 	write.OnDone(func(version ringkv.Version, err error) {
-		w.client.waitForMirrors()
 		for index := range items {
 			items[index].Version = version
 		}
-		result.complete(err, items...)
+		w.completeOperation(result, err, items...)
 		completions.Done()
 	})
 }
@@ -134,8 +149,7 @@ func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 	}
 	w.completions.Go(func() {
 		items, err := acquisition.WaitItems(context.Background(), keys...)
-		w.client.waitForMirrors()
-		result.complete(err, items...)
+		w.completeOperation(result, err, items...)
 	})
 }
 
@@ -144,13 +158,12 @@ func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result fut
 	var items []ringkv.Item
 	for item, err := range sequence {
 		if err != nil {
-			result.complete(classify(err))
+			w.completeOperation(result, classify(err))
 			return
 		}
 		items = append(items, item)
 	}
-	w.client.waitForMirrors()
-	result.complete(nil, items...)
+	w.completeOperation(result, nil, items...)
 }
 
 // startFlush completes result after the futures of the earlier writes, unless flush gives up on them.
@@ -167,7 +180,6 @@ func (w *writer) startFlush(result future, flush func() error) {
 		if !errors.Is(err, ringkv.ErrOutcomeUnknown) {
 			earlier.Wait()
 		}
-		w.client.waitForMirrors()
-		result.complete(err)
+		w.completeOperation(result, err)
 	}()
 }

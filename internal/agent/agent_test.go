@@ -47,6 +47,7 @@ func TestAgent(t *testing.T) {
 		"tracked TTL and EXEC":        testTrackedCommands,
 		"growing prefix":              testGrowingPrefix,
 		"scan memory":                 testScanMemory,
+		"release with a deadline":     testReleaseDeadline,
 		"changes":                     testChanges,
 		"scan":                        testScan,
 		"eviction":                    testEviction,

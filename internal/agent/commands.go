@@ -80,7 +80,7 @@ func listCommands() map[string]*command {
 		"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
 		"MSET":         {2, unlimited, 0, flagAsync, (*connection).runSetMany},
 		"RKV.MACQUIRE": {1, unlimited, unlimited, 0, (*connection).runAcquireGroup},
-		"RKV.RELEASE":  {1, 2, 1, 0, (*connection).runRelease},
+		"RKV.RELEASE":  {1, 4, 1, 0, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
 		"RKV.WRITERS":  {1, 3, 0, flagBarrier, (*connection).runWriters},
 		"RKV.ADOPT":    {2, 2, 0, flagBarrier, (*connection).runAdopt},

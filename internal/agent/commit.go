@@ -91,9 +91,12 @@ func (s *stagedWrites) stageDelete(arguments [][]byte) error {
 }
 
 func (s *stagedWrites) stageRelease(arguments [][]byte) error {
-	value := cloneFinalValue(arguments)
+	value, options, err := parseRelease(arguments)
+	if err != nil {
+		return err
+	}
 	name := s.addKey(arguments[0], len(value))
-	if s.batch.Release(name, value); value != nil {
+	if s.batch.Release(name, value, options...); value != nil {
 		s.isLive[name] = true
 	}
 	s.replies = append(s.replies, stagedReply{})

@@ -211,3 +211,28 @@ func testTrackedCommands(t *testing.T, config agent.Config) {
 	connection.requireLines("*3", "_", "+OK", "$1", "1")
 	connection.requireInvalidation("{exec}b")
 }
+
+func testReleaseDeadline(t *testing.T, config agent.Config) {
+	config.Lease = time.Minute
+	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	for index, testCase := range []struct {
+		arguments       []any
+		expectedValue   string
+		expectedSeconds int
+	}{
+		{nil, "old", 9000}, {[]any{"EX", 5000}, "old", 5000}, {[]any{"new"}, "new", -1}, {[]any{"EX", "px", 5_000_000}, "EX", 5000},
+	} {
+		for _, pipeline := range []redis.Pipeliner{client.Pipeline(), client.TxPipeline()} {
+			key := fmt.Sprintf("{deadline}/%d/%p", index, pipeline)
+			pipeline.Do(t.Context(), "SET", key, "old", "EX", 9000)
+			pipeline.Do(t.Context(), append([]any{"RKV.RELEASE", key}, testCase.arguments...)...)
+			_, err := pipeline.Exec(t.Context())
+			require.NoError(t, err)
+			requireReply(t, client, testCase.expectedValue, "GET", key)
+			require.InEpsilon(t, testCase.expectedSeconds, client.Do(t.Context(), "TTL", key).Val(), 0.1, "%v", testCase.arguments)
+		}
+	}
+	requireReply(t, client, "OK", "SET", "{deadline}/presence", "1", "EPHEMERAL")
+	requireErrorCode(t, client, "ERR", "RKV.RELEASE", "{deadline}/presence")
+	requireErrorCode(t, client, "ERR", "RKV.RELEASE", "{deadline}/presence", "1", "EPHEMERAL")
+}

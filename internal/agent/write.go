@@ -124,20 +124,28 @@ func (c *connection) startAcquire(format readFormat, acquire func(context.Contex
 	})
 }
 
-// cloneFinalValue returns the value of RKV.RELEASE, or nil if it has none.
-func cloneFinalValue(arguments [][]byte) []byte {
-	if len(arguments) < 2 {
-		return nil
+// parseRelease parses key [value] [EX seconds | PX milliseconds]. It returns a copy of the value, or nil if there is none.
+func parseRelease(arguments [][]byte) (value []byte, options []ringkv.PutOption, err error) {
+	if arguments = arguments[1:]; len(arguments)%2 == 1 {
+		value, arguments = append([]byte{}, arguments[0]...), arguments[1:]
 	}
-	return append([]byte{}, arguments[1]...)
+	if len(arguments) > 0 && ttlUnits[parseKeyword(arguments[0])] == 0 {
+		return nil, nil, fmt.Errorf("%w, expected RKV.RELEASE key [value] [EX seconds | PX milliseconds]", errSyntax)
+	}
+	options, err = parsePutOptions(arguments)
+	return value, options, err
 }
 
-// runRelease implements RKV.RELEASE key [value]. Without a value, the key keeps its own.
+// runRelease implements RKV.RELEASE. Without a value, the key keeps its own, and its deadline unless there is a new one.
 func (c *connection) runRelease(arguments [][]byte) error {
-	key, value := c.keys[0], cloneFinalValue(arguments)
+	key := c.keys[0]
+	value, options, err := parseRelease(arguments)
+	if err != nil {
+		return err
+	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
 		c.startCall(&pendingReply{keys: []string{key}, byteCount: len(value), output: c.outputOK}, func(ctx context.Context) error {
-			_, err := writer.Release(ctx, key, value)
+			_, err := writer.Release(ctx, key, value, options...)
 			return err
 		})
 	})

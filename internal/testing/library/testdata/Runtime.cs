@@ -40,21 +40,30 @@ static class Program
     static void CheckTakeover(Client client, Writer rescuer, string name)
     {
         string gold = "{" + name + "}gold", listing = "{" + name + "}listing", presence = "{" + name + "}presence";
+        Future done;
         using (Writer leased = client.OpenWriter(name, leaseMilliseconds: 60000))
         {
             leased.Commit(new Batch().Put(gold, new byte[] { 7 }).Put(listing, new byte[0], new PutOptions { TTLMilliseconds = 3600000 })).WaitAndDispose();
             leased.Put(presence, new byte[0], new PutOptions { IsEphemeral = true });
+            Require(leased.Err() == null, "no error of a live writer");
+            done = leased.Done();
         }
+        using (done) Require(done.Status == Status.Closed, "a closed writer's future");
         using (WriterWatch watch = client.WatchWriters(name))
         using (Future poll = watch.Poll())
         using (Future ttl = client.FetchTTL(listing))
         {
             WriterEvent state = poll.WaitForWriterEvents().Single();
-            Require(state.Name.ToString() == name && !state.IsAlive, "a closed writer");
+            Require(state.Name.ToString() == name && !state.IsAlive && state.State == WriterState.Closed, "a closed writer");
             using (Future adoption = rescuer.Adopt(name, state.Epoch)) Require(adoption.Wait().Length == 2, "no ephemeral key in the adoption");
             Require(ttl.Wait()[0].IsFound && ttl.TTLNanoseconds > 3000000000000, "a TTL of about an hour");
         }
-        rescuer.Commit(new Batch().Release(gold).Delete(listing)).WaitAndDispose();
+        rescuer.Commit(new Batch().Release(gold, null, new PutOptions { TTLMilliseconds = 3600000 }).Delete(listing)).WaitAndDispose();
+        rescuer.Release(presence, new byte[0], new PutOptions { TTLMilliseconds = 3600000 }).WaitAndDispose();
+        foreach (string key in new[] { gold, presence })
+        {
+            using (Future ttl = client.FetchTTL(key)) Require(ttl.Wait()[0].Owner.Length == 0 && ttl.TTLNanoseconds > 3000000000000, "a released key with a TTL");
+        }
         using (Future group = rescuer.AcquireGroup(new[] { listing, gold })) Require(!group.Wait()[0].IsFound && group.Wait()[1].Value.ToArray()[0] == 7, "the commit");
     }
 

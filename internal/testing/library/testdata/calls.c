@@ -158,6 +158,7 @@ static void test_takeover(void) {
     CHECK(is_equal(ringkv_get_result(future, &count)->value, "gold") && count == 1);
     ringkv_free_future(future);
     const ringkv_writer_event adoption = wait_for_event(watch);
+    CHECK(death.state == RINGKV_WRITER_CLOSED && adoption.state == RINGKV_WRITER_ADOPTED);
     CHECK(!adoption.is_alive && adoption.epoch == death.epoch);
     CHECK(ringkv_open_writer(client, "loser", NULL, &loser) == RINGKV_OK && RUN(ringkv_adopt, loser, to_bytes("leased"), death.epoch) == RINGKV_FENCED);
     CHECK(ringkv_close_writer(loser) == RINGKV_OK && ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, 10) == RINGKV_PENDING);
@@ -180,6 +181,39 @@ static void test_expiry(void) {
     while (!has_value("c/prefix/listing", NULL)) usleep(1000);
     CHECK(has_value("c/prefix/presence", "1") && ringkv_close_writer(leased) == RINGKV_OK);
     while (!has_value("c/prefix/presence", NULL)) usleep(1000);
+}
+
+static int64_t fetch_ttl_seconds(ringkv_bytes key) {
+    CHECK(ringkv_fetch_ttl(client, key, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK);
+    const int64_t nanoseconds = ringkv_get_ttl(future);
+    ringkv_free_future(future);
+    return nanoseconds / 1000000000;
+}
+
+static void test_release_deadline(void) {
+    const ringkv_bytes keys[] = {to_bytes("{r}kept"), to_bytes("{r}replaced")}, value = to_bytes("1");
+    const ringkv_put_options hour = {3600000, 0}, day = {86400000, 0};
+    CHECK(RUN(ringkv_put, writer, keys[0], value) == RINGKV_OK && RUN(ringkv_release_with_options, writer, keys[0], NULL, hour) == RINGKV_OK);
+    CHECK(RUN(ringkv_release_with_options, writer, keys[1], &value, hour) == RINGKV_OK);
+    for (int index = 0; index < 2; index++) CHECK(llabs(fetch_ttl_seconds(keys[index]) - 3600) < 600);
+    const ringkv_write writes[] = {{RINGKV_RELEASE_KEEP_VALUE, keys[0], value, day}, {RINGKV_RELEASE, keys[1], value, day}};
+    CHECK(RUN(ringkv_acquire_group, writer, keys, 2, 0) == RINGKV_OK && RUN(ringkv_commit, writer, writes, 2) == RINGKV_OK);
+    for (int index = 0; index < 2; index++) CHECK(llabs(fetch_ttl_seconds(keys[index]) - 86400) < 6000);
+}
+
+/* An idle writer learns of its fence, and its future outlives it. */
+static void test_done(const char *addresses) {
+    ringkv_client *other = connect_client(addresses);
+    ringkv_writer *idle, *successor;
+    ringkv_future *done;
+    CHECK(ringkv_open_writer(client, "idle", NULL, &idle) == RINGKV_OK && ringkv_get_done_future(idle, &done) == RINGKV_OK);
+    CHECK(ringkv_get_writer_error(idle) == RINGKV_OK && ringkv_wait(done, 0) == RINGKV_PENDING);
+    CHECK(ringkv_open_writer(other, "idle", NULL, &successor) == RINGKV_OK && finish_operation(RINGKV_OK, &done) == RINGKV_FENCED);
+    CHECK(ringkv_get_writer_error(idle) == RINGKV_FENCED && strstr(ringkv_get_last_error(), "idle") != NULL);
+    ringkv_close_writer(idle);
+    CHECK(ringkv_get_done_future(successor, &done) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK && ringkv_wait(done, 0) == RINGKV_CLOSED);
+    ringkv_free_future(done);
+    CHECK(ringkv_close(other) == RINGKV_OK && ringkv_get_writer_error(NULL) == RINGKV_INVALID);
 }
 
 static void test_commits(void) {
@@ -271,6 +305,8 @@ int main(int argument_count, char **arguments) {
     test_ownership();
     test_takeover();
     test_expiry();
+    test_release_deadline();
+    test_done(arguments[1]);
     test_commits();
     test_system_calls();
     test_signals_and_fork();
