@@ -19,8 +19,8 @@ import (
 const (
 	// maxRaftQueuedBytes is the send queue above which messages to a peer are dropped.
 	maxRaftQueuedBytes = 8 << 20
-	// maxStampCount limits the stamps kept, of members and of recent others.
-	maxStampCount = 16
+	// maxWriteCounters limits the write counters kept, of members and of recent others.
+	maxWriteCounters = 16
 	// maxUnconfirmedTimeouts is how many election timeouts a peer that is sending has to echo a new connection's token.
 	maxUnconfirmedTimeouts = 4
 )
@@ -96,8 +96,8 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		p.connections[envelope.To] = connection
 	}
 	if connection.GetQueuedBytes() < maxRaftQueuedBytes {
-		envelope.ClusterID, envelope.From, envelope.Stamps = header.ClusterID, header.ReplicaID, header.Stamps
-		envelope.Sender, envelope.IsCurrent = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.updateCurrency()
+		envelope.ClusterID, envelope.From, envelope.WriteCounters = header.ClusterID, header.ReplicaID, header.WriteCounters
+		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
 		connection.Send(envelope)
@@ -123,26 +123,26 @@ func (p *raftPeers) forgetRemovedPeers() {
 
 // handleEnvelope returns an error if envelope proves that this replica is rolled back.
 func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
-	for _, stamp := range envelope.Stamps {
-		if stamp.ReplicaID != p.replica.id {
-			p.mergeStamp(stamp)
-		} else if stamp.ProcessID != p.processID && stamp.WriteCount > p.startWriteCount {
+	for _, counter := range envelope.WriteCounters {
+		if counter.ReplicaID != p.replica.id {
+			p.mergeWriteCounter(counter)
+		} else if counter.ProcessID != p.processID && counter.WriteCount > p.startWriteCount {
 			return fmt.Errorf("controller replica at %s saw %d Raft writes of this node, but the disk has %d",
-				envelope.Sender.Address, stamp.WriteCount, p.startWriteCount)
+				envelope.Sender.Address, counter.WriteCount, p.startWriteCount)
 		}
 	}
 	p.senderAddresses[envelope.From], p.receivedTokens[envelope.From] = envelope.Sender.Address, envelope.Token
 	isFresh := p.checkEchoedToken(envelope)
 	if isFresh {
-		p.replica.witnesses.recordTestimony(envelope)
+		p.replica.witnesses.recordAttestation(envelope)
 	}
-	if needsStamps := !isFresh && !p.replica.witnesses.isVerified; needsStamps || envelope.NeedsStamps {
-		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From, NeedsStamps: needsStamps})
+	if needsWriteCounters := !isFresh && !p.replica.witnesses.isVerified; needsWriteCounters || envelope.NeedsWriteCounters {
+		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From, NeedsWriteCounters: needsWriteCounters})
 	}
 	message := &raftpb.Message{}
 	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
 	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
-	p.replica.witnesses.recordStamps(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
+	p.replica.witnesses.recordWriteCounters(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
 	if !p.replica.witnesses.verifyOwnState() || !hasMessage {
 		return nil
 	}
@@ -180,25 +180,25 @@ func (p *raftPeers) checkEchoedToken(envelope *wire.RaftEnvelope) bool {
 	return false
 }
 
-// mergeStamp keeps the higher stamp of a replica. When the list is full, it drops
-// the stamps of replicas that are not members.
-func (p *raftPeers) mergeStamp(stamp wire.WriteStamp) {
+// mergeWriteCounter keeps the higher write counter of a replica. When the list is full, it drops
+// the write counters of replicas that are not members.
+func (p *raftPeers) mergeWriteCounter(counter wire.WriteCounter) {
 	header, applied := &p.replica.storage.header, p.replica.state
-	if index := slices.IndexFunc(header.Stamps, func(known wire.WriteStamp) bool { return known.ReplicaID == stamp.ReplicaID }); index >= 0 {
-		if stamp.WriteCount > header.Stamps[index].WriteCount {
-			header.Stamps[index] = stamp
+	if index := slices.IndexFunc(header.WriteCounters, func(known wire.WriteCounter) bool { return known.ReplicaID == counter.ReplicaID }); index >= 0 {
+		if counter.WriteCount > header.WriteCounters[index].WriteCount {
+			header.WriteCounters[index] = counter
 		}
 		return
 	}
-	header.Stamps = append(header.Stamps, stamp)
-	if len(header.Stamps) > maxStampCount && applied != nil {
-		header.Stamps = slices.DeleteFunc(header.Stamps, func(known wire.WriteStamp) bool { return applied.findReplica(known.ReplicaID) == nil })
+	header.WriteCounters = append(header.WriteCounters, counter)
+	if len(header.WriteCounters) > maxWriteCounters && applied != nil {
+		header.WriteCounters = slices.DeleteFunc(header.WriteCounters, func(known wire.WriteCounter) bool { return applied.findReplica(known.ReplicaID) == nil })
 	}
 }
 
 // recordOwnWrite publishes the write count, which must be durable.
 func (p *raftPeers) recordOwnWrite() {
-	p.mergeStamp(wire.WriteStamp{ReplicaID: p.replica.id, ProcessID: p.processID, WriteCount: p.replica.storage.header.WriteCount})
+	p.mergeWriteCounter(wire.WriteCounter{ReplicaID: p.replica.id, ProcessID: p.processID, WriteCount: p.replica.storage.header.WriteCount})
 }
 
 func (p *raftPeers) listOtherVoters() (ids []uint64) {
@@ -212,8 +212,8 @@ func (p *raftPeers) listOtherVoters() (ids []uint64) {
 	return ids
 }
 
-func (p *raftPeers) requestStamps() {
+func (p *raftPeers) requestWriteCounters() {
 	for _, id := range p.listOtherVoters() {
-		p.sendEnvelope(&wire.RaftEnvelope{To: id, NeedsStamps: true})
+		p.sendEnvelope(&wire.RaftEnvelope{To: id, NeedsWriteCounters: true})
 	}
 }

@@ -31,8 +31,8 @@ type raftHeader struct {
 	Commit    uint64 `json:"Commit"`
 	LastIndex uint64 `json:"LastIndex"`
 	// WriteCount counts the writes that other replicas may rely on.
-	WriteCount uint64            `json:"WriteCount"`
-	Stamps     []wire.WriteStamp `json:"Stamps"`
+	WriteCount    uint64              `json:"WriteCount"`
+	WriteCounters []wire.WriteCounter `json:"Stamps"`
 }
 
 // raftStorage keeps the Raft log in memory and in the store's metadata.

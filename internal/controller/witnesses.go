@@ -14,11 +14,11 @@ import (
 
 // witnesses decides when a restarted replica may take part in Raft.
 //
-// An outdated disk looks like an intact one, so only the stamps of other replicas can expose it. The replica waits until
-// it has seen the stamps of one of these:
+// An outdated disk looks like an intact one, so only the write counters of other replicas can expose it. The replica waits until
+// it has seen the write counters of one of these:
 //
 //   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
-//   - One current replica. A replica is current while it can rule out that a majority has worked without its knowledge.
+//   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
 //
 // journal/old-disks.md has the reasons.
 type witnesses struct {
@@ -30,25 +30,25 @@ type witnesses struct {
 	inspectedDisks map[ring.NodeID]uint64
 	isInspecting   map[ring.NodeID]bool
 
-	startedAt                   time.Duration
-	isVerified, hasCurrentStamp bool
+	startedAt                          time.Duration
+	isVerified, hasUpToDateAttestation bool
 	// lastTerm and lastIndex end the longest log that a peer showed before verifiedAt.
 	lastTerm, lastIndex uint64
 	verifiedAt          time.Duration
 	isWaitLogged        bool
 
-	// isCurrent was computed at checkedAt. It was last false, for a lack of news, at gapAt.
-	isCurrent        bool
+	// isUpToDate was computed at checkedAt. It was last false, for a lack of news, at gapAt.
+	isUpToDate       bool
 	checkedAt, gapAt time.Duration
-	// currentLeaderAt is the time of the last message from a leader that was current, or zero.
-	currentLeaderAt time.Duration
+	// upToDateLeaderAt is the time of the last message from a leader that was up to date, or zero.
+	upToDateLeaderAt time.Duration
 }
 
 // witnessState is what this process knows of another replica. A zero time means never.
 type witnessState struct {
-	// hasTestified means that it has sent its stamps, or has lost them with its disk.
-	hasTestified bool
-	// accountedAt is the last time at which it sent its stamps, or its machine refused a connection.
+	// hasAttested means that it has sent its write counters, or has lost them with its disk.
+	hasAttested bool
+	// accountedAt is the last time at which it sent its write counters, or its machine refused a connection.
 	accountedAt time.Duration
 	// followedAt is the last time at which it answered this replica as its leader.
 	followedAt time.Duration
@@ -76,13 +76,13 @@ func (w *witnesses) isRecent(at, limit time.Duration) bool {
 	return at != 0 && w.replica.config.Loop.Now()-at < limit
 }
 
-// handleTimer polls the other voters, unless a leader passes on their stamps.
+// handleTimer polls the other voters, unless a leader passes on their write counters.
 func (w *witnesses) handleTimer() {
 	r, timeout := w.replica, w.replica.getElectionTimeout()
 	w.timer = r.config.Loop.After(timeout/ticksPerElectionTimeout, w.handleTimer)
-	w.updateCurrency()
-	if !r.isTicking && !w.isRecent(w.currentLeaderAt, timeout/2) {
-		r.peers.requestStamps()
+	w.checkUpToDate()
+	if !r.isTicking && !w.isRecent(w.upToDateLeaderAt, timeout/2) {
+		r.peers.requestWriteCounters()
 	}
 	if w.verifyOwnState() {
 		return
@@ -96,22 +96,22 @@ func (w *witnesses) handleTimer() {
 	}
 }
 
-// recordTestimony notes an envelope whose stamps show no rollback, and that was sent after this process
+// recordAttestation notes an envelope whose write counters show no rollback, and that was sent after this process
 // started. One that waited in a queue since before then says nothing about the writes that followed it.
-func (w *witnesses) recordTestimony(envelope *wire.RaftEnvelope) {
-	w.getPeer(envelope.From).hasTestified = true
-	w.hasCurrentStamp = w.hasCurrentStamp || envelope.IsCurrent
+func (w *witnesses) recordAttestation(envelope *wire.RaftEnvelope) {
+	w.getPeer(envelope.From).hasAttested = true
+	w.hasUpToDateAttestation = w.hasUpToDateAttestation || envelope.IsUpToDate
 }
 
-// recordStamps notes an envelope whose stamps show no rollback. isFromLeader and isFromFollower describe its Raft message.
-func (w *witnesses) recordStamps(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
+// recordWriteCounters notes an envelope whose write counters show no rollback. isFromLeader and isFromFollower describe its Raft message.
+func (w *witnesses) recordWriteCounters(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
 	peer, now := w.getPeer(envelope.From), w.replica.config.Loop.Now()
 	peer.accountedAt = now
 	if !w.isVerified && w.allowsLog(envelope.LastTerm, envelope.LastIndex) {
 		w.lastTerm, w.lastIndex = envelope.LastTerm, envelope.LastIndex
 	}
-	if isFromLeader && envelope.IsCurrent {
-		w.currentLeaderAt = now
+	if isFromLeader && envelope.IsUpToDate {
+		w.upToDateLeaderAt = now
 	}
 	if isFromFollower {
 		peer.followedAt = now
@@ -123,8 +123,8 @@ func (w *witnesses) recordStoppedProcess(id uint64) {
 	w.getPeer(id).accountedAt = w.replica.config.Loop.Now()
 }
 
-// updateCurrency recomputes and returns isCurrent.
-func (w *witnesses) updateCurrency() bool {
+// checkUpToDate recomputes and returns isUpToDate.
+func (w *witnesses) checkUpToDate() bool {
 	now, timeout := w.replica.config.Loop.Now(), w.replica.getElectionTimeout()
 	others := w.replica.peers.listOtherVoters()
 	majority, unaccountedCount, followerCount := (len(others)+1)/2+1, 0, 0
@@ -136,20 +136,20 @@ func (w *witnesses) updateCurrency() bool {
 			followerCount++
 		}
 	}
-	hasLeader, wasPaused := w.isRecent(w.currentLeaderAt, timeout), now-w.checkedAt >= timeout
+	hasLeader, wasPaused := w.isRecent(w.upToDateLeaderAt, timeout), now-w.checkedAt >= timeout
 	switch w.checkedAt = now; {
 	case wasPaused, !hasLeader && (unaccountedCount >= majority || !w.replica.isVoter()):
-		w.isCurrent, w.gapAt = false, now
+		w.isUpToDate, w.gapAt = false, now
 	// Messages that arrive right after a gap may be as old as the gap.
 	case now-w.gapAt > timeout+timeout/ticksPerElectionTimeout && (hasLeader || w.replica.isTicking && followerCount+1 >= majority):
-		w.isCurrent = true
+		w.isUpToDate = true
 	}
-	return w.isCurrent
+	return w.isUpToDate
 }
 
 // checkForLostDisk stops the wait for a voter whose node runs without that replica, on an empty or older disk. It has
 // no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change.
-// The replicas of the newest ring must then testify in its place.
+// The replicas of the newest ring must then attest in its place.
 func (w *witnesses) checkForLostDisk(id uint64) {
 	r := w.replica
 	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
@@ -159,12 +159,12 @@ func (w *witnesses) checkForLostDisk(id uint64) {
 	w.inspectNode(node.ID, r.peers.findAddress(id), func(reply *wire.InspectReply) {
 		hasLostReplica := reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version)
 		if reply.ReplicaID != id && (hasLostReplica || reply.AppliedIndex == 0 && w.checkNewestGroup(node.ID, reply.RingVersion)) {
-			w.getPeer(id).hasTestified = true
+			w.getPeer(id).hasAttested = true
 		}
 	})
 }
 
-// checkNewestGroup reports whether the node's ring has at least minVersion, and each of its controller replicas has testified
+// checkNewestGroup reports whether the node's ring has at least minVersion, and each of its controller replicas has attested
 // or runs on another disk. It skips this replica and skipped, and inspects the nodes that are not accounted for.
 func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) bool {
 	r := w.replica
@@ -174,11 +174,11 @@ func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) boo
 	}
 	isAccounted := true
 	for _, nodeID := range current.Controllers {
-		hasTestified := slices.ContainsFunc(r.peers.listOtherVoters(), func(id uint64) bool {
-			return r.state.findReplica(id).Node == nodeID && w.getPeer(id).hasTestified
+		hasAttested := slices.ContainsFunc(r.peers.listOtherVoters(), func(id uint64) bool {
+			return r.state.findReplica(id).Node == nodeID && w.getPeer(id).hasAttested
 		})
 		diskID := w.inspectedDisks[nodeID]
-		if nodeID == skipped || nodeID == r.controller.identity.Node || hasTestified || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
+		if nodeID == skipped || nodeID == r.controller.identity.Node || hasAttested || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
 			continue
 		}
 		isAccounted = false
@@ -205,16 +205,16 @@ func (w *witnesses) inspectNode(id ring.NodeID, address string, handle func(*wir
 }
 
 func (w *witnesses) listAwaitedVoters() []uint64 {
-	return slices.DeleteFunc(w.replica.peers.listOtherVoters(), func(id uint64) bool { return w.getPeer(id).hasTestified })
+	return slices.DeleteFunc(w.replica.peers.listOtherVoters(), func(id uint64) bool { return w.getPeer(id).hasAttested })
 }
 
-// countMissingWitnesses returns how many more voters must testify, so that the rest form no majority with this replica.
+// countMissingWitnesses returns how many more voters must attest, so that the rest form no majority with this replica.
 func (w *witnesses) countMissingWitnesses() int {
 	majority := (len(w.replica.peers.listOtherVoters())+1)/2 + 1
 	return len(w.listAwaitedVoters()) + 1 - (majority - 1)
 }
 
-// verifyOwnState reports whether this replica may take part. Unless every voter has testified, it gives the others an
+// verifyOwnState reports whether this replica may take part. Unless every voter has attested, it gives the others an
 // election timeout to do so.
 func (w *witnesses) verifyOwnState() bool {
 	if w.isVerified {
@@ -226,7 +226,7 @@ func (w *witnesses) verifyOwnState() bool {
 	}
 	hasState := w.replica.state != nil
 	hasWaited := w.replica.config.Loop.Now()-w.startedAt >= w.replica.getElectionTimeout()
-	hasEnough := w.hasCurrentStamp || hasState && w.countMissingWitnesses() <= 0
+	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
 	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.IsDiskTrusted)
 	w.verifiedAt = w.replica.config.Loop.Now()
 	return w.isVerified
@@ -240,7 +240,7 @@ func (w *witnesses) allowsLog(lastTerm, lastIndex uint64) bool {
 const longestLogTimeouts = 8
 
 // allowsCandidate reports whether this replica may support a candidate with that last entry, itself included. A witness
-// may hold a committed entry that this disk lost, and have lost the stamp that proves it in its own crash. The limit on
+// may hold a committed entry that this disk lost, and have lost the write counter that proves it in its own crash. The limit on
 // time lets the others elect a leader if that witness fails.
 func (w *witnesses) allowsCandidate(lastTerm, lastIndex uint64) bool {
 	return w.allowsLog(lastTerm, lastIndex) || !w.isRecent(w.verifiedAt, longestLogTimeouts*w.replica.getElectionTimeout())

@@ -54,7 +54,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 }
 
 // The third replica sees that the other two are not running, so it knows that they committed nothing.
-func TestRunningReplicaVouchesForARestartWhileAnotherIsStopped(t *testing.T) {
+func TestRunningReplicaAttestsToARestartWhileAnotherIsStopped(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
 		c.world.RunFor(3 * time.Second)
@@ -68,7 +68,7 @@ func TestRunningReplicaVouchesForARestartWhileAnotherIsStopped(t *testing.T) {
 	})
 }
 
-func TestReplicaThatMissedCommitsDoesNotVouch(t *testing.T) {
+func TestReplicaThatMissedCommitsDoesNotAttest(t *testing.T) {
 	for _, isPaused := range []bool{false, true} {
 		runSeeds(t, func(t *testing.T, seed uint64) {
 			c := startHealthyCluster(t, seed, 3)
@@ -99,8 +99,8 @@ func TestReplicaThatMissedCommitsDoesNotVouch(t *testing.T) {
 	}
 }
 
-// The old leader dials just after it is cut off, so its queued envelopes say that it is current.
-func TestEnvelopeFromBeforeARestartDoesNotVouch(t *testing.T) {
+// The old leader dials just after it is cut off, so its queued envelopes say that it is up to date.
+func TestEnvelopeFromBeforeARestartDoesNotAttest(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := startHealthyCluster(t, seed, 3)
 		c.world.RunFor(3 * time.Second)

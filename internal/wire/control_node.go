@@ -194,8 +194,8 @@ type ForwardedReply struct {
 // Transcode implements Message.
 func (m *ForwardedReply) Transcode(c *Codec) { c.JSON(m) }
 
-// WriteStamp says how many Raft writes a controller replica has made durable.
-type WriteStamp struct {
+// WriteCounter says how many Raft writes a controller replica has made durable.
+type WriteCounter struct {
 	ReplicaID uint64 `json:"ReplicaID"`
 	// ProcessID is random for each start of the replica.
 	ProcessID  uint64 `json:"ProcessID"`
@@ -209,14 +209,14 @@ type RaftEnvelope struct {
 	From, To  uint64
 	// Token is random for each connection. EchoedToken is the last one that the sender got from the receiver.
 	Token, EchoedToken uint64
-	// Stamps holds the highest stamp that the sender knows of each replica.
-	Stamps []WriteStamp
+	// WriteCounters holds the highest write counter that the sender knows of each replica.
+	WriteCounters []WriteCounter
 	// LastTerm and LastIndex describe the last entry of the sender's Raft log.
 	LastTerm, LastIndex uint64
-	// NeedsStamps asks for an envelope in return.
-	NeedsStamps bool
-	// IsCurrent means that no majority can have worked without the sender's knowledge, so Stamps is complete.
-	IsCurrent bool
+	// NeedsWriteCounters asks for an envelope in return.
+	NeedsWriteCounters bool
+	// IsUpToDate means that no majority can have worked without the sender's knowledge, so WriteCounters is complete.
+	IsUpToDate bool
 	// Payload is a raftpb.Message, or empty.
 	Payload []byte
 }
@@ -230,13 +230,13 @@ func (m *RaftEnvelope) Transcode(c *Codec) {
 	Integer(c, &m.To)
 	Integer(c, &m.Token)
 	Integer(c, &m.EchoedToken)
-	List(c, &m.Stamps, func(c *Codec, stamp *WriteStamp) {
-		Integer(c, &stamp.ReplicaID)
-		Integer(c, &stamp.ProcessID)
-		Integer(c, &stamp.WriteCount)
+	List(c, &m.WriteCounters, func(c *Codec, counter *WriteCounter) {
+		Integer(c, &counter.ReplicaID)
+		Integer(c, &counter.ProcessID)
+		Integer(c, &counter.WriteCount)
 	})
 	Integer(c, &m.LastTerm)
 	Integer(c, &m.LastIndex)
-	c.Flags(&m.NeedsStamps, &m.IsCurrent)
+	c.Flags(&m.NeedsWriteCounters, &m.IsUpToDate)
 	c.Bytes(&m.Payload)
 }
