@@ -127,9 +127,10 @@ func (r *raftReplica) stopLeader() {
 func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.getHeartbeatInterval() }
 
 // isAfterFullRestart reports whether this replica may have restarted together with
-// all other nodes: it has not yet seen a leader for long.
+// all other nodes, which may still be starting: it has not yet seen a leader for long.
+// With Config.IsDiskTrusted, the operator has given up waiting for them.
 func (r *raftReplica) isAfterFullRestart() bool {
-	return r.isRestarted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
+	return r.isRestarted && !r.config.IsDiskTrusted && r.config.Loop.Now()-r.firstLeaderAt < r.config.DemoteAfter
 }
 
 // getLeaderAddress returns the address of a leader heard recently, or "".

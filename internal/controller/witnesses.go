@@ -26,6 +26,8 @@ type witnesses struct {
 	timer   eventloop.Timer
 	// peers is keyed by replica ID.
 	peers map[uint64]*witnessState
+	// attestingNodes has the nodes whose replicas have attested, also those that joined the group after the applied state.
+	attestingNodes map[ring.NodeID]bool
 	// inspectedDisks has the disk ID with which each inspected node last answered.
 	inspectedDisks map[ring.NodeID]uint64
 	isInspecting   map[ring.NodeID]bool
@@ -57,7 +59,7 @@ type witnessState struct {
 func startWitnesses(replica *raftReplica) *witnesses {
 	now := replica.config.Loop.Now()
 	w := &witnesses{
-		replica: replica, peers: map[uint64]*witnessState{},
+		replica: replica, peers: map[uint64]*witnessState{}, attestingNodes: map[ring.NodeID]bool{},
 		inspectedDisks: map[ring.NodeID]uint64{}, isInspecting: map[ring.NodeID]bool{},
 		startedAt: now, checkedAt: now, gapAt: now, isVerified: !replica.isRestarted,
 	}
@@ -99,7 +101,7 @@ func (w *witnesses) handleTimer() {
 // recordAttestation notes an envelope whose write counters show no rollback, and that was sent after this process
 // started. One that waited in a queue since before then says nothing about the writes that followed it.
 func (w *witnesses) recordAttestation(envelope *wire.RaftEnvelope) {
-	w.getPeer(envelope.From).hasAttested = true
+	w.getPeer(envelope.From).hasAttested, w.attestingNodes[envelope.Sender.Node] = true, true
 	w.hasUpToDateAttestation = w.hasUpToDateAttestation || envelope.IsUpToDate
 }
 
@@ -148,12 +150,16 @@ func (w *witnesses) checkUpToDate() bool {
 }
 
 // checkForLostDisk stops the wait for a voter whose node runs without that replica, on an empty or older disk. It has
-// no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change.
-// The replicas of the newest ring must then attest in its place.
+// no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change,
+// or have left the cluster. The replicas of the newest ring must then attest in its place.
 func (w *witnesses) checkForLostDisk(id uint64) {
 	r := w.replica
 	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
 	if node == nil {
+		return
+	}
+	if current := r.config.Host.GetRing(); current != nil && current.FindNode(node.ID) == nil && w.checkNewestGroup(node.ID, r.state.Placement.Ring.Version+1) {
+		w.getPeer(id).hasAttested = true
 		return
 	}
 	w.inspectNode(node.ID, r.peers.findAddress(id), func(reply *wire.InspectReply) {
@@ -174,11 +180,8 @@ func (w *witnesses) checkNewestGroup(skipped ring.NodeID, minVersion uint64) boo
 	}
 	isAccounted := true
 	for _, nodeID := range current.Controllers {
-		hasAttested := slices.ContainsFunc(r.peers.listOtherVoters(), func(id uint64) bool {
-			return r.state.findReplica(id).Node == nodeID && w.getPeer(id).hasAttested
-		})
 		diskID := w.inspectedDisks[nodeID]
-		if nodeID == skipped || nodeID == r.controller.identity.Node || hasAttested || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
+		if nodeID == skipped || nodeID == r.controller.identity.Node || w.attestingNodes[nodeID] || diskID != 0 && !current.IsAdmitted(nodeID, diskID) {
 			continue
 		}
 		isAccounted = false

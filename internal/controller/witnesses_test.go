@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -191,5 +192,58 @@ func TestReplicaIsNotVerifiedBeforeItHasReplayedItsLog(t *testing.T) {
 		replica.state.Replicas, replica.appliedIndex = []placement.Replica{*replica.state.findReplica(replica.id)}, 1
 		replica.witnesses.isVerified = false
 		require.False(t, replica.witnesses.verifyOwnState())
+	})
+}
+
+// A replica misses the change that replaces another, and restarts while the leader's disk is lost.
+func TestNewMemberAttestsInPlaceOfTheReplicaThatItReplaced(t *testing.T) {
+	for _, hasLeftCluster := range []bool{false, true} {
+		runSeeds(t, func(t *testing.T, seed uint64) {
+			c := startHealthyCluster(t, seed, 4)
+			leader, followers := c.getLeader(), c.listFollowers()
+			stale, replaced := followers[0], followers[1]
+			epoch := c.openWriter("zone")
+			replacedID := c.newest.FindNodeByAddress(replaced.address).ID
+			c.world.HoldMessages(func(_, to string, message wire.Message) bool {
+				_, isEnvelope := message.(*wire.RaftEnvelope)
+				return isEnvelope && to == stale.address
+			})
+			c.sendCommand(leader, wire.Command{Action: wire.ActionLeave, Address: replaced.address})
+			require.True(t, c.world.RunUntil(time.Minute, func() bool {
+				adopted := stale.durableDisk.ring
+				return !slices.Contains(adopted.Controllers, replacedID) && (!hasLeftCluster || adopted.FindNode(replacedID) == nil)
+			}))
+			if !hasLeftCluster && replaced.isRunning() {
+				replaced.controller.discardReplica()
+			}
+			leader.process.Kill()
+			stale.process.Kill()
+			c.world.HoldMessages(nil)
+			added := c.listNodes(func(node *testNode) bool { return node != leader && !slices.Contains(followers, node) })[0]
+			added.process.Pause()
+			leader.wipeDisk()
+			leader.start()
+			stale.start()
+			c.world.RunFor(10 * time.Second)
+			require.False(t, stale.controller.replica.witnesses.isVerified, "the new member may hold evidence")
+			added.process.Resume()
+			require.Greater(t, c.openWriter("zone"), epoch)
+		})
+	}
+}
+
+// The operator's override says that the absent node is not about to start, so the grace period of a full restart does not apply.
+func TestAbsentNodeIsDemotedPromptlyAfterAnOverride(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 4)
+		dead := c.getLeader()
+		for _, node := range c.nodes {
+			node.crash()
+			if node.isDiskTrusted = true; node != dead {
+				node.start()
+			}
+		}
+		demoteAfter := c.getLeader().controller.config.DemoteAfter
+		require.True(t, c.world.RunUntil(2*demoteAfter, func() bool { return c.getState(dead) == ring.NodeDown }))
 	})
 }

@@ -88,10 +88,15 @@ var mutations = []mutation{
 	disableCondition("reopened-name-is-adopted", "controller/adoptions.go", "current.Epoch != target.Epoch"),
 	disableCondition("adoption-is-not-inherited", "controller/adoptions.go", "earlier.Owner == target.Name"),
 	skipStatement("reopened-name-keeps-adopted-keys", "writer/open.go", "o.writer.adoptions = reply.Adoptions"),
-	skipStatement("lapse-fences-nothing", "controller/fences.go", "r.config.Host.FenceWriters(fences)"),
+	skipStatement("lapse-fences-nothing", "node/host.go", "h.replica.FenceWriters(fences)"),
+	disableCondition("failed-open-fences-later-one", "controller/writer_opens.go", "guard.SeenEpoch != current.Epoch"),
+	newMutation("one-voter-confirms-fence", "controller/fences.go", "sequences[len(sequences)-ring.QuorumSize]", "sequences[len(sequences)-1]"),
+	newMutation("fence-is-confirmed-before-sync", "controller/leader_client.go", "l.config.Store.Sync(func() { connection.Send(&wire.FenceB", "l.config.Loop.Defer(func() { connection.Send(&wire.FenceB"),
+	newMutation("ephemeral-key-expires-at-local-fence", "node/host.go", "h.controller.IsFullyFenced(", "isFenced || h.controller.IsFullyFenced("),
+	skipStatement("recovery-loses-leases", "controller/fence_queries.go", "l.leases.restoreLease(storedWriter(owner), 0)"),
 	newMutation("lease-lapses-without-leader", "controller/leases.go", "l.propose(entry{}, func(proof", "func(done replyFunc) { done(wire.CommandReply{}) }(func(proof"),
 	{"adoption-fences-nothing", []replacement{
-		{"controller/adoptions.go", "len(fences) > 0", "false"},
+		{"node/host.go", "h.replica.FenceWriters(fences)", ""},
 		{"replica/paxos/fence.go", "Epoch: adopted.Epoch + 1}", "Epoch: adopted.Epoch}"},
 	}},
 
