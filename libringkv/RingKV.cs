@@ -187,9 +187,15 @@ namespace RingKV
         /// <summary>Blocks, and returns a copy of the result or throws the error.</summary>
         public Item[] Wait(long timeoutMilliseconds = -1)
         {
+            using (Reference self = AddReference()) Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
+            return GetResult();
+        }
+
+        /// <summary>Returns a copy of the result without blocking. A LoadOwnKeys or Adopt that has failed has the keys that it reached.</summary>
+        public Item[] GetResult()
+        {
             using (Reference self = AddReference())
             {
-                Native.Check(Native.ringkv_wait(self.Pointer, timeoutMilliseconds));
                 Native.Item* source = Native.ringkv_get_result(self.Pointer, out UIntPtr count);
                 var items = new Item[(int)count];
                 for (int index = 0; index < items.Length; index++, source++)

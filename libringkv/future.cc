@@ -37,7 +37,7 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
 }
 
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
-    *count = future != nullptr && future->status == RINGKV_OK ? future->items.size() : 0;
+    *count = future != nullptr && future->status != RINGKV_PENDING ? future->items.size() : 0;
     return *count == 0 ? nullptr : future->items.data();
 }
 

@@ -32,14 +32,20 @@ var statuses = []struct {
 // future receives the outcome of a request. native is nil if the caller does not need it.
 type future struct{ native *C.ringkv_future }
 
-// complete sets the outcome. Call it exactly once.
+func (f future) addItem(item ringkv.Item) {
+	if f.native != nil {
+		C.bridge_add_result(f.native, getHeader(item), getStringData(item.Key), getValueData(item), getStringData(item.Owner))
+	}
+}
+
+// complete sets the outcome, which has items unless err is set. Call it exactly once.
 func (f future) complete(err error, items ...ringkv.Item) {
 	if f.native == nil {
 		return
 	}
 	if err == nil {
 		for _, item := range items {
-			C.bridge_add_result(f.native, getHeader(item), getStringData(item.Key), getValueData(item), getStringData(item.Owner))
+			f.addItem(item)
 		}
 		C.bridge_complete(f.native, C.RINGKV_OK, nil, 0)
 		return

@@ -70,7 +70,8 @@ const char *ringkv_get_last_error(void);
 
 /* Returns the outcome, or RINGKV_PENDING after timeout_milliseconds. 0 polls; -1 has no timeout. */
 ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds);
-/* Returns the items of a future that has succeeded, valid until it is freed. Otherwise *count is 0. */
+/* Returns the items of a complete future, valid until it is freed. Before that *count is 0. After a failure
+ * it is 0 too, except that ringkv_load_own_keys and ringkv_adopt have the keys of the ranges that they reached. */
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count);
 /* Does not cancel the operation. */
 void ringkv_free_future(ringkv_future *future);

@@ -153,17 +153,16 @@ func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 	})
 }
 
-// collectItems completes result with all of sequence, or with its error after classify.
+// collectItems completes result with the items of sequence, and with its error after classify.
 func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result future, classify func(error) error) {
-	var items []ringkv.Item
 	for item, err := range sequence {
 		if err != nil {
 			w.completeOperation(result, classify(err))
 			return
 		}
-		items = append(items, item)
+		result.addItem(item)
 	}
-	w.completeOperation(result, nil, items...)
+	w.completeOperation(result, nil)
 }
 
 // startFlush completes result after the futures of the earlier writes, unless flush gives up on them.

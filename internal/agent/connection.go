@@ -42,7 +42,7 @@ type connection struct {
 	// writerWatch is nil until RKV.WRITERS with BLOCK, and writerPrefix is its prefix.
 	writerWatch  *ringkv.WriterWatch
 	writerPrefix string
-	// sentWriterEvents has the last event of each name that writerWatch has sent, without its State.
+	// sentWriterEvents has the last event of each name that writerWatch has sent.
 	sentWriterEvents map[string]ringkv.WriterEvent
 	// hasEndedWithoutQuit makes the lease of RKV.OPEN count as lapsed, since the client may have crashed.
 	hasEndedWithoutQuit atomic.Bool

@@ -39,6 +39,8 @@ type cursor struct {
 	next   func() (ringkv.Item, error, bool)
 	cancel context.CancelFunc
 	stop   func()
+	// err is the error that ended the scan after the keys of the last reply.
+	err error
 }
 
 func (s *server) newCursor(source scanSource) *cursor {
@@ -180,14 +182,18 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	return nil
 }
 
-// readKeys examines options.count keys, and returns those that match.
+// readKeys examines options.count keys, and returns those that match. An error after some of those is
+// left to the next call, so that an unavailable range holds up only its own keys.
 func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err error) {
-	if options.isOtherType {
-		return nil, false, nil
+	if options.isOtherType || c.err != nil {
+		return nil, false, c.err
 	}
 	for range min(options.count, maxScanCount) {
 		item, err, isValid := c.next()
-		if !isValid || err != nil {
+		if err != nil && len(keys) > 0 {
+			c.err = err
+			break
+		} else if !isValid || err != nil {
 			return keys, false, err
 		}
 		if matchPattern(item.Key, options.pattern) {

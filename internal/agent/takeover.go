@@ -12,12 +12,21 @@ import (
 // maxWriterPollDuration exceeds the second for which the controller holds a poll.
 const maxWriterPollDuration = 3 * time.Second
 
-// runWriters implements RKV.WRITERS prefix [BLOCK milliseconds].
+// writerStateNames has the last element of an event under WITHSTATE.
+var writerStateNames = map[ringkv.WriterState]string{
+	ringkv.WriterAlive: "alive", ringkv.WriterClosed: "closed", ringkv.WriterLeaseLapsed: "lapsed", ringkv.WriterAdopted: "adopted",
+}
+
+// runWriters implements RKV.WRITERS prefix [BLOCK milliseconds] [WITHSTATE].
 func (c *connection) runWriters(arguments [][]byte) (err error) {
 	var timeout time.Duration
+	hasState := len(arguments) > 1 && parseKeyword(arguments[len(arguments)-1]) == "WITHSTATE"
+	if hasState {
+		arguments = arguments[:len(arguments)-1]
+	}
 	if len(arguments) > 1 {
 		if len(arguments) != 3 || parseKeyword(arguments[1]) != "BLOCK" {
-			return fmt.Errorf("%w, expected RKV.WRITERS prefix [BLOCK milliseconds]", errSyntax)
+			return fmt.Errorf("%w, expected RKV.WRITERS prefix [BLOCK milliseconds] [WITHSTATE]", errSyntax)
 		}
 		if timeout, err = parseBlockTimeout(arguments[2]); err != nil {
 			return err
@@ -26,18 +35,22 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 	c.prepareToBlock()
 	var events []ringkv.WriterEvent
 	if prefix := string(arguments[0]); timeout != 0 && c.writerWatch != nil && c.writerPrefix == prefix {
-		events, err = c.waitForWriterEvents(timeout)
+		events, err = c.waitForWriterEvents(timeout, hasState)
 	} else {
 		ctx, cancel := c.newCallContext()
 		defer cancel()
 		watch := c.server.client.NewWriterWatch(prefix)
 		if events, err = watch.Poll(ctx); err == nil && timeout != 0 {
 			c.writerWatch, c.writerPrefix, c.sentWriterEvents = watch, prefix, map[string]ringkv.WriterEvent{}
-			events = c.selectNewEvents(events)
+			events = c.selectNewEvents(events, hasState)
 		}
 	}
 	if err != nil {
 		return err
+	}
+	fieldCount := 3
+	if hasState {
+		fieldCount++
 	}
 	c.reply.writeArray(len(events))
 	for _, event := range events {
@@ -45,32 +58,38 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 		if event.IsAlive {
 			isAlive = 1
 		}
-		c.reply.writeArray(3)
+		c.reply.writeArray(fieldCount)
 		c.reply.writeString(event.Name)
 		c.reply.writeInteger(int64(event.Epoch))
 		c.reply.writeInteger(isAlive)
+		if hasState {
+			c.reply.writeString(writerStateNames[event.State])
+		}
 	}
 	return nil
 }
 
 // waitForWriterEvents returns none after timeout, or once the connection's input has ended.
-func (c *connection) waitForWriterEvents(timeout time.Duration) ([]ringkv.WriterEvent, error) {
+func (c *connection) waitForWriterEvents(timeout time.Duration, hasState bool) ([]ringkv.WriterEvent, error) {
 	// Each poll is bounded, so that a client that has gone is noticed while the controller has no leader.
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !c.input.hasEnded() && c.ctx.Err() == nil; {
 		ctx, cancel := context.WithTimeout(c.ctx, min(time.Until(deadline), maxWriterPollDuration))
 		events, err := c.writerWatch.Poll(ctx)
 		cancel()
-		if events = c.selectNewEvents(events); len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
+		if events = c.selectNewEvents(events, hasState); len(events) > 0 || err != nil && !errors.Is(err, ringkv.ErrUnavailable) {
 			return events, err
 		}
 	}
 	return nil, nil
 }
 
-// selectNewEvents drops the events that change only State, which a reply does not have.
-func (c *connection) selectNewEvents(events []ringkv.WriterEvent) (selected []ringkv.WriterEvent) {
+// selectNewEvents drops the events that change only State, unless the reply has that.
+func (c *connection) selectNewEvents(events []ringkv.WriterEvent, hasState bool) (selected []ringkv.WriterEvent) {
 	for _, event := range events {
-		if event.State = ringkv.WriterAlive; c.sentWriterEvents[event.Name] != event {
+		if !hasState {
+			event.State = ringkv.WriterAlive
+		}
+		if c.sentWriterEvents[event.Name] != event {
 			c.sentWriterEvents[event.Name], selected = event, append(selected, event)
 		}
 	}

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,6 +60,13 @@ func testOnlyQuitClosesALease(t *testing.T, config agent.Config) {
 			}
 		}
 	}
+	watcher := connectRedis(t, redis.Options{Addr: address})
+	states, err := watcher.Do(t.Context(), "RKV.WRITERS", "ending-", "BLOCK", 0, "WITHSTATE").Slice()
+	require.NoError(t, err)
+	require.Regexp(t, `^\[\[ending-PING \d+ 0 lapsed\] \[ending-QUIT \d+ 0 closed\]\]$`, fmt.Sprint(states))
+	requireReply(t, watcher, "OK", "RKV.OPEN", "adopter")
+	requireReply(t, watcher, []any{}, "RKV.ADOPT", "ending-PING", states[0].([]any)[1])
+	require.Regexp(t, `^\[\[ending-PING \d+ 0 adopted\]\]$`, fmt.Sprint(watcher.Do(t.Context(), "RKV.WRITERS", "ending-", "BLOCK", 0, "WITHSTATE").Val()))
 }
 
 // testRestartUnderLease checks that an agent resumes a name whose lease has ended, unless it was adopted.
