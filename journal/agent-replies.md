@@ -15,6 +15,22 @@ Reading the view in chunks would need no reservation, but a key can be evicted i
 Reserving when a command arrives would let a connection wait for memory while it holds some. Deferring every read made `GET k`, `SET k`
 pairs wait for each earlier write, so up to 1 MiB of replies is still encoded at once.
 
+### Scans and prefixes
+
+Peak memory in MiB under `--max-bytes 32MiB`, with values of 1 MiB of zeros, one run each:
+
+| case | before | change | after |
+|---|---|---|---|
+| Six unfinished `SCAN`s | 1,558 | A scan keeps values compressed until it returns them, and the agent's keeps none | 20 |
+| A watched prefix grows by 800 values | 985 | The largest held prefix is dropped | 53 |
+| The same while the agent is paused | 825 with that change | A stream fails instead of expanding into a view that is past its limit | 85 |
+| `RKV.WATCH` of those 800 | 268 | The same | 78 |
+| `EXISTS` of those 800 | 481 | The same | 82 |
+
+The first version dropped a prefix whenever the view was past the limit. Another client's oversized load also takes it there for a moment, so the feed now counts
+the bytes of each prefix. Charging a node's credit in decompressed bytes would fix the last three rows at the source, but a node chooses a page before it has read
+the values from disk, and so does not know those sizes.
+
 ## Speed
 
 `ringkv-bench tick --value-bytes 300` on an idle 8-vCPU machine: 2,000 reads, p50 in ms, one run of 120 ticks for each step, in this
@@ -52,7 +68,10 @@ the collector would then delay every reply. One event loop for all idle connecti
 ## Client-side caching
 
 node-redis sends `CLIENT TRACKING ON` in its handshake and hung when that was refused, so no error could make it fail at once. The agent now implements it.
-A key is registered before it is read, and invalidations are sent only between replies, so one can never precede the value that it ends.
+A key is registered before it is read. At first, invalidations were sent only before a read and after its reply, so that none could precede the value that it ends.
+But a commit could arrive between those and the read, and a client then held one key's new value beside a cached old one, in 9 of 13,438 reads. Now they are
+sent after the read and before the reply, and those of the reply's own keys again after it. `EXEC` takes its snapshots and commits before it sends anything,
+since no message fits inside its array.
 A key that leaves the view is invalidated too, since its changes are no longer seen.
 
 ## Many prefixes
@@ -65,6 +84,7 @@ connection. Both are now indexed, and pipelined watches load concurrently.
 Three paths could show part of a commit although the view never does. A read with keys that did not fit in the view mixed the view with requests of up to
 32 keys; it now sends all keys of such a tag in one request. `RKV.CHANGES` read its keys one by one; it now takes further changes of the same tags until
 there are none. Keeping each pass's items in the subscription would have been simpler, but would hold replaced values outside the memory limit.
+That still split a commit when the reply reached its size limit. Changed keys are now grouped by tag, and a tag is taken whole at any size.
 The reads of a transaction were separate commands, and now share one read of the view.
 
 A read between two writes is refused. Answering it would need the value of a write that has no version yet.

@@ -57,8 +57,42 @@ alternate stack. `signals.cc` brackets Go's constructor with two of its own. The
 that mask, and then put the host's handlers back. With them, 6 runs of 6 passed on .NET, Mono and `sigwait`. Which of the two changes to
 the handlers breaks .NET was not isolated, nor whether the guard would have been enough without the queue.
 
-What remains is in the manual: `fork` without `exec`, and `SIGCHLD` and `SIGPROF`, which Go's threads always unblock. A user who cannot
-accept these has the agent.
+That was not enough either. Each Go thread unblocks `SIGCHLD`, `SIGPROF`, `SIGURG` and signal 34 with a raw system call, whatever mask it
+inherits. .NET's `SIGCHLD` handler then ran on a goroutine's stack, so a server that started child processes crashed, and a host that took
+`SIGRTMIN` with `sigwait` was killed. Go's start-up also raised `RLIMIT_NOFILE` from 1,024 to the hard limit.
+
+| option | outcome |
+|---|---|
+| Block the signals again once a thread runs | Not built. A pending `SIGRTMIN` kills the process in the interval, however short |
+| Clear the flags in the runtime's signal table | Not built. The table is private and has no symbol for C, and a new Go could move it silently. `SIGURG` and the limit would remain |
+| Build with a patched runtime | Not built. Every user would need the patch for their version of Go |
+| Run Go in a helper process | Not built. It is the shared-memory design above, and a child process is a change to the host too |
+| **A seccomp filter on Go's threads, and `--wrap`** (chosen) | The .NET program ran 60 s and 75,768 child processes. The handlers, the mask and the limit are equal before and after `dlopen` |
+
+`isolation.cc` replaces `signals.cc`. The linker sends Go's `sigaction` to a wrapper that installs nothing, and its first `pthread_create` to one that blocks every
+signal but the faults, and installs a filter under which `rt_sigprocmask` and `prlimit64` succeed with no effect. Nothing is changed and then restored, so another
+thread of the host never sees a wrong state. It depends on the kernel's interface, and on no internals of Go.
+
+It has costs. Go loses asynchronous preemption, which only delays a collection during a loop with no calls. A fault in Go code reaches the host's
+crash handler, without Go's traceback. The host cannot install a filter with `TSYNC` afterwards. An emulator that refuses filters gets Go's usual behavior.
+
+## Fork
+
+About 2% of forked children hung in their first read. The fork had copied an odd sequence lock, since a commit was published over many calls from Go, or a held
+mutex. A group is now staged, and published in one call under the table's mutex, and a `pthread_atfork` handler takes the mutexes of every table. Holding a mutex
+from the first call to the last would not work: the goroutine can move to another thread between them. Afterwards 0 of 14,141 children hung.
+
+## C# lifetimes
+
+`using var future = writer.Acquire(key); return future.Wait()[0];` read freed memory. So could an item after `EndTick`, a key after its `KeyList` was disposed,
+and any call that raced with `Dispose`. A future's result is now copied. A reader's items are not, because the copy would cost more than the read; each carries
+the number of its tick, and an access after it throws. A finalizer that frees the future was rejected: a span made from `Data` does not keep its owner alive.
+
+## Packaging
+
+cgo refuses `-Wl,-soname` in a `#cgo` line, so a plain `go build` cannot set a SONAME, and a script passes it to the linker. The static link hung because no symbol of
+the native half referred to Go, so the linker left the runtime out of the program. The static library is now one object, linked with `ld -r`, which also keeps
+`--wrap` away from the program's own calls. Localizing its C++ symbols too left `STB_GNU_UNIQUE` ones global, so those stay in their section groups.
 
 ## Freeing values
 
