@@ -68,8 +68,15 @@ groups:
         expr: ringkv_index_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has stopped copying keys because its index is full."
+          summary: "{{ $labels.instance }} refuses new keys because its index is full."
           description: "Raise --memory-bytes or add nodes."
+      - alert: RingkvOverdueKeys
+        expr: ringkv_overdue_keys > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds keys that should have expired."
+          description: "Run ringkv status, and check that their ranges are writable."
       - alert: RingkvIndexNearLimit
         expr: ringkv_index_bytes > 0.75 * ringkv_index_limit_bytes
         for: 15m

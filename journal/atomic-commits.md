@@ -41,7 +41,7 @@ A commit is **committed** once each of its intents, or a copy, is chosen in its 
 4. **Confirm.** A phase 1 other than a recovery's that finds a grouped record succeeds only once two voters durably have that record saved in a consistent slot.
    So before a new generation erases the proof of rule 2, every commit in the key's history is saved, on all its keys, at a quorum.
    A phase 1 for a commit also waits until the newest record is saved.
-5. **Purge.** A grouped tombstone is purged only after every voter has pulled the log up to a moment at which its slot was consistent. Pulls list every change of a grouped key.
+5. **Purge.** A grouped tombstone is purged only after every voter has pulled the log up to the end of a barrier that started after it. Pulls list every change of a grouped key.
 6. **Recover.** A voter with an overdue intent runs phase 1 on the members, following the cycle.
 
    | it finds | it does |

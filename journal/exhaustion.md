@@ -42,3 +42,34 @@ A read that finds no descriptor fails without being reported as corruption.
 The index gets up to 3/4 of the store's memory for clients' new keys, and 7/8 for keys copied from other replicas. With one threshold, a
 replica that is slightly fuller than its neighbors could never hold what they had admitted. The cache takes what is left. Cells are
 never returned to the system, so past the limit a new key is admitted only into the cell of a removed one of the same size.
+
+## Two full disks stopped the views
+
+With two of three disks full, the third node still appended clients' values. No second voter could store them, so they stayed pending, no barrier completed, and `Watch` failed.
+
+| option | result |
+|---|---|
+| A barrier skips a pending record that neither other voter holds | Rejected on paper. It does not help when all three disks fill together, and each lacks a few saved values |
+| A full node keeps fetched values in memory | Rejected on paper. Full pulls would no longer imply durability, on which purges and voter changes rely |
+| **Two limits, as for the index, and neighbors that say when they are full** | Chosen |
+
+An origin refuses a change unless one other voter has space for it. Two more spare files take what was under way. They are allocated in advance, since another program can fill a disk at once.
+A voter uses them only while its range has no quorum without it, so a range with two healthy voters cannot spend what another range needs. More than 32 MiB under way can still exhaust them.
+
+## The index near its limit
+
+| fault | cause | now |
+|---|---|---|
+| A write cost 100 times the CPU | The cache had shrunk to a few values, and each eviction passed all its empty items | The clock lists only cached values, and the cache keeps 1/32 of the memory |
+| Deleted keys left the index full | Free lists for each exact size | Below |
+| "Healthy" while every new key was refused | Only the second limit was reported | The status and the metric show the first. Placement still acts on the second, since demoting one of three equally full nodes gains nothing |
+| A node that restarted with less memory never voted again | It was past the second limit, and so copied nothing | That limit is at least 1/64 of the memory above the recovered index |
+
+| option for free cells | result |
+|---|---|
+| Pages of one cell size | Rejected on paper. After random deletes of short keys no page is empty |
+| Compaction | Rejected on paper. The cleaner, transfers and `verify` scan cells in memory order, and would miss a moved one |
+| **A bitmap of cell starts, next-fit allocation in the gaps, and release of empty chunks** | Chosen. The bitmap also validates old handles, which may now point into another key |
+
+After long keys are deleted, an index takes at least 95% of the short keys that a new one does. If 2% of the long keys stay, spread evenly, it takes 62% until a restart: the gaps hold
+cells, but not the hash table and the ordered sets.

@@ -61,3 +61,39 @@ Three nodes and 7,500 writes/s on an 8-vCPU virtual machine.
 
 The purges, 10 s after the deletes, were a quarter of the loop's time. I chose latency: a key that is late is harmless, and the same loop serves the game.
 Another fifth is the map from a key's cell to its timer, which a field in the cell would remove.
+
+## Expiry in batches
+
+Sixteen expiries in flight, of two syncs each, is a rate that falls with the disk's speed, while admission opens more writes on a slower disk. With 10 ms flushes,
+3,000 new keys a second were read 25 s after their deadline, the backlog had no bound, and ephemeral keys waited in the same pass.
+
+| option | result |
+|---|---|
+| One phase: a tombstone whose version lies between the expired one and its owner's next | Rejected on paper. It is safe if acceptors refuse it over a newer record, but released writers count versions by one |
+| One proposal for many keys | Not built. An `Exchange` and a sync already cover a batch, and the cost is in the index, for each key |
+| A larger fixed window | Not built. On a fast disk the window is the queue in front of every client's write |
+| **A rate, and a window that only bounds memory** | Chosen. Each tick starts 44,000 expiries a second, plus one for each TTL that began since the last tick |
+
+The second term is why it keeps up with any load: a voter sees every write of its ranges, and is responsible for a third or a half of them.
+The window, 16,384, is twice what admission can open.
+
+A pass over the timers no longer waits for its keys. It claims up to 65,536, puts ephemeral ones first, and counts the overdue ones on the way.
+A voter takes over another's keys only while its own queue is empty, and its delays stretch with the sync time.
+
+Timers are in pages of 512, each with a lower bound on its deadlines, so a pass over keys that are not due reads one word for each page. A cell with a timer holds the timer's
+position in its owner field, which replaced the map.
+
+## Purges
+
+A sweep scanned every key of each slot that had a tombstone, and purged 110 in a tick. The index now queues a key when it becomes purgeable, and a sweep of that queue is spread
+over the purge delay, whatever its length.
+
+Grouped tombstones waited for a moment at which the whole range was consistent. Each expiry of a grouped key makes its slot inconsistent until the next barrier, so under steady
+expiry that moment never came. The proof that a tombstone carries needs less: a barrier that started after it, since saved records only move forward. That rule now holds for all tombstones.
+
+My first simulator test of this passed on the old code. With fast syncs the expiries of one pass end before the next, and leave a consistent moment between.
+
+## Two stalls of phase 1
+
+The changed random draws of the simulator exposed two stalls of a second, each with one voter silent. A pull's reply overtook a promise of the same batch, so the puller refused
+the proposal as granted already; the promise now leaves first. And two hedged attempts of one writer refused each other's promise while the third voter's disk hung; the node with the higher ID now yields.

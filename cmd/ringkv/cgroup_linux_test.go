@@ -96,7 +96,8 @@ func TestCgroupLimitIsTheDefaultAndNoNodeIsKilled(t *testing.T) {
 				}
 			}()
 			applyLoad(cluster)
-			cluster.requireConvergence()
+			waitUntilOnlyIndexesAreFull(cluster)
+			cluster.run("verify").requireSuccess()
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -146,6 +147,15 @@ func fillIndex(cluster *testCluster) *ringkv.Writer {
 	return writer
 }
 
+// waitUntilOnlyIndexesAreFull returns the problems of the status once it has no other.
+func waitUntilOnlyIndexesAreFull(cluster *testCluster) (problems []string) {
+	require.Eventually(cluster.t, func() bool {
+		problems = cluster.getStatus().Problems
+		return !slices.ContainsFunc(problems, func(problem string) bool { return !strings.Contains(problem, "full index") })
+	}, 30*time.Second, 100*time.Millisecond)
+	return problems
+}
+
 func TestNodeStaysWithinItsMemoryUnderOverload(t *testing.T) {
 	cluster, checkPeaks := startLimitedCluster(t)
 	defer checkPeaks()
@@ -163,7 +173,7 @@ func TestNodeWithFullIndexRefusesNewKeysAndRestarts(t *testing.T) {
 	checkPeaks()
 	restarted.kill()
 	restarted.process = startProcess(t, nil, restarted.arguments...)
-	cluster.getStatus("--wait")
+	require.NotEmpty(t, waitUntilOnlyIndexesAreFull(cluster))
 	require.NoError(t, putLongKey(t, writer, 1))
 	_, err := writer.Delete(t.Context(), formatLongKey(2))
 	require.NoError(t, err)

@@ -160,7 +160,7 @@ func (c *Controller) getRingVersion() uint64 {
 
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
-	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
+	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
 }
 
@@ -179,6 +179,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.FenceBatchReply:
 		if current := c.getLeader(); current != nil {
 			current.fences.handleReply(connection, message)
+		}
+	case *wire.NodeUsage:
+		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
+			current.sessions[connection].usage = *message
 		}
 	case *wire.RaftEnvelope:
 		c.handleEnvelope(connection, message)

@@ -182,6 +182,9 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
 	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
+		if link.lastSent != nil && link.lastSent.Probe != link.probe && link.connection.GetFormatVersion() >= 3 {
+			link.connection.Send(&report.Usage)
+		}
 		link.lastSent = heartbeat
 		link.connection.Send(heartbeat)
 	}

@@ -57,6 +57,7 @@ type session struct {
 	number     uint64
 	// heartbeat is the last one received. It is immutable.
 	heartbeat *wire.Heartbeat
+	usage     wire.NodeUsage
 	// record is nil until the session is established.
 	record *nodeRecord
 	// ringVersion is what the node has once all sent replies arrive.

@@ -156,7 +156,9 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if answer := l.findAnswer(node.ID); answer != nil {
-			node.HasAnswered, node.IsDiskFull, node.IsIndexFull = true, answer.Report.IsDiskFull, answer.Report.IsIndexFull
+			usage := l.getRecord(node.ID).session.usage
+			node.IndexBytes, node.IndexLimitBytes, node.OverdueKeyCount = usage.IndexBytes, usage.IndexLimitBytes, usage.OverdueKeyCount
+			node.HasAnswered, node.IsDiskFull, node.IsIndexFull = true, answer.Report.IsDiskFull, answer.Report.IsIndexFull || usage.IndexBytes > usage.IndexLimitBytes
 			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
 			for _, report := range answer.Report.Ranges {
 				if current := rangesByEpoch[report.Epoch]; current != nil && current.HasVoter(node.ID) {
@@ -209,11 +211,13 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.IsIndexFull:
-		return "has a full index: raise --memory-bytes, or add a node"
+		return "has a full index, and refuses new keys: delete keys, raise --memory-bytes, or add a node"
 	case node.Lag > l.config.DemoteAfter && isNeeded:
 		return fmt.Sprintf("lags by %v, and a range needs it: keep it running, and start or reconnect its neighbors", node.Lag.Round(time.Second))
 	case node.Lag > l.config.DemoteAfter:
 		return fmt.Sprintf("lags by %v", node.Lag.Round(time.Second))
+	case node.OverdueKeyCount > 0:
+		return fmt.Sprintf("holds %d keys that are overdue for expiry", node.OverdueKeyCount)
 	default:
 		return ""
 	}

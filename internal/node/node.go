@@ -283,8 +283,9 @@ func (n *Node) GetController() *controller.Controller { return n.controller }
 func (n *Node) GetReport() controller.Report {
 	stats := n.store.GetStats()
 	report := controller.Report{
-		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexFull(),
+		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(),
+		Usage: wire.NodeUsage{IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, OverdueKeyCount: n.replica.GetStats().OverdueKeys},
 	}
 	for _, status := range n.replica.GetRangeStatuses() {
 		report.Ranges = append(report.Ranges, controller.RangeReport{

@@ -17,7 +17,7 @@ func TestFullNodeTakesDeletesButNoNewKey(t *testing.T) {
 	full := c.nodes[1]
 	c.world.RunFor(time.Second)
 	full.disk.SetCapacity(full.disk.GetUsedBytes())
-	for number := 0; !full.store.IsFull(); number++ {
+	for number := 0; !full.store.IsDiskFull(); number++ {
 		c.put(2, fmt.Sprint("fill/", number), make([]byte, 1000))
 	}
 	require.NotEqual(t, wire.StatusOK, c.prepare(1, "refused", testWriter, record.AcquireImplicit).Status)

@@ -33,7 +33,7 @@ func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []r
 // ListAcceptingRanges returns the ranges in which the node can vote for a write now.
 // Package health decides from those of several nodes whether a range is writable.
 func (r *Replica) ListAcceptingRanges() (accepting []wire.AcceptingRange) {
-	if r.GetCommitWait() > maxCommitWait || r.node.Store.IsFull() {
+	if r.GetCommitWait() > maxCommitWait || r.node.Store.IsDiskFull() || r.node.Store.IsIndexExhausted() {
 		return nil
 	}
 	for _, state := range r.node.Ranges {

@@ -42,6 +42,8 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		h.engine.HandleRequest(neighbor, m)
 	case *wire.WriterEpochs:
 		h.voter.RaiseWriterEpochs(m.Writers...)
+	case *wire.Space:
+		neighbor.Link.Space = *m
 	case *wire.Witness:
 		h.handleWitness(neighbor, m)
 	case *wire.RingUpdate:
@@ -65,6 +67,17 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 		return peer.RelationMember
 	}
 	return peer.RelationNone
+}
+
+// announceSpace tells the neighbors of a change in what this node refuses.
+func (r *Replica) announceSpace() {
+	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull()}
+	for _, neighbor := range r.node.Peers.List() {
+		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space && link.GetFormatVersion() >= 3 {
+			link.SentSpace = space
+			link.Send(&link.SentSpace)
+		}
+	}
 }
 
 // announceRing makes the neighbors fetch the ring if they lack it, and else retry their refused pulls.

@@ -85,6 +85,7 @@ func (r *Replica) handleTick() {
 		node.Peers.ReportSuspects(now, r.config.Host.HandleSuspicion)
 	}
 	r.checkDisk(now, lateness)
+	r.announceSpace()
 	r.checkVerification()
 	r.engine.HandleTick(now, pullInterval)
 	for _, state := range node.Ranges {

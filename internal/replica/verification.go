@@ -102,7 +102,7 @@ func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	// A full disk cannot finish a full pull, and must vote for the deletes that free space.
-	maySkip, isFull := r.maySkipAbsentVoters(), r.node.Store.IsFull()
+	maySkip, isFull := r.maySkipAbsentVoters(), state.IsFull()
 	return !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool {
 		isRestored, isServing := r.engine.GetRestoration(state, neighbor)
 		return !isRestored && (!maySkip || isServing && !isFull)

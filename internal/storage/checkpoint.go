@@ -103,6 +103,11 @@ func (c *checkpointer) computeReserveBytes() int64 {
 	return c.estimateBytes() + c.store.config.SegmentBytes/4
 }
 
+// hasHeadroom reports whether further keys leave half of the room for metadata.
+func (c *checkpointer) hasHeadroom() bool {
+	return c.reservedBytes >= c.estimateBytes()+c.store.config.SegmentBytes/8
+}
+
 // GetMissingBytes implements [segment.Reservation].
 func (c *checkpointer) GetMissingBytes() int64 {
 	if c.reservedBytes >= c.computeReserveBytes() {

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -25,6 +24,8 @@ const (
 // uptimeClock is the uptime less the loop's time, and the last stored uptime.
 type uptimeClock struct {
 	offset, saved time.Duration
+	// startedCount counts the deadlines set since Open.
+	startedCount int
 }
 
 // Timer is a replica's bound on the time to live of a key.
@@ -62,6 +63,7 @@ func (s *Store) setDeadline(previous *index.State, change *wal.Operation) {
 		next.Deadline = previous.Deadline
 	default:
 		s.SaveUptime()
+		s.uptime.startedCount++
 		next.Deadline = s.getUptime() + next.Saved.Expiry.TTL
 	}
 }
@@ -82,26 +84,25 @@ func (s *Store) GetRemainingTTL(key string, expiry record.Expiry) time.Duration 
 	return min(max(1, lookup.State.Deadline-s.getUptime()), expiry.TTL)
 }
 
-// ScanDueKeys is [index.Index.ScanDueTimers] for deadlines that are at least delay old. visit gets the time
-// since then, or zero for an ephemeral key, and must not mutate the store.
-func (s *Store) ScanDueKeys(end, maxCount int, delay time.Duration, isFenced func(record.Writer) bool,
-	visit func(key string, slot ring.Slot, lateness time.Duration) bool,
-) int {
-	now := s.getUptime() - delay
-	return s.index.ScanDueTimers(end, maxCount, now, isFenced, func(id index.CellID, deadline time.Duration) bool {
-		return visit(s.index.GetKey(id), s.index.GetSlot(id), now-deadline)
-	})
+// GetStartedTimerCount returns the number of TTLs that have begun here since [Open].
+func (s *Store) GetStartedTimerCount() int { return s.uptime.startedCount }
+
+// DueKey is a key whose time has come.
+type DueKey = index.DueKey
+
+// ScanDueKeys is [index.Index.ScanDueTimers] for deadlines that are at least delay old. claim must not mutate the store.
+func (s *Store) ScanDueKeys(end, maxCount int, delay time.Duration, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
+	return s.index.ScanDueTimers(end, maxCount, max(1, s.getUptime()-delay), isFenced, claim)
 }
+
+// ReleaseClaim ends the claim of ScanDueKeys on a key.
+func (s *Store) ReleaseClaim(handle Handle) { s.index.ReleaseClaim(handle) }
 
 // ListTimers returns the TTLs of span among maxCount timers below position end, and the end for the next call, as ScanDueKeys does.
 func (s *Store) ListTimers(span ring.Span, end, maxCount int) (timers []Timer, nextEnd int) {
-	var state index.State
-	nextEnd = s.index.ScanDueTimers(end, maxCount, math.MaxInt64, func(record.Writer) bool { return false }, func(id index.CellID, deadline time.Duration) bool {
-		if span.Contains(s.index.GetSlot(id)) {
-			s.index.LoadState(id, &state)
-			timers = append(timers, Timer{Key: s.index.GetKey(id), ExpiryID: state.Saved.Expiry.ID, Remaining: max(0, deadline-s.getUptime())})
-		}
-		return true
+	now := s.getUptime()
+	nextEnd = s.index.ScanDeadlines(span, end, maxCount, func(id index.CellID, expiryID uint64, deadline time.Duration) {
+		timers = append(timers, Timer{Key: s.index.GetKey(id), ExpiryID: expiryID, Remaining: max(0, deadline-now)})
 	})
 	return timers, nextEnd
 }

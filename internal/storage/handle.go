@@ -21,6 +21,14 @@ func (s *Store) FindAt(handle Handle, key string) (Handle, record.State) {
 	return lookup.ID, lookup.State.State
 }
 
+// GetKeyAt returns the key that has handle now, or the empty string.
+func (s *Store) GetKeyAt(handle Handle) string {
+	if !s.index.IsVisible(handle) {
+		return ""
+	}
+	return s.index.GetKey(handle)
+}
+
 // PeekSaved returns the saved record of key, and whether it includes its value, which it does if that needs no I/O.
 func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasValue bool) {
 	var lookup index.Lookup

@@ -13,11 +13,25 @@ const (
 	unsyncedMemoryDivisor = 8
 	maxUnsyncedBytes      = 64 << 20
 	maxIdleBufferBytes    = 32 << 20
+	// minCacheDivisor keeps the values that views are about to read, however full the index is.
+	minCacheDivisor = 32
 	// A client's new key is refused once the index has admittedIndexSixteenths of the memory. A copy
 	// from another replica may take it to maxIndexSixteenths, so that it can hold what those have admitted.
 	admittedIndexSixteenths = 12
 	maxIndexSixteenths      = 14
+	// An index that was past those limits at Open may still grow by 1/restartIndexDivisor of the memory, so that the node catches up.
+	restartIndexDivisor = 64
+	// The gaps in the index count toward its limits only past 1/gapMemoryDivisor of the memory, or maxGapBytes.
+	gapMemoryDivisor, maxGapBytes = 8, 512 << 20
 )
+
+// IndexSlotBytes and IndexOwnerBytes are what the first key of a slot, and of an epoch of a writer, adds to MemoryUse.IndexBytes.
+const IndexSlotBytes, IndexOwnerBytes = index.SlotBytes, index.OwnerBytes
+
+// EstimateIndexBytes returns what each key adds to MemoryUse.IndexBytes. A key with a TTL, or an ephemeral one, has a timer.
+func EstimateIndexBytes(keyLength int, hasTimer bool) int64 {
+	return index.EstimateKeyBytes(keyLength, hasTimer)
+}
 
 var (
 	// ErrDiskFull refuses a change for lack of disk space.
@@ -32,14 +46,32 @@ type MemoryUse struct {
 	IndexBytes, CacheBytes, HistoryBytes, BufferBytes, SnapshotBytes int64
 	// IndexLimitBytes is the IndexBytes past which CheckSpace refuses new keys.
 	IndexLimitBytes int64
+	// IndexGapBytes is what removed keys have left for new ones, beside IndexBytes.
+	IndexGapBytes int64
+}
+
+func (s *Store) getIndexBytes() (countedBytes, gapBytes int64) {
+	totalBytes, gapBytes := s.index.GetMemoryBytes()
+	gapBytes = min(gapBytes, s.config.MemoryBytes/gapMemoryDivisor, maxGapBytes)
+	return totalBytes - gapBytes, gapBytes
+}
+
+func (s *Store) getIndexLimitBytes() int64 {
+	return min(s.config.MemoryBytes/16*admittedIndexSixteenths, index.MaxMemoryBytes/15*14)
+}
+
+// setMaxIndexBytes follows the recovery.
+func (s *Store) setMaxIndexBytes() {
+	recoveredBytes, _ := s.getIndexBytes()
+	s.maxIndexBytes = min(max(s.config.MemoryBytes/16*maxIndexSixteenths, recoveredBytes+s.config.MemoryBytes/restartIndexDivisor), index.MaxMemoryBytes)
 }
 
 func (s *Store) getMemoryUse() MemoryUse {
 	use := MemoryUse{
-		IndexLimitBytes: min(s.config.MemoryBytes/16*admittedIndexSixteenths, index.MaxCellBytes/16*15),
-		IndexBytes:      s.index.GetMemoryBytes(), CacheBytes: s.cache.GetUsedBytes(),
+		IndexLimitBytes: s.getIndexLimitBytes(), CacheBytes: s.cache.GetUsedBytes(),
 		HistoryBytes: s.history.GetMemoryBytes(), BufferBytes: s.log.GetBufferBytes() + s.directory.GetIdleBufferBytes(),
 	}
+	use.IndexBytes, use.IndexGapBytes = s.getIndexBytes()
 	for _, snapshot := range s.snapshots {
 		use.SnapshotBytes += snapshot.memoryBytes
 	}
@@ -49,7 +81,8 @@ func (s *Store) getMemoryUse() MemoryUse {
 // fitCache shrinks or grows the cache to the memory that the other parts leave.
 func (s *Store) fitCache() {
 	use := s.getMemoryUse()
-	s.cache.SetCapacity(min(s.config.CacheBytes, max(0, s.config.MemoryBytes-use.IndexBytes-use.HistoryBytes-use.BufferBytes-use.SnapshotBytes)))
+	leftBytes := s.config.MemoryBytes - use.IndexBytes - use.IndexGapBytes - use.HistoryBytes - use.BufferBytes - use.SnapshotBytes
+	s.cache.SetCapacity(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, leftBytes)))
 	s.evictValues()
 }
 
@@ -58,29 +91,45 @@ func (s *Store) IsBacklogged() bool {
 	return int64(s.GetUnsyncedBytes()) >= min(maxUnsyncedBytes, s.config.MemoryBytes/unsyncedMemoryDivisor)
 }
 
-// IsFull reports that the caller should stop copying values and keys from other replicas. A
-// reserve of segment files admits the other mutations. It clears when space returns.
-func (s *Store) IsFull() bool { return s.IsDiskFull() || s.IsIndexFull() }
+// The disk and the index each have two limits. Past the first one they are full, and clients are refused. The headroom up to the
+// second one is for what the replicas have admitted already, without which their pending records could not be settled.
 
-// IsDiskFull reports whether a lack of disk space causes IsFull.
+// IsDiskFull reports that a client's values and new keys are refused. A reserve of segment files admits the other mutations.
 func (s *Store) IsDiskFull() bool { return s.space.IsFull() }
 
-// IsIndexFull reports whether a lack of memory for the index causes IsFull.
+// IsIndexFull reports that a client's new keys are refused.
 func (s *Store) IsIndexFull() bool {
-	cellBytes, freeBytes := s.index.GetCellBytes()
-	return s.index.GetMemoryBytes()-freeBytes > s.config.MemoryBytes/16*maxIndexSixteenths || cellBytes > index.MaxCellBytes
+	indexBytes, _ := s.getIndexBytes()
+	return indexBytes > s.getIndexLimitBytes()
+}
+
+// IsDiskExhausted reports that a full disk has no headroom left.
+func (s *Store) IsDiskExhausted() bool {
+	return s.space.IsFull() && (!s.space.HasHeadroom() || !s.checkpoints.hasHeadroom())
+}
+
+// IsIndexExhausted reports that a full index has no headroom left.
+func (s *Store) IsIndexExhausted() bool {
+	indexBytes, _ := s.getIndexBytes()
+	return indexBytes > s.maxIndexBytes
 }
 
 // CheckSpace returns [ErrDiskFull] or [ErrIndexFull] if the caller should refuse a client's change
 // of key that appends valueBytes. A full disk admits a promise or a tombstone for a held key, which
 // a checkpoint has room for, except while the log waits for a checkpoint to free its next file.
 func (s *Store) CheckSpace(key string, valueBytes int) error {
-	isDiskFull := s.space.IsFull()
+	return s.checkLimits(key, valueBytes, s.IsDiskFull(), s.IsIndexFull())
+}
+
+// CheckHeadroom is [Store.CheckSpace] for a change that another replica has admitted. It may take the disk's headroom only if usesDiskHeadroom.
+func (s *Store) CheckHeadroom(key string, valueBytes int, usesDiskHeadroom bool) error {
+	return s.checkLimits(key, valueBytes, s.IsDiskFull() && (!usesDiskHeadroom || s.IsDiskExhausted()), s.IsIndexExhausted())
+}
+
+func (s *Store) checkLimits(key string, valueBytes int, isDiskFull, isIndexFull bool) error {
 	if isDiskFull && (valueBytes > 0 || s.log.IsNearEnd()) {
 		return ErrDiskFull
 	}
-	cellBytes, _ := s.index.GetCellBytes()
-	isIndexFull := s.index.GetMemoryBytes() > s.config.MemoryBytes/16*admittedIndexSixteenths || cellBytes > index.MaxCellBytes/16*15
 	if !isDiskFull && !isIndexFull {
 		return nil
 	}
@@ -89,8 +138,6 @@ func (s *Store) CheckSpace(key string, valueBytes int) error {
 		return nil
 	case isDiskFull:
 		return ErrDiskFull
-	case s.index.HasFreeCell(len(key)):
-		return nil
 	}
 	return ErrIndexFull
 }

@@ -67,15 +67,61 @@ func TestMemoryLimitShrinksCacheAndRefusesNewKeys(t *testing.T) {
 	require.Greater(t, keyCount, 10_000)
 	require.ErrorIs(t, h.store.CheckSpace(formatKey(keyCount), 0), ErrIndexFull)
 	require.NoError(t, h.store.CheckSpace(formatKey(0), 300), "held key")
-	require.False(t, h.store.IsFull())
-	h.store.Purge(formatKey(0))
-	require.NoError(t, h.store.CheckSpace(formatKey(keyCount), 300), "new key after a purge")
-	for ; !h.store.IsFull(); keyCount++ {
+	require.True(t, h.store.IsIndexFull())
+	require.False(t, h.store.IsIndexExhausted())
+	// The last key may have been the first of its slot, which takes more than a key.
+	for number := range 3 {
+		h.store.Purge(formatKey(number))
+	}
+	require.NoError(t, h.store.CheckSpace(formatKey(keyCount), 300), "new key after purges")
+	for ; !h.store.IsIndexExhausted(); keyCount++ {
 		h.store.AppendPromise(formatKey(keyCount), 1)
 	}
 	require.Less(t, h.store.GetStats().IndexBytes, int64(memoryBytes))
-	require.True(t, h.store.IsIndexFull())
+	require.ErrorIs(t, h.store.CheckHeadroom(formatKey(keyCount), 0, true), ErrIndexFull)
 	require.False(t, h.store.IsDiskFull())
+}
+
+// fillIndex adds keys of keyBytes until the store refuses one, and returns them.
+func (h *harness) fillIndex(keyBytes int) (keys []string) {
+	for !h.store.IsIndexFull() {
+		keys = append(keys, fmt.Sprintf("{tag}%0*d", keyBytes-5, len(keys)))
+		if h.store.AppendPromise(keys[len(keys)-1], 1+h.store.GetFloor(ring.HashKey("{tag}"))); len(keys)%100 == 0 {
+			h.waitUntilDurable()
+		}
+	}
+	return keys
+}
+
+func TestKeysOfAnotherLengthReuseTheIndexSpaceOfRemovedOnes(t *testing.T) {
+	config := Config{SegmentBytes: 1 << 20, MemoryBytes: 6 << 20}
+	// Gaps between kept keys take cells, but not the rest of a key's memory, which is a third for a short one.
+	for _, test := range []struct{ oldBytes, newBytes, keptStride, minPercent int }{{1000, 20, 1 << 20, 95}, {20, 100, 50, 90}, {1000, 20, 50, 55}} {
+		emptyCount := len(startHarness(t, 1, config).fillIndex(test.newBytes))
+		h := startHarness(t, 1, config)
+		for number, key := range h.fillIndex(test.oldBytes) {
+			if number%test.keptStride != 0 {
+				h.store.Purge(key)
+			}
+		}
+		require.Greater(t, len(h.fillIndex(test.newBytes)), emptyCount*test.minPercent/100, "%+v", test)
+		use := h.store.GetStats().MemoryUse
+		require.Less(t, use.IndexBytes+use.IndexGapBytes, config.MemoryBytes*15/16)
+	}
+}
+
+func TestIndexThatExceedsItsLimitAtOpenHasHeadroom(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 4 << 20})
+	h.fillIndex(100)
+	h.closeStore()
+	h.config.MemoryBytes /= 2
+	require.NoError(t, h.openStore())
+	require.ErrorIs(t, h.store.CheckSpace("new", 0), ErrIndexFull)
+	copiedCount := 0
+	for ; h.store.CheckHeadroom(formatKey(copiedCount), 0, true) == nil; copiedCount++ {
+		h.store.AppendPromise(formatKey(copiedCount), 1)
+	}
+	require.InDelta(t, 200, copiedCount, 150)
 }
 
 // limitedFS refuses to open a file or a directory while maxCount files are open.
@@ -122,7 +168,7 @@ func TestDescriptorLimitBoundsNeitherDataNorUptime(t *testing.T) {
 	for number := range 200 {
 		h.putValue(fmt.Sprint("key/", number), 500)
 		h.waitUntilDurable()
-		require.False(t, h.store.IsFull())
+		require.False(t, h.store.IsDiskFull())
 	}
 	h.checkContents()
 
@@ -137,7 +183,7 @@ func TestDescriptorLimitBoundsNeitherDataNorUptime(t *testing.T) {
 	require.Empty(t, h.corruptKeys)
 	limited.maxCount, h.areReadErrorsExpected = 10, false
 	h.waitUntilDurable()
-	h.waitUntil(func() bool { return !h.store.IsFull() })
+	h.waitUntil(func() bool { return !h.store.IsDiskFull() })
 	h.checkContents()
 }
 
@@ -164,7 +210,7 @@ func TestPastShortageDoesNotMakeTheDiskFull(t *testing.T) {
 	h.disk.SetCapacity(0)
 	for range 30 {
 		h.putValue("key", 1000)
-		require.False(t, h.store.IsFull())
+		require.False(t, h.store.IsDiskFull())
 		h.waitUntilDurable()
 	}
 }

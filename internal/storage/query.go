@@ -39,6 +39,23 @@ func (s *Store) GetLastEntry(key string) uint64 {
 	return s.index.GetLastEntry(lookup.ID, s.history.GetHead())
 }
 
+// GetPurgeCandidateCount returns the count with which TakePurgeable examines every purgeable key.
+func (s *Store) GetPurgeCandidateCount() int { return s.index.GetPurgeCandidateCount() }
+
+// TakePurgeable examines the next count candidates. It returns the keys whose state is only a promise or an unowned tombstone,
+// and whose last entry is at most the result of getMaxEntry. The caller must purge them. Other purgeable keys come again later.
+func (s *Store) TakePurgeable(count int, getMaxEntry func(ring.Slot) uint64) (keys []string) {
+	s.index.TakePurgeable(count, func(id index.CellID) bool {
+		maxEntry := getMaxEntry(s.index.GetSlot(id))
+		isTaken := maxEntry > 0 && s.index.GetLastEntry(id, s.history.GetHead()) <= maxEntry
+		if isTaken {
+			keys = append(keys, s.index.GetKey(id))
+		}
+		return isTaken
+	})
+	return keys
+}
+
 // GetFloor returns the promise that the absent keys of slot inherit.
 func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.GetFloor(slot) }
 

@@ -106,11 +106,12 @@ func (p *Snapshot) addPreimage(added *preimage) {
 
 // EnforceLimits makes the snapshot fail if it takes too much memory, or disk space that writes need.
 func (p *Snapshot) EnforceLimits() {
-	switch s := p.store; {
+	s := p.store
+	switch indexBytes, _ := s.index.GetMemoryBytes(); {
 	case p.failure != nil:
 	case p.preimages.Len() > p.preimageLimit:
 		p.release(fmt.Errorf("more than %d of its keys have changed since its snapshot", p.preimageLimit))
-	case p.memoryBytes > (s.config.MemoryBytes-s.index.GetMemoryBytes())/2/int64(len(s.snapshots)):
+	case p.memoryBytes > (s.config.MemoryBytes-indexBytes)/2/int64(len(s.snapshots)):
 		p.release(fmt.Errorf("its memory limit is too low for the %d keys that have changed since its snapshot", p.preimages.Len()))
 	case len(p.pinnedSegments) > 0 && (s.space.IsFull() || s.space.GetFreeBytes() < snapshotFreeSegmentCount*s.config.SegmentBytes):
 		p.release(errors.New("its disk is too full to keep overwritten values for its snapshot"))

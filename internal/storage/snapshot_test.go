@@ -91,7 +91,7 @@ func TestSnapshotFailsBeforeTheDiskIsFull(t *testing.T) {
 			h.putValue(fmt.Sprint("large/", index), valueBytes)
 			h.waitUntilDurable()
 			h.world.RunUntil(10*time.Millisecond, func() bool { return false })
-			require.False(t, h.store.IsFull())
+			require.False(t, h.store.IsDiskFull())
 		}
 	}
 	writeAllKeys()

@@ -58,11 +58,11 @@ func TestFullDiskAdmitsRemovalsAndRecovers(t *testing.T) {
 		h.disk.SetCapacity(int64(200+seed*7) << 10)
 		keyCount := 0
 		for isFull := false; !isFull; {
-			for ; !h.store.IsFull(); keyCount++ {
+			for ; !h.store.IsDiskFull(); keyCount++ {
 				h.putValue(fmt.Sprint("key/", keyCount), 1000)
 				h.waitUntilDurable()
 			}
-			isFull = !h.world.RunUntil(time.Second, func() bool { return !h.store.IsFull() })
+			isFull = !h.world.RunUntil(time.Second, func() bool { return !h.store.IsDiskFull() })
 		}
 		require.Greater(t, keyCount, 80)
 
@@ -83,7 +83,7 @@ func TestFullDiskAdmitsRemovalsAndRecovers(t *testing.T) {
 			h.waitUntilDurable()
 		}
 		h.world.RunFor(time.Second)
-		require.False(t, h.store.IsFull())
+		require.False(t, h.store.IsDiskFull())
 		h.checkContents()
 	}
 }
@@ -98,12 +98,12 @@ func TestCommitsWaitForSpace(t *testing.T) {
 	isDurable := false
 	h.store.Sync(func() { isDurable = true })
 	h.world.RunFor(time.Second)
-	require.True(t, h.store.IsFull())
+	require.True(t, h.store.IsDiskFull())
 	require.False(t, isDurable)
 	h.checkContents()
 
 	h.disk.SetCapacity(0)
-	h.waitUntil(func() bool { return isDurable && !h.store.IsFull() })
+	h.waitUntil(func() bool { return isDurable && !h.store.IsDiskFull() })
 	h.waitUntilDurable()
 	h.killProcess(false, 0)
 	h.recoverStore()

@@ -42,6 +42,9 @@ type Store struct {
 	scrubTimer  eventloop.Timer
 	snapshots   []*Snapshot
 
+	// maxIndexBytes is the end of the index's headroom.
+	maxIndexBytes int64
+
 	cacheMissCount                                int64
 	isMaintenanceScheduled, isSweeping, isDamaged bool
 }
@@ -99,6 +102,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("recover data directory %s: %w", config.Directory, err), s.executor.Close(), directory.Close())
 	}
 	s.loadUptime()
+	s.setMaxIndexBytes()
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
 	return s, nil

@@ -219,7 +219,12 @@ type NodeStatus struct {
 	// HasAnswered means that the node reported after the request began.
 	HasAnswered bool `json:"answered"`
 	IsDiskFull  bool `json:"disk_full"`
+	// IsIndexFull means that the node refuses new keys.
 	IsIndexFull bool `json:"index_full"`
+	// These are those of NodeUsage, or zero for a node that does not send it.
+	IndexBytes      int64 `json:"index_bytes"`
+	IndexLimitBytes int64 `json:"index_limit_bytes"`
+	OverdueKeyCount int   `json:"overdue_keys"`
 	// SlotCount counts the slots in which the node votes.
 	SlotCount   int   `json:"slot_count"`
 	StoredBytes int64 `json:"stored_bytes"`

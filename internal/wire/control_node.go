@@ -26,6 +26,8 @@ type NodeReport struct {
 	Ranges []RangeReport
 	// Accepting lists the ranges in which the node can vote for a write now.
 	Accepting []AcceptingRange
+	// Usage is no part of a Heartbeat.
+	Usage NodeUsage
 }
 
 // IsFull reports whether the node lacks disk space or memory for further keys.

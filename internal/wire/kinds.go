@@ -65,6 +65,7 @@ func (*Transfer) Kind() Kind             { return 52 }
 func (*TransferReply) Kind() Kind        { return 53 }
 func (*ListTimers) Kind() Kind           { return 54 }
 func (*ListTimersReply) Kind() Kind      { return 55 }
+func (*Space) Kind() Kind                { return 56 }
 func (*StagedValue) Kind() Kind          { return 58 }
 func (*BulkVote) Kind() Kind             { return 59 }
 func (*Heartbeat) Kind() Kind            { return 60 }
@@ -79,6 +80,7 @@ func (*Locate) Kind() Kind               { return 68 }
 func (*LocateReply) Kind() Kind          { return 69 }
 func (*FenceBatch) Kind() Kind           { return 70 }
 func (*FenceBatchReply) Kind() Kind      { return 71 }
+func (*NodeUsage) Kind() Kind            { return 79 }
 func (*Command) Kind() Kind              { return 80 }
 func (*CommandReply) Kind() Kind         { return 81 }
 func (*InspectDigests) Kind() Kind       { return 100 }
@@ -145,6 +147,7 @@ var constructors = [256]func() Message{
 	53:  newMessage[TransferReply],
 	54:  newMessage[ListTimers],
 	55:  newMessage[ListTimersReply],
+	56:  newMessage[Space],
 	58:  newMessage[StagedValue],
 	59:  newMessage[BulkVote],
 	60:  newMessage[Heartbeat],
@@ -159,6 +162,7 @@ var constructors = [256]func() Message{
 	69:  newMessage[LocateReply],
 	70:  newMessage[FenceBatch],
 	71:  newMessage[FenceBatchReply],
+	79:  newMessage[NodeUsage],
 	80:  newMessage[Command],
 	81:  newMessage[CommandReply],
 	100: newMessage[InspectDigests],

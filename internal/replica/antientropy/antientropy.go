@@ -86,6 +86,7 @@ type Engine struct {
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
 
+	purge       purgeSweep
 	resumeHints resumeHints
 	pacer       pacer
 	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
@@ -111,8 +112,7 @@ type rangeState struct {
 	scans  map[ring.NodeID]*sourceScan
 	growth logGrowth
 
-	purge          purgeSweep
-	groupedPurge   groupedPurge
+	purge          purgeLimit
 	nextComparison time.Duration
 }
 
@@ -299,8 +299,8 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 			e.advanceStream(s)
 			e.syncTimers(s)
 		}
-		e.purgeTombstones(state, now)
 	}
+	e.purgeTombstones(now)
 	if now >= e.nextSlowCheck {
 		e.nextSlowCheck = now + e.config.IdlePullInterval - e.config.TickInterval/2
 		e.SaveProgress()

@@ -57,7 +57,7 @@ func (e *Engine) advanceBatch(s *stream) {
 	}
 	isUrgent := state.Barriers.HasWaiters() || slices.ContainsFunc(state.streams, func(other *stream) bool { return other.peer.IsSuspected() })
 	if (now >= current.fetchTime || isUrgent && current.fetchTime < now+e.config.ActivePullInterval) &&
-		!e.store.IsFull() && !s.isFetchBlocked() {
+		!s.state.IsFull() && !s.isFetchBlocked() {
 		// Fetches after a pull keep up with the incoming writes, so only those of a learner's resync yield to clients.
 		fetchBytes, fetchCount := maxFetchBytes, maxFetchCount
 		if current.isResync && s.isResyncPaced && !state.IsVoter {
@@ -204,7 +204,7 @@ func (e *Engine) sendFetch(s *stream, values []resync.MissingValue) {
 func (e *Engine) mergeFetched(s *stream, requested []resync.MissingValue, reply *wire.FetchReply) (omitted []resync.MissingValue, valueBytes int) {
 	e.store.PrefetchKeysForChange(len(reply.States), func(index int) string { return reply.States[index].Key })
 	for index, value := range requested {
-		if index < len(reply.States) && !e.store.IsFull() {
+		if index < len(reply.States) && !s.state.IsFull() {
 			source := &reply.States[index]
 			valueBytes += len(source.SavedValue) + len(source.PendingValue)
 			if e.mergeState(s.state, source) {

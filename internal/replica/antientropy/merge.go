@@ -24,7 +24,7 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		}
 		return true
 	}
-	if !exists && e.store.IsFull() {
+	if !exists && state.IsFull() {
 		// A new key needs space in the index and in every later checkpoint, even without a value.
 		return false
 	}

@@ -1,95 +1,93 @@
 package antientropy
 
 import (
+	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/storage"
 )
 
-// slotScanCost is the time that starting the scan of a slot takes, and purgeCost that of a purge, in scanned keys.
-const slotScanCost, purgeCost = 16, 8
-
-// purgeSweep is a pass over the slots of a range, once in each PurgeDelay.
-type purgeSweep struct {
-	isRunning bool
-	nextSlot  int
-	nextKey   string
-	nextStart time.Duration
-	// agedEntry was the log head at least PurgeDelay ago, and nextAgedEntry at the start of this pass.
-	agedEntry, nextAgedEntry uint64
-}
-
-// findPurgeableSlot returns the first slot of span that has a purgeable key, or else its last slot.
-func (e *Engine) findPurgeableSlot(span ring.Span) ring.Slot {
-	found := span.Last
-	e.store.ScanSlotSummaries(span, func(slot ring.Slot, summary storage.SlotSummary, _ uint64) bool {
-		if summary.PurgeableCount > 0 {
-			found = slot
-		}
-		return summary.PurgeableCount == 0
-	})
-	return found
-}
-
-// purgeTombstones removes unowned tombstones and abandoned promises.
+// An unowned tombstone or an abandoned promise is purged when all of these hold. The slot's floor then refuses a delayed write.
 //
-// A key qualifies when every other voter durably holds its last change and has
-// been fully pulled since, so that no older record of it is stored or in flight. The
-// slot's floor then refuses a delayed write. A voter change suspends purges,
-// because its learner must see every tombstone before it may merge.
-func (e *Engine) purgeTombstones(state *rangeState, now time.Duration) {
-	sweep := &state.purge
-	if !state.CanVote() || state.IsChanging() || len(state.streams) == 0 {
+//   - It is PurgeDelay old.
+//   - A barrier that started after it has completed. A tombstone may be the only proof of a commit, whose other members are then saved here.
+//   - Every other voter durably holds the log up to the end of that barrier, and has been fully pulled since. So no older
+//     record of the key is stored or in flight.
+//   - No voter change is under way, because its learner must see every tombstone before it may merge.
+
+// purgeLimit finds the log entry up to which one range may purge.
+type purgeLimit struct {
+	// maxEntry meets the conditions. The other fields describe its successor.
+	maxEntry uint64
+	// nextEntry was the head at start. barrierEntry, unless zero, was the head once a later barrier had completed.
+	nextEntry, barrierEntry uint64
+	start                   barrier.Timestamp
+}
+
+// purgeSweep is a pass over the store's candidates. It is spread over one PurgeDelay, so it keeps up with any rate of deletes.
+type purgeSweep struct {
+	remainingCount    int
+	lastStep, endTime time.Duration
+}
+
+// A step of a sweep examines from 1/minPurgeStepDivisor to maxPurgeStepFactor times BatchKeyCount candidates.
+const minPurgeStepDivisor, maxPurgeStepFactor = 8, 4
+
+// getConfirmedEntry returns the last entry that every other voter holds, and since which it was fully pulled. It is zero while purges are suspended.
+func (state *rangeState) getConfirmedEntry() uint64 {
+	if !state.CanVote() || state.IsChanging() || len(state.streams) == 0 || slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.isComplete() }) {
+		return 0
+	}
+	confirmedEntry := ^uint64(0)
+	for _, s := range state.streams {
+		confirmedEntry = min(confirmedEntry, s.confirmedEntry)
+	}
+	return confirmedEntry
+}
+
+func (e *Engine) advancePurgeLimit(state *rangeState, isSweepDue bool) {
+	limit, head := &state.purge, e.store.GetHead().Entry
+	if limit.barrierEntry == 0 && state.Barriers.GetStart().Sequence > limit.start.Sequence {
+		limit.barrierEntry = head
+	}
+	if isSweepDue && (limit.nextEntry == 0 || limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry) {
+		*limit = purgeLimit{maxEntry: limit.nextEntry, nextEntry: head, start: e.node.Clock.TakeTimestamp()}
+	}
+}
+
+// purgeTombstones takes one step of the sweep.
+func (e *Engine) purgeTombstones(now time.Duration) {
+	sweep := &e.purge
+	isSweepDue := now >= sweep.endTime
+	for _, state := range e.ranges {
+		e.advancePurgeLimit(state, isSweepDue)
+	}
+	if isSweepDue {
+		sweep.remainingCount, sweep.endTime = e.store.GetPurgeCandidateCount(), now+e.config.PurgeDelay
+	}
+	share := float64(now-sweep.lastStep) / float64(sweep.endTime-sweep.lastStep)
+	count := max(1+e.config.BatchKeyCount/minPurgeStepDivisor, int(share*float64(sweep.remainingCount)))
+	count = min(count, maxPurgeStepFactor*e.config.BatchKeyCount, sweep.remainingCount)
+	if sweep.lastStep, sweep.remainingCount = now, sweep.remainingCount-count; count == 0 {
 		return
 	}
-	if !sweep.isRunning {
-		if now < sweep.nextStart {
-			return
+	keys := e.store.TakePurgeable(count, func(slot ring.Slot) uint64 {
+		if state := role.FindSlot(e.ranges, slot); state != nil {
+			return min(state.purge.maxEntry, state.getConfirmedEntry())
 		}
-		e.advanceGroupedPurge(state)
-		*sweep = purgeSweep{
-			isRunning: true, nextSlot: int(state.First), nextStart: now + e.config.PurgeDelay,
-			agedEntry: sweep.nextAgedEntry, nextAgedEntry: e.store.GetHead().Entry,
-		}
+		return 0
+	})
+	if len(keys) == 0 {
+		return
 	}
-	lastEntry := sweep.agedEntry
-	for _, s := range state.streams {
-		if !s.isComplete() {
-			return
-		}
-		lastEntry = min(lastEntry, s.confirmedEntry)
-	}
-	var keys []string
-	for budget := e.config.BatchKeyCount; budget > 0 && sweep.nextSlot <= int(state.Last) && lastEntry > 0; {
-		slot, startKey := e.findPurgeableSlot(ring.Span{First: ring.Slot(sweep.nextSlot), Last: state.Last}), sweep.nextKey
-		if int(slot) != sweep.nextSlot {
-			startKey = ""
-		}
-		sweep.nextSlot, sweep.nextKey = int(slot)+1, ""
-		e.store.ScanSlot(slot, startKey, func(key string, held record.State) bool {
-			if budget--; budget < 0 {
-				sweep.nextSlot, sweep.nextKey = int(slot), key
-				return false
-			}
-			if len(held.Pending) == 0 && !held.Saved.IsLive() && held.Saved.Owner.Name == "" {
-				keys, budget = append(keys, key), budget-purgeCost
-			}
-			return true
-		})
-		budget -= slotScanCost
-	}
-	sweep.isRunning = sweep.nextSlot <= int(state.Last) && lastEntry > 0
-	if len(keys) > 0 {
-		// The stored witnesses must expose a neighbor's rollback to before the tombstones.
-		e.SaveProgress()
-	}
+	// The stored witnesses must expose a neighbor's rollback to before the tombstones.
+	e.SaveProgress()
+	e.store.PrefetchKeysForChange(len(keys), func(index int) string { return keys[index] })
 	for _, key := range keys {
-		if e.store.GetLastEntry(key) <= lastEntry && !e.isNeededAsProof(state, key) {
-			e.store.Purge(key)
-			e.stats.Purges++
-			e.node.MarkActive()
-		}
+		e.store.Purge(key)
 	}
+	e.stats.Purges += uint64(len(keys))
+	e.node.MarkActive()
 }

@@ -308,7 +308,7 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 	if !current.peer.IsOpen() {
 		timeout = min(timeout, e.config.IdlePullInterval)
 	}
-	if now-current.lastAnswer < timeout || e.store.IsFull() {
+	if now-current.lastAnswer < timeout || state.IsFull() {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]

@@ -29,7 +29,7 @@ func (e *Engine) syncTimers(s *stream) {
 	pass.isRequested = true
 	e.node.MarkActive()
 	sendRequest(s, &wire.ListTimers{End: pass.end}, func(reply *wire.ListTimersReply) {
-		if pass.isRequested = false; reply.IsRefused || e.store.IsFull() {
+		if pass.isRequested = false; reply.IsRefused || s.state.IsFull() {
 			return
 		}
 		e.store.PrefetchKeys(len(reply.Timers), func(index int) string { return reply.Timers[index].Key })

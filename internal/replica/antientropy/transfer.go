@@ -120,7 +120,7 @@ func (e *Engine) advanceTransfer(s *stream) {
 	if t.state == scanFailed && t.busyCount == 0 {
 		t.state = scanClosed
 	}
-	for t.busyCount < maxTransferChunks && t.chunks.Len() < maxUnansweredChunks && !s.isRefused && !e.store.IsFull() && (t.missing.Len() > 0 || t.state <= scanOpen) {
+	for t.busyCount < maxTransferChunks && t.chunks.Len() < maxUnansweredChunks && !s.isRefused && !s.state.IsFull() && (t.missing.Len() > 0 || t.state <= scanOpen) {
 		if s.isResyncPaced && !e.pacer.admitRequest() {
 			return
 		}
@@ -180,7 +180,7 @@ func (e *Engine) requestChunk(s *stream, keyCount, valueBytes int) {
 	t.state = scanOpen
 	t.chunks.PushBack(requested)
 	sendTransferRequest(e, s, request, func(reply *wire.TransferReply) (cost int) {
-		*requested = chunk{isAnswered: true, isLost: reply.IsRefused || e.store.IsFull(), isEnd: reply.IsEnd, next: reply.Next}
+		*requested = chunk{isAnswered: true, isLost: reply.IsRefused || s.state.IsFull(), isEnd: reply.IsEnd, next: reply.Next}
 		if !requested.isLost {
 			t.writeRate = float64(reply.EntriesPerSecond*entryCostBytes + reply.BytesPerSecond)
 			cost = e.storeChunk(s, reply.Records, request.OmitsValues)

@@ -117,7 +117,7 @@ func (v *Voter) canAcceptIntents(state *rangeState, slot ring.Slot, proposed *wi
 		held, _ := v.store.Get(intent.Key)
 		hasPrevious := held.Saved.Version.Compare(intent.Link.Previous) >= 0 || intent.Link.WasAbsent && held.Saved.Version.IsZero()
 		if !hasPrevious || intent.Version.Generation < held.Promise ||
-			!intent.Describes(intent.Value) || v.store.CheckSpace(intent.Key, len(intent.Value)) != nil {
+			!intent.Describes(intent.Value) || !state.CanAccept(intent.Key, len(intent.Value)) {
 			return false
 		}
 	}

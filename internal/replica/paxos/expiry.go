@@ -1,13 +1,16 @@
 package paxos
 
 import (
+	"math"
 	"time"
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -15,69 +18,107 @@ import (
 // Each voter's deadline is an upper bound, so any voter may act on its own. journal/expiry.md has the reasons.
 
 const (
-	// maxConcurrentExpiries keeps a mass expiry from delaying clients: each one waits for two commits.
-	maxConcurrentExpiries = 16
-	// A step examines up to maxStepDueKeys keys that are due, and an eightieth of all timers or at least minStepTimers.
-	maxStepDueKeys, stepsPerPass, minStepTimers = 256, 80, 8192
-	// smallBacklog is a number of overdue keys that cannot be what keeps another voter busy.
+	// maxOpenExpiries exceeds the requests that admission keeps open. Each expired key cost its writer
+	// as many syncs as its expiry takes, so expiries keep up however long a sync is.
+	maxOpenExpiries = 1 << 14
+	// minExpiriesPerSecond is a voter's rate beside one expiry for each TTL that begins. Three voters delete a
+	// million keys in 8 s, and leave about half of their time to clients. It accrues for maxExpiryBurst.
+	minExpiriesPerSecond, maxExpiryBurst = 44_000, 20 * time.Millisecond
+	// maxClaimedKeys outlasts a pass at the highest rate. Ephemeral keys may take as much again.
+	maxClaimedKeys = 1 << 16
+	// A step examines an eightieth of all timers, or at least minStepTimers.
+	stepsPerPass, minStepTimers = 80, 8192
+	// smallBacklog is a number of late keys that cannot be what keeps another voter busy.
 	smallBacklog = 1000
+	// OverdueDelay is the time after its deadline, or after the fence of its owner, at which a key that still exists is overdue.
+	OverdueDelay = 2 * time.Second
 )
 
-// expirer passes over the store's timers again and again.
+// expirer passes over the store's timers again and again. A pass never waits for the keys that it has claimed.
 type expirer struct {
 	// end is the position at which the pass continues, or zero between passes.
 	end      int
 	nextPass time.Duration
-	// due holds keys that were due when the pass saw them.
-	due       deque.Deque[string]
+	// claimed holds keys that were due when a pass saw them, the ephemeral ones first.
+	claimed   deque.Deque[storage.Handle]
 	openCount int
-	// overdueCount counts the other voters' overdue keys in this pass, and lastOverdueCount in the last one.
-	overdueCount, lastOverdueCount int
-	// takeoverLimit is how many of those this pass expires too. It is small unless their voters make no progress.
+	// lastStep is the time of the last tick, and startedTimerCount the store's counter then.
+	lastStep          time.Duration
+	startedTimerCount int
+	// overdueCount counts this pass's part of Stats.OverdueKeys.
+	overdueCount int
+	// lateCount counts the late keys of the other voters in this pass, and lastLateCount at the last takeover.
+	lateCount, lastLateCount int
+	// takeoverLimit is how many of those this pass claims too. It is small unless their voters make no progress.
 	takeoverLimit int
+	nextTakeover  time.Duration
+	// requestTimeout is that of the start of the pass.
+	requestTimeout time.Duration
 }
 
-// scanTimers takes one step of a pass.
-func (v *Voter) scanTimers(now time.Duration) {
+// expireKeys takes one step of a pass, and starts a batch of expiries.
+func (v *Voter) expireKeys(now time.Duration) {
 	x, timerCount := &v.expirer, v.store.GetTimerCount()
-	if timerCount == 0 {
-		return
+	if timerCount > 0 {
+		v.store.SaveUptime()
 	}
-	v.store.SaveUptime()
 	if x.end == 0 && now >= x.nextPass {
-		switch {
-		case v.loop.Random().IntN(2) == 0:
-			x.takeoverLimit = 0 // Voters whose passes coincide would otherwise preempt each other forever.
-		case x.overdueCount >= x.lastOverdueCount && x.lastOverdueCount > smallBacklog:
-			x.takeoverLimit = timerCount
-		default:
-			x.takeoverLimit = smallBacklog
-		}
-		x.end, x.nextPass, x.lastOverdueCount, x.overdueCount = timerCount, now+v.config.RecoveryDelay, x.overdueCount, 0
-	}
-	if x.end > 0 && x.due.Len() < maxStepDueKeys {
-		budget := maxStepDueKeys
-		// The delay covers the time from a voter's save to the writer's acknowledgement.
-		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFullyFenced,
-			func(key string, slot ring.Slot, lateness time.Duration) bool {
-				if budget--; budget >= 0 && v.isOwnExpiry(slot, lateness) {
-					x.due.PushBack(key)
-				}
-				return budget >= 0
-			})
+		v.startPass(now)
 	}
 	if x.end > 0 {
+		// The delay covers the time from a voter's save to the writer's acknowledgement.
+		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFullyFenced, v.claimKey)
+	}
+	if x.end == 0 {
+		v.stats.OverdueKeys = x.overdueCount
+	}
+	startedCount := v.store.GetStartedTimerCount()
+	v.startExpiries(1 + int(min(now-x.lastStep, maxExpiryBurst)*minExpiriesPerSecond/time.Second) + startedCount - x.startedTimerCount)
+	if x.lastStep, x.startedTimerCount = now, startedCount; x.end > 0 || x.claimed.Len() > 0 {
 		v.node.MarkActive()
 	}
-	v.startExpiries()
 }
 
-// isOwnExpiry divides the slots among the reachable voters, so that they rarely preempt each other.
-func (v *Voter) isOwnExpiry(slot ring.Slot, lateness time.Duration) bool {
-	state := role.FindSlot(v.ranges, slot)
+func (v *Voter) startPass(now time.Duration) {
+	x := &v.expirer
+	if x.takeoverLimit = 0; x.lateCount == 0 {
+		x.lastLateCount = 0
+	} else if now >= x.nextTakeover && x.claimed.Len() == 0 {
+		if x.takeoverLimit = smallBacklog; x.lateCount >= x.lastLateCount && x.lastLateCount > smallBacklog {
+			x.takeoverLimit = math.MaxInt
+		}
+		// Voters whose takeovers coincide would otherwise preempt each other forever.
+		delay := v.getRecoveryDelay(now)
+		x.lastLateCount, x.nextTakeover = x.lateCount, now+eventloop.DrawDuration(v.loop, delay/2, 3*delay)
+	}
+	x.end, x.nextPass, x.lateCount, x.overdueCount = v.store.GetTimerCount(), now+v.config.RecoveryDelay, 0, 0
+	x.requestTimeout = v.GetRequestTimeout()
+}
+
+// claimKey counts a due key, and queues it if this voter is to expire it.
+func (v *Voter) claimKey(due storage.DueKey) bool {
+	x, state := &v.expirer, role.FindSlot(v.ranges, due.Slot)
 	if !state.canVote() {
 		return false
 	}
+	if due.Lateness >= OverdueDelay {
+		x.overdueCount++
+	}
+	switch {
+	case due.IsClaimed || !v.isOwnExpiry(state, due):
+		return false
+	case due.IsEphemeral && x.claimed.Len() < 2*maxClaimedKeys:
+		x.claimed.PushFront(due.Handle)
+	case x.claimed.Len() < maxClaimedKeys:
+		x.claimed.PushBack(due.Handle)
+	default:
+		return false
+	}
+	return true
+}
+
+// isOwnExpiry divides the slots among the reachable voters, so that they rarely preempt each other.
+func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
 	voterCount, rank := 1, 0
 	for _, neighbor := range state.OtherVoters {
 		if neighbor.IsReachable() {
@@ -86,15 +127,15 @@ func (v *Voter) isOwnExpiry(slot ring.Slot, lateness time.Duration) bool {
 			}
 		}
 	}
-	if int(slot)%voterCount == rank {
-		return true
+	if int(due.Slot)%voterCount == rank {
+		return voterCount >= ring.QuorumSize
 	}
 	// The voter of the slot may have a later deadline, after a restart or a copy.
-	if lateness < v.config.RequestTimeout/2+time.Duration(rank)*v.config.RequestTimeout/4 {
+	if due.Lateness < v.expirer.requestTimeout/2+time.Duration(rank)*v.expirer.requestTimeout/4 {
 		return false
 	}
-	v.expirer.overdueCount++
-	return v.expirer.overdueCount <= v.expirer.takeoverLimit
+	v.expirer.lateCount++
+	return v.expirer.lateCount <= v.expirer.takeoverLimit
 }
 
 // hasExpired reports whether newest, a record of key, is past its deadline or has lost its ephemeral owner.
@@ -102,28 +143,33 @@ func (v *Voter) hasExpired(key string, newest record.Header) bool {
 	return newest.IsEphemeral && v.isFullyFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTL(key, newest.Expiry) == 1
 }
 
-func (v *Voter) startExpiries() {
-	for x := &v.expirer; x.due.Len() > 0 && x.openCount < maxConcurrentExpiries; {
-		key := x.due.PopFront()
+// startExpiries starts up to maxCount expiries, whose phases then share their syncs and messages.
+func (v *Voter) startExpiries(maxCount int) {
+	x := &v.expirer
+	count := min(maxCount, x.claimed.Len(), maxOpenExpiries-x.openCount)
+	v.store.PrefetchHandles(count, x.claimed.At)
+	for range count {
+		handle := x.claimed.PopFront()
+		key := v.store.GetKeyAt(handle)
 		state := role.FindSlot(v.ranges, ring.HashKey(key))
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
-		if held, _ := v.store.Get(key); len(held.Pending) == 0 && !v.recoveringKeys[key] && v.hasExpired(key, held.Saved) && v.checkChange(state, key, 0) == wire.StatusOK {
-			v.expireKey(state, key)
+		if _, held := v.store.FindAt(handle, key); len(held.Pending) == 0 && !v.recoveringKeys[key] && v.hasExpired(key, held.Saved) && v.checkChange(state, key, 0) == wire.StatusOK {
+			v.expireKey(state, key, handle)
+		} else {
+			v.store.ReleaseClaim(handle)
 		}
 	}
 }
 
 // expireKey leaves a failure to the next pass.
-func (v *Voter) expireKey(state *rangeState, key string) {
+func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) {
 	v.expirer.openCount++
-	v.recoveringKeys[key] = true
 	onEnd := func(status wire.Status) {
 		if status == wire.StatusOK {
 			v.stats.Expiries++
 		}
 		v.expirer.openCount--
-		delete(v.recoveringKeys, key)
-		v.loop.Defer(v.startExpiries)
+		v.store.ReleaseClaim(handle)
 	}
 	v.acquireGeneration(state, key, record.Writer{}, false, false, func(result prepareResult) {
 		if result.status != wire.StatusOK || !v.hasExpired(key, result.newest.Header) {

@@ -33,7 +33,7 @@ type Config struct {
 	BatchKeyCount, CreditBytes, StageBytes int
 }
 
-// Stats holds counters since the start of the process, and one gauge.
+// Stats holds counters since the start of the process, and two gauges.
 type Stats struct {
 	// WritesSaved and Prepares count the proposals that this node originated and completed.
 	WritesSaved, Prepares uint64
@@ -49,6 +49,8 @@ type Stats struct {
 	CommitsCompleted, CommitsAborted uint64
 	// OpenProposals is the number of proposals that wait for a quorum.
 	OpenProposals int
+	// OverdueKeys is the number of keys, in the ranges in which this node votes, that were due to expire OverdueDelay ago.
+	OverdueKeys int
 }
 
 // Voter is a node's proposer and acceptor, for all its ranges.
@@ -166,11 +168,17 @@ func (v *Voter) HandleDisconnect(neighbor *peer.Peer) {
 	}
 }
 
-// Subscribe sends neighbor, from now on, each proposal of a range that it has pulled.
+// Subscribe sends neighbor, from now on, each proposal of a range that it has pulled. A promise of this batch leaves
+// at once, since a voter that had it from the pull's reply would refuse it.
 func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
-	if queue := role.FindEpoch(v.ranges, pulled.Epoch).findOutbox(neighbor); !queue.isSubscribed {
+	queue, c := role.FindEpoch(v.ranges, pulled.Epoch).findOutbox(neighbor), v.findChannel(neighbor)
+	if !queue.isSubscribed {
 		queue.isSubscribed = true
 		v.scheduleFlush()
+	}
+	if c.usedCreditBytes < v.config.CreditBytes && queue.proposals.Index(func(p *proposal) bool { return p.Promise != 0 }) >= 0 {
+		v.sendProposals(c, queue)
+		v.sendExchange(c)
 	}
 }
 
@@ -188,7 +196,7 @@ func (v *Voter) HandleTick(now, lateness time.Duration) {
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)
 	}
-	v.scanTimers(now)
+	v.expireKeys(now)
 }
 
 // canVote is role.Range.CanVote for a state that may be nil.

@@ -229,7 +229,9 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 		case p.acceptedCount > 0:
 		default:
 			p.outstandingVoteCount--
-			isQuorumUnlikely := p.outstandingVoteCount == 0 || p.state.HasSuspectedVoter()
+			// Of two origins that refuse each other's promise, one yields. The third voter may never decide, if its disk hangs.
+			isQuorumUnlikely := p.outstandingVoteCount == 0 || p.state.HasSuspectedVoter() ||
+				p.Promise != 0 && vote.PromisedGeneration > 0 && c.peer.ID < v.node.ID
 			if isQuorumUnlikely {
 				// The next attempt must pass the voter's promise, which may be a floor
 				// that no log entry would bring here.

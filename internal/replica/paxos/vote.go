@@ -33,7 +33,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		switch state := role.FindEpoch(v.ranges, received.RangeEpoch); {
 		case !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
 			received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
-			v.store.CheckSpace(received.Record.Key, len(received.Record.Value)) != nil:
+			!state.CanAccept(received.Record.Key, len(received.Record.Value)):
 		case received.Query != wire.QueryNone:
 			v.voteOnQuery(vote, state, received)
 			continue

@@ -31,7 +31,7 @@ func (v *Voter) checkOrigin(state *rangeState) wire.Status {
 // checkChange is checkOrigin for a client's change of key that appends valueBytes.
 func (v *Voter) checkChange(state *rangeState, key string, valueBytes int) wire.Status {
 	status := v.checkOrigin(state)
-	if status == wire.StatusOK && v.store.CheckSpace(key, valueBytes) != nil {
+	if status == wire.StatusOK && !state.CanAdmit(key, valueBytes) {
 		return wire.StatusNoSpace
 	}
 	return status

@@ -49,6 +49,8 @@ type Link struct {
 	IsAwaitingVotes bool
 	// ShortestRoundTrip is zero until the first reply.
 	ShortestRoundTrip time.Duration
+	// Space is the last one that the neighbor sent, and SentSpace the last one sent to it.
+	Space, SentSpace wire.Space
 
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
@@ -61,6 +63,14 @@ func (p *Peer) IsOpen() bool { return p.Link != nil && p.Link.Hello != nil }
 
 // IsUsable reports whether the neighbor is connected, with the disk that the ring admits.
 func (p *Peer) IsUsable() bool { return p.IsOpen() && p.set.ring.IsAdmitted(p.ID, p.Link.Hello.DiskID) }
+
+// GetSpace returns what the neighbor has said of its space on its present link.
+func (p *Peer) GetSpace() wire.Space {
+	if p.Link == nil {
+		return wire.Space{}
+	}
+	return p.Link.Space
+}
 
 // SendRequest sends request for a range epoch, and passes the reply to handle unless the
 // connection ends first. A reply of the wrong kind ends the connection.

@@ -1,7 +1,6 @@
 package role
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -16,17 +15,6 @@ import (
 func (r *Range) IsSlotConsistent(slot ring.Slot) bool {
 	start := r.Barriers.GetStart()
 	return r.CanVote() && start.Time != 0 && start.Sequence > r.node.inconsistentSlots[slot]
-}
-
-// IsConsistent reports whether IsSlotConsistent holds for every slot of r.
-func (r *Range) IsConsistent() bool {
-	isConsistent := r.IsSlotConsistent(r.First)
-	maps.DeleteFunc(r.node.inconsistentSlots, func(slot ring.Slot, _ uint64) bool {
-		isObsolete := r.Contains(slot) && r.IsSlotConsistent(slot)
-		isConsistent = isConsistent && (isObsolete || !r.Contains(slot))
-		return isObsolete
-	})
-	return isConsistent
 }
 
 func (r *Range) markInconsistent(slot ring.Slot) {

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"unsafe"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -16,13 +17,13 @@ type cell []byte
 
 // The byte offsets of a cell's fields.
 const (
-	cellPromise    = 0 // in a free cell: the next free cell of its size
+	cellPromise    = 0
 	cellGeneration = 8
 	cellCounter    = 16
 	cellLocation   = 24
 	cellChecksum   = 32
 	cellLength     = 36 // value length in the low 24 bits, flags above
-	cellOwner      = 40
+	cellOwner      = 40 // the position in Index.timers with cellTimed, and otherwise the owner ID
 	cellLastEntry  = 44 // low 32 bits
 	cellLink       = 48 // the position in index.unsettled with cellUnsettled, and otherwise the saved value's CacheIndex
 	cellSlot       = 52
@@ -36,7 +37,8 @@ const (
 	cellDeleted    = 1 << 24
 	cellCompressed = 1 << 25
 	cellUnsettled  = 1 << 26
-	cellFree       = 1 << 27
+	// cellCandidate marks a cell that is in Index.purgeCandidates.
+	cellCandidate = 1 << 27
 	// cellReplayed marks a cell that recovery created from the log.
 	cellReplayed = 1 << 28
 	cellGrouped  = 1 << 31
@@ -51,6 +53,8 @@ const (
 	chunkBytes     = wordBytes << chunkWordBits
 	maxArenaChunks = 1<<(32-chunkWordBits) - 1
 	firstCellID    = 1
+	// Gaps are reused once they are 1/gapShareDivisor of the arena, and of their chunk. One allocation examines maxGapSteps at most.
+	gapShareDivisor, maxGapSteps = 16, 64
 )
 
 func (c cell) get32(field int) uint32        { return binary.LittleEndian.Uint32(c[field:]) }
@@ -64,13 +68,50 @@ func (c cell) getKey() []byte                { return c[cellKey : cellKey+c.getK
 
 func getCellBytes(keyLength int) int { return (cellKey + keyLength + wordBytes - 1) &^ (wordBytes - 1) }
 
-// arena stores cells in chunks that the garbage collector does not scan. Cell
-// boundaries never change, so a CellID always addresses a used or a free cell.
+// arena stores cells in chunks that the garbage collector does not scan. Cells never move. The gaps that removed
+// ones leave are filled next-fit, with cells of any size, so an old CellID may point anywhere: check it with isUsed.
 type arena struct {
-	chunks [][]byte
-	// freeCells maps a cell size to the head of its free list.
-	freeCells map[int]CellID
-	freeBytes int64
+	// chunks has nil for each of releasedChunks. Chunk number tail takes the cells that fit no gap.
+	chunks         [][]byte
+	usage          []chunkUsage
+	releasedChunks []int
+	tail           int
+	// hand is where the search for a gap continues. It is never inside a cell.
+	hand CellID
+	// totalBytes is the length of all chunks, and usedBytes that of all cells.
+	totalBytes, usedBytes int64
+}
+
+// chunkUsage describes the element of arena.chunks at the same index.
+type chunkUsage struct {
+	// starts has a bit for each word at which a cell starts.
+	starts    []uint64
+	usedBytes int
+	// hasFreedCell stays set once a cell was freed. Until then every CellID in the chunk is valid.
+	hasFreedCell bool
+}
+
+func getChunkStart(number int) CellID { return max(firstCellID, CellID(number<<chunkWordBits)) }
+
+// isUsed reports whether a cell starts at id, which is not zero and was once that of a cell.
+func (a *arena) isUsed(id CellID) bool {
+	usage, word := &a.usage[id>>chunkWordBits], int(id&chunkWordMask)
+	return !usage.hasFreedCell || word/64 < len(usage.starts) && usage.starts[word/64]&(1<<(word%64)) != 0
+}
+
+// findCell returns the first cell from start to before end, which are in one chunk or at its end. It returns end if there is none.
+func (a *arena) findCell(start, end CellID) CellID {
+	starts := a.usage[start>>chunkWordBits].starts
+	for id := start; id < end; id = (id | 63) + 1 {
+		if later := starts[id&chunkWordMask/64] >> (id % 64); later != 0 {
+			return min(end, id+CellID(bits.TrailingZeros64(later)))
+		}
+	}
+	return end
+}
+
+func (a *arena) getChunkEnd(number int) CellID {
+	return CellID(number<<chunkWordBits + len(a.chunks[number])/wordBytes)
 }
 
 // getCell returns the cell with id. The result is valid until the next allocation.
@@ -87,13 +128,14 @@ func (a *arena) borrowKey(id CellID) string {
 // allocateCell returns a cell for key whose other fields are zero.
 func (a *arena) allocateCell(key string, slot ring.Slot) CellID {
 	size := getCellBytes(len(key))
-	id := a.freeCells[size]
+	id := a.findGap(CellID(size / wordBytes))
 	if id == 0 {
 		id = a.extend(size)
-	} else {
-		a.freeCells[size] = CellID(a.getCell(id).get32(cellPromise))
-		a.freeBytes -= int64(size)
 	}
+	usage := &a.usage[id>>chunkWordBits]
+	usage.starts[id&chunkWordMask/64] |= 1 << (id % 64)
+	usage.usedBytes += size
+	a.usedBytes += int64(size)
 	target := a.getCell(id)
 	clear(target[:cellKey])
 	binary.LittleEndian.PutUint16(target[cellSlot:], uint16(slot))
@@ -102,65 +144,102 @@ func (a *arena) allocateCell(key string, slot ring.Slot) CellID {
 	return id
 }
 
+// findGap returns the start of wordCount free words, or zero.
+func (a *arena) findGap(wordCount CellID) CellID {
+	if (a.totalBytes-a.usedBytes)*gapShareDivisor <= a.totalBytes {
+		return 0
+	}
+	for range maxGapSteps {
+		if a.hand == 0 || int(a.hand>>chunkWordBits) == len(a.chunks) {
+			a.hand = firstCellID
+		}
+		start, number := a.hand, int(a.hand>>chunkWordBits)
+		length, end := len(a.chunks[number]), start+wordCount
+		if end > a.getChunkEnd(number) || start == getChunkStart(number) && (length-a.usage[number].usedBytes)*gapShareDivisor < length {
+			a.hand = getChunkStart(number + 1)
+		} else if a.hand = a.findCell(start, end); a.hand == end {
+			return start
+		} else {
+			a.hand += a.getWordCount(a.hand)
+		}
+	}
+	return 0
+}
+
+func (a *arena) getWordCount(id CellID) CellID {
+	return CellID(getCellBytes(a.getCell(id).getKeyLength()) / wordBytes)
+}
+
+// extend adds size bytes to the tail, and returns their start.
 func (a *arena) extend(size int) CellID {
-	switch count := len(a.chunks); {
-	case count == 0:
+	switch last := len(a.releasedChunks) - 1; {
+	case len(a.chunks) == 0:
 		// The first chunk grows on demand, so that a small store is small.
-		a.chunks = append(a.chunks, make([]byte, firstCellID*wordBytes))
-	case len(a.chunks[count-1])+size <= chunkBytes:
-	case count == maxArenaChunks:
+		a.chunks, a.usage = [][]byte{make([]byte, firstCellID*wordBytes)}, make([]chunkUsage, 1)
+	case len(a.chunks[a.tail])+size <= chunkBytes:
+	case last >= 0:
+		a.tail, a.releasedChunks = a.releasedChunks[last], a.releasedChunks[:last]
+		a.chunks[a.tail] = make([]byte, 0, chunkBytes)
+	case len(a.chunks) == maxArenaChunks:
 		panic(fmt.Sprintf("the index exceeds %d bytes", int64(maxArenaChunks)*chunkBytes))
 	default:
-		a.chunks = append(a.chunks, make([]byte, 0, chunkBytes))
+		a.tail, a.chunks, a.usage = len(a.chunks), append(a.chunks, make([]byte, 0, chunkBytes)), append(a.usage, chunkUsage{})
 	}
-	last := len(a.chunks) - 1
-	id := CellID(last<<chunkWordBits | len(a.chunks[last])/wordBytes)
-	a.chunks[last] = append(a.chunks[last], make([]byte, size)...)
+	id, usage := a.getChunkEnd(a.tail), &a.usage[a.tail]
+	a.chunks[a.tail] = append(a.chunks[a.tail], make([]byte, size)...)
+	for len(usage.starts)*64*wordBytes < len(a.chunks[a.tail]) {
+		usage.starts = append(usage.starts, 0)
+	}
+	a.totalBytes += int64(size)
 	return id
 }
 
+// appendChunks moves the chunks of other, which has freed no cell, to the end of a.
+func (a *arena) appendChunks(other *arena) {
+	a.chunks, a.usage = append(a.chunks, other.chunks...), append(a.usage, other.usage...)
+	a.tail, a.totalBytes, a.usedBytes = len(a.chunks)-1, a.totalBytes+other.totalBytes, a.usedBytes+other.usedBytes
+}
+
+// freeCell also releases the memory of a chunk that becomes empty, except the first one and the tail.
 func (a *arena) freeCell(id CellID) {
-	if a.freeCells == nil {
-		a.freeCells = map[int]CellID{}
+	number, size := int(id>>chunkWordBits), int(a.getWordCount(id))*wordBytes
+	usage := &a.usage[number]
+	usage.starts[id&chunkWordMask/64] &^= 1 << (id % 64)
+	usage.usedBytes, usage.hasFreedCell = usage.usedBytes-size, true
+	a.usedBytes -= int64(size)
+	if usage.usedBytes > 0 || number == 0 || number == a.tail {
+		return
 	}
-	target := a.getCell(id)
-	size := getCellBytes(target.getKeyLength())
-	target.set32(cellLength, cellFree)
-	target.set32(cellPromise, uint32(a.freeCells[size]))
-	a.freeCells[size] = id
-	a.freeBytes += int64(size)
+	a.totalBytes -= int64(len(a.chunks[number]))
+	a.chunks[number], usage.starts, a.releasedChunks = nil, nil, append(a.releasedChunks, number)
+	if int(a.hand>>chunkWordBits) == number {
+		a.hand = getChunkStart(number)
+	}
 }
 
-// scanCells visits the used cells among the maxCount cells from start, in memory
-// order. It returns the cell at which to continue, or zero at the end.
+// scanCells visits maxCount cells from start, which need not be a cell, in memory order. It
+// returns where to continue, or zero at the end. visit may free its cell.
 func (a *arena) scanCells(start CellID, maxCount int, visit func(CellID, cell)) CellID {
-	id := start
-	for ; maxCount > 0; maxCount-- {
-		if int(id>>chunkWordBits) >= len(a.chunks) {
-			return 0
-		}
-		current := a.getCell(id)
-		if len(current) == 0 {
-			id = (id | chunkWordMask) + 1
-			continue
-		}
-		if !current.hasFlag(cellFree) {
-			visit(id, current)
-		}
-		id += CellID(getCellBytes(current.getKeyLength()) / wordBytes)
-	}
-	return id
+	return a.scanChunks(start, len(a.chunks), maxCount, visit)
 }
 
-// scanChunks visits the used cells of the chunks from first to before end, in memory order.
-func (a *arena) scanChunks(first, end int, visit func(CellID, cell)) {
-	for number := first; number < end; number++ {
-		for id := max(firstCellID, CellID(number<<chunkWordBits)); int(id>>chunkWordBits) == number && len(a.getCell(id)) > 0; {
-			current := a.getCell(id)
-			if !current.hasFlag(cellFree) {
-				visit(id, current)
+// scanChunks is scanCells that ends before the chunk numbered endChunk.
+func (a *arena) scanChunks(start CellID, endChunk, maxCount int, visit func(CellID, cell)) CellID {
+	for number := int(start >> chunkWordBits); number < endChunk; number++ {
+		firstWord := int(max(start, getChunkStart(number)) & chunkWordMask)
+		for index := firstWord / 64; index < len(a.usage[number].starts); index++ {
+			remaining := a.usage[number].starts[index]
+			if index == firstWord/64 {
+				remaining &^= 1<<(firstWord%64) - 1
 			}
-			id += CellID(getCellBytes(current.getKeyLength()) / wordBytes)
+			for ; remaining != 0; remaining &= remaining - 1 {
+				id := CellID(number<<chunkWordBits + index*64 + bits.TrailingZeros64(remaining))
+				if maxCount--; maxCount < 0 {
+					return id
+				}
+				visit(id, a.getCell(id))
+			}
 		}
 	}
+	return 0
 }

@@ -35,8 +35,9 @@ type Cache struct {
 	// items[0] is unused, and so is an item with no location.
 	items       []cacheItem
 	freeIndexes []CacheIndex
-	// hand is the last item that eviction examined.
-	hand CacheIndex
+	// clock lists the items with CacheUntilEvicted, without gaps. hand is the last position that eviction examined.
+	clock []CacheIndex
+	hand  int
 	// transient lists the values with CacheUntilDurable, oldest first.
 	transient deque.Deque[transientValue]
 	// usedBytes counts the items of each policy.
@@ -49,6 +50,8 @@ type cacheItem struct {
 	location segment.Location
 	sequence uint64
 	checksum uint32
+	// position is that in Cache.clock.
+	position uint32
 	policy   CachePolicy
 	// passCount is the number of times that the hand will pass the item before it evicts it.
 	passCount uint8
@@ -114,10 +117,12 @@ func (c *Cache) InsertValue(target segment.Location, checksum uint32, value []by
 	} else {
 		c.items = append(c.items, cacheItem{})
 	}
-	c.items[reference.CacheIndex] = cacheItem{value: value, location: target, sequence: sequence, checksum: checksum, policy: policy, passCount: 1}
+	c.items[reference.CacheIndex] = cacheItem{value: value, location: target, sequence: sequence, checksum: checksum, position: uint32(len(c.clock)), policy: policy, passCount: 1}
 	c.usedBytes[policy] += int64(len(value) + cacheItemOverheadBytes)
 	if policy == CacheUntilDurable {
 		c.transient.PushBack(transientValue{reference, sequence, checksum})
+	} else {
+		c.clock = append(c.clock, reference.CacheIndex)
 	}
 	return reference
 }
@@ -132,6 +137,10 @@ func (c *Cache) RemoveValue(value ValueReference, checksum uint32) {
 func (c *Cache) removeItem(index CacheIndex) {
 	item := &c.items[index]
 	c.usedBytes[item.policy] -= int64(len(item.value) + cacheItemOverheadBytes)
+	if last := len(c.clock) - 1; item.policy == CacheUntilEvicted {
+		c.clock[item.position], c.items[c.clock[last]].position = c.clock[last], item.position
+		c.clock = c.clock[:last]
+	}
 	*item = cacheItem{}
 	c.freeIndexes = append(c.freeIndexes, index)
 }
@@ -142,20 +151,19 @@ func (c *Cache) EvictValues(durableSequence uint64) {
 		durable := c.transient.PopFront()
 		c.RemoveValue(durable.reference, durable.checksum)
 	}
-	for skippedCount, undurableCount := 0, 0; c.usedBytes[CacheUntilEvicted] > c.capacityBytes && undurableCount < maxSkippedItems; {
-		if c.hand++; int(c.hand) == len(c.items) {
-			c.hand = 1
+	for skippedCount, undurableCount := 0, 0; c.usedBytes[CacheUntilEvicted] > c.capacityBytes && undurableCount < min(maxSkippedItems, len(c.clock)); {
+		if c.hand++; c.hand >= len(c.clock) {
+			c.hand = 0
 		}
-		switch item := &c.items[c.hand]; {
-		case item.location == 0:
+		switch item := &c.items[c.clock[c.hand]]; {
 		case item.sequence > durableSequence:
 			undurableCount++
 		case item.passCount > 0 && skippedCount < maxSkippedItems:
 			item.passCount--
-			skippedCount++
+			skippedCount, undurableCount = skippedCount+1, 0
 		default:
-			c.removeItem(c.hand)
-			skippedCount, undurableCount = 0, 0
+			c.removeItem(c.clock[c.hand])
+			c.hand, skippedCount, undurableCount = c.hand-1, 0, 0
 		}
 	}
 }

@@ -17,8 +17,12 @@ func (x *Index) ScanChanges(start CellID, maxCount int, span ring.Span, firstEnt
 	})
 }
 
-// PrefetchCell starts to load the cell with id into the CPU cache.
-func (x *Index) PrefetchCell(id CellID) { x.cells.prefetchCell(id) }
+// PrefetchCell starts to load the cell with id, which may be stale, into the CPU cache.
+func (x *Index) PrefetchCell(id CellID) {
+	if x.cells.isUsed(id) {
+		x.cells.prefetchCell(id)
+	}
+}
 
 // CopyKey returns a copy of the key in the cell with id, which shares the memory of keys.
 func (x *Index) CopyKey(keys *strings.Builder, id CellID) string {

@@ -84,15 +84,19 @@ func (t *hashTable) insertCell(id CellID, hash uint64) {
 		shard.buckets = make([]bucket, max(minShardBuckets, t.initialBuckets))
 	}
 	if shard.usedCount++; shard.usedCount*5 > len(shard.buckets)*4 {
-		oldBuckets := shard.buckets
-		shard.buckets = make([]bucket, len(oldBuckets)*3/2)
-		for _, moved := range oldBuckets {
-			if moved.id != 0 {
-				shard.putBucket(moved)
-			}
-		}
+		shard.resize(len(shard.buckets) * 3 / 2)
 	}
 	shard.putBucket(bucket{uint32(hash), id})
+}
+
+func (h *hashShard) resize(bucketCount int) {
+	oldBuckets := h.buckets
+	h.buckets = make([]bucket, bucketCount)
+	for _, moved := range oldBuckets {
+		if moved.id != 0 {
+			h.putBucket(moved)
+		}
+	}
 }
 
 // removeCell removes id, which must be present, and shifts later buckets into the gap.
@@ -109,5 +113,7 @@ func (t *hashTable) removeCell(id CellID, hash uint64) {
 		}
 	}
 	shard.buckets[gap] = bucket{}
-	shard.usedCount--
+	if shard.usedCount--; shard.usedCount*8 < len(shard.buckets) && len(shard.buckets) > max(2*minShardBuckets, t.initialBuckets) {
+		shard.resize(len(shard.buckets) / 2)
+	}
 }

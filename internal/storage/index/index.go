@@ -5,6 +5,7 @@ package index
 import (
 	"slices"
 
+	"github.com/gammazero/deque"
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/invariant"
@@ -27,6 +28,8 @@ type Index struct {
 
 	insertions insertionQueue
 	timers     timerTable
+	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
+	purgeCandidates deque.Deque[CellID]
 
 	unsettled []unsettledKey
 	// droppedSlots has one element for each element of a slotState.dropped.
@@ -76,7 +79,7 @@ func (x *Index) FindKey(key string, lookup *Lookup) { x.FindKeyAt(0, key, lookup
 // FindKeyAt is FindKey that skips the hash table if key is in the cell with id, which may be zero or stale.
 func (x *Index) FindKeyAt(id CellID, key string, lookup *Lookup) {
 	*lookup = Lookup{Key: key, hash: xxh3.HashString(key)}
-	if id == 0 || x.cells.getCell(id).hasFlag(cellFree) || x.cells.borrowKey(id) != key {
+	if id == 0 || !x.cells.isUsed(id) || x.cells.borrowKey(id) != key {
 		id = x.byHash.findCell(&x.cells, key, lookup.hash)
 	}
 	if id != 0 && !x.isDropped(id) {
@@ -113,7 +116,7 @@ func (x *Index) LoadState(id CellID, state *State) {
 	state.Promise = source.get64(cellPromise)
 	state.Saved = record.Header{
 		Version:     record.Version{Generation: source.get64(cellGeneration), Counter: source.get64(cellCounter)},
-		Owner:       x.owners.getOwner(source.get32(cellOwner)),
+		Owner:       x.owners.getOwner(x.getOwnerID(source)),
 		Deleted:     source.hasFlag(cellDeleted),
 		Compressed:  source.hasFlag(cellCompressed),
 		Grouped:     source.hasFlag(cellGrouped),
@@ -124,7 +127,7 @@ func (x *Index) LoadState(id CellID, state *State) {
 	state.SavedValue = ValueReference{segment.Location(source.get64(cellLocation)), CacheIndex(link)}
 	state.Pending, state.PendingValues, state.Deadline = nil, nil, 0
 	if source.hasFlag(cellTimed) {
-		x.loadTimer(id, state)
+		x.loadTimer(source, state)
 	}
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]
@@ -171,7 +174,11 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 		x.setOwner(id, x.owners.retainOwner(saved.Owner))
 		x.encodedBytes += int64(len(saved.Owner.Name) - len(lookup.State.Saved.Owner.Name))
 	}
-	length := saved.ValueLength | target.get32(cellLength)&cellReplayed
+	length := saved.ValueLength | target.get32(cellLength)&(cellReplayed|cellCandidate)
+	if length&cellCandidate == 0 && isPurgeable(&next.State) {
+		length |= cellCandidate
+		x.purgeCandidates.PushBack(id)
+	}
 	if saved.Deleted {
 		length |= cellDeleted
 	}
@@ -211,7 +218,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 // setOwner gives the cell with id the retained ownerID, and releases its last owner.
 func (x *Index) setOwner(id CellID, ownerID uint32) {
 	target := x.cells.getCell(id)
-	previousID := target.get32(cellOwner)
+	previousID := x.getOwnerID(target)
 	if previous, next := x.owners.getKeys(previousID), x.owners.getKeys(ownerID); previous != next && x.phase == phaseServing {
 		if previous != nil {
 			x.completeInsertions()
@@ -222,7 +229,18 @@ func (x *Index) setOwner(id CellID, ownerID uint32) {
 		}
 	}
 	x.owners.releaseOwner(previousID)
-	target.set32(cellOwner, ownerID)
+	if target.hasFlag(cellTimed) {
+		x.timers.getTimer(target.get32(cellOwner)).ownerID = ownerID
+	} else {
+		target.set32(cellOwner, ownerID)
+	}
+}
+
+func (x *Index) getOwnerID(source cell) uint32 {
+	if source.hasFlag(cellTimed) {
+		return x.timers.getTimer(source.get32(cellOwner)).ownerID
+	}
+	return source.get32(cellOwner)
 }
 
 func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
@@ -270,14 +288,14 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
-	if target.hasFlag(cellTimed) {
-		x.timers.removeTimer(id)
-	}
 	if target.hasFlag(cellUnsettled) {
 		x.removeUnsettled(target.get32(cellLink))
 	}
 	x.encodedBytes -= int64(TypicalStateBytes + target.getKeyLength() + len(state.Saved.Owner.Name))
 	x.setOwner(id, 0)
+	if target.hasFlag(cellTimed) {
+		x.removeTimer(target)
+	}
 	x.cells.freeCell(id)
 }
 

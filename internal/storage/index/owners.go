@@ -2,6 +2,7 @@ package index
 
 import (
 	"strings"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -26,6 +27,8 @@ type countedOwner struct {
 	writer         record.Writer
 	name           *ownerName
 	referenceCount int
+	// fencedAt is the time of the first scan of the timers that found writer fenced, or neverDue. checkedAt is that of the last check.
+	fencedAt, checkedAt time.Duration
 }
 
 func (t *ownerTable) getOwner(id uint32) record.Writer {
@@ -65,7 +68,7 @@ func (t *ownerTable) retainOwner(writer record.Writer) uint32 {
 			t.byName[writer.Name] = name
 		}
 		name.epochCount++
-		t.ids[writer], t.owners[id-1] = id, countedOwner{writer: writer, name: name}
+		t.ids[writer], t.owners[id-1] = id, countedOwner{writer: writer, name: name, fencedAt: neverDue}
 	}
 	t.owners[id-1].referenceCount++
 	return id

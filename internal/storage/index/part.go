@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -36,15 +37,15 @@ func (r TaskRunner) RunTasks(count int, task func(index int)) {
 type Part struct {
 	keys              Index
 	firstKey, lastKey []byte
-	// firstChunk and ownerIDs translate the part's cell IDs and owner IDs to those of the index.
-	firstChunk int
-	ownerIDs   []uint32
+	// These translate the part's cell IDs, timer positions and owner IDs to those of the index.
+	firstChunk, firstTimer int
+	ownerIDs               []uint32
 }
 
 // NewPart returns an empty part.
 func NewPart() *Part {
 	// Only the first chunk of the index reserves cell ID 0.
-	return &Part{keys: Index{phase: phaseCheckpoint, cells: arena{chunks: [][]byte{nil}}}}
+	return &Part{keys: Index{phase: phaseCheckpoint, cells: arena{chunks: [][]byte{nil}, usage: make([]chunkUsage, 1)}}}
 }
 
 // GetKeyRange returns the first and the last key, which are nil if the part is empty.
@@ -70,9 +71,9 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 	invariant.Check(x.phase == phaseReplay && x.keyCount == 0, "checkpoint merged in phase %d with %d keys", x.phase, x.keyCount)
 	x.cells.extend(0)
 	for _, part := range parts {
-		part.firstChunk = len(x.cells.chunks)
+		part.firstChunk, part.firstTimer = len(x.cells.chunks), x.timers.count
 		x.ranges = append(x.ranges, keyRange{lowerBound: part.firstKey, firstChunk: part.firstChunk})
-		x.cells.chunks = append(x.cells.chunks, part.keys.cells.chunks...)
+		x.cells.appendChunks(&part.keys.cells)
 		part.ownerIDs = x.owners.addOwners(&part.keys.owners)
 		part.keys.slots.scanSlots(AllSlots, func(slot ring.Slot, state *slotState) bool {
 			x.slots.ensureSlot(slot).summary.addSummary(state.summary)
@@ -80,14 +81,22 @@ func (x *Index) MergeParts(parts []*Part, runner TaskRunner) {
 			return true
 		})
 		x.adoptTimers(part)
+		for id := range part.keys.purgeCandidates.Iter() {
+			x.purgeCandidates.PushBack(part.translateCell(id))
+		}
 		x.keyCount += part.keys.keyCount
 		x.encodedBytes += part.keys.encodedBytes
+	}
+	if len(parts) > 0 {
+		x.ranges[0].firstChunk = 0 // The log's keys may fill any gap.
 	}
 	var shardLocks [1 << shardBits]sync.Mutex
 	runner.RunTasks(len(parts), func(index int) { x.adoptCells(parts[index], &shardLocks) })
 }
 
-// adoptCells gives the cells of part their final owner IDs, and inserts them into the
+func (p *Part) translateCell(id CellID) CellID { return id + getChunkStart(p.firstChunk) }
+
+// adoptCells gives the cells of part their final owner IDs and timer positions, and inserts them into the
 // hash table. The order of the insertions affects no lookup's result.
 func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
 	type hashedCell struct {
@@ -106,8 +115,12 @@ func (x *Index) adoptCells(part *Part, shardLocks *[1 << shardBits]sync.Mutex) {
 		}
 		batches[shard] = batches[shard][:0]
 	}
-	x.cells.scanChunks(part.firstChunk, part.firstChunk+len(part.keys.cells.chunks), func(id CellID, current cell) {
-		current.set32(cellOwner, part.ownerIDs[current.get32(cellOwner)])
+	x.cells.scanChunks(getChunkStart(part.firstChunk), part.firstChunk+len(part.keys.cells.chunks), math.MaxInt, func(id CellID, current cell) {
+		if current.hasFlag(cellTimed) {
+			current.set32(cellOwner, uint32(part.firstTimer)+current.get32(cellOwner))
+		} else {
+			current.set32(cellOwner, part.ownerIDs[current.get32(cellOwner)])
+		}
 		hash := xxh3.Hash(current.getKey())
 		shard := getShardIndex(hash)
 		if batches[shard] = append(batches[shard], hashedCell{hash, id}); len(batches[shard]) == bucketBatchCount {

@@ -54,12 +54,14 @@ func (x *Index) PrefetchCells(count int, getID func(index int) CellID, cache *Ca
 	for start := 0; start < count; start += PrefetchCount {
 		group := ids[:min(PrefetchCount, count-start)]
 		for index := range group {
-			if group[index] = getID(start + index); group[index] != 0 {
+			if group[index] = getID(start + index); group[index] != 0 && x.cells.isUsed(group[index]) {
 				x.cells.prefetchCell(group[index])
+			} else {
+				group[index] = 0
 			}
 		}
 		for _, id := range group {
-			if id != 0 && !x.cells.getCell(id).hasFlag(cellFree) {
+			if id != 0 {
 				x.slots.prefetchSlot(x.GetSlot(id))
 				x.prefetchLinkedState(x.cells.getCell(id), cache)
 			}
@@ -74,6 +76,9 @@ func (x *Index) PrefetchSlot(slot ring.Slot) { x.slots.prefetchSlot(slot) }
 func guessSlot(keyHash uint64) ring.Slot { return ring.Slot(keyHash >> 48) }
 
 func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
+	if source.hasFlag(cellTimed) {
+		prefetchLine(unsafe.Pointer(x.timers.getTimer(source.get32(cellOwner))))
+	}
 	link := source.get32(cellLink)
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]

@@ -15,7 +15,7 @@ func (x *Index) GetKeyCount() int { return x.keyCount }
 
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
 func (x *Index) GetEncodedBytes() int64 {
-	return x.encodedBytes + int64(len(x.timers.timers))*encodedTimerBytes
+	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes
 }
 
 // GetFloorCount returns the number of slots with a floor.
@@ -32,7 +32,7 @@ func (x *Index) GetSlot(id CellID) ring.Slot { return x.cells.getCell(id).getSlo
 
 // IsVisible reports whether the cell with id holds a key that is neither removed nor hidden.
 func (x *Index) IsVisible(id CellID) bool {
-	return !x.cells.getCell(id).hasFlag(cellFree) && !x.isDropped(id)
+	return x.cells.isUsed(id) && !x.isDropped(id)
 }
 
 // GetUnsettledCount returns the number of keys with pending records.

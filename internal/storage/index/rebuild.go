@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 
@@ -72,7 +73,7 @@ func (x *Index) BuildOrderedSets(runner TaskRunner) {
 
 func (x *Index) buildOwnerSets() {
 	x.ordered.scanCells(&x.cells, "", func(id CellID) bool {
-		if keys := x.owners.getKeys(x.cells.getCell(id).get32(cellOwner)); keys != nil {
+		if keys := x.owners.getKeys(x.getOwnerID(x.cells.getCell(id))); keys != nil {
 			keys.appendCell(&x.cells, id)
 		}
 		return true
@@ -87,7 +88,7 @@ func (x *Index) collectCells(ranges []keyRange, index int) {
 	}
 	capacity := x.keyCount / len(ranges) * 9 / 8
 	ids, slots, replayed := make([]CellID, 0, capacity), make([]ring.Slot, 0, capacity), make([][]sortItem, len(ranges))
-	x.cells.scanChunks(target.firstChunk, endChunk, func(id CellID, current cell) {
+	x.cells.scanChunks(getChunkStart(target.firstChunk), endChunk, math.MaxInt, func(id CellID, current cell) {
 		if !current.hasFlag(cellReplayed) {
 			ids, slots = append(ids, id), append(slots, current.getSlot())
 			return

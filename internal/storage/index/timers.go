@@ -1,111 +1,184 @@
 package index
 
 import (
+	"math"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-// timerOverheadBytes estimates the memory of a timer and of its element of timerTable.positions.
-const timerOverheadBytes = 56
+const (
+	// encodedTimerBytes is the usual size of a timer in a checkpoint.
+	encodedTimerBytes = 26
+	timersPerPage     = 512
+	neverDue          = time.Duration(math.MaxInt64)
+)
 
-// encodedTimerBytes is the usual size of a timer in a checkpoint.
-const encodedTimerBytes = 26
-
-// timer holds what a cell has no field for: the Expiry and IsEphemeral of its saved record.
+// timer holds what a cell has no field for: the Expiry and IsEphemeral of its saved record, and the owner whose field it takes.
 type timer struct {
-	id CellID
-	// ownerID is zero unless the record is ephemeral.
-	ownerID  uint32
-	deadline time.Duration
-	expiry   record.Expiry
+	id          CellID
+	ownerID     uint32
+	deadline    time.Duration
+	expiry      record.Expiry
+	slot        ring.Slot
+	isEphemeral bool
+	isClaimed   bool
 }
 
-// timerTable has a timer for each cell with cellTimed. It has no order: a pass over a million takes about a millisecond.
+// getEarliest returns a lower bound on the time at which t is due.
+func (t *timer) getEarliest() time.Duration {
+	switch {
+	case t.isEphemeral:
+		return 0
+	case t.expiry.TTL == 0:
+		return neverDue
+	}
+	return t.deadline
+}
+
+// timerTable has a timer for each cell with cellTimed, at the positions below count, in no order.
 type timerTable struct {
-	timers    []timer
-	positions map[CellID]uint32
+	pages []timerPage
+	count int
 }
 
-func (t *timerTable) putTimer(added timer) {
-	if position, exists := t.positions[added.id]; exists {
-		t.timers[position] = added
-		return
-	}
-	if t.positions == nil {
-		t.positions = map[CellID]uint32{}
-	}
-	t.positions[added.id], t.timers = uint32(len(t.timers)), append(t.timers, added)
+type timerPage struct {
+	timers *[timersPerPage]timer
+	// earliest is at most the getEarliest of each timer. A scan before that time skips the page.
+	earliest time.Duration
 }
 
-// removeTimer moves the last timer to the position of the removed one.
-func (t *timerTable) removeTimer(id CellID) {
-	position, last := t.positions[id], len(t.timers)-1
-	t.timers[position], t.positions[t.timers[last].id] = t.timers[last], position
-	delete(t.positions, id)
-	if t.timers = t.timers[:last]; last == 0 {
-		*t = timerTable{}
+func (t *timerTable) getTimer(position uint32) *timer {
+	return &t.pages[position/timersPerPage].timers[position%timersPerPage]
+}
+
+func (t *timerTable) setTimer(position uint32, next *timer) {
+	page := &t.pages[position/timersPerPage]
+	page.timers[position%timersPerPage], page.earliest = *next, min(page.earliest, next.getEarliest())
+}
+
+func (t *timerTable) addTimer(added *timer) (position uint32) {
+	if t.count == len(t.pages)*timersPerPage {
+		t.pages = append(t.pages, timerPage{new([timersPerPage]timer), neverDue})
+	}
+	t.setTimer(uint32(t.count), added)
+	t.count++
+	return uint32(t.count - 1)
+}
+
+// removeTimer returns the owner ID to target, and moves the last timer to the free position. The caller clears cellTimed.
+func (x *Index) removeTimer(target cell) {
+	t, position := &x.timers, target.get32(cellOwner)
+	t.count--
+	ownerID, last := t.getTimer(position).ownerID, t.getTimer(uint32(t.count))
+	t.setTimer(position, last)
+	x.cells.getCell(last.id).set32(cellOwner, position)
+	target.set32(cellOwner, ownerID)
+	if lastPage := len(t.pages) - 1; t.count < (lastPage-1)*timersPerPage {
+		t.pages[lastPage], t.pages = timerPage{}, t.pages[:lastPage]
 	}
 }
 
-func (x *Index) loadTimer(id CellID, state *State) {
-	found := &x.timers.timers[x.timers.positions[id]]
-	state.Saved.Expiry, state.Saved.IsEphemeral, state.Deadline = found.expiry, found.ownerID != 0, found.deadline
+func (x *Index) loadTimer(source cell, state *State) {
+	found := x.timers.getTimer(source.get32(cellOwner))
+	state.Saved.Expiry, state.Saved.IsEphemeral, state.Deadline = found.expiry, found.isEphemeral, found.deadline
 }
 
 // storeTimer follows a change of the owner of the cell with id, and precedes that of its flags. It returns cellTimed or zero.
 func (x *Index) storeTimer(id CellID, next *State) (flag uint32) {
 	target := x.cells.getCell(id)
 	if !next.Saved.HasTimer() {
-		x.timers.removeTimer(id)
+		x.removeTimer(target)
 		return 0
 	}
-	added := timer{id: id, deadline: next.Deadline, expiry: next.Saved.Expiry}
-	if next.Saved.IsEphemeral {
-		added.ownerID = target.get32(cellOwner)
+	stored := timer{id: id, ownerID: x.getOwnerID(target), deadline: next.Deadline, expiry: next.Saved.Expiry, slot: target.getSlot()}
+	stored.isEphemeral = next.Saved.IsEphemeral && stored.ownerID != 0
+	if position := target.get32(cellOwner); target.hasFlag(cellTimed) {
+		stored.isClaimed = x.timers.getTimer(position).isClaimed
+		x.timers.setTimer(position, &stored)
+	} else {
+		target.set32(cellOwner, x.timers.addTimer(&stored))
 	}
-	x.timers.putTimer(added)
 	return cellTimed
 }
 
 // adoptTimers gives the timers of part their final cell IDs and owner IDs.
 func (x *Index) adoptTimers(part *Part) {
-	for _, adopted := range part.keys.timers.timers {
-		adopted.id, adopted.ownerID = adopted.id+CellID(part.firstChunk<<chunkWordBits), part.ownerIDs[adopted.ownerID]
-		x.timers.putTimer(adopted)
+	for position := range uint32(part.keys.timers.count) {
+		adopted := part.keys.timers.getTimer(position)
+		adopted.id, adopted.ownerID = part.translateCell(adopted.id), part.ownerIDs[adopted.ownerID]
+		x.timers.addTimer(adopted)
 	}
 }
 
 // GetTimerCount returns the number of cells, hidden ones included, whose saved record has a timer.
-func (x *Index) GetTimerCount() int { return len(x.timers.timers) }
+func (x *Index) GetTimerCount() int { return x.timers.count }
 
-// ScanDueTimers visits, among maxCount timers below position end, the visible live keys whose deadline is at most now or
-// whose ephemeral record's owner isFenced, until visit returns false. It returns the end for the next call. A pass from
-// GetTimerCount down to zero misses no timer that exists throughout.
-func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, isFenced func(record.Writer) bool, visit func(id CellID, deadline time.Duration) bool) int {
-	var fencedOwners map[uint32]bool
-	end = min(end, len(x.timers.timers))
-	for start := max(0, end-maxCount); end > start; end-- {
-		current := &x.timers.timers[end-1]
-		deadline := current.deadline
-		if current.expiry.TTL == 0 || deadline > now {
-			if current.ownerID == 0 {
-				continue
-			}
-			isOwnerFenced, isKnown := fencedOwners[current.ownerID]
-			if !isKnown {
-				if fencedOwners == nil {
-					fencedOwners = map[uint32]bool{}
+// DueKey is a visible live key whose deadline has passed, or whose ephemeral record's owner is fenced.
+type DueKey struct {
+	Handle CellID
+	Slot   ring.Slot
+	// Lateness is the time since the deadline, or since the first scan that found the owner fenced.
+	Lateness    time.Duration
+	IsEphemeral bool
+	// IsClaimed says that an earlier scan claimed the key, and ReleaseClaim has not followed.
+	IsClaimed bool
+}
+
+// ScanDueTimers passes to claim the keys that are due at now, among maxCount timers below position end, and marks those for which
+// it returns true. It returns the end for the next call. A pass from GetTimerCount down to zero misses no timer that exists throughout.
+func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
+	end = min(end, x.timers.count)
+	for start := max(0, end-maxCount); end > start; {
+		first := (end - 1) / timersPerPage * timersPerPage
+		page := &x.timers.pages[first/timersPerPage]
+		if end = first; page.earliest > now {
+			continue
+		}
+		page.earliest = neverDue
+		for index := range min(timersPerPage, x.timers.count-first) {
+			current := &page.timers[index]
+			dueTime := current.getEarliest()
+			if page.earliest = min(page.earliest, dueTime); current.isEphemeral {
+				if dueTime = x.owners.getFenceTime(current.ownerID, now, isFenced); current.expiry.TTL > 0 {
+					dueTime = min(dueTime, current.deadline)
 				}
-				isOwnerFenced = isFenced(x.owners.getOwner(current.ownerID))
-				fencedOwners[current.ownerID] = isOwnerFenced
 			}
-			if deadline = now; !isOwnerFenced {
-				continue
+			if dueTime <= now && !x.isDropped(current.id) && claim(DueKey{current.id, current.slot, now - dueTime, current.isEphemeral, current.isClaimed}) {
+				current.isClaimed = true
 			}
 		}
-		if x.IsVisible(current.id) && !visit(current.id, deadline) {
-			break
+	}
+	return end
+}
+
+// getFenceTime returns the time of the first call that found the owner with id fenced, or neverDue. It asks isFenced once for each now.
+func (t *ownerTable) getFenceTime(id uint32, now time.Duration, isFenced func(record.Writer) bool) time.Duration {
+	owner := &t.owners[id-1]
+	if owner.checkedAt != now {
+		if owner.checkedAt = now; isFenced(owner.writer) {
+			owner.fencedAt = min(owner.fencedAt, now)
+		} else {
+			owner.fencedAt = neverDue
+		}
+	}
+	return owner.fencedAt
+}
+
+// ReleaseClaim lets later scans claim the key in the cell with id, which may be stale.
+func (x *Index) ReleaseClaim(id CellID) {
+	if x.cells.isUsed(id) && x.cells.getCell(id).hasFlag(cellTimed) {
+		x.timers.getTimer(x.cells.getCell(id).get32(cellOwner)).isClaimed = false
+	}
+}
+
+// ScanDeadlines visits the visible keys of span that have a TTL, among maxCount timers below position end. It returns the end for the next call.
+func (x *Index) ScanDeadlines(span ring.Span, end, maxCount int, visit func(id CellID, expiryID uint64, deadline time.Duration)) int {
+	end = min(end, x.timers.count)
+	for start := max(0, end-maxCount); end > start; end-- {
+		if current := x.timers.getTimer(uint32(end - 1)); current.expiry.TTL > 0 && span.Contains(current.slot) && !x.isDropped(current.id) {
+			visit(current.id, current.expiry.ID, current.deadline)
 		}
 	}
 	return end

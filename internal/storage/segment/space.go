@@ -15,10 +15,11 @@ import (
 const (
 	freeFilePrefix = "free-"
 	freeFileFormat = freeFilePrefix + "%010d"
-	// reserveFileCount files are kept allocated, so that a store on a full disk
-	// can still log deletions, clean and restart. When the disk fills, the log has
-	// just taken one. It takes another to alternate with, and the cleaner needs one beside a spare.
-	reserveFileCount = 4
+	// With minReserveFileCount allocated files, a store on a full disk can still log deletions, clean and restart. The
+	// log has just taken one. It takes another to alternate with, and the cleaner needs one beside a spare.
+	minReserveFileCount = 4
+	// reserveFileCount files are kept allocated. The others are the headroom for values that were under way when the disk filled.
+	reserveFileCount = minReserveFileCount + 2
 	// With free space for ampleFileCount more files, IsFull does not ask the reservation.
 	ampleFileCount = 64
 	// minPoolLimit files may wait for reuse while the store is writing.
@@ -127,6 +128,9 @@ func (s *Space) IsFull() bool {
 	}
 	return s.isSpaceShort()
 }
+
+// HasHeadroom reports whether values may take one more file of the reserve.
+func (s *Space) HasHeadroom() bool { return len(s.pool)-len(s.requests) >= minReserveFileCount }
 
 func (s *Space) isSpaceShort() bool {
 	neededBytes := int64(len(s.requests)+reserveFileCount-len(s.pool)) * s.table.segmentBytes

@@ -63,6 +63,13 @@ func (s *scenario) awaitSettlement() {
 
 func TestCommitTakesOneRequestAndOneSyncOnEachVoter(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
+		// The end of a segment takes a sync of its own.
+		s.settings.node.Storage.SegmentBytes = 1 << 20
+		for _, m := range s.machines {
+			s.stopNode(m, losePower)
+			s.startNode(m)
+			s.waitUntilHealthy()
+		}
 		owner := s.startTeller(s.newLedger(), "owner")
 		s.saveBalances(owner, 1, 2, -3)
 		s.awaitSettlement()

@@ -46,7 +46,7 @@ func (f *injector) checkPlannedMove() {
 		if prober.openCount == 0 && (hasLongLog || f.Now() < writesEndAt) {
 			prober.submitWrite(history.Put, key, 0)
 		}
-		hasFullDisk = hasFullDisk || len(f.listMachines(func(m *machine) bool { return m.isRunning() && m.node.GetStore().IsFull() })) > 0
+		hasFullDisk = hasFullDisk || len(f.listMachines(func(m *machine) bool { return m.isRunning() && m.node.GetStore().IsDiskFull() })) > 0
 		return target != nil || hasLeft
 	})
 	f.onRingChange = nil

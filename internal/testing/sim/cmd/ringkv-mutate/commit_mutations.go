@@ -14,7 +14,7 @@ var commitMutations = []mutation{
 	newMutation("commit-copy-forgets-original", "record/recovery.go", "return h.Version.GetCopyVersion(generation)", "return Version{Generation: generation, Counter: 1}"),
 	newMutation("commit-phase-one-skips-confirmation", "replica/paxos/confirm.go", "case !newest.Grouped:", "case true:"),
 	newMutation("commit-phase-one-returns-intent", "replica/paxos/confirm.go", "!newest.Grouped && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
-	disableCondition("commit-proof-is-purged", "replica/antientropy/purge_grouped.go", "held.Saved.Grouped"),
+	newMutation("commit-proof-is-purged", "replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"),
 	newMutation("commit-flag-is-not-inherited", "writer/ownership.go", "= newest.Grouped, newest.Version", "= false, newest.Version"),
 	disableCondition("commit-is-repeated-blindly", "writer/commit.go", "!c.isUnapplied"),
 	disableCondition("commit-fed-from-inconsistent-slot", "feed/groups.go", "!f.replica.IsSlotConsistent(next.slot)"),

@@ -50,7 +50,7 @@ var mutations = []mutation{
 	skipStatement("pending-record-is-never-recovered", "replica/paxos/paxos.go", "v.recoverRecords(state, now)"),
 
 	// Purges, copies and disks.
-	skipStatement("purge-ignores-other-voters", "replica/antientropy/purge.go", "lastEntry = min(lastEntry, s.confirmedEntry)"),
+	skipStatement("purge-ignores-other-voters", "replica/antientropy/purge.go", "confirmedEntry = min(confirmedEntry, s.confirmedEntry)"),
 	newMutation("purge-leaves-no-floor", "replica/antientropy/purge.go", "e.store.Purge(key)", "e.store.Drop(key)"),
 	disableCondition("purge-runs-during-voter-change", "replica/antientropy/purge.go", "state.IsChanging()"),
 	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+func (c *cluster) openCoreWriter(name string, options writer.Options) (opened *writer.Writer) {
+	c.connectClient(name).Dispatcher.OpenWriter(name, options, func(result *writer.Writer, err error) {
+		if opened = result; err != nil {
+			c.fail(err)
+		}
+	})
+	c.waitUntil("an open writer", func() bool { return opened != nil })
+	return opened
+}
+
+// countSaves returns a handler that increments savedCount, and fails the run for an error.
+func (c *cluster) countSaves(savedCount *int) writer.Handler {
+	return writer.HandlerFunc(func(result writer.Result) {
+		if *savedCount++; result.Err != nil {
+			c.fail(result.Err)
+		}
+	})
+}
+
+func (c *cluster) getStatus() (status *wire.ClusterStatus) {
+	c.operator.runCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) { status = reply.Cluster })
+	c.waitUntil("a status", func() bool { return status != nil })
+	return status
+}
+
+func (m *machine) countLiveKeys() (count int) {
+	m.node.GetStore().ScanSlotSummaries(ring.Span{Last: ring.SlotCount - 1}, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		count += summary.KeyCount - summary.PurgeableCount
+		return true
+	})
+	return count
+}
+
+func (c *cluster) setSyncTime(syncTime time.Duration) {
+	for _, m := range c.machines {
+		m.process.Hardware = simnet.Hardware{SyncTime: syncTime, IsSyncSerial: true}
+	}
+}
+
+func TestExpiryKeepsUpWithWritesOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		const keysPerStep, step, stepCount = 200, 100 * millisecond, 80
+		owner, savedCount := c.openCoreWriter("cooldowns", writer.Options{}), 0
+		c.setSyncTime(50 * millisecond)
+		for number := range keysPerStep * stepCount {
+			owner.Submit(&writer.Operation{Key: fmt.Sprint("key/", number), Timer: writer.Timer{TTL: time.Second}, IsAsync: true, Handler: c.countSaves(&savedCount)})
+			if number%keysPerStep == 0 {
+				c.advanceTime(step)
+			}
+		}
+		require.Greater(t, savedCount, keysPerStep*stepCount*9/10)
+		for _, m := range c.machines {
+			require.Less(t, m.countLiveKeys(), keysPerStep*int(2*time.Second/step))
+			require.Zero(t, m.node.GetReplica().GetStats().Recoveries)
+		}
+	})
+}
+
+func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		const keyCount = 120_000
+		zone, savedCount := c.openCoreWriter("zone", writer.Options{Lease: time.Minute}), 0
+		zone.Submit(&writer.Operation{Key: "presence", Timer: writer.Timer{IsEphemeral: true}, Handler: c.countSaves(&savedCount)})
+		c.waitUntil("the ephemeral key", func() bool { return savedCount == 1 })
+		// All keys are in one slot, so one voter is responsible for them, and for the ephemeral key.
+		for _, m := range c.machines {
+			for number := range keyCount {
+				header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Expiry: record.Expiry{ID: 1, TTL: time.Second}}
+				m.node.GetStore().AppendSaved(record.Record{Key: fmt.Sprint("{presence}", number), Header: header})
+			}
+		}
+		c.advanceTime(1200 * millisecond)
+		zone.Close()
+		c.waitUntil("the end of the ephemeral key", func() bool {
+			held, _ := c.machines[0].node.GetStore().Get("presence")
+			return held.Saved.Deleted
+		})
+		require.Greater(t, c.machines[0].countLiveKeys(), keyCount/2)
+		require.Zero(t, c.getStatus().Nodes[0].OverdueKeyCount)
+		c.waitUntil("overdue keys", func() bool { return c.machines[0].node.GetReplica().GetStats().OverdueKeys > 0 })
+		require.Contains(t, fmt.Sprint(c.getStatus().Problems), "keys that are overdue")
+		c.advanceTime(3 * time.Second)
+		require.Zero(t, c.machines[0].countLiveKeys())
+		require.True(t, c.getStatus().IsHealthy)
+	})
+}
+
+// Each expiry of a grouped key leaves its slot inconsistent until the next barrier, so some slot always is.
+func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		const step, commitCount = 10 * millisecond, 3500
+		owner, savedCount, timer := c.openCoreWriter("market", writer.Options{}), 0, writer.Timer{TTL: time.Second}
+		c.setSyncTime(30 * millisecond)
+		for number := range commitCount {
+			commit := &writer.Operation{}
+			require.NoError(t, commit.SetMembers([]writer.Operation{{Key: fmt.Sprintf("{%d}a", number), Timer: timer}, {Key: fmt.Sprintf("{%d}b", number), Timer: timer}}))
+			commit.Handler = c.countSaves(&savedCount)
+			owner.Submit(commit)
+			c.advanceTime(step)
+		}
+		for _, m := range c.machines {
+			require.Greater(t, m.node.GetReplica().GetStats().Purges, uint64(2*8*time.Second/step))
+		}
+	})
+}

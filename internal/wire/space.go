@@ -1,0 +1,21 @@
+package wire
+
+// Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes, from format version 3.
+type Space struct {
+	IsDiskFull, IsIndexFull bool
+}
+
+// Transcode implements Message.
+func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull) }
+
+// NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3.
+type NodeUsage struct {
+	// The node refuses new keys while IndexBytes exceeds IndexLimitBytes.
+	IndexBytes      int64 `json:"index_bytes"`
+	IndexLimitBytes int64 `json:"index_limit_bytes"`
+	// OverdueKeyCount counts the keys that were due to expire over 2 s ago.
+	OverdueKeyCount int `json:"overdue_keys"`
+}
+
+// Transcode implements Message.
+func (m *NodeUsage) Transcode(c *Codec) { c.JSON(m) }
