@@ -106,8 +106,7 @@ func (f *Future) cancel(cause error) {
 
 // waitOrCancel returns the result of a blocking call, which ctx or Config.Timeout ends.
 func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
-	client, core := f.writer.client, f.writer.core
-	timer := time.NewTimer(client.config.Timeout)
+	timer := time.NewTimer(f.writer.client.config.Timeout)
 	defer timer.Stop()
 	for done := f.Done(); ; {
 		select {
@@ -118,14 +117,20 @@ func (f *Future) waitOrCancel(ctx context.Context) writer.Result {
 			<-done
 			return f.result
 		case <-timer.C:
-			_, hasDeadline := ctx.Deadline()
-			client.loop.Post(func() {
-				if !hasDeadline || core.CanWithdraw(&f.operation) {
-					core.Cancel(&f.operation, client.session.Explain(fmt.Errorf("%w: no quorum within %v", ErrUnavailable, client.config.Timeout)))
-				}
-			})
+			f.cancelAtTimeout(ctx)
 		}
 	}
+}
+
+// cancelAtTimeout cancels a call for which Config.Timeout has passed, unless it was sent and ctx has a deadline.
+func (f *Future) cancelAtTimeout(ctx context.Context) {
+	client, core := f.writer.client, f.writer.core
+	_, hasDeadline := ctx.Deadline()
+	client.loop.Post(func() {
+		if !hasDeadline || core.CanWithdraw(&f.operation) {
+			core.Cancel(&f.operation, client.session.Explain(fmt.Errorf("%w: no quorum within %v", ErrUnavailable, client.config.Timeout)))
+		}
+	})
 }
 
 func newContextError(ctx context.Context) error {

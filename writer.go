@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -369,58 +368,6 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	return opened, nil
 }
 
-// scanWindow is the number of keys that Writer.Scan acquires concurrently.
-const scanWindow = 256
-
-// Scan acquires the keys under prefix that this name owns, and yields those that have
-// a value, in key order. A restarted process loads its state with it. It misses no key
-// of a write that a predecessor was told is saved. An error ends the sequence.
-func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		keys, err := w.listKeys(ctx, prefix)
-		if err != nil {
-			yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
-			return
-		}
-		w.resumeKeys(ctx, keys, false, yield)
-	}
-}
-
-// resumeKeys acquires those of keys that the name owns, and yields the ones with a value. It returns the keys that it has not come to.
-func (w *Writer) resumeKeys(ctx context.Context, keys []string, isInherited bool, yield func(Item, error) bool) (remaining []string) {
-	var window []*Future
-	defer func() {
-		for _, future := range window {
-			future.Cancel()
-		}
-	}()
-	for ; len(keys) > 0; keys = keys[1:] {
-		for len(window) < min(scanWindow, len(keys)) {
-			window = append(window, w.submit(writer.Operation{Kind: writer.KindResume, Key: keys[len(window)], IsInherited: isInherited}))
-		}
-		item, err := newAcquiredItem(window[0].waitOrCancel(ctx))
-		window = window[1:]
-		switch {
-		case errors.Is(err, ErrNotOwner) && !errors.Is(err, ErrDenied) || err == nil && !item.Found:
-		case err != nil:
-			yield(item, err)
-			return keys
-		case !yield(item, nil):
-			return keys[1:]
-		}
-	}
-	return nil
-}
-
-func (w *Writer) listKeys(ctx context.Context, prefix string) ([]string, error) {
-	if len(prefix) > MaxKeyBytes {
-		return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
-	}
-	return callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
-		return w.core.ListKeys(prefix, w.client.config.Timeout, done)
-	})
-}
-
 const (
 	// MinLease and MaxLease bound the argument of [WithLease].
 	MinLease, MaxLease = 100 * time.Millisecond, 24 * time.Hour
@@ -512,48 +459,6 @@ func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
 		converted[index] = WriterEvent{Name: event.Name, Epoch: event.Epoch, IsAlive: event.IsAlive, State: WriterState(event.State)}
 	}
 	return converted, nil
-}
-
-// Adopt fences the Writer of name that has epoch, even under a live lease, and takes all of its keys, with those
-// that its name has adopted. It yields the keys that have a value, in key order. An error ends the sequence.
-//
-// The controller decides once: any other caller gets ErrFenced and no key, and so does a call after the name was
-// opened again. That error does not fence w. A later Writer of name owns none of the keys. They belong to the name
-// of w even if the sequence ends early, and a repeated call yields the rest. [Writer.Scan] yields them all.
-func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		target := record.Writer{Name: name, Epoch: epoch}
-		keys, err := w.listAdoptedKeys(ctx, target)
-		if err != nil {
-			yield(Item{}, fmt.Errorf("adopt epoch %d of writer %.64q: %w", epoch, name, err))
-			return
-		}
-		// A key that was acquired and not yielded names w, so the next listing would miss it.
-		keys = slices.Compact(slices.Sorted(slices.Values(append(keys, w.swapUnyieldedKeys(target, nil)...))))
-		w.swapUnyieldedKeys(target, w.resumeKeys(ctx, keys, true, yield))
-	}
-}
-
-func (w *Writer) listAdoptedKeys(ctx context.Context, target record.Writer) ([]string, error) {
-	if target.Name == w.Name() {
-		return nil, errors.New("a writer cannot adopt its own name; use Scan")
-	}
-	ctx, cancel := w.client.applyTimeout(ctx)
-	defer cancel()
-	return callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
-		return w.core.Adopt(target, w.client.config.Timeout, done)
-	})
-}
-
-// swapUnyieldedKeys stores keys for the next Adopt of target, and returns those stored before.
-func (w *Writer) swapUnyieldedKeys(target record.Writer, keys []string) []string {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	previous := w.unyieldedKeys[target]
-	if delete(w.unyieldedKeys, target); len(keys) > 0 {
-		w.unyieldedKeys[target] = keys
-	}
-	return previous
 }
 
 // confirmClose lets watchers learn of the close of a leased writer at once.

@@ -3,6 +3,7 @@ package ringkv_test
 import (
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -197,4 +200,60 @@ func testLeaseLimits(t *testing.T, config ringkv.Config) {
 		_, err := client.OpenWriter(t.Context(), "limits", ringkv.WithLease(lease))
 		require.ErrorContains(t, err, "the lease is")
 	}
+}
+
+func TestUnavailableRangeHoldsUpOnlyItsOwnKeys(t *testing.T) {
+	const nodeCount, keyCount = 8, 200
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: nodeCount})
+	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 3 * time.Second}
+	_, rescuer := startWriter(t, config, "rescuer")
+	var keys []string
+	owners := map[string]*ringkv.Writer{}
+	for _, name := range []string{"dead", "early", "late"} {
+		_, owners[name] = startWriter(t, config, name)
+		keys = append(keys, putKeys(t, owners[name], name+"/", keyCount)...)
+	}
+	operator := admin.NewClient(config.Addresses, nil)
+	defer operator.Close()
+	current, err := operator.GetRing(t.Context())
+	require.NoError(t, err)
+	var stoppedIndexes []int
+	for _, id := range current.Ranges[0].Voters[:2] {
+		stoppedIndexes = append(stoppedIndexes, slices.Index(config.Addresses, current.FindNode(id).Address))
+	}
+	isAvailable := func(key string) bool {
+		voters := current.FindRange(ring.HashKey(key)).Voters
+		return !slices.Contains(voters, current.Ranges[0].Voters[0]) || !slices.Contains(voters, current.Ranges[0].Voters[1])
+	}
+	requireAvailableKeys := func(expected []string, items iter.Seq2[ringkv.Item, error], afterFirstKey func()) (yielded []string) {
+		var lastError error
+		for item, err := range items {
+			if lastError = err; err == nil {
+				if yielded = append(yielded, item.Key); len(yielded) == 1 {
+					afterFirstKey()
+				}
+			}
+		}
+		require.ErrorIs(t, lastError, ringkv.ErrUnavailable)
+		require.ErrorContains(t, lastError, fmt.Sprintf("%d-%d", current.Ranges[0].First, current.Ranges[0].Last))
+		require.Subset(t, yielded, slices.DeleteFunc(slices.Clone(expected), func(key string) bool { return !isAvailable(key) }))
+		return yielded
+	}
+
+	// The first scan loses the ranges after its listing, and the other calls before.
+	requireAvailableKeys(keys[keyCount:2*keyCount], owners["early"].Scan(t.Context(), ""), func() {
+		for _, index := range stoppedIndexes {
+			require.NoError(t, cluster.StopNode(index))
+		}
+	})
+	require.IsIncreasing(t, requireAvailableKeys(keys[2*keyCount:], owners["late"].Scan(t.Context(), ""), func() {}))
+	adopted := requireAvailableKeys(keys[:keyCount], rescuer.Adopt(t.Context(), "dead", owners["dead"].Epoch()), func() {})
+
+	for _, index := range stoppedIndexes {
+		require.NoError(t, cluster.StartNode(index))
+	}
+	require.NoError(t, cluster.WaitUntilHealthy(t.Context()))
+	remaining, err := takeKeys(rescuer.Adopt(t.Context(), "dead", owners["dead"].Epoch()), 0)
+	require.NoError(t, err)
+	require.ElementsMatch(t, keys[:keyCount], append(adopted, remaining...))
 }

@@ -73,7 +73,7 @@ func (c *Coordinator) newRound(action wire.SnapshotAction, done func(*round, err
 func (c *Coordinator) TakeCut(done func(error)) {
 	c.id = c.config.Loop.Random().Uint64() | 1
 	// The first probe connects and finds the live nodes, so that the second one measures only a round trip.
-	c.startRound(c.links, c.newRound(wire.SnapshotProbe, func(connected *round, err error) {
+	connect := c.newRound(wire.SnapshotProbe, func(connected *round, err error) {
 		if err != nil {
 			done(err)
 			return
@@ -85,11 +85,15 @@ func (c *Coordinator) TakeCut(done func(error)) {
 				return
 			}
 			holdLimit := min(4*(c.config.Loop.Now()-start)+c.config.HoldMargin, MaxHoldDuration)
-			c.pauseCommits(probed.responders, pauseRoundCount, func() { c.holdAndCapture(probed.responders, holdLimit, done) }, done)
+			c.awaitDecisions(probed.responders, func() {
+				c.pauseCommits(probed.responders, pauseRoundCount, func() { c.holdAndCapture(probed.responders, holdLimit, done) }, done)
+			}, done)
 		})
-		probe.gracePeriod = c.config.HoldMargin / 4
+		probe.duration, probe.gracePeriod = 0, c.config.HoldMargin/4
 		c.startRound(connected.responders, probe)
-	}))
+	})
+	connect.duration = 0
+	c.startRound(c.links, connect)
 }
 
 func (c *Coordinator) holdAndCapture(links []*link, holdLimit time.Duration, done func(error)) {

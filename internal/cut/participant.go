@@ -44,8 +44,8 @@ type Host interface {
 	IsVoting(slot ring.Slot) bool
 	// SetCommitsPaused makes the commits that writers send to the node wait, or lets them go on.
 	SetCommitsPaused(isPaused bool)
-	// ListIntentSlots returns the slots in which the newest record of some key is an intent.
-	ListIntentSlots() []ring.Slot
+	// ListIntents returns the keys whose newest record is an intent, with its version.
+	ListIntents() []wire.KeyVersion
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
 	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
@@ -70,6 +70,8 @@ type Participant struct {
 	captures []*capture
 	// pause is nil unless commits are waiting.
 	pause *pause
+	// intentTimes holds the intents of the last poll, with the time of the first poll that saw each.
+	intentTimes map[wire.KeyVersion]time.Duration
 	// expiryTimer is set while there are captures.
 	expiryTimer   eventloop.Timer
 	openReadCount int
@@ -113,6 +115,10 @@ func (p *Participant) handleCommand(connection eventloop.Connection, command *wi
 	switch action := command.Action; {
 	case !p.isTarget(command.Target):
 		reply.Status = wire.StatusInvalid
+	case action == wire.SnapshotProbe && 0 < command.Duration && command.Duration <= maxPauseDuration:
+		arrivalTime := p.loop.Now()
+		p.awaitIntents(connection, command, arrivalTime, func(seenAt time.Duration) bool { return seenAt <= arrivalTime })
+		return
 	case action == wire.SnapshotProbe:
 		reply.Ranges = p.listVotedRanges()
 	case action == wire.SnapshotPause:
@@ -165,7 +171,7 @@ func (p *Participant) captureSnapshot(connection eventloop.Connection, command *
 		p.discardCaptures(func(candidate *capture) bool { return candidate == oldest })
 	}
 	added := &capture{target: command.Target, retention: command.Duration, lastUse: p.loop.Now()}
-	ranges := p.omitIntentRanges(p.listVotedRanges())
+	ranges := omitRanges(p.listVotedRanges(), p.host.ListIntents())
 	added.snapshot = p.host.OpenSnapshot(func() {
 		added.ranges = ranges
 		connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: ranges})

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 // A snapshot cannot tell whether an intent will be committed, so it omits each range that has one. Any two
 // snapshots of a range then hold each commit whole or not at all. A pause of commits before the hold leaves no intent.
+// It stops the commits of every range, so it starts only after a quorum of each has shown that it decides its intents.
 const (
 	// maxPauseDuration bounds a pause, whatever a coordinator asks for.
 	maxPauseDuration  = 2 * MaxHoldDuration
@@ -25,6 +27,19 @@ type pause struct {
 	// connection is the coordinator's.
 	connection eventloop.Connection
 	timer      eventloop.Timer
+}
+
+// awaitDecisions calls next once a quorum of every range has decided the commits that it has now. It pauses none.
+func (c *Coordinator) awaitDecisions(links []*link, next func(), done func(error)) {
+	decided := c.newRound(wire.SnapshotProbe, func(_ *round, err error) {
+		if err != nil {
+			done(fmt.Errorf("wait for open commits: %w", err))
+		} else {
+			next()
+		}
+	})
+	decided.duration, decided.gracePeriod = min(c.config.RequestTimeout/2, maxPauseDuration), 0
+	c.startRound(links, decided)
 }
 
 // pauseCommits calls next after roundCount rounds, in each of which a quorum has had no intent.
@@ -52,18 +67,34 @@ func (p *Participant) handlePause(connection eventloop.Connection, command *wire
 		p.host.SetCommitsPaused(true)
 	}
 	started := p.pause
-	var poll func()
-	poll = func() {
-		if p.isClosed {
-			return
+	p.awaitIntents(connection, command, p.loop.Now(), func(time.Duration) bool { return p.pause == started })
+}
+
+// awaitIntents answers command once the node has no intent that isAwaited, given the time at which it was first seen.
+// A range with one that has outlasted the command's duration is omitted, and holds up no other.
+func (p *Participant) awaitIntents(connection eventloop.Connection, command *wire.SnapshotCommand, now time.Duration, isAwaited func(seenAt time.Duration) bool) {
+	if p.isClosed {
+		return
+	}
+	previousTimes := p.intentTimes
+	p.intentTimes = map[wire.KeyVersion]time.Duration{}
+	var stuck, awaited []wire.KeyVersion
+	for _, intent := range p.host.ListIntents() {
+		seenAt, isKnown := previousTimes[intent]
+		if !isKnown {
+			seenAt = now
 		}
-		if voted := p.listVotedRanges(); p.pause == started && len(p.omitIntentRanges(slices.Clone(voted))) < len(voted) {
-			p.loop.After(pausePollInterval, poll)
-		} else {
-			connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: voted})
+		if p.intentTimes[intent] = seenAt; now-seenAt >= min(command.Duration, maxPauseDuration) {
+			stuck = append(stuck, intent)
+		} else if isAwaited(seenAt) {
+			awaited = append(awaited, intent)
 		}
 	}
-	poll()
+	if voted := omitRanges(p.listVotedRanges(), stuck); len(omitRanges(slices.Clone(voted), awaited)) < len(voted) {
+		p.loop.After(pausePollInterval, func() { p.awaitIntents(connection, command, p.loop.Now(), isAwaited) })
+	} else {
+		connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: voted})
+	}
 }
 
 func (p *Participant) endPause() {
@@ -82,9 +113,9 @@ func (p *Participant) endPauseOf(command *wire.SnapshotCommand) {
 	}
 }
 
-func (p *Participant) omitIntentRanges(ranges []wire.SnapshotRange) []wire.SnapshotRange {
-	slots := p.host.ListIntentSlots()
+// omitRanges removes from ranges those that have one of intents.
+func omitRanges(ranges []wire.SnapshotRange, intents []wire.KeyVersion) []wire.SnapshotRange {
 	return slices.DeleteFunc(ranges, func(candidate wire.SnapshotRange) bool {
-		return slices.ContainsFunc(slots, func(slot ring.Slot) bool { return candidate.Contains(slot) })
+		return slices.ContainsFunc(intents, func(intent wire.KeyVersion) bool { return candidate.Contains(ring.HashKey(intent.Key)) })
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/cut"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // cutHost implements cut.Host.
@@ -18,7 +19,7 @@ func (h cutHost) IsVoting(slot ring.Slot) bool {
 
 func (h cutHost) SetCommitsPaused(isPaused bool) { h.replica.SetCommitsPaused(isPaused) }
 
-func (h cutHost) ListIntentSlots() []ring.Slot { return h.replica.ListIntentSlots() }
+func (h cutHost) ListIntents() []wire.KeyVersion { return h.replica.ListIntents() }
 
 func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 	return h.store.OpenSnapshot(onReadable)

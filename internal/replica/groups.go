@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // IsSlotConsistent reports whether the saved records of slot hold every commit whole
@@ -15,12 +16,12 @@ func (r *Replica) IsSlotConsistent(slot ring.Slot) bool {
 // SetCommitsPaused makes the commits that writers send to this node wait, or lets them go on.
 func (r *Replica) SetCommitsPaused(isPaused bool) { r.voter.SetCommitsPaused(isPaused) }
 
-// ListIntentSlots returns the slots in which the newest record of some key is an intent.
-func (r *Replica) ListIntentSlots() (slots []ring.Slot) {
+// ListIntents returns the keys whose newest record is an intent, each with the version that its writer gave that.
+func (r *Replica) ListIntents() (intents []wire.KeyVersion) {
 	r.node.Store.ScanUnsettled(func(key string) {
 		if held, _ := r.node.Store.Get(key); held.GetNewest().IsIntent() {
-			slots = append(slots, ring.HashKey(key))
+			intents = append(intents, wire.KeyVersion{Key: key, Version: held.GetNewest().Version.GetOriginal()})
 		}
 	})
-	return slots
+	return intents
 }

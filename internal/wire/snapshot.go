@@ -27,7 +27,8 @@ type ScanInterval struct {
 type SnapshotAction uint8
 
 const (
-	// SnapshotProbe changes nothing.
+	// SnapshotProbe changes nothing. With a Duration of up to 2 s, the node answers once its present commits are decided,
+	// and omits each range in which one has been undecided for that long.
 	SnapshotProbe SnapshotAction = iota
 	// SnapshotHold makes the node queue its input, for at most Duration.
 	SnapshotHold
@@ -37,7 +38,7 @@ const (
 	SnapshotRenew
 	// SnapshotDiscard ends the hold, or frees the snapshot.
 	SnapshotDiscard
-	// SnapshotPause makes commits wait until the capture, for at most Duration. The node answers once none is undecided.
+	// SnapshotPause makes commits wait until the capture, for at most Duration. The node answers as for SnapshotProbe, once it has no undecided commit.
 	SnapshotPause
 )
 

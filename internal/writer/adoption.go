@@ -37,7 +37,7 @@ func (w *Writer) Adopt(target record.Writer, timeout time.Duration, done func(ke
 		stamps := w.listAdoptedStamps(func(adoption record.Adoption) bool {
 			return adoption.DecisionEpoch == target.Epoch || adoption.LastEpoch == target.Epoch
 		})
-		cancelStep = w.listKeysOf(stamps, "", timeout, done)
+		cancelStep = w.listSelection(keySelection{stamps: stamps, spans: allSlots}, timeout, done)
 	})
 	return func(cause error) { cancelStep(cause) }
 }
@@ -50,27 +50,4 @@ func (w *Writer) listAdoptedStamps(isIncluded func(record.Adoption) bool) (stamp
 		}
 	}
 	return stamps
-}
-
-// listKeysOf lists the keys of each of stamps in turn. A zero stamp is the writer's own name. A key only
-// passes from an older adoption's name to a newer one's, so in that order none escapes between two listings.
-func (w *Writer) listKeysOf(stamps []record.Writer, prefix string, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
-	var keys []string
-	var cancelStep func(error)
-	var listNext func(error)
-	listNext = func(err error) {
-		switch {
-		case err != nil:
-			done(nil, err)
-		case len(stamps) == 0:
-			slices.Sort(keys)
-			done(slices.Compact(keys), nil)
-		default:
-			cancelStep = w.startListing(stamps[0], prefix, timeout, func(page []string) { keys = append(keys, page...) }, listNext)
-			stamps = stamps[1:]
-		}
-	}
-	cancelStep = func(error) {}
-	listNext(nil)
-	return func(cause error) { cancelStep(cause) }
 }

@@ -1,8 +1,11 @@
 package writer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
@@ -39,6 +42,25 @@ func (e *NotOwnerError) Error() string {
 }
 
 func (*NotOwnerError) Unwrap() error { return ErrNotOwner }
+
+// MissingRangesError is the ErrUnavailable of a scan or an adoption that lacks the keys of some ranges.
+type MissingRangesError struct {
+	Spans []ring.Span
+	// Cause matches ErrUnavailable.
+	Cause error
+	// selection is what remains of a listing.
+	selection keySelection
+}
+
+func (e *MissingRangesError) Error() string {
+	names := make([]string, len(e.Spans))
+	for index, span := range slices.SortedFunc(slices.Values(e.Spans), func(a, b ring.Span) int { return cmp.Compare(a.First, b.First) }) {
+		names[index] = fmt.Sprintf("%d-%d", span.First, span.Last)
+	}
+	return fmt.Sprintf("the keys of slots %s are missing: %v", strings.Join(slices.Compact(names), ", "), e.Cause)
+}
+
+func (e *MissingRangesError) Unwrap() error { return e.Cause }
 
 // InterruptedError is an ErrUnavailable for a call that its caller ended. An operation
 // that is cancelled with it matches Cause even if its outcome is unknown.

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -11,12 +12,22 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// listing collects the keys of a writer's name from a quorum of every range.
+// allSlots is the whole ring.
+var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
+
+// keySelection is the keys under prefix, in spans, whose records name one of stamps. A zero stamp is the writer's own name.
+type keySelection struct {
+	// stamps are listed in turn. A key only passes from an older adoption's name to a newer
+	// one's, so in that order none escapes between two lists.
+	stamps []record.Writer
+	prefix string
+	spans  []ring.Span
+}
+
+// listing collects a selection from a quorum of every range. The ranges proceed independently.
 type listing struct {
 	writer *Writer
-	// adopted is wire.ListOwned.Adopted.
-	adopted record.Writer
-	prefix  string
+	keySelection
 	// visit receives each page. A key can be in several.
 	visit func(keys []string)
 	// done is nil once it has been called.
@@ -28,9 +39,10 @@ type listing struct {
 	ranges []*rangeListing
 }
 
-// rangeListing reads the lists of all voters of one range epoch, and needs any two.
+// rangeListing reads the lists of all voters of one range epoch for one stamp, and needs any two.
 type rangeListing struct {
 	ring.Range
+	stampIndex    int
 	cursors       []listCursor
 	completeCount int
 }
@@ -46,16 +58,44 @@ type listCursor struct {
 // that the writer's name may own. No key of an acknowledged write is missing. Submit
 // a KindResume for each to learn whether the name still owns it.
 //
-// The listing fails with ErrUnavailable if no page arrives for timeout, and with
-// cause if cancel is called first.
+// If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
+// gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
 	stamps := w.listAdoptedStamps(func(record.Adoption) bool { return true })
-	return w.listKeysOf(append(stamps, record.Writer{}), prefix, timeout, done)
+	return w.listSelection(keySelection{append(stamps, record.Writer{}), prefix, allSlots}, timeout, done)
 }
 
-func (w *Writer) startListing(adopted record.Writer, prefix string, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
-	l := &listing{writer: w, adopted: adopted, prefix: prefix, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
-	l.addRanges(ring.Span{Last: ring.SlotCount - 1})
+// ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
+func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	return w.listSelection(missing.selection, timeout, done)
+}
+
+func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
+	var keys []string
+	return w.startListing(selection, timeout, func(page []string) { keys = append(keys, page...) }, func(err error) {
+		var missingSpans []ring.Span
+		if missing, isMissing := errors.AsType[*MissingRangesError](err); isMissing {
+			missingSpans = missing.Spans
+		} else if err != nil {
+			done(nil, err)
+			return
+		}
+		slices.Sort(keys)
+		// A range that has merged since may reach beyond the selection.
+		done(slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !ContainsKey(selection.spans, key) || ContainsKey(missingSpans, key) }), err)
+	})
+}
+
+// ContainsKey reports whether the slot of key is in one of spans.
+func ContainsKey(spans []ring.Span, key string) bool {
+	return slices.ContainsFunc(spans, func(span ring.Span) bool { return span.Contains(ring.HashKey(key)) })
+}
+
+func (w *Writer) startListing(selection keySelection, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
+	l := &listing{writer: w, keySelection: selection, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
+	for index := 0; index < len(l.spans) && len(l.stamps) > 0; index++ {
+		l.addRanges(l.spans[index])
+	}
 	w.dispatcher.loop.Defer(l.requestMissingPages)
 	return l.finish
 }
@@ -63,15 +103,19 @@ func (w *Writer) startListing(adopted record.Writer, prefix string, timeout time
 // addRanges adds the current ranges that overlap span.
 func (l *listing) addRanges(span ring.Span) {
 	for _, placement := range l.writer.dispatcher.session.GetRing().Ranges {
-		if !placement.Overlaps(span) || slices.ContainsFunc(l.ranges, func(other *rangeListing) bool { return other.Epoch == placement.Epoch }) {
-			continue
+		if placement.Overlaps(span) && !slices.ContainsFunc(l.ranges, func(other *rangeListing) bool { return other.Epoch == placement.Epoch }) {
+			l.addRange(placement, 0)
 		}
-		added := &rangeListing{Range: placement}
-		for _, id := range placement.Voters {
-			added.cursors = append(added.cursors, listCursor{node: id})
-		}
-		l.ranges = append(l.ranges, added)
 	}
+}
+
+func (l *listing) addRange(placement ring.Range, stampIndex int) *rangeListing {
+	added := &rangeListing{Range: placement, stampIndex: stampIndex}
+	for _, id := range placement.Voters {
+		added.cursors = append(added.cursors, listCursor{node: id})
+	}
+	l.ranges = append(l.ranges, added)
+	return added
 }
 
 func (l *listing) removeRange(removed *rangeListing) {
@@ -79,10 +123,22 @@ func (l *listing) removeRange(removed *rangeListing) {
 }
 
 func (l *listing) finish(err error) {
-	if done := l.done; done != nil {
-		l.done = nil
-		done(err)
+	done := l.done
+	if done == nil {
+		return
 	}
+	if l.done = nil; errors.Is(err, session.ErrUnavailable) && len(l.ranges) > 0 {
+		missing := &MissingRangesError{Cause: err, selection: l.keySelection}
+		for _, listed := range l.ranges {
+			for _, span := range l.spans {
+				if span.Overlaps(listed.Span) {
+					missing.Spans = append(missing.Spans, ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)})
+				}
+			}
+		}
+		missing.selection.spans, err = missing.Spans, missing
+	}
+	done(err)
 }
 
 // requestMissingPages runs periodically. It restarts ranges whose epoch has ended,
@@ -95,9 +151,11 @@ func (l *listing) requestMissingPages() {
 	case l.writer.stopCause != nil:
 		l.finish(l.writer.stopCause)
 		return
+	case len(l.ranges) == 0:
+		l.finish(nil)
+		return
 	case d.loop.Now()-l.progressAt > l.timeout:
-		err := fmt.Errorf("%w: no quorum listed slots %d-%d within %v", session.ErrUnavailable, l.ranges[0].First, l.ranges[0].Last, l.timeout)
-		l.finish(l.writer.dispatcher.session.Explain(err))
+		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
 		return
 	}
 	for _, listed := range slices.Clone(l.ranges) {
@@ -107,20 +165,24 @@ func (l *listing) requestMissingPages() {
 		}
 	}
 	for _, listed := range l.ranges {
-		for index := range listed.cursors {
-			if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete {
-				l.requestPage(listed, cursor)
-			}
-		}
+		l.requestRangePages(listed)
 	}
 	d.loop.After(controlRetryDelay, l.requestMissingPages)
+}
+
+func (l *listing) requestRangePages(listed *rangeListing) {
+	for index := range listed.cursors {
+		if cursor := &listed.cursors[index]; !cursor.isOutstanding && !cursor.isComplete {
+			l.requestPage(listed, cursor)
+		}
+	}
 }
 
 func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	cursor.isOutstanding = true
 	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
 		return &wire.ListOwned{
-			RequestID: requestID, Writer: l.writer.identity, Adopted: l.adopted, RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+			RequestID: requestID, Writer: l.writer.identity, Adopted: l.stamps[listed.stampIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
@@ -152,7 +214,9 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	}
 	cursor.isComplete = true
 	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
-		l.removeRange(listed)
+		if l.removeRange(listed); listed.stampIndex+1 < len(l.stamps) {
+			l.requestRangePages(l.addRange(listed.Range, listed.stampIndex+1))
+		}
 	}
 	if len(l.ranges) == 0 {
 		l.finish(nil)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,3 +113,34 @@ type openCall struct{ hasReply bool }
 
 func (c *openCall) HandleMessage(eventloop.Connection, wire.Message) { c.hasReply = true }
 func (*openCall) HandleClose(eventloop.Connection, error)            {}
+
+// A pause stops the commits of every range, and no cut can follow it while one range cannot decide a commit.
+func TestExportPausesNoCommitWhileARangeIsStuck(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		l := s.newLedger()
+		owner := s.startTeller(l, "owner")
+		s.saveBalances(owner, 1, -1)
+		s.HoldMessages(func(_, _ string, message wire.Message) bool {
+			exchange, isExchange := message.(*wire.Exchange)
+			_, isFetchReply := message.(*wire.FetchReply)
+			return isFetchReply || isExchange && len(exchange.Proposals) > 0
+		})
+		stuck := owner.startBalances(2, -2)
+		s.requireThat("an intent on every voter", func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !s.getState(m).GetNewest().IsIntent() })
+		})
+		pauseCount := 0
+		s.onDelivery = func(_, _ string, message wire.Message) {
+			if command, isCommand := message.(*wire.SnapshotCommand); isCommand && command.Action == wire.SnapshotPause {
+				pauseCount++
+			}
+		}
+		backups := startExporter(s.cluster)
+		s.advanceTime(700 * millisecond)
+		require.Equal(s.t, history.Never, stuck.End)
+		require.Zero(s.t, pauseCount)
+		s.Heal()
+		backups.finishBackups()
+		l.checkCuts(backups.cuts)
+	})
+}

@@ -64,7 +64,7 @@ func (m *market) listItems() {
 	timeout := pickElement(c.random, 0, drawDuration(c.random, 0, 4*millisecond))
 	m.submitCall(m.seller, history.Put, keys, ttl, timeout, func(err error) {
 		switch {
-		case errors.Is(err, writer.ErrNotOwner):
+		case errors.Is(err, writer.ErrNotOwner) && !c.hasAcceptedLoss:
 			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
 		case err == nil && ttl != shortTTL && c.random.IntN(2) == 0:
 			m.sellItem(pickElement(c.random, keys...))
@@ -79,7 +79,7 @@ func (m *market) sellItem(key string) {
 	m.saveCall(m.buyer, history.Force, key, func() {
 		m.saveCall(m.buyer, history.Delete, key, func() {
 			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
-				if err == nil {
+				if err == nil && !c.hasAcceptedLoss {
 					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
 				}
 				c.counts[Sales]++

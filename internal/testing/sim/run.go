@@ -34,9 +34,10 @@ func Run(seed uint64, options Options) Result {
 		load := startWorkload(c)
 		faults := startFaults(c, load)
 		var accounts *ledger
-		if seed%3 == 0 {
+		switch seed % 3 {
+		case 0:
 			accounts = startLedger(faults)
-		} else if seed%3 == 1 {
+		case 1:
 			startMarket(c, load)
 		}
 		var backups *exporter

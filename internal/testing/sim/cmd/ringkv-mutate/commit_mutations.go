@@ -23,5 +23,6 @@ var commitMutations = []mutation{
 	newMutation("commit-published-during-reconcile", "view/groups.go", "return p.phase == phaseFollowing && !slices", "return true || !slices"),
 	newMutation("commit-overlaid-without-previous", "view/groups.go", "held == saved.Link.Previous ||", "true ||"),
 	newMutation("commit-overlaid-by-plain-read", "view/get.go", " && !v.mayFollowCommit(saved)", ""),
-	newMutation("commit-intent-is-exported", "cut/participant.go", "p.omitIntentRanges(p.listVotedRanges())", "p.listVotedRanges()"),
+	newMutation("commit-pause-waits-for-a-stuck-range", "cut/pause.go", "c.startRound(links, decided)", "next()"),
+	newMutation("commit-intent-is-exported", "cut/participant.go", "omitRanges(p.listVotedRanges(), p.host.ListIntents())", "p.listVotedRanges()"),
 }

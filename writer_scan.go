@@ -1,0 +1,254 @@
+package ringkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+const (
+	// A scan acquires between minScanWindow and maxScanWindow keys at once, as many as
+	// fit in scanWindowBytes at the size of the largest recent value.
+	minScanWindow, maxScanWindow, scanWindowBytes = 4, 256, 8 << 20
+	// maxRangeDelay is how long one range may keep a scan from the keys of the others.
+	maxRangeDelay = time.Second
+)
+
+// Scan acquires the keys under prefix that this name owns, and yields those that have a value. A restarted process
+// loads its state with it. It misses no key of a write that a predecessor was told is saved.
+//
+// The keys come in key order, except that those of a range that is over a second late come last. If a range has no
+// quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Any other error ends it at once.
+func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		scan := keyScan{writer: w, yield: yield}
+		err := scan.run(ctx, func(timeout time.Duration) ([]string, error) {
+			if len(prefix) > MaxKeyBytes {
+				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
+			}
+			return callLoop(ctx, w.client, func(done func([]string, error)) func(error) { return w.core.ListKeys(prefix, timeout, done) })
+		})
+		if err != nil {
+			yield(Item{}, fmt.Errorf("scan %.64q: %w", prefix, err))
+		}
+	}
+}
+
+// Adopt fences the Writer of name that has epoch, even under a live lease, and takes all of its keys, with those
+// that its name has adopted. It yields the keys that have a value, and ends, as [Writer.Scan] does.
+//
+// The controller decides once: any other caller gets ErrFenced and no key, and so does a call after the name was
+// opened again. That error does not fence w. A later Writer of name owns none of the keys. They belong to the name
+// of w even if the sequence ends early, and a repeated call yields the rest. [Writer.Scan] yields them all.
+func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		// A key that was acquired and not yielded names w, so the next listing would miss it.
+		target := record.Writer{Name: name, Epoch: epoch}
+		scan := keyScan{writer: w, yield: yield, isInherited: true, keys: w.swapUnyieldedKeys(target, nil)}
+		defer func() { w.swapUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...)) }()
+		err := scan.run(ctx, func(timeout time.Duration) ([]string, error) {
+			if name == w.Name() {
+				return nil, errors.New("a writer cannot adopt its own name; use Scan")
+			}
+			ctx, cancel := w.client.applyTimeout(ctx)
+			defer cancel()
+			return callLoop(ctx, w.client, func(done func([]string, error)) func(error) { return w.core.Adopt(target, timeout, done) })
+		})
+		if err != nil {
+			yield(Item{}, fmt.Errorf("adopt epoch %d of writer %.64q: %w", epoch, name, err))
+		}
+	}
+}
+
+// swapUnyieldedKeys stores keys for the next Adopt of target, and returns those stored before.
+func (w *Writer) swapUnyieldedKeys(target record.Writer, keys []string) []string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	previous := w.unyieldedKeys[target]
+	if delete(w.unyieldedKeys, target); len(keys) > 0 {
+		w.unyieldedKeys[target] = keys
+	}
+	return previous
+}
+
+// keyScan is one pass of Scan or Adopt. It acquires the listed keys that the name owns, and yields those with a value.
+type keyScan struct {
+	writer      *Writer
+	yield       func(Item, error) bool
+	isInherited bool
+	// keys holds those that remain, and window the acquisitions of the first of them.
+	keys   []string
+	window []*Future
+	// windowSize grows from zero with each key, while largestBytes decays.
+	windowSize, largestBytes int
+	// missing has the ranges that were given up, and skippedKeys what was listed in them.
+	missing     writer.MissingRangesError
+	skippedKeys []string
+}
+
+var errScanStopped = errors.New("the caller stopped the scan")
+
+// run calls list with a short timeout, and lists the late ranges again once it has yielded the others.
+func (s *keyScan) run(ctx context.Context, list func(timeout time.Duration) ([]string, error)) error {
+	client := s.writer.client
+	defer func() {
+		for _, future := range s.window {
+			future.Cancel()
+		}
+	}()
+	keys, err := list(min(maxRangeDelay, client.config.Timeout))
+	late, err := s.resumeListedKeys(ctx, keys, err)
+	if late != nil && err == nil && ctx.Err() == nil {
+		keys, err = callLoop(ctx, client, func(done func([]string, error)) func(error) {
+			return s.writer.core.ListMissingKeys(late, client.config.Timeout, done)
+		})
+		late, err = s.resumeListedKeys(ctx, keys, err)
+	}
+	if late != nil {
+		s.missing.Spans, s.missing.Cause = append(s.missing.Spans, late.Spans...), late.Cause
+	}
+	switch {
+	case errors.Is(err, errScanStopped):
+		return nil
+	case err != nil || len(s.missing.Spans) == 0:
+		return err
+	case ctx.Err() != nil:
+		s.missing.Cause = writer.InterruptedError{Cause: ctx.Err()}
+	}
+	return &s.missing
+}
+
+// resumeListedKeys acquires the result of a listing, and returns the ranges that it lacks.
+func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError error) (late *writer.MissingRangesError, err error) {
+	late, isPartial := errors.AsType[*writer.MissingRangesError](listError)
+	if listError != nil && !isPartial {
+		return nil, listError
+	}
+	// The keys that an earlier Adopt left wait for their range's list too.
+	keys, s.keys = slices.Compact(slices.Sorted(slices.Values(slices.Concat(keys, s.keys, s.skippedKeys)))), nil
+	s.skippedKeys = nil
+	for _, key := range keys {
+		if isPartial && writer.ContainsKey(late.Spans, key) || writer.ContainsKey(s.missing.Spans, key) {
+			s.skippedKeys = append(s.skippedKeys, key)
+		} else {
+			s.keys = append(s.keys, key)
+		}
+	}
+	for len(s.keys) > 0 && err == nil {
+		s.fillWindow(max(s.windowSize, minScanWindow))
+		if s.window[0].isDone.Load() || s.awaitFirstKey(ctx) {
+			err = s.yieldFirstKey()
+		}
+	}
+	return late, err
+}
+
+func (s *keyScan) fillWindow(size int) {
+	for len(s.window) < min(size, len(s.keys)) {
+		s.window = append(s.window, s.writer.submit(writer.Operation{Kind: writer.KindResume, Key: s.keys[len(s.window)], IsInherited: s.isInherited}))
+	}
+}
+
+// awaitFirstKey reports whether the first acquisition is complete. If another range has overtaken
+// it for maxRangeDelay, it moves the incomplete keys of its range to the end instead. If it times out, it skips the stalled ranges.
+func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
+	first, timeout := s.window[0], time.After(s.writer.client.config.Timeout)
+	ticker := time.NewTicker(maxRangeDelay)
+	defer ticker.Stop()
+	var stalledKeys []string
+	for isOvertaken := false; ; {
+		select {
+		case <-first.Done():
+			if err := first.result.Err; stalledKeys != nil && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown)) {
+				s.skipRanges(stalledKeys, fmt.Errorf("%w: %s", ErrUnavailable, err.Error()))
+				return false
+			}
+			return true
+		case <-ctx.Done():
+			s.skipRanges(s.keys, writer.InterruptedError{Cause: ctx.Err()})
+			return false
+		case <-timeout:
+			stalledKeys = s.listIncompleteKeys()
+			first.cancelAtTimeout(ctx)
+		case <-ticker.C:
+			spans := s.findSpans(s.keys[:1])
+			if isOvertaken {
+				late := s.removeIncompleteKeys(spans)
+				s.keys = append(s.keys, late...)
+				return false
+			}
+			if index := slices.IndexFunc(s.keys, func(key string) bool { return !writer.ContainsKey(spans, key) }); index < maxScanWindow {
+				s.fillWindow(index + 1)
+			}
+			isOvertaken = slices.ContainsFunc(s.window, func(other *Future) bool { return other.isDone.Load() && !writer.ContainsKey(spans, other.operation.Key) })
+		}
+	}
+}
+
+// skipRanges gives up the ranges of keys.
+func (s *keyScan) skipRanges(keys []string, cause error) {
+	spans := s.findSpans(keys)
+	s.skippedKeys = append(s.skippedKeys, s.removeIncompleteKeys(spans)...)
+	s.missing.Spans, s.missing.Cause = append(s.missing.Spans, spans...), cause
+}
+
+// listIncompleteKeys returns the keys of the window that are not acquired yet.
+func (s *keyScan) listIncompleteKeys() (keys []string) {
+	for _, future := range s.window {
+		if !future.isDone.Load() {
+			keys = append(keys, future.operation.Key)
+		}
+	}
+	return keys
+}
+
+func (s *keyScan) yieldFirstKey() error {
+	item, err := newAcquiredItem(s.window[0].result)
+	if err != nil && (!errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied)) {
+		return err
+	}
+	s.window[0] = nil
+	s.keys, s.window = s.keys[1:], s.window[1:]
+	s.largestBytes = max(len(item.Value), s.largestBytes-s.largestBytes/maxScanWindow, 1)
+	s.windowSize = min(s.windowSize+2*minScanWindow, maxScanWindow, scanWindowBytes/s.largestBytes)
+	if item.Found && !s.yield(item, nil) {
+		return errScanStopped
+	}
+	return nil
+}
+
+// findSpans returns the ranges of keys.
+func (s *keyScan) findSpans(keys []string) (spans []ring.Span) {
+	var current *ring.Ring
+	s.writer.client.loop.Call(func() { current = s.writer.client.session.GetRing() })
+	for _, key := range keys {
+		if !writer.ContainsKey(spans, key) {
+			spans = append(spans, current.FindRange(ring.HashKey(key)).Span)
+		}
+	}
+	return spans
+}
+
+// removeIncompleteKeys removes and returns the keys of spans, except those that are acquired already.
+func (s *keyScan) removeIncompleteKeys(spans []ring.Span) (removed []string) {
+	keys, window := s.keys, s.window
+	s.keys, s.window = nil, nil
+	for index, key := range keys {
+		isStarted := index < len(window)
+		if !writer.ContainsKey(spans, key) || isStarted && window[index].isDone.Load() && window[index].result.Err == nil {
+			if s.keys = append(s.keys, key); isStarted {
+				s.window = append(s.window, window[index])
+			}
+		} else if removed = append(removed, key); isStarted {
+			window[index].Cancel()
+		}
+	}
+	return removed
+}
