@@ -61,3 +61,17 @@ reading in parallel gains little; its gain on separate machines was not measured
 12,000 simulator seeds completed 18,785 backups with no violation. The planted bug "omit pending records" survived 3,000 seeds, and "hold no
 input" and "ignore dialed connections" were caught only by a directed test, with a chain of writes and a delayed coordinator. The random workload rarely
 puts two dependent writes inside a hold. A longer run found that an export retried for ever when its only copy of an overwritten value was corrupt.
+
+## Adoptions
+
+An adoption changes no record, so a cut in the middle of one had some keys of a player under each name, and a backup has no table of adoptions. Storing the table needs a
+new format. Instead `export` reads it after the cut, and writes the adopter's name. Any later table also gives whole owners, as long as all pages use the same one. So the ID in a partial
+file is the cut's ID combined with a digest of the table, and an export that resumes after another adoption starts over.
+
+Without a controller leader for 10 s the export goes on, with a warning. Refusing would deny a backup to the cluster that needs it most.
+
+## A range that cannot decide its commits
+
+Every attempt paused all commits for 2 s, waiting for intents that two cut-off voters could not decide. Commits to healthy ranges fell by 96%. A backoff between attempts would have left
+the 2 s pauses. Each node now first shows, without a pause, that its present intents get decided, and omits a range in which one stays for 2 s. In the same outage, healthy ranges
+saved 6,625 commits in 15 s during the export and 6,354 before it, with a slowest of 22 ms.

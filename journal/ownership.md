@@ -75,3 +75,50 @@ A writer keeps a hash of each evicted key that it has owned, so that `Put` does 
 a forced acquisition, so it kept those hashes for ever. No bounded memory can keep the rule for every key. A Bloom filter would refuse new keys,
 and a fixed number of hashes would drop the rule for keys that the writer still owns. Instead, when the set has doubled, the writer lists its
 name's keys through the owner index, and forgets the rest one sweep later. After 100,000 such keys with a cache of 1,000, the heap had grown by 2 bytes for each.
+
+## Own expiry, or another owner's delete
+
+Both leave a key absent, and after 10 s a purge leaves no record of which it was. The writer had one flag, "was owned", which a TTL cleared. So a seller
+created a listing again that a buyer had taken and deleted. And a put of unknown outcome left the flag set although it had a TTL, so the only writer was refused for good.
+
+| option | why not, or why |
+|---|---|
+| Decide by the tombstone's expiry ID | No answer after the purge, which a partition of 10 s reaches. It also refuses a lock that expired and that another writer then took and deleted |
+| Keep such tombstones while their writer lives | One for each sale or each expiry, without a bound, and a new field on disk |
+| Nodes tell an owner that its key was taken | Lost exactly when the owner is cut off |
+| **The writer's claim ends at the earliest deadline of what it has sent** | Chosen. An expiry is never early, so before that time only another owner can have deleted the key |
+
+After the deadline the key would be gone in any case, and the writer may create it. Two things still refuse it then: having seen another owner's record in time,
+and a tombstone in the very next generation, since an expiry would have taken that one. What stays undecidable is a key that was taken, deleted and purged, and is next written after its deadline.
+
+The clock decides only who may create an absent key. No saved write depends on it.
+
+An acquisition keeps a deadline that the acquirer does not know, so a restarted seller had no claim. It now asks the voters for the remaining TTL, and takes the
+least. Nodes of the last release cannot answer, and the claim then ends at once. If the voter with the earliest deadline does not answer, the claim outlasts the expiry by the
+difference between two replicas' deadlines. The tombstone's ID covers the first 10 s of that.
+
+## A refused group acquisition
+
+Each member ran phase 1 by itself. A node refuses an owned member without a promise, but an absent one got its promise, and so preempted the owner's release of the same
+group, again with every retry. With 2 ms flushes the release failed after 10 s. It now takes 20 to 24 ms, against 12 to 26 ms for a group with no absent key.
+
+| option | why not, or why |
+|---|---|
+| Remember the member that was refused, and try it first | The first attempt still preempts |
+| Run the members' phase 1 in turn | An absent member may come first, and it costs a sync for each |
+| A plain read first | It sends every value twice |
+| **Read the headers first** | Chosen. One round trip with no disk. It is only a hint for the order, so it needs no barrier and may be stale |
+
+A node also no longer starts phase 1 over another writer's pending release or acquisition. It waits for a barrier, which settles that.
+
+## One unavailable range
+
+`Scan` and `Adopt` listed every range before they yielded a key. With 7 of 8 ranges up they now yield 178 of 200 keys, where they yielded none.
+
+| option | why not, or why |
+|---|---|
+| Wait for the whole timeout, then yield the rest in order | Every zone starts 10 s late |
+| Give up on a range after a second | A short outage, which a scan used to outlast, becomes an error |
+| **Yield the others after a second, and then wait for the late range** | Chosen. Only its keys leave the order, and keys with one tag stay together |
+
+A range can also list its keys and not save them, so the acquisitions follow the same rule. A range counts as late only if another has overtaken it, or slow disks would reorder every scan.
