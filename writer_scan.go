@@ -187,7 +187,9 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 			if index := slices.IndexFunc(s.keys, func(key string) bool { return !writer.ContainsKey(spans, key) }); index < maxScanWindow {
 				s.fillWindow(index + 1)
 			}
-			isOvertaken = slices.ContainsFunc(s.window, func(other *Future) bool { return other.isDone.Load() && !writer.ContainsKey(spans, other.operation.Key) })
+			isOvertaken = slices.ContainsFunc(s.window, func(other *Future) bool {
+				return other.isDone.Load() && !writer.ContainsKey(spans, other.operation.Key)
+			})
 		}
 	}
 }
