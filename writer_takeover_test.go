@@ -1,6 +1,7 @@
 package ringkv_test
 
 import (
+	"context"
 	"fmt"
 	"iter"
 	"slices"
@@ -248,6 +249,14 @@ func TestUnavailableRangeHoldsUpOnlyItsOwnKeys(t *testing.T) {
 	})
 	require.IsIncreasing(t, requireAvailableKeys(keys[2*keyCount:], owners["late"].Scan(t.Context(), ""), func() {}))
 	adopted := requireAvailableKeys(keys[:keyCount], rescuer.Adopt(t.Context(), "dead", owners["dead"].Epoch()), func() {})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var lastError error
+	for _, lastError = range owners["late"].Scan(ctx, "") {
+		cancel()
+	}
+	require.ErrorIs(t, lastError, ringkv.ErrUnavailable)
+	require.ErrorIs(t, lastError, context.Canceled)
 
 	for _, index := range stoppedIndexes {
 		require.NoError(t, cluster.StartNode(index))
