@@ -31,3 +31,27 @@ three would show a loss of a third of some keys whenever a node is down; the nod
 The server renders all of the page, and a script patches the DOM from the next rendering. That keeps one template and one place that escapes
 text. Replacing `innerHTML` would reset the selection and the tables' scroll positions. Moving a row ends a selection too, so the other
 rows move around a selected one.
+
+## The page during faults
+
+The first version was right only while nothing failed.
+
+**Reader lag** was each node's estimate from its open streams. With two voters paused, the view has no stream half of the time, so the page showed 20 ms for a view
+that was 10 to 70 s behind. No node can tell such a view from one that has found another source. Each client now sends its own lag to three nodes each second.
+Silence counts as lag only if all of those nodes that answer agree, since otherwise it is a node that is cut off. A reader whose connection timed out stays for five minutes.
+
+**Saved writes** were the sum over the origins that answer now, aligned by index, so a node that failed took its share out of the past too.
+
+| option | verdict |
+|---|---|
+| The page's node keeps what it has shown | Needed once all voters of a range have restarted, but on call the page is opened after the failure |
+| Each node polls all others all the time | A million requests for each point at 1,000 nodes |
+| **Each voter counts its ranges' saved records, and the merge takes their median** | Chosen, with the first. It costs one increment for each record, and any one voter tells the whole range |
+
+Points are aligned by age, and a node drops a point that spans its own pause.
+
+In Chromium, on 6 real nodes under 800 writes/s with two neighbors paused for 24 s, the page showed 700 writes/s, and from the second sample on its lag was 2 to 3 s behind the view's own.
+A page opened on another node after both had restarted still showed the drop.
+
+That run also found a fault that no test had. Once plain reads were counted, the agent's readiness reads of random keys were all of them, and so
+outranked every written key by share. Reads now rank as a share of reads and writes together.

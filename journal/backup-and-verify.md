@@ -40,3 +40,20 @@ The design had a restore raise the cluster's incarnation, because restored versi
 instead: `Put` for a new key, and `Acquire` first for an existing one. Versions only rise, views see the changes as any others,
 and no client reloads, so a bulk load can run beside the game. The price is that version numbers are not preserved, and that
 each owner's name is opened, which would fence a live process; import therefore checks the names first.
+
+An import of 300,000 keys and 858 MiB into 4 nodes, killed once and resumed, took 17.5 s.
+
+## An import that fences nobody
+
+Opening each owner's name had two costs that the check did not cover. Restoring one player needed `--force`, which fenced the zone that once had the player,
+with all its other players. And a stopped agent came back fenced, because the import's epoch looked like a successor's.
+
+| option | verdict |
+|---|---|
+| Write under one name, with another as the record's owner | Fences nobody, but nodes refuse such a record, and a credential for `zone-*` could no longer `put` |
+| Share the owner's current epoch | A closed or lapsed epoch is fenced at the nodes |
+| **Mark a tool's open, so that `IfEpoch` ignores it** | Chosen for `import`, `put`, `delete` and `release` |
+| **`--released`: write with no owner** | Chosen for a running game. It asks only whether a key's present owner is connected |
+
+Keys that are not strings were skipped with a count and exit code 0, which a migration script never reads. Letting `--force` permit that would have made an
+operator accept fencing in order to skip a hash, so it has its own flag.

@@ -57,3 +57,8 @@ Eight runs with only one or neither change ended before their restarts had, at l
 never ready again. In the traced one, above, no view's barrier completed for 35 s, and cursors fell out of the retained log. My guess was that a pull of
 1,024 keys never drains once its round takes a few hundred milliseconds. Both had the old view and the new node, so the larger slices may have added to the load.
 A directed test then reproduced that ceiling, and the page now grows; see [write-path.md](write-path.md). The overloaded runs were not repeated.
+
+## A rolling restart under load
+
+Each of 6 nodes was restarted twice under 15,000 writes/s, each as soon as the last was ready (`workloads/faults/rolling-restart.json`, `--data-share 0.01`).
+In four runs on a shared 32-vCPU machine with a load average of 45 to 85, no write failed, and the highest lag of any view was 0.7 to 1.8 s.

@@ -48,3 +48,14 @@ Each of three nodes had a version 1 cgroup of 256 MiB without swap, and no flag.
 
 Nothing needed a fix. Version 1 leaves socket buffers out of the limit, and version 2, which we could not run, counts them. With version 1's
 separate socket accounting turned on, they peaked at 15 MiB for a node. The sum of the two peaks, 244 MiB, would fit with little to spare.
+
+## The shares at commit 64074c6
+
+| use | at 256 MiB | at 4 GiB | past its share |
+|---|---|---|---|
+| Store | 61 MiB | 2,509 MiB | The cache shrinks, an export fails, and new keys are refused |
+| Send queues and partly received messages | 24 MiB | 168 MiB | Clients that hold more than the average are disconnected |
+| Waiting writes; open small writes; open large writes | 8 MiB each | 56; 32; 32 MiB | Refused as overloaded |
+| Reads that wait for the disk | 8 MiB | 56 MiB | The same |
+| Watched keys and prefixes | 105,000 | 1.7 million | Further watches are refused |
+| Unsent changes of slow views | 52,000 | 367,000 | The slowest views reload |

@@ -142,7 +142,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
 	if len(unproven) > 0 {
-		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(silentVoters))
+		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
 }
@@ -170,15 +170,18 @@ func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]boo
 	for index, problem := range status.Problems {
 		if strings.HasSuffix(problem, "--accept-data-loss") && !mayNeedRecovery {
 			finding, _, _ := strings.Cut(problem, ": ")
-			status.Problems[index] = finding + ", but the nodes that are needed run: check the network between them, and that they run one release"
+			status.Problems[index] = finding + ", although enough nodes run: unless another line names the cause, check the network between them"
 		} else if strings.Contains(problem, " once with --") && countSilent(controllers) == 0 {
 			finding, _, _ := strings.Cut(problem, ": ")
-			status.Problems[index] = finding + ": they run, so check the network between them, and that they run one release"
+			status.Problems[index] = finding + ": they run, so check the network between them"
 		}
 	}
 }
 
-func adviseOnUnwritableRanges(silentVoters []string) string {
+func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []string) string {
+	if len(silentVoters) == 0 && slices.ContainsFunc(unwritable, func(current *wire.RangeStatus) bool { return len(current.Voters) < ring.QuorumSize }) {
+		return "one voter is left, and another node must copy its data first: add a node if none is doing that"
+	}
 	if len(silentVoters) == 0 {
 		return "their voters run, but are starting, cut off from each other, or have full or stalled disks; keep them running"
 	}
