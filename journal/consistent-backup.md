@@ -76,5 +76,7 @@ Every attempt paused all commits for 2 s, waiting for intents that two cut-off v
 the 2 s pauses. Each node now first shows, without a pause, that its present intents get decided, and omits a range in which one stays for 2 s. In the same outage, healthy ranges
 saved 6,625 commits in 15 s during the export and 6,354 before it, with a slowest of 22 ms.
 
+## An export under load, at commit 64074c6
+
 Under 8,500 writes/s, an export of 1.4 GB took 12.6 to 14.6 s in three runs, and visible p99 in its worst second was 40 to 59 ms, against 11 to 15 ms outside it.
 Three nodes, the clients and the export shared one 8-vCPU virtual machine and its disk (`workloads/variants/peak-backup.json`, `--storage-nodes 3 --duration 26`).

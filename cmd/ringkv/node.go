@@ -81,6 +81,7 @@ func runNode(ctx context.Context, config server.Config) error {
 		return err
 	}
 	go limitHeapGrowth(ctx)
+	go config.Credentials.WatchExpiry(ctx)
 	config.Logger.Info("node started", "listen", config.ListenAddress, "data_dir", config.DataDirectory,
 		"memory_bytes", config.MemoryBytes, "version", formatVersion())
 	select {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"net"
 	"os/exec"
@@ -127,4 +128,23 @@ func TestImportFromValkeyClusterReadsTheDatabaseOfTheURL(t *testing.T) {
 	require.Equal(t, expectedExitCode, cluster.run("import", "--writer", "zone", "--from", "redis://:"+valkeyPassword+"@"+source.Options().Addr+"/3").waitForExit())
 	cluster.requireConvergence()
 	require.Equal(t, expected, cluster.readAll())
+}
+
+func TestImportRefusesKeysThatTheIndexCannotHold(t *testing.T) {
+	t.Parallel()
+	source, cluster := startValkey(t), startCluster(t, 3, "")
+	cluster.nodes[0].kill()
+	cluster.startNode(cluster.nodes[0], "--memory-bytes", "256MiB")
+	cluster.getStatus("--wait")
+	for batch := range 50 {
+		values := map[string]string{}
+		for index := range 1000 {
+			values[fmt.Sprintf("player/%02d/%01000d", batch, index)] = "1"
+		}
+		require.NoError(t, source.MSet(t.Context(), values).Err())
+	}
+	arguments := []string{"import", "--released", "--from", "redis://:" + valkeyPassword + "@" + source.Options().Addr}
+	cluster.run(arguments...).requireFailure("node " + cluster.nodes[0].address + " needs")
+	require.Empty(t, cluster.readAll())
+	require.Contains(t, cluster.run(append(arguments, "--prefix", "player/07/")...).requireSuccess(), "imported 1000 keys")
 }

@@ -70,6 +70,9 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 		}
 		fmt.Fprintln(stdout, "  -", printable.Quote(problem))
 	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintln(stdout, "  - warning:", printable.Quote(warning))
+	}
 	rows := []string{"", "NODE\tSTATE\tRACK\tSHARE\tSTORED\tFREE\tLAG\tCONTROLLER"}
 	for _, member := range status.Nodes {
 		rows = append(rows, formatNodeRow(member, status.Leader))

@@ -119,6 +119,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := credentials.CheckListenAddress(config.ListenAddress, config.IsInsecure); err != nil {
 		return err
 	}
+	watchContext, stopWatch := context.WithCancel(ctx)
+	defer stopWatch()
+	go credentials.WatchExpiry(watchContext)
 	// Listening comes first, so that an agent that cannot start fences no running one.
 	listener, address, err := openListener(config.ListenAddress)
 	if err != nil {

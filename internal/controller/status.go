@@ -158,6 +158,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 		if answer := l.findAnswer(node.ID); answer != nil {
 			usage := l.getRecord(node.ID).session.usage
 			node.IndexBytes, node.IndexLimitBytes, node.OverdueKeyCount = usage.IndexBytes, usage.IndexLimitBytes, usage.OverdueKeyCount
+			node.CredentialExpiry = usage.CredentialExpiry
 			node.HasAnswered, node.IsDiskFull, node.IsIndexFull = true, answer.Report.IsDiskFull, answer.Report.IsIndexFull || usage.IndexBytes > usage.IndexLimitBytes
 			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
 			for _, report := range answer.Report.Ranges {

@@ -44,6 +44,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
+	// GetCredentialExpiry, if set, gives the time that status shows. It must not block.
+	GetCredentialExpiry func() time.Time
 	// OnWrite, if set, observes each record that a client asks to write.
 	OnWrite func(connection eventloop.Connection, key string, byteCount int)
 	// SavedCounts, if set, is incremented for each record that becomes saved in a slot in which the node votes.
@@ -286,6 +288,9 @@ func (n *Node) GetReport() controller.Report {
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(),
 		Usage: wire.NodeUsage{IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, OverdueKeyCount: n.replica.GetStats().OverdueKeys},
+	}
+	if n.config.GetCredentialExpiry != nil {
+		report.Usage.CredentialExpiry = n.config.GetCredentialExpiry()
 	}
 	for _, status := range n.replica.GetRangeStatuses() {
 		report.Ranges = append(report.Ranges, controller.RangeReport{

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,9 @@ type Credentials struct {
 	current *credentialFile
 	// lastFailure is the last logged reload error, so that each is logged once.
 	lastFailure string
+	// warningTime is when the expiry was last logged. loadedExpiry is that of current.
+	warningTime  time.Time
+	loadedExpiry atomic.Pointer[time.Time]
 }
 
 // credentialFile is one immutable version of the file.
@@ -49,6 +53,7 @@ func Load(path string, logger *slog.Logger) (*Credentials, error) {
 	if credentials.current, err = credentials.readFile(); err != nil {
 		return nil, fmt.Errorf("load credentials %s: %w", path, err)
 	}
+	credentials.checkExpiry()
 	return credentials, nil
 }
 
@@ -89,6 +94,7 @@ func (f *credentialFile) verifyCertificate(certificate *x509.Certificate) (Ident
 func (c *Credentials) reloadFile() *credentialFile {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	defer c.checkExpiry()
 	file, err := c.readFile()
 	if err != nil {
 		if err.Error() != c.lastFailure {
@@ -110,14 +116,6 @@ func (c *Credentials) GetIdentity() Identity {
 		return Identity{}
 	}
 	return c.reloadFile().identity
-}
-
-// GetExpiry returns when the credential expires, which is zero without credentials.
-func (c *Credentials) GetExpiry() time.Time {
-	if c == nil {
-		return time.Time{}
-	}
-	return c.reloadFile().keyPair.Leaf.NotAfter
 }
 
 // RequireRole returns an error if there are credentials and they have none of roles.

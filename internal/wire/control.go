@@ -199,7 +199,9 @@ type ClusterStatus struct {
 	// and caught up. It is true exactly if Problems is empty.
 	IsHealthy bool `json:"healthy"`
 	// Problems says what is wrong, and what an operator can do.
-	Problems    []string `json:"problems"`
+	Problems []string `json:"problems"`
+	// Warnings says what will go wrong unless an operator acts. The reader of a status adds them, by its own clock.
+	Warnings    []string `json:"warnings"`
 	ClusterID   uint64   `json:"cluster_id,string"`
 	RingVersion uint64   `json:"ring_version"`
 	Incarnation uint64   `json:"incarnation"`
@@ -222,9 +224,10 @@ type NodeStatus struct {
 	// IsIndexFull means that the node refuses new keys.
 	IsIndexFull bool `json:"index_full"`
 	// These are those of NodeUsage, or zero for a node that does not send it.
-	IndexBytes      int64 `json:"index_bytes"`
-	IndexLimitBytes int64 `json:"index_limit_bytes"`
-	OverdueKeyCount int   `json:"overdue_keys"`
+	IndexBytes       int64     `json:"index_bytes"`
+	IndexLimitBytes  int64     `json:"index_limit_bytes"`
+	OverdueKeyCount  int       `json:"overdue_keys"`
+	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
 	// SlotCount counts the slots in which the node votes.
 	SlotCount   int   `json:"slot_count"`
 	StoredBytes int64 `json:"stored_bytes"`

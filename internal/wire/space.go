@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes, from format version 3.
 type Space struct {
 	IsDiskFull, IsIndexFull bool
@@ -15,6 +17,8 @@ type NodeUsage struct {
 	IndexLimitBytes int64 `json:"index_limit_bytes"`
 	// OverdueKeyCount counts the keys that were due to expire over 2 s ago.
 	OverdueKeyCount int `json:"overdue_keys"`
+	// CredentialExpiry is zero without credentials.
+	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
 }
 
 // Transcode implements Message.

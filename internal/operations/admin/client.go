@@ -29,7 +29,8 @@ const (
 
 // Client sends operator requests. It is safe for concurrent use.
 type Client struct {
-	addresses []string
+	addresses   []string
+	credentials *security.Credentials
 	// pinnedClusterID is zero unless PinCluster has set it.
 	pinnedClusterID uint64
 	// lastRing is the last result of GetRing. It says which node and cluster each address must lead to.
@@ -47,10 +48,11 @@ type Client struct {
 func NewClient(addresses []string, credentials *security.Credentials) *Client {
 	loop := transport.NewLoop()
 	return &Client{
-		addresses: addresses,
-		loop:      loop,
-		network:   transport.NewNetwork(loop, transport.Config{ClientTLS: credentials.GetClientTLS()}),
-		idleLinks: map[string][]*link{},
+		addresses:   addresses,
+		credentials: credentials,
+		loop:        loop,
+		network:     transport.NewNetwork(loop, transport.Config{ClientTLS: credentials.GetClientTLS()}),
+		idleLinks:   map[string][]*link{},
 	}
 }
 

@@ -120,6 +120,7 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 		return nil, fmt.Errorf("the reply has no status: %s", reply.Message)
 	}
 	c.completeStatus(ctx, reply.Cluster)
+	reply.Cluster.Warnings = c.listWarnings(reply.Cluster)
 	return reply.Cluster, nil
 }
 

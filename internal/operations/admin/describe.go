@@ -1,9 +1,14 @@
 package admin
 
 import (
+	"fmt"
 	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -49,6 +54,26 @@ func DescribeNodeState(status wire.NodeStatus) string {
 	default:
 		return string(status.State)
 	}
+}
+
+// listWarnings names the credentials that expire soon: the first of the nodes', and the client's own. The result is not nil.
+func (c *Client) listWarnings(status *wire.ClusterStatus) []string {
+	isNear := func(expiry time.Time) bool {
+		return !expiry.IsZero() && time.Until(expiry) < security.ExpiryWarningPeriod
+	}
+	describeExpiry := func(expiry time.Time) string {
+		return fmt.Sprintf("expires %s, at %s: renew it with ringkv credentials issue", humanize.Time(expiry), expiry.UTC().Format(time.RFC3339))
+	}
+	warnings := []string{}
+	if expiring := slices.DeleteFunc(slices.Clone(status.Nodes), func(member wire.NodeStatus) bool { return !isNear(member.CredentialExpiry) }); len(expiring) > 0 {
+		first := slices.MinFunc(expiring, func(a, b wire.NodeStatus) int { return a.CredentialExpiry.Compare(b.CredentialExpiry) })
+		warnings = append(warnings, fmt.Sprintf("%d of %d nodes will stop when their credential expires; that of %s %s",
+			len(expiring), len(status.Nodes), first.Address, describeExpiry(first.CredentialExpiry)))
+	}
+	if identity, expiry := c.credentials.GetIdentity(), c.credentials.GetLoadedExpiry(); isNear(expiry) && identity.Role != security.RoleNode {
+		warnings = append(warnings, fmt.Sprintf("this command's credential, %q, %s", identity.Name, describeExpiry(expiry)))
+	}
+	return warnings
 }
 
 // DescribeControllerRole returns "leader", "replica" or "".

@@ -14,6 +14,7 @@ import (
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -59,6 +60,9 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 					return fmt.Errorf("key %q now belongs to writer %q: --force takes it", entry.Key, existing.Owner)
 				}
 				added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
+				if !existing.Found && existing.Owner == "" {
+					added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
+				}
 				mutex.Lock()
 				d.slotGrowths[ring.HashKey(entry.Key)].add(added)
 				if isDisplacing {
@@ -136,7 +140,9 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 		for _, address := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(target.Voters, target.Target)))) {
 			sum := nodeGrowths[address]
 			for _, added := range d.slotGrowths[target.FirstSlot : int(target.LastSlot)+1] {
-				sum.add(added)
+				if sum.add(added); added.indexBytes > 0 {
+					sum.indexBytes += storage.IndexSlotBytes // The slot may have no key yet.
+				}
 			}
 			nodeGrowths[address] = sum
 		}
@@ -146,6 +152,13 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 		if member.HasAnswered && required.diskBytes > member.FreeBytes {
 			return fmt.Errorf("node %s needs at least %s of disk space for the keys, and has %s free",
 				member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
+		}
+		if required.indexBytes > 0 && member.IndexLimitBytes > 0 {
+			required.indexBytes += int64(len(d.checkedNames)) * storage.IndexOwnerBytes
+			if freeBytes := max(0, member.IndexLimitBytes-member.IndexBytes); required.indexBytes > freeBytes {
+				return fmt.Errorf("node %s needs %s of index memory for the new keys, and has %s free: raise --memory-bytes, or add nodes",
+					member.Address, humanize.IBytes(uint64(required.indexBytes)), humanize.IBytes(uint64(freeBytes)))
+			}
 		}
 	}
 	return nil

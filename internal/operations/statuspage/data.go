@@ -54,11 +54,12 @@ type clientRow struct {
 }
 
 func (h *handler) newPageData(status *wire.ClusterStatus, summary activity.Summary) pageData {
-	openCount := min(len(status.Problems), maxOpenProblems)
+	problems := slices.Concat(status.Problems, status.Warnings)
+	openCount := min(len(problems), maxOpenProblems)
 	h.history = activity.ExtendHistory(h.history, summary.History)
 	data := pageData{
 		Address: h.config.Address, Status: status, Verdict: getVerdict(status),
-		Problems: status.Problems[:openCount], MoreProblems: status.Problems[openCount:],
+		Problems: problems[:openCount], MoreProblems: problems[openCount:],
 		Graphs: drawGraphs(h.history, summary.Clients), Handoff: h.handoffs.update(status, time.Now()), Drawing: drawRing(status),
 		Keys:    activity.SelectBusiest(summary.Keys, activity.ByLargestShare, summary.Total, maxTableRows),
 		Clients: selectClients(summary), SilentNodeCount: len(summary.SilentNodes),

@@ -52,7 +52,9 @@ func TestVerdictTellsAMoveFromLostRedundancyFromAnOutage(t *testing.T) {
 	require.Contains(t, getVerdict(status).Text, "routine move")
 	status.Nodes[0].HasAnswered = false
 	require.Equal(t, "Writes work, but 75% of keys have lost redundancy", getVerdict(status).Text)
-	status.Leader = ""
+	status.Nodes[1].IsIndexFull = true
+	require.Contains(t, getVerdict(status).Text, "creating a key fails for 50% of keys")
+	status.Nodes[1].IsIndexFull, status.Leader = false, ""
 	require.Contains(t, getVerdict(status).Text, "no leader")
 	status.Ranges[0].IsWritable = false
 	require.Equal(t, "Outage: writes fail for 25% of keys", getVerdict(status).Text)

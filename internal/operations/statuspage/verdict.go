@@ -21,28 +21,42 @@ type verdict struct {
 func getConditions(status *wire.ClusterStatus) []admin.RangeCondition {
 	isWorking := map[string]bool{}
 	for _, member := range status.Nodes {
-		isWorking[member.Address] = member.HasAnswered && !member.IsFull()
+		isWorking[member.Address] = member.HasAnswered && !member.IsDiskFull
 	}
 	conditions := make([]admin.RangeCondition, len(status.Ranges))
 	for index, current := range status.Ranges {
 		conditions[index] = admin.GetRangeCondition(current)
-		workingCount := 0
-		for _, address := range current.Voters {
-			if isWorking[address] {
-				workingCount++
-			}
-		}
-		if workingCount < ring.ReplicaCount && current.IsWritable {
+		if countMembers(current.Voters, isWorking) < ring.ReplicaCount && current.IsWritable {
 			conditions[index] = admin.RangeDegraded
 		}
 	}
 	return conditions
 }
 
+func countMembers(addresses []string, set map[string]bool) (count int) {
+	for _, address := range addresses {
+		if set[address] {
+			count++
+		}
+	}
+	return count
+}
+
 func getVerdict(status *wire.ClusterStatus) verdict {
+	// refusesNewKeys is counted beside a range's own condition.
+	const refusesNewKeys admin.RangeCondition = "refuses new keys"
+	lacksIndexMemory, hasFullIndex := map[string]bool{}, map[string]bool{}
+	for _, member := range status.Nodes {
+		lacksIndexMemory[member.Address], hasFullIndex[member.Address] = member.IsIndexFull || !member.HasAnswered, member.IsIndexFull
+	}
 	slotCounts := map[admin.RangeCondition]int{}
 	for index, condition := range getConditions(status) {
-		slotCounts[condition] += int(status.Ranges[index].LastSlot) - int(status.Ranges[index].FirstSlot) + 1
+		current := status.Ranges[index]
+		slotCount := int(current.LastSlot) - int(current.FirstSlot) + 1
+		slotCounts[condition] += slotCount
+		if countMembers(current.Voters, hasFullIndex) > 0 && len(current.Voters)-countMembers(current.Voters, lacksIndexMemory) < ring.QuorumSize {
+			slotCounts[refusesNewKeys] += slotCount
+		}
 	}
 	formatShare := func(condition admin.RangeCondition) string {
 		if slotCounts[condition] == ring.SlotCount {
@@ -53,13 +67,15 @@ func getVerdict(status *wire.ClusterStatus) verdict {
 	switch {
 	case slotCounts[admin.RangeUnavailable] > 0:
 		return verdict{admin.RangeUnavailable, "Outage: writes fail for " + formatShare(admin.RangeUnavailable)}
+	case slotCounts[refusesNewKeys] > 0:
+		return verdict{admin.RangeUnavailable, "Memory is full: creating a key fails for " + formatShare(refusesNewKeys) + ". Existing keys can be written"}
 	case status.Leader == "":
 		return verdict{admin.RangeDegraded, "Writes work, but no writer can open: the controller has no leader"}
 	case slotCounts[admin.RangeDegraded] > 0:
 		return verdict{admin.RangeDegraded, "Writes work, but " + formatShare(admin.RangeDegraded) + " have lost redundancy"}
 	case slotCounts[admin.RangeMoving] > 0:
 		return verdict{admin.RangeMoving, "Writes work. A routine move is under way, at full redundancy"}
-	case !status.IsHealthy:
+	case !status.IsHealthy || len(status.Warnings) > 0:
 		return verdict{admin.RangeMoving, "Writes work at full redundancy, with warnings"}
 	default:
 		return verdict{admin.RangeSettled, "Writes work. The cluster is healthy"}
