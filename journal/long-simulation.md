@@ -46,3 +46,15 @@ An independent review accepted the fix, and named what remains: an `init` proces
 
 With 10,000 seeds each, 88 of 91 were caught. The survivors were a purge during an addition, a backup's hold that ignores dialed connections, and an expiry that
 ignores a newer write. A test of chains of writes had once caught the second. Each now has a test that builds its state directly.
+
+## The three open seeds
+
+Later commits changed the random draws, so each got a directed test that failed first.
+
+| seed | fix | test |
+|---|---|---|
+| 277379 | Attestations count by node, so a member that the waiting replica does not know yet counts. Such a member polls only once it has a leader's snapshot, and so its write counters. The test found a second endless wait, for a node that had left the cluster altogether | `TestNewMemberAttestsInPlaceOfTheReplicaThatItReplaced` |
+| 721999 | I had blamed the simulated operator alone. But after the override, the dead node kept its votes for the 15 s grace of a full restart, although the override says that nobody waits for it | `TestAbsentNodeIsDemotedPromptlyAfterAnOverride` |
+| 765749 | [Lost leases are entered again](writer-lifecycle.md#when-a-writer-is-dead) | `TestLeasesSurviveTheLossOfTheController` |
+
+Applied to `2e7efff`, the first two fixes pass their seeds; 721999 is healthy after 24.5 s. The third needs new messages, and was not replayed.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -127,6 +128,8 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
 		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name))
+	case *wire.ListAdopted:
+		return i.canSend(&message.ListOwned) && !slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })
 	case *wire.CloseWriter:
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.InspectWriters:
@@ -190,6 +193,8 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return newDeniedReply(&request.OpenWriter)
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
+	case *wire.ListAdopted:
+		return newDeniedReply(&request.ListOwned)
 	case *wire.ListOwned:
 		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}
 	case *wire.Command:

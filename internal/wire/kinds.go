@@ -48,6 +48,8 @@ func (*LagReport) Kind() Kind            { return 29 }
 func (*OpenWriter) Kind() Kind           { return 30 }
 func (*OpenWriterReply) Kind() Kind      { return 31 }
 func (*GuardedOpenWriter) Kind() Kind    { return 32 }
+func (*ListAdopted) Kind() Kind          { return 33 }
+func (*ListAdoptedReply) Kind() Kind     { return 34 }
 func (*CloseWriter) Kind() Kind          { return 39 }
 func (*PeerHello) Kind() Kind            { return 40 }
 func (*Witness) Kind() Kind              { return 41 }
@@ -130,6 +132,8 @@ var constructors = [256]func() Message{
 	30:  newMessage[OpenWriter],
 	31:  newMessage[OpenWriterReply],
 	32:  newMessage[GuardedOpenWriter],
+	33:  newMessage[ListAdopted],
+	34:  newMessage[ListAdoptedReply],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],
 	41:  newMessage[Witness],

@@ -157,6 +157,30 @@ func (m *ListOwnedReply) Transcode(c *Codec) {
 	c.Flags(&m.HasMore)
 }
 
+// ListAdopted is a ListOwned that also fences the adopted writers of Following, and looks for their records. It needs format version 3.
+type ListAdopted struct {
+	ListOwned
+	Following []record.Writer
+}
+
+// Transcode implements Message.
+func (m *ListAdopted) Transcode(c *Codec) {
+	m.ListOwned.Transcode(c)
+	List(c, &m.Following, (*Codec).Writer)
+}
+
+// ListAdoptedReply answers ListAdopted. On the last page, the lists of the first EmptyCount writers of Following are empty.
+type ListAdoptedReply struct {
+	ListOwnedReply
+	EmptyCount int
+}
+
+// Transcode implements Message.
+func (m *ListAdoptedReply) Transcode(c *Codec) {
+	m.ListOwnedReply.Transcode(c)
+	Integer(c, &m.EmptyCount)
+}
+
 // CloseWriter removes Writer from the advisory list of the writers that use this
 // connection. It has no reply and no effect on fencing or ownership.
 type CloseWriter struct {

@@ -31,8 +31,12 @@ func (w *Writer) Adopt(target record.Writer, timeout time.Duration, done func(ke
 			return
 		}
 		// The reply may predate that of a concurrent call.
+		isReceived := make(map[record.Adoption]bool, len(reply.Adoptions))
+		for _, received := range reply.Adoptions {
+			isReceived[received] = true
+		}
 		w.adoptions = append(slices.DeleteFunc(slices.Clone(w.adoptions), func(known record.Adoption) bool {
-			return known.Owner != w.identity.Name || slices.Contains(reply.Adoptions, known)
+			return known.Owner != w.identity.Name || isReceived[known]
 		}), reply.Adoptions...)
 		stamps := w.listAdoptedStamps(func(adoption record.Adoption) bool {
 			return adoption.DecisionEpoch == target.Epoch || adoption.LastEpoch == target.Epoch

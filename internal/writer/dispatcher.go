@@ -263,6 +263,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.ListOwnedReply:
 		requestID = message.RequestID
+	case *wire.ListAdoptedReply:
+		requestID = message.RequestID
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID
 	case *wire.CommandReply:

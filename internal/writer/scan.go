@@ -12,6 +12,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// maxFollowingStamps bounds wire.ListAdopted.Following.
+const maxFollowingStamps = 1024
+
 // allSlots is the whole ring.
 var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
 
@@ -52,6 +55,8 @@ type listCursor struct {
 	node                      ring.NodeID
 	startKey                  string
 	isOutstanding, isComplete bool
+	// emptyCount is wire.ListAdoptedReply.EmptyCount.
+	emptyCount int
 }
 
 // ListKeys calls done, never before it returns, with the sorted keys under prefix
@@ -181,15 +186,43 @@ func (l *listing) requestRangePages(listed *rangeListing) {
 func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	cursor.isOutstanding = true
 	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
-		return &wire.ListOwned{
+		request := wire.ListOwned{
 			RequestID: requestID, Writer: l.writer.identity, Adopted: l.stamps[listed.stampIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
+		if following := l.listFollowingStamps(listed); len(following) > 0 && cursor.startKey == "" && l.writer.dispatcher.session.GetFormatVersion(cursor.node) >= 3 {
+			return &wire.ListAdopted{ListOwned: request, Following: following}
+		}
+		return &request
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
+		if reply, isAdoptedReply := message.(*wire.ListAdoptedReply); isAdoptedReply {
+			message, cursor.emptyCount = &reply.ListOwnedReply, max(0, reply.EmptyCount)
+		}
 		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {
 			l.handlePage(listed, cursor, reply)
 		}
 	})
+}
+
+// listFollowingStamps returns the adopted writers after that of listed. Most of them own no key any more.
+func (l *listing) listFollowingStamps(listed *rangeListing) []record.Writer {
+	following := l.stamps[listed.stampIndex+1:]
+	following = following[:min(len(following), maxFollowingStamps)]
+	if index := slices.Index(following, record.Writer{}); index >= 0 {
+		return following[:index]
+	}
+	return following
+}
+
+// getNextStampIndex skips the stamps for which every voter with a complete list has no record.
+func (r *rangeListing) getNextStampIndex() int {
+	emptyCount := maxFollowingStamps
+	for _, cursor := range r.cursors {
+		if cursor.isComplete {
+			emptyCount = min(emptyCount, cursor.emptyCount)
+		}
+	}
+	return r.stampIndex + 1 + emptyCount
 }
 
 func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wire.ListOwnedReply) {
@@ -214,8 +247,8 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	}
 	cursor.isComplete = true
 	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
-		if l.removeRange(listed); listed.stampIndex+1 < len(l.stamps) {
-			l.requestRangePages(l.addRange(listed.Range, listed.stampIndex+1))
+		if l.removeRange(listed); listed.getNextStampIndex() < len(l.stamps) {
+			l.requestRangePages(l.addRange(listed.Range, listed.getNextStampIndex()))
 		}
 	}
 	if len(l.ranges) == 0 {

@@ -106,12 +106,25 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 
 // HandleListOwned answers with one page of the keys that a writer may own.
 func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
-	reply := &wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}
-	if adopted := request.Adopted; adopted.Name != "" && reply.Status == wire.StatusOK {
-		v.RaiseWriterEpochs(record.Writer{Name: adopted.Name, Epoch: adopted.Epoch + 1})
+	v.listAfterFences(request, nil, func(reply *wire.ListAdoptedReply) { connection.Send(&reply.ListOwnedReply) })
+}
+
+// HandleListAdopted is HandleListOwned that also tells which of the next lists the writer may skip.
+func (v *Voter) HandleListAdopted(connection eventloop.Connection, request *wire.ListAdopted) {
+	v.listAfterFences(&request.ListOwned, request.Following, func(reply *wire.ListAdoptedReply) { connection.Send(reply) })
+}
+
+func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writer, done func(*wire.ListAdoptedReply)) {
+	reply := &wire.ListAdoptedReply{ListOwnedReply: wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}}
+	var fences []record.Writer
+	for _, adopted := range append(slices.Clip(following), request.Adopted) {
+		if adopted.Name != "" && reply.Status == wire.StatusOK {
+			fences = append(fences, record.Writer{Name: adopted.Name, Epoch: adopted.Epoch + 1})
+		}
 	}
+	v.RaiseWriterEpochs(fences...)
 	v.store.Sync(func() {
-		defer connection.Send(reply)
+		defer done(reply)
 		state := role.FindEpoch(v.ranges, request.RangeEpoch)
 		if reply.Status == wire.StatusOK && !state.canVote() {
 			reply.Status = wire.StatusWrongNode
@@ -119,8 +132,34 @@ func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.L
 		if reply.Status != wire.StatusOK {
 			return
 		}
-		v.listOwnedKeys(state, request, reply)
+		if v.listOwnedKeys(state, request, &reply.ListOwnedReply); !reply.HasMore && len(following) > 0 {
+			reply.EmptyCount = v.countEmptyLists(state, following)
+		}
 	})
+}
+
+// countEmptyLists returns how many of the first of adopted own no record in state. It examines as many keys as one page does.
+func (v *Voter) countEmptyLists(state *rangeState, adopted []record.Writer) int {
+	hasPending := map[string]bool{}
+	v.store.ScanUnsettled(func(key string) {
+		held, _ := v.store.Get(key)
+		for _, pending := range held.Pending {
+			hasPending[pending.Owner.Name] = true
+		}
+	})
+	budget := 4 * v.config.BatchKeyCount
+	for index, last := range adopted {
+		isEmpty := !hasPending[last.Name]
+		v.store.ScanOwner(last.Name, "", func(_ string, slot ring.Slot, held record.State) bool {
+			budget--
+			isEmpty = isEmpty && budget >= 0 && (!state.Contains(slot) || held.Saved.Owner.Epoch > last.Epoch)
+			return isEmpty
+		})
+		if !isEmpty {
+			return index
+		}
+	}
+	return len(adopted)
 }
 
 // listOwnedKeys fills reply with one page. The owner index has the saved records, and the

@@ -125,6 +125,25 @@ func TestWriterIsAliveWhileARangeCanSaveItsWrites(t *testing.T) {
 	})
 }
 
+// A power loss would erase a fence that is only in memory.
+func TestWriterIsAliveUntilItsFenceIsDurable(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		zone, last := s.startLeasedWriter("zone"), s.followWriter("zone")
+		slow := slices.DeleteFunc(s.listVoters(s.key), func(m *machine) bool { return m == s.findLeader() })[:ring.QuorumSize]
+		for _, m := range slow {
+			m.process.ExtraBlockingDelay = 300 * millisecond
+		}
+		zone.writer.Close()
+		s.advanceTime(200 * millisecond)
+		require.Equal(s.t, wire.WriterClosed, last.State)
+		require.True(s.t, last.IsAlive)
+		for _, m := range slow {
+			m.process.ExtraBlockingDelay = 0
+		}
+		s.requireThat("the end", func() bool { return !last.IsAlive })
+	})
+}
+
 func TestIdleWriterLearnsOfItsFence(t *testing.T) {
 	runDirected(t, 3, func(s *scenario) {
 		idle := s.startWriter("zone").writer

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -154,5 +156,32 @@ func TestAdoptionIncludesKeysThatItsTargetAdopted(t *testing.T) {
 			require.Equal(s.t, history.Refused, s.awaitOutcome(s.startWriter(name).submitWrite(history.Acquire, s.key, 0)), name)
 		}
 		require.Equal(s.t, saved.Content, s.saveThroughClient(second, history.Resume, s.key).Content)
+	})
+}
+
+func TestScanSkipsAdoptedWritersWithoutKeys(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		const adoptionCount = 30
+		rescuer, zone := s.startWriter("rescuer"), s.startWriter("zone")
+		for index := range adoptionCount {
+			target := s.openWith(zone, fmt.Sprint("zone-", index), writer.Options{}).GetIdentity()
+			if index == adoptionCount/2 {
+				s.saveThroughClient(zone, history.Put, s.key)
+			}
+			adoption := rescuer.adoptWriter(target, func([]string) {})
+			s.requireThat("the adoption", func() bool { return adoption.End != history.Never })
+		}
+		requestCount := 0
+		s.onMessage = func(_, _ string, message wire.Message) {
+			switch message.(type) {
+			case *wire.ListOwned, *wire.ListAdopted:
+				requestCount++
+			}
+		}
+		var listed []string
+		rescuer.listKeys("", func(keys []string) { listed = keys })
+		s.requireThat("a scan", func() bool { return listed != nil })
+		require.Equal(s.t, []string{s.key}, listed)
+		require.Equal(s.t, 3*ring.ReplicaCount*len(s.ring.Ranges), requestCount, "the first adoption, the one with a key, and the writer's own name")
 	})
 }
