@@ -86,6 +86,10 @@ type Engine struct {
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
 
+	// listedKeys and listedStates are the memory of the last PullReply.
+	listedKeys   map[string]bool
+	listedStates []wire.KeyState
+
 	purge       purgeSweep
 	resumeHints resumeHints
 	pacer       pacer
@@ -128,7 +132,7 @@ type RangeProgress struct {
 
 // New returns an Engine with no range.
 func New(config Config) *Engine {
-	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store}
+	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
 	return e
 }

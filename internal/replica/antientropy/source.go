@@ -111,7 +111,10 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	reply.IsAtEnd = true
 	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
 	keyLimit := e.config.BatchKeyCount << page.doublingCount
-	var listedKeys map[string]bool
+	// The reply is encoded before the next one is built.
+	listedKeys := e.listedKeys
+	clear(listedKeys)
+	reply.States = e.listedStates[:0]
 	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
 		if e.config.WritePath.IsCoveredBy(entry, pull.HeldRuns) || listedKeys[key] {
 			return true
@@ -120,13 +123,11 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 			reply.IsAtEnd, reply.Cursor.Entry = false, entry-1
 			return false
 		}
-		if listedKeys == nil {
-			listedKeys = make(map[string]bool, min(uint64(keyLimit), (reply.Cursor.Entry-entry)/4))
-		}
 		listedKeys[key] = true
 		reply.States = append(reply.States, wire.KeyState{Key: key})
 		return true
 	})
+	e.listedStates = reply.States
 	if reply.IsAtEnd && state.CanVote() {
 		reply.DurableRuns = e.config.WritePath.ListDurableRuns(state.Range)
 	}

@@ -25,6 +25,8 @@ type channel struct {
 	// to hear that lastSentID is durable.
 	usedCreditBytes           int
 	lastSentID, sentDurableID uint64
+	// unansweredCount counts the proposals sent without a vote in return.
+	unansweredCount int
 
 	stages channelStages
 	// commitTime is the neighbor's longest recent commit.
@@ -109,7 +111,7 @@ func (v *Voter) sendProposal(c *channel, p *proposal) {
 		sent.StageID, sent.Record.Value, sent.Members = p.stage.id, nil, omitValues(p.Members)
 	}
 	c.addUsedCredit(getProposalBytes(&p.Proposal))
-	c.lastSentID = max(c.lastSentID, p.ID)
+	c.lastSentID, c.unansweredCount = max(c.lastSentID, p.ID), c.unansweredCount+1
 	c.peer.ExpectAnswer()
 	v.addOutgoingBytes(c, getProposalBytes(sent))
 }

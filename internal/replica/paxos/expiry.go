@@ -21,9 +21,9 @@ const (
 	// maxOpenExpiries exceeds the requests that admission keeps open. Each expired key cost its writer
 	// as many syncs as its expiry takes, so expiries keep up however long a sync is.
 	maxOpenExpiries = 1 << 14
-	// minExpiriesPerSecond is a voter's rate beside one expiry for each TTL that begins. Three voters delete a
-	// million keys in 8 s, and leave about half of their time to clients. It accrues for maxExpiryBurst.
-	minExpiriesPerSecond, maxExpiryBurst = 44_000, 20 * time.Millisecond
+	// backlogExpiriesPerSecond is a voter's rate beside one expiry for each TTL that begins: three voters delete a million keys in 9 s.
+	// A step starts from minBacklogStep to maxBacklogStep of those.
+	backlogExpiriesPerSecond, minBacklogStep, maxBacklogStep = 40_000, 16, 384
 	// maxClaimedKeys outlasts a pass at the highest rate. Ephemeral keys may take as much again.
 	maxClaimedKeys = 1 << 16
 	// A step examines an eightieth of all timers, or at least minStepTimers.
@@ -73,10 +73,24 @@ func (v *Voter) expireKeys(now time.Duration) {
 		v.stats.OverdueKeys = x.overdueCount
 	}
 	startedCount := v.store.GetStartedTimerCount()
-	v.startExpiries(1 + int(min(now-x.lastStep, maxExpiryBurst)*minExpiriesPerSecond/time.Second) + startedCount - x.startedTimerCount)
+	v.startExpiries(v.countBacklogExpiries(now-x.lastStep) + startedCount - x.startedTimerCount)
 	if x.lastStep, x.startedTimerCount = now, startedCount; x.end > 0 || x.claimed.Len() > 0 {
 		v.node.MarkActive()
 	}
+}
+
+// countBacklogExpiries returns the share of the rate for elapsed. It is less while any voter has more proposals open than
+// its disk and its link explain, so that expiries form no queue in front of clients' writes.
+func (v *Voter) countBacklogExpiries(elapsed time.Duration) int {
+	openCount, roundTrip := v.expirer.openCount, time.Duration(0)
+	for _, c := range v.channels {
+		if !c.peer.IsSuspected() {
+			openCount, roundTrip = max(openCount, c.unansweredCount), max(roundTrip, c.link.ShortestRoundTrip)
+		}
+	}
+	// Each phase waits for the running sync, and for its own.
+	window := maxBacklogStep + int(2*(2*v.GetDiskLatency()+roundTrip).Seconds()*backlogExpiriesPerSecond)
+	return max(minBacklogStep, min(int(elapsed.Seconds()*backlogExpiriesPerSecond), maxBacklogStep, window-openCount))
 }
 
 func (v *Voter) startPass(now time.Duration) {

@@ -213,6 +213,7 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 		c.addUsedCredit(-exchange.CreditBytes)
 		v.scheduleFlush()
 	}
+	c.unansweredCount -= len(exchange.Votes)
 	v.store.PrefetchHandles(len(exchange.Votes), func(index int) storage.Handle { return v.getProposalHandle(exchange.Votes[index].ID) })
 	for _, vote := range exchange.Votes {
 		p := v.findProposal(vote.ID)

@@ -53,9 +53,10 @@ func (o *orderedCells) findCell(cells *arena, id CellID) (leafIndex, cellIndex i
 	if len(o.leaves) == 0 {
 		return 0, 0, false
 	}
-	leafIndex, cellIndex = o.seekKey(cells, cells.borrowKey(id))
-	ids := o.leaves[leafIndex].ids
-	return leafIndex, cellIndex, cellIndex < len(ids) && ids[cellIndex] == id
+	// Unlike a search by key, this reads no other cell.
+	leafIndex = o.findLeaf(cells.borrowKey(id))
+	cellIndex = slices.Index(o.leaves[leafIndex].ids, id)
+	return leafIndex, cellIndex, cellIndex >= 0
 }
 
 // appendCell adds id, whose key is greater than all others, and so than all lower bounds.
