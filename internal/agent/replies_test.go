@@ -170,8 +170,18 @@ func testScanMemory(t *testing.T, config agent.Config) {
 	}
 	require.Equal(t, keyCount, scannedCount)
 
+	// Each cursor of RKV.OWNED holds values, so a small limit keeps only the newest.
+	config.MaxBytes, config.WriterName = 16*valueBytes, ""
+	owner, cursors := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), []any{}
+	requireReply(t, owner, "OK", "RKV.OPEN", "sparse")
+	for range 2 {
+		cursors = append(cursors, owner.Do(t.Context(), "RKV.OWNED", 0).Val().([]any)[0])
+	}
+	requireErrorCode(t, owner, "ERR", "RKV.OWNED", cursors[0])
+	require.NoError(t, owner.Do(t.Context(), "RKV.OWNED", cursors[1]).Err())
+
 	// The error has the size that the view reached. One update holds all of a range's values.
-	config.MaxBytes, config.WriterName = valueBytes, ""
+	config.MaxBytes = valueBytes
 	var reachedBytes int
 	err = connectRedis(t, redis.Options{Addr: startAgent(t, config)}).Do(t.Context(), "RKV.WATCH", "sparse/").Err()
 	_, scanError := fmt.Sscanf(fmt.Sprint(err), `OVERLOADED watch prefix "sparse/": view is full: %d bytes`, &reachedBytes)

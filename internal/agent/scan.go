@@ -22,6 +22,8 @@ const (
 	maxCursors = 64
 	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
 	cursorBufferDivisor = 8 * maxCursors
+	// Writer.Scan reads up to readAheadKeys values ahead, of about readAheadBytes in all.
+	readAheadKeys, readAheadBytes = 256, 8 << 20
 )
 
 var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern or writer")
@@ -39,6 +41,8 @@ type cursor struct {
 	next   func() (ringkv.Item, error, bool)
 	cancel context.CancelFunc
 	stop   func()
+	// valueBytes estimates the values that the scan holds.
+	valueBytes int64
 	// err is the error that ended the scan after the keys of the last reply.
 	err error
 }
@@ -66,13 +70,23 @@ type cursorTable struct {
 
 // putCursor stores idle under a new ID, which it returns. IDs are random so that one from
 // before a restart is invalid, and below 2^53 for clients that hold them as floats.
-func (t *cursorTable) putCursor(idle *cursor) uint64 {
+// It drops the oldest cursors with values while those of all exceed maxValueBytes.
+func (t *cursorTable) putCursor(idle *cursor, maxValueBytes int64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.cursors) == maxCursors {
-		t.cursors[0].close()
-		t.cursors = slices.Delete(t.cursors, 0, 1)
+	excessBytes := idle.valueBytes - maxValueBytes
+	for _, other := range t.cursors {
+		excessBytes += other.valueBytes
 	}
+	isFull := len(t.cursors) == maxCursors
+	t.cursors = slices.DeleteFunc(t.cursors, func(other *cursor) bool {
+		isDropped := isFull || excessBytes > 0 && other.valueBytes > 0
+		if isDropped {
+			other.close()
+			isFull, excessBytes = false, excessBytes-other.valueBytes
+		}
+		return isDropped
+	})
 	idle.id = 1 + rand.Uint64N(1<<53-1)
 	t.cursors = append(t.cursors, idle)
 	return idle.id
@@ -166,7 +180,7 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	keys, hasMore, err := scan.readKeys(options)
 	var nextID uint64
 	if hasMore {
-		nextID = c.server.cursors.putCursor(scan)
+		nextID = c.server.cursors.putCursor(scan, c.server.config.MaxBytes/2)
 	} else {
 		scan.close()
 	}
@@ -196,6 +210,7 @@ func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err
 		} else if !isValid || err != nil {
 			return keys, false, err
 		}
+		c.valueBytes = max(c.valueBytes, min(int64(len(item.Value))*readAheadKeys, readAheadBytes))
 		if matchPattern(item.Key, options.pattern) {
 			keys = append(keys, item.Key)
 		}

@@ -2,14 +2,17 @@ package agent_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 func testAdoption(t *testing.T, config agent.Config) {
@@ -112,4 +115,24 @@ func testExpiry(t *testing.T, config agent.Config) {
 	requireReply(t, client, "1", "GET", "expiring/presence")
 	require.NoError(t, present.Close())
 	waitForValue(t, client, "expiring/presence", "")
+}
+
+func TestOwnedKeysOfAvailableRangesPrecedeTheError(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 4})
+	client := connectRedis(t, redis.Options{Addr: startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "zone"})})
+	for index := range keyCount {
+		requireReply(t, client, "OK", "SET", index, "1")
+	}
+	var stops sync.WaitGroup
+	for index := range 2 {
+		stops.Go(func() { assert.NoError(t, cluster.StopNode(index)) })
+	}
+	stops.Wait()
+	page, err := client.Do(t.Context(), "RKV.OWNED", 0, "COUNT", 2*keyCount).Slice()
+	require.NoError(t, err)
+	require.NotEmpty(t, page[1])
+	require.Less(t, len(page[1].([]any)), keyCount)
+	requireErrorCode(t, client, "UNAVAILABLE", "RKV.OWNED", page[0])
 }

@@ -45,6 +45,7 @@ func TestLibrary(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"calls":      f.testCalls,
 		"guarantees": f.testGuarantees,
+		"outage":     f.testOutage,
 		"host":       f.testHost,
 		"CMake":      f.testCMake,
 		"pkg-config": f.testPkgConfig,
@@ -178,6 +179,17 @@ func (f fixture) testCalls(t *testing.T) {
 	path := f.compileNative(t, "cc", "-std=c99", "testdata/calls.c")
 	addresses, _ := f.startCluster(t)
 	f.run(t, path, addresses)
+}
+
+func (f fixture) testOutage(t *testing.T) {
+	path := f.compileNative(t, "cc", "-std=c99", "testdata/outage.c")
+	addresses, processIDs := f.startCluster(t)
+	zone := f.start(t, path, addresses)
+	zone.waitForLine(t, "saved")
+	for _, processID := range processIDs[:2] {
+		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	}
+	zone.finish(t)
 }
 
 func (f fixture) testHost(t *testing.T) {
