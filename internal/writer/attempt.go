@@ -9,15 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const (
-	// immediateRetryCount lets a batch try every voter once before it backs off.
-	immediateRetryCount = ring.ReplicaCount - 1
-	// prepareHedgeFactor lengthens the hedge delay of phase 1, which takes longer
-	// than phase 2 and whose duplicate preempts the original.
-	prepareHedgeFactor = 2
-	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
-	maxHedgeBackoff = time.Second
-)
+// immediateRetryCount lets a batch try every voter once before it backs off.
+const immediateRetryCount = ring.ReplicaCount - 1
 
 // startRound disowns the outstanding attempts. Their replies still count toward uncertainCount.
 func (q *keyQueue) startRound() {
@@ -60,16 +53,18 @@ func (q *keyQueue) advance() {
 	target := way.chooseOrigin(q, requestLane, now)
 	switch {
 	case q.attemptCount > 0:
-		if target.origin != nil && q.attemptCount < len(q.attempts) && q.allowHedge(target, requestLane, now) {
+		if target.origin != nil && q.attemptCount < len(q.attempts) && q.shouldHedge(target, requestLane, now) {
 			d.stats.Hedges++
+			q.hedgeCount++
 			q.sendAttempt(target, now)
+		} else if now >= q.hedgeAt {
+			q.hedgeCount++
+			q.hedgeAt = now + q.getHedgeDelay()
 		}
-		q.hedgeCount++
-		d.schedule.setDeadline(q, now+q.getHedgeDelay())
+		d.schedule.setDeadline(q, q.hedgeAt)
 	case target.canSend(requestLane):
-		d.hedging.addFirstAttempt()
 		q.sendAttempt(target, now)
-		d.schedule.setDeadline(q, now+q.getHedgeDelay())
+		d.schedule.setDeadline(q, q.hedgeAt)
 	default:
 		d.schedule.clearDeadline(q)
 		way.addWaitingKey(q, requestLane, now)
@@ -86,39 +81,6 @@ func (q *keyQueue) getValueBytes() int {
 	default:
 		return len(q.findBatchTail().Value)
 	}
-}
-
-// allowHedge decides on a further attempt at target. A move from silent nodes to a responsive one
-// is a failover, which adds no load, and is charged to the budget only if a silent node answers after all.
-// Only a failover from nodes that the session suspects may exceed the window of target, or
-// repeat a large value, which on a slow link waits for seconds at a healthy node.
-func (q *keyQueue) allowHedge(target choice, requestLane lane, now time.Duration) bool {
-	d := q.writer.dispatcher
-	isFailover, isConfirmed := target.health < healthSuspected, true
-	for _, id := range q.attempts[:q.attemptCount] {
-		previous, isSuspected := d.getOrigin(id), d.session.IsSuspected(id)
-		isSilent := previous.getSilence(previous.getRequestList(requestLane), now) >= d.hedging.getFailoverDelay()
-		isFailover = isFailover && (isSilent || isSuspected && !d.hedging.isOverdrawn())
-		isConfirmed = isConfirmed && isSuspected
-	}
-	needsConfirmation := target.origin.isFull(requestLane) || requestLane == laneLargeValue
-	if isFailover && (isConfirmed || !needsConfirmation) {
-		d.getOrigin(q.attempts[0]).failoverCount++
-		return true
-	}
-	return !needsConfirmation && d.hedging.spendBudget()
-}
-
-func (q *keyQueue) getHedgeDelay() time.Duration {
-	d := q.writer.dispatcher
-	delay := d.hedging.getDelay()
-	if q.key.version.IsZero() {
-		delay *= prepareHedgeFactor
-		if q.key.isGrouped || q.head.commit != nil || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
-			delay *= confirmationHedgeFactor
-		}
-	}
-	return max(delay, min(delay<<min(q.hedgeCount/2, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
 }
 
 // retry follows an attempt that target refused with status, or lost.
@@ -147,6 +109,7 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	}
 	q.attempts[q.attemptCount] = id
 	q.attemptCount++
+	q.sentAt, q.hedgeAt = now, now+q.getHedgeDelay()
 	sent := d.addRequest(target.origin, q.getValueBytes(), now)
 	sent.key, sent.round, sent.breaker = q.key, q.round, target.breaker
 	if target.breaker.probeAt != 0 {
@@ -188,6 +151,10 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	}
 	if answered.round != q.round {
 		return
+	}
+	if status == wire.StatusOK && answered.lane != laneLargeValue {
+		// A reply that another has overtaken, as from a node that was paused, says nothing of the cluster.
+		q.writer.dispatcher.latency.addSample(answered.sentAt, answered.origin.lastReplyAt)
 	}
 	q.attemptCount--
 	q.attempts[slices.Index(q.attempts[:], answered.origin.id)] = q.attempts[q.attemptCount]

@@ -75,7 +75,7 @@ type Dispatcher struct {
 	requests map[uint64]*request
 	commands map[uint64]*commandCall
 	schedule schedule
-	hedging  hedgePolicy
+	latency  clusterLatency
 	// routes holds the ranges of routeRing that have been written to, and arcs its planned arcs.
 	routes    map[*ring.Range]*route
 	arcs      map[ring.NodeID]ring.Arc
@@ -147,7 +147,7 @@ func NewDispatcher(config Config) *Dispatcher {
 		requests: map[uint64]*request{},
 		commands: map[uint64]*commandCall{},
 		schedule: schedule{loop: config.Loop},
-		hedging:  newHedgePolicy(config.MinHedgeDelay, config.MaxHedgeDelay),
+		latency:  newClusterLatency(config.MinHedgeDelay, config.MaxHedgeDelay),
 	}
 	d.schedule.onTimer = d.schedule.runDueQueues
 	d.session.AddListener(d)
@@ -157,7 +157,7 @@ func NewDispatcher(config Config) *Dispatcher {
 // GetStats returns the current counters.
 func (d *Dispatcher) GetStats() Stats {
 	stats := d.stats
-	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.hedging.getDelay()
+	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.latency.getHedgeDelay()
 	for _, writer := range d.writers {
 		stats.PendingBytes += writer.pendingBytes.Load()
 	}
@@ -245,7 +245,7 @@ func (d *Dispatcher) applyFlowControl(answered *request, reply wire.Message) {
 		*answered.breaker = circuitBreaker{}
 	}
 	if status == wire.StatusOK && answered.lane != laneLargeValue {
-		d.hedging.addSample(answered.sentAt, now)
+		target.latency.Add(now, now-answered.sentAt, d.latency.typical)
 	}
 }
 
@@ -274,8 +274,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		return false
 	}
 	if answered := d.requests[requestID]; answered != nil && answered.origin.id == id {
-		d.hedging.chargeFalseFailovers(answered.origin.failoverCount)
-		answered.origin.lastReplyAt, answered.origin.failoverCount = d.loop.Now(), 0
+		answered.origin.lastReplyAt = d.loop.Now()
 		d.finishRequest(answered, message)
 	}
 	return true
@@ -327,7 +326,8 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 			case previous != nil && !slices.Equal(previous.FindRange(slot).Voters, current.FindRange(slot).Voters):
 				// An attempt at a dead voter has backed off its hedges, and the range may just have regained its quorum.
 				queue.hedgeCount = 0
-				d.schedule.setDeadline(queue, d.loop.Now()+queue.getHedgeDelay())
+				queue.hedgeAt = d.loop.Now() + queue.getHedgeDelay()
+				d.schedule.setDeadline(queue, queue.hedgeAt)
 			}
 		}
 	}
@@ -355,7 +355,7 @@ func (d *Dispatcher) checkOrigins() {
 
 // getTimeout returns the age at which outstanding counts as lost.
 func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
-	return max(d.config.RequestTimeout, timeoutFactor*d.hedging.getDelay()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
+	return max(d.config.RequestTimeout, timeoutFactor*d.latency.getHedgeDelay()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
 }
 
 func takeFreeObject[T any](free *[]*T) *T {

@@ -2,87 +2,94 @@ package writer
 
 import (
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 const (
 	// hedgeDelayFactor multiplies the 90th percentile of latency to give the hedge delay.
 	hedgeDelayFactor = 2
-	// The estimate rises by 1/8 for a sample above it and falls by 1/80 for one below,
+	// The percentile rises by 1/8 for a sample above it and falls by 1/80 for one below,
 	// which balances when about a tenth of the samples are above. One outlier moves it little.
 	riseDivisor, fallDivisor = 8, 80
-	// hedgeCost is the number of first attempts that earn one hedge.
-	hedgeCost = 20
-	// maxHedgeBudget allows a burst of 32 hedges.
-	maxHedgeBudget = 32 * hedgeCost
-	// maxHedgeDebt bounds how long false failovers are remembered.
-	maxHedgeDebt = 512 * hedgeCost
-	// overdrawnFailoverFactor lengthens the silence before a failover while false ones have overdrawn the budget.
-	overdrawnFailoverFactor = 4
-	// A sample under 1/fastFallRatio of the estimate lowers it by 1/riseDivisor, so that a stall is soon forgotten.
+	// A sample under 1/fastFallRatio of the percentile lowers it by 1/riseDivisor, so that a stall is soon forgotten.
 	fastFallRatio = 4
+	// A sample moves the typical latency by 1/typicalDivisor of their difference.
+	typicalDivisor = 32
+	// prepareHedgeFactor lengthens the hedge delay of phase 1, which takes longer
+	// than phase 2 and whose duplicate preempts the original.
+	prepareHedgeFactor = 2
+	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
+	maxHedgeBackoff = time.Second
 )
 
-// hedgePolicy decides when a request is sent to a second voter. See journal/hedging.md.
-type hedgePolicy struct {
+// clusterLatency describes the successful requests to all nodes, except those with a large value.
+// Each node's own latency is judged against it. See journal/origins.md.
+type clusterLatency struct {
 	minDelay, maxDelay time.Duration
-	// latency estimates the 90th percentile of successful writes.
-	latency time.Duration
+	// typical estimates the mean without outliers, and tail the 90th percentile.
+	typical, tail time.Duration
 	// slowSince is when a sample first exceeded the hedge delay since the last that did not, or zero.
-	slowSince, firstSlowLatency time.Duration
-	budget                      int
+	slowSince, firstSlowSample time.Duration
 }
 
-func newHedgePolicy(minDelay, maxDelay time.Duration) hedgePolicy {
-	return hedgePolicy{minDelay: minDelay, maxDelay: maxDelay, latency: min(2*minDelay, maxDelay/hedgeDelayFactor), budget: maxHedgeBudget}
+func newClusterLatency(minDelay, maxDelay time.Duration) clusterLatency {
+	return clusterLatency{minDelay: minDelay, maxDelay: maxDelay, typical: minDelay, tail: min(2*minDelay, maxDelay/hedgeDelayFactor)}
 }
 
-func (p *hedgePolicy) getDelay() time.Duration { return hedgeDelayFactor * p.latency }
+func (l *clusterLatency) getHedgeDelay() time.Duration { return hedgeDelayFactor * l.tail }
 
-// addSample records a request without a large value that succeeded at now.
-func (p *hedgePolicy) addSample(sentAt, now time.Duration) {
-	latency := now - sentAt
+func (l *clusterLatency) addSample(sentAt, now time.Duration) {
+	sample := now - sentAt
 	switch {
-	case latency <= p.getDelay():
-		p.slowSince = 0
-	case p.slowSince == 0:
-		p.slowSince, p.firstSlowLatency = now, latency
-	case sentAt >= p.slowSince:
+	case sample <= l.getHedgeDelay():
+		l.slowSince = 0
+	case l.slowSince == 0:
+		l.slowSince, l.firstSlowSample = now, sample
+	case sentAt >= l.slowSince:
 		// Two round trips in sequence were slow, which one stall cannot explain.
-		p.latency, p.slowSince = max(p.latency, min(latency, p.firstSlowLatency)), 0
+		l.tail, l.slowSince = max(l.tail, min(sample, l.firstSlowSample)), 0
 	}
+	l.typical += (min(sample, l.getHedgeDelay()) - l.typical) / typicalDivisor
 	switch {
-	case latency > p.latency:
-		p.latency += p.latency / riseDivisor
-	case latency < p.latency/fastFallRatio:
-		p.latency -= p.latency / riseDivisor
+	case sample > l.tail:
+		l.tail += l.tail / riseDivisor
+	case sample < l.tail/fastFallRatio:
+		l.tail -= l.tail / riseDivisor
 	default:
-		p.latency -= p.latency / fallDivisor
+		l.tail -= l.tail / fallDivisor
 	}
-	p.latency = min(max(p.latency, p.minDelay/hedgeDelayFactor), p.maxDelay/hedgeDelayFactor)
+	l.tail = min(max(l.tail, l.minDelay/hedgeDelayFactor), l.maxDelay/hedgeDelayFactor)
 }
 
-func (p *hedgePolicy) addFirstAttempt() { p.budget = min(p.budget+1, maxHedgeBudget) }
-
-// spendBudget reports whether the budget allows one more hedge, and charges for it.
-func (p *hedgePolicy) spendBudget() bool {
-	if p.budget < hedgeCost {
-		return false
+// shouldHedge reports whether target is clearly faster than every node that has an attempt of q.
+// Only an attempt at a suspected node is hedged before q.hedgeAt, past the window of target, or with
+// a large value, which on a slow link waits for seconds at a healthy node.
+func (q *keyQueue) shouldHedge(target choice, requestLane lane, now time.Duration) bool {
+	d := q.writer.dispatcher
+	needsSuspicion := now < q.hedgeAt || target.origin.isFull(requestLane) || requestLane == laneLargeValue
+	for _, id := range q.attempts[:q.attemptCount] {
+		// A node that answers other requests is held responsible for half of this one's wait.
+		current := max(d.predictLatency(d.getOrigin(id), now), (now-q.sentAt)/2)
+		if needsSuspicion && !d.session.IsSuspected(id) || !latency.IsClearlySlower(current, target.latency) {
+			return false
+		}
 	}
-	p.budget -= hedgeCost
 	return true
 }
 
-// chargeFalseFailovers charges for failoverCount requests that left a node that was alive.
-func (p *hedgePolicy) chargeFalseFailovers(failoverCount int) {
-	p.budget = max(p.budget-failoverCount*hedgeCost, -maxHedgeDebt)
-}
-
-// getFailoverDelay returns the silence after which a node's requests may go to another without a budget.
-func (p *hedgePolicy) getFailoverDelay() time.Duration {
-	if p.isOverdrawn() {
-		return overdrawnFailoverFactor * p.getDelay()
+func (q *keyQueue) getHedgeDelay() time.Duration {
+	d := q.writer.dispatcher
+	delay := d.latency.getHedgeDelay()
+	if q.key.version.IsZero() {
+		delay *= prepareHedgeFactor
+		if q.isGrouped() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
+			delay *= confirmationHedgeFactor
+		}
 	}
-	return p.getDelay()
+	return max(delay, min(delay<<min(q.hedgeCount/2, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
 }
 
-func (p *hedgePolicy) isOverdrawn() bool { return p.budget < 0 }
+// isGrouped reports whether the next request is of a commit, or for a key that has been in one.
+func (q *keyQueue) isGrouped() bool { return q.key.isGrouped || q.head.commit != nil }

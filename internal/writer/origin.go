@@ -3,12 +3,17 @@ package writer
 import (
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// initialWindow applies to a node until its first reply.
-const initialWindow = 256 << 10
+const (
+	// initialWindow applies to a node until its first reply.
+	initialWindow = 256 << 10
+	// suspicionFactor makes a node that the session suspects clearly slower than its equals.
+	suspicionFactor = 2
+)
 
 // lane is a class of requests with its own windows, waiting keys and backoff. A node with a
 // full disk refuses only values, and a large value must not delay a small one.
@@ -36,29 +41,17 @@ func chooseLane(valueBytes int) lane {
 type origin struct {
 	id ring.NodeID
 	// requests and largeRequests hold the outstanding requests, oldest first. The age of a
-	// request of laneLargeValue says nothing of the node's health.
+	// request of laneLargeValue says nothing of the node's latency.
 	requests, largeRequests list[request]
 	// outstandingCosts should stay below windows, which the node sets. See wire.GetRequestCost.
 	outstandingCosts, windows [laneCount]int
 	// routes holds the routes of the current ring in which the node votes.
 	routes         []*route
 	nextRouteIndex int
-	// failoverCount is the number of requests that have left the node for its silence since lastReplyAt.
-	failoverCount int
-	lastReplyAt   time.Duration
+	lastReplyAt    time.Duration
+	// latency is that of the successful requests without a large value.
+	latency latency.Estimate
 }
-
-// health orders origins from the best choice to the worst.
-type health int
-
-const (
-	healthGood health = iota
-	// healthSlow means that a request has been outstanding for over the hedge delay.
-	healthSlow
-	// healthSuspected means suspected by the session, or silent for over the hedge delay.
-	healthSuspected
-	healthCount
-)
 
 func (d *Dispatcher) getOrigin(id ring.NodeID) *origin {
 	target := d.origins[id]
@@ -97,14 +90,12 @@ func (o *origin) getSilence(requests *list[request], now time.Duration) time.Dur
 	return now - max(oldest.sentAt, o.lastReplyAt)
 }
 
-func (d *Dispatcher) getHealth(target *origin, now time.Duration) health {
-	delay := d.hedging.getDelay()
-	switch oldest := target.requests.getFirst(); {
-	case target.getSilence(&target.requests, now) >= delay || d.session.IsSuspected(target.id):
-		return healthSuspected
-	case oldest != nil && now-oldest.sentAt >= delay:
-		return healthSlow
-	default:
-		return healthGood
+// predictLatency returns how long a new request to target is expected to take. It alone decides
+// which voter gets a request, and whether a second one does.
+func (d *Dispatcher) predictLatency(target *origin, now time.Duration) time.Duration {
+	predicted := max(target.latency.Get(now, d.latency.typical), target.getSilence(&target.requests, now))
+	if d.session.IsSuspected(target.id) {
+		return suspicionFactor * (predicted + d.latency.getHedgeDelay())
 	}
+	return predicted
 }

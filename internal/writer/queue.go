@@ -49,6 +49,8 @@ type keyQueue struct {
 	attemptCount int
 	// refusers holds the nodes that most recently refused or lost an attempt.
 	refusers [ring.ReplicaCount - 1]ring.NodeID
+	// sentAt is the time of the last attempt, and hedgeAt the earliest time for a further one.
+	sentAt, hedgeAt time.Duration
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
 	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.

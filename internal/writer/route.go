@@ -1,9 +1,12 @@
 package writer
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -43,7 +46,8 @@ type circuitBreaker struct {
 type choice struct {
 	origin  *origin
 	breaker *circuitBreaker
-	health  health
+	// latency is the result of predictLatency.
+	latency time.Duration
 }
 
 func (c choice) canSend(requestLane lane) bool {
@@ -75,8 +79,9 @@ func (d *Dispatcher) getRoute(slot ring.Slot) *route {
 	return found
 }
 
-// chooseOrigin returns the best connected voter at which queue has no attempt
-// outstanding and whose circuit breaker allows one. Among equals the slot decides.
+// chooseOrigin returns a connected voter at which queue has no attempt outstanding and whose
+// circuit breaker allows one. The slot gives their order of preference. It passes over those that have
+// refused queue more recently than others, are clearly slower than others, or have a full window.
 //
 // Only a node that has answered on its connection is chosen, so a write that
 // reaches no node fails definitely.
@@ -87,7 +92,12 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 	if queue.key.slot%2 == 1 && len(r.voters) == ring.ReplicaCount {
 		step = ring.ReplicaCount - 1
 	}
-	bestRank := 0
+	// A grouped record that changes its origin can overtake its predecessor, which delays both.
+	tolerated := d.latency.typical
+	if queue.isGrouped() {
+		tolerated = d.latency.getHedgeDelay()
+	}
+	candidates, minRefusalCount := make([]choice, 0, ring.ReplicaCount), math.MaxInt
 	for offset := range r.voters {
 		index := (preference + offset*step) % len(r.voters)
 		candidate := choice{origin: r.voters[index], breaker: &r.lanes[requestLane].breakers[index]}
@@ -96,19 +106,23 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 			d.session.Connect(id)
 			continue
 		}
-		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 {
+		refusalCount := queue.countRefusals(id)
+		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 || refusalCount > minRefusalCount {
 			continue
 		}
-		candidate.health = d.getHealth(candidate.origin, now)
-		rank := 2 * (int(candidate.health) + int(healthCount)*queue.countRefusals(id))
-		if candidate.origin.isFull(requestLane) {
-			rank++
-		}
-		if rank == 0 {
+		candidate.latency = d.predictLatency(candidate.origin, now)
+		if refusalCount == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, tolerated) && !d.session.IsSuspected(id) {
 			return candidate
 		}
-		if best.origin == nil || rank < bestRank {
-			best, bestRank = candidate, rank
+		if refusalCount < minRefusalCount {
+			candidates, minRefusalCount = candidates[:0], refusalCount
+		}
+		candidates = append(candidates, candidate)
+	}
+	for _, candidate := range candidates {
+		isSlow := slices.ContainsFunc(candidates, func(other choice) bool { return latency.IsClearlySlower(candidate.latency, other.latency) })
+		if !isSlow && (best.origin == nil || !best.canSend(requestLane) && candidate.canSend(requestLane)) {
+			best = candidate
 		}
 	}
 	return best
