@@ -1,16 +1,12 @@
 package writer
 
-import "github.com/helmsgate/ringkv/internal/record"
-
 // acknowledgement holds the operations of a saved batch until the client's own reads
 // reflect its record, which is almost always at once.
 type acknowledgement struct {
 	writer     *Writer
 	operations []*Operation
-	// result is that of the first operation.
+	// result is that of the first operation, without its version.
 	result Result
-	// lastVersion is that of the saved record, which the last operation gets.
-	lastVersion record.Version
 	// onVisible is completeOperations, bound once.
 	onVisible func()
 }
@@ -26,12 +22,9 @@ func (d *Dispatcher) newAcknowledgement() *acknowledgement {
 }
 
 func (a *acknowledgement) completeOperations() {
-	for index, operation := range a.operations {
-		if index == len(a.operations)-1 {
-			a.result.Version = a.lastVersion
-		}
+	for _, operation := range a.operations {
+		a.result.Version = operation.version
 		a.writer.completeOperation(operation, a.result)
-		a.result.Version.Counter++
 		a.result.WasLive = operation.Kind != KindDelete
 	}
 	a.writer.dispatcher.freeAcknowledgement = a

@@ -49,7 +49,11 @@ func (q *keyQueue) advance() {
 		w.releaseQueue(q)
 		return
 	}
-	now, way, requestLane := d.loop.Now(), d.getRoute(q.key.slot), chooseLane(q.getValueBytes())
+	now := d.loop.Now()
+	if now >= q.extendAt && q.isExtensible() {
+		q.extendBatch(now)
+	}
+	way, requestLane := d.getRoute(q.key.slot), chooseLane(q.getValueBytes())
 	target := way.chooseOrigin(q, requestLane, now)
 	switch {
 	case q.attemptCount > 0:
@@ -61,10 +65,10 @@ func (q *keyQueue) advance() {
 			q.hedgeCount++
 			q.hedgeAt = now + q.getHedgeDelay()
 		}
-		d.schedule.setDeadline(q, q.hedgeAt)
+		q.scheduleAttempt()
 	case target.canSend(requestLane):
 		q.sendAttempt(target, now)
-		d.schedule.setDeadline(q, q.hedgeAt)
+		q.scheduleAttempt()
 	default:
 		d.schedule.clearDeadline(q)
 		way.addWaitingKey(q, requestLane, now)
@@ -109,7 +113,7 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	}
 	q.attempts[q.attemptCount] = id
 	q.attemptCount++
-	q.sentAt, q.hedgeAt = now, now+q.getHedgeDelay()
+	q.sentAt, q.hedgeAt, q.extendAt = now, now+q.getHedgeDelay(), now+d.getExtensionInterval()
 	sent := d.addRequest(target.origin, q.getValueBytes(), now)
 	sent.key, sent.round, sent.breaker = q.key, q.round, target.breaker
 	if target.breaker.probeAt != 0 {
@@ -143,7 +147,9 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	switch {
 	case isWriteReply && answered.batchID != 0:
 		status = writeReply.Status
-		if status != wire.StatusOK && status != wire.StatusUnknown && answered.batchID == q.batchID {
+		if answered.batchID != q.batchID {
+			q.handlePrefixReply(answered, status)
+		} else if status != wire.StatusOK && status != wire.StatusUnknown {
 			q.uncertainCount--
 		}
 	case isPrepareReply && answered.batchID == 0:

@@ -327,7 +327,7 @@ func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
 				// An attempt at a dead voter has backed off its hedges, and the range may just have regained its quorum.
 				queue.hedgeCount = 0
 				queue.hedgeAt = d.loop.Now() + queue.getHedgeDelay()
-				d.schedule.setDeadline(queue, queue.hedgeAt)
+				queue.scheduleAttempt()
 			}
 		}
 	}

@@ -123,3 +123,35 @@ func TestIgnoredRequestsAreRepeated(t *testing.T) {
 	}
 	require.NoError(t, c.run(w, "put k a").Err)
 }
+
+func TestWritesLeaveSlowerOriginAndReturn(t *testing.T) {
+	c, w := startSlowWriter(t)
+	c.runLoad(w, 3000, time.Millisecond)
+	// This is under the hedge delay, so no single request is late.
+	c.nodes[0].replyDelay, c.writes = 2*slowSaveTime, nil
+	c.runLoad(w, 3000, time.Millisecond)
+	require.Less(t, c.countWritesByNode()[c.nodes[0].id], 300)
+	c.nodes[0].replyDelay, c.writes = slowSaveTime, nil
+	c.runLoad(w, 3000, time.Millisecond)
+	require.InDelta(t, 1000, c.countWritesByNode()[c.nodes[0].id], 200)
+}
+
+func TestEquallyOverloadedVotersKeepTheirWrites(t *testing.T) {
+	c, w := startSlowWriter(t)
+	c.runLoad(w, 1000, time.Millisecond)
+	c.window = 16 << 20
+	origins := map[string]ring.NodeID{}
+	for _, write := range c.writes {
+		origins[write.Key] = write.node
+	}
+	for _, node := range c.nodes {
+		node.replyDelay = 20 * slowSaveTime
+	}
+	c.runLoad(w, 1000, time.Millisecond)
+	c.writes = nil
+	c.runLoad(w, 1000, time.Millisecond)
+	require.Len(t, c.writes, 1000, "a write was hedged")
+	for _, write := range c.writes {
+		require.Equal(t, origins[write.Key], write.node, "origin of %s", write.Key)
+	}
+}

@@ -91,8 +91,10 @@ type Operation struct {
 	isSaved bool
 	isDone  bool
 	// reservedBytes is this operation's share of Writer.pendingBytes.
-	reservedBytes  int32
-	sequence       uint64
+	reservedBytes int32
+	sequence      uint64
+	// version is set while the operation is in a batch.
+	version        record.Version
 	submittedAt    time.Duration
 	previous, next *Operation
 }

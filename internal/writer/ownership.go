@@ -91,24 +91,20 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	}
 	if q.batchTail != nil {
 		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
-		// record precedes the batch, and so must precede its coalesced operations.
-		keepsOrder := q.uncertainCount > 0 && q.isCopyOfRecord(newest)
-		q.assignVersion(q.writer.dispatcher.loop.Now())
-		if !keepsOrder {
-			q.orderingVersion = q.record.Version
-		}
+		// record precedes it, and so must precede its coalesced operations.
+		q.assignVersions(q.findCopiedTail(newest), q.writer.dispatcher.loop.Now())
 	}
 	q.startRound()
 	return false
 }
 
-// isCopyOfRecord reports whether newest has the batch's contents, and no other contents lie between the two.
-func (q *keyQueue) isCopyOfRecord(newest record.Header) bool {
-	if sent := q.record.Version; q.record.Deleted {
+// isCopyOf reports whether newest has the contents of sent, and no other contents lie between the two.
+func isCopyOf(newest record.Header, sent *record.Record) bool {
+	if sent.Deleted {
 		// A tombstone names no writer. A later one may be that of an owner that acquired the preceding value.
-		return !newest.IsLive() && (newest.Version == sent || newest.Version == q.record.GetRecoveredVersion(newest.Version.Generation))
+		return !newest.IsLive() && (newest.Version == sent.Version || newest.Version == sent.GetRecoveredVersion(newest.Version.Generation))
 	}
-	return newest.IsLive() && newest.ValueLength == q.record.ValueLength && newest.Checksum == q.record.Checksum
+	return newest.IsLive() && newest.ValueLength == sent.ValueLength && newest.Checksum == sent.Checksum
 }
 
 // canWriteOver reports whether the leading operations may replace the newest record of reply.

@@ -12,7 +12,7 @@ import (
 //
 // A batch is the leading operations that one record stands for: a run of puts and
 // deletes, or one operation of another kind. It is formed when its record is first
-// sent, and one is outstanding at a time.
+// sent, and one is outstanding at a time. A batch of puts can grow meanwhile (extension.go).
 type keyQueue struct {
 	writer     *Writer
 	key        *keyState
@@ -20,8 +20,9 @@ type keyQueue struct {
 
 	// batchTail is the last operation of the batch, or nil if there is none.
 	batchTail *Operation
-	batchID   uint64
-	batchSize uint64
+	// batchID identifies record, and prefixes holds the batch's earlier records, oldest first.
+	batchID  uint64
+	prefixes []batchPrefix
 	// record is the batch's record, or before that the newest one for an acquisition.
 	record record.Record
 	// members follows record in the sender of a commit, and isRetired marks a sender whose commit is complete.
@@ -31,10 +32,7 @@ type keyQueue struct {
 	wasPreparedAbsent bool
 	prepared          record.Version
 	// firstVersion is the version under which the batch was first sent.
-	firstVersion record.Version
-	// orderingVersion is the lowest version under which record may have been saved. The
-	// coalesced operations get the counters before it, so that they precede every copy of record.
-	orderingVersion   record.Version
+	firstVersion      record.Version
 	versionAssignedAt time.Duration
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
@@ -49,8 +47,8 @@ type keyQueue struct {
 	attemptCount int
 	// refusers holds the nodes that most recently refused or lost an attempt.
 	refusers [ring.ReplicaCount - 1]ring.NodeID
-	// sentAt is the time of the last attempt, and hedgeAt the earliest time for a further one.
-	sentAt, hedgeAt time.Duration
+	// sentAt is the time of the last attempt. hedgeAt and extendAt are the earliest for a hedge and for extendBatch.
+	sentAt, hedgeAt, extendAt time.Duration
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
 	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
@@ -111,16 +109,13 @@ func (q *keyQueue) findBatchTail() *Operation {
 // formBatch builds the record for the leading operations. Phase 1 must have succeeded.
 func (q *keyQueue) formBatch(now time.Duration) {
 	last := q.findBatchTail()
-	q.batchTail, q.batchID, q.batchSize = last, q.writer.newSequence(), 1
-	for operation := q.head; operation != last; operation = operation.next {
-		q.batchSize++
-	}
+	q.batchTail, q.batchID = last, q.writer.newSequence()
 	if !last.Kind.rewritesNewest() {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
 	}
-	q.assignVersion(now)
-	q.firstVersion, q.orderingVersion = q.record.Version, q.record.Version
+	q.assignVersions(nil, now)
+	q.firstVersion = q.record.Version
 }
 
 func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
@@ -132,10 +127,20 @@ func (q *keyQueue) setRecord(value []byte, isDeleted, isCompressed bool) {
 	}}
 }
 
-// assignVersion gives each operation of the batch a counter, and the record the last.
-func (q *keyQueue) assignVersion(now time.Duration) {
+// assignVersions gives the record a new version. The operations of the batch after kept, or all if that
+// is nil, get the counters before it. Each so precedes every copy of a record that stands for a later one.
+func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 	q.linkRecord()
-	q.key.version.Counter += q.batchSize
+	q.key.version.Counter++
+	first := q.head
+	if kept != nil {
+		first = kept.next
+	}
+	for operation := first; operation != nil && q.isInBatch(operation); operation = operation.next {
+		if operation.version = q.key.version; operation != q.batchTail {
+			q.key.version.Counter++
+		}
+	}
 	q.record.Version, q.versionAssignedAt = q.key.version, now
 	if !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
@@ -144,6 +149,7 @@ func (q *keyQueue) assignVersion(now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
+	q.prefixes = nil
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
@@ -163,31 +169,34 @@ func (q *keyQueue) completeBatch() {
 		c.complete(q.writer, c.proposals[len(c.proposals)-1], true)
 		return
 	}
-	key, last, d := q.key, q.batchTail, q.writer.dispatcher
-	saved := d.newAcknowledgement()
-	saved.writer, saved.result = q.writer, Result{Version: q.orderingVersion, WasLive: key.isLive}
-	saved.result.Version.Counter -= q.batchSize - 1
-	saved.lastVersion = q.record.Version
+	q.startNextBatch(q.acknowledgeThrough(q.batchTail, &q.record, q.versionAssignedAt))
+}
+
+// acknowledgeThrough takes the operations up to last out of the queue, and has them acknowledged. Their
+// record got its version at assignedAt. It reports whether the writer keeps the key.
+func (q *keyQueue) acknowledgeThrough(last *Operation, saved *record.Record, assignedAt time.Duration) (keepsKey bool) {
+	d := q.writer.dispatcher
+	acknowledged := d.newAcknowledgement()
+	acknowledged.writer, acknowledged.result, last.version = q.writer, Result{WasLive: q.key.isLive}, saved.Version
 	if last.Kind.rewritesNewest() {
-		acquired := q.record
-		saved.result.Acquired = &acquired
+		acknowledged.result.Acquired = new(*saved)
 	}
-	// The record refers to this buffer until startNextBatch.
+	// saved refers to this buffer.
 	defer last.buffer.free()
-	for range q.batchSize {
+	for !last.isSaved {
 		operation := q.head
 		q.removeOperation(operation)
 		operation.isSaved = true
-		saved.operations = append(saved.operations, operation)
+		acknowledged.operations = append(acknowledged.operations, operation)
 	}
-	d.stats.CoalescedWrites += q.batchSize - 1
-	keepsKey := q.writer.applySaved(key, &q.record, last)
+	d.stats.CoalescedWrites += uint64(len(acknowledged.operations) - 1)
+	keepsKey = q.writer.applySaved(q.key, saved, last)
 	if d.config.OnSaved == nil {
-		saved.completeOperations()
+		acknowledged.completeOperations()
 	} else {
-		d.config.OnSaved(q.record, q.versionAssignedAt, saved.onVisible)
+		d.config.OnSaved(*saved, assignedAt, acknowledged.onVisible)
 	}
-	q.startNextBatch(keepsKey)
+	return keepsKey
 }
 
 // failBatch fails the leading operations with cause, or with ErrOutcomeUnknown if

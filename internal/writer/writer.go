@@ -111,6 +111,9 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	}
 	if key.queue != nil {
 		key.queue.pushOperation(operation)
+		if key.queue.isExtensible() {
+			key.queue.scheduleAttempt()
+		}
 		return nil
 	}
 	key.link.unlink()

@@ -49,6 +49,8 @@ type cluster struct {
 	valuesByChecksum map[uint32]string
 	// openWrites holds the Write messages that nodes have received and not answered.
 	openWrites map[requestKey]*wire.Write
+	// generationWrites holds every delivered Write, by its key and the generation of its version.
+	generationWrites map[keyVersion][]*wire.Write
 
 	// openedWriters holds every epoch that a client has opened.
 	openedWriters []record.Writer
@@ -85,7 +87,8 @@ func newCluster(drawn settings, options Options) *cluster {
 	c := &cluster{
 		World: simnet.NewWorld(drawn.world), settings: drawn, options: options,
 		random:           rand.New(rand.NewPCG(drawn.world.Seed, 2)),
-		valuesByChecksum: map[uint32]string{}, openWrites: map[requestKey]*wire.Write{}, staleLookups: map[lookup]*machine{},
+		valuesByChecksum: map[uint32]string{}, generationWrites: map[keyVersion][]*wire.Write{},
+		openWrites: map[requestKey]*wire.Write{}, staleLookups: map[lookup]*machine{},
 	}
 	c.OnSend, c.OnDeliver, c.ResolveAddress = c.observeSend, c.observeDelivery, c.resolveAddress
 	c.operator = newOperator(c)

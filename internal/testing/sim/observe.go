@@ -27,6 +27,8 @@ func (c *cluster) observeDelivery(from, to string, message wire.Message) {
 	}
 	if write, isWrite := message.(*wire.Write); isWrite {
 		c.openWrites[requestKey{from, to, write.RequestID}] = write
+		generation := keyVersion{write.Record.Key, record.Version{Generation: write.Record.Version.Generation}}
+		c.generationWrites[generation] = append(c.generationWrites[generation], write)
 	}
 	if c.onDelivery != nil {
 		c.onDelivery(from, to, message)
@@ -55,21 +57,31 @@ func (c *cluster) observeSend(from, to string, message wire.Message) {
 	}
 }
 
-// recordAcknowledgement counts the disks that hold the value of saved. It skips a
-// write that has already ended, since a voter may have accepted it as superseded.
+// recordAcknowledgement counts the disks that hold the value of saved, or that of a later write of its generation:
+// a voter accepts a superseded record without storing it. For that reason it also skips a write that has ended.
 func (c *cluster) recordAcknowledgement(saved record.Record) {
 	for _, id := range appendValueIDs(nil, saved.Value) {
 		if c.valueWrites[id].End != history.Never {
 			continue
 		}
 		acknowledgement := history.Acknowledgement{Key: saved.Key, Version: saved.Version, Time: c.Now()}
+		coveringIDs := append(c.listLaterValueIDs(saved), id)
 		for _, m := range c.machines {
-			if m.disk.durableValues[id] {
+			if slices.ContainsFunc(coveringIDs, func(id int) bool { return m.disk.durableValues[id] }) {
 				acknowledgement.DurableCopies++
 			}
 		}
 		c.history.Acknowledgements = append(c.history.Acknowledgements, acknowledgement)
 	}
+}
+
+func (c *cluster) listLaterValueIDs(saved record.Record) (ids []int) {
+	for _, write := range c.generationWrites[keyVersion{saved.Key, record.Version{Generation: saved.Version.Generation}}] {
+		if write.Record.Version.Counter > saved.Version.Counter {
+			ids = appendValueIDs(ids, write.Record.Value)
+		}
+	}
+	return ids
 }
 
 func (c *cluster) observeRing(current *ring.Ring) {

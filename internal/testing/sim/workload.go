@@ -112,11 +112,14 @@ type workload struct {
 	idleUntil map[string]time.Duration
 	// deletesAtFaults makes the start of a fault delete a key.
 	deletesAtFaults bool
+	// hasHotKeys makes writeHotKey follow some writes.
+	hasHotKeys bool
 }
 
 func startWorkload(c *cluster) *workload {
 	w := &workload{cluster: c, writes: drawMix(c.random, writeActions), reads: drawMix(c.random, readActions)}
 	w.idleUntil, w.deletesAtFaults = map[string]time.Duration{}, c.random.IntN(2) == 0
+	w.hasHotKeys = c.random.IntN(2) == 0
 	w.writes = append(w.writes, writeActions[0].choice, writeActions[0].choice, writeActions[1].choice)
 	for range c.settings.clientCount {
 		c.startClient()
@@ -142,11 +145,26 @@ func (w *workload) runStep() {
 			reopenWriter(cl, key)
 		} else if cl.openCount < maxOpenCalls && c.Now() >= w.idleUntil[key] {
 			pickElement(c.random, w.writes...)(cl, key)
+			if w.hasHotKeys && c.random.IntN(3) == 0 {
+				w.writeHotKey(cl, key, 1+c.random.IntN(8))
+			}
 		}
 	}
 	// Bursts make calls race, and long gaps let tombstones age.
 	scale := pickElement[time.Duration](c.random, 1, 1, 4, 8, 8, 8, 8, 8, 8, 8, 8, 60)
 	c.After(drawDuration(c.random, 0, c.settings.operationInterval*scale/5), w.runStep)
+}
+
+// writeHotKey writes key writeCount more times within a few round trips, so that its records overlap.
+func (w *workload) writeHotKey(cl *client, key string, writeCount int) {
+	c := w.cluster
+	cl.process.After(drawDuration(c.random, 0, 3*millisecond), func() {
+		if writeCount > 0 && !w.isStopped && cl.writer != nil && cl.openCount < 2*maxOpenCalls && c.Now() >= w.idleUntil[key] {
+			kind := pickElement(c.random, history.Put, history.Put, history.Put, history.Put, history.Put, history.Delete)
+			cl.submitWrite(kind, key, pickElement(c.random, 0, 0, 0, drawDuration(c.random, millisecond, 40*millisecond)))
+			w.writeHotKey(cl, key, writeCount-1)
+		}
+	})
 }
 
 // handleFault deletes a key while a node may miss the tombstone, and then leaves it alone.
