@@ -44,7 +44,7 @@ type Stats struct {
 	OutstandingRequests int
 	// PendingBytes is the memory of incomplete writes, over all writers.
 	PendingBytes int64
-	// HedgeDelay is the current wait before a hedge: twice the 90th percentile of write latency.
+	// HedgeDelay is the current wait before a hedge: 1.25 times the 90th percentile of write latency.
 	HedgeDelay time.Duration
 
 	// SourceChanges counts the times that the views moved a range to another replica.

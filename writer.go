@@ -116,8 +116,8 @@ func newRelease(key string, finalValue []byte, options []PutOption) writer.Opera
 }
 
 // PutAsync starts a Put and never blocks. It copies value, and retries until the write
-// is saved or ownership is lost. Of the writes that queue behind a key's outstanding
-// one, only the last is sent; the others succeed with it, under versions of their own.
+// is saved or ownership is lost. Of a key's writes that follow each other faster
+// than they are sent, only the last is; the others succeed with it, under versions of their own.
 func (w *Writer) PutAsync(key string, value []byte, options ...PutOption) *Future {
 	return w.submit(writer.Operation{Kind: writer.KindPut, Key: key, Value: value, Timer: combinePutOptions(options), IsAsync: true})
 }

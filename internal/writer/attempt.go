@@ -57,13 +57,13 @@ func (q *keyQueue) advance() {
 	target := way.chooseOrigin(q, requestLane, now)
 	switch {
 	case q.attemptCount > 0:
-		if target.origin != nil && q.attemptCount < len(q.attempts) && q.shouldHedge(target, requestLane, now) {
-			d.stats.Hedges++
-			q.hedgeCount++
-			q.sendAttempt(target, now)
-		} else if now >= q.hedgeAt {
+		if now >= q.hedgeAt {
 			q.hedgeCount++
 			q.hedgeAt = now + q.getHedgeDelay()
+			if target.origin != nil && q.attemptCount < len(q.attempts) && q.shouldHedge(target, requestLane, now) {
+				d.stats.Hedges++
+				q.sendAttempt(target, now)
+			}
 		}
 		q.scheduleAttempt()
 	case target.canSend(requestLane):

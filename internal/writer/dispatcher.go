@@ -101,7 +101,7 @@ type Dispatcher struct {
 const (
 	// checkInterval is the period of checkOrigins.
 	checkInterval = 50 * time.Millisecond
-	// timeoutFactor multiplies the hedge delay of a request to give its timeout.
+	// timeoutFactor multiplies the usual limit of latency to give a timeout.
 	timeoutFactor = 4
 	// maxTransferTimePerByte lets a large value cross a shared 10 Mbit/s link several times before its timeout.
 	maxTransferTimePerByte = 8 * time.Microsecond
@@ -292,20 +292,8 @@ func (d *Dispatcher) HandleDisconnect(id ring.NodeID) {
 	}
 }
 
-// HandleSuspicion implements session.Listener. It hedges everything outstanding at id.
-func (d *Dispatcher) HandleSuspicion(id ring.NodeID) {
-	d.retryCommands(id)
-	target := d.origins[id]
-	if target == nil {
-		return
-	}
-	for _, outstanding := range target.listRequests() {
-		if key := outstanding.key; key != nil && key.queue != nil && key.queue.round == outstanding.round {
-			key.queue.advance()
-		}
-	}
-	redirectWaitingKeys(target)
-}
+// HandleSuspicion implements session.Listener.
+func (d *Dispatcher) HandleSuspicion(id ring.NodeID) { d.retryCommands(id) }
 
 func redirectWaitingKeys(target *origin) {
 	for _, affected := range target.routes {
@@ -355,7 +343,7 @@ func (d *Dispatcher) checkOrigins() {
 
 // getTimeout returns the age at which outstanding counts as lost.
 func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
-	return max(d.config.RequestTimeout, timeoutFactor*d.latency.getHedgeDelay()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
+	return max(d.config.RequestTimeout, timeoutFactor*d.latency.getUsualLimit()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
 }
 
 func takeFreeObject[T any](free *[]*T) *T {

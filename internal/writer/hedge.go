@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// hedgeDelayFactor multiplies the 90th percentile of latency to give the hedge delay.
-	hedgeDelayFactor = 2
+	// outlierFactor times the 90th percentile of latency is the most that is usual.
+	outlierFactor = 2
+	// hedgeDelayPercent of that percentile is the wait before a write may be hedged.
+	hedgeDelayPercent = 125
 	// The percentile rises by 1/8 for a sample above it and falls by 1/80 for one below,
 	// which balances when about a tenth of the samples are above. One outlier moves it little.
 	riseDivisor, fallDivisor = 8, 80
@@ -17,7 +19,7 @@ const (
 	fastFallRatio = 4
 	// A sample moves the typical latency by 1/typicalDivisor of their difference.
 	typicalDivisor = 32
-	// prepareHedgeFactor lengthens the hedge delay of phase 1, which takes longer
+	// prepareHedgeFactor times the usual limit is the hedge delay of phase 1, which takes longer
 	// than phase 2 and whose duplicate preempts the original.
 	prepareHedgeFactor = 2
 	// maxHedgeBackoff bounds the growth of the delay between the hedges of one round.
@@ -30,20 +32,24 @@ type clusterLatency struct {
 	minDelay, maxDelay time.Duration
 	// typical estimates the mean without outliers, and tail the 90th percentile.
 	typical, tail time.Duration
-	// slowSince is when a sample first exceeded the hedge delay since the last that did not, or zero.
+	// slowSince is when a sample first exceeded the usual limit since the last that did not, or zero.
 	slowSince, firstSlowSample time.Duration
 }
 
 func newClusterLatency(minDelay, maxDelay time.Duration) clusterLatency {
-	return clusterLatency{minDelay: minDelay, maxDelay: maxDelay, typical: minDelay, tail: min(2*minDelay, maxDelay/hedgeDelayFactor)}
+	return clusterLatency{minDelay: minDelay, maxDelay: maxDelay, typical: minDelay, tail: min(2*minDelay, maxDelay/outlierFactor)}
 }
 
-func (l *clusterLatency) getHedgeDelay() time.Duration { return hedgeDelayFactor * l.tail }
+func (l *clusterLatency) getUsualLimit() time.Duration { return outlierFactor * l.tail }
+
+func (l *clusterLatency) getHedgeDelay() time.Duration {
+	return max(l.minDelay, l.tail*hedgeDelayPercent/100)
+}
 
 func (l *clusterLatency) addSample(sentAt, now time.Duration) {
 	sample := now - sentAt
 	switch {
-	case sample <= l.getHedgeDelay():
+	case sample <= l.getUsualLimit():
 		l.slowSince = 0
 	case l.slowSince == 0:
 		l.slowSince, l.firstSlowSample = now, sample
@@ -51,7 +57,7 @@ func (l *clusterLatency) addSample(sentAt, now time.Duration) {
 		// Two round trips in sequence were slow, which one stall cannot explain.
 		l.tail, l.slowSince = max(l.tail, min(sample, l.firstSlowSample)), 0
 	}
-	l.typical += (min(sample, l.getHedgeDelay()) - l.typical) / typicalDivisor
+	l.typical += (min(sample, l.getUsualLimit()) - l.typical) / typicalDivisor
 	switch {
 	case sample > l.tail:
 		l.tail += l.tail / riseDivisor
@@ -60,19 +66,24 @@ func (l *clusterLatency) addSample(sentAt, now time.Duration) {
 	default:
 		l.tail -= l.tail / fallDivisor
 	}
-	l.tail = min(max(l.tail, l.minDelay/hedgeDelayFactor), l.maxDelay/hedgeDelayFactor)
+	l.tail = min(max(l.tail, l.minDelay/outlierFactor), l.maxDelay/outlierFactor)
 }
 
-// shouldHedge reports whether target is clearly faster than every node that has an attempt of q.
-// Only an attempt at a suspected node is hedged before q.hedgeAt, past the window of target, or with
-// a large value, which on a slow link waits for seconds at a healthy node.
+// shouldHedge reports whether every node that has an attempt of q is measured to be clearly slower than target.
+// Only an attempt at a suspected node is hedged past the window of target, or with a large value,
+// which on a slow link waits for seconds at a healthy node.
 func (q *keyQueue) shouldHedge(target choice, requestLane lane, now time.Duration) bool {
 	d := q.writer.dispatcher
-	needsSuspicion := now < q.hedgeAt || target.origin.isFull(requestLane) || requestLane == laneLargeValue
+	needsSuspicion := target.origin.isFull(requestLane) || requestLane == laneLargeValue
+	// An overloaded target has old requests before their replies say so.
+	targetLatency := d.measureLatency(target.origin, now)
+	if oldest := target.origin.requests.getFirst(); oldest != nil {
+		targetLatency = max(targetLatency, now-oldest.sentAt)
+	}
 	for _, id := range q.attempts[:q.attemptCount] {
-		// A node that answers other requests is held responsible for half of this one's wait.
-		current := max(d.predictLatency(d.getOrigin(id), now), (now-q.sentAt)/2)
-		if needsSuspicion && !d.session.IsSuspected(id) || !latency.IsClearlySlower(current, target.latency) {
+		// Half of this request's own wait counts, for a node that answers all others.
+		current := max(d.measureLatency(d.getOrigin(id), now), (now-q.sentAt)/2)
+		if needsSuspicion && !d.session.IsSuspected(id) || !latency.IsClearlySlower(current, targetLatency) {
 			return false
 		}
 	}
@@ -83,7 +94,7 @@ func (q *keyQueue) getHedgeDelay() time.Duration {
 	d := q.writer.dispatcher
 	delay := d.latency.getHedgeDelay()
 	if q.key.version.IsZero() {
-		delay *= prepareHedgeFactor
+		delay = prepareHedgeFactor * d.latency.getUsualLimit()
 		if q.isGrouped() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
 			delay *= confirmationHedgeFactor
 		}

@@ -79,18 +79,17 @@ func TestFailedNodeFailsNoWriteAndRetriesKeepTheVersion(t *testing.T) {
 	}
 }
 
-func TestHintHedgesAtOnce(t *testing.T) {
-	c := newScriptedCluster(t, writer.Config{MinHedgeDelay: time.Second, MaxHedgeDelay: time.Second})
-	w := c.openWriter("zone", writer.Options{})
-	require.NoError(t, c.run(w, "put k a").Err)
-	origin := c.nodes[c.writes[0].node-1]
-	origin.Pause()
-	put := c.submit(w, "put k b")
-	neighbor := c.nodes[int(origin.id)%len(c.nodes)]
-	neighbor.clients[len(neighbor.clients)-1].Send(&wire.Suspicion{Node: origin.id})
-	c.waitFor(put)
-	require.NoError(t, put.Err)
-	require.Less(t, put.latency, 5*time.Millisecond, "simulated time")
+func TestOnlyTheNodeItselfCanAskToBeAvoided(t *testing.T) {
+	for reporterOffset, isAvoided := range []bool{true, false} {
+		c, w := startWriter(t)
+		require.NoError(t, c.run(w, "put k a").Err)
+		origin := c.writes[0].node
+		reporter := c.nodes[(int(origin)-1+reporterOffset)%len(c.nodes)]
+		reporter.clients[len(reporter.clients)-1].Send(&wire.Suspicion{Node: origin})
+		c.world.RunFor(time.Millisecond)
+		require.NoError(t, c.run(w, "put k b").Err)
+		require.Equal(t, isAvoided, c.writes[1].node != origin)
+	}
 }
 
 func TestSlowClusterIsNotFloodedWithHedges(t *testing.T) {

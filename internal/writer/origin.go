@@ -8,12 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const (
-	// initialWindow applies to a node until its first reply.
-	initialWindow = 256 << 10
-	// suspicionFactor makes a node that the session suspects clearly slower than its equals.
-	suspicionFactor = 2
-)
+// initialWindow applies to a node until its first reply.
+const initialWindow = 256 << 10
 
 // lane is a class of requests with its own windows, waiting keys and backoff. A node with a
 // full disk refuses only values, and a large value must not delay a small one.
@@ -90,12 +86,8 @@ func (o *origin) getSilence(requests *list[request], now time.Duration) time.Dur
 	return now - max(oldest.sentAt, o.lastReplyAt)
 }
 
-// predictLatency returns how long a new request to target is expected to take. It alone decides
+// measureLatency returns how long a new request to target is expected to take. It decides
 // which voter gets a request, and whether a second one does.
-func (d *Dispatcher) predictLatency(target *origin, now time.Duration) time.Duration {
-	predicted := max(target.latency.Get(now, d.latency.typical), target.getSilence(&target.requests, now))
-	if d.session.IsSuspected(target.id) {
-		return suspicionFactor * (predicted + d.latency.getHedgeDelay())
-	}
-	return predicted
+func (d *Dispatcher) measureLatency(target *origin, now time.Duration) time.Duration {
+	return max(target.latency.Get(now, d.latency.typical), target.getSilence(&target.requests, now))
 }

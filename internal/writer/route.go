@@ -46,7 +46,7 @@ type circuitBreaker struct {
 type choice struct {
 	origin  *origin
 	breaker *circuitBreaker
-	// latency is the result of predictLatency.
+	// latency is the result of measureLatency.
 	latency time.Duration
 }
 
@@ -81,7 +81,7 @@ func (d *Dispatcher) getRoute(slot ring.Slot) *route {
 
 // chooseOrigin returns a connected voter at which queue has no attempt outstanding and whose
 // circuit breaker allows one. The slot gives their order of preference. It passes over those that have
-// refused queue more recently than others, are clearly slower than others, or have a full window.
+// refused queue more recently than others, have asked to be avoided, are clearly slower than others, or have a full window.
 //
 // Only a node that has answered on its connection is chosen, so a write that
 // reaches no node fails definitely.
@@ -95,9 +95,9 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 	// A grouped record that changes its origin can overtake its predecessor, which delays both.
 	tolerated := d.latency.typical
 	if queue.isGrouped() {
-		tolerated = d.latency.getHedgeDelay()
+		tolerated = d.latency.getUsualLimit()
 	}
-	candidates, minRefusalCount := make([]choice, 0, ring.ReplicaCount), math.MaxInt
+	candidates, minPenalty := make([]choice, 0, ring.ReplicaCount), math.MaxInt
 	for offset := range r.voters {
 		index := (preference + offset*step) % len(r.voters)
 		candidate := choice{origin: r.voters[index], breaker: &r.lanes[requestLane].breakers[index]}
@@ -106,16 +106,19 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 			d.session.Connect(id)
 			continue
 		}
-		refusalCount := queue.countRefusals(id)
-		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 || refusalCount > minRefusalCount {
+		penalty := 2 * queue.countRefusals(id)
+		if d.session.HasReportedItself(id) {
+			penalty++
+		}
+		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 || penalty > minPenalty {
 			continue
 		}
-		candidate.latency = d.predictLatency(candidate.origin, now)
-		if refusalCount == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, tolerated) && !d.session.IsSuspected(id) {
+		candidate.latency = d.measureLatency(candidate.origin, now)
+		if penalty == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, tolerated) {
 			return candidate
 		}
-		if refusalCount < minRefusalCount {
-			candidates, minRefusalCount = candidates[:0], refusalCount
+		if penalty < minPenalty {
+			candidates, minPenalty = candidates[:0], penalty
 		}
 		candidates = append(candidates, candidate)
 	}
