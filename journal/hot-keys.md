@@ -16,7 +16,7 @@ of the slowest 1% of price deliveries: 35 of 145 ms. A hot key paid for a slow o
 ## Design
 
 While a batch of plain puts waits for its first reply, the puts behind it join it, and a record for all of them is sent under the same
-generation with a higher counter. That happens at most once in an eighth of the hedge delay, and at least 1 ms apart, for at most 8 earlier
+generation with a higher counter. That happens at most once in a quarter of the 90th percentile of latency, and at least 1 ms apart, for at most 8 earlier
 records, and not while the origin's window is full. So a fast network and an overloaded cluster both keep one record at a time.
 Each record chooses its own origin, so a later one also acts as a hedge. Nodes and the wire format are unchanged.
 

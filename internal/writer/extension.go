@@ -15,8 +15,8 @@ import (
 const (
 	// maxPrefixCount bounds the earlier records of one batch.
 	maxPrefixCount = 8
-	// extensionsPerHedgeDelay limits the rate of a key's records. Puts within one interval coalesce.
-	extensionsPerHedgeDelay = 8
+	// extensionsPerSave limits the records of a key within the 90th percentile of latency. Puts between two coalesce.
+	extensionsPerSave = 4
 	// minExtensionInterval leaves a hot key on a fast network with one record at a time.
 	minExtensionInterval = time.Millisecond
 )
@@ -46,7 +46,7 @@ func (q *keyQueue) isExtensible() bool {
 }
 
 func (d *Dispatcher) getExtensionInterval() time.Duration {
-	return max(minExtensionInterval, d.latency.getHedgeDelay()/extensionsPerHedgeDelay)
+	return max(minExtensionInterval, d.latency.tail/extensionsPerSave)
 }
 
 // scheduleAttempt sets the deadline of a queue that has an attempt outstanding.
@@ -102,7 +102,8 @@ func (q *keyQueue) handlePrefixReply(answered *request, status wire.Status) {
 		for _, completed := range q.prefixes[:index+1] {
 			q.uncertainCount -= completed.uncertainCount
 		}
-		q.firstVersion, q.prefixes = saved.nextVersion, slices.Delete(q.prefixes, 0, index+1)
+		q.firstVersion = saved.nextVersion
+		q.prefixes = slices.Delete(q.prefixes, 0, index+1)
 	}
 	invariant.Check(q.uncertainCount >= 0, "key %q has uncertainCount %d", q.key.name, q.uncertainCount)
 }

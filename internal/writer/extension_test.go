@@ -163,3 +163,17 @@ func TestRefusalOfOneRecordLeavesTheOthersUncertain(t *testing.T) {
 		require.Zero(t, c.dispatcher.GetStats().PendingBytes)
 	}
 }
+
+// The second record is lost. Phase 1 finds the first, which shows that the second was never saved.
+func TestAcknowledgedRecordNoLongerHidesTheOutcomeOfTheNext(t *testing.T) {
+	c, w := startSlowWriter(t)
+	calls, held := c.sendRecords(w, []string{"put k a"}, []string{"put k b"})
+	held[0].save()
+	c.waitFor(calls[0])
+	// An earlier epoch of the name stands for any owner that the writer may replace only if its batch is unsaved.
+	c.getRegister("k").newest.Owner.Epoch--
+	c.getRegister("k").promise++
+	held[1].answer(wire.StatusUnknown)
+	c.waitFor(calls[1])
+	requireIncreasingVersions(t, calls)
+}
