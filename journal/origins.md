@@ -53,3 +53,12 @@ so the first run of the first two rows is too high, and only differences over 25
 | and hedge at 1.2 times | 68, 71 | 57, 56 | 62, 57 | 13.9, 14.0 | 152 |
 
 The earlier hedge costs 3% more packets, and was chosen (as 1.25), since the tail is the main figure.
+
+## What the calmer clients exposed
+
+A hedge for every request of a node that reports itself was tried, to keep the reaction that hints had given. Overloaded nodes report themselves too:
+overload seed 7 went from 42 to 452 hedges, and failed. Such a node therefore gets no new requests, and its outstanding ones wait for the usual hedge.
+
+Without hedges, seeds 15 and 48 failed on the quiet writer's latency, 2.26 s. The cause was in admission. A node admitted 8 times its throughput for the target
+latency, which on a 4 MB/s disk came to 11 MB. Capping that at one second of the load gave 2.17 s, because the target latency grows later. The headroom is now
+160 ms of the load, and at least a factor of 2: 0.61 and 0.75 s.

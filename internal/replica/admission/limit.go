@@ -11,8 +11,8 @@ const (
 	averageRoundCount = 32
 	// After maxStarvedRoundCount rounds in sequence at a low limit and below the usual throughput, the path itself is slow.
 	maxStarvedRoundCount = 4
-	// headroomFactor times the throughput of a load that meets no limit is admitted, for its bursts.
-	headroomFactor = 8
+	// A load that meets no limit may burst to what it brings in burstTime, and at least to minHeadroom times its throughput.
+	burstTime, minHeadroom = 8 * targetQueueDelay, 2
 	// These multiply Limits.MinOpenCost. Up to lowLimitFactor, the node's own requests explain no queue.
 	lowLimitFactor, initialLimitFactor, maxLimitFactor = 4, 16, 128
 )
@@ -88,7 +88,8 @@ func (l *limiter) endRound(latency, now time.Duration) {
 	case l.round.isLimited:
 		l.costPerSecond = max(l.costPerSecond, throughput)
 	default:
-		l.costPerSecond = max(l.costPerSecond, headroomFactor*throughput)
+		headroom := max(minHeadroom, float64(burstTime)/float64(l.getTargetLatency()))
+		l.costPerSecond = max(l.costPerSecond, headroom*throughput)
 		l.usualCostPerSecond += (throughput - l.usualCostPerSecond) / averageRoundCount
 	}
 }
