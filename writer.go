@@ -376,7 +376,7 @@ const (
 )
 
 // WithLease makes the controller fence the writer, and report it to [Client.WatchWriters], once it has had
-// no renewal for duration. The client renews four times in each. No lease lapses without a controller leader.
+// no renewal for duration. The client renews at least four times in each. No lease lapses without a controller leader.
 func WithLease(duration time.Duration) WriterOption {
 	return func(options *writerOptions) { options.Lease, options.HasLease = duration, true }
 }
