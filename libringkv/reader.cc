@@ -13,7 +13,7 @@ struct ringkv_reader {
     Reservation reservation;
     std::shared_ptr<bridge_table> table;
     // The result of the last ringkv_take_changes.
-    ChangedKeys changed_keys;
+    std::vector<ChangeBatch> batches;
     std::vector<ringkv_item> changes;
 };
 
@@ -136,6 +136,20 @@ void prefetch_records(ringkv_reader &reader, const ringkv_bytes *keys, size_t co
     }
 }
 
+// Is read_item for each key, and reports whether all are watched.
+bool read_items(ringkv_reader &reader, const ringkv_bytes *keys, size_t count, int64_t now, ringkv_item *items) {
+    bool are_all_watched = true;
+    for (size_t start = 0; start < count; start += kPrefetchCount) {
+        uint64_t tags[kPrefetchCount];
+        size_t batch_count = std::min(kPrefetchCount, count - start);
+        prefetch_records(reader, keys + start, batch_count, tags);
+        for (size_t index = 0; index < batch_count; index++) {
+            are_all_watched &= read_item(reader, tags[index], keys[start + index], now, items[start + index]);
+        }
+    }
+    return are_all_watched;
+}
+
 // Makes the items of each bucket come from one moment between two groups. Create it before the first read.
 class GroupCheck {
 public:
@@ -183,21 +197,28 @@ private:
 // Moves the table's changed keys to the reader, and reads them into its changes.
 void collect_changes(ringkv_reader &reader, int64_t now, GroupCheck &check) {
     bridge_table &table = *reader.table;
-    ChangedKeys taken;
+    ChangeBatch &taken = reader.batches.emplace_back();
     {
         std::lock_guard lock(table.changes_mutex);
-        taken.swap(table.changed_keys);
+        std::swap(taken, table.batch);
+        table.batch_number++;
     }
-    while (!taken.empty()) {
-        auto insertion = reader.changed_keys.insert(taken.extract(taken.begin()));
-        auto &[key, index] = *insertion.position;
-        if (insertion.inserted) {
-            index = reader.changes.size();
-            reader.changes.emplace_back();
-        }
-        read_item(reader, table.hash_key(key), to_bytes(key), now, reader.changes[index]);
-        check.add_item(reader.changes[index]);
+    std::vector<ringkv_bytes> keys;
+    keys.reserve(taken.key_lengths.size());
+    const char *next = taken.key_bytes.data();
+    for (size_t length : taken.key_lengths) keys.push_back({std::exchange(next, next + length), length});
+    std::vector<ringkv_item> &changes = reader.changes;
+    if (!changes.empty() && !keys.empty()) {
+        // An earlier batch of this call may have some of the keys.
+        std::unordered_set<std::string_view> repeated_keys;
+        for (ringkv_bytes key : keys) repeated_keys.insert(to_string_view(key));
+        auto is_repeated = [&](const ringkv_item &item) { return repeated_keys.count(to_string_view(item.key)) > 0; };
+        changes.erase(std::remove_if(changes.begin(), changes.end(), is_repeated), changes.end());
     }
+    const size_t first_index = changes.size();
+    changes.resize(first_index + keys.size());
+    read_items(reader, keys.data(), keys.size(), now, changes.data() + first_index);
+    for (size_t index = first_index; index < changes.size(); index++) check.add_item(changes[index]);
 }
 
 // Marks every key with a version as changed, unless that has been done.
@@ -206,8 +227,9 @@ void start_tracking_changes(bridge_table &table) {
     if (table.is_tracking_changes.exchange(true)) return;
     CellArray *cells = table.cells;
     for (size_t index = 0; index <= cells->mask; index++) {
-        const Record *record = cells->get_cell(index).record;
-        if (record != nullptr && record->has_version()) table.mark_changed(record->get_key());
+        __builtin_prefetch(cells->get_cell(index + 2 * kPrefetchCount).record.load(std::memory_order_relaxed));
+        Record *record = cells->get_cell(index).record;
+        if (record != nullptr && record->has_version()) table.track_change(record->get_key(), nullptr, record, true);
     }
 }
 
@@ -245,15 +267,7 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
     }
     int64_t now = bridge_read_clock();
     GroupCheck check(*reader);
-    bool are_all_watched = true;
-    for (size_t start = 0; start < count; start += kPrefetchCount) {
-        uint64_t tags[kPrefetchCount];
-        size_t batch_count = std::min(kPrefetchCount, count - start);
-        prefetch_records(*reader, keys + start, batch_count, tags);
-        for (size_t index = 0; index < batch_count; index++) {
-            are_all_watched &= read_item(*reader, tags[index], keys[start + index], now, items[start + index]);
-        }
-    }
+    bool are_all_watched = read_items(*reader, keys, count, now, items);
     while (check.reread_items(items, count, now)) are_all_watched = std::none_of(items, items + count, is_unwatched);
     return are_all_watched ? RINGKV_OK : report_unwatched();
 }
@@ -264,7 +278,7 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     if (reader->reservation.is_refused()) return report_refusal();
     bridge_table &table = *reader->table;
     if (!table.is_tracking_changes) start_tracking_changes(table);
-    reader->changed_keys.clear();
+    reader->batches.clear();
     reader->changes.clear();
     std::vector<ringkv_item> &changes = reader->changes;
     int64_t now = bridge_read_clock();

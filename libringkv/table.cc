@@ -148,19 +148,27 @@ void bridge_table::apply_change(const StagedChange &change) {
     const Record *record = change.record;
     const std::string_view key = record == nullptr ? change.removed_key : record->get_key();
     const Record *previous = replace_record(change.tag, key, change.record);
-    if (record != nullptr && record->has_version()) {
-        if (previous == nullptr || previous->generation != record->generation || previous->counter != record->counter) mark_changed(key);
-    } else if (previous != nullptr && previous->is_found) {
-        // A value that becomes absent is a change, and a tombstone whose version is forgotten is none.
-        // ringkv_take_changes skips a removed key, unless it is under a loaded prefix.
-        mark_changed(key);
-    }
+    if (!is_tracking_changes) return;
+    // A value that becomes absent is a change, and a tombstone whose version is forgotten is none.
+    // ringkv_take_changes skips a removed key, unless it is under a loaded prefix.
+    bool is_changed = previous != nullptr && previous->is_found;
+    if (record != nullptr && record->has_version()) is_changed = previous == nullptr || previous->generation != record->generation || previous->counter != record->counter;
+    track_change(key, previous, change.record, is_changed);
 }
 
-void bridge_table::mark_changed(std::string_view key) {
-    if (!is_tracking_changes) return;
+void bridge_table::track_change(std::string_view key, const Record *previous, Record *record, bool is_changed) {
     std::lock_guard lock(changes_mutex);
-    changed_keys.emplace(key, 0);
+    const bool is_listed = previous != nullptr ? previous->batch_number == batch_number : !batch.removed_keys.empty() && batch.removed_keys.erase(std::string(key)) > 0;
+    if (!is_listed && !is_changed) return;
+    if (!is_listed) {
+        batch.key_bytes.insert(batch.key_bytes.end(), key.begin(), key.end());
+        batch.key_lengths.push_back(key.size());
+    }
+    if (record != nullptr) {
+        record->batch_number = batch_number;
+    } else {
+        batch.removed_keys.emplace(key);
+    }
 }
 
 bridge_table *bridge_create_table(int64_t max_bytes) {

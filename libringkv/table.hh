@@ -5,7 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
-#include <unordered_map>
+#include <unordered_set>
 
 #include "reclaimer.hh"
 #include "status.hh"
@@ -21,6 +21,8 @@ struct Record : Block {
     uint16_t key_length;
     uint8_t owner_length;
     bool is_found;
+    // The number of the last ChangeBatch that lists the key. Only the writer uses it.
+    uint64_t batch_number = 0;
 
     const char *get_data() const { return reinterpret_cast<const char *>(this + 1); }
     std::string_view get_key() const { return {get_data(), key_length}; }
@@ -35,8 +37,14 @@ constexpr int kTagHashShift = 10;
 // Stands for the bucket of a key that has no record, which readers cannot compute.
 constexpr uint32_t kUnknownBucket = BRIDGE_BUCKET_COUNT;
 
-// Maps each changed key to its index in the result of ringkv_take_changes, once it has one.
-using ChangedKeys = std::unordered_map<std::string, size_t>;
+// The keys that have changed between two takes, each once.
+struct ChangeBatch {
+    // The keys, back to back. It is no string, so that moving it keeps their addresses.
+    std::vector<char> key_bytes;
+    std::vector<uint16_t> key_lengths;
+    // Those of the keys that have no record to hold the batch's number.
+    std::unordered_set<std::string> removed_keys;
+};
 
 struct Cell {
     // 0 ends a probe sequence. A removed key leaves its tag, until another key takes the cell.
@@ -76,7 +84,8 @@ struct bridge_table {
     void begin_publication(uint32_t bucket) { group_stamps[bucket] = ++group_sequence + 1; }
     void end_publication() { ++group_sequence; }
     void resize_cells();
-    void mark_changed(std::string_view key);
+    // Lists key in the open batch if is_changed. Either record may be NULL.
+    void track_change(std::string_view key, const ringkv::Record *previous, ringkv::Record *record, bool is_changed);
 
     // Readers load the fields of this group.
     std::atomic<ringkv::CellArray *> cells{nullptr};
@@ -105,7 +114,8 @@ struct bridge_table {
     // Set, under write_mutex, by the first ringkv_take_changes.
     std::atomic<bool> is_tracking_changes{false};
     std::mutex changes_mutex;
-    ringkv::ChangedKeys changed_keys;
+    ringkv::ChangeBatch batch;
+    uint64_t batch_number = 1;
 
     // The reference of the Go half, until bridge_close_table.
     std::shared_ptr<bridge_table> self;

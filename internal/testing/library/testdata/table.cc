@@ -3,6 +3,7 @@
 
 #include <array>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "check.h"
@@ -94,6 +95,29 @@ void test_concurrent_readers() {
     bridge_close_table(table);
 }
 
+// A key is listed once, however often it is changed, removed and added between two takes.
+void test_repeated_changes() {
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    ringkv_reader *reader;
+    const ringkv_item *changes;
+    size_t count;
+    publish_watermarks(table);
+    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK && ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+    for (uint64_t counter = 1; counter < 100; counter++) {
+        for (int step = 0; step < 3; step++) {
+            bridge_remove_key(table, "key", 3);
+            set_item(table, "key", counter, 10);
+            set_item(table, "key", counter, 10);
+        }
+        CHECK(table->batch.key_lengths.size() == 1 && ringkv_take_changes(reader, &changes, &count) == RINGKV_OK && count == 1 && changes->counter == counter);
+        set_item(table, "key", counter, 10);
+        CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK && count == 0);
+    }
+    ringkv_close_reader(reader);
+    bridge_close_table(table);
+}
+
 // Each group sets the three keys of a bucket to one counter, but removes the second if that is odd.
 void test_groups() {
     constexpr size_t group_count = 8;
@@ -136,7 +160,9 @@ void test_groups() {
             const ringkv_item *changes;
             size_t count;
             CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+            std::set<std::string_view> changed_keys;
             for (const ringkv_item *change = changes; change < changes + count; change++) {
+                CHECK(changed_keys.emplace(change->key.data, change->key.length).second);
                 applied[(change->key.data[0] - '0') * group_count + change->key.data[1] - '0'] = *change;
             }
             check_groups(applied);
@@ -209,6 +235,7 @@ void test_memory_limit() {
 
 int main() {
     test_concurrent_readers();
+    test_repeated_changes();
     test_groups();
     test_fork_in_group();
     test_memory_limit();
