@@ -13,9 +13,8 @@
 #include <initializer_list>
 #include <iterator>
 
-// They are weak so that an archive also links without --wrap, and then behaves as any Go library.
-extern "C" [[gnu::weak]] decltype(sigaction) __real_sigaction;
-extern "C" [[gnu::weak]] decltype(pthread_create) __real_pthread_create;
+extern "C" decltype(sigaction) __real_sigaction;
+extern "C" decltype(pthread_create) __real_pthread_create;
 
 namespace {
 

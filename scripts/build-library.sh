@@ -20,8 +20,9 @@ go build -buildmode=c-archive -o "$build_directory/parts.a" .
 
 # The static library is one object, whose Go symbols are local. The --wrap flags of main.go then apply to it and not
 # to the program, and its constructors run before the program's, as those of a shared library do.
+# Without --unique, the arm64 linker of binutils 2.40 crashes on the merged code of Go and C++.
 find_tool() { "$(go env CC)" -print-prog-name="$1"; }
-"$(find_tool ld)" --relocatable -d --wrap=sigaction --wrap=pthread_create -u sigaction -u pthread_create \
+"$(find_tool ld)" --relocatable -d --wrap=sigaction --wrap=pthread_create --unique=.text \
   --whole-archive "$build_directory/parts.a" -o "$build_directory/ringkv.o"
 "$(find_tool objcopy)" --wildcard --keep-global-symbol={'ringkv_*','_Z*','DW.ref.*'} \
   --rename-section .init_array=.init_array.00101 "$build_directory/ringkv.o"
