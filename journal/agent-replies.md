@@ -65,6 +65,9 @@ allocation; they changed nothing here. A profile shows 46% in Go's scheduler, wh
 most of that, and is the setting for an agent with many unpipelined clients. It is not the default, because updates from the cluster and
 the collector would then delay every reply. One event loop for all idle connections, outside Go's poller, should get both; it was not built.
 
+`RKV.CHANGES` costs about 5 µs for each key, of which a profile showed a third in the B-tree that indexes the view's keys. A hash map in front of it gave 5.2 and 5.7 µs
+against 6.4 and 5.3 in alternating runs on a busy machine, which is no clear gain, so it was dropped.
+
 ## Client-side caching
 
 node-redis sends `CLIENT TRACKING ON` in its handshake and hung when that was refused, so no error could make it fail at once. The agent now implements it.

@@ -93,6 +93,7 @@ the number of its tick, and an access after it throws. A finalizer that frees th
 cgo refuses `-Wl,-soname` in a `#cgo` line, so a plain `go build` cannot set a SONAME, and a script passes it to the linker. The static link hung because no symbol of
 the native half referred to Go, so the linker left the runtime out of the program. The static library is now one object, linked with `ld -r`, which also keeps
 `--wrap` away from the program's own calls. Localizing its C++ symbols too left `STB_GNU_UNIQUE` ones global, so those stay in their section groups.
+The arm64 archive crashed binutils 2.40 in its scan for a Cortex-A53 erratum, because Go's code has no mapping symbols. Keeping the `.text` sections apart avoids that.
 
 ## Freeing values
 
@@ -129,3 +130,21 @@ thousands of commits in a second. So the changes of one slot are published as a 
 keys of stamped buckets, and then checks only those again. C cannot compute the slot of a key that the table lacks, so such keys share one more stamp,
 which insertions and removals set. The first version set it only inside a group. That left a torn read, found by reasoning and not by a test:
 a reader misses a key, a plain put creates it, and a commit changes it with a sibling that the reader then sees.
+
+## Taking changes
+
+Timing each call against commit 64074c6 showed that `ringkv_take_changes` cost the game thread 25 times as much for each key as `ringkv_get_many`. Each changed key was
+a node in a hash table, which the reader moved to a second one and freed in the next tick, and the lookups did not overlap. A record now holds the number of the batch
+that lists it, so the keys are appended to one buffer, and are read as `ringkv_get_many` reads them. A record grows by 8 bytes.
+
+Milliseconds in three alternating runs on a busy 32-vCPU machine, with 100,000 keys of 300 bytes in the view:
+
+| changes | before | after |
+|---|---|---|
+| 10, after the first call below | 0.16, 0.15, 0.13 | 0.005, 0.008, 0.011 |
+| 2,000 | 2.06, 2.02, 1.84 | 0.59, 0.58, 0.54 |
+| 100,000, in the first call | 295, 212, 175 | 26, 25, 27 |
+| None, in the call after that | 34, 27, 23 | 0.006 |
+
+The remaining 0.3 µs for each key is probably cache misses on records that another core has just written. The same runs show no cost of the seccomp filter above their noise:
+100,000 puts took 1.1 to 1.3 s of CPU, against 1.0 to 1.4. The C# checks add 0.2 to 0.4 µs to a tick, and copying a future's 2,000 items takes 0.4 to 0.6 ms instead of 0.15.
