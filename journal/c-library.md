@@ -115,7 +115,7 @@ only to the time since the last update.
 
 ## Result
 
-[The manual](../docs/performance-paths.md#a-tick-through-each-interface) has the figures. A batch from C takes 0.6 of Go's time, and a read of one
+[The manual](secondary-runs.md#a-tick-through-each-interface) has the figures. A batch from C takes 0.6 of Go's time, and a read of one
 key about the same as Go's. A single read is three times dearer than one in a batch, because its cache misses do not overlap.
 
 The first latency probe spun on the view, and measured a p99 of 6.8 to 7.9 ms from C and 7.1 to 7.7 ms from Go, while a reader that blocked in the

@@ -50,5 +50,5 @@ It read the values range by range, in an order that is random on disk. Each node
 
 ## Results
 
-[performance-paths.md](../docs/performance-paths.md#catch-up) has them. The targets were 10 s for 300-byte values, 500,000 keys/s for an empty node and
+[secondary-runs.md](secondary-runs.md#catch-up) has them. The targets were 10 s for 300-byte values, 500,000 keys/s for an empty node and
 80% of the disk for 10 KB; all three are missed. A handoff of a real 35 GB range was started once, and cut off by my own time limit on the run.

@@ -85,7 +85,7 @@ those runs passed, and took far longer than the copy, so the measurement now com
 ## Third check: commits, takeover, expiry and the C library
 
 A third model that wrote none of the system listed the promises of the new features from the requirements and the manual. It read the
-implementation only to diagnose a report, and to plant bugs. The [README](../promisecheck/README.md#results) has the final runs.
+implementation only to diagnose a report, and to plant bugs. The final runs are [below](#results-of-the-third-check).
 
 **One workload for three interfaces.** A second Go runtime cannot be loaded into the checker safely, and three workloads would drift apart. So a small
 C++ program serves the agent's commands from the C library, and one driver speaks to both. The cost is that the library's write versions are not checked.
@@ -130,3 +130,38 @@ Errors of the checker:
 - Two runs before `8e123a9` also reported `unacquired-owner`, `adoption-keys` or `ownership`. I attribute that to finding 3, which misleads the checker about the winner, and did not read their histories.
 - A server adopted one epoch twice at once, alive and then dead. The two calls divided the keys, which looked like `adoption-keys`.
 - In seed 413 two library hosts died of SIGBUS and SIGSEGV, in the second in which a script overwrote the loaded `libringkv.so`.
+
+## Results of the third check
+
+These runs used `ringkv` and the C library of `7602bcc`, on 8-vCPU virtual machines. The short ones had 1 minute of faults and began with 3 to 9 nodes.
+Together they used every profile and fault flag. On one machine, `date` also moved the wall clock by 1 or 2 hours every 3 s for 6 minutes.
+
+| runs | saved writes | reads checked | adoptions | failed checks |
+|---|---|---|---|---|
+| 38 short runs, seeds 1000 to 1060 in part, 411, 456, 533 and 544 | 10,229,780 | 45,835,833 | 977 | `backup` in seed 1035 |
+| 6 minutes, seed 1202, `-nodes 5 -overload -slow-link -slow-disk` | 4,134,690 | 5,787,207 | 114 | none |
+| 7 minutes, seed 1105, `-nodes 6 -network` | 655,311 | 6,882,954 | 133 | `lease-fencing`, `healthy-lag` |
+
+No run lost a saved write, returned a wrong value or showed part of a commit. The three failures:
+
+- **`lease-fencing`.** A writer saved 11 key writes about 1.1 s after a watcher had seen it dead. A partition had left it with two nodes on the side without the controller's leader. Fixed: that report now waits for every range.
+- **`healthy-lag`.** A view reported a true lag of 3.8 s until about 1.2 s after a stalled connection resumed. The check allows 1 s after `status` is healthy.
+- **`backup`.** An export did not finish in time, while four nodes [waited for a dead one](../docs/guarantees.md#old-disks).
+
+## A soak of 61 minutes
+
+These are the medians of `-soak -network -nodes 6 -duration 61m -seed 2001` at `cd95f25`, which had no servers yet, during about 4,600 faults. It broke no promise. The nodes had a 4 MiB cache, and a few thousand live keys each.
+
+| sixth of the run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Node 1, RSS in MiB | 98 | 161 | 173 | 187 | 163 | 182 |
+| Node 2, RSS in MiB | 138 | 167 | 176 | 178 | 166 | 181 |
+| Highest disk use of a node, MiB | 171 | 173 | 173 | 173 | 173 | 174 |
+| Most open files of a node | 58 | 59 | 60 | 59 | 60 | 59 |
+| Clients and checker, RSS in MiB | 371 | 380 | 381 | 409 | 430 | 384 |
+| Clients and checker, open files | 401 | 386 | 393 | 367 | 372 | 391 |
+| Agent, RSS in MiB | 25 | 26 | 27 | 28 | 29 | 29 |
+| Agent, open files | 23 | 23 | 23 | 23 | 23 | 23 |
+
+The agent's memory had not leveled off: its live heap grew from 2.3 to 4.7 MB. Three quarters of that are the writer's record of failed
+writes, which the code limits to 4,096.

@@ -1,7 +1,7 @@
 # Secondary paths
 
 We timed every path beside the main workload, and worked on those that missed a target: range copy, disk bytes without
-compression, and restart. [docs/performance-paths.md](../docs/performance-paths.md) has the current figures. The machine had a
+compression, and restart. [secondary-runs.md](secondary-runs.md) has the figures that followed. The machine had a
 load average of 30 to 75 throughout, so a difference under about 20% in time is noise.
 
 ## Index shards correlated with slots: fixed
