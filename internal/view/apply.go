@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -111,7 +112,7 @@ func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry
 		}
 		state.confirmedRequestID = max(state.confirmedRequestID, startedRequest)
 		if order := saved.Version.Compare(found.entry.version); order <= 0 && !state.isObsolete {
-			state.isOverlay = state.isOverlay && order < 0
+			state.isOverlay = state.isOverlay && (order < 0 || p.outgoing.source != nil)
 			p.revealEntry(&found)
 			return nil
 		}
@@ -126,7 +127,7 @@ func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry
 		}
 	}
 	state = p.storeEntry(&found, decoded)
-	state.isOverlay, state.confirmedRequestID = false, max(state.confirmedRequestID, startedRequest)
+	state.isOverlay, state.confirmedRequestID = p.outgoing.source != nil, max(state.confirmedRequestID, startedRequest)
 	p.view.announceChange(p, decoded)
 	return nil
 }
@@ -136,6 +137,8 @@ func (p *partition) storeEntry(found *lookup, replacement *entry) *keyState {
 	if found.entry == nil {
 		*found = p.view.insertEntry(p, found.tag, replacement, keyState{})
 	} else {
+		invariant.Check(found.getState().isObsolete || replacement.version.Compare(found.entry.version) > 0,
+			"key %q goes back from version %v to %v", replacement.getKey(), found.entry.version, replacement.version)
 		if !found.entry.isFound() {
 			p.view.updateMembership(found)
 		}
@@ -160,7 +163,7 @@ func (p *partition) revealEntry(found *lookup) {
 // applyAbsence applies the news that the source has no record of a key.
 func (p *partition) applyAbsence(found *lookup) {
 	v, now, previous := p.view, p.view.loop.Now(), found.entry
-	if previous == nil {
+	if p.closeOutgoing(); previous == nil {
 		p.absenceTime = now
 		return
 	}
@@ -209,20 +212,12 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 		return true
 	}
 	p := v.findPartition(found.tag)
-	var flags entryFlags
-	var absenceTime time.Duration
-	switch {
-	case found.entry.isVisible():
-		if found.entry.version.IsZero() {
-			absenceTime = found.getState().absenceTime
-		}
-	case p.isListed(saved.Key, listingSent):
-		absenceTime = p.getAbsenceTime(saved.Key)
-	default:
-		flags = entryHidden
-	}
-	if absenceTime >= startTime {
+	if p.findAbsenceTime(&found, saved.Key) >= startTime {
 		return false
+	}
+	var flags entryFlags
+	if !found.entry.isVisible() && !p.isListed(saved.Key, listingSent) {
+		flags = entryHidden
 	}
 	replacement, err := newRecordEntry(saved, flags)
 	if err != nil {
@@ -236,6 +231,18 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 		state.wasHiddenOverlay, state.minRequestID = true, p.queueRefresh(saved.Key)
 	}
 	return true
+}
+
+// findAbsenceTime returns the last time at which the view may have learned that key is absent, or zero if it holds a record or has yet to load it.
+func (p *partition) findAbsenceTime(found *lookup, key string) time.Duration {
+	switch {
+	case found.entry.isVisible() && found.entry.version.IsZero():
+		return found.getState().absenceTime
+	case !found.entry.isVisible() && p.isListed(key, listingSent):
+		return p.getAbsenceTime(key)
+	default:
+		return 0
+	}
 }
 
 // refreshKey loads key after a new barrier, and calls done once the view reflects that.

@@ -212,7 +212,7 @@ func TestSlowNetworkWidensTheSilenceMargin(t *testing.T) {
 	c.World.Config.NetworkDelay = simnet.Delay{Minimum: 60 * time.Millisecond, Maximum: 90 * time.Millisecond}
 	c.Put("key", []byte("value"))
 	require.Equal(t, "value", readValue(c.startView("key"), "key"))
-	require.NotZero(t, c.reader.GetStats().FalseAlarms)
+	require.NotZero(t, c.reader.GetStats().Timeouts)
 }
 
 func TestReadFailsRatherThanGoBackAfterASplit(t *testing.T) {

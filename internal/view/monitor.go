@@ -1,41 +1,36 @@
 package view
 
 import (
-	"slices"
+	"cmp"
+	"math"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// A range leaves its source for a voter whose measured delay is clearly lower. An overdue heartbeat or barrier is a
+// delay too, and moves it at once. Other moves are optional, and a client makes one at a time. See journal/sources.md.
 const (
 	// monitorInterval is the longest time between two checks while there are views.
 	monitorInterval = 200 * time.Millisecond
-	// silenceConfirmationDelay lets the loop read its connections once more, in case
-	// the client was the one that stalled.
-	silenceConfirmationDelay = 2 * time.Millisecond
-	// minMarginHalfLife is the least time for which a widened silence margin holds.
-	minMarginHalfLife = time.Second
-	// A suspected source is kept until its watermark is hintToleranceFactor times
-	// as old as is typical, or maxHintTolerance old.
-	hintToleranceFactor = 4
-	maxHintTolerance    = 600 * time.Millisecond
-	// It must also complete a barrier within that tolerance, divided by barrierTestsPerTolerance.
-	barrierTestsPerTolerance = 10
-	// After a move, a source that answers is kept for holdTimeFactor times the widening of the silence margin.
-	holdTimeFactor = 4
-	maxHoldTime    = 4 * time.Second
+	// confirmationDelay lets the loop read its connections once more, in case the client was the one that stalled.
+	confirmationDelay = 2 * time.Millisecond
+	// barrierDelayFactor times a node's delay is the time of a barrier there.
+	barrierDelayFactor = 2
+	// Past freeMoveCount, which covers one false alarm, each move for a late source makes the range's timeouts
+	// four times as long. While the range is reconciled, one move is forgotten in each moveMemory.
+	freeMoveCount, maxMoveCount = 2, 5
+	moveMemory                  = 4 * time.Second
+	// A voter that the client prefers gets its range back at returnPercent of the source's delay, plus returnMargin.
+	returnPercent, returnMargin = 120, 500 * time.Microsecond
 )
 
-// monitorSources leaves the sources that are silent, or worse than another voter.
+// monitorSources leaves the sources that are overdue, or worse than another voter.
 func (r *Reader) monitorSources() {
-	now := r.loop.Now()
-	if now-r.marginTime > max(minMarginHalfLife, 8*r.silenceMargin) {
-		r.silenceMargin, r.marginTime = max(r.silenceMargin/2, r.config.SilenceMargin), now
-	}
-	for _, candidate := range r.sources {
-		r.checkSilence(candidate, now)
-	}
-	hasStreams := false
+	now, hasStreams := r.loop.Now(), false
+	r.sampleDelays(now)
 	for index, current := range r.routes {
 		if r.checkRoute(current, index, now) {
 			hasStreams = true
@@ -50,80 +45,136 @@ func (r *Reader) monitorSources() {
 	}
 }
 
-func (r *Reader) checkSilence(candidate *source, now time.Duration) {
-	switch limit := max(candidate.deadline+r.silenceMargin, candidate.confirmationTime); {
-	case len(candidate.partitions) == 0:
-	case now < limit:
-		r.monitorTask.RunAt(limit)
-	case candidate.confirmationTime == 0:
-		candidate.confirmationTime = now + silenceConfirmationDelay
-		r.monitorTask.RunAt(candidate.confirmationTime)
-	default:
-		candidate.wasSilent = true
-		r.session.Probe(candidate.id)
-		if slices.ContainsFunc(candidate.partitions, (*partition).isReconciling) {
-			r.widenSilenceMargin(now)
-		}
-		r.leaveSource(candidate)
-	}
-}
-
-// widenSilenceMargin follows evidence that moves do not help, as on a congested network.
-// The margin scales every timeout after which a view leaves a source.
-func (r *Reader) widenSilenceMargin(now time.Duration) {
-	if now-r.marginTime >= r.silenceMargin {
-		r.silenceMargin, r.marginTime = min(2*r.silenceMargin, maxSilenceMargin), now
-	}
-}
-
 // checkRoute reports whether any view watches current.
 func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWatched bool) {
+	var streaming *source
 	for _, v := range r.views {
-		if p := v.partitions[index]; !p.isEmpty() {
+		switch p := v.partitions[index]; {
+		case p.isEmpty():
+		case p.source == nil:
 			isWatched = true
-			if p.source == nil {
-				v.sendTask.Defer()
-			}
+			v.sendTask.Defer()
+		default:
+			isWatched, streaming = true, p.source
 		}
-	}
-	if !isWatched {
-		current.source = 0
-		return false
 	}
 	serving := current.findVoter(current.source)
 	switch {
-	case serving != nil && !serving.isDown && r.isMoveTooRecent(current, now):
-	case r.hasStaleSource(current, now):
-		// In an overloaded range every voter is stale, and a move would only restart the reconcile.
-		for _, candidate := range current.voters {
-			if candidate != serving && r.computePenalty(candidate, now) < penaltyFailed {
-				r.moveAfterProbe(current, candidate, func() bool { return r.hasStaleSource(current, r.loop.Now()) })
-			}
+	case !isWatched:
+		current.source = 0
+	case streaming == nil:
+	case serving == nil || serving.isDown && r.hasHealthyVoter(current, now):
+		r.selectSource(current)
+	default:
+		if current.moveCount > 0 && now-current.moveTime >= moveMemory && r.isFollowing(current) {
+			current.moveCount, current.moveTime = current.moveCount-1, now
 		}
-	case serving == nil || r.isWorthLeaving(current, serving, now):
-		id, readyTime := r.selectVoter(current, nil)
-		if id != current.source && readyTime <= now &&
-			(serving == nil || r.computePenalty(current.findVoter(id), now) < penaltyFailed) {
-			if serving != nil && slices.ContainsFunc(r.views, func(v *View) bool { return v.partitions[index].isReconciling() }) {
-				r.widenSilenceMargin(now)
-			}
-			r.moveRoute(current, id)
+		if !r.checkHeartbeat(current, serving, streaming, now) {
+			r.checkBarrier(current, serving, streaming, now)
 		}
 	}
+	return isWatched
+}
+
+func (r *Reader) hasHealthyVoter(target *route, now time.Duration) bool {
+	id, _ := r.selectVoter(target, nil)
+	return r.computePenalty(target.findVoter(id), now) == 0
+}
+
+// hasPassed reports whether deadline has passed, and otherwise has the monitor run then.
+func (r *Reader) hasPassed(deadline, now time.Duration) bool {
+	if now < deadline {
+		r.monitorTask.RunAt(deadline)
+	}
+	return now >= deadline
+}
+
+// checkHeartbeat moves current away from serving, and reports that, once its next batch is clearly later than the delay of the next voter.
+func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *source, now time.Duration) (hasMoved bool) {
+	confirmationTime := current.confirmationTime
+	current.confirmationTime = 0
+	deadline := streaming.deadline + r.config.SilenceMargin<<current.getBackoffShift()
+	if !r.hasPassed(deadline, now) {
+		return false
+	}
+	next, readyTime := r.selectVoter(current, func(id ring.NodeID) bool { return id == serving.id })
+	timeout := r.getTimeout(streaming, next, now)
+	if !r.hasPassed(deadline+timeout<<current.getBackoffShift(), now) {
+		return false
+	}
+	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
+		current.confirmationTime = now + confirmationDelay
+		r.session.Probe(serving.id)
+	}
+	if !r.hasPassed(max(current.confirmationTime, readyTime), now) {
+		return false
+	}
+	r.markFailed(current, serving.id)
+	serving.isOverdue = true
+	r.stats.Timeouts++
+	current.countMove(now)
+	r.moveRoute(current, next)
 	return true
 }
 
-// isMoveTooRecent reports whether current keeps a source that still answers, however stale or suspected.
-// That holds only while the silence margin is widened, when the next source is likely to be no better.
-func (r *Reader) isMoveTooRecent(current *route, now time.Duration) bool {
-	holdTime := min(holdTimeFactor*(r.silenceMargin-r.config.SilenceMargin), maxHoldTime)
-	return current.moveTime != 0 && now-current.moveTime < holdTime
+func (t *route) countMove(now time.Duration) {
+	t.moveCount, t.moveTime = min(t.moveCount+1, maxMoveCount), now
 }
 
-// hasStaleSource reports whether the source of current answers, but with a high lag.
-func (r *Reader) hasStaleSource(current *route, now time.Duration) bool {
-	serving := current.findVoter(current.source)
-	return serving != nil && r.computePenalty(serving, now)&^penaltySuspected == penaltyStale
+func (t *route) getBackoffShift() int { return 2 * max(t.moveCount-freeMoveCount, 0) }
+
+// checkBarrier asks the other voters for a barrier while serving is late with one, or with a batch. It is left only for
+// a voter that is clearly faster, since in an overloaded range all are late, and a move would only restart the reconcile.
+func (r *Reader) checkBarrier(current *route, serving *voter, streaming *source, now time.Duration) {
+	getDueTime := func() time.Duration {
+		return min(cmp.Or(serving.barrierTime, math.MaxInt64), streaming.deadline+r.config.SilenceMargin)
+	}
+	if !r.hasPassed(getDueTime(), now) {
+		return
+	}
+	for _, candidate := range current.voters {
+		if candidate == serving || r.computePenalty(candidate, now) >= penaltyFailed {
+			continue
+		}
+		timeout := barrierDelayFactor * r.getTimeout(streaming, candidate.id, now) << (current.getBackoffShift() / 2)
+		if !r.hasPassed(getDueTime()+timeout, now) {
+			continue
+		}
+		r.moveAfterProbe(current, candidate, func() bool {
+			endTime := r.loop.Now()
+			if current.source != serving.id || endTime < getDueTime()+timeout {
+				return false
+			}
+			current.countMove(endTime)
+			return true
+		})
+	}
+}
+
+// returnToSource follows a batch on an outgoing stream from id. If that was
+// left for its silence, it has answered sooner than the new source could take over.
+func (r *Reader) returnToSource(target *route, id ring.NodeID) {
+	if previous := target.findVoter(id); previous != nil && previous.isOverdue {
+		target.countMove(r.loop.Now())
+		r.moveRoute(target, id)
+	}
+}
+
+// probeSuspect asks a source that has become suspected for a barrier in each of its ranges. A suspicion moves no
+// view by itself: most are false, and every client gets the same one.
+func (r *Reader) probeSuspect(id ring.NodeID) {
+	for _, current := range r.routes {
+		suspect := current.findVoter(id)
+		if current.source != id || suspect == nil || suspect.isProbed {
+			continue
+		}
+		suspect.barrierTime, suspect.isProbed = cmp.Or(suspect.barrierTime, r.loop.Now()), true
+		r.stats.Probes++
+		r.startCall(&call{
+			route: current, onlyNode: id, onError: func(error) { suspect.isProbed = false }, onRestart: func() { suspect.isProbed = false },
+			onReply: func(*wire.ReadReply, time.Duration) { suspect.isProbed, suspect.barrierTime = false, 0 },
+		})
+	}
 }
 
 // moveAfterProbe makes candidate the source of current, if it answers a read after a
@@ -138,84 +189,61 @@ func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded 
 		onRestart: func() { candidate.isProbed = false },
 		onReply: func(reply *wire.ReadReply, _ time.Duration) {
 			candidate.isProbed = false
-			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() && !r.isMoveTooRecent(current, r.loop.Now()) {
+			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() {
 				r.moveRoute(current, candidate.id)
 			}
 		},
 	})
 }
 
-// isReconciling reports whether a stream has yet to vouch for the keys of its view.
-func (r *Reader) isReconciling() bool {
-	return slices.ContainsFunc(r.sources, func(serving *source) bool {
-		return slices.ContainsFunc(serving.partitions, func(p *partition) bool { return !p.isVerified() })
-	})
+// findBetterVoter returns a voter to which current should move although its source answers, or nil.
+// isReturn says that the voter is only preferred.
+func (r *Reader) findBetterVoter(current *route, now time.Duration) (better *voter, isReturn bool) {
+	servingDelay := r.getDelay(current.source, now)
+	id, _ := r.selectVoter(current, func(id ring.NodeID) bool { return id == current.source })
+	switch next, preferred := current.findVoter(id), current.voters[0]; {
+	case next == nil || r.computePenalty(next, now) > 0:
+	case r.session.HasReportedItself(current.source) || latency.IsClearlySlower(servingDelay, r.getDelay(id, now)):
+		return next, false
+	case next == preferred && current.getBackoffShift() == 0 && r.getDelay(id, now) <= servingDelay*returnPercent/100+returnMargin:
+		return next, true
+	}
+	return nil, false
 }
 
-// isWorthLeaving reports whether serving has a penalty that justifies a reconcile. A suspicion
-// alone does not: every client gets the same hint, and their simultaneous reconciles would make
-// the next source suspected too. The source stays while it completes a barrier promptly and
-// its watermark advances. journal/scale.md and journal/view-failover.md have the measurements.
-func (r *Reader) isWorthLeaving(current *route, serving *voter, now time.Duration) bool {
-	penalty := r.computePenalty(serving, now)
-	if penalty != penaltySuspected || serving.isDown {
-		return penalty > 0
-	}
-	maxTolerance := max(maxHintTolerance, hintToleranceFactor*r.silenceMargin)
-	deadline := current.sourceWatermark + maxTolerance
-	if current.moveTime == 0 || now-current.moveTime >= r.config.AvoidDuration {
-		if r.session.HasReportedItself(serving.id) && r.silenceMargin <= 2*r.config.SilenceMargin {
-			// Such a node may complete barriers, and still get every change late, by a pull.
-			return true
-		}
-		tolerance := min(hintToleranceFactor*max(r.typicalWatermarkAge, r.silenceMargin), maxTolerance)
-		if r.testSuspect(current, serving, now); serving.testPhase == testOpen {
-			deadline = min(serving.testTime+tolerance/barrierTestsPerTolerance, deadline)
-		} else {
-			deadline = max(current.sourceWatermark, serving.testTime) + tolerance
-		}
-	}
-	if now < deadline {
-		r.monitorTask.RunAt(deadline)
-	}
-	return now >= deadline
-}
-
-// testSuspect asks a suspected source for a barrier, unless it has recently been asked.
-func (r *Reader) testSuspect(current *route, suspect *voter, now time.Duration) {
-	if suspect.testPhase != testNone && now-suspect.testTime < monitorInterval {
-		return
-	}
-	suspect.testPhase, suspect.testTime = testOpen, now
-	r.startCall(&call{
-		route: current, onlyNode: suspect.id, onError: func(error) {}, onRestart: func() { suspect.testPhase = testNone },
-		onReply: func(*wire.ReadReply, time.Duration) {
-			if suspect.testPhase = testPassed; current.source != suspect.id {
-				r.widenSilenceMargin(r.loop.Now())
-			}
-		},
-	})
-}
-
-// rebalance moves at most one range back to its preferred source. The move is optional,
-// so it adds no reconcile to one that is unfinished.
+// rebalance makes at most one optional move. It adds no reconcile to one that is unfinished in that range.
 func (r *Reader) rebalance(now time.Duration) {
 	if now < r.rebalanceTime {
 		return
 	}
-	interval := r.config.RebalanceInterval
-	r.rebalanceTime = now + interval/2 + time.Duration(r.loop.Random().Int64N(int64(interval)))
+	r.rebalanceTime = now + time.Duration(r.loop.Random().Int64N(int64(2*r.config.RebalanceInterval)))
+	var moved *route
+	var target *voter
 	firstIndex := r.loop.Random().IntN(len(r.routes))
 	for offset := range r.routes {
 		current := r.routes[(firstIndex+offset)%len(r.routes)]
-		if current.source == 0 || len(current.voters) == 0 {
+		if current.findVoter(current.source) == nil || !r.isFollowing(current) {
 			continue
 		}
-		preferred := current.voters[0]
-		if preferred.id == current.source || r.computePenalty(preferred, now) > 0 {
-			continue
+		if better, isReturn := r.findBetterVoter(current, now); better != nil {
+			if moved, target = current, better; !isReturn {
+				break
+			}
 		}
-		r.moveAfterProbe(current, preferred, func() bool { return !r.isReconciling() })
-		return
 	}
+	if moved != nil {
+		previous := moved.source
+		r.moveAfterProbe(moved, target, func() bool { return moved.source == previous && r.isFollowing(moved) })
+	}
+}
+
+// isFollowing reports whether every stream of target has reconciled.
+func (r *Reader) isFollowing(target *route) bool {
+	index := r.findRouteIndex(target.span.First)
+	for _, v := range r.views {
+		if p := v.partitions[index]; !p.isEmpty() && p.phase != phaseFollowing {
+			return false
+		}
+	}
+	return true
 }

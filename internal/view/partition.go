@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -24,6 +25,7 @@ type partition struct {
 	cursors []wire.LogPosition
 
 	stream
+	outgoing outgoingStream
 }
 
 // stream is the part of a partition that ends with its connection to a source. The zero stream is closed.
@@ -72,13 +74,16 @@ func (p *partition) setWatermark(watermark int64) {
 	p.view.reportWatermarks()
 }
 
+func (p *partition) advanceWatermark(watermark time.Duration) {
+	if int64(watermark) > p.getWatermark() {
+		p.setWatermark(int64(watermark))
+	}
+}
+
 func (p *partition) isEmpty() bool { return p.entryCount == 0 && p.prefixCount == 0 }
 
 // isVerified reports whether the stream's watermark holds for everything readable.
 func (p *partition) isVerified() bool { return p.phase == phaseFollowing && p.verificationCount == 0 }
-
-// isReconciling reports whether the stream has yet to catch up with readable keys.
-func (p *partition) isReconciling() bool { return p.hasReadableKeys && p.phase != phaseFollowing }
 
 // hasStarted reports whether a stream at startedRequest has passed the barrier of requestID.
 func hasStarted(startedRequest, requestID uint64) bool { return startedRequest >= max(requestID, 1) }
@@ -111,6 +116,7 @@ func (p *partition) queueKey(operation wire.StreamOperation, key string) *reques
 
 // queueWatch subscribes to key, and loads it unless it is at version held. It returns the request's ID, or zero.
 func (p *partition) queueWatch(key string, held record.Version) (requestID uint64) {
+	p.closeOutgoing()
 	target := p.queueKey(wire.WatchKeys, key)
 	if target == nil {
 		return 0
@@ -155,7 +161,7 @@ func (p *partition) isVerifiedThrough(requestID uint64) bool {
 // queueRefresh loads key again, after a barrier that starts after this call. It
 // returns the request's ID. Without a stream, the next one does the same.
 func (p *partition) queueRefresh(key string) uint64 {
-	if p.source == nil {
+	if p.closeOutgoing(); p.source == nil {
 		return 0
 	}
 	target := p.queueVerification(key, record.Version{})
@@ -176,7 +182,8 @@ func getHeldVersion(found *lookup) record.Version {
 func (p *partition) advanceStream(remainingKeys *int) {
 	switch {
 	case p.isEmpty():
-		p.closeStream()
+		invariant.Check(len(p.listings) == 0, "a partition with no prefix has %d listings", len(p.listings))
+		p.closeStreams()
 		if p.cursors = nil; p.getWatermark() != noWatermark {
 			p.setWatermark(noWatermark)
 		}
@@ -209,6 +216,9 @@ func (p *partition) openStream() bool {
 	if id == 0 {
 		return false
 	}
+	if p.source != nil {
+		return true // The move has resumed the outgoing stream.
+	}
 	p.source, p.streamID = reader.attachPartition(id, p)
 	reader.session.Send(id, &wire.OpenStream{
 		StreamID: p.streamID, Incarnation: reader.incarnation, Span: p.route.span, ClientTime: reader.loop.Now(),
@@ -227,14 +237,22 @@ func (p *partition) sendTick() {
 
 func (p *partition) closeStream() {
 	if p.source != nil {
-		p.view.reader.detachPartition(p)
+		p.view.reader.endStream(&p.stream)
+		p.source.removePartition(p)
 		p.stream = stream{}
 	}
+}
+
+// closeStreams also closes the outgoing stream.
+func (p *partition) closeStreams() {
+	p.closeStream()
+	p.closeOutgoing()
 }
 
 // handleUpdate applies a successful update of the partition's stream.
 func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	v := p.view
+	invariant.Check(p.source.id == p.route.source, "stream %d is from node %d, and its range's source is %d", p.streamID, p.source.id, p.route.source)
 	p.route.recordObservation(p.source.id, v.reader.advanceClock())
 	if p.getWatermark() == noWatermark {
 		p.setWatermark(int64(update.Watermark))
@@ -273,11 +291,10 @@ func (p *partition) applyProgress(progress *wire.StreamProgress) {
 			watermark = min(watermark, open.maxWatermark)
 		}
 	}
-	if int64(watermark) > p.getWatermark() {
-		p.setWatermark(int64(watermark))
-	}
-	if len(progress.Cursors) > 0 && p.verificationCount == 0 {
-		p.cursors = progress.Cursors
+	if p.advanceWatermark(watermark); p.verificationCount == 0 {
+		if p.closeOutgoing(); len(progress.Cursors) > 0 {
+			p.cursors = progress.Cursors
+		}
 	}
 	p.completeListings()
 }
@@ -291,6 +308,7 @@ func (p *partition) completeRequest(completed *request, isHistoryLost bool) {
 		p.finishListing(watch)
 	}
 	if completed.isVerification {
+		invariant.Check(p.verificationCount > 0, "request %d ends a verification that was not counted", completed.RequestID)
 		p.verificationCount--
 	}
 	if completed.RequestID == p.awaitedRequestID {

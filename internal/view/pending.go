@@ -78,7 +78,7 @@ func (r *Reader) handleValue(id ring.NodeID, message *wire.FeedValue) {
 		r.session.Send(id, &wire.FeedPull{ReceivedLargeBytes: message.SentLargeBytes, ClientTime: r.loop.Now()})
 	}
 	p := r.partitionsByStream[message.StreamID]
-	if p == nil || p.source.id != id {
+	if p == nil || p.streamID != message.StreamID || p.source.id != id {
 		returnCredit()
 		return
 	}

@@ -279,6 +279,7 @@ func (p *partition) getAbsenceTime(key string) time.Duration {
 }
 
 func (p *partition) queueListing(operation wire.StreamOperation, watch *prefixWatch) {
+	p.closeOutgoing()
 	current := listing{phase: p.listings[watch].phase}
 	if target := p.queueKey(operation, watch.prefix); target != nil {
 		target.watches, target.ownWriteClock = append(target.watches, watch), p.route.ownWriteClock

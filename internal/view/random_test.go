@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -120,7 +121,7 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 
 	// Each seed favors other actions.
 	var actions []func()
-	for _, action := range []func(){s.write, s.write, s.write, s.purge, s.get, s.scan, s.watch, s.unwatch, s.injectFault} {
+	for _, action := range []func(){s.write, s.write, s.write, s.purge, s.get, s.scan, s.watch, s.unwatch, s.injectFault, s.moveRange} {
 		actions = append(actions, slices.Repeat([]func(){action}, pick(random, 1, 3, 9))...)
 	}
 	for range 400 {
@@ -337,6 +338,15 @@ func (s *scenario) injectFault() {
 		target.SendHint(pick(s.random, s.Nodes...).ID)
 	case 8, 9:
 		pick(s.random, process, s.process).StallRandomConnection(duration)
+	}
+}
+
+// moveRange changes a source that has not failed, so that both streams deliver for a while.
+func (s *scenario) moveRange() {
+	if moved := s.reader.findRoute(ring.HashKey(pick(s.random, s.keys...))); moved.source != 0 {
+		if id := pick(s.random, moved.voters...).id; id != moved.source {
+			s.reader.moveRoute(moved, id)
+		}
 	}
 }
 

@@ -41,13 +41,11 @@ type Config struct {
 	ReadTimeout time.Duration
 	// MinHedgeDelay (5 ms) is the least time before a read is also sent to another voter.
 	MinHedgeDelay time.Duration
-	// SilenceMargin (15 ms) is how late a source's heartbeat may be before views
-	// leave it. The margin widens for a while after a batch that is late by over half of it.
+	// SilenceMargin (15 ms) is how late a source's heartbeat may be, besides the delay of the next voter, before views leave it.
 	SilenceMargin time.Duration
 	// AvoidDuration (1 s) is how long a voter that failed ranks below the others.
 	AvoidDuration time.Duration
-	// RebalanceInterval (1 s) is the mean time between two moves of a range back to
-	// its preferred source.
+	// RebalanceInterval (200 ms) is the mean time between two moves away from a source that is not overdue.
 	RebalanceInterval time.Duration
 	// TombstoneRetention (10 s) is how long a view keeps the version of a deleted
 	// key that only a prefix covers.
@@ -66,9 +64,9 @@ type Stats struct {
 	Reconciles uint64
 	// Comparisons counts those that had to compare every key, for want of a cursor in the source's history.
 	Comparisons uint64
-	// FalseAlarms counts the sources that were left for silence, and then sent a batch.
-	FalseAlarms uint64
-	HedgedReads uint64
+	// Timeouts counts the source changes for an overdue source, and Probes the barriers that a suspected one was asked for.
+	Timeouts, Probes uint64
+	HedgedReads      uint64
 	// Refreshes counts the own writes that waited for a barrier.
 	Refreshes uint64
 }
@@ -100,14 +98,12 @@ type Reader struct {
 	views              []*View
 	partitionsByStream map[uint64]*partition
 	sources            []*source
+	sourcesByID        map[ring.NodeID]*source
 	monitorTask        *eventloop.Task
 	lagReporter        *lagReporter
-	silenceMargin      time.Duration
-	// marginTime is when silenceMargin last changed.
-	marginTime    time.Duration
-	rebalanceTime time.Duration
-	// typicalWatermarkAge is a moving average over the updates that carry records.
-	typicalWatermarkAge time.Duration
+	rebalanceTime      time.Duration
+	// typicalDelay is a long moving average over all sources, as of sampleTime.
+	typicalDelay, sampleTime time.Duration
 	// backgroundValueCount counts the values that are being decoded off the loop.
 	backgroundValueCount int
 	// batchTime is the arrival of the batch that is being applied, or zero. group is scratch space for its records.
@@ -126,7 +122,7 @@ func NewReader(config Config) *Reader {
 	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 5*time.Millisecond)
 	config.SilenceMargin = cmp.Or(config.SilenceMargin, 15*time.Millisecond)
 	config.AvoidDuration = cmp.Or(config.AvoidDuration, time.Second)
-	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, time.Second)
+	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, 200*time.Millisecond)
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)
 	config.BackgroundValueBytes = cmp.Or(config.BackgroundValueBytes, 256<<10)
 	config.StepKeys = cmp.Or(config.StepKeys, DefaultStepKeys)
@@ -135,7 +131,7 @@ func NewReader(config Config) *Reader {
 		routes:             []*route{{span: allSlots}},
 		placementSeed:      config.Loop.Random().Uint64(),
 		partitionsByStream: map[uint64]*partition{},
-		silenceMargin:      config.SilenceMargin,
+		sourcesByID:        map[ring.NodeID]*source{},
 		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
 	}
 	r.monitorTask = eventloop.NewTask(r.loop, r.monitorSources)
@@ -250,10 +246,8 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 		current.forgetConnection(id)
 		r.markFailed(current, id)
 	}
-	if lost := r.findSource(id); lost != nil {
-		lost.isDisconnected = true
+	if lost := r.sourcesByID[id]; lost != nil {
 		r.leaveSource(lost)
-		lost.isDisconnected, lost.wasSilent = false, false
 	}
 	for _, open := range listInOrder(r.attempts) {
 		if open.node == id && r.attempts[open.requestID] != nil {
@@ -264,6 +258,7 @@ func (r *Reader) HandleDisconnect(id ring.NodeID) {
 
 // HandleSuspicion implements session.Listener.
 func (r *Reader) HandleSuspicion(id ring.NodeID) {
+	r.probeSuspect(id)
 	r.monitorTask.Defer()
 	for _, open := range listInOrder(r.attempts) {
 		if open.node == id {

@@ -31,7 +31,7 @@ func (v *View) repartition() {
 	v.reportWatermarks()
 	for _, p := range previous {
 		if p.route.isReplaced {
-			p.closeStream()
+			p.closeStreams()
 			for watch := range p.listings {
 				watch.listingCount--
 			}
@@ -91,7 +91,7 @@ func (v *View) discardVersions() {
 	}
 	for _, p := range v.partitions {
 		p.cursors = nil
-		p.closeStream()
+		p.closeStreams()
 	}
 	v.sendTask.Defer()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -26,10 +27,11 @@ type route struct {
 	voters []*voter
 	// source feeds the range's views, or is zero.
 	source ring.NodeID
-	// sourceWatermark is the newest watermark that source has reported, or the time at which it was chosen.
-	sourceWatermark time.Duration
-	// moveTime is when the route last changed from one source to another, or zero.
-	moveTime time.Duration
+	// confirmationTime is when an overdue source is checked for the last time, or zero.
+	confirmationTime time.Duration
+	// moveCount counts the recent moves that a late source has caused. It last changed at moveTime.
+	moveCount int
+	moveTime  time.Duration
 	// failureCount counts the failures since the last success.
 	failureCount int
 	// isReplaced is set when a split or merge has ended the route.
@@ -52,18 +54,11 @@ type voter struct {
 	failureTime, staleTime time.Duration
 	// isProbed is set while a read tests whether it could be the source.
 	isProbed bool
-	// testPhase is the state of the last barrier that it was asked for as a suspected source, at testTime.
-	testPhase testPhase
-	testTime  time.Duration
+	// barrierTime, unless zero, is since when it has owed a barrier as a source that is suspected or stale.
+	barrierTime time.Duration
+	// isOverdue says that it was left for its silence.
+	isOverdue bool
 }
-
-type testPhase uint8
-
-const (
-	testNone testPhase = iota
-	testOpen
-	testPassed
-)
 
 func (t *route) findVoter(id ring.NodeID) *voter {
 	for _, candidate := range t.voters {
@@ -143,7 +138,7 @@ func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
 }
 
 func replaceRoutes(overlapping []*route, span ring.Span) *route {
-	replacement := &route{span: span, source: overlapping[0].source, sourceWatermark: overlapping[0].sourceWatermark}
+	replacement := &route{span: span, source: overlapping[0].source}
 	for _, previous := range overlapping {
 		previous.isReplaced = true
 		replacement.otherSourceClock = max(replacement.otherSourceClock, previous.otherSourceClock, previous.lastSourceClock)
@@ -219,13 +214,17 @@ func (r *Reader) computePenalty(candidate *voter, now time.Duration) (penalty in
 	if candidate.isDown || r.session.IsSuspected(candidate.id) {
 		penalty += penaltySuspected
 	}
-	if candidate.staleTime != 0 && now-candidate.staleTime < r.config.AvoidDuration {
+	if r.isStale(candidate, now) {
 		penalty += penaltyStale
 	}
 	if candidate.failureTime != 0 && now-candidate.failureTime < r.config.AvoidDuration {
 		penalty += penaltyFailed
 	}
 	return penalty
+}
+
+func (r *Reader) isStale(candidate *voter, now time.Duration) bool {
+	return candidate.staleTime != 0 && now-candidate.staleTime < r.config.AvoidDuration
 }
 
 func (r *Reader) markFailed(target *route, id ring.NodeID) {
@@ -247,7 +246,7 @@ func (r *Reader) markAnswered(target *route, id ring.NodeID, isStale bool) {
 
 // selectVoter returns the best voter that isExcluded, which may be nil, allows,
 // and the time from which it may be asked, which is zero unless it has just failed.
-// Among equals it keeps the source.
+// Among equals it keeps the source, and otherwise the order of preference unless a voter is clearly slower.
 func (r *Reader) selectVoter(target *route, isExcluded func(ring.NodeID) bool) (id ring.NodeID, readyTime time.Duration) {
 	now := r.loop.Now()
 	var best *voter
@@ -257,7 +256,8 @@ func (r *Reader) selectVoter(target *route, isExcluded func(ring.NodeID) bool) (
 			continue
 		}
 		penalty := r.computePenalty(candidate, now)
-		isBetter := best == nil || penalty < bestPenalty || penalty == bestPenalty && candidate.id == target.source
+		isBetter := best == nil || penalty < bestPenalty || penalty == bestPenalty && best.id != target.source &&
+			(candidate.id == target.source || latency.IsClearlySlower(r.getDelay(best.id, now), r.getDelay(candidate.id, now)))
 		if best != nil && min(penalty, bestPenalty) >= penaltyFailed {
 			isBetter = candidate.failureTime < best.failureTime
 		}

@@ -4,17 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const (
-	// openAllowance is the time for a node's first answer, besides the silence margin.
-	openAllowance    = 30 * time.Millisecond
-	maxSilenceMargin = 5 * time.Second
-	// watermarkAgeSampleCount is the length of the moving average of the watermarks' age.
-	watermarkAgeSampleCount = 1024
-)
+// openAllowance is the time for a node's first answer, besides the timeout of any other.
+const openAllowance = 30 * time.Millisecond
 
 // source is a node that feeds streams, or has done so.
 type source struct {
@@ -22,29 +19,28 @@ type source struct {
 	partitions []*partition
 	// deadline is when its next batch is due.
 	deadline time.Duration
-	// confirmationTime is when an overdue source is checked for the last time, or zero.
-	confirmationTime time.Duration
-	// wasSilent is set from when it is left for silence until its next batch.
-	wasSilent      bool
+	// streamCount includes the outgoing streams, which partitions lacks.
+	streamCount int
+	delay       latency.Estimate
+	// peakDelay is the highest since the last sample.
+	peakDelay      time.Duration
 	isDisconnected bool
 }
 
-func (r *Reader) findSource(id ring.NodeID) *source {
-	for _, candidate := range r.sources {
-		if candidate.id == id {
-			return candidate
-		}
-	}
-	return nil
+func (s *source) removePartition(p *partition) {
+	s.partitions = slices.DeleteFunc(s.partitions, func(other *partition) bool { return other == p })
 }
 
 // selectSource returns the node for a new stream of target, or zero if the monitor
-// will try again later.
+// will try again later. A source that has not failed stays, whatever its neighbors suspect.
 func (r *Reader) selectSource(target *route) ring.NodeID {
-	id, readyTime := r.selectVoter(target, nil)
-	if readyTime > r.loop.Now() {
-		r.monitorTask.RunAt(readyTime)
-		return 0
+	id, now := target.source, r.loop.Now()
+	if serving := target.findVoter(id); serving == nil || serving.isDown || r.computePenalty(serving, now) >= penaltyFailed {
+		var readyTime time.Duration
+		if id, readyTime = r.selectVoter(target, nil); readyTime > now {
+			r.monitorTask.RunAt(readyTime)
+			return 0
+		}
 	}
 	if id != target.source {
 		r.moveRoute(target, id)
@@ -56,48 +52,65 @@ func (r *Reader) selectSource(target *route) ring.NodeID {
 	return id
 }
 
-// moveRoute makes id the source of target. Each view opens its stream anew.
+// moveRoute makes id the source of target. Each view opens a stream there.
 func (r *Reader) moveRoute(target *route, id ring.NodeID) {
 	if target.source != 0 {
 		r.stats.SourceChanges++
-		target.moveTime = r.loop.Now()
 	}
-	target.source, target.sourceWatermark = id, r.loop.Now()
+	target.source, target.confirmationTime = id, 0
+	chosen := target.findVoter(id)
+	chosen.failureTime, chosen.barrierTime, chosen.isOverdue = 0, 0, false
 	index := r.findRouteIndex(target.span.First)
 	for _, v := range r.views {
-		v.partitions[index].closeStream()
+		v.partitions[index].moveStream(id)
 		v.sendTask.Defer()
 	}
 }
 
 func (r *Reader) attachPartition(id ring.NodeID, p *partition) (attached *source, streamID uint64) {
-	if attached = r.findSource(id); attached == nil {
-		attached = &source{id: id}
-		r.sources = append(r.sources, attached)
+	if attached = r.sourcesByID[id]; attached == nil {
+		attached = &source{id: id, delay: latency.Estimate{HalfLife: delayHalfLife}}
+		r.sources, r.sourcesByID[id] = append(r.sources, attached), attached
 	}
-	if len(attached.partitions) == 0 {
-		attached.deadline, attached.confirmationTime = r.loop.Now()+openAllowance, 0
-		r.monitorTask.RunAt(attached.deadline + r.silenceMargin)
-	}
-	attached.partitions = append(attached.partitions, p)
+	attached.streamCount++
+	r.addPartition(attached, p)
 	streamID = r.session.NewRequestID()
 	r.partitionsByStream[streamID] = p
 	return attached, streamID
 }
 
-func (r *Reader) detachPartition(p *partition) {
-	if !p.source.isDisconnected {
-		r.session.Send(p.source.id, &wire.CloseStream{StreamID: p.streamID})
+// addPartition makes serving owe p its heartbeats.
+func (r *Reader) addPartition(serving *source, p *partition) {
+	if len(serving.partitions) == 0 {
+		serving.deadline = max(serving.deadline, r.loop.Now()+openAllowance)
+		r.monitorTask.RunAt(serving.deadline + r.config.SilenceMargin)
 	}
-	p.source.partitions = slices.DeleteFunc(p.source.partitions, func(other *partition) bool { return other == p })
-	delete(r.partitionsByStream, p.streamID)
+	serving.partitions = append(serving.partitions, p)
 }
 
-// leaveSource closes the streams of failed. Their views open others.
-func (r *Reader) leaveSource(failed *source) {
-	for _, p := range slices.Clone(failed.partitions) {
+func (r *Reader) endStream(ended *stream) {
+	invariant.Check(r.partitionsByStream[ended.streamID] != nil, "stream %d ended twice", ended.streamID)
+	if !ended.source.isDisconnected {
+		r.session.Send(ended.source.id, &wire.CloseStream{StreamID: ended.streamID})
+	}
+	ended.source.streamCount--
+	delete(r.partitionsByStream, ended.streamID)
+}
+
+// leaveSource closes the streams of lost, whose connection has ended. Their views open others.
+func (r *Reader) leaveSource(lost *source) {
+	lost.isDisconnected = true
+	for _, p := range slices.Clone(lost.partitions) {
 		r.failStream(p)
 	}
+	for _, v := range r.views {
+		for _, p := range v.partitions {
+			if p.outgoing.source == lost {
+				p.closeOutgoing()
+			}
+		}
+	}
+	lost.isDisconnected = false
 }
 
 func (r *Reader) failStream(p *partition) {
@@ -107,7 +120,7 @@ func (r *Reader) failStream(p *partition) {
 }
 
 func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
-	sender := r.findSource(id)
+	sender := r.sourcesByID[id]
 	if sender == nil {
 		return
 	}
@@ -119,31 +132,30 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 	for index := range batch.Updates {
 		update := &batch.Updates[index]
 		update.Watermark -= extrapolationError
-		if p := r.partitionsByStream[update.StreamID]; p != nil && p.source == sender {
+		switch p := r.partitionsByStream[update.StreamID]; {
+		case p == nil:
+		case p.source == sender && p.streamID == update.StreamID:
 			r.handleStreamUpdate(p, update)
+		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:
+			if p.handleOutgoingUpdate(update); p.outgoing.source != nil {
+				r.returnToSource(p.route, id)
+			}
 		}
 	}
-	now, r.batchTime = r.loop.Now(), 0
-	if index := slices.IndexFunc(batch.Updates, func(update wire.StreamUpdate) bool { return len(update.Records) > 0 }); index >= 0 {
-		age := min(now-batch.Updates[index].Watermark, maxHintTolerance/hintToleranceFactor)
-		r.typicalWatermarkAge += (age - r.typicalWatermarkAge) / watermarkAgeSampleCount
+	// A batch that only ends a stream has no time.
+	if batch.SentTime != 0 && sender.streamCount > 0 {
+		sender.peakDelay = max(sender.peakDelay, now-batch.SentTime, now-sender.deadline, 1)
 	}
+	now, r.batchTime = r.loop.Now(), 0
 	if batch.NeedsPull {
 		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: max(now-batch.SentTime, 1)})
 	}
-	if sender.wasSilent {
-		r.stats.FalseAlarms++
+	if sender.deadline = now + batch.NextBatchDelay; len(sender.partitions) > 0 {
+		r.monitorTask.RunAt(sender.deadline + r.config.SilenceMargin)
 	}
-	// A late batch widens the margin before a later one causes a needless reconcile.
-	if lateness := now - sender.deadline; lateness > r.silenceMargin/2 && (sender.wasSilent || len(sender.partitions) > 0) {
-		r.silenceMargin, r.marginTime = min(2*lateness, 2*r.silenceMargin, maxSilenceMargin), now
-	}
-	sender.deadline, sender.confirmationTime, sender.wasSilent = now+batch.NextBatchDelay, 0, false
-	r.monitorTask.RunAt(sender.deadline + r.silenceMargin)
 }
 
 func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
-	p.route.sourceWatermark = max(p.route.sourceWatermark, update.Watermark)
 	switch {
 	case update.Status == wire.StatusOverloaded && p.isVerified() && p.startedRequest != 0:
 		// The view was too slow, which is no fault of the source.
@@ -153,8 +165,13 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 		r.failStream(p)
 	case p.startedRequest != 0 || update.IsStale:
 		r.markAnswered(p.route, p.source.id, update.IsStale)
-		if update.IsStale {
+		switch serving := p.route.findVoter(p.source.id); {
+		case serving == nil:
+		case update.IsStale:
+			serving.barrierTime = max(update.Watermark, 1)
 			r.monitorTask.Defer()
+		case update.Watermark > serving.barrierTime:
+			serving.barrierTime = 0
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/prefixes"
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -128,7 +129,7 @@ func (v *View) stop() {
 	v.isClosed = true
 	v.reader.views = slices.DeleteFunc(v.reader.views, func(other *View) bool { return other == v })
 	for _, p := range v.partitions {
-		p.closeStream()
+		p.closeStreams()
 	}
 	for _, waiting := range v.waiters {
 		v.completeWaiter(waiting, errViewClosed)
@@ -288,7 +289,9 @@ func (v *View) removeEntry(found *lookup) {
 	v.removeMember(found)
 	found.shard.remove(found.index)
 	v.totalBytes.Add(-found.entry.getBytes())
-	v.findPartition(found.tag).entryCount--
+	p := v.findPartition(found.tag)
+	invariant.Check(p.entryCount > 0, "key %q leaves a partition that counts no entry", found.entry.getKey())
+	p.entryCount--
 	v.reportEntry(found.entry.getKey())
 }
 

@@ -135,7 +135,7 @@ func (v *Voter) addOutgoingBytes(c *channel, size int) {
 
 func (v *Voter) sendExchange(c *channel) {
 	outgoing := &c.outgoing
-	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), max(v.commitTime.Get(v.lastTick), v.limitSample(v.store.GetCommitTime()))
+	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), max(v.getCommitTime(v.lastTick), v.limitSample(v.store.GetCommitTime()))
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)

@@ -50,6 +50,21 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	})
 }
 
+// yieldRecovery gives the recovery for which this voter has just promised the time to finish. It
+// does not repeat that at once, so that a voter whose attempts keep failing cannot shut out the others.
+func (state *rangeState) yieldRecovery(key string, now, duration time.Duration) {
+	if backoff := state.recoveryBackoffs[key]; backoff.until == 0 || now >= backoff.until+duration {
+		state.setRecoveryBackoff(key, recoveryBackoff{backoff.preemptionCount, now + duration})
+	}
+}
+
+func (state *rangeState) setRecoveryBackoff(key string, backoff recoveryBackoff) {
+	if state.recoveryBackoffs == nil {
+		state.recoveryBackoffs = map[string]recoveryBackoff{}
+	}
+	state.recoveryBackoffs[key] = backoff
+}
+
 // recoverKey runs both phases for key, keeping the value and owner that phase 1 returns.
 func (v *Voter) recoverKey(state *rangeState, key string) {
 	v.stats.Recoveries++
@@ -97,10 +112,7 @@ func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {
 	if held, _ := v.store.Get(key); status != wire.StatusPreempted || len(held.Pending) == 0 {
 		return
 	}
-	if state.recoveryBackoffs == nil {
-		state.recoveryBackoffs = map[string]recoveryBackoff{}
-	}
 	count := state.recoveryBackoffs[key].preemptionCount
 	delay := eventloop.DrawDuration(v.loop, 0, v.config.RecoveryDelay<<min(count, maxRecoveryBackoffShift))
-	state.recoveryBackoffs[key] = recoveryBackoff{count + 1, v.loop.Now() + delay}
+	state.setRecoveryBackoff(key, recoveryBackoff{count + 1, max(v.loop.Now()+delay, state.recoveryBackoffs[key].until)})
 }

@@ -109,8 +109,11 @@ func (s *channelStages) countUnconfirmedBytes() (total int) {
 
 // isStageFinished has no timeout for the first voter, which stays reachable for as long as bytes arrive there.
 func (v *Voter) isStageFinished(active *stage) bool {
-	return active.deadline != 0 && v.loop.Now() >= active.deadline || !slices.ContainsFunc(active.recipients, func(c *channel) bool {
-		return c.peer.Link == c.link && c.peer.IsReachable() && (len(active.holders) == 0 || !c.peer.IsSuspected())
+	now := v.loop.Now()
+	// Without the straggler, the record is pending until the slower of two disks has it.
+	mayEndEarly := len(active.holders) > 0 && now-active.start >= max(v.getCommitTime(now), active.holders[0].commitTime)
+	return mayEndEarly && now >= active.deadline || !slices.ContainsFunc(active.recipients, func(c *channel) bool {
+		return c.peer.Link == c.link && c.peer.IsReachable() && (!mayEndEarly || !c.peer.IsSuspected())
 	})
 }
 

@@ -26,14 +26,17 @@ func (v *Voter) GetRequestTimeout() time.Duration {
 	return max(v.config.RequestTimeout, requestTimeoutFactor*v.getStepTime(v.loop.Now()))
 }
 
-// getRecoveryDelay returns the age at which a pending record is overdue. A commit that is
-// still running counts too, since a disk may have slowed down only now.
-func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
-	stepTime := v.getStepTime(now)
-	if v.syncs.Len() > 0 {
-		stepTime = max(stepTime, v.limitSample(now-v.syncs.Front().start))
+// getCommitTime returns the longest recent commit. One that is still running counts too, since a disk may have slowed down only now.
+func (v *Voter) getCommitTime(now time.Duration) time.Duration {
+	if v.syncs.Len() == 0 {
+		return v.commitTime.Get(now)
 	}
-	return max(v.config.RecoveryDelay, recoveryDelayFactor*stepTime)
+	return max(v.commitTime.Get(now), v.limitSample(now-v.syncs.Front().start))
+}
+
+// getRecoveryDelay returns the age at which a pending record is overdue.
+func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
+	return max(v.config.RecoveryDelay, recoveryDelayFactor*max(v.getCommitTime(now), v.proposalTime.Get(now)))
 }
 
 // areDisksSlow reports whether recent commits of this node and of every neighbor took over RecoveryDelay.

@@ -38,7 +38,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 			v.voteOnQuery(vote, state, received)
 			continue
 		case received.Promise != 0:
-			v.voteOnPromise(vote, received)
+			v.voteOnPromise(vote, state, received)
 			continue
 		case received.Record.IsIntent():
 			v.voteOnIntents(&vote, state, received, exchange.Durable.LogEpoch)
@@ -81,7 +81,7 @@ func (v *Voter) acceptRecord(vote *unsyncedVote, state *rangeState, received *wi
 }
 
 // voteOnPromise grants each generation once, and returns the newest record if the origin lacks it.
-func (v *Voter) voteOnPromise(vote unsyncedVote, received *wire.Proposal) {
+func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wire.Proposal) {
 	key := received.Record.Key
 	held, _ := v.store.Get(key)
 	if received.Promise <= held.Promise {
@@ -90,6 +90,9 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, received *wire.Proposal) {
 		return
 	}
 	v.store.AppendPromise(key, received.Promise)
+	if now := v.loop.Now(); received.Proposer.Name == "" && len(held.Pending) > 0 {
+		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
+	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
 	if newest.Version.Compare(received.Record.Version) <= 0 {
 		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+)
+
+var lagSeedCount = flag.Uint64("lag-seeds", 12, "number of seeds of TestLagStaysUnderOneSecondOnUnevenMachines")
+
+// measureHighestLag runs for duration, and returns the highest lag that any view reported.
+func (r *latencyRun) measureHighestLag(duration time.Duration) (highest time.Duration) {
+	for end := r.Now() + duration; r.Now() < end && r.err == nil; r.advanceTime(5 * millisecond) {
+		for _, watching := range r.views {
+			highest = max(highest, watching.GetLag())
+		}
+	}
+	return highest
+}
+
+// drawUnevenHardware returns a machine of its own speed, which its host stalls for up to maxStall.
+func drawUnevenHardware(random *rand.Rand, maxStall time.Duration) simnet.Hardware {
+	return simnet.Hardware{
+		MessageTime: drawDuration(random, 10*microsecond, 30*microsecond),
+		StallTime:   simnet.Delay{Maximum: maxStall}, StallInterval: simnet.Delay{Maximum: 100 * millisecond},
+		LinkDelay: simnet.Delay{Maximum: drawDuration(random, 0, 2*millisecond)},
+	}
+}
+
+// impairments each affect one machine, until their result is called.
+var impairments = []struct {
+	name  string
+	start func(*latencyRun, *machine) (end func())
+}{
+	{"no fault", func(*latencyRun, *machine) func() { return func() {} }},
+	{"slow disk", func(_ *latencyRun, m *machine) func() {
+		m.process.Hardware.SyncTime, m.process.Hardware.IsSyncSerial = 1500*millisecond, true
+		return func() { m.process.Hardware.SyncTime = 0 }
+	}},
+	{"slow link", func(_ *latencyRun, m *machine) func() {
+		m.process.Hardware.LinkDelay.Minimum = 80 * millisecond
+		return func() { m.process.Hardware.LinkDelay.Minimum = 0 }
+	}},
+	{"lossy link", func(_ *latencyRun, m *machine) func() {
+		m.process.Hardware.LinkDelay.TailProbability, m.process.Hardware.LinkDelay.Tail = 0.1, 400*millisecond
+		return func() { m.process.Hardware.LinkDelay.Tail = 0 }
+	}},
+	{"pause", func(_ *latencyRun, m *machine) func() {
+		m.process.Pause()
+		return m.process.Resume
+	}},
+	{"power loss", func(r *latencyRun, m *machine) func() {
+		m.process.PowerOff()
+		return func() { r.startNode(m) }
+	}},
+}
+
+func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) {
+	t.Parallel()
+	for seed := range *lagSeedCount {
+		impairment := impairments[seed%uint64(len(impairments))]
+		t.Run(fmt.Sprint(seed, " ", impairment.name), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 2))
+			r := startLatencyRun(t, latencySettings{
+				seed: seed, nodeCount: pickElement(random, 3, 6), clientCount: 6, watchedClientCount: 2, keysPerClient: 50, valueBytes: 100, writesPerSecond: 500,
+			})
+			// Values of this size are staged, and share the bulk stream with fetches.
+			large := &openLoop{cluster: r.cluster, random: random, writers: []*loadWriter{r.startLoadWriter("large", 20, 70_000)}, writesPerSecond: 10}
+			large.runTick()
+			r.Config.LinkJitter = simnet.Delay{Maximum: pickElement(random, 2*millisecond, 20*millisecond, 30*millisecond)}
+			if impairment.name == "no fault" {
+				r.Config.LinkJitter.Maximum *= 2
+			}
+			r.Config.JitterInterval = pickElement(random, 20*millisecond, 500*millisecond)
+			for _, m := range r.machines {
+				m.process.Hardware = drawUnevenHardware(random, pickElement(random, 5*millisecond, 5*millisecond, 50*millisecond))
+			}
+			for _, process := range r.processes {
+				process.Hardware = drawUnevenHardware(random, 5*millisecond)
+			}
+			healthy := r.measureHighestLag(2 * time.Second)
+			endImpairment := impairment.start(r, pickElement(random, r.machines...))
+			impaired := r.measureHighestLag(pickElement(random, 2*time.Second, 5*time.Second))
+			endImpairment()
+			returning := r.measureHighestLag(3 * time.Second)
+			t.Logf("highest lag: %v before, %v during, %v after, with up to %v of jitter", healthy, impaired, returning, r.Config.LinkJitter.Maximum)
+			r.finish()
+			require.Less(t, max(healthy, impaired, returning), time.Second)
+		})
+	}
+}
