@@ -156,7 +156,7 @@ func (f *Feed) sendBatch(c *client) {
 	now := f.loop.Now()
 	f.batch.SentBytes, f.batch.NextBatchDelay, f.batch.SentTime = c.credit.sentBytes, c.heartbeatInterval, c.convertTime(now)
 	f.batch.NeedsPull = c.credit.sentBytes-c.requestedBytes > uint64(f.config.CreditBytes/8) ||
-		now-max(c.pullTime, c.pullRequestTime) > pullInterval || c.transitTime == 0 && c.alignedCount > 0
+		now-max(c.readings[0].loopTime, c.pullRequestTime) > pullInterval || c.transitTime == 0 && c.alignedCount > 0
 	if f.batch.NeedsPull {
 		c.requestedBytes, c.pullRequestTime = c.credit.sentBytes, now
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/clock"
@@ -33,9 +34,9 @@ type client struct {
 	// requestedBytes is the part of credit that the client has been asked to return.
 	requestedBytes uint64
 
-	// The client's clock had passed clientTime when the loop's was at pullTime.
-	clientTime, pullTime time.Duration
-	pullRequestTime      time.Duration
+	// readings holds the last two readings of the client's clock, newest first.
+	readings        [2]clockReading
+	pullRequestTime time.Duration
 	// transitTime follows the recent peaks of FeedPull.TransitTime.
 	transitTime time.Duration
 
@@ -45,9 +46,12 @@ type client struct {
 	// isFlushScheduled is set while the client is in Feed.changedClients.
 	isFlushScheduled bool
 
-	// alignedCount counts the streams that hold their changes until tickTask runs.
+	// alignedCount counts the streams that hold their changes for a tick. isPaced says that another waits
+	// for the end of the gap since deliveryTime, when changes were last sent. deliveryTask ends either wait.
 	alignedCount int
-	tickTask     *eventloop.Task
+	isPaced      bool
+	deliveryTime time.Duration
+	deliveryTask *eventloop.Task
 }
 
 // credit limits the bytes in flight to a client.
@@ -67,17 +71,29 @@ func (c *credit) confirm(receivedBytes uint64) {
 	c.receivedBytes = min(max(c.receivedBytes, receivedBytes), c.sentBytes)
 }
 
-// convertTime returns a time on the client's clock that is no later than loopTime.
+// clockReading says that a client's clock had passed clientTime when the loop's was at loopTime.
+type clockReading struct{ clientTime, loopTime time.Duration }
+
+func (r clockReading) convertTime(loopTime time.Duration) time.Duration {
+	offset := loopTime - r.loopTime
+	return r.clientTime + offset - clock.GetDurationError(offset)
+}
+
+func (c *client) addReading(clientTime, now time.Duration) {
+	added := clockReading{clientTime, now}
+	c.readings = [2]clockReading{added, cmp.Or(c.readings[0], added)}
+}
+
+// convertTime returns a time on the client's clock that is no later than loopTime. One reading that was delayed adds nothing to the lag.
 func (c *client) convertTime(loopTime time.Duration) time.Duration {
-	offset := loopTime - c.pullTime
-	return c.clientTime + offset - clock.GetDurationError(offset)
+	return max(c.readings[0].convertTime(loopTime), c.readings[1].convertTime(loopTime))
 }
 
 func (f *Feed) findOrAddClient(connection eventloop.Connection) *client {
 	found := f.clientsByConnection[connection]
 	if found == nil {
 		found = &client{connection: connection, streamsByID: map[uint64]*stream{}}
-		found.tickTask = eventloop.NewTask(f.loop, func() { f.scheduleFlush(found) })
+		found.deliveryTask = eventloop.NewTask(f.loop, func() { f.scheduleFlush(found) })
 		f.clientsByConnection[connection] = found
 		f.clients = append(f.clients, found)
 	}
@@ -87,8 +103,9 @@ func (f *Feed) findOrAddClient(connection eventloop.Connection) *client {
 func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
 	sender.credit.confirm(pull.ReceivedBytes)
 	sender.largeCredit.confirm(pull.ReceivedLargeBytes)
-	sender.clientTime, sender.pullTime = pull.ClientTime, f.loop.Now()
+	sender.addReading(pull.ClientTime, f.loop.Now())
 	if pull.TransitTime > 0 {
+		f.addRoundTrip(pull.TransitTime)
 		sender.transitTime = min(max(pull.TransitTime, sender.transitTime*3/4), f.config.MaxHeartbeat)
 	}
 	f.resumeStreams(sender)
@@ -118,29 +135,14 @@ func (f *Feed) setTick(s *stream, tickTime, interval time.Duration) {
 	}
 }
 
-// scheduleDelivery has the changes of s sent at once, or just in time for its client's next tick.
-func (f *Feed) scheduleDelivery(s *stream) {
-	c := s.client
-	if s.tickInterval == 0 || len(s.changes) >= f.config.SliceKeys {
-		f.scheduleFlush(c)
-		return
-	}
-	now := f.loop.Now()
-	delay := (s.tickTime - c.convertTime(now) - c.transitTime - tickMargin) % s.tickInterval
-	if delay < 0 {
-		delay += s.tickInterval
-	}
-	c.tickTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
-}
-
 // getMinHeartbeat returns the silence allowed after a change to c.
 func (f *Feed) getMinHeartbeat(c *client) time.Duration {
-	interval := max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatDelayPerClient)
+	// A heartbeat may be a quarter early, and must not precede the next batch of changes.
+	interval := max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatDelayPerClient, f.getDeliveryGap(c)*3/2)
 	if current := f.replica.GetRing(); current != nil {
 		interval = max(interval, time.Duration(len(current.Nodes))*heartbeatDelayPerNode)
 	}
 	if c.alignedCount > 0 && c.alignedCount == len(c.streams) {
-		// A heartbeat may be a quarter early, and must not precede the next tick's batch.
 		interval = max(interval, min(c.streams[0].tickInterval, f.config.MaxHeartbeat)*3/2)
 	}
 	return min(interval, f.config.MaxHeartbeat)

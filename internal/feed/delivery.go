@@ -121,6 +121,10 @@ func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore 
 		first := c.streams[0]
 		c.streams = append(slices.Delete(c.streams, 0, 1), first)
 	}
+	if keyCount > 0 {
+		c.deliveryTime, c.isPaced = now, false
+		c.deliveryTask.Stop()
+	}
 	f.sendBatch(c)
 	return keyCount, hasMore
 }

@@ -78,7 +78,7 @@ type Config struct {
 	// 40 clients in a ring of up to 100. It grows past those, and doubles with each heartbeat,
 	// up to MaxHeartbeat (200 ms).
 	MinHeartbeat, MaxHeartbeat time.Duration
-	// StaleAfter (600 ms) is the lag past which clients are told to prefer another voter.
+	// StaleAfter (400 ms) is the lag past which clients are told to prefer another voter.
 	StaleAfter time.Duration
 }
 
@@ -133,6 +133,9 @@ type Feed struct {
 	// loadYieldTime is when loads yielded the loop with work left, or zero.
 	loadYieldTime time.Duration
 
+	// medianRoundTrip follows the median of FeedPull.TransitTime over all clients.
+	medianRoundTrip time.Duration
+
 	round round
 	// batch is the message under construction, and records holds the Records of its updates.
 	// largeValue follows it, if it has a Value.
@@ -158,7 +161,7 @@ func New(config Config) *Feed {
 	config.SliceKeys = cmp.Or(config.SliceKeys, 256)
 	config.MinHeartbeat = cmp.Or(config.MinHeartbeat, 10*time.Millisecond)
 	config.MaxHeartbeat = cmp.Or(config.MaxHeartbeat, 200*time.Millisecond)
-	config.StaleAfter = cmp.Or(config.StaleAfter, 600*time.Millisecond)
+	config.StaleAfter = cmp.Or(config.StaleAfter, 400*time.Millisecond)
 	f := &Feed{
 		config: config, loop: config.Loop, store: config.Store, replica: config.Replica,
 		clientsByConnection: map[eventloop.Connection]*client{},
@@ -216,7 +219,7 @@ func (f *Feed) HandleClose(connection eventloop.Connection) {
 	for len(closed.streams) > 0 {
 		f.closeStream(closed.streams[0])
 	}
-	closed.tickTask.Stop()
+	closed.deliveryTask.Stop()
 	delete(f.clientsByConnection, connection)
 	f.clients = removeElement(f.clients, closed)
 }

@@ -24,7 +24,7 @@ func (f *Feed) GetClientStats(connection eventloop.Connection) (stats ClientStat
 		return stats
 	}
 	// A client that has stopped reading shows only by its silence, until its credit is used up.
-	stats.Lag = now - c.pullTime - pullInterval - f.config.MaxHeartbeat
+	stats.Lag = now - c.readings[0].loopTime - pullInterval - f.config.MaxHeartbeat
 	for _, s := range c.streams {
 		stats.WatchedKeyCount += len(s.keys)
 		stats.WatchedPrefixCount = max(stats.WatchedPrefixCount, len(s.prefixes))

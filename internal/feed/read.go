@@ -143,6 +143,7 @@ func (f *Feed) sendReply(connection eventloop.Connection, reply *wire.ReadReply,
 		connection.SendBulk(reply)
 	} else {
 		connection.Send(reply)
+		f.HandleReply(connection)
 	}
 }
 

@@ -112,8 +112,7 @@ func (f *Feed) openStream(connection eventloop.Connection, request *wire.OpenStr
 		f.failStream(duplicate, wire.StatusInvalid)
 		return
 	}
-	now := f.loop.Now()
-	owner.clientTime, owner.pullTime = request.ClientTime, now
+	owner.addReading(request.ClientTime, f.loop.Now())
 	opened := &stream{
 		client: owner, id: request.StreamID, incarnation: request.Incarnation, span: request.Span,
 		keys: map[string]bool{}, prefixes: map[string]bool{}, changedKeys: map[string]bool{}, largeChanges: map[string]bool{},

@@ -113,6 +113,7 @@ func New(config Config) (*Node, error) {
 	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
 	replicaConfig.Address = config.Address
+	replicaConfig.OnReply = func(connection eventloop.Connection) { n.feed.HandleReply(connection) }
 	n.replica = replica.New(replicaConfig)
 
 	feedConfig := config.Feed

@@ -54,6 +54,8 @@ type Config struct {
 	Store   *storage.Store
 	Host    Host
 	Logger  *slog.Logger
+	// OnReply, unless nil, sees the connection of each reply to a writer.
+	OnReply func(eventloop.Connection)
 	// Address is the advertised address.
 	Address string
 
@@ -145,6 +147,7 @@ func New(config Config) *Replica {
 		BatchKeyCount: config.BatchKeyCount, CreditBytes: config.CreditBytes, StageBytes: config.StageBytes,
 	})
 	r.admission = admission.New(config.Loop, r.voter, config.Admission)
+	r.admission.OnReply = config.OnReply
 	r.engine = antientropy.New(antientropy.Config{
 		Node: &r.node, WritePath: r.voter, Logger: config.Logger, OnCaughtUp: config.Host.HandleProgress, OnSourceChange: r.updateRelations,
 		OnRestored:   r.checkVerification,

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // writeFor puts key once in each interval, and returns the highest lag of v meanwhile.
@@ -75,4 +77,49 @@ func TestViewLeavesASlowSourceButNotOneOfThreeSlowOnes(t *testing.T) {
 	changeCount := c.reader.GetStats().SourceChanges
 	c.writeFor(20*time.Second, 5*time.Millisecond, v, "key")
 	require.LessOrEqual(t, c.reader.GetStats().SourceChanges, changeCount+1)
+}
+
+// Either of two overlapping streams may be behind the other, by a purge of the key too.
+func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
+	type step struct {
+		isOutgoing bool
+		// generation is zero for an absent key.
+		generation uint64
+	}
+	for name, test := range map[string]struct {
+		steps    []step
+		expected string
+	}{
+		"the new stream has yet to see the key created": {[]step{{true, 3}, {false, 0}}, "3"},
+		"the old stream has yet to see the key created": {[]step{{false, 3}, {true, 0}}, "3"},
+		"the old stream has yet to see the key purged":  {[]step{{false, 0}, {true, 2}}, "<absent>"},
+	} {
+		for _, returns := range []bool{false, true} {
+			c := startDefaultClient(t, feed.Config{})
+			c.Put("key", []byte("1"))
+			v := c.startView("key")
+			c.World.RunFor(time.Second)
+			p := v.findPartition(computeTag("key"))
+			previous, previousID, previousRequest := p.source.id, p.streamID, p.startedRequest
+			next := previous%3 + 1
+			c.reader.moveRoute(p.route, next)
+			v.sendRequests()
+			for _, current := range test.steps {
+				saved := record.Record{Key: "key"}
+				if current.generation > 0 {
+					saved.Version.Generation, saved.ValueLength, saved.Value = current.generation, 1, []byte(fmt.Sprint(current.generation))
+				}
+				sender, update := next, wire.StreamUpdate{StreamID: p.streamID, StartedRequest: p.firstRequestID}
+				if current.isOutgoing {
+					sender, update = previous, wire.StreamUpdate{StreamID: previousID, StartedRequest: previousRequest}
+				}
+				if current.isOutgoing && returns && current == test.steps[1] {
+					c.reader.moveRoute(p.route, previous)
+				}
+				update.Records = wire.AppendFeedRecord(nil, &saved, wire.ValueIncluded)
+				c.reader.handleBatch(sender, &wire.FeedBatch{Updates: []wire.StreamUpdate{update}})
+			}
+			require.Equal(t, test.expected, readValue(v, "key"), "%s; returns: %v", name, returns)
+		}
+	}
 }

@@ -54,6 +54,9 @@ type Stats struct {
 
 // Controller admits the Prepare and Write requests of one node.
 type Controller struct {
+	// OnReply sees the connection of each reply to an admitted request.
+	OnReply func(eventloop.Connection)
+
 	loop     eventloop.Loop
 	proposer Proposer
 	limits   Limits

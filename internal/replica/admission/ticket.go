@@ -62,5 +62,8 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	if *t = (ticket{}); len(c.freeTickets) < maxFreeTickets {
 		c.freeTickets = append(c.freeTickets, t)
 	}
+	if c.OnReply != nil {
+		c.OnReply(source.connection)
+	}
 	return source.connection
 }
