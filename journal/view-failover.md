@@ -47,6 +47,8 @@ entry, and its `Watch` never returned. The old scan after each listing had remov
 
 ## When to leave a source
 
+Superseded by [sources.md](sources.md).
+
 Simulated, 6 nodes at 2,000 writes/s, slowest write-to-visible latency (`TestViewsLeaveAFailedSourceWithinFortyMilliseconds`): 3 ms for a kill, and
 29 ms for a pause, a power loss or a cut from the other nodes.
 
