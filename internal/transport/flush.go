@@ -21,10 +21,6 @@ func (l *Loop) flushConnections() {
 	if isHolding || len(clients) == 0 {
 		return
 	}
-	if delegating, canDelegate := l.poller.(delegatingPoller); canDelegate && l.pacer.needsMoreCores(len(clients)) {
-		delegating.setDelegating(true)
-		defer delegating.setDelegating(false)
-	}
 	for _, connection := range clients {
 		connection.isUnflushed = false
 		connection.flush()

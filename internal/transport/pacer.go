@@ -27,9 +27,6 @@ const (
 	// in each window by saturationGain times the share by which the loop was busier than saturatedBusyShare.
 	saturatedBusyShare = 0.85
 	saturationGain     = 2 * time.Millisecond
-
-	minSaturatedFanOut = 8
-	minUnbatchedFanOut = 48
 )
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
@@ -76,12 +73,6 @@ func (l *Loop) SetNetworkRoundTrip(roundTrip time.Duration) {
 	if roundTrip >= minSlowRoundTrip {
 		l.pacer.networkInterval = roundTrip
 	}
-}
-
-// needsMoreCores reports whether sender threads are worth their wake-ups for writeCount socket writes: if the
-// loop is saturated, or if latency comes first and the writes would hold the loop for longer than a commit takes.
-func (p *pacer) needsMoreCores(writeCount int) bool {
-	return p.saturationInterval > 0 && writeCount >= minSaturatedFanOut || p.interval < minBatchInterval && writeCount >= minUnbatchedFanOut
 }
 
 // recordBatch counts a batch that ran from start to end.

@@ -22,12 +22,6 @@ type poller interface {
 	attach(stream *net.TCPConn, connection *Connection) (socket, error)
 }
 
-// delegatingPoller is a poller that can make socket writes on other threads.
-type delegatingPoller interface {
-	// setDelegating says whether the next writes should leave the loop.
-	setDelegating(isDelegating bool)
-}
-
 // socket is a stream whose methods are called on the loop and never block.
 type socket interface {
 	// write returns how much of data it took. If that is not all, it has the

@@ -33,10 +33,7 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
-	// delegatedSockets is nil until the first long list of writes, and has no capacity if there is no sender.
-	delegatedSockets chan *epollSocket
-	isDelegating     bool
-	files            fileQueue
+	files fileQueue
 }
 
 // Event IDs that are not sockets.
@@ -150,9 +147,6 @@ func (p *epollPoller) run() {
 
 func (p *epollPoller) closeFiles() {
 	p.files.close()
-	if p.delegatedSockets != nil {
-		close(p.delegatedSockets)
-	}
 	closeDescriptors(p.epollDescriptor, p.wakeDescriptor, p.timerDescriptor)
 	if p.paced != nil {
 		closeDescriptors(p.paced.descriptor)
@@ -243,10 +237,9 @@ type epollSocket struct {
 	connection *Connection
 	descriptor int
 	// epollDescriptor is the instance that watches the socket.
-	epollDescriptor                 int
-	id                              int32
-	isAwaitingOutput, isWriteClosed bool
-	output                          delegatedOutput
+	epollDescriptor  int
+	id               int32
+	isAwaitingOutput bool
 }
 
 // handleEvent reports whether the socket should be served again without delay.
@@ -254,11 +247,9 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if events&unix.EPOLLOUT != 0 {
 		if err := s.setAwaitingOutput(false); err != nil {
 			s.connection.handleSocketError(err)
-		}
-		s.resumeOutput()
-		if s.connection.socket != s {
 			return false
 		}
+		s.connection.scheduleFlush()
 	}
 	if events&^unix.EPOLLOUT == 0 {
 		return true
@@ -301,12 +292,6 @@ func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
-	if s.poller.isDelegating && s.delegateWrite(data) {
-		return len(data), nil
-	}
-	if isEmpty, err := s.drainDelegated(); !isEmpty {
-		return 0, err
-	}
 	length, err := s.sendBytes(data[:min(len(data), 2*chunkBytes)])
 	if err == nil && (length < len(data) || length >= chunkBytes) {
 		err = s.setAwaitingOutput(true)
@@ -314,16 +299,24 @@ func (s *epollSocket) write(data []byte) (int, error) {
 	return length, err
 }
 
+// sendBytes returns how much of data the kernel took without blocking.
+func (s *epollSocket) sendBytes(data []byte) (int, error) {
+	length, _, errno := syscall.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(length), nil
+	case unix.EAGAIN, unix.EINTR:
+		return 0, nil
+	}
+	return 0, os.NewSyscallError("write", errno)
+}
+
 func (s *epollSocket) closeWrite() {
-	s.isWriteClosed = true
-	s.resumeOutput()
+	_ = unix.Shutdown(s.descriptor, unix.SHUT_WR) // the next read reports a broken connection
 }
 
 func (s *epollSocket) close() {
-	s.output.mutex.Lock()
-	_ = s.sendDelegated() // A closing loop writes what the sockets accept at once.
-	s.output.data = nil
-	s.output.mutex.Unlock()
 	delete(s.poller.sockets, s.id)
 	// Closing alone leaves the registration while a forked child shares the socket.
 	_ = s.control(unix.EPOLL_CTL_DEL)

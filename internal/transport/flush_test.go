@@ -2,19 +2,15 @@ package transport
 
 import (
 	"io"
-	"runtime"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// The clients read nothing until the end, so senders and the loop both meet full sockets.
+// The clients read nothing until the end, so the loop meets full sockets.
 func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
-	const clientCount, roundCount = minUnbatchedFanOut, 300
+	const clientCount, roundCount = 48, 300
 	serverLoop, clientLoop := NewLoop(), NewLoop()
 	defer serverLoop.Close()
 	defer clientLoop.Close()
@@ -33,12 +29,8 @@ func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 		for round := range roundCount {
 			messages = append(messages, &wire.PrepareReply{RequestID: uint64(round), Value: make([]byte, round*130)})
 			serverLoop.Call(func() {
-				// Some rounds are too short for the senders, and so are written by the loop.
 				for _, connection := range connections {
 					connection.Send(messages[round])
-					if round%7 == 0 {
-						serverLoop.finishBatch()
-					}
 					if round == roundCount-1 {
 						connection.Close()
 					}
@@ -50,5 +42,4 @@ func TestFanOutKeepsEachConnectionsOrderAndClosesAfterItsQueue(t *testing.T) {
 		expectMessages(t, client, messages)
 		expectCause(t, client, io.EOF)
 	}
-	serverLoop.Call(func() { require.NotZero(t, cap(serverLoop.poller.(*epollPoller).delegatedSockets)) })
 }
