@@ -48,6 +48,9 @@ func (p *Participant) queueEvent(event heldEvent) bool {
 		p.endHold()
 		return false
 	}
+	if event.message != nil {
+		event.message = wire.Retain(event.message)
+	}
 	p.hold.events = append(p.hold.events, event)
 	return true
 }

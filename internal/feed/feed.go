@@ -25,7 +25,7 @@ import (
 
 // Store is the part of a node's storage that a Feed reads.
 type Store interface {
-	// PeekSaved returns the saved record of key, with its value if that is in memory.
+	// PeekSaved returns the saved record of key, with its value if that is in memory. The value is valid only in the running callback.
 	PeekSaved(handle storage.Handle, key string) (saved record.Record, hasValue bool)
 	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
 	GetRemainingTTL(key string, expiry record.Expiry) time.Duration

@@ -181,6 +181,7 @@ func (f *Feed) readGroups(s *stream) {
 // readGroupValues sends records once it has the values of missing, which are those of them that lack one.
 func (f *Feed) readGroupValues(s *stream, records, missing []record.Record, totalBytes int) {
 	startedRequest := s.startedRequest
+	retainValues(records)
 	f.stats.DiskReads += uint64(len(missing))
 	s.client.credit.readingBytes += totalBytes
 	f.store.ReadValues(missing, func(errors []error) {

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"strings"
 	"time"
 
@@ -166,6 +167,7 @@ func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadR
 		f.sendReply(connection, reply, replyBytes)
 		return
 	}
+	retainValues(reply.Records)
 	f.stats.DiskReads += uint64(len(missing))
 	f.openReads++
 	f.openReadBytes += replyBytes
@@ -184,4 +186,11 @@ func (f *Feed) sendWithValues(connection eventloop.Connection, reply *wire.ReadR
 			f.sendReply(connection, reply, replyBytes)
 		}
 	})
+}
+
+// retainValues copies the values of Store.PeekSaved in records, which are about to wait for the disk.
+func retainValues(records []record.Record) {
+	for index := range records {
+		records[index].Value = bytes.Clone(records[index].Value)
+	}
 }

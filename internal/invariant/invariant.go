@@ -11,3 +11,10 @@ func Check(condition bool, format string, arguments ...any) {
 		panic("invariant violated: " + fmt.Sprintf(format, arguments...))
 	}
 }
+
+// Overwrite fills a released buffer, so that a later use of it gives wrong bytes at once.
+func Overwrite(buffer []byte) {
+	for filled := copy(buffer, "\xdb"); filled < len(buffer); filled *= 2 {
+		copy(buffer[filled:], buffer[:filled])
+	}
+}

@@ -27,7 +27,7 @@ type eventHandler struct {
 }
 
 func (h *eventHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	h.events <- message
+	h.events <- wire.Retain(message)
 	if h.isEcho {
 		connection.Send(message)
 	}

@@ -246,7 +246,7 @@ func (w *checkpointWriter) writeNextFrame() {
 			s.log.RunWhenDurable(w.commit)
 		}
 	}
-	w.runWrite(func() error { return wal.WriteFrame(s.directory, header, nil, w.buffer, w.file.WriteAt) }, func() {
+	w.runWrite(func() error { return wal.WriteFrame(s.directory, header, w.buffer, w.file.WriteAt) }, func() {
 		if w.buffer = w.buffer[:0]; isLast || w.description.FrameCount%checkpointSyncFrames == 0 {
 			w.syncFrames(next)
 		} else {

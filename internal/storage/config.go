@@ -41,7 +41,7 @@ type Config struct {
 	LogRetentionBytes int64
 	// MaxRetainedEntries bounds the number of retained entries. Default 1,048,576.
 	MaxRetainedEntries int
-	// CacheBytes bounds the durable values held in memory. Default 128 MiB.
+	// CacheBytes bounds the durable values held in memory: the end of the log, and what was read from the disk. Default 128 MiB.
 	CacheBytes int64
 	// MemoryBytes bounds the index, the cache, the retained entries and the buffers together. The cache
 	// shrinks as the others grow, and [Store.CheckSpace] refuses new keys once the index has 3/4 of it.
@@ -51,6 +51,8 @@ type Config struct {
 	MaxOpenFiles int
 	// SegmentBytes is the size of a segment file. Default 16 MiB.
 	SegmentBytes int64
+	// ImageBytes is the unit in which the end of the log stays in memory. Default 1 to 8 MiB, by CacheBytes and MemoryBytes.
+	ImageBytes int64
 	// MaxConcurrentCommits bounds the requested group commits in flight. Default 1: more shorten a write only on a slow disk
 	// that serves flushes in parallel, and cost CPU time on any other. See journal/commit-path.md.
 	MaxConcurrentCommits int

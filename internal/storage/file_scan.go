@@ -92,7 +92,7 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		saved := record.Record{Key: s.index.CopyKey(&keys, id), Header: state.Saved}
 		if source := state.SavedValue.Location; source != 0 && !request.OmitsValues {
 			valueBytes += int(saved.ValueLength)
-			if saved.Value = s.cache.FindValue(state.SavedValue, saved.Checksum); saved.Value == nil {
+			if saved.Value = s.findValue(state.SavedValue, &saved.Header); saved.Value == nil {
 				reads = append(reads, segment.Read{Key: saved.Key, Header: saved.Header, Location: source, RecordIndex: len(chunk.Records)})
 			}
 		}

@@ -67,13 +67,14 @@ func TestBulkAppendOnlyBorrowsItsValues(t *testing.T) {
 	saved := h.makeRecord("key", record.Version{Generation: 1, Counter: 1}, 100)
 	expected := bytes.Clone(saved.Value)
 	h.store.AppendSavedBatch([]record.Record{saved}, func(int) {})
-	peeked, _ := h.store.PeekValue("key", saved.Version)
-	h.store.Sync(func() { clear(saved.Value) })
+	clear(saved.Value)
+	peeked, _ := h.store.PeekSaved(0, "key")
+	require.Equal(t, expected, peeked.Value)
 	h.waitUntilDurable()
 	reads, isDone := []record.Record{{Key: "key", Header: saved.Header}}, false
 	h.store.ReadValues(reads, func(errs []error) { isDone = errs == nil })
 	h.waitUntil(func() bool { return isDone })
-	require.Equal(t, [][]byte{expected, expected}, [][]byte{peeked, reads[0].Value})
+	require.Equal(t, expected, reads[0].Value)
 }
 
 // Under the race detector, this checks that the jobs share no memory with the index's other methods.

@@ -30,10 +30,11 @@ func (s *Store) GetKeyAt(handle Handle) string {
 }
 
 // PeekSaved returns the saved record of key, and whether it includes its value, which it does if that needs no I/O.
+// The value is valid only until the next mutation or the end of the running callback.
 func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasValue bool) {
 	var lookup index.Lookup
 	s.index.FindKeyAt(handle, key, &lookup)
-	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.cache.FindValue(lookup.State.SavedValue, lookup.State.Saved.Checksum)}
+	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue, &lookup.State.Saved)}
 	return saved, saved.Value != nil || saved.ValueLength == 0
 }
 

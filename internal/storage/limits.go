@@ -42,7 +42,7 @@ var (
 
 // MemoryUse estimates the memory of a [Store], in bytes.
 type MemoryUse struct {
-	// CacheBytes includes the values that are not durable.
+	// CacheBytes includes the end of the log, durable or not.
 	IndexBytes, CacheBytes, HistoryBytes, BufferBytes, SnapshotBytes int64
 	// IndexLimitBytes is the IndexBytes past which CheckSpace refuses new keys.
 	IndexLimitBytes int64
@@ -68,7 +68,7 @@ func (s *Store) setMaxIndexBytes() {
 
 func (s *Store) getMemoryUse() MemoryUse {
 	use := MemoryUse{
-		IndexLimitBytes: s.getIndexLimitBytes(), CacheBytes: s.cache.GetUsedBytes(),
+		IndexLimitBytes: s.getIndexLimitBytes(), CacheBytes: s.cache.GetUsedBytes() + s.log.GetTailBytes(),
 		HistoryBytes: s.history.GetMemoryBytes(), BufferBytes: s.log.GetBufferBytes() + s.directory.GetIdleBufferBytes(),
 	}
 	use.IndexBytes, use.IndexGapBytes = s.getIndexBytes()
@@ -82,8 +82,7 @@ func (s *Store) getMemoryUse() MemoryUse {
 func (s *Store) fitCache() {
 	use := s.getMemoryUse()
 	leftBytes := s.config.MemoryBytes - use.IndexBytes - use.IndexGapBytes - use.HistoryBytes - use.BufferBytes - use.SnapshotBytes
-	s.cache.SetCapacity(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, leftBytes)))
-	s.evictValues()
+	s.divideCache(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, leftBytes)))
 }
 
 // IsBacklogged reports that the caller should append no further value until the disk has caught up.

@@ -31,7 +31,7 @@ func (s *Store) AppendPromise(key string, generation uint64) bool {
 }
 
 // AppendPending adds a pending record, unless it is held or not newer than the
-// saved one, and reports whether it did. The store may retain the value.
+// saved one, and reports whether it did.
 func (s *Store) AppendPending(pending record.Record) bool {
 	_, isAppended := s.AppendPendingAt(0, pending)
 	return isAppended
@@ -51,32 +51,27 @@ func (s *Store) AppendPendingAt(handle Handle, pending record.Record) (Handle, b
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
-// that are not newer, and reports whether it did. The store may retain the
-// value, and ignores it if that version is pending. An absent key does not
+// that are not newer, and reports whether it did. It ignores the
+// value if that version is pending. An absent key does not
 // inherit its slot's floor here, so that a copy equals its source.
 func (s *Store) AppendSaved(saved record.Record) bool {
-	return s.appendSaved(&saved, index.CacheUntilEvicted)
-}
-
-func (s *Store) appendSaved(saved *record.Record, policy index.CachePolicy) bool {
 	var lookup index.Lookup
 	s.index.FindKey(saved.Key, &lookup)
 	if saved.Version.Compare(lookup.State.Saved.Version) <= 0 {
 		return false
 	}
 	if !s.promotePending(&lookup, saved.Version) {
-		checkRecord(saved)
+		checkRecord(&saved)
 		if lookup.ID == 0 {
 			lookup.State.Promise = 0
 		}
-		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value, policy: policy})
+		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value})
 	}
 	return true
 }
 
 // AppendSavedBatch is [Store.AppendSaved] for the records of a bulk transfer. It calls onAppended
-// with the index of each record that it has just appended. The store borrows the values
-// until they are durable, and they evict nothing from the cache.
+// with the index of each record that it has just appended.
 func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(position int)) {
 	if len(records) >= minBulkRecords {
 		s.checkpoints.postponeRoutine()
@@ -91,7 +86,7 @@ func (s *Store) appendSavedRecords(records []record.Record, onAppended func(posi
 		group := records[start:min(len(records), start+index.PrefetchCount)]
 		s.PrefetchKeysForChange(len(group), func(position int) string { return group[position].Key })
 		for position := range group {
-			if s.appendSaved(&group[position], index.CacheUntilDurable) {
+			if s.AppendSaved(group[position]) {
 				onAppended(start + position)
 			}
 		}
@@ -171,7 +166,6 @@ func checkRecord(checked *record.Record) {
 type appendedValue struct {
 	bytes       []byte
 	recordIndex int
-	policy      index.CachePolicy
 }
 
 // changeKey logs and applies change.State as the state of the key of lookup, and appends value.
@@ -192,12 +186,10 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 	}
 	target := s.log.Reserve(change.GetMaxBytes(), value.bytes)
 	if len(value.bytes) > 0 {
-		checksum := change.State.GetHeader(value.recordIndex).Checksum
-		change.State.SetValue(value.recordIndex, s.cache.InsertValue(target, checksum, value.bytes, s.log.GetLastSequence(), value.policy))
+		change.State.SetValue(value.recordIndex, index.ValueReference{Location: target})
 	}
 	s.log.Append(change)
 	s.applyState(lookup, change, s.log.GetActive())
-	s.evictValues()
 }
 
 // commitOperation logs and applies an operation that has no value.

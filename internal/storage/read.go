@@ -9,15 +9,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
-// PeekValue returns the immutable value of a held version, if that needs no I/O.
-func (s *Store) PeekValue(key string, version record.Version) ([]byte, bool) {
-	var read segment.Read
-	isHeld := s.lookUpValue(key, version, &read)
-	return read.Value, isHeld && (read.Location == 0 || read.Value != nil)
-}
-
 // lookUpValue reports whether version is held. It describes its value in read,
-// and includes the value if it is cached.
+// and includes the value, which is immutable, if it is in memory.
 func (s *Store) lookUpValue(key string, version record.Version, read *segment.Read) bool {
 	var lookup index.Lookup
 	s.index.FindKey(key, &lookup)
@@ -26,7 +19,7 @@ func (s *Store) lookUpValue(key string, version record.Version, read *segment.Re
 		return false
 	}
 	read.Key, read.Header, read.Location = key, *lookup.State.GetHeader(recordIndex), lookup.State.GetLocation(recordIndex)
-	read.Value = s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum)
+	read.Value = s.findValue(lookup.State.GetValue(recordIndex), &read.Header)
 	return true
 }
 
@@ -81,7 +74,9 @@ func (s *Store) readValues(records []record.Record, isBorrowed bool, lookUpValue
 				s.cacheValue(read)
 			}
 		}
-		s.evictValues()
+		if len(reads) > 0 && !isBorrowed {
+			s.fitCache()
+		}
 		s.reportCorruptValues(reads)
 		if done(failures); buffer != nil {
 			s.reader.ReleaseBuffer(buffer)
@@ -95,7 +90,7 @@ func (s *Store) cacheValue(read *segment.Read) {
 	s.index.FindKey(read.Key, &lookup)
 	recordIndex := lookup.State.FindLocation(read.Location)
 	if recordIndex >= 0 && s.cache.FindValue(lookup.State.GetValue(recordIndex), read.Header.Checksum) == nil {
-		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value, 0, index.CacheUntilEvicted).CacheIndex)
+		s.index.SetCacheIndex(lookup.ID, recordIndex, s.cache.InsertValue(read.Location, read.Header.Checksum, read.Value))
 	}
 }
 

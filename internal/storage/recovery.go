@@ -302,7 +302,7 @@ func (r *recovery) resumeLog() {
 			s.cleaner.nextID, listed.CreatedDuring = max(s.cleaner.nextID, listed.ID+segment.IDStep), 0
 		}
 	}
-	tail := wal.Tail{NextSequence: r.nextSequence}
+	tail := wal.Resumption{NextSequence: r.nextSequence}
 	switch {
 	case r.isDamageFound:
 		// The damaged files stay as they are until a checkpoint replaces them.

@@ -114,7 +114,7 @@ func (c *scrubber) collectReads(sizeFactor int) []segment.Read {
 	c.order.takeCells(func(id index.CellID, state *index.State) bool {
 		for position := range state.GetRecordCount() {
 			header, source := state.GetHeader(position), state.GetLocation(position)
-			if source != 0 && s.cache.GetSequence(state.GetValue(position), header.Checksum) <= s.log.GetDurableSequence() {
+			if source != 0 && s.log.IsDurable(source) {
 				reads = append(reads, segment.Read{Key: s.index.GetKey(id), Header: *header, Location: source})
 				remainingBytes -= int64(header.ValueLength)
 			}

@@ -3,7 +3,8 @@
 //
 // A [Store] is a deterministic state machine, and all its methods run on its
 // event loop. A mutation updates the index at once and becomes durable later,
-// in order: a crash keeps a prefix of all mutations. docs/disk-format.md
+// in order: a crash keeps a prefix of all mutations. It copies the values that it is given.
+// docs/disk-format.md
 // describes the files and the recovery rules.
 package storage
 
@@ -117,13 +118,11 @@ func (s *Store) openParts() (err error) {
 	}
 	s.log = wal.NewWriter(wal.Config{
 		Executor: s.executor, Segments: s.segments, Space: s.space, History: &s.history,
-		MaxConcurrentCommits: s.config.MaxConcurrentCommits, FlushDelay: s.config.FlushDelay,
+		MaxConcurrentCommits: s.config.MaxConcurrentCommits, FlushDelay: s.config.FlushDelay, ImageBytes: s.getImageBytes(),
 		OnDurable: s.fitCache, OnRotate: s.scheduleMaintenance,
 	})
 	return s.checkpoints.openFiles()
 }
-
-func (s *Store) evictValues() { s.cache.EvictValues(s.log.GetDurableSequence()) }
 
 // Close makes all mutations durable and releases the directory. No callback runs afterwards.
 func (s *Store) Close() error {

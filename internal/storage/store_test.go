@@ -77,28 +77,57 @@ func TestSyncGroupsMutationsAndKeepsCallOrder(t *testing.T) {
 	require.Equal(t, h.store.GetHead(), h.store.GetDurable(), "mutation without Sync")
 }
 
+func (h *harness) isInMemory(key string) bool {
+	_, hasValue := h.store.PeekSaved(0, key)
+	return hasValue
+}
+
 func TestCacheIsBoundedAndKeepsUnsyncedValues(t *testing.T) {
-	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10, CacheBytes: 5000})
+	const cacheBytes = 16 << 10
+	h := startHarness(t, 1, Config{SegmentBytes: 8 << 10, ImageBytes: 4 << 10, CacheBytes: cacheBytes})
 	first := h.putValue("first", 1000)
 	for index := range 50 {
 		h.putValue(fmt.Sprint("key/", index), 1000)
 	}
-	value, isCached := h.store.PeekValue("first", first.Version)
-	require.True(t, isCached)
-	require.Equal(t, first.Value, value)
+	saved, _ := h.store.PeekSaved(0, "first")
+	require.Equal(t, first.Value, saved.Value)
 	h.waitUntilDurable()
-	_, isCached = h.store.PeekValue("first", first.Version)
-	require.True(t, isCached, "recently read value")
-	_, isCached = h.store.PeekValue("key/0", first.Version)
-	require.False(t, isCached, "old unread value")
+	require.True(t, h.isInMemory("key/49"), "recently written value")
+	require.False(t, h.isInMemory("first"), "old unread value")
+	isRead := false
+	h.store.ReadValues([]record.Record{saved}, func([]error) { isRead = true })
+	h.waitUntil(func() bool { return isRead })
+	require.True(t, h.isInMemory("first"), "recently read value")
 	h.checkValues()
-	require.LessOrEqual(t, h.store.GetStats().CacheBytes, int64(5000))
+	require.LessOrEqual(t, h.store.GetStats().CacheBytes, int64(cacheBytes))
+}
+
+func TestPinnedValueOutlivesItsImage(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 8 << 10, ImageBytes: 4 << 10, CacheBytes: 8 << 10})
+	fillLog := func() {
+		for range 50 {
+			h.putValue("other", 1000)
+			h.waitUntilDurable()
+		}
+	}
+	first := h.putValue("first", 1000)
+	pinned, _ := h.store.PinValue(0, "first", first.Version)
+	fillLog()
+	second := h.putValue("second", 1000)
+	released, pin := h.store.PinValue(0, "second", second.Version)
+	pin.Release()
+	fillLog()
+	require.Equal(t, first.Value, pinned)
+	require.NotEqual(t, second.Value, released, "an image without a pin is reused")
+	h.checkValues()
 }
 
 func TestReadOutlivesRemovalAndRecycling(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 2048, CacheBytes: 1, LogRetentionBytes: 1})
 	saved := h.putValue("key", 500)
-	h.waitUntilDurable()
+	for h.waitUntilDurable(); h.isInMemory("key"); h.waitUntilDurable() {
+		h.putValue("other", 500)
+	}
 	records, isDone := []record.Record{{Key: "key", Header: saved.Header}}, false
 	h.process.ExtraBlockingDelay = 10 * time.Second
 	h.store.ReadValues(records, func(errors []error) {

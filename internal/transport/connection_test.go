@@ -50,7 +50,7 @@ func newEchoHandler() *recordingHandler {
 }
 
 func (h *recordingHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if h.onMessage != nil {
+	if message = wire.Retain(message); h.onMessage != nil {
 		h.onMessage(connection, message)
 	} else {
 		h.messages <- message

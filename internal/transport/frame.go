@@ -111,7 +111,7 @@ func (c *Connection) handleFrame(parser *frameParser, frame []byte) {
 }
 
 func (c *Connection) deliverMessage(encoded []byte) {
-	message, err := c.loop.codec.Decode(encoded)
+	message, err := c.loop.codec.DecodeBorrowed(encoded)
 	if err != nil {
 		c.refuse(err)
 		return

@@ -36,11 +36,13 @@ type Message interface {
 // Codec encodes or decodes messages, so that each lists its fields only once.
 // The zero Codec is ready to use. It is not safe for concurrent use.
 type Codec struct {
-	buffer     []byte
-	isDecoding bool
-	err        error
+	buffer                  []byte
+	isDecoding, isBorrowing bool
+	err                     error
 	// writerNames interns decoded names, which repeat in every record.
-	writerNames map[string]string
+	writerNames    map[string]string
+	lastWriterName string
+	borrowed       *borrowedMessages
 }
 
 // Encode appends message to buffer.
@@ -59,8 +61,11 @@ func (c *Codec) Decode(data []byte) (Message, error) {
 	if constructors[data[0]] == nil {
 		return nil, fmt.Errorf("%w: unknown kind %d", ErrMalformed, data[0])
 	}
-	message := constructors[data[0]]()
-	c.buffer, c.isDecoding, c.err = data[1:], true, nil
+	return c.decodeInto(constructors[data[0]](), data, false)
+}
+
+func (c *Codec) decodeInto(message Message, data []byte, isBorrowing bool) (Message, error) {
+	c.buffer, c.isDecoding, c.isBorrowing, c.err = data[1:], true, isBorrowing, nil
 	message.Transcode(c)
 	if len(c.buffer) > 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
@@ -180,7 +185,8 @@ func List[T any](c *Codec, list *[]T, transcode func(*Codec, *T)) {
 			c.Fail("list of %d elements in %d bytes, limit %d", length, len(c.buffer), MaxListLength)
 			return
 		}
-		*list = make([]T, length)
+		// The capacity of a reused list is zeroed.
+		*list = slices.Grow(*list, int(length))[:length]
 	}
 	for index := range *list {
 		transcode(c, &(*list)[index])
@@ -189,9 +195,14 @@ func List[T any](c *Codec, list *[]T, transcode func(*Codec, *T)) {
 
 // Key transcodes a key or a prefix.
 func (c *Codec) Key(key *string) {
-	c.String(key)
-	if c.isDecoding && len(*key) > record.MaxKeyBytes {
-		c.Fail("key of %d bytes exceeds the limit of %d", len(*key), record.MaxKeyBytes)
+	if c.String(key); c.isDecoding {
+		c.checkKey(*key)
+	}
+}
+
+func (c *Codec) checkKey(key string) {
+	if len(key) > record.MaxKeyBytes {
+		c.Fail("key of %d bytes exceeds the limit of %d", len(key), record.MaxKeyBytes)
 	}
 }
 
@@ -215,6 +226,13 @@ func (c *Codec) Writer(writer *record.Writer) {
 		c.Fail("writer name of %d bytes exceeds the limit of %d", len(data), record.MaxWriterNameBytes)
 		return
 	}
+	if string(data) != c.lastWriterName {
+		c.lastWriterName = c.internWriterName(data)
+	}
+	writer.Name = c.lastWriterName
+}
+
+func (c *Codec) internWriterName(data []byte) string {
 	name, isInterned := c.writerNames[string(data)]
 	if !isInterned {
 		if c.writerNames == nil || len(c.writerNames) >= maxInternedWriterNames {
@@ -223,7 +241,7 @@ func (c *Codec) Writer(writer *record.Writer) {
 		name = string(data)
 		c.writerNames[name] = name
 	}
-	writer.Name = name
+	return name
 }
 
 // Header transcodes a header.

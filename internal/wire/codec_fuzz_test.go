@@ -58,19 +58,24 @@ func FuzzDecode(f *testing.F) {
 		f.Add(encoded)
 	}
 	f.Add([]byte("\x02\x01\x2a" + `{"Version":1,"Nodes":[{}],"Ranges":[{},{}]}`))
+	// It is shared, so that each input meets the memory of the last one.
+	var borrowing Codec
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var codec Codec
 		input := append([]byte(nil), data...)
 		message, err := codec.Decode(input)
+		borrowed, borrowedErr := borrowing.DecodeBorrowed(input)
+		require.Equal(t, err, borrowedErr)
 		if err != nil {
 			require.ErrorIs(t, err, ErrMalformed)
 			return
 		}
-		encoded := codec.Encode(nil, message)
+		encoded, retained := codec.Encode(nil, message), Retain(borrowed)
 		if _, isBorrowed := message.(*FeedBatch); !isBorrowed {
 			clear(input)
 		}
 		require.Equal(t, encoded, codec.Encode(nil, message))
+		require.Equal(t, encoded, codec.Encode(nil, retained))
 		decoded, err := codec.Decode(encoded)
 		require.NoError(t, err)
 		require.Equal(t, encoded, codec.Encode(nil, decoded))

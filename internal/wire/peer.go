@@ -139,7 +139,7 @@ func (m *Exchange) Transcode(c *Codec) {
 		Integer(c, &proposal.RangeEpoch)
 		c.Writer(&proposal.Proposer)
 		Integer(c, &proposal.Promise)
-		c.Record(&proposal.Record)
+		c.transcodeBorrowedRecord(&proposal.Record)
 		if proposal.Promise != 0 {
 			Integer(c, &proposal.Query)
 		} else {

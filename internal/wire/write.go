@@ -71,7 +71,7 @@ func (m *Write) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	Integer(c, &m.Incarnation)
 	c.Writer(&m.Writer)
-	c.Record(&m.Record)
+	c.transcodeBorrowedRecord(&m.Record)
 	c.transcodeMembers(&m.Record, &m.Members)
 	c.Flags(&m.HasBacklog)
 }

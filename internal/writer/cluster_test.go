@@ -168,6 +168,7 @@ func (*scriptedNode) HandleClose(eventloop.Connection, error) {}
 
 func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	c := n.cluster
+	message = wire.Retain(message)
 	if write, isWrite := message.(*wire.Write); isWrite {
 		c.writes = append(c.writes, receivedWrite{n.id, write.Record})
 	}

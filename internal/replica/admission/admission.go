@@ -4,10 +4,7 @@
 package admission
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/gammazero/deque"
@@ -163,7 +160,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		c.stats.RequestsQueued++
 		source.addCost(cost)
 		class.queuedCost += cost
-		if source.queue.PushBack(queuedRequest{cloneRequest(message), cost, now}); source.queue.Len() == 1 {
+		if source.queue.PushBack(queuedRequest{wire.Retain(message), cost, now}); source.queue.Len() == 1 {
 			class.waitingFlows.PushBack(source)
 		}
 	default:
@@ -272,19 +269,4 @@ func (f *flow) popRequest() queuedRequest {
 	request := f.queue.PopFront()
 	f.class.queuedCost -= request.cost
 	return request
-}
-
-// cloneRequest returns a copy of message that shares no memory with a receive buffer.
-func cloneRequest(message wire.Message) wire.Message {
-	if prepare, isPrepare := message.(*wire.Prepare); isPrepare {
-		clone := *prepare
-		clone.Key = strings.Clone(clone.Key)
-		return &clone
-	}
-	clone := *message.(*wire.Write)
-	clone.Members = slices.Clone(clone.Members)
-	for written := range clone.ListRecords {
-		written.Key, written.Value = strings.Clone(written.Key), bytes.Clone(written.Value)
-	}
-	return &clone
 }

@@ -1,7 +1,6 @@
 package paxos
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -43,8 +42,7 @@ func splitValues(received *wire.Proposal, staged []byte) {
 		received.Record.Value = staged
 	} else if len(staged) == countValueBytes(received) {
 		for member := range received.ListRecords {
-			// A cached member must not keep the others in memory.
-			member.Value, staged = bytes.Clone(staged[:member.ValueLength]), staged[member.ValueLength:]
+			member.Value, staged = staged[:member.ValueLength], staged[member.ValueLength:]
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package paxos
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -26,6 +27,8 @@ type proposal struct {
 	outboxCount int
 	isEnded     bool
 	appended    appendedRecord
+	// pin holds the value of Record in the log's memory, until the proposal is recycled.
+	pin storage.Pin
 	// stage is set if the other voters got the value before the proposal.
 	stage *stage
 
@@ -54,7 +57,10 @@ func (v *Voter) newProposal() *proposal {
 }
 
 func (v *Voter) recycleIfUnused(p *proposal) {
-	if p.isEnded && p.outboxCount == 0 && len(v.spareProposals) < maxSpareProposals {
+	if !p.isEnded || p.outboxCount > 0 {
+		return
+	}
+	if p.pin.Release(); len(v.spareProposals) < maxSpareProposals {
 		*p = proposal{}
 		v.spareProposals = append(v.spareProposals, p)
 	}
@@ -78,6 +84,12 @@ func getProposalBytes(sent *wire.Proposal) int {
 func (v *Voter) proposeRecord(state *rangeState, handle storage.Handle, p *proposal) {
 	v.startProposal(state, p)
 	p.appended = v.appendPending(state, handle, p.slot, &p.Record, proposalSource{state.proposed.LogEpoch, p.ID})
+	// The proposal outlives the buffer in which its value arrived.
+	if p.appended.state != nil {
+		p.Record.Value, p.pin = v.store.PinValue(p.appended.handle, p.Record.Key, p.Record.Version)
+	} else if !p.Record.Grouped {
+		p.Record.Value = bytes.Clone(p.Record.Value)
+	}
 }
 
 // proposePromise runs phase 1 for the next generation of key.

@@ -59,6 +59,9 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 		v.answerWrite(connection, request, wire.StatusInvalid)
 		return
 	}
+	if request.Record.Grouped || v.needsStaging(request.Record.Value) {
+		request = wire.Retain(request)
+	}
 	if request.Record.Grouped {
 		v.handleGroupedWrite(connection, request)
 		return

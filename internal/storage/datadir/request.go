@@ -1,57 +1,73 @@
 package datadir
 
-import "github.com/helmsgate/ringkv/internal/eventloop"
+import (
+	"sync/atomic"
 
-// MaxRequestBytes is the largest I/O for a [Request]. Above it, copying and checksums
+	"github.com/helmsgate/ringkv/internal/eventloop"
+)
+
+// maxReadBytes is the largest read for a [Request]. Above it, copying and checksums
 // cost the loop more than handing them to a worker does.
-const MaxRequestBytes = 128 << 10
+const maxReadBytes = 128 << 10
 
-// Request is a reusable read or durable write that the loop starts itself, with a pooled buffer.
+// Request is a reusable read or durable write that the loop starts itself. Its methods
+// report false, and the caller uses a worker instead, if the loop cannot start that I/O.
 type Request struct {
 	executor *Executor
 	done     func(buffer []byte, err error)
-	// handleDone is bound once. file and buffer are set while the request is in flight.
+	// handleDone is bound once. file is set while the request is in flight, and readBuffer if that is a read.
 	handleDone func(error)
 	file       *File
-	buffer     []byte
+	readBuffer []byte
 }
 
 // NewRequest returns a request whose result goes to done, even after the store has stopped.
-// The error may be [eventloop.ErrIncomplete]. The buffer is valid during the call.
+// The error may be [eventloop.ErrIncomplete]. The buffer of a read is valid during the call.
 func (e *Executor) NewRequest(done func(buffer []byte, err error)) *Request {
 	r := &Request{executor: e, done: done}
 	r.handleDone = func(err error) {
-		buffer := r.buffer
+		buffer := r.readBuffer
 		r.file.release()
-		r.file, r.buffer = nil, nil
-		r.done(buffer, err)
-		e.Directory.buffers.pushBuffer(buffer)
+		r.file, r.readBuffer = nil, nil
+		if r.done(buffer, err); buffer != nil {
+			e.Directory.buffers.pushBuffer(buffer)
+		}
 	}
 	return r
 }
 
-// Start durably writes size bytes that fill provides, or reads them if fill is nil. It
-// reports false, and the caller uses a worker instead, if the loop cannot start that I/O.
-func (r *Request) Start(file *File, offset, size int64, fill func(buffer []byte)) bool {
+// StartWrite durably writes buffer, which must not change until the result.
+func (r *Request) StartWrite(file *File, offset int64, buffer []byte) bool {
+	return r.startIO(file, eventloop.FileRequest{IsDurableWrite: true, Buffer: buffer, Offset: offset}, &r.executor.Directory.writtenBytes)
+}
+
+// StartRead reads size bytes into a pooled buffer.
+func (r *Request) StartRead(file *File, offset, size int64) bool {
+	if size > maxReadBytes {
+		return false
+	}
 	d := r.executor.Directory
-	if size > MaxRequestBytes || r.executor.IsClosed() {
-		return false
-	}
-	opened := d.descriptors.acquire(file, nil)
-	if opened == nil {
-		return false
-	}
-	buffer, counter := d.GrowBuffer(d.buffers.popBuffer(), size), &d.readBytes
-	if fill != nil {
-		fill(buffer)
-		counter = &d.writtenBytes
-	}
-	if !r.executor.Loop.StartFileIO(eventloop.FileRequest{File: opened, IsDurableWrite: fill != nil, Buffer: buffer, Offset: offset, Done: r.handleDone}) {
-		file.release()
+	buffer := d.GrowBuffer(d.buffers.popBuffer(), size)
+	if !r.startIO(file, eventloop.FileRequest{Buffer: buffer, Offset: offset}, &d.readBytes) {
 		d.buffers.pushBuffer(buffer)
 		return false
 	}
-	counter.Add(size)
-	r.file, r.buffer = file, buffer
+	r.readBuffer = buffer
+	return true
+}
+
+func (r *Request) startIO(file *File, request eventloop.FileRequest, byteCounter *atomic.Int64) bool {
+	if r.executor.IsClosed() {
+		return false
+	}
+	if request.File, request.Done = file.directory.descriptors.acquire(file, nil), r.handleDone; request.File == nil {
+		return false
+	}
+	if !r.executor.Loop.StartFileIO(request) {
+		file.release()
+		return false
+	}
+	byteCounter.Add(int64(len(request.Buffer)))
+	r.file = file
 	return true
 }

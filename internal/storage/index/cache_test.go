@@ -11,13 +11,10 @@ import (
 func TestEvictionExaminesOnlyCachedValues(t *testing.T) {
 	cache := NewCache(1 << 30)
 	for location := range segment.Location(10_000) {
-		cache.InsertValue(1+location, 0, []byte("value"), 1, CacheUntilEvicted)
+		cache.InsertValue(1+location, 0, []byte("value"))
 	}
-	undurable := cache.InsertValue(20_000, 0, []byte("value"), 2, CacheUntilEvicted)
+	cache.SetCapacity(cache.GetUsedBytes() / 10_000)
+	require.Len(t, cache.clock, 1)
 	cache.SetCapacity(0)
-	cache.EvictValues(1)
-	require.Equal(t, []CacheIndex{undurable.CacheIndex}, cache.clock)
-	require.NotNil(t, cache.FindValue(undurable, 0))
-	cache.EvictValues(2)
 	require.Zero(t, cache.GetUsedBytes())
 }

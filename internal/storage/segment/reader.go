@@ -146,7 +146,7 @@ func (r *Reader) startOnLoop(job readJob) bool {
 		}
 		extractValues(job.reads, buffer, start)
 		r.finishJob(job)
-	}).Start(job.reads[0].Segment.File, start, size, nil)
+	}).StartRead(job.reads[0].Segment.File, start, size)
 }
 
 func (r *Reader) startOnWorker(job readJob) {

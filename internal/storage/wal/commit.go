@@ -30,7 +30,9 @@ type frame struct {
 	phase   framePhase
 	header  FrameHeader
 	segment *segment.Segment
-	values  [][]byte
+	// image holds the frame's values, and buffer is the frame's part of it once it is closed.
+	image  *image
+	buffer []byte
 	// operationStart is the frame's offset in Writer.operations while it is open.
 	operationStart int
 	operations     []byte
@@ -39,9 +41,9 @@ type frame struct {
 	startTime time.Duration
 	// backlogBytes is the size of the frames that were not durable when its write began, itself included.
 	backlogBytes int64
-	// err and isWritten are set off the loop, in frameWriting.
-	err       error
-	isWritten bool
+	// err, isSealed and isWritten may be set off the loop, in frameWriting.
+	err                 error
+	isSealed, isWritten bool
 	// request writes the frame from the loop, and work and done from a worker. They are bound once, because frames are reused.
 	request    *datadir.Request
 	work, done func()
@@ -94,19 +96,28 @@ func (w *Writer) newFrame() *frame {
 	return created
 }
 
+// maxLoopFrameBytes is below a full frame. Those come from copies, whose checksums a worker takes off the loop.
+const maxLoopFrameBytes = targetFrameBytes / 4 * 3
+
 // startCommit starts the write of a frame that has a file.
 func (w *Writer) startCommit(commit *frame) {
-	size := GetFrameBytes(w.directory, commit.getBodyBytes())
-	if !commit.request.Start(commit.segment.File, commit.header.Offset, size, func(buffer []byte) {
-		encodeFrame(w.directory, buffer, &commit.header, commit.values, commit.operations)
-	}) {
+	if len(commit.buffer) > maxLoopFrameBytes || !commit.request.StartWrite(commit.segment.File, commit.header.Offset, w.sealCommit(commit)) {
 		w.executor.Loop.RunBlocking(commit.work, commit.done)
 	}
-	w.config.Space.CountCommit(size)
+	w.config.Space.CountCommit(int64(len(commit.buffer)))
+}
+
+// sealCommit returns the complete bytes of commit.
+func (w *Writer) sealCommit(commit *frame) []byte {
+	if !commit.isSealed {
+		commit.isSealed = true
+		sealFrame(w.directory, commit.buffer, &commit.header, commit.operations)
+	}
+	return commit.buffer
 }
 
 func (w *Writer) writeCommit(commit *frame) error {
-	commit.err = WriteFrame(w.directory, commit.header, commit.values, commit.operations, commit.segment.File.WriteDurableAt)
+	commit.err = commit.segment.File.WriteDurableAt(w.sealCommit(commit), commit.header.Offset)
 	commit.isWritten = commit.err == nil
 	return commit.err
 }
@@ -191,8 +202,7 @@ func (w *Writer) retireFrames() {
 		w.durableSequence, w.durableEntry = commit.header.Sequence, commit.lastEntry
 		w.queuedBytes -= commit.getBodyBytes()
 		w.counters.CommitCount++
-		clear(commit.values)
-		commit.values, commit.operations = commit.values[:0], nil
+		commit.image, commit.buffer, commit.operations = nil, nil, nil
 		if len(w.spareFrames) <= MaxFramesInFlight {
 			w.spareFrames = append(w.spareFrames, commit)
 		}

@@ -54,20 +54,17 @@ func GetRootBytes(d *datadir.Directory) int64 {
 	return datadir.AlignUp(maxRootBytes, d.GetBlockBytes())
 }
 
-// WriteFrame encodes a frame and passes it to write, with header.Offset.
-func WriteFrame(d *datadir.Directory, header FrameHeader, values [][]byte, operations []byte, write func([]byte, int64) error) error {
-	return d.WithBuffer(GetFrameBytes(d, header.valueBytes+int64(len(operations))), func(buffer []byte) error {
-		encodeFrame(d, buffer, &header, values, operations)
+// WriteFrame encodes a frame that has no values, and passes it to write, with header.Offset.
+func WriteFrame(d *datadir.Directory, header FrameHeader, operations []byte, write func([]byte, int64) error) error {
+	return d.WithBuffer(GetFrameBytes(d, int64(len(operations))), func(buffer []byte) error {
+		sealFrame(d, buffer, &header, operations)
 		return write(buffer, header.Offset)
 	})
 }
 
-// encodeFrame fills buffer, which has the size of the frame.
-func encodeFrame(d *datadir.Directory, buffer []byte, header *FrameHeader, values [][]byte, operations []byte) {
-	end := frameHeaderBytes
-	for _, value := range values {
-		end += copy(buffer[end:], value)
-	}
+// sealFrame completes buffer, which has the size of the frame and holds its values.
+func sealFrame(d *datadir.Directory, buffer []byte, header *FrameHeader, operations []byte) {
+	end := frameHeaderBytes + int(header.valueBytes)
 	end += copy(buffer[end:], operations)
 	clear(buffer[end:])
 	binary.LittleEndian.PutUint64(buffer[8:], xxh3.Hash(buffer[frameHeaderBytes:end]))
@@ -159,7 +156,7 @@ type Root struct {
 func WriteRoot(d *datadir.Directory, target *datadir.File, description Root) error {
 	body := appendNumbers(nil, uint64(description.Offset), description.FirstSequence, description.NextSequence,
 		uint64(description.FirstSegment), description.Head, description.FrameCount, description.KeyCount)
-	return WriteFrame(d, FrameHeader{Kind: FrameRoot, FileID: description.FileID}, nil, body, target.WriteDurableAt)
+	return WriteFrame(d, FrameHeader{Kind: FrameRoot, FileID: description.FileID}, body, target.WriteDurableAt)
 }
 
 // ReadRoot returns the root of source, with a zero fileID if it has no intact one.

@@ -14,11 +14,9 @@ import (
 )
 
 const (
-	// targetFrameBytes ends a frame that has grown this large, with or without a Sync.
+	// targetFrameBytes ends a frame that has grown this large, with or without a Sync. On a slow disk only the end
+	// of its image does. Otherwise 400 ms flushes would store at most 10 MB/s, whatever the bandwidth.
 	targetFrameBytes = 1 << 20
-	// slowDiskFrameBytes replaces it on a slow disk. Otherwise
-	// a disk with 400 ms flushes would store at most 10 MB/s, whatever its bandwidth.
-	slowDiskFrameBytes = 8 << 20
 	// MaxFramesInFlight bounds the concurrent writes of complete frames under bulk load.
 	MaxFramesInFlight = 4
 )
@@ -31,6 +29,8 @@ type Config struct {
 	History  *History
 	// MaxConcurrentCommits bounds the requested commits in flight.
 	MaxConcurrentCommits int
+	// ImageBytes is the unit in which the end of the log stays in memory, in whole blocks.
+	ImageBytes int64
 	// FlushDelay bounds the time before an operation with no Sync is written.
 	FlushDelay time.Duration
 	// OnDurable runs when the durable position has advanced, and OnRotate when the active segment has changed.
@@ -43,8 +43,8 @@ type Counters struct {
 	CommitLatency latency.Histogram
 }
 
-// Tail is the point at which a recovered log continues.
-type Tail struct {
+// Resumption is the point at which a recovered log continues.
+type Resumption struct {
 	Segment segment.ID
 	// Offset is the end of the last frame in Segment, or zero if it has none.
 	Offset int64
@@ -60,6 +60,7 @@ type Writer struct {
 	executor  *datadir.Executor
 	directory *datadir.Directory
 	counters  Counters
+	tail      logTail
 	// diskLatency is the result of GetDiskLatency.
 	diskLatency time.Duration
 
@@ -89,17 +90,17 @@ type Writer struct {
 
 // NewWriter returns a writer that accepts operations after [Writer.Resume].
 func NewWriter(config Config) *Writer {
-	w := &Writer{config: config, executor: config.Executor, directory: config.Executor.Directory}
+	w := &Writer{config: config, executor: config.Executor, directory: config.Executor.Directory, tail: logTail{imageBytes: config.ImageBytes}}
 	w.flushCallback, w.flushTimerCallback = w.flush, w.handleFlushTimer
 	return w
 }
 
 // Resume sets the position of the next commit.
-func (w *Writer) Resume(tail Tail) {
-	w.lastSequence, w.durableSequence = tail.NextSequence-1, tail.NextSequence-1
-	w.activateSegment(tail.Segment)
-	if tail.Offset > 0 {
-		w.offset, w.firstSequence, w.operations = tail.Offset, tail.FirstSequence, tail.Operations
+func (w *Writer) Resume(point Resumption) {
+	w.lastSequence, w.durableSequence = point.NextSequence-1, point.NextSequence-1
+	w.activateSegment(point.Segment)
+	if point.Offset > 0 {
+		w.offset, w.firstSequence, w.operations = point.Offset, point.FirstSequence, point.Operations
 	}
 }
 
@@ -153,13 +154,14 @@ func (w *Writer) getOpenBytes() int64 {
 }
 
 // Reserve makes the open frame one with room for value and for an
-// operation of operationBytes. It adds value to it and returns its location.
+// operation of operationBytes. It copies value into it and returns its location.
 func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 	addedBytes := int64(operationBytes + len(value))
-	if w.open != nil && w.isFrameFull(w.getOpenBytes()+addedBytes) {
-		w.closeFrame()
-	}
 	end := w.offset + GetFrameBytes(w.directory, w.getOpenBytes()+addedBytes)
+	if w.open != nil && (end-w.offset > targetFrameBytes && !w.isDiskSlow() || !w.hasImageRoom(end)) {
+		w.closeFrame()
+		end = w.offset + GetFrameBytes(w.directory, addedBytes)
+	}
 	footerBytes := GetFrameBytes(w.directory, int64(len(w.operations)+operationBytes))
 	// An operation that is larger than a segment extends the file of an empty one.
 	if end+footerBytes > w.config.Segments.GetSegmentBytes() && (w.open != nil || w.offset > GetRootBytes(w.directory)) {
@@ -168,21 +170,21 @@ func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 		w.requestNextFile(end)
 	}
 	if w.open == nil {
-		w.openFrame()
+		w.openFrame(GetFrameBytes(w.directory, addedBytes))
 	}
-	target := segment.NewLocation(w.active.ID, w.offset+frameHeaderBytes+w.open.header.valueBytes)
+	offset, last := w.offset+frameHeaderBytes+w.open.header.valueBytes, w.open.image
 	if len(value) > 0 {
-		w.open.values = append(w.open.values, value)
+		start := offset - last.start.GetOffset()
+		last.valueEnd = start + int64(copy(last.buffer[start:], value))
 		w.open.header.valueBytes += int64(len(value))
 	}
-	return target
+	return segment.NewLocation(w.active.ID, offset)
 }
 
-func (w *Writer) isFrameFull(bodyBytes int64) bool {
-	return bodyBytes > targetFrameBytes && (bodyBytes > slowDiskFrameBytes || !w.isDiskSlow())
-}
-
-func (w *Writer) openFrame() {
+func (w *Writer) openFrame(minBytes int64) {
+	if !w.hasImageRoom(w.offset + minBytes) {
+		w.startImage(minBytes)
+	}
 	if last := len(w.spareFrames) - 1; last >= 0 {
 		w.open, w.spareFrames = w.spareFrames[last], w.spareFrames[:last]
 	} else {
@@ -191,7 +193,8 @@ func (w *Writer) openFrame() {
 	w.lastSequence++
 	w.open.header = FrameHeader{Kind: FrameCommit, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
 	w.open.segment, w.open.operationStart, w.open.startTime = w.active, len(w.operations), w.executor.Loop.Now()
-	w.open.phase, w.open.isWritten = frameOpen, false
+	w.open.phase, w.open.isSealed, w.open.isWritten, w.open.image = frameOpen, false, false, w.tail.getLast()
+	w.open.image.lastSequence = w.lastSequence
 	w.setFlushTimer(w.config.FlushDelay)
 }
 
@@ -205,7 +208,8 @@ func (w *Writer) closeFrame() {
 	closed.phase, w.open, w.isCommitRequested = frameQueued, nil, false
 	w.queue = append(w.queue, closed)
 	w.queuedBytes += closed.getBodyBytes()
-	w.offset += GetFrameBytes(w.directory, closed.getBodyBytes())
+	closed.buffer = closed.image.buffer[w.offset-closed.image.start.GetOffset():][:GetFrameBytes(w.directory, closed.getBodyBytes())]
+	w.offset += int64(len(closed.buffer))
 	w.requestNextFile(w.offset)
 	w.deferFlush()
 }
@@ -250,7 +254,7 @@ func (w *Writer) writeFooter(sealed *segment.Segment, description Root, operatio
 	header := FrameHeader{Kind: FrameFooter, FileID: description.FileID, Offset: description.Offset}
 	stepBytes := w.config.Segments.GetStepBytes()
 	w.executor.RunWork(func() error {
-		if err := WriteFrame(w.directory, header, nil, operations, func(buffer []byte, offset int64) error {
+		if err := WriteFrame(w.directory, header, operations, func(buffer []byte, offset int64) error {
 			for part := range slices.Chunk(buffer, int(stepBytes)) {
 				if err := sealed.File.WriteAt(part, offset); err != nil {
 					return err

@@ -289,5 +289,6 @@ func (e *endpoint) receivePacket(next packet) {
 			e.world.OnDeliver(e.remoteAddress, e.localAddress, next.message)
 		}
 		e.handler.HandleMessage(e, next.message)
+		overwriteBorrowed(next.message)
 	}
 }

@@ -1,0 +1,22 @@
+package simnet
+
+import (
+	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// overwriteBorrowed destroys the parts of a handled message that a real connection would reuse.
+func overwriteBorrowed(message wire.Message) {
+	switch handled := message.(type) {
+	case *wire.Write:
+		invariant.Overwrite(handled.Record.Value)
+		*handled = wire.Write{}
+	case *wire.Exchange:
+		for index := range handled.Proposals {
+			invariant.Overwrite(handled.Proposals[index].Record.Value)
+		}
+		clear(handled.Proposals)
+		clear(handled.Votes)
+		*handled = wire.Exchange{}
+	}
+}

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// A [Write] and an [Exchange] carry nearly all of a node's bytes, so their handlers only borrow them. The message
+// itself, the Proposals and Votes of an Exchange, and the Value of a Record in either are reused when the handler
+// returns. Strings, Members and whatever a pointer in the message refers to are never reused.
+
+// keySlabBytes is small, because one key that is kept keeps its whole slab.
+const keySlabBytes = 512
+
+// borrowedMessages is the memory that [Codec.DecodeBorrowed] reuses.
+type borrowedMessages struct {
+	write    Write
+	exchange Exchange
+	// keySlab is the unused end of the allocation that the last keys share.
+	keySlab []byte
+}
+
+// DecodeBorrowed is Decode, except that a [Write] or an [Exchange] is valid only as long as data, and until the next call.
+func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
+	if c.borrowed == nil {
+		c.borrowed = new(borrowedMessages)
+	}
+	var message Message
+	switch b := c.borrowed; {
+	case len(data) > 0 && Kind(data[0]) == b.write.Kind():
+		b.write, message = Write{}, &b.write
+	case len(data) > 0 && Kind(data[0]) == b.exchange.Kind():
+		clear(b.exchange.Proposals)
+		clear(b.exchange.Votes)
+		b.exchange, message = Exchange{Proposals: b.exchange.Proposals[:0], Votes: b.exchange.Votes[:0]}, &b.exchange
+	default:
+		return c.Decode(data)
+	}
+	return c.decodeInto(message, data, true)
+}
+
+// Retain returns message if its handler owns it, and otherwise a copy that stays valid.
+func Retain[M Message](message M) M {
+	var retained Message = message
+	switch borrowed := retained.(type) {
+	case *Write:
+		clone := *borrowed
+		clone.Record.Value, retained = bytes.Clone(clone.Record.Value), &clone
+	case *Exchange:
+		clone := *borrowed
+		clone.Proposals, clone.Votes, retained = slices.Clone(clone.Proposals), slices.Clone(clone.Votes), &clone
+		for index := range clone.Proposals {
+			clone.Proposals[index].Record.Value = bytes.Clone(clone.Proposals[index].Record.Value)
+		}
+	}
+	return retained.(M)
+}
+
+// transcodeBorrowedRecord is [Codec.Record] that allocates next to nothing in DecodeBorrowed.
+func (c *Codec) transcodeBorrowedRecord(value *record.Record) {
+	if !c.isDecoding || !c.isBorrowing {
+		c.Record(value)
+		return
+	}
+	key, b := c.takeBytes(c.takeVarint()), c.borrowed
+	if len(key) > len(b.keySlab) {
+		b.keySlab = make([]byte, max(len(key), keySlabBytes))
+	}
+	value.Key, b.keySlab = unsafe.String(unsafe.SliceData(b.keySlab), copy(b.keySlab, key)), b.keySlab[len(key):]
+	c.checkKey(value.Key)
+	c.Header(&value.Header)
+	if data := c.takeBytes(c.takeVarint()); len(data) > 0 {
+		value.Value = slices.Clip(data)
+	}
+}
