@@ -114,7 +114,7 @@ func Start(ctx context.Context, config Config) (*Server, error) {
 }
 
 func (s *Server) openNode(ctx context.Context) error {
-	s.loop.PaceClients(s.config.BatchInterval)
+	s.loop.SetBatchInterval(s.config.BatchInterval)
 	recorder := newActivityRecorder(s.loop, s.getPageURL())
 	opened, err := node.New(node.Config{
 		Loop:                s.loop,
@@ -148,14 +148,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		return errors.Join(err, opened.Close())
 	}
 	s.node = opened
-	s.followRoundTrip()
 	return nil
-}
-
-// followRoundTrip tells the loop, once a second, how fast the network is.
-func (s *Server) followRoundTrip() {
-	s.loop.SetNetworkRoundTrip(s.node.GetReplica().GetShortestRoundTrip())
-	s.loop.After(time.Second, s.followRoundTrip)
 }
 
 func (s *Server) reportFailure(cause error) {

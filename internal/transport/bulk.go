@@ -75,7 +75,6 @@ func (c *Connection) queueFragments() {
 		c.lastChunk = appendDoubling(appendFrameHeader(c.getOpenChunk(), frameFragment, len(fragment)), fragment)
 		c.queuedBytes += frameHeaderBytes + len(fragment)
 		bulk.unsentOffset += len(fragment)
-		c.loop.pacer.isBulkBatch = true
 		if bulk.unsentOffset == len(frame) {
 			c.loop.buffers.returnBuffer(bulk.unsent.PopFront())
 			bulk.unsentOffset = 0
@@ -92,6 +91,7 @@ func (c *Connection) handleAcknowledgement(byteCount int) {
 	if byteCount == 0 {
 		return
 	}
+	bulk.cycle = c.loop.getCycle()
 	bulk.handleAcknowledgement(byteCount, readClock(), bulk.getUnsentBytes() > 0)
 	c.scheduleFlush()
 }
@@ -99,7 +99,6 @@ func (c *Connection) handleAcknowledgement(byteCount int) {
 func (c *Connection) handleFragment(data []byte) {
 	bulk := c.getBulkStream()
 	bulk.unacknowledgedBytes += len(data)
-	c.loop.pacer.isBulkBatch = true
 	c.parseFrames(&bulk.parser, data)
 }
 

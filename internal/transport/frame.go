@@ -121,7 +121,9 @@ func (c *Connection) deliverMessage(encoded []byte) {
 	case *wire.Refusal:
 		c.refusal = fmt.Errorf("%w: %s", ErrRefused, m.Reason)
 	case *wire.Write:
-		c.loop.pacer.writeCount++
+		c.loop.pacer.recordCount++
+	case *wire.Exchange:
+		c.loop.pacer.recordCount += len(m.Proposals)
 	case *wire.Hello:
 		c.markClient()
 	}

@@ -115,15 +115,14 @@ func (l *Loop) runBatchAndUnlock(callback func()) bool {
 	if l.isClosed.Load() {
 		return false
 	}
-	var start time.Duration
 	if l.pacer.isEnabled {
-		start = readClock()
+		l.pacer.batchStart = readClock()
 	}
 	l.runPosted()
 	callback()
 	l.finishBatch()
-	if start != 0 {
-		l.pacer.recordBatch(start, readClock())
+	if l.pacer.isEnabled {
+		l.pacer.recordBatch(readClock())
 	}
 	return true
 }

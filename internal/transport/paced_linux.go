@@ -49,7 +49,8 @@ func (p *epollPoller) servePacedSockets() {
 	interval := p.loop.GetBatchInterval()
 	isWatched := len(events) == 0 || interval == 0 || paced.hasBacklog
 	if !isWatched {
-		p.loop.After(interval, paced.onTimer)
+		// The timer runs in the cycle that is nearest to the end of the interval.
+		p.loop.runAfterBatchStart(interval-p.loop.getCycle()/2, paced.onTimer)
 	}
 	if isWatched != paced.isWatched {
 		paced.isWatched = isWatched

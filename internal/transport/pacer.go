@@ -1,57 +1,56 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/latency"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
-// A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. So a
-// busy loop reads its clients' sockets only once in each batch interval. Their writes then commit, replicate
-// and reach views together. Neighbors, disks and timers are never delayed, so the wait does not recur at each hop.
-// See journal/batching.md.
+// A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. A loop that served each
+// event at once would spend any speed that it gained on smaller batches. So a busy loop runs in cycles: it sleeps between
+// them, and no event wakes it. It serves neighbors, disks and timers in every cycle, and its clients once in each batch
+// interval, which is two cycles. See journal/cycles.md.
 const (
-	// maxAutomaticInterval is the longest interval that a loop chooses by itself.
+	// maxAutomaticInterval is the longest interval that a loop chooses by itself. Its cycle is far below the silence that makes a neighbor suspect.
 	maxAutomaticInterval = 4 * time.Millisecond
+	cyclesPerInterval    = 2
 	// minBatchInterval is the interval below which a timer costs more than it saves.
 	minBatchInterval = 150 * time.Microsecond
-	// minSlowRoundTrip is the round trip from which a network counts as slow.
-	minSlowRoundTrip = 1500 * time.Microsecond
+	// minCycle is the cycle below which a sleep saves no batch.
+	minCycle = 250 * time.Microsecond
 	// loadWindow separates the choices of an interval.
 	loadWindow = 20 * time.Millisecond
 	// Up to unbatchedWriteRate writes a second, one loop keeps up with a batch for each write. Above it,
 	// the interval grows by a millisecond for each writeRatePerMillisecond.
 	unbatchedWriteRate      = 4000
-	writeRatePerMillisecond = 2000
-	// On slower hardware, or with more subscribers, a loop is saturated at a lower rate. The interval then changes
-	// in each window by saturationGain times the share by which the loop was busier than saturatedBusyShare.
-	saturatedBusyShare = 0.85
-	saturationGain     = 2 * time.Millisecond
+	writeRatePerMillisecond = 1000
 )
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
 type pacer struct {
 	isEnabled, isAutomatic bool
-	// interval is, if isAutomatic, the longest of those for the write rate, for saturation and for the network.
-	interval, saturationInterval, networkInterval time.Duration
-	// writeRate is a moving average, in writes a second.
+	interval               time.Duration
+	// cycle is a time.Duration, which the poller reads between batches. A fixed interval bounds it, and the rate of writes sets it.
+	cycle atomic.Int64
+	// writeRate is a moving average, in writes a second. Each node counts a share of every record that it receives.
 	writeRate float64
 
-	windowStart, busyTime time.Duration
-	writeCount            int
-	batchTime             latency.Histogram
-	// isBulkBatch says that the current batch has moved bulk data, whose cost no interval would lower.
-	isBulkBatch bool
-	// isHoldingOutput is set for half an interval after each write to the clients.
+	windowStart, batchStart time.Duration
+	recordCount             int
+	batchTime               latency.Histogram
+	// isHoldingOutput is set for part of an interval after each write to the clients.
 	isHoldingOutput bool
 }
 
-// PaceClients makes the loop read from accepted client connections only once in each interval. A nil
-// interval is chosen from the load, and is zero while the loop is mostly idle. It may be called only on the loop.
-func (l *Loop) PaceClients(interval *time.Duration) {
-	l.pacer = pacer{isEnabled: true, isAutomatic: interval == nil, windowStart: readClock()}
-	if interval != nil {
-		l.pacer.interval = *interval
+// SetBatchInterval makes the loop read from accepted client connections only once in each interval, and run in cycles while
+// it is busy. A nil interval is chosen from the rate of writes, and is zero while that is low. It may be called only on the loop.
+func (l *Loop) SetBatchInterval(interval *time.Duration) {
+	p := &l.pacer
+	p.isEnabled, p.isAutomatic, p.windowStart = true, interval == nil, readClock()
+	if p.batchStart = p.windowStart; interval != nil {
+		p.interval = *interval
 	}
 }
 
@@ -63,35 +62,34 @@ func (l *Loop) GetBatchInterval() time.Duration {
 	return l.pacer.interval
 }
 
-// GetBatchTime returns the durations of the batches since PaceClients. It may be called only on the loop.
+// GetBatchTime returns the durations of the batches since SetBatchInterval. It may be called only on the loop.
 func (l *Loop) GetBatchTime() latency.Histogram { return l.pacer.batchTime }
 
-// SetNetworkRoundTrip gives an automatic interval the round trip between nodes as its minimum. A write takes
-// two such trips anyway, and a slow network gains most from fewer packets. It may be called only on the loop.
-func (l *Loop) SetNetworkRoundTrip(roundTrip time.Duration) {
-	l.pacer.networkInterval = 0
-	if roundTrip >= minSlowRoundTrip {
-		l.pacer.networkInterval = roundTrip
-	}
+// getCycle returns the time between the starts of two cycles, or zero if events start the batches.
+func (l *Loop) getCycle() time.Duration { return time.Duration(l.pacer.cycle.Load()) }
+
+// runAfterBatchStart runs callback once delay has passed since the start of the running batch.
+func (l *Loop) runAfterBatchStart(delay time.Duration, callback func()) {
+	l.After(l.pacer.batchStart+delay-readClock(), callback)
 }
 
-// recordBatch counts a batch that ran from start to end.
-func (p *pacer) recordBatch(start, end time.Duration) {
-	if !p.isBulkBatch {
-		p.busyTime += end - start
-	}
-	p.isBulkBatch = false
-	p.batchTime.Add(end - start)
+// recordBatch counts the batch that ends at end.
+func (p *pacer) recordBatch(end time.Duration) {
+	p.batchTime.Add(end - p.batchStart)
 	elapsed := end - p.windowStart
-	if !p.isAutomatic || elapsed < loadWindow {
+	if elapsed < loadWindow {
 		return
 	}
 	weight := min(float64(elapsed)/float64(5*loadWindow), 1)
-	p.writeRate += weight * (float64(p.writeCount)/elapsed.Seconds() - p.writeRate)
-	rateInterval := time.Duration((p.writeRate - unbatchedWriteRate) / writeRatePerMillisecond * float64(time.Millisecond))
-	// One stall of the process must not look like several busy windows.
-	excessShare := min((float64(p.busyTime)-saturatedBusyShare*float64(elapsed))/float64(loadWindow), 1-saturatedBusyShare)
-	p.saturationInterval = min(max(p.saturationInterval+time.Duration(excessShare*float64(saturationGain)), 0), maxAutomaticInterval)
-	p.interval = min(max(rateInterval, p.saturationInterval, p.networkInterval), maxAutomaticInterval)
-	p.windowStart, p.busyTime, p.writeCount = end, 0, 0
+	p.writeRate += weight * (float64(p.recordCount)/ring.ReplicaCount/elapsed.Seconds() - p.writeRate)
+	p.windowStart, p.recordCount = end, 0
+	automatic := min(time.Duration((p.writeRate-unbatchedWriteRate)/writeRatePerMillisecond*float64(time.Millisecond)), maxAutomaticInterval)
+	if p.isAutomatic {
+		p.interval = automatic
+	}
+	cycle := min(p.interval, automatic) / cyclesPerInterval
+	if cycle < minCycle {
+		cycle = 0
+	}
+	p.cycle.Store(int64(cycle))
 }

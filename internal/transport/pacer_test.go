@@ -7,31 +7,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-func TestIntervalFollowsTheLoad(t *testing.T) {
+func TestIntervalAndCycleFollowTheWriteRate(t *testing.T) {
 	loop, now := &Loop{pacer: pacer{isAutomatic: true}}, time.Duration(0)
-	runForOneSecond := func(busyTimePerMillisecond time.Duration, writesPerMillisecond int, isBulk bool) time.Duration {
+	runForOneSecond := func(writesPerMillisecond int) []time.Duration {
 		for end := now + time.Second; now < end; now += time.Millisecond {
-			loop.pacer.isBulkBatch = isBulk
-			loop.pacer.writeCount += writesPerMillisecond
-			loop.pacer.recordBatch(now, now+busyTimePerMillisecond)
+			loop.pacer.recordCount += ring.ReplicaCount * writesPerMillisecond
+			loop.pacer.recordBatch(now)
 		}
-		return loop.GetBatchInterval()
+		return []time.Duration{loop.GetBatchInterval().Round(time.Millisecond), loop.getCycle().Round(time.Millisecond)}
 	}
-	require.Zero(t, runForOneSecond(700*time.Microsecond, 3, false))
-	require.InDelta(t, 2*time.Millisecond, runForOneSecond(500*time.Microsecond, 8, false), float64(100*time.Microsecond))
-	require.Equal(t, maxAutomaticInterval, runForOneSecond(500*time.Microsecond, 100, false))
-	require.Zero(t, runForOneSecond(990*time.Microsecond, 1, true))
-	require.Equal(t, maxAutomaticInterval, runForOneSecond(990*time.Microsecond, 1, false))
-	require.Zero(t, runForOneSecond(100*time.Microsecond, 1, false))
+	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(3))
+	require.Equal(t, []time.Duration{2 * time.Millisecond, time.Millisecond}, runForOneSecond(6))
+	require.Equal(t, []time.Duration{4 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))
+	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
 
-	loop.SetNetworkRoundTrip(2 * time.Millisecond)
-	require.Equal(t, 2*time.Millisecond, runForOneSecond(100*time.Microsecond, 1, false))
-	loop.SetNetworkRoundTrip(200 * time.Microsecond)
-	loop.pacer.recordBatch(now, now+time.Minute)
-	require.Less(t, loop.GetBatchInterval(), time.Millisecond, "one stall")
+	loop.pacer.isAutomatic, loop.pacer.interval = false, 20*time.Millisecond
+	require.Equal(t, []time.Duration{20 * time.Millisecond, 0}, runForOneSecond(1))
+	require.Equal(t, []time.Duration{20 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))
+	loop.pacer.interval = 0
+	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(100))
 }
 
 func TestIntervalDelaysOnlyClients(t *testing.T) {
@@ -41,7 +39,7 @@ func TestIntervalDelaysOnlyClients(t *testing.T) {
 	serverLoop, clientLoop, server := NewLoop(), NewLoop(), newRecordingHandler()
 	defer serverLoop.Close()
 	defer clientLoop.Close()
-	serverLoop.Call(func() { serverLoop.PaceClients(new(time.Hour)) })
+	serverLoop.Call(func() { serverLoop.SetBatchInterval(new(time.Hour)) })
 	serverNetwork, replies := NewNetwork(serverLoop, Config{}), newRecordingHandler()
 	address, network := startListener(t, serverNetwork, server), NewNetwork(clientLoop, Config{})
 	client := dialAndSend(network, address, replies, &wire.Hello{})

@@ -33,7 +33,11 @@ type epollPoller struct {
 	readBuffer []byte
 	// paced is nil until the first socket is paced.
 	paced *pacedSockets
-	files fileQueue
+	// isCycling says that every batch of the poller runs the expired timers, which therefore need no timer of the system.
+	isCycling bool
+	// hasBacklog says that the running batch leaves input or output that is ready.
+	hasBacklog bool
+	files      fileQueue
 }
 
 // Event IDs that are not sockets.
@@ -121,15 +125,24 @@ func (p *epollPoller) run() {
 	handleEvents := p.handleEvents
 	var nextYieldTime, windowEnd time.Duration
 	waitCount, isBlocking := 0, false
+	setBusy := func(isBusy bool) {
+		if isBusy != isBlocking && p.setBlocking(isBusy) == nil {
+			isBlocking = isBusy
+			p.files.isEnabled.Store(isBlocking)
+		}
+	}
 	for isOpen := true; isOpen; isOpen = p.loop.Call(handleEvents) {
+		if p.loop.getCycle() > 0 {
+			if setBusy(true); !p.runCycles() {
+				break
+			}
+			waitCount, windowEnd = busyWaitCount, readClock()
+		}
 		p.eventCount = 0
 		now := readClock()
-		if waitCount++; now > windowEnd {
-			isBusy := !p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow
-			if isBusy != isBlocking && p.setBlocking(isBusy) == nil {
-				isBlocking = isBusy
-				p.files.isEnabled.Store(isBlocking)
-			}
+		if waitCount++; now >= windowEnd {
+			// Long batches leave a busy loop few waits, but then it has a cycle.
+			setBusy(!p.isNested && waitCount >= busyWaitCount && now < windowEnd+activityWindow)
 			waitCount, windowEnd = 0, now+activityWindow
 		}
 		if isBlocking && now > nextYieldTime {
@@ -173,7 +186,7 @@ func pollEpoll(epollDescriptor int, events []unix.EpollEvent) int {
 
 // handleEvents runs timers last, so that a reply that has arrived beats its timeout.
 func (p *epollPoller) handleEvents() {
-	hasTimerExpired, hasPacedEvent := false, false
+	hasTimerExpired, hasPacedEvent := p.isCycling, false
 	for _, event := range p.events[:p.eventCount] {
 		if event.Fd == timerEventID {
 			hasTimerExpired = true
@@ -198,6 +211,9 @@ func (p *epollPoller) wake() {
 }
 
 func (p *epollPoller) setTimer(delay time.Duration) {
+	if p.isCycling {
+		return
+	}
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
 	// A raw call does not wake Go's monitor thread. It fails only for invalid arguments.
 	_, _, _ = syscall.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
@@ -265,6 +281,7 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 		s.connection.handleSocketError(io.EOF)
 	default:
 		s.connection.handleBytes(buffer[:length])
+		s.poller.hasBacklog = s.poller.hasBacklog || int(length) == len(buffer)
 		return int(length) == len(buffer) || s.connection.bulk.isActive()
 	}
 	return false
@@ -294,6 +311,7 @@ func (s *epollSocket) write(data []byte) (int, error) {
 	}
 	length, err := s.sendBytes(data[:min(len(data), 2*chunkBytes)])
 	if err == nil && (length < len(data) || length >= chunkBytes) {
+		s.poller.hasBacklog = s.poller.hasBacklog || length >= chunkBytes
 		err = s.setAwaitingOutput(true)
 	}
 	return length, err

@@ -32,6 +32,8 @@ type timerQueue struct {
 	nextSequence uint64
 	// armedDeadline is the expiry of the operating system timer, or zero.
 	armedDeadline time.Duration
+	// hasYielded is set by a timer without a delay, whose work must not wait for the next cycle.
+	hasYielded bool
 }
 
 func (q *timerQueue) Len() int { return len(q.timers) }
@@ -70,6 +72,7 @@ func (l *Loop) After(delay time.Duration, callback func()) eventloop.Timer {
 		callback: callback,
 	}
 	l.timers.nextSequence++
+	l.timers.hasYielded = l.timers.hasYielded || delay <= 0
 	heap.Push(&l.timers, added)
 	return added
 }
