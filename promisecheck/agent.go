@@ -45,6 +45,8 @@ func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
 			l.readThroughAgent(client, l.pickKey(readerRandom, keys))
 		}
 	})
+	hotKeys, hotRandom := l.createKeys(soleHotPrefix+"agent/", 1), forkRandom(random)
+	l.writers.Go(func() { l.pipelineHotKey(ctx, hotRandom, connectAgent(agent), hotKeys[0]) })
 	return agent
 }
 

@@ -24,6 +24,7 @@ const (
 	// applicationVariable makes this program run as an application process.
 	applicationVariable = "PROMISECHECK_APPLICATION"
 	applicationName     = "application"
+	reportInterval      = 20 * time.Millisecond
 )
 
 // applicationConfig is sent to an application process on its standard input.
@@ -73,7 +74,7 @@ func runApplication() {
 	l.lastValueID.Store(uint64(config.Epoch+1) << 32)
 	ctx, random := context.Background(), rand.New(rand.NewPCG(config.Seed, uint64(config.Epoch)))
 	go func() {
-		for range time.Tick(20 * time.Millisecond) {
+		for range time.Tick(reportInterval) {
 			var report applicationReport
 			// The calls are taken first, so that the reads of a completed adoption are never lost.
 			h.update(func() { report.Calls, report.Violations, h.calls, h.violations = h.calls, h.violations, nil, nil })
@@ -128,7 +129,9 @@ func (o *owner) readApplicationView(ctx context.Context, random *rand.Rand, allK
 
 // application is a running application process.
 type application struct {
-	process        *localcluster.Process
+	process *localcluster.Process
+	// clientName is that of a server.
+	clientName     string
 	opened, exited chan struct{}
 }
 

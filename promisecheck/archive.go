@@ -88,6 +88,9 @@ func (a *archive) flushHistory() {
 			prefix, _, _ := strings.Cut(w.Key, "/")
 			a.featureCounts[interfaceName]++
 			a.featureCounts[prefix]++
+			if w.isRelease() && w.TTL != 0 {
+				a.featureCounts[interfaceName+"-ttl-release"]++
+			}
 		}
 	}
 	for _, r := range taken.Reads {
@@ -102,7 +105,7 @@ func (a *archive) flushHistory() {
 
 // describeCoverage shows how much the servers did. It follows checkShards.
 func (a *archive) describeCoverage() string {
-	return fmt.Sprintf("server-writes=%v adoptions=%d", a.featureCounts, len(a.history.writers.winners))
+	return fmt.Sprintf("server-writes=%v adoptions=%d done=%d", a.featureCounts, len(a.history.writers.winners), len(a.history.writers.doneCalls))
 }
 
 // loadShard returns the history of one shard's keys. The shard's compressor must be closed.

@@ -130,6 +130,8 @@ func checkHistory(h *history) {
 		c.checkMonotonicReads()
 		c.checkUnversionedWrites()
 		c.checkOwners()
+		c.checkSoleOwner()
+		c.checkEphemeralReleases()
 		c.checkTakeover()
 		c.checkLateExpiry()
 	}
@@ -180,6 +182,9 @@ func (c *keyChecker) checkAcknowledgments() {
 		} else if deathTime, exists := c.history.writers.deathTimes[w.Session]; exists && w.Start > deathTime {
 			c.report("lease-fencing", "%+v was saved, but its writer was reported dead at %v", *w, deathTime)
 		}
+		if done, exists := c.history.writers.doneCalls[w.Session]; exists && w.Start > done.End {
+			c.report("early-done", "%+v was saved after %+v", *w, done)
+		}
 	}
 }
 
@@ -203,8 +208,24 @@ func (c *keyChecker) canTransfer(previous, next *write) bool {
 	return c.hasLaterWrite(getState(previous), next.End, func(w *write) bool {
 		// An expiry ends with the write that it deletes, which can precede an acquisition.
 		return w != next && (w.End >= previous.Start || w.Start > w.End) &&
-			(w.Kind == kindDelete || w.Kind == kindRelease || w.Kind == kindForce && (w.Session.Name == next.Session.Name || canInherit(w)))
+			(w.Kind == kindDelete || w.isRelease() || w.Kind == kindForce && (w.Session.Name == next.Session.Name || canInherit(w)))
 	}) || canInherit(previous)
+}
+
+// soleOwnerPrefixes holds the prefixes of the keys that one session writes, and never releases.
+var soleOwnerPrefixes = []string{timerPrefix, soleHotPrefix, "cold/", "transient/", "large/", "overload-"}
+
+// checkSoleOwner checks that the only writer of a key keeps it through expiries, timeouts and purges.
+func (c *keyChecker) checkSoleOwner() {
+	if !slices.ContainsFunc(soleOwnerPrefixes, func(prefix string) bool { return strings.HasPrefix(c.key, prefix) }) {
+		return
+	}
+	for _, w := range c.writes {
+		if w.IsNotOwner && !c.history.writers.canBeFenced(w.Session, w.End) {
+			c.report("sole-owner", "%+v was refused, although its writer has no rival", *w)
+			return
+		}
+	}
 }
 
 // checkValueOrigins checks that every value read was written to this key, and not refused.

@@ -40,7 +40,9 @@ func (c *keyChecker) canReflect(r *read, required *write) bool {
 
 // checkUnversionedWrites checks freshness and ownership for the saved writes whose interface returns no version.
 func (c *keyChecker) checkUnversionedWrites() {
-	writes := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return w.Outcome != outcomeSaved || !w.Version.IsZero() || w.isAcquire() })
+	writes := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool {
+		return w.Outcome != outcomeSaved || !w.Version.IsZero() || w.isAcquire() || w.Kind == kindDisown
+	})
 	slices.SortFunc(writes, func(a, b *write) int { return cmp.Compare(a.End, b.End) })
 	byClient := map[string][]*write{}
 	for _, w := range writes {
@@ -103,7 +105,7 @@ func checkCommits(checkers map[string]*keyChecker) {
 	for key, c := range checkers {
 		deletes := map[state]*write{}
 		for _, w := range c.writes {
-			if w.CommitID != 0 {
+			if w.CommitID != 0 && w.Kind != kindDisown {
 				commitWrites[commitWrite{key, w.CommitID}] = w
 			}
 			if isDelete(w) && !w.Version.IsZero() {

@@ -3,7 +3,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"slices"
 	"time"
@@ -20,8 +22,8 @@ type change struct {
 // driver is one of the product's interfaces: the Go client, the agent or the C library.
 // Its errors match those of the Go client. One goroutine calls its read methods.
 type driver interface {
-	// openWriter ignores a lease or an ifEpoch of 0.
-	openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error)
+	// openWriter ignores a lease or an ifEpoch of 0. Only the Go client has a timeout for it.
+	openWriter(name string, lease time.Duration, ifEpoch int, timeout time.Duration) (driverWriter, error)
 	watchWriters(prefix string) (poll func() ([]ringkv.WriterEvent, error))
 	watchPrefix(prefix string) error
 	readView(keys []string) ([]ringkv.Item, error)
@@ -39,6 +41,8 @@ type driverWriter interface {
 	// adoptKeys can return items together with an error. Only the Go client has a timeout for it.
 	adoptKeys(target session, timeout time.Duration) ([]ringkv.Item, error)
 	loadOwnKeys(prefix string) ([]ringkv.Item, error)
+	// waitUntilDone returns the writer's error once it is closed or fenced, or nil if the interface cannot report that.
+	waitUntilDone() error
 	closeWriter()
 }
 
@@ -55,7 +59,7 @@ func newGoDriver(client *ringkv.Client) *goDriver {
 	return &goDriver{client, view}
 }
 
-func (d *goDriver) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+func (d *goDriver) openWriter(name string, lease time.Duration, ifEpoch int, timeout time.Duration) (driverWriter, error) {
 	var options []ringkv.WriterOption
 	if lease != 0 {
 		options = append(options, ringkv.WithLease(lease))
@@ -63,7 +67,9 @@ func (d *goDriver) openWriter(name string, lease time.Duration, ifEpoch int) (dr
 	if ifEpoch != 0 {
 		options = append(options, ringkv.IfEpoch(uint64(ifEpoch)))
 	}
-	writer, err := d.client.OpenWriter(context.Background(), name, options...)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	writer, err := d.client.OpenWriter(ctx, name, options...)
 	return goWriter{writer}, err
 }
 
@@ -115,19 +121,25 @@ func (w goWriter) startWrite(changes []change, timeout time.Duration) func() ([]
 	var keys []string
 	for _, c := range changes {
 		keys = append(keys, c.Key)
-		switch c.Kind {
-		case kindPut:
+		switch {
+		case c.IsSplit:
 			batch.Put(c.Key, c.value, c.getPutOptions()...)
-		case kindRelease:
-			batch.Release(c.Key, c.value)
+			batch.Release(c.Key, nil)
+		case c.Kind == kindPut:
+			batch.Put(c.Key, c.value, c.getPutOptions()...)
+		case c.isRelease():
+			batch.Release(c.Key, c.value, c.getPutOptions()...)
 		default:
 			batch.Delete(c.Key)
 		}
 	}
 	var future *ringkv.Future
-	if first := changes[0]; len(changes) == 1 && first.Kind == kindPut {
+	switch first := changes[0]; {
+	case len(changes) == 1 && first.Kind == kindPut:
 		future = w.writer.PutAsync(first.Key, first.value, first.getPutOptions()...)
-	} else {
+	case len(changes) == 1 && first.isRelease() && !first.IsSplit:
+		future = w.writer.ReleaseAsync(first.Key, first.value, first.getPutOptions()...)
+	default:
 		future = w.writer.CommitAsync(&batch)
 	}
 	timer := time.AfterFunc(timeout, future.Cancel)
@@ -172,6 +184,11 @@ func (w goWriter) adoptKeys(target session, timeout time.Duration) ([]ringkv.Ite
 
 func (w goWriter) loadOwnKeys(prefix string) ([]ringkv.Item, error) {
 	return collectItems(w.writer.Scan(context.Background(), prefix))
+}
+
+func (w goWriter) waitUntilDone() error {
+	<-w.writer.Done()
+	return cmp.Or(w.writer.Err(), errors.New("the writer is done, and has no error"))
 }
 
 // closeWriter drops the errors of asynchronous writes, which the history already holds.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -30,11 +31,41 @@ func (w *write) canExpire() bool { return w.TTL != 0 || w.IsEphemeral }
 
 func (c *keyChecker) canExpire() bool { return slices.ContainsFunc(c.writes, (*write).canExpire) }
 
+// getDeadlineWrite returns the write whose deadline is the latest that the value of origin can have. renewals holds the releases
+// with a TTL and no value, in call order.
+func getDeadlineWrite(origin *write, renewals []*write) *write {
+	latest := origin
+	for _, w := range renewals {
+		isCertain := w.Outcome == outcomeSaved && w.Start > origin.End && !latest.canExpire()
+		if isCertain || w.End >= origin.Start && latest.canExpire() && w.End+w.TTL > latest.End+latest.TTL {
+			latest = w
+		}
+	}
+	return latest
+}
+
+// checkEphemeralReleases checks that no release makes an ephemeral key permanent. Such a key's writes are sequential.
+func (c *keyChecker) checkEphemeralReleases() {
+	for _, w := range c.writes {
+		if !w.isRelease() || w.Outcome != outcomeSaved || !strings.HasPrefix(c.key, presencePrefix) {
+			continue
+		}
+		previous := c.findLastWrite(w.Start-1, func(other *write) bool { return !isDelete(other) })
+		if previous != nil && previous.IsEphemeral && previous.Outcome == outcomeSaved {
+			c.report("ephemeral-release", "%+v released %+v", *w, *previous)
+		}
+	}
+}
+
 // checkLateExpiry checks that no value is read after its deadline and expiryDelay. Only time in a healthy cluster counts.
 func (c *keyChecker) checkLateExpiry() {
+	renewals := slices.DeleteFunc(slices.Clone(c.writes), func(w *write) bool { return w.Kind != kindDisown || w.TTL == 0 || w.Outcome == outcomeRefused })
 	for _, r := range c.reads {
 		w := c.byValue[r.ValueID]
-		if w == nil || !w.canExpire() {
+		if w == nil {
+			continue
+		}
+		if w = getDeadlineWrite(w, renewals); !w.canExpire() {
 			continue
 		}
 		if r.Reader == backupReader {

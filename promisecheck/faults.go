@@ -21,6 +21,7 @@ type injector struct {
 	counts     map[string]int
 	// serverCount numbers the server processes.
 	serverCount atomic.Int32
+	idleServers [3]*server
 }
 
 func getRandomDuration(random *rand.Rand, limit time.Duration) time.Duration {

@@ -32,10 +32,11 @@ func addKeyRead(h *history, key string, startSeconds int, valueID, counter uint6
 	return r
 }
 
-// addTestCall records a successful call that takes half a second.
+// addTestCall records a successful call that takes half a second. As an event, it reports a lapsed lease.
 func addTestCall(h *history, kind callKind, caller, target session, startSeconds float64) *call {
 	start := getSeconds(startSeconds)
-	h.addCall(call{Kind: kind, Client: caller.Name, Caller: caller, Target: target, Start: start, End: start + time.Second/2, Outcome: outcomeSaved})
+	h.addCall(call{Kind: kind, Client: caller.Name, Caller: caller, Target: target, Start: start, End: start + time.Second/2, Outcome: outcomeSaved,
+		State: ringkv.WriterLeaseLapsed})
 	return &h.calls[len(h.calls)-1]
 }
 
@@ -226,6 +227,72 @@ func TestFeatureChecks(t *testing.T) {
 			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = time.Second
 			addTestCall(h, callKill, session{}, session{Name: oldServer.Name}, 2)
 			addTestCall(h, callEvent, newServer, oldServer, selectValue(isBroken, 4.0, 5.0))
+		}},
+		{"lapsed state before the lease's duration", "early-lapse", func(h *history, isBroken bool) {
+			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = 2 * time.Second
+			addTestCall(h, callEvent, newServer, oldServer, selectValue(isBroken, 3.0, 2.0)).IsAlive = true
+		}},
+		{"lapsed writer whose state is alive again", "event-order", func(h *history, isBroken bool) {
+			addTestCall(h, callEvent, newServer, oldServer, 1).IsAlive = true
+			event := addTestCall(h, callEvent, newServer, oldServer, 2)
+			event.IsAlive, event.State = true, selectValue(isBroken, ringkv.WriterLeaseLapsed, ringkv.WriterAlive)
+		}},
+		{"dead writer whose state is alive", "event-state", func(h *history, isBroken bool) {
+			event := addTestCall(h, callEvent, newServer, oldServer, 1)
+			event.IsAlive, event.State = !isBroken, ringkv.WriterAlive
+		}},
+		{"lapse without a lease", "event-state", func(h *history, isBroken bool) {
+			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = selectValue(isBroken, time.Second, 0)
+			addTestCall(h, callEvent, newServer, oldServer, 5)
+		}},
+		{"closed state without a close", "event-state", func(h *history, isBroken bool) {
+			addTestCall(h, callOpen, oldServer, oldServer, 1)
+			addTestCall(h, callInterrupt, oldServer, oldServer, selectValue(isBroken, 2.0, 9.0))
+			addTestCall(h, callEvent, newServer, oldServer, 5).State = ringkv.WriterClosed
+		}},
+		{"adopted state without an adoption", "event-state", func(h *history, isBroken bool) {
+			addTestCall(h, callAdopt, newServer, oldServer, selectValue(isBroken, 2.0, 9.0))
+			addTestCall(h, callEvent, newServer, oldServer, 5).State = ringkv.WriterAdopted
+		}},
+		{"failed open that fences its retry", "early-done", func(h *history, isBroken bool) {
+			addTestCall(h, callOpen, newServer, session{Name: oldServer.Name}, selectValue(isBroken, 3.0, 1.0)).Outcome = outcomeUnknown
+			addTestCall(h, callOpen, oldServer, oldServer, 2)
+			addTestCall(h, callDone, oldServer, oldServer, 5).IsFenced = true
+		}},
+		{"closed error without a close", "early-done", func(h *history, isBroken bool) {
+			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = time.Second
+			addTestCall(h, callDone, oldServer, oldServer, 5).IsFenced = !isBroken
+		}},
+		{"write of a writer that is done", "early-done", func(h *history, isBroken bool) {
+			addTestCall(h, callDone, oldServer, oldServer, 2).IsFenced = true
+			addKeyWrite(h, "key", oldServer, kindPut, selectValue(isBroken, 2, 3), 1, 1)
+		}},
+		{"fenced writer that is not done", "late-done", func(h *history, isBroken bool) {
+			h.healthy = []interval{{0, time.Minute}}
+			addTestCall(h, callOpen, oldServer, oldServer, 1).ReportsDone = true
+			addTestCall(h, callAdopt, newServer, oldServer, 2)
+			addTestCall(h, callDone, oldServer, oldServer, selectValue(isBroken, 4.0, 4.1)).IsFenced = true
+		}},
+		{"refusal of the only writer", "sole-owner", func(h *history, isBroken bool) {
+			addTestCall(h, callAdopt, newServer, oldServer, selectValue(isBroken, 1.0, 9.0))
+			w := addKeyWrite(h, timerPrefix+"1", oldServer, kindPut, 2, 1, 0)
+			w.Outcome, w.IsNotOwner = outcomeRefused, true
+		}},
+		{"release of an ephemeral key", "ephemeral-release", func(h *history, isBroken bool) {
+			addKeyWrite(h, presencePrefix+"1", oldServer, kindPut, 1, 1, 1).IsEphemeral = true
+			addKeyWrite(h, presencePrefix+"1", oldServer, kindDisown, 2, 0, 0).Outcome = selectValue(isBroken, outcomeRefused, outcomeSaved)
+		}},
+		{"release without a value that drops the deadline", "late-expiry", func(h *history, isBroken bool) {
+			h.healthy = []interval{{0, time.Minute}}
+			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1).TTL = time.Second
+			addKeyWrite(h, "key", oldServer, kindDisown, 2, 0, 0).TTL = selectValue(isBroken, 5*time.Second, 0)
+			addKeyRead(h, "key", 7, 1, 2).Lag = 0
+		}},
+		{"release without a value that ignores its TTL", "late-expiry", func(h *history, isBroken bool) {
+			h.healthy = []interval{{0, time.Minute}}
+			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1)
+			addKeyWrite(h, "key", oldServer, kindDisown, 2, 0, 0).TTL = selectValue(isBroken, 0, time.Second)
+			addKeyRead(h, "key", 7, 1, 2).Lag = 0
 		}},
 		{"restarted agent that takes its name back", "stored-epoch", func(h *history, isBroken bool) {
 			h.checkAgentRestart(agentRestart{HasRival: true, AgentError: selectValue(isBroken, ringkv.ErrFenced, nil)})

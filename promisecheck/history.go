@@ -23,6 +23,8 @@ const (
 	kindPut     writeKind = "put"
 	kindDelete  writeKind = "delete"
 	kindRelease writeKind = "release"
+	// kindDisown is a release without a value. It is recorded without a version.
+	kindDisown  writeKind = "disown"
 	kindAcquire writeKind = "acquire"
 	kindForce   writeKind = "force"
 )
@@ -56,11 +58,17 @@ type write struct {
 	Outcome outcome
 	Version ringkv.Version
 	Error   string
+	// IsNotOwner is set if Error matches ErrNotOwner.
+	IsNotOwner bool
 	// CommitID is shared by the writes of one commit.
 	CommitID    uint64
 	TTL         time.Duration
 	IsEphemeral bool
+	// IsSplit sends a release as a put and a release without a value, in one commit.
+	IsSplit bool
 }
+
+func (w *write) isRelease() bool { return w.Kind == kindRelease || w.Kind == kindDisown }
 
 func (w *write) isAcquire() bool { return w.Kind == kindAcquire || w.Kind == kindForce }
 
@@ -125,6 +133,8 @@ type timeline struct {
 	clientOutages []interval
 	// healthy holds the intervals in which the cluster was healthy and had no fault.
 	healthy []interval
+	// closeTime is when this process began to close its clients.
+	closeTime time.Duration
 	// fullScans holds the template of each scan of all keys. A key without a read by its Reader was absent.
 	fullScans []read
 	// writers, lastSavedStarts and backupCut are derived by summarizeKeys and indexCalls.

@@ -130,12 +130,14 @@ func runScenario(c *cluster) string {
 	load.startWriters(writeContext, random)
 	agent := load.startAgent(writeContext, random)
 	load.startReaders(readContext, random)
+	load.startHotKeyReader(readContext)
 	h.waitInHealthyInterval(2 * time.Second)
 
 	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
 	defer cancel()
 	waitForExport := c.startExport(faultContext, forkRandom(random))
 	faults := &injector{cluster: c, counts: map[string]int{}}
+	faults.openIdleServers(load)
 	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}
 	stopSampling := startTask(sampler.sampleResources)
 	faults.injectFaults(faultContext, agent, load)
@@ -162,6 +164,7 @@ func runScenario(c *cluster) string {
 	for _, p := range append(c.nodes, agent) {
 		p.stop(syscall.SIGKILL)
 	}
+	h.closeTime = h.getTime()
 	for _, client := range load.clients {
 		// Close repeats the errors of asynchronous writes, which the history already holds.
 		_ = client.Close()

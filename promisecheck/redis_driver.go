@@ -38,6 +38,10 @@ var errorsByFirstWord = map[string]error{
 	"OVERLOADED": ringkv.ErrOverloaded, "ERR": ringkv.ErrInvalid, "EXECABORT": ringkv.ErrInvalid,
 }
 
+var statesByName = map[string]ringkv.WriterState{
+	"alive": ringkv.WriterAlive, "closed": ringkv.WriterClosed, "lapsed": ringkv.WriterLeaseLapsed, "adopted": ringkv.WriterAdopted,
+}
+
 // classifyError wraps err in the Go client's error of the same meaning.
 func classifyError(err error) error {
 	if err == nil {
@@ -99,7 +103,7 @@ func (c redisConnection) readItems(command string, keys []string, options ...any
 	return items, err
 }
 
-func (d *redisDriver) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+func (d *redisDriver) openWriter(name string, lease time.Duration, ifEpoch int, _ time.Duration) (driverWriter, error) {
 	arguments := []any{"RKV.OPEN", name}
 	if ifEpoch != 0 {
 		arguments = append(arguments, "IFEPOCH", ifEpoch)
@@ -121,10 +125,11 @@ func (d *redisDriver) openWriter(name string, lease time.Duration, ifEpoch int) 
 func (d *redisDriver) watchWriters(prefix string) func() ([]ringkv.WriterEvent, error) {
 	connection := connectRedis(d.socketPath)
 	return func() (events []ringkv.WriterEvent, _ error) {
-		reply, err := connection.runCommand("RKV.WRITERS", prefix, "BLOCK", 1000)
+		reply, err := connection.runCommand("RKV.WRITERS", prefix, "BLOCK", 1000, "WITHSTATE")
 		for _, element := range reply {
 			fields := element.([]any)
-			events = append(events, ringkv.WriterEvent{Name: fields[0].(string), Epoch: uint64(fields[1].(int64)), IsAlive: fields[2].(int64) == 1})
+			events = append(events, ringkv.WriterEvent{Name: fields[0].(string), Epoch: uint64(fields[1].(int64)), IsAlive: fields[2].(int64) == 1,
+				State: statesByName[fields[3].(string)]})
 		}
 		return events, err
 	}
@@ -143,41 +148,44 @@ func (d *redisDriver) fetchItems(keys []string) ([]ringkv.Item, error) {
 	return d.reader.readItems("RKV.MGET", keys)
 }
 
-// takeChanges repeats RKV.CHANGES until it is empty, because one reply may end inside a commit.
 func (d *redisDriver) takeChanges() (items []ringkv.Item, _ error) {
-	for {
-		reply, err := d.reader.runCommand("RKV.CHANGES")
-		if len(reply) == 0 {
-			return items, err
-		}
-		for _, fields := range reply {
-			items = append(items, parseKeyedItem(fields.([]any)))
-		}
+	reply, err := d.reader.runCommand("RKV.CHANGES")
+	for _, fields := range reply {
+		items = append(items, parseKeyedItem(fields.([]any)))
 	}
+	return items, err
 }
 
 func (w *redisWriter) getEpoch() int { return w.epoch }
 
-func (c change) listArguments() []any {
+func (c change) listCommands() [][]any {
+	arguments := []any{"SET", c.Key, c.value}
 	switch {
 	case c.Kind == kindDelete:
-		return []any{"DEL", c.Key}
-	case c.Kind == kindRelease:
-		return []any{"RKV.RELEASE", c.Key, c.value}
-	case c.TTL != 0:
-		return []any{"SET", c.Key, c.value, "PX", c.TTL.Milliseconds()}
-	case c.IsEphemeral:
-		return []any{"SET", c.Key, c.value, "EPHEMERAL"}
+		arguments = []any{"DEL", c.Key}
+	case c.Kind == kindDisown:
+		arguments = []any{"RKV.RELEASE", c.Key}
+	case c.Kind == kindRelease && !c.IsSplit:
+		arguments[0] = "RKV.RELEASE"
 	}
-	return []any{"SET", c.Key, c.value}
+	if c.TTL != 0 {
+		arguments = append(arguments, "PX", c.TTL.Milliseconds())
+	}
+	if c.IsEphemeral {
+		arguments = append(arguments, "EPHEMERAL")
+	}
+	if c.IsSplit {
+		return [][]any{arguments, {"RKV.RELEASE", c.Key}}
+	}
+	return [][]any{arguments}
 }
 
 func (w *redisWriter) startWrite(changes []change, _ time.Duration) func() ([]ringkv.Version, error) {
 	var commands [][]any
 	for _, c := range changes {
-		commands = append(commands, c.listArguments())
+		commands = append(commands, c.listCommands()...)
 	}
-	if len(changes) > 1 {
+	if len(commands) > 1 {
 		commands = slices.Concat([][]any{{"MULTI"}}, commands, [][]any{{"EXEC"}})
 	}
 	_, err := w.runCommands(commands...)
@@ -226,6 +234,17 @@ func (w *redisWriter) loadOwnKeys(prefix string) (items []ringkv.Item, _ error) 
 		items = append(items, w.resolveItems(reply[1].([]any))...)
 		if cursor = reply[0]; cursor == "0" {
 			return items, nil
+		}
+	}
+}
+
+// waitUntilDone polls a command that only library_host has. It replies OK until the writer is done.
+func (w *redisWriter) waitUntilDone() error {
+	for ; ; time.Sleep(retryInterval) {
+		if _, err := w.runCommand("HOST.DONE"); errors.Is(err, ringkv.ErrFenced) {
+			return err
+		} else if err != nil {
+			return nil
 		}
 	}
 }

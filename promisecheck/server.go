@@ -20,19 +20,24 @@ import (
 
 const (
 	serverPrefix = "server-"
+	// idlePrefix starts the names of writers that write nothing.
+	idlePrefix = "idle-"
 	// contestedName is opened with IfEpoch by every server.
 	contestedName = "contested"
 	// Players are groups that move between servers by Release, AcquireGroup, Force and Adopt.
 	playerPrefix = "player/"
 	// Assets are never deleted or released, so only an adoption gives them another owner.
-	assetPrefix    = "asset/"
-	timerPrefix    = "timer/"
+	assetPrefix = "asset/"
+	timerPrefix = "timer/"
+	// Listings are players whose writes and releases often have a TTL.
+	listingPrefix  = playerPrefix + "listing/"
 	presencePrefix = "presence/"
 
 	playerCount    = 24
 	playerKeyCount = 4
 	serverLease    = 1500 * time.Millisecond
 	maxTimerTTL    = 2 * time.Second
+	openTimeout    = 3 * time.Second
 	retryInterval  = 50 * time.Millisecond
 
 	interfaceGo      = "go"
@@ -109,14 +114,15 @@ func (l *workload) runServer(config applicationConfig, random *rand.Rand) {
 	go s.readPlayers(forkRandom(random))
 	s.openName(config.Server.Name, serverLease)
 	go s.contestName(forkRandom(random))
-	go s.writePlayers(forkRandom(random))
+	go s.cycleIdleWriters(forkRandom(random))
+	go s.writePlayers(forkRandom(random), playerPrefix)
+	go s.writePlayers(forkRandom(random), listingPrefix)
 	go s.writeAssets(forkRandom(random))
 	go s.writeTimers(forkRandom(random))
 	go s.adoptServers(forkRandom(random))
 	for deadline := time.Now().Add(config.Server.Lifetime); !s.isFenced.Load(); time.Sleep(retryInterval) {
 		if time.Now().After(deadline) {
-			s.beginCall(call{Kind: callInterrupt, Target: s.session})
-			s.writer.closeWriter()
+			s.closeWriter(s.session.Name, s.writer)
 			break
 		}
 	}
@@ -138,21 +144,60 @@ func (s *server) finishCall(c call, err error) {
 	s.history.addCall(c)
 }
 
-func (s *server) openWriter(name string, lease time.Duration, ifEpoch int) (driverWriter, error) {
+func (s *server) openWriter(name string, lease time.Duration, ifEpoch int, timeout time.Duration) (driverWriter, error) {
 	c := s.beginCall(call{Kind: callOpen, Target: session{Name: name}, Lease: lease, IfEpoch: ifEpoch})
-	writer, err := s.driver.openWriter(name, lease, ifEpoch)
+	// library_host reports on the writer's connection, which only a leased writer uses for writes.
+	_, isGo := s.driver.(*goDriver)
+	c.ReportsDone = isGo || strings.HasPrefix(s.clientName, interfaceLibrary) && lease == 0
+	writer, err := s.driver.openWriter(name, lease, ifEpoch, timeout)
 	if err == nil {
 		c.Target.Epoch = writer.getEpoch()
+		go s.recordDone(c.Target, writer)
 	}
 	s.finishCall(c, err)
 	return writer, err
 }
 
+func (s *server) recordDone(target session, writer driverWriter) {
+	err := writer.waitUntilDone()
+	if err == nil {
+		return
+	}
+	isFenced := errors.Is(err, ringkv.ErrFenced)
+	if isFenced == errors.Is(err, ringkv.ErrClosed) {
+		s.history.addViolation("error-class", "", "%+v ended with %q, expected either ErrFenced or ErrClosed", target, err)
+	}
+	now := s.history.getTime()
+	s.history.addCall(call{Kind: callDone, Client: s.clientName, Target: target, Start: now, End: now, Error: err.Error(), IsFenced: isFenced})
+}
+
+func (s *server) closeWriter(name string, writer driverWriter) {
+	s.beginCall(call{Kind: callInterrupt, Target: session{name, writer.getEpoch()}})
+	writer.closeWriter()
+}
+
+// closeWhenFenced closes writer once the bound on Writer.Done has passed for a fence that comes within delay.
+func (s *server) closeWhenFenced(name string, writer driverWriter, delay time.Duration) {
+	time.AfterFunc(delay+doneDelay, func() { s.closeWriter(name, writer) })
+}
+
+// cycleIdleWriters reopens a name that no other process opens, with timeouts that fail some opens. Those must not fence their retries.
+func (s *server) cycleIdleWriters(random *rand.Rand) {
+	for name := idlePrefix + s.clientName; ; {
+		if writer, err := s.openWriter(name, 0, 0, min(pickTimeout(random), pickTimeout(random))); err == nil {
+			delay := getRandomDuration(random, time.Second)
+			s.closeWhenFenced(name, writer, delay+time.Second)
+			time.Sleep(delay)
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func (s *server) openName(name string, lease time.Duration) {
-	writer, err := s.openWriter(name, lease, 0)
+	writer, err := s.openWriter(name, lease, 0, openTimeout)
 	for err != nil {
 		time.Sleep(retryInterval)
-		writer, err = s.openWriter(name, lease, 0)
+		writer, err = s.openWriter(name, lease, 0, openTimeout)
 	}
 	s.writer, s.session = writer, session{name, writer.getEpoch()}
 }
@@ -167,7 +212,8 @@ func (s *server) watchWriters(prefix string) func() ([]ringkv.WriterEvent, error
 		}
 		for _, event := range events {
 			now := s.history.getTime()
-			s.history.addCall(call{Kind: callEvent, Client: s.clientName, Target: session{event.Name, int(event.Epoch)}, IsAlive: event.IsAlive, Start: now, End: now})
+			s.history.addCall(call{Kind: callEvent, Client: s.clientName, Target: session{event.Name, int(event.Epoch)},
+				IsAlive: event.IsAlive, State: event.State, Start: now, End: now})
 		}
 		return events, err
 	}
@@ -184,8 +230,8 @@ func (s *server) contestName(random *rand.Rand) {
 				epoch = int(event.Epoch)
 			}
 		}
-		if writer, err := s.openWriter(contestedName, 0, epoch); err == nil {
-			writer.closeWriter()
+		if writer, err := s.openWriter(contestedName, 0, epoch, openTimeout); err == nil {
+			s.closeWhenFenced(contestedName, writer, getRandomDuration(random, 2*doneDelay)-doneDelay)
 		}
 	}
 }
@@ -210,9 +256,9 @@ func (s *server) startChanges(random *rand.Rand, templates ...write) (wait func(
 	}
 }
 
-func getPlayerKeys(player int) (keys []string) {
+func getPlayerKeys(prefix string, player int) (keys []string) {
 	for index := range playerKeyCount {
-		keys = append(keys, fmt.Sprintf("%s{%d}/%d", playerPrefix, player, index))
+		keys = append(keys, fmt.Sprintf("%s{%d}/%d", prefix, player, index))
 	}
 	return keys
 }
@@ -245,9 +291,15 @@ func (s *server) acquireKeys(keys []string, kind writeKind) bool {
 }
 
 // writePlayers acquires a player, commits to subsets of its keys, and sometimes releases it.
-func (s *server) writePlayers(random *rand.Rand) {
+func (s *server) writePlayers(random *rand.Rand, prefix string) {
+	pickOptionalTTL := func() time.Duration {
+		if prefix != listingPrefix || random.IntN(3) == 0 {
+			return 0
+		}
+		return pickTTL(random)
+	}
 	for ; ; time.Sleep(getRandomDuration(random, 10*time.Millisecond)) {
-		keys := getPlayerKeys(random.IntN(1 + random.IntN(playerCount)))
+		keys := getPlayerKeys(prefix, random.IntN(1+random.IntN(playerCount)))
 		// One failed acquisition in four is followed by a commit, which must fail too.
 		if !s.acquireKeys(keys, []writeKind{kindAcquire, kindAcquire, kindForce}[random.IntN(3)]) && random.IntN(4) > 0 {
 			continue
@@ -257,11 +309,11 @@ func (s *server) writePlayers(random *rand.Rand) {
 			for range 1 + random.IntN(3) {
 				var templates []write
 				for _, index := range random.Perm(len(keys))[:1+random.IntN(len(keys))] {
-					kind := kindPut
-					if random.IntN(8) == 0 {
-						kind = kindDelete
+					template := write{Key: keys[index], Kind: kindDelete}
+					if random.IntN(8) > 0 {
+						template.Kind, template.TTL = kindPut, pickOptionalTTL()
 					}
-					templates = append(templates, write{Key: keys[index], Kind: kind})
+					templates = append(templates, template)
 				}
 				waits = append(waits, s.startChanges(random, templates...))
 			}
@@ -272,7 +324,15 @@ func (s *server) writePlayers(random *rand.Rand) {
 		if random.IntN(2) == 0 {
 			var templates []write
 			for _, key := range keys {
-				templates = append(templates, write{Key: key, Kind: kindRelease})
+				template := write{Key: key, Kind: kindRelease, TTL: pickOptionalTTL()}
+				if prefix == listingPrefix {
+					form := random.IntN(3)
+					template.Kind, template.IsSplit = []writeKind{kindRelease, kindRelease, kindDisown}[form], form == 1
+				}
+				templates = append(templates, template)
+			}
+			if prefix == listingPrefix && random.IntN(3) == 0 {
+				templates = templates[:1]
 			}
 			s.startChanges(random, templates...)()
 		}
@@ -286,7 +346,8 @@ func (s *server) readPlayers(random *rand.Rand) {
 	}
 	changedItems := map[string]ringkv.Item{}
 	for ; ; time.Sleep(5 * time.Millisecond) {
-		keys := getPlayerKeys(random.IntN(1 + random.IntN(playerCount)))
+		prefix := []string{playerPrefix, listingPrefix}[random.IntN(2)]
+		keys := getPlayerKeys(prefix, random.IntN(1+random.IntN(playerCount)))
 		template := read{Reader: s.clientName, Client: s.clientName, Start: s.history.getTime(), IsAtomic: true}
 		switch random.IntN(4) {
 		case 0:
@@ -302,7 +363,7 @@ func (s *server) readPlayers(random *rand.Rand) {
 			}
 			for _, player := range []int{0, random.IntN(playerCount)} {
 				var items []ringkv.Item
-				for _, key := range getPlayerKeys(player) {
+				for _, key := range getPlayerKeys(prefix, player) {
 					item := changedItems[key]
 					item.Key, item.Lag = key, unknownLag
 					items = append(items, item)
@@ -364,10 +425,21 @@ func (s *server) writeTimers(random *rand.Rand) {
 			w.Key, w.IsEphemeral = s.getOwnKey(presencePrefix, random.IntN(10)), true
 		case 2:
 		default:
-			w.TTL = time.Millisecond + getRandomDuration(random, getRandomDuration(random, maxTimerTTL)+1).Truncate(time.Millisecond)
+			w.TTL = pickTTL(random)
 		}
-		s.startChanges(random, w)()
+		templates := []write{w}
+		if !w.IsEphemeral && random.IntN(3) == 0 {
+			templates = append(templates, write{Key: w.Key + "sibling", Kind: kindPut, TTL: pickTTL(random)})
+		}
+		if s.startChanges(random, templates...)() && w.IsEphemeral && random.IntN(3) == 0 {
+			// This release must be refused.
+			s.startChanges(random, write{Key: w.Key, Kind: []writeKind{kindRelease, kindDisown}[random.IntN(2)]})()
+		}
 	}
+}
+
+func pickTTL(random *rand.Rand) time.Duration {
+	return time.Millisecond + getRandomDuration(random, getRandomDuration(random, maxTimerTTL)+1).Truncate(time.Millisecond)
 }
 
 // loadAssets repeats the scan of the name's assets until it completes or the writer is fenced.
@@ -423,7 +495,7 @@ func (s *server) adoptServers(random *rand.Rand) {
 		events, _ := poll()
 		for _, event := range events {
 			target := session{event.Name, int(event.Epoch)}
-			if event.Name != s.session.Name && !isAttempted[target] && (!event.IsAlive || random.IntN(40) == 0) {
+			if event.Name != s.session.Name && !isAttempted[target] && (event.State != ringkv.WriterAlive || random.IntN(40) == 0) {
 				isAttempted[target] = true
 				go s.adoptServer(forkRandom(random), target, random.IntN(3) == 0)
 			}

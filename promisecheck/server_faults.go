@@ -35,14 +35,16 @@ func (f *injector) startServer(name, interfaceName string, lifetime time.Duratio
 	// The offset keeps the value IDs of servers apart from those of the other application processes.
 	number := 1<<20 + int(f.serverCount.Add(1))
 	f.history.addEvent("start %s as %s-%d", name, interfaceName, number)
-	return f.startApplication(applicationConfig{Epoch: number, Server: config})
+	current := f.startApplication(applicationConfig{Epoch: number, Server: config})
+	current.clientName = fmt.Sprintf("%s-%d", interfaceName, number)
+	return current
 }
 
 // interruptServer records a signal before it is sent.
-func (f *injector) interruptServer(kind callKind, name string) {
+func (f *injector) interruptServer(kind callKind, name string, target *application) {
 	f.recordFault("server-" + string(kind))
 	f.history.addEvent("%s %s", kind, name)
-	f.history.addCall(call{Kind: kind, Target: session{Name: name}, Start: f.history.getTime()})
+	f.history.addCall(call{Kind: kind, Client: target.clientName, Target: session{Name: name}, Start: f.history.getTime()})
 }
 
 // injectServerFaults runs one server after another, and pauses and kills them. One in three reopens its predecessor's name.
@@ -59,14 +61,25 @@ func (f *injector) injectServerFaults(ctx context.Context, random *rand.Rand, in
 			cancel()
 		}()
 		for sleepUntilDone(serverContext, getRandomDuration(random, 10*time.Second)) && random.IntN(3) > 0 {
-			f.interruptServer(callInterrupt, name)
+			f.interruptServer(callInterrupt, name, current)
 			current.sendSignal(syscall.SIGSTOP)
 			sleepUntilDone(serverContext, getRandomDuration(random, []time.Duration{serverLease / 2, 3 * serverLease}[random.IntN(2)]))
 			current.sendSignal(syscall.SIGCONT)
 		}
-		f.interruptServer(callKill, name)
+		f.interruptServer(callKill, name, current)
 		current.kill()
 		sleepUntilDone(ctx, getRandomDuration(random, serverLease))
+	}
+}
+
+// openIdleServers opens 3 writers that are idle through all faults. runHealthyTakeover closes one, reopens one and adopts one.
+func (f *injector) openIdleServers(load *workload) {
+	load.onBeginCall = f.history.addCall
+	driver := newGoDriver(load.connectClient())
+	for index := range f.idleServers {
+		name := fmt.Sprintf("%s%d", idlePrefix, index)
+		f.idleServers[index] = &server{owner: &owner{workload: load, clientName: name}, driver: driver}
+		f.idleServers[index].openName(name, 0)
 	}
 }
 
@@ -74,20 +87,21 @@ func (f *injector) injectServerFaults(ctx context.Context, random *rand.Rand, in
 func (f *injector) runHealthyTakeover(load *workload) {
 	h := f.history
 	rescuer := &server{owner: &owner{workload: load, clientName: rescuerName}, driver: newGoDriver(load.connectClient())}
-	load.onBeginCall = h.addCall
 	rescuer.openName(rescuerName, 0)
 	epochs := map[string]int{}
 	stopWatching := startTask(func(ctx context.Context) {
-		for poll := rescuer.watchWriters(serverPrefix); ctx.Err() == nil; {
+		for poll := rescuer.watchWriters(""); ctx.Err() == nil; {
 			events, _ := poll()
 			for _, event := range events {
-				epochs[event.Name] = int(event.Epoch)
+				if strings.HasPrefix(event.Name, serverPrefix) {
+					epochs[event.Name] = int(event.Epoch)
+				}
 			}
 		}
 	})
 	stopReading := startTask(func(ctx context.Context) {
 		for sleepUntilDone(ctx, 200*time.Millisecond) {
-			for _, prefix := range []string{timerPrefix, presencePrefix} {
+			for _, prefix := range []string{timerPrefix, presencePrefix, listingPrefix} {
 				start := h.getTime()
 				for item := range load.views[0].Scan(prefix) {
 					h.addItem(read{Start: start, End: h.getTime()}, item)
@@ -102,10 +116,19 @@ func (f *injector) runHealthyTakeover(load *workload) {
 			time.Sleep(time.Second)
 			current := f.startServer(name, interfaceName, time.Hour)
 			time.Sleep(2 * serverLease)
-			f.interruptServer(callKill, name)
+			f.interruptServer(callKill, name, current)
 			current.kill()
 		})
 	}
+	group.Go(func() {
+		time.Sleep(2 * time.Second)
+		rescuer.closeWriter(f.idleServers[0].session.Name, f.idleServers[0].writer)
+		_, err := rescuer.openWriter(f.idleServers[1].session.Name, 0, 0, openTimeout)
+		if err != nil {
+			h.addViolation("recovery", "", "in a healthy cluster: %v", err)
+		}
+		rescuer.adoptServer(rand.New(rand.NewPCG(f.seed, 12)), f.idleServers[2].session, false)
+	})
 	h.waitInHealthyInterval(3*serverLease + 2*expiryDelay + time.Second/2)
 	group.Wait()
 	stopReading()

@@ -21,6 +21,8 @@ const (
 	// callInterrupt is a pause of the writer's process, or its Close.
 	callInterrupt callKind = "interrupt"
 	callKill      callKind = "kill"
+	// callDone is the end of a wait for Writer.Done.
+	callDone callKind = "done"
 )
 
 // call concerns a writer rather than a key. An open or an adoption is recorded when it begins, and again when it ends.
@@ -34,9 +36,15 @@ type call struct {
 	// Lease and IfEpoch are the options of an open, or 0.
 	Lease   time.Duration
 	IfEpoch int
+	// ReportsDone is set for an open whose interface reports callDone without delay.
+	ReportsDone bool
 	// KeyCount is the number of keys that an adoption yielded.
 	KeyCount int
-	IsAlive  bool
+	// IsAlive and State are those of an event.
+	IsAlive bool
+	State   ringkv.WriterState
+	// IsFenced is set if the error of callDone matches ErrFenced, and not ErrClosed.
+	IsFenced bool
 }
 
 func (c call) isWin() bool {
@@ -45,7 +53,7 @@ func (c call) isWin() bool {
 
 // writerIndex answers questions about the calls of a history.
 type writerIndex struct {
-	// callsByName holds the calls other than events, by the name of their target.
+	// callsByName holds the calls other than events and callDone, by the name of their target.
 	callsByName map[string][]call
 	// winners holds the first adoption that is known to have won each session.
 	winners map[session]call
@@ -53,6 +61,10 @@ type writerIndex struct {
 	fenceTimes map[session]time.Duration
 	// deathTimes holds the time of the first event that reported the session as not alive.
 	deathTimes map[session]time.Duration
+	// endTimes holds the time of the first event that did so, or had a State other than WriterAlive.
+	endTimes map[session]time.Duration
+	// opens holds the successful open of each session, and doneCalls its callDone.
+	opens, doneCalls map[session]call
 }
 
 func keepEarliest(times map[session]time.Duration, s session, t time.Duration) {
@@ -62,12 +74,22 @@ func keepEarliest(times map[session]time.Duration, s session, t time.Duration) {
 }
 
 func indexCalls(calls []call) *writerIndex {
-	index := &writerIndex{map[string][]call{}, map[session]call{}, map[session]time.Duration{}, map[session]time.Duration{}}
+	index := &writerIndex{map[string][]call{}, map[session]call{}, map[session]time.Duration{}, map[session]time.Duration{},
+		map[session]time.Duration{}, map[session]call{}, map[session]call{}}
 	for _, c := range calls {
-		if c.Kind != callEvent {
+		switch {
+		case c.Kind == callDone:
+			index.doneCalls[c.Target] = c
+		case c.Kind != callEvent:
 			index.callsByName[c.Target.Name] = append(index.callsByName[c.Target.Name], c)
-		} else if !c.IsAlive {
+		case !c.IsAlive:
 			keepEarliest(index.deathTimes, c.Target, c.End)
+			fallthrough
+		case c.State != ringkv.WriterAlive:
+			keepEarliest(index.endTimes, c.Target, c.End)
+		}
+		if c.Kind == callOpen && c.Outcome == outcomeSaved {
+			index.opens[c.Target] = c
 		}
 		if _, exists := index.winners[c.Target]; !exists && c.isWin() {
 			index.winners[c.Target] = c
@@ -125,10 +147,11 @@ func checkCalls(h *history) {
 		switch {
 		case c.Kind == callEvent:
 			last, exists := lastEvents[watchedName{c.Client, c.Target.Name}]
-			if exists && (c.Target.Epoch < last.Target.Epoch || c.Target == last.Target && c.IsAlive && !last.IsAlive) {
+			if exists && (c.Target.Epoch < last.Target.Epoch || c.Target == last.Target && isRegression(last, c)) {
 				h.addViolation("event-order", "", "%+v follows %+v", c, last)
 			}
 			lastEvents[watchedName{c.Client, c.Target.Name}] = c
+			checkEventState(h, c)
 		case c.isWin():
 			if winner := h.writers.winners[c.Target]; winner.Caller.Name != c.Caller.Name {
 				h.addViolation("adoption-winner", "", "both %+v and %+v won", winner, c)
@@ -150,6 +173,7 @@ func checkCalls(h *history) {
 			if c.Lease != 0 {
 				checkLease(h, c)
 			}
+			checkDone(h, c)
 		}
 	}
 }
@@ -174,9 +198,10 @@ func checkLateAdoption(h *history, win call) {
 func checkLease(h *history, open call) {
 	deathTime, isDead := h.writers.deathTimes[open.Target]
 	fenceTime, isFenced := h.writers.fenceTimes[open.Target]
+	endTime, hasEndEvent := h.writers.endTimes[open.Target]
 	isEnded, isInterrupted := false, false
 	for _, c := range h.writers.callsByName[open.Target.Name] {
-		if c.Start < deathTime && c.Start != open.Start {
+		if c.Start < endTime && c.Start != open.Start {
 			isInterrupted = true
 			// Only a pause, which names no epoch, cannot end the writer before its lease does.
 			isEnded = isEnded || c.Kind != callInterrupt || c.Target == open.Target
@@ -187,8 +212,8 @@ func checkLease(h *history, open call) {
 			h.addViolation("late-lapse", "", "%+v was killed at %v, and not reported by %v", open, c.Start, deadline)
 		}
 	}
-	if isDead && (!isEnded && deathTime < open.Start+open.Lease || !isInterrupted && isInsideAny(h.healthy, open.Start, deathTime)) {
-		h.addViolation("early-lapse", "", "%+v was reported dead at %v", open, deathTime)
+	if hasEndEvent && (!isEnded && endTime < open.Start+open.Lease || !isInterrupted && isInsideAny(h.healthy, open.Start, endTime)) {
+		h.addViolation("early-lapse", "", "%+v was reported dead at %v", open, endTime)
 	}
 }
 

@@ -102,9 +102,11 @@ func (o *owner) beginWriteFrom(template write, size int) (*write, []byte) {
 func (o *owner) finishWrite(w *write, version ringkv.Version, err error) {
 	w.End, w.Outcome = o.history.getTime(), outcomeSaved
 	if err == nil {
-		w.Version = version
+		if w.Kind != kindDisown {
+			w.Version = version
+		}
 	} else {
-		w.Error, w.Outcome = err.Error(), outcomeUnknown
+		w.Error, w.Outcome, w.IsNotOwner = err.Error(), outcomeUnknown, errors.Is(err, ringkv.ErrNotOwner)
 		matchCount := 0
 		for _, refusal := range []error{ringkv.ErrUnavailable, ringkv.ErrNotOwner, ringkv.ErrFenced, ringkv.ErrOverloaded, ringkv.ErrTooLarge, ringkv.ErrInvalid, ringkv.ErrClosed} {
 			if errors.Is(err, refusal) {
@@ -165,12 +167,16 @@ func (o *owner) runWrite(random *rand.Rand, kind writeKind, key string, size int
 
 // startWrite makes one asynchronous put or delete.
 func (o *owner) startWrite(kind writeKind, key string, size int) *ringkv.Future {
-	w, value := o.beginWrite(kind, key, size)
+	return o.startWriteFrom(write{Key: key, Kind: kind}, size)
+}
+
+func (o *owner) startWriteFrom(template write, size int) *ringkv.Future {
+	w, value := o.beginWriteFrom(template, size)
 	var future *ringkv.Future
-	if kind == kindDelete {
-		future = o.writer.DeleteAsync(key)
+	if w.Kind == kindDelete {
+		future = o.writer.DeleteAsync(w.Key)
 	} else {
-		future = o.writer.PutAsync(key, value)
+		future = o.writer.PutAsync(w.Key, value, w.getPutOptions()...)
 	}
 	o.writers.Add(1)
 	future.OnDone(func(version ringkv.Version, err error) {
@@ -189,7 +195,9 @@ func (h *history) recordScan(template read, keys []string, items func(func(ringk
 		if err != nil {
 			return false
 		}
-		if item.Key <= previousKey {
+		// A writer's scan yields the keys of a range last if that range is over a second late.
+		canBeLate := template.Session.Name != "" && h.getTime()-template.Start >= time.Second
+		if isFound[item.Key] || item.Key < previousKey && !canBeLate {
 			h.addViolation("scan-order", item.Key, "%+v yielded it after %q", template, previousKey)
 		}
 		previousKey, isFound[item.Key], template.End = item.Key, true, h.getTime()
@@ -323,6 +331,7 @@ func (l *workload) startWriters(ctx context.Context, random *rand.Rand) {
 	requireNoError(o.writer.Flush(ctx))
 	start(o.writeColdKeys, coldKeys)
 	start(o.writeTransientKeys, nil)
+	l.startHotKeys(ctx, random)
 	if l.hasOverload {
 		l.overloadWriters = l.openOverloadWriters()
 	}

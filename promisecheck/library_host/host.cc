@@ -71,8 +71,9 @@ int64_t get_option(const Command &command, const char *name) {
 
 ringkv_write get_write(const Command &command) {
     if (command[0] == "DEL") return {RINGKV_DELETE, get_bytes(command[1]), {}, {}};
-    return {command[0] == "SET" ? RINGKV_PUT : RINGKV_RELEASE, get_bytes(command[1]), get_bytes(command[2]),
-            {get_option(command, "PX"), command.back() == "EPHEMERAL"}};
+    ringkv_put_options options = {get_option(command, "PX"), command.back() == "EPHEMERAL"};
+    if (command.size() == 2 || command[2] == "PX") return {RINGKV_RELEASE_KEEP_VALUE, get_bytes(command[1]), {}, options};
+    return {command[0] == "SET" ? RINGKV_PUT : RINGKV_RELEASE, get_bytes(command[1]), get_bytes(command[2]), options};
 }
 
 std::string format_number(char type, int64_t number) { return type + std::to_string(number) + "\r\n"; }
@@ -101,6 +102,7 @@ std::string format_result(const Future &future, bool has_keys) {
 struct Connection {
     ringkv_reader *reader = nullptr;
     ringkv_writer *writer = nullptr;
+    Future done{nullptr, ringkv_free_future};
     ringkv_writer_watch *watch = nullptr;
     std::optional<std::vector<Command>> transaction;
 
@@ -124,7 +126,9 @@ struct Connection {
         const ringkv_writer_event *events = ringkv_get_writer_events(future.get(), &count);
         std::string reply = format_number('*', count);
         for (const ringkv_writer_event *event = events; event < events + count; event++) {
-            reply += "*3\r\n" + format_bytes(event->name) + format_number(':', event->epoch) + format_number(':', event->is_alive != 0);
+            const char *state_names[] = {"alive", "closed", "lapsed", "adopted"};
+            reply += "*4\r\n" + format_bytes(event->name) + format_number(':', event->epoch) + format_number(':', event->is_alive != 0);
+            reply += format_bytes(get_bytes(state_names[event->state]));
         }
         return reply;
     }
@@ -173,12 +177,18 @@ struct Connection {
         } else if (name == "DEL") {
             run_call(ringkv_delete, writer, keys[0]);
         } else if (name == "RKV.RELEASE") {
-            run_call(ringkv_release, writer, keys[0], &keys[1]);
+            ringkv_write write = get_write(command);
+            run_call(ringkv_release_with_options, writer, write.key, write.kind == RINGKV_RELEASE ? &write.value : nullptr, write.options);
+        } else if (name == "HOST.DONE") {
+            if (ringkv_wait(done.get(), 0) != RINGKV_PENDING) require_ok(ringkv_get_writer_error(writer));
         } else if (name == "RKV.WATCH") {
             run_call(ringkv_watch_prefix, view, keys[0]);
         } else if (name == "RKV.OPEN") {
             ringkv_writer_options options = {static_cast<uint64_t>(get_option(command, "IFEPOCH")), get_option(command, "LEASE")};
             require_ok(ringkv_open_writer(client, command[1].c_str(), &options, &writer));
+            ringkv_future *future;
+            require_ok(ringkv_get_done_future(writer, &future));
+            done.reset(future);
         } else {
             return "-ERR unknown command\r\n";
         }

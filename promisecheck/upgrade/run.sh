@@ -1,0 +1,71 @@
+#!/usr/bin/env bash
+# Upgrades a cluster from OLD_COMMIT to the working tree, one node at a time, under load from the Go client,
+# the agent and the C library of both. Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
+# Usage: run.sh OLD_COMMIT [NODE_COUNT [SIGNAL]]
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+old_commit=$1 node_count=${2:-5} signal=${3:-TERM}
+directory=$(mktemp -d)
+trap 'status=$?; kill $(jobs -p) 2>/dev/null || true; wait; [ $status -eq 0 ] && rm -r "$directory" || echo "logs: $directory"' EXIT
+
+# build_release SOURCE_DIRECTORY RELEASE
+build_release() (
+  cd "$1"
+  output="$directory/$2"
+  go build -trimpath -o "$output/" ./cmd/ringkv ./promisecheck/upgrade
+  go build -trimpath -buildmode=c-shared -o "$output/libringkv.so" ./libringkv
+  c++ -std=c++17 -pthread -Ilibringkv -o "$output/library_host" promisecheck/library_host/host.cc -L"$output" -lringkv -Wl,-rpath,"$output"
+)
+
+list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + $2 - 1)); }
+
+# start_node RELEASE PORT JOIN_ADDRESSES
+start_node() {
+  "$directory/$1/ringkv" node --data-dir "$directory/node-$2" --listen "127.0.0.1:$2" --join "$3" 2>>"$directory/node-$2.log" &
+  node_ids[$2]=$!
+}
+
+run_command() { "$directory/$1/ringkv" "${@:2}" --cluster "$addresses" >>"$directory/commands.log"; }
+
+mkdir "$directory/source"
+git archive "$old_commit" | tar -x -C "$directory/source"
+cp -r promisecheck/upgrade "$directory/source/promisecheck/"
+build_release "$directory/source" old
+build_release . new
+
+addresses=$(list_addresses 17001 "$node_count")
+ports=$(seq 17001 $((17000 + node_count)))
+for port in $ports; do start_node old "$port" "$addresses"; done
+run_command old init --timeout 60s
+for release in old new; do
+  "$directory/$release/ringkv" agent --cluster "$addresses" --listen "unix:$directory/$release-agent.socket" 2>"$directory/$release-agent.log" &
+  "$directory/$release/library_host" "$directory/$release-library.socket" "$addresses" &
+  until [ -S "$directory/$release-agent.socket" ] && [ -S "$directory/$release-library.socket" ]; do sleep 0.2; done
+  "$directory/$release/upgrade" "$release" "$addresses" "$directory/$release"-{agent,library}.socket &
+  client_ids+=($!)
+done
+sleep 4
+run_command old export "$directory/old.backup"
+
+for port in $(shuf <<<"$ports"); do
+  echo "$(date +%T) upgrading 127.0.0.1:$port"
+  kill -"$signal" "${node_ids[$port]}"
+  wait "${node_ids[$port]}" || [ "$signal" != TERM ]
+  start_node new "$port" "$addresses"
+  run_command new status --wait
+  run_command old status
+  run_command new export "$directory/$port.backup"
+  sleep 4
+done
+run_command old export "$directory/new.backup"
+
+kill "${client_ids[@]}"
+for client_id in "${client_ids[@]}"; do wait "$client_id"; done
+run_command new verify
+
+# Each backup imports into a new cluster.
+addresses=$(list_addresses 17101 3)
+for port in 17101 17102 17103; do start_node new "$port" "$addresses"; done
+run_command new init --timeout 60s
+for backup in "$directory"/*.backup; do run_command new import --force "$backup"; done
+echo "no call failed"
