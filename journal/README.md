@@ -23,7 +23,8 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | file | subject | superseded |
 |---|---|---|
 | [views.md](views.md) | Ordering, failover and the read table | Its failover, by [view-failover.md](view-failover.md). Its batching and choice of sources, by [delivery.md](delivery.md) |
-| [view-failover.md](view-failover.md) | A failover whose cost follows the changed keys | |
+| [view-failover.md](view-failover.md) | A failover whose cost follows the changed keys | When to leave a source, by [sources.md](sources.md) |
+| [sources.md](sources.md) | Sources by measured delay, and overlapping streams | |
 | [delivery.md](delivery.md) | The work and the messages for each delivery | |
 | [lag.md](lag.md) | What a barrier waits for, and the bulk window | |
 | [clock.md](clock.md) | The clock behind lag | |

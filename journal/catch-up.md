@@ -13,6 +13,12 @@ The source streams its saved records in the order of its files. The existing com
 is complete. So a transfer is only an optimization: it may miss or repeat anything, and resuming needs no exact position.
 The planted bug `transfer-skips-resync` shows that the comparison is needed.
 
+| a transfer | how |
+|---|---|
+| Skips what the node has | It covers only the keys that changed after the node's last cursor in that source's log. Without such a cursor, the source sends keys without values for as long as the node already holds them |
+| Needs no retained log | It runs in rounds, each for the keys that changed during the one before |
+| Resumes | After a lost connection or a new epoch it continues at its position in the files. After a restart or a change of source, it skips as above |
+
 ## Small values: each step
 
 An empty or paused node, 3 million keys of 300 bytes, on an idle 8-vCPU virtual machine with the sources in a tmpfs.
