@@ -20,6 +20,8 @@ type Loop interface {
 	// Now returns the time since an arbitrary origin, on a monotonic clock that
 	// counts suspend. The result is positive.
 	Now() time.Duration
+	// GetTimeUpperBound returns Now, or at most 0.1 ms more. It never decreases, and is several times cheaper.
+	GetTimeUpperBound() time.Duration
 	// After runs callback once after delay.
 	After(delay time.Duration, callback func()) Timer
 	// Defer runs callback after the events that are ready now, before the loop

@@ -48,7 +48,7 @@ func (f *Feed) startRound() {
 // before it completes a barrier that covers the change. The Feed retains key. handle may be zero.
 func (f *Feed) HandleSaved(slot ring.Slot, key string, handle storage.Handle) {
 	changed := change{key: key, handle: handle}
-	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.Now(), logEntry: f.store.GetHead().Entry})
+	changed.sequence = f.history.add(recentChange{key: key, slot: slot, time: f.loop.GetTimeUpperBound(), logEntry: f.store.GetHead().Entry})
 	if f.subscriptions.count == 0 {
 		return
 	}

@@ -54,13 +54,13 @@ func (r *Replica) stopTicker() {
 
 // markActive switches to tickActive.
 func (r *Replica) markActive() {
-	t, now := &r.ticker, r.node.Loop.Now()
-	t.activeUntil = now + 2*r.config.IdlePullInterval
+	t := &r.ticker
+	t.activeUntil = r.node.Loop.GetTimeUpperBound() + 2*r.config.IdlePullInterval
 	if t.rate == tickIdle {
 		t.timer.Stop()
 		t.rate = tickActive
 		r.startTicker()
-		r.engine.HandleActivity(now)
+		r.engine.HandleActivity(r.node.Loop.Now())
 	}
 }
 

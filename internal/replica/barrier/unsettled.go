@@ -18,7 +18,7 @@ type unsettledRecord struct {
 
 // TrackPending makes later barriers wait for a pending record, and returns its number, which is positive.
 func (t *Tracker) TrackPending(key string, version record.Version) int {
-	t.unsettled.PushBack(unsettledRecord{key: key, version: version, arrival: t.clock.Loop.Now()})
+	t.unsettled.PushBack(unsettledRecord{key: key, version: version, arrival: t.clock.Loop.GetTimeUpperBound()})
 	t.trackedCount++
 	return t.trackedCount
 }

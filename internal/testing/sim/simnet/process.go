@@ -176,3 +176,6 @@ func (p *Process) crash(sendsReset bool) {
 	}
 	p.world.retryStalled()
 }
+
+// GetTimeUpperBound implements eventloop.Loop.
+func (p *Process) GetTimeUpperBound() time.Duration { return p.Now() }
