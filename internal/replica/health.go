@@ -7,16 +7,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxCommitWait is the age of an unfinished commit past which the disk counts as stalled.
-const maxCommitWait = 2 * time.Second
-
-// GetCommitWait returns for how long an entry has waited without any commit finishing. A backlog on a slow disk does not count.
-func (r *Replica) GetCommitWait() time.Duration {
-	if r.node.Store.GetDurable().Entry >= r.ticker.awaitedEntry {
-		return 0
-	}
-	return r.node.Loop.Now() - max(r.ticker.awaitStart, r.ticker.durableSince)
-}
+// GetCommitWait returns for how long a commit has waited without any finishing.
+func (r *Replica) GetCommitWait() time.Duration { return r.node.Disk.GetStallTime() }
 
 // ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.
 func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
@@ -33,7 +25,7 @@ func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []r
 // ListAcceptingRanges returns the ranges in which the node can vote for a write now.
 // Package health decides from those of several nodes whether a range is writable.
 func (r *Replica) ListAcceptingRanges() (accepting []wire.AcceptingRange) {
-	if r.GetCommitWait() > maxCommitWait || r.node.Store.IsDiskFull() || r.node.Store.IsIndexExhausted() {
+	if r.node.Disk.IsStalled() || r.node.Store.IsDiskFull() || r.node.Store.IsIndexExhausted() {
 		return nil
 	}
 	for _, state := range r.node.Ranges {

@@ -19,6 +19,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/admission"
 	"github.com/helmsgate/ringkv/internal/replica/antientropy"
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/disk"
 	"github.com/helmsgate/ringkv/internal/replica/paxos"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
@@ -135,9 +136,12 @@ func New(config Config) *Replica {
 	r.node = role.Node{
 		Loop: config.Loop, Store: config.Store, Clock: barrier.Clock{Loop: config.Loop},
 		OnSaved: config.Host.HandleSaved, OnGroupedSaved: config.Host.HandleGroupedSaved, MarkActive: r.markActive,
+		Disk: disk.NewMonitor(disk.Config{
+			Loop: config.Loop, Store: config.Store, RequestTimeout: config.RequestTimeout, MinOverdueWait: config.SuspicionTimeout + 2*config.TickInterval,
+		}),
 		Peers: peer.NewSet(peer.Config{
 			Loop: config.Loop, Network: config.Network, Logger: config.Logger, Handler: peerHandler{r},
-			Address: config.Address, ResolveAddress: config.Host.ResolveAddress, GetCommitTime: config.Store.GetCommitTime,
+			Address: config.Address, ResolveAddress: config.Host.ResolveAddress,
 			SuspicionTimeout: config.SuspicionTimeout, RequestTimeout: config.RequestTimeout, RetryInterval: config.IdlePullInterval,
 		}),
 	}

@@ -27,13 +27,8 @@ type ticker struct {
 	rate                  tickRate
 	activeUntil, lastTick time.Duration
 	// lastHead is the end of the log at the last tick.
-	lastHead record.Position
-	// The log entry awaitedEntry has not been durable since awaitStart.
-	awaitedEntry             uint64
-	awaitStart, nextDiskHint time.Duration
-	// durableEntry has been the last durable entry since durableSince.
-	durableEntry uint64
-	durableSince time.Duration
+	lastHead     record.Position
+	nextDiskHint time.Duration
 }
 
 func (r *Replica) getTickInterval() time.Duration {
@@ -76,43 +71,30 @@ func (r *Replica) handleTick() {
 		t.rate, pullInterval = tickActive, r.config.ActivePullInterval
 	}
 	r.startTicker()
+	wasPaused := node.Disk.HandleTick(now, lateness)
 	if node.Ring == nil {
 		return
 	}
 
-	node.Peers.CheckPeers(now, lateness)
+	node.Peers.CheckPeers(now, lateness, node.Disk.GetVoteTime(now))
 	if slices.ContainsFunc(node.Ranges, (*role.Range).CanVote) {
 		node.Peers.ReportSuspects(now, r.config.Host.HandleSuspicion)
 	}
-	r.checkDisk(now, lateness)
+	r.checkDisk(now)
 	r.announceSpace()
 	r.checkVerification()
 	r.engine.HandleTick(now, pullInterval)
 	for _, state := range node.Ranges {
 		state.Barriers.CompleteBarriers()
 	}
-	r.voter.HandleTick(now, lateness)
+	r.voter.HandleTick(now, wasPaused)
 }
-
-// slowDiskFactor times the commit time of the fastest neighbor is the time after which a commit is overdue.
-const slowDiskFactor = 3
 
 // checkDisk reports this node to its clients while a commit is overdue. Such a node soon
 // takes no more values, and would look healthy to its views until they were stale.
-func (r *Replica) checkDisk(now, lateness time.Duration) {
-	t, store := &r.ticker, r.node.Store
-	t.awaitStart += lateness
-	t.durableSince += lateness
-	if entry := store.GetDurable().Entry; entry != t.durableEntry {
-		t.durableEntry, t.durableSince = entry, now
-	}
-	// An entry that nobody waits for is written up to two ticks later.
-	minWait := r.config.SuspicionTimeout + 2*r.config.TickInterval
-	switch {
-	case store.GetDurable().Entry >= t.awaitedEntry:
-		t.awaitedEntry, t.awaitStart = store.GetHead().Entry, now
-	case now-t.awaitStart >= max(minWait, slowDiskFactor*r.voter.GetNeighborCommitTime()) && now >= t.nextDiskHint:
-		t.nextDiskHint = now + r.config.IdlePullInterval
+func (r *Replica) checkDisk(now time.Duration) {
+	if now >= r.ticker.nextDiskHint && r.node.Disk.IsOverdue(now, r.voter.GetNeighborCommitTime()) {
+		r.ticker.nextDiskHint = now + r.config.IdlePullInterval
 		r.config.Host.HandleSuspicion(r.node.ID)
 	}
 }

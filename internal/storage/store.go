@@ -148,8 +148,11 @@ func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }
 // GetDiskLatency returns the time that the disk needs for a commit that meets no backlog.
 func (s *Store) GetDiskLatency() time.Duration { return s.log.GetDiskLatency() }
 
-// GetCommitTime returns GetDiskLatency, or the age of the oldest commit in flight if that is higher.
-func (s *Store) GetCommitTime() time.Duration { return s.log.GetCommitTime() }
+// GetOldestWait returns for how long the oldest commit that is not durable has been due, or zero.
+func (s *Store) GetOldestWait() time.Duration { return s.log.GetOldestWait() }
+
+// GetLastCommitTime returns when the last commit became durable.
+func (s *Store) GetLastCommitTime() time.Duration { return s.log.GetLastCommitTime() }
 
 // IsDamaged reports whether [Open] found corruption other than a torn tail. The
 // store then holds what could be salvaged, which may lack keys or include

@@ -5,15 +5,7 @@ import (
 	"time"
 )
 
-// A neighbor returns credit after its commit. So slow disks get Config.CreditBytes for each creditStep of their latency.
-const (
-	creditStep      = 100 * time.Millisecond
-	maxCreditFactor = 4
-)
-
-func (v *Voter) getCreditBytes() int {
-	return v.config.CreditBytes * int(min(1+v.store.GetDiskLatency()/creditStep, maxCreditFactor))
-}
+func (v *Voter) getCreditBytes() int { return v.config.CreditBytes * v.node.Disk.GetCreditFactor() }
 
 // HasLaggingVoter reports whether a neighbor that still answers has nearly used up its
 // credit. Past that it misses proposals, and must fetch them at a higher cost.
@@ -24,4 +16,4 @@ func (v *Voter) HasLaggingVoter() bool {
 }
 
 // GetDiskLatency returns the time that this node's disk needs for a commit that meets no backlog.
-func (v *Voter) GetDiskLatency() time.Duration { return v.store.GetDiskLatency() }
+func (v *Voter) GetDiskLatency() time.Duration { return v.node.Disk.GetLatency() }

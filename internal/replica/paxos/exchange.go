@@ -86,7 +86,7 @@ type syncPoint struct {
 // handleSync ends the oldest Sync.
 func (v *Voter) handleSync() {
 	synced, now := v.syncs.PopFront(), v.loop.Now()
-	v.commitTime.Add(now, v.limitSample(now-synced.start))
+	v.node.Disk.AddSync(now, now-synced.start)
 	v.scheduleFlush()
 	v.sendVotes(synced.voteCount)
 	v.handleDurable(synced.lastProposalID)
@@ -135,7 +135,7 @@ func (v *Voter) addOutgoingBytes(c *channel, size int) {
 
 func (v *Voter) sendExchange(c *channel) {
 	outgoing := &c.outgoing
-	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), max(v.getCommitTime(v.lastTick), v.limitSample(v.store.GetCommitTime()))
+	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), v.node.Disk.GetSyncTime(v.loop.Now())
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)

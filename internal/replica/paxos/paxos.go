@@ -90,8 +90,8 @@ type Voter struct {
 	isFlushScheduled            bool
 	flushCallback, syncCallback func()
 	// syncs holds each Sync that has not ended.
-	syncs                    deque.Deque[syncPoint]
-	commitTime, proposalTime latency.Peak
+	syncs        deque.Deque[syncPoint]
+	proposalTime latency.Peak
 	// lastTick is the time of the last call of HandleTick, and lastSave its value at the last saved write.
 	lastTick, lastSave time.Duration
 }
@@ -121,7 +121,7 @@ func New(config Config) *Voter {
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
 	}
-	v.commitTime.Window, v.proposalTime.Window = config.RequestTimeout, config.RequestTimeout
+	v.proposalTime.Window = config.RequestTimeout
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
 	v.loadWriterEpochs()
 	return v
@@ -182,12 +182,11 @@ func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
 	}
 }
 
-// HandleTick runs the timeouts of proposals and pending records. lateness is the time for which this process did not run.
-func (v *Voter) HandleTick(now, lateness time.Duration) {
+// HandleTick runs the timeouts of proposals and pending records. wasPaused says that the process has not run for a while.
+func (v *Voter) HandleTick(now time.Duration, wasPaused bool) {
 	v.lastTick = now
-	if lateness > v.config.RequestTimeout/4 {
+	if wasPaused {
 		// The samples measure the pause, not the disk or the network.
-		v.commitTime.Reset()
 		v.proposalTime.Reset()
 	}
 	v.advanceStages()

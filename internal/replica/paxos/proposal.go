@@ -291,7 +291,7 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	v.releaseStage(p.stage)
 	now := v.loop.Now()
 	if status == wire.StatusOK {
-		v.proposalTime.Add(now, v.limitSample(now-p.start))
+		v.proposalTime.Add(now, v.node.Disk.LimitSample(now-p.start))
 	}
 	if status == wire.StatusOK && p.Promise != 0 {
 		v.stats.Prepares++

@@ -8,17 +8,11 @@ import "time"
 const (
 	requestTimeoutFactor = 4
 	recoveryDelayFactor  = 2
-	// maxSampleFactor times RequestTimeout limits one sample.
-	maxSampleFactor = 2
 )
-
-func (v *Voter) limitSample(duration time.Duration) time.Duration {
-	return min(duration, maxSampleFactor*v.config.RequestTimeout)
-}
 
 // getStepTime returns the longest recent time of a commit or a proposal.
 func (v *Voter) getStepTime(now time.Duration) time.Duration {
-	return max(v.commitTime.Get(now), v.proposalTime.Get(now))
+	return max(v.node.Disk.GetFinishedSyncTime(now), v.proposalTime.Get(now))
 }
 
 // GetRequestTimeout returns the time after which a proposal or a barrier has no quorum.
@@ -26,23 +20,15 @@ func (v *Voter) GetRequestTimeout() time.Duration {
 	return max(v.config.RequestTimeout, requestTimeoutFactor*v.getStepTime(v.loop.Now()))
 }
 
-// getCommitTime returns the longest recent commit. One that is still running counts too, since a disk may have slowed down only now.
-func (v *Voter) getCommitTime(now time.Duration) time.Duration {
-	if v.syncs.Len() == 0 {
-		return v.commitTime.Get(now)
-	}
-	return max(v.commitTime.Get(now), v.limitSample(now-v.syncs.Front().start))
-}
-
 // getRecoveryDelay returns the age at which a pending record is overdue.
 func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
-	return max(v.config.RecoveryDelay, recoveryDelayFactor*max(v.getCommitTime(now), v.proposalTime.Get(now)))
+	return max(v.config.RecoveryDelay, recoveryDelayFactor*max(v.node.Disk.GetSyncTime(now), v.proposalTime.Get(now)))
 }
 
 // areDisksSlow reports whether recent commits of this node and of every neighbor took over RecoveryDelay.
 // A healthy origin is then silent for long enough to be suspected.
 func (v *Voter) areDisksSlow(now time.Duration) bool {
-	return min(v.commitTime.Get(now), v.GetNeighborCommitTime()) > v.config.RecoveryDelay
+	return min(v.node.Disk.GetFinishedSyncTime(now), v.GetNeighborCommitTime()) > v.config.RecoveryDelay
 }
 
 // GetNeighborCommitTime returns the longest recent commit of the neighbor whose disk is the fastest.

@@ -66,10 +66,9 @@ func (p *Peer) IsReachable() bool {
 func (s *Set) GetSuspicionCount() uint64 { return s.suspicionCount }
 
 // CheckPeers dials, suspects and disconnects neighbors. lateness is the time for
-// which this process did not run, and which says nothing about them.
-func (s *Set) CheckPeers(now, lateness time.Duration) {
-	// A vote waits for the commit that is in flight, and for its own.
-	s.diskAllowance = 2 * min(s.config.GetCommitTime(), s.config.RequestTimeout)
+// which this process did not run, and which says nothing about them. diskAllowance is the silence that a slow disk explains.
+func (s *Set) CheckPeers(now, lateness, diskAllowance time.Duration) {
+	s.diskAllowance = diskAllowance
 	for _, neighbor := range s.peers {
 		state := &neighbor.liveness
 		neighbor.checkProgress()

@@ -38,8 +38,6 @@ type Config struct {
 	RequestTimeout time.Duration
 	// RetryInterval separates repeated dials and hints.
 	RetryInterval time.Duration
-	// GetCommitTime returns the time that this node's disk takes for a commit.
-	GetCommitTime func() time.Duration
 }
 
 // Set is the neighbors of one node. It implements eventloop.Handler for their connections.
@@ -49,7 +47,7 @@ type Set struct {
 	self           ring.NodeID
 	peers          []*Peer
 	suspicionCount uint64
-	// diskAllowance is the silence that disks like this node's explain, as of the last CheckPeers.
+	// diskAllowance is that of the last CheckPeers.
 	diskAllowance time.Duration
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
+	"github.com/helmsgate/ringkv/internal/replica/disk"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -17,6 +18,7 @@ import (
 type Node struct {
 	Loop  eventloop.Loop
 	Store *storage.Store
+	Disk  *disk.Monitor
 	Peers *peer.Set
 	Clock barrier.Clock
 	// OnSaved reports a new saved record in a range where this node votes.

@@ -39,6 +39,8 @@ type frame struct {
 	lastEntry      uint64
 	// startTime is when the frame was opened, and later when its write began.
 	startTime time.Duration
+	// dueTime is when a Sync first asked for the frame, or when it was closed.
+	dueTime time.Duration
 	// backlogBytes is the size of the frames that were not durable when its write began, itself included.
 	backlogBytes int64
 	// err, isSealed and isWritten may be set off the loop, in frameWriting.
@@ -61,6 +63,7 @@ type durabilityWaiter struct {
 func (w *Writer) Sync(done func()) {
 	if w.open != nil {
 		w.isCommitRequested = true
+		w.markDue()
 		w.deferFlush()
 	}
 	if done != nil {
@@ -202,6 +205,7 @@ func (w *Writer) retireFrames() {
 		w.durableSequence, w.durableEntry = commit.header.Sequence, commit.lastEntry
 		w.queuedBytes -= commit.getBodyBytes()
 		w.counters.CommitCount++
+		w.lastCommitTime = w.executor.Loop.Now()
 		commit.image, commit.buffer, commit.operations = nil, nil, nil
 		if len(w.spareFrames) <= MaxFramesInFlight {
 			w.spareFrames = append(w.spareFrames, commit)

@@ -13,16 +13,26 @@ const (
 // GetDiskLatency returns the time that the disk needs for a commit that meets no backlog, or zero before the first.
 func (w *Writer) GetDiskLatency() time.Duration { return w.diskLatency }
 
-// GetCommitTime returns GetDiskLatency, or the age of the oldest commit in flight if that is higher.
-func (w *Writer) GetCommitTime() time.Duration {
-	if w.startedCount == 0 {
-		return w.diskLatency
+// GetOldestWait returns for how long the oldest commit that is not durable has been due, or zero.
+func (w *Writer) GetOldestWait() time.Duration {
+	if len(w.queue) == 0 {
+		return 0
 	}
-	return max(w.diskLatency, w.executor.Loop.Now()-w.queue[0].startTime)
+	return w.executor.Loop.Now() - w.queue[0].dueTime
 }
 
-// isDiskSlow reports whether flushes, not bandwidth, limit what the log stores.
-func (w *Writer) isDiskSlow() bool { return w.GetCommitTime() > slowCommitTime }
+// GetLastCommitTime returns when the last commit became durable.
+func (w *Writer) GetLastCommitTime() time.Duration { return w.lastCommitTime }
+
+// isDiskSlow reports whether small frames would limit what the log stores.
+func (w *Writer) isDiskSlow() bool { return max(w.diskLatency, w.GetOldestWait()) > slowCommitTime }
+
+// markDue notes that the open frame should be written.
+func (w *Writer) markDue() {
+	if w.open.dueTime == 0 {
+		w.open.dueTime = w.executor.Loop.Now()
+	}
+}
 
 func (w *Writer) recordLatency(commit *frame) {
 	latency := w.executor.Loop.Now() - commit.startTime

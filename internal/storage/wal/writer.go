@@ -61,8 +61,8 @@ type Writer struct {
 	directory *datadir.Directory
 	counters  Counters
 	tail      logTail
-	// diskLatency is the result of GetDiskLatency.
-	diskLatency time.Duration
+	// These are the results of GetDiskLatency and GetLastCommitTime.
+	diskLatency, lastCommitTime time.Duration
 
 	// requestedThrough is the last log segment that has a file or is waiting for one.
 	requestedThrough segment.ID
@@ -194,7 +194,7 @@ func (w *Writer) openFrame(minBytes int64) {
 	w.open.header = FrameHeader{Kind: FrameCommit, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
 	w.open.segment, w.open.operationStart, w.open.startTime = w.active, len(w.operations), w.executor.Loop.Now()
 	w.open.phase, w.open.isSealed, w.open.isWritten, w.open.image = frameOpen, false, false, w.tail.getLast()
-	w.open.image.lastSequence = w.lastSequence
+	w.open.image.lastSequence, w.open.dueTime = w.lastSequence, 0
 	w.setFlushTimer(w.config.FlushDelay)
 }
 
@@ -204,6 +204,7 @@ func (w *Writer) closeFrame() {
 	if closed == nil {
 		return
 	}
+	w.markDue()
 	closed.operations, closed.lastEntry = w.operations[closed.operationStart:], w.config.History.head
 	closed.phase, w.open, w.isCommitRequested = frameQueued, nil, false
 	w.queue = append(w.queue, closed)
