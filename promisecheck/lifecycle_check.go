@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -39,6 +40,13 @@ func isRegression(last, next call) bool {
 		last.State == ringkv.WriterAdopted && next.State != ringkv.WriterAdopted
 }
 
+// canHostHaveClosed reports whether an agent or library_host can have closed the writer of open by deadline, because its server had exited.
+// The agent lets a lease lapse instead.
+func canHostHaveClosed(h *history, open call, deadline time.Duration) bool {
+	canClose := strings.HasPrefix(open.Client, interfaceLibrary) || strings.HasPrefix(open.Client, interfaceAgent) && open.Lease == 0
+	return canClose && !slices.ContainsFunc(h.calls, func(c call) bool { return c.Client == open.Client && c.Kind == callOpen && c.Start > deadline })
+}
+
 // checkEventState checks that the State of event has a cause.
 func checkEventState(h *history, event call) {
 	open, isKnown := h.writers.opens[event.Target]
@@ -47,7 +55,7 @@ func checkEventState(h *history, event call) {
 	case ringkv.WriterAlive:
 		isLegal = event.IsAlive
 	case ringkv.WriterClosed:
-		isLegal = !isKnown || h.writers.hasCall(callInterrupt, event.Target, event.End)
+		isLegal = !isKnown || h.writers.hasCall(callInterrupt, event.Target, event.End) || canHostHaveClosed(h, open, event.End)
 	case ringkv.WriterLeaseLapsed:
 		isLegal = !isKnown || open.Lease != 0
 	case ringkv.WriterAdopted:
