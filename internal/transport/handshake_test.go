@@ -32,9 +32,11 @@ func TestPreambleOfAnotherRelease(t *testing.T) {
 	dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte("ringkv\x01\x00")), client)
 	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 3; upgrade the peer")
 
-	// The previous release.
-	network := NewNetwork(loop, Config{})
-	connection := dialAndSend(network, startRawServer(t, []byte("ringkv\x02\x00")), newRecordingHandler())
-	require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)
-	loop.Call(func() { require.EqualValues(t, 2, connection.(*Connection).GetFormatVersion()) })
+	// The previous release, and a later one that speaks versions 2 to 4.
+	for preamble, expected := range map[string]uint8{"ringkv\x02\x00": 2, "ringkv\x04\x20": 3} {
+		network := NewNetwork(loop, Config{})
+		connection := dialAndSend(network, startRawServer(t, []byte(preamble)), newRecordingHandler())
+		require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)
+		loop.Call(func() { require.Equal(t, expected, connection.(*Connection).GetFormatVersion()) })
+	}
 }

@@ -252,6 +252,7 @@ func (c *commit) removeMembers(w *Writer) (led []*keyQueue) {
 		queue := c.getQueue(w, index)
 		if queue.head == &c.members[index] {
 			led = append(led, queue)
+			queue.waitingLink.unlink()
 			d.schedule.setDeadline(queue, d.loop.Now())
 		}
 		queue.removeOperation(&c.members[index])

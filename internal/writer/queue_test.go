@@ -166,3 +166,23 @@ func TestCoalescedVersionIsOrderedWithRewrittenRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestCancelledCommitLeavesTheKeysThatWaitForAVoter(t *testing.T) {
+	c, w := startWriter(t)
+	for _, node := range c.nodes {
+		node.Kill()
+	}
+	c.world.RunFor(time.Second)
+	var result writer.Result
+	commit := &writer.Operation{Handler: writer.HandlerFunc(func(completed writer.Result) { result = completed })}
+	require.NoError(t, commit.SetMembers([]writer.Operation{{Key: "{a}1", Value: []byte("a")}, {Key: "{a}2", Value: []byte("b")}}))
+	w.Submit(commit)
+	c.world.RunFor(time.Second)
+	// The route resumes its waiting keys before the emptied queues advance.
+	c.client.After(0, func() {
+		c.dispatcher.HandleDisconnect(c.nodes[0].id)
+		w.Cancel(commit, session.ErrUnavailable)
+	})
+	c.world.RunFor(time.Second)
+	requireOnly(t, result.Err, session.ErrUnavailable)
+}
