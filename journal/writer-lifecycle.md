@@ -52,7 +52,13 @@ answers `IfEpoch` for an evicted name from its own node's table, exactly. An ado
 ## Mixed versions
 
 A replica of `64074c6` ignores unknown fields, so it would issue an epoch that newer replicas refuse, and the counters would part. The new rules for opens and evictions therefore start with an entry
-that the leader commits once every node speaks version 3. Confirmations need no such gate: an old replica that drops one behaves as before. An old node counts as having confirmed at once.
+that the leader commits once every node speaks version 3. An old node counts as having confirmed at once.
+
+I first thought that confirmations and the reason of an end need no such gate, since an old replica that drops them behaves as before. But it then writes a snapshot without them and is upgraded,
+and eviction reads both: the replicas would evict different names, and then issue different epochs. So a close counts as a lapse until that entry, the leader proposes it only while no fence is unconfirmed,
+and it clears the unconfirmed marks of every replica. Marking every name as unconfirmed instead would have fenced the predecessor of each failed open, and reported dead writers as alive.
+
+Afterwards the replicas ignore one that was downgraded. I also considered a snapshot that the old release cannot read, but it discards such a replica, so a full rollback would lose the controller.
 
 ## Many adoptions
 

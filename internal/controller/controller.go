@@ -327,6 +327,9 @@ func (c *Controller) handleEnvelope(connection eventloop.Connection, envelope *w
 		connection.Close()
 		return
 	}
+	if c.isDowngraded(connection) {
+		return
+	}
 	if c.replica == nil {
 		header := c.newRaftHeader(envelope.ClusterID, placement.GetGroup(c.getRingVersion()))
 		checkInvariant(c.startReplica(newRaftStorage(c.config.Store, header), nil, false))

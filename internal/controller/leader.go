@@ -125,6 +125,7 @@ func (l *leader) handleApplied(change *entry, previous *placement.Placement, rep
 		delete(l.proposals, change.ID)
 		done(reply)
 	}
+	l.raiseFormatVersion()
 }
 
 // handleRingChange sends a new ring at once to the nodes that it concerns. The others
@@ -187,23 +188,9 @@ func (l *leader) handleTick() {
 	}
 	l.savePositions()
 	l.fences.scheduleStep()
-	l.raiseFormatVersion()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()
-	}
-}
-
-// raiseFormatVersion commits wire.FormatVersion once every replica, and every other node that may be running, speaks it.
-func (l *leader) raiseFormatVersion() {
-	isOutdated := func(node ring.Node) bool {
-		if open := l.getRecord(node.ID).session; open != nil {
-			return open.connection.GetFormatVersion() < wire.FormatVersion
-		}
-		return node.State.IsRunning() || slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == node.ID })
-	}
-	if l.replica.state.FormatVersion < wire.FormatVersion && l.membership != membershipPending && !slices.ContainsFunc(l.getRing().Nodes, isOutdated) {
-		l.propose(entry{FormatVersion: wire.FormatVersion}, func(wire.CommandReply) {})
 	}
 }
 

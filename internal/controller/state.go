@@ -43,7 +43,7 @@ type entry struct {
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
 	Writer    *writerChange                `json:"Writer,omitempty"`
 	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
-	// EndedWriters were closed if IsClose or if they have no lease. Otherwise it has lapsed.
+	// EndedWriters were closed if they have no lease or, from format version 3, if IsClose. Otherwise the lease has lapsed.
 	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
 	IsClose      bool           `json:"IsClose,omitempty"`
 	// ConfirmedFences are stored by a quorum of every range.
@@ -108,7 +108,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	for _, writer := range change.EndedWriters {
-		s.applyEpochEnd(writer, change.IsClose)
+		s.applyEpochEnd(writer, change.IsClose && s.FormatVersion >= 3)
 	}
 	for _, fence := range change.ConfirmedFences {
 		s.applyConfirmedFence(fence)
@@ -116,7 +116,9 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	if change.Restoration != nil {
 		s.applyLeaseRestoration(change.Restoration)
 	}
-	s.FormatVersion = max(s.FormatVersion, change.FormatVersion)
+	if change.FormatVersion > s.FormatVersion {
+		s.applyFormatVersion(change.FormatVersion)
+	}
 	if change.Adoption != nil {
 		return s.applyAdoption(change.Adoption), nil
 	}

@@ -1,7 +1,10 @@
 package controller
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -146,4 +149,57 @@ func TestGuardAppliesOnlyOnceEveryReplicaIsUpgraded(t *testing.T) {
 	outdated.start()
 	c.waitUntilHealthy(10 * time.Second)
 	require.Equal(t, wire.StatusPreempted, c.runCommand(staleOpen).Status)
+}
+
+// dropNewFields returns what a replica of format version 2 decodes of value.
+func dropNewFields[T any](t *testing.T, value *T) *T {
+	newFields := regexp.MustCompile(`,"(IsClose|Unfenced)":\w+`)
+	var decoded T
+	require.NoError(t, json.Unmarshal(newFields.ReplaceAll(encodeJSON(value), nil), &decoded))
+	return &decoded
+}
+
+// The last replica to be upgraded starts from a snapshot of the old release. A table that differed would evict other names, and then issue other epochs.
+func TestReplicasAgreeOnceTheFormatVersionIsRaised(t *testing.T) {
+	early, late := newState(nil), newState(nil)
+	for _, change := range []*entry{
+		{Writer: &writerChange{Name: "leased", LeaseMilliseconds: 1}},
+		{EndedWriters: []storedWriter{{Name: "leased", Epoch: 1}}, IsClose: true},
+		{Writer: &writerChange{Name: "unleased"}},
+		{EndedWriters: []storedWriter{{Name: "unleased", Epoch: 2}}, IsClose: true},
+	} {
+		_, earlyError := early.applyEntry(change)
+		_, lateError := late.applyEntry(dropNewFields(t, change))
+		require.NoError(t, errors.Join(earlyError, lateError))
+	}
+	late = dropNewFields(t, late)
+	for _, replica := range []*state{early, late} {
+		_, err := replica.applyEntry(&entry{FormatVersion: wire.FormatVersion})
+		require.NoError(t, err)
+	}
+	require.Equal(t, early.Writers, late.Writers)
+}
+
+func TestDowngradedReplicaCannotLead(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	followers := c.listFollowers()
+	downgraded, behind := followers[0], followers[1]
+	behind.crash()
+	c.openWriter("zone")
+	leader := c.getLeader()
+	downgraded.crash()
+	downgraded.start()
+	downgraded.process.FormatVersion = wire.MinFormatVersion
+	c.world.RunFor(5 * time.Second)
+	// Of these two, only the downgraded replica has a log that can win an election.
+	leader.crash()
+	behind.isDiskTrusted = true
+	behind.start()
+	c.world.RunFor(10 * time.Second)
+	require.False(t, downgraded.controller.GetStats().IsLeader)
+
+	downgraded.crash()
+	downgraded.start()
+	leader.start()
+	c.waitUntilHealthy(30 * time.Second)
 }
