@@ -180,13 +180,24 @@ func testScanMemory(t *testing.T, config agent.Config) {
 	requireErrorCode(t, owner, "ERR", "RKV.OWNED", cursors[0])
 	require.NoError(t, owner.Do(t.Context(), "RKV.OWNED", cursors[1]).Err())
 
-	// The error has the size that the view reached. One update holds all of a range's values.
+	// The error has the size that the view reached. One update holds all of a range's values, and those of commits are staged.
 	config.MaxBytes = valueBytes
-	var reachedBytes int
-	err = connectRedis(t, redis.Options{Addr: startAgent(t, config)}).Do(t.Context(), "RKV.WATCH", "sparse/").Err()
-	_, scanError := fmt.Sscanf(fmt.Sprint(err), `OVERLOADED watch prefix "sparse/": view is full: %d bytes`, &reachedBytes)
-	require.NoError(t, scanError, "got %v", err)
-	require.Less(t, reachedBytes, keyCount*valueBytes/2)
+	writer = openWriter(t, config.Client, "tagged")
+	for index := range keyCount {
+		var batch ringkv.Batch
+		batch.Put(fmt.Sprint("{sparse}/", index), []byte(strings.Repeat("x", valueBytes-1024)))
+		batch.Put("{sparse}/index", nil)
+		require.NoError(t, writer.Commit(t.Context(), &batch))
+	}
+	for _, prefix := range []string{"sparse/", "{sparse}/"} {
+		var reachedBytes int
+		limited := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+		err = limited.Do(t.Context(), "RKV.WATCH", prefix).Err()
+		_, scanError := fmt.Sscanf(fmt.Sprint(err), `OVERLOADED watch prefix "`+prefix+`": view is full: %d bytes`, &reachedBytes)
+		require.NoError(t, scanError, "got %v", err)
+		require.Less(t, reachedBytes, keyCount*valueBytes/2, prefix)
+		require.NoError(t, limited.Get(t.Context(), prefix+"0").Err())
+	}
 }
 
 // testReplyMemory has one client leave a large reply unread, while others read.

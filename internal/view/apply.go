@@ -2,6 +2,7 @@ package view
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,11 +81,21 @@ const maxUncheckedExpansion = 16
 func (v *View) SetExpansionLimit(maxBytes int64) { v.maxExpansionBytes = maxBytes }
 
 func (v *View) refusesExpansion(saved *record.Record) bool {
-	if v.maxExpansionBytes == 0 || v.GetBytes() <= v.maxExpansionBytes || len(saved.Value) == 0 {
+	if v.maxExpansionBytes == 0 || len(saved.Value) == 0 {
 		return false
 	}
-	length, _ := record.GetValueLength(saved.Header, saved.Value)
-	return length > maxUncheckedExpansion*len(saved.Value)
+	if length, _ := record.GetValueLength(saved.Header, saved.Value); length <= maxUncheckedExpansion*len(saved.Value) {
+		return false
+	}
+	// Staged records go with the stream. Unless a watch fails for them, the next stream would fail again.
+	size := v.GetBytes()
+	if slices.ContainsFunc(v.waiters, func(waiting *waiter) bool { return waiting.canOverflow }) {
+		size = v.getProjectedBytes()
+	}
+	if size > v.maxExpansionBytes {
+		v.refusedBytes = size
+	}
+	return size > v.maxExpansionBytes
 }
 
 // applyRecord applies the record that the source had when its stream was at startedRequest.

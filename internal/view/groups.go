@@ -61,6 +61,8 @@ type stage struct {
 	stagedIndexes map[string]int
 	// The records wait for the verifications up to lastBlockingID, whose keys may be behind them.
 	lastBlockingID uint64
+	// stagedBytes is about what the publication will add to a view that has Options.MaxBytes.
+	stagedBytes int64
 }
 
 // mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
@@ -117,11 +119,21 @@ func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedReq
 			p.stagedIndexes = map[string]int{}
 		}
 		p.stagedIndexes[staged.Key], p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, staged)
+		p.countStagedBytes(decoded)
 	case decoded == nil || startedRequest >= p.stagedRecords[index].startedRequest && saved.Version.Compare(p.stagedRecords[index].Version) >= 0:
 		// Otherwise a later record has overtaken this large one.
 		p.stagedRecords[index] = staged
 	}
 	return nil
+}
+
+func (p *partition) countStagedBytes(staged *entry) {
+	if staged != nil && p.view.options.MaxBytes > 0 {
+		p.stagedBytes += staged.getBytes()
+		if replaced := p.view.table.lookUp(staged.getKey()).entry; replaced != nil {
+			p.stagedBytes -= replaced.getBytes()
+		}
+	}
 }
 
 // publishGroups applies the staged records, unless a readable key may be behind them.
@@ -156,6 +168,7 @@ func (p *partition) publishGroups() {
 	})
 	clear(p.stagedRecords)
 	clear(p.stagedIndexes)
+	p.stagedBytes = 0
 	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
 		p.stagedRecords, p.stagedIndexes = nil, nil
 	}

@@ -68,6 +68,8 @@ type View struct {
 	tickTime, tickInterval time.Duration
 	// maxExpansionBytes is zero until SetExpansionLimit.
 	maxExpansionBytes int64
+	// refusedBytes is the size at which a stream failed for that limit, until checkWaiters has seen it.
+	refusedBytes int64
 	// commitWaiterCount counts the waiters of awaitCommit.
 	commitWaiterCount int
 	// sendTask sends queued requests, and completes waiters.
