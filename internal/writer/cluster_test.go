@@ -42,7 +42,6 @@ type scriptedCluster struct {
 	// intercept, if it returns true, handles a message in place of the node.
 	intercept func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool
 
-	client     *simnet.Process
 	session    *session.Session
 	dispatcher *writer.Dispatcher
 }
@@ -82,7 +81,6 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 		c.ring.Nodes = append(c.ring.Nodes, ring.Node{ID: id, Address: address, State: ring.NodeUp, DiskID: uint64(id)})
 	}
 	client := c.world.StartProcess("client")
-	c.client = client
 	c.session = session.New(session.Config{Loop: client, Network: client, Addresses: []string{"node1:7000"}})
 	config.Loop, config.Session = client, c.session
 	c.dispatcher = writer.NewDispatcher(config)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -168,21 +169,27 @@ func TestCoalescedVersionIsOrderedWithRewrittenRecords(t *testing.T) {
 }
 
 func TestCancelledCommitLeavesTheKeysThatWaitForAVoter(t *testing.T) {
-	c, w := startWriter(t)
-	for _, node := range c.nodes {
-		node.Kill()
+	c := newScriptedCluster(t, writer.Config{MaxWindow: wire.GetRequestCost(0)})
+	w := c.openWriter("zone", writer.Options{})
+	require.NoError(t, c.run(w, "put k a").Err)
+	var refusePrepare func()
+	c.intercept = func(node *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		prepare, isPrepare := message.(*wire.Prepare)
+		if isPrepare {
+			reply := &wire.PrepareReply{RequestID: prepare.RequestID, Status: wire.StatusUnavailable}
+			refusePrepare = func() { c.dispatcher.HandleMessage(node.id, reply) }
+		}
+		return isPrepare
 	}
-	c.world.RunFor(time.Second)
+	// These fill the window of every node.
+	c.submitPuts(w, len(c.nodes), "a")
+	c.world.RunFor(time.Millisecond)
 	var result writer.Result
 	commit := &writer.Operation{Handler: writer.HandlerFunc(func(completed writer.Result) { result = completed })}
 	require.NoError(t, commit.SetMembers([]writer.Operation{{Key: "{a}1", Value: []byte("a")}, {Key: "{a}2", Value: []byte("b")}}))
 	w.Submit(commit)
-	c.world.RunFor(time.Second)
-	// The route resumes its waiting keys before the emptied queues advance.
-	c.client.After(0, func() {
-		c.dispatcher.HandleDisconnect(c.nodes[0].id)
-		w.Cancel(commit, session.ErrUnavailable)
-	})
-	c.world.RunFor(time.Second)
+	w.Cancel(commit, session.ErrUnavailable)
+	// A reply resumes the waiting keys before the emptied queues advance.
+	refusePrepare()
 	requireOnly(t, result.Err, session.ErrUnavailable)
 }
