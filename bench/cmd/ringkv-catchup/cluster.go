@@ -62,7 +62,7 @@ func (c *cluster) start(ctx context.Context) error {
 	c.group = server.NewGroup(server.GroupConfig{Directory: directory})
 	for index := range ring.ReplicaCount {
 		node, err := c.group.AddNode(2)
-		if err == nil && index < sourceCount && c.sourceDirectory != "" {
+		if err == nil && (index < sourceCount || c.addsReceiver) && c.sourceDirectory != "" {
 			node.DataDirectory, err = c.makeDirectory(c.sourceDirectory)
 		}
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -18,7 +19,7 @@ import (
 type options struct {
 	binary, directory, sourceDirectory, profileDirectory string
 	keyCount, valueBytes                                 int
-	printsTimeline                                       bool
+	printsTimeline, addsReceiver                         bool
 	writeRate, writeBytes                                int
 }
 
@@ -37,7 +38,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "ringkv", "the ringkv command")
 	flag.StringVar(&o.directory, "dir", os.TempDir(), "parent of the data directories")
-	flag.StringVar(&o.sourceDirectory, "source-dir", "", "parent of the first two nodes' data directories, such as /dev/shm (default -dir)")
+	flag.StringVar(&o.sourceDirectory, "source-dir", "", "parent of the data directories of all nodes but the receiver, such as /dev/shm (default -dir)")
 	flag.StringVar(&o.profileDirectory, "profile-dir", "", "write a CPU profile of the first 3 s of each node in the last timed step there")
 	flag.IntVar(&o.keyCount, "keys", 1_000_000, "number of keys")
 	flag.IntVar(&o.valueBytes, "value-bytes", 300, "size of each key's incompressible value")
@@ -60,6 +61,7 @@ func runSteps(ctx context.Context, o options, names []string) (err error) {
 			return fmt.Errorf("-steps has the unknown step %q", name)
 		}
 	}
+	o.addsReceiver = slices.Contains(names, "handoff")
 	c := &cluster{options: o}
 	defer func() { err = errors.Join(err, c.close()) }()
 	if err := c.start(ctx); err != nil {
