@@ -98,8 +98,8 @@ type Progress struct {
 
 // Handler receives the events of a connection, on the loop.
 type Handler interface {
-	// HandleMessage takes ownership of message and of the memory it refers to, except for a wire.Write
-	// or a wire.Exchange. Those are valid only during the call, unless they pass through wire.Retain.
+	// HandleMessage takes ownership of message and of the memory it refers to, except for a wire.Write,
+	// a wire.Exchange or a wire.TransferReply. Those are valid only during the call, unless they pass through wire.Retain.
 	HandleMessage(connection Connection, message wire.Message)
 	// HandleClose reports that the connection failed or that the peer closed it.
 	HandleClose(connection Connection, cause error)

@@ -25,6 +25,7 @@ type FileScan struct {
 type chunkMemory struct {
 	records []record.Record
 	reads   []segment.Read
+	values  []byte
 }
 
 // ChunkRequest asks a [FileScan] for its next records.
@@ -101,7 +102,8 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 	})
 	c.keyBytes = keys.Len()
 	chunk.Next, chunk.IsEnd = c.order.position, c.order.isAtEnd()
-	s.borrowReads(reads, func() {
+	values := segment.AssignBuffer(reads, memory.values)
+	s.readInFileOrder(reads, func() {
 		for position := range reads {
 			if read := &reads[position]; read.Err == nil {
 				chunk.Records[read.RecordIndex].Value = read.Value
@@ -113,19 +115,15 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 		}
 		clear(chunk.Records)
 		clear(reads)
-		c.spares = append(c.spares, chunkMemory{chunk.Records, reads})
+		c.spares = append(c.spares, chunkMemory{chunk.Records, reads, values})
 	})
 }
 
-// borrowReads completes reads, which are about in file order, with memory that is valid until done returns.
-func (s *Store) borrowReads(reads []segment.Read, done func()) {
-	buffer := s.reader.AssignBuffer(reads)
+// readInFileOrder completes reads, which are about in file order, and then runs done.
+func (s *Store) readInFileOrder(reads []segment.Read, done func()) {
 	jobCount := 1
 	if last := len(reads) - 1; last > 0 && reads[last].Location-reads[0].Location > sparseSpanBytes {
 		jobCount = sparseJobCount
 	}
-	s.reader.ReadValues(reads, jobCount, func() {
-		done()
-		s.reader.ReleaseBuffer(buffer)
-	})
+	s.reader.ReadValues(reads, jobCount, done)
 }

@@ -98,7 +98,9 @@ func (c *scrubber) startSteps() {
 func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
 	s := c.store
 	c.stepCount++
-	s.borrowReads(reads, func() {
+	buffer := s.reader.AssignBuffer(reads)
+	s.readInFileOrder(reads, func() {
+		s.reader.ReleaseBuffer(buffer)
 		c.corruptKeys = append(c.corruptKeys, s.reportCorruptValues(reads)...)
 		s.executor.RunAfter(delay, func() {
 			c.stepCount--

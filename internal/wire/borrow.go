@@ -8,8 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// A [Write] and an [Exchange] carry nearly all of a node's bytes, so their handlers only borrow them. The message
-// itself, the Proposals and Votes of an Exchange, and the Value of a Record in either are reused when the handler
+// A [Write], an [Exchange] and a [TransferReply] carry nearly all of a node's bytes, so their handlers only borrow them.
+// The message itself, its Proposals, Votes or Records, and the Value of each Record are reused when the handler
 // returns. Strings, Members and whatever a pointer in the message refers to are never reused.
 
 // keySlabBytes is small, because one key that is kept keeps its whole slab.
@@ -19,11 +19,14 @@ const keySlabBytes = 512
 type borrowedMessages struct {
 	write    Write
 	exchange Exchange
+	transfer TransferReply
+	// valueLengths has an element for each of the Records of transfer.
+	valueLengths []uint32
 	// keySlab is the unused end of the allocation that the last keys share.
 	keySlab []byte
 }
 
-// DecodeBorrowed is Decode, except that a [Write] or an [Exchange] is valid only as long as data, and until the next call.
+// DecodeBorrowed is Decode, except that a borrowed message is valid only as long as data, and until the next call.
 func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
 	if c.borrowed == nil {
 		c.borrowed = new(borrowedMessages)
@@ -36,6 +39,9 @@ func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
 		clear(b.exchange.Proposals)
 		clear(b.exchange.Votes)
 		b.exchange, message = Exchange{Proposals: b.exchange.Proposals[:0], Votes: b.exchange.Votes[:0]}, &b.exchange
+	case len(data) > 0 && Kind(data[0]) == b.transfer.Kind():
+		clear(b.transfer.Records)
+		b.transfer, message = TransferReply{Records: b.transfer.Records[:0]}, &b.transfer
 	default:
 		return c.Decode(data)
 	}
@@ -54,6 +60,12 @@ func Retain[M Message](message M) M {
 		clone.Proposals, clone.Votes, retained = slices.Clone(clone.Proposals), slices.Clone(clone.Votes), &clone
 		for index := range clone.Proposals {
 			clone.Proposals[index].Record.Value = bytes.Clone(clone.Proposals[index].Record.Value)
+		}
+	case *TransferReply:
+		clone := *borrowed
+		clone.Records, retained = slices.Clone(clone.Records), &clone
+		for index := range clone.Records {
+			clone.Records[index].Value = bytes.Clone(clone.Records[index].Value)
 		}
 	}
 	return retained.(M)

@@ -1,9 +1,9 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
@@ -52,25 +52,8 @@ type TransferReply struct {
 	IsEnd bool
 	// EntriesPerSecond and BytesPerSecond are the recent growth of the source's log in this range.
 	EntriesPerSecond, BytesPerSecond int64
-	// Records lack the values that the source cannot read. Decoded values lie in memory.
+	// Records lack the values that the source cannot read.
 	Records []record.Record
-	memory  *transferMemory
-}
-
-// transferMemory backs one decoded TransferReply. New memory for each would cost a third of the receiver's time, in page faults.
-type transferMemory struct {
-	values  []byte
-	records []record.Record
-}
-
-var transferMemories = sync.Pool{New: func() any { return new(transferMemory) }}
-
-// Release lets a later reply reuse the memory of Records and their values. The call is optional.
-func (m *TransferReply) Release() {
-	if m.memory != nil {
-		transferMemories.Put(m.memory)
-		m.memory, m.Records = nil, nil
-	}
 }
 
 // Transcode implements Message. All keys come first, then all headers, then all values, so that decoding reads no value.
@@ -109,27 +92,34 @@ func (m *TransferReply) encodeRecords(c *Codec) {
 func (m *TransferReply) decodeRecords(c *Codec) {
 	var keys string
 	c.String(&keys)
-	memory := transferMemories.Get().(*transferMemory)
-	// The rest of the message bounds the values, so the records can refer to them before they are copied.
-	memory.records, memory.values = memory.records[:0], slices.Grow(memory.values[:0], len(c.buffer))
+	var valueLengths []uint32
+	if c.isBorrowing {
+		valueLengths = c.borrowed.valueLengths[:0]
+	}
+	valueBytes := 0
 	for count := c.takeVarint(); count > 0 && c.err == nil; count-- {
-		keyLength, valueLength, start := c.takeVarint(), c.takeVarint(), len(memory.values)
-		if keyLength > uint64(min(len(keys), record.MaxKeyBytes)) || valueLength > uint64(cap(memory.values)-start) || len(memory.records) == MaxListLength {
-			c.Fail("record %d has a key of %d bytes and a value of %d, which exceed the message or a limit", len(memory.records), keyLength, valueLength)
+		keyLength, valueLength := c.takeVarint(), c.takeVarint()
+		if keyLength > uint64(min(len(keys), record.MaxKeyBytes)) || valueLength > uint64(len(c.buffer)) || len(m.Records) == MaxListLength {
+			c.Fail("record %d has a key of %d bytes and a value of %d, which exceed the message or a limit", len(m.Records), keyLength, valueLength)
 			return
 		}
-		memory.records = append(memory.records, record.Record{Key: keys[:keyLength]})
-		decoded := &memory.records[len(memory.records)-1]
-		c.Header(&decoded.Header)
-		if keys, memory.values = keys[keyLength:], memory.values[:start+int(valueLength)]; valueLength > 0 {
-			decoded.Value = slices.Clip(memory.values[start:])
-		}
+		m.Records = append(m.Records, record.Record{Key: keys[:keyLength]})
+		c.Header(&m.Records[len(m.Records)-1].Header)
+		keys, valueLengths, valueBytes = keys[keyLength:], append(valueLengths, uint32(valueLength)), valueBytes+int(valueLength)
 	}
 	values := c.takeBytes(c.takeVarint())
-	if len(values) != len(memory.values) || keys != "" {
-		c.Fail("the records leave %d key bytes unused, and have %d of %d value bytes", len(keys), len(memory.values), len(values))
+	if len(values) != valueBytes || keys != "" {
+		c.Fail("the records leave %d key bytes unused, and have %d of %d value bytes", len(keys), valueBytes, len(values))
+		return
 	}
-	if copy(memory.values, values); len(memory.records) > 0 {
-		m.memory, m.Records = memory, memory.records
+	if c.isBorrowing {
+		c.borrowed.valueLengths = valueLengths
+	} else {
+		values = bytes.Clone(values)
+	}
+	for index, length := range valueLengths {
+		if length > 0 {
+			m.Records[index].Value, values = values[:length:length], values[length:]
+		}
 	}
 }

@@ -185,7 +185,6 @@ func (e *Engine) requestChunk(s *stream, keyCount, valueBytes int) {
 			t.writeRate = float64(reply.EntriesPerSecond*entryCostBytes + reply.BytesPerSecond)
 			cost = e.storeChunk(s, reply.Records, request.OmitsValues)
 		}
-		e.store.Sync(reply.Release)
 		for t.chunks.Len() > 0 && t.chunks.Front().isAnswered {
 			switch answered := t.chunks.PopFront(); {
 			case t.state != scanOpen:

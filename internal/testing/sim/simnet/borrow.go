@@ -18,5 +18,10 @@ func overwriteBorrowed(message wire.Message) {
 		clear(handled.Proposals)
 		clear(handled.Votes)
 		*handled = wire.Exchange{}
+	case *wire.TransferReply:
+		for index := range handled.Records {
+			invariant.Overwrite(handled.Records[index].Value)
+		}
+		clear(handled.Records)
 	}
 }
