@@ -19,15 +19,21 @@ const (
 
 // AppendPromise raises the promise of key to generation, and reports whether it was lower.
 func (s *Store) AppendPromise(key string, generation uint64) bool {
+	_, isAppended := s.AppendPromiseAt(0, key, generation)
+	return isAppended
+}
+
+// AppendPromiseAt is [Store.AppendPromise] with a handle of key. It returns the current handle.
+func (s *Store) AppendPromiseAt(handle Handle, key string, generation uint64) (Handle, bool) {
 	var lookup index.Lookup
-	s.index.FindKey(key, &lookup)
+	s.index.FindKeyAt(handle, key, &lookup)
 	if generation <= lookup.State.Promise {
-		return false
+		return lookup.ID, false
 	}
 	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
 	change.State.Promise = generation
 	s.changeKey(&lookup, &change, appendedValue{})
-	return true
+	return lookup.ID, true
 }
 
 // AppendPending adds a pending record, unless it is held or not newer than the

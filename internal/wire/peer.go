@@ -54,7 +54,8 @@ func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer
 // Proposal is a log entry that the sender originated.
 type Proposal struct {
 	ID uint64
-	// PreviousID is, in phase 2, the ID of the origin's last earlier record in the range epoch, or zero.
+	// PreviousID is the ID of the origin's last earlier record or promise in the range epoch, or zero. A query has
+	// none. An origin of format version 2 counts only records.
 	PreviousID uint64
 	RangeEpoch uint64
 	// Proposer is zero for a voter's own recovery.

@@ -105,16 +105,26 @@ func (e *Engine) loadProgress() progress {
 // neighbors once they are durable.
 func (e *Engine) SaveProgress() {
 	var voterRanges []*rangeState
-	var streams []*stream
-	var cursors []record.Position
+	var updates []func()
 	for _, state := range e.ranges {
 		if !state.IsVoter {
 			continue
 		}
 		voterRanges = append(voterRanges, state)
 		for _, s := range state.streams {
-			if s.isComplete() && s.heldCursor != s.cursor {
-				streams, cursors = append(streams, s), append(cursors, s.cursor)
+			if !s.isComplete() {
+				continue
+			}
+			cursor, settled := s.cursor, s.settledCursor
+			if state.Barriers.GetStart().Sequence > s.settlingStart.Sequence {
+				settled, s.settlingCursor, s.settlingStart = s.settlingCursor, cursor, e.node.Clock.TakeTimestamp()
+			}
+			if resyncCount := state.resyncCount; s.heldCursor != cursor || s.settledCursor != settled {
+				updates = append(updates, func() {
+					if s.heldCursor = cursor; state.resyncCount == resyncCount && settled.Entry >= s.settledCursor.Entry {
+						s.settledCursor = settled
+					}
+				})
 			}
 		}
 	}
@@ -126,11 +136,7 @@ func (e *Engine) SaveProgress() {
 		e.savedProgress = encoded
 		e.store.PutMetadata(progressMetadataName, encoded)
 	}
-	if len(streams) > 0 {
-		e.store.Sync(func() {
-			for index, s := range streams {
-				s.heldCursor = cursors[index]
-			}
-		})
+	for _, update := range updates {
+		e.store.Sync(update)
 	}
 }

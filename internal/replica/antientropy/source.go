@@ -110,13 +110,13 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	}
 	reply.IsAtEnd = true
 	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
-	keyLimit := e.config.BatchKeyCount << page.doublingCount
+	keyLimit, isHeldSettled := e.config.BatchKeyCount<<page.doublingCount, neighbor.Link.GetFormatVersion() >= 3
 	// The reply is encoded before the next one is built.
 	listedKeys := e.listedKeys
 	clear(listedKeys)
 	reply.States = e.listedStates[:0]
 	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
-		if e.config.WritePath.IsCoveredBy(entry, pull.HeldRuns) || listedKeys[key] {
+		if e.config.WritePath.IsCoveredBy(entry, pull.HeldRuns, isHeldSettled) || listedKeys[key] {
 			return true
 		}
 		if len(reply.States) == keyLimit {

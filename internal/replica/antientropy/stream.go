@@ -44,6 +44,9 @@ type stream struct {
 	cursor record.Position
 	// heldCursor is a past complete cursor whose changes are durable here.
 	heldCursor record.Position
+	// settledCursor is one whose pending records are also settled, durably. settlingCursor follows it once a barrier after settlingStart has completed.
+	settledCursor, settlingCursor record.Position
+	settlingStart                 barrier.Timestamp
 	// resync is set in phaseResyncing and phaseComparing.
 	resync *resync.Follower
 	// transfer is set in phaseTransferring. lastTransfer is the last one since the cursor was lost.
@@ -176,7 +179,7 @@ func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
 	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
-	pull := &wire.Pull{After: s.cursor, Held: s.heldCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
+	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
 	startBatch(e, s, pull, func(reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsAtEnd || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
@@ -221,6 +224,7 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 	s.timers.end, s.timers.isDone = 0, false
 	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
 	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
+	s.settledCursor, s.settlingCursor = record.Position{}, record.Position{}
 	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil
 	if !s.state.IsVoter {
 		s.state.isCaughtUp, s.state.translatedCursors, s.fullPull = false, nil, barrier.Timestamp{}

@@ -15,8 +15,7 @@ type appendedRecord struct {
 	// state is the range in which the record is number trackedNumber of Barriers. It is nil if the store held the record already.
 	state         *rangeState
 	trackedNumber int
-	// source is zero for a tombstone.
-	source proposalSource
+	source        proposalSource
 	// isGrouped marks a result of appendGrouped, which has only a key, a version and a slot.
 	isGrouped bool
 }
@@ -26,10 +25,8 @@ func (v *Voter) appendPending(state *rangeState, handle storage.Handle, slot rin
 	if pending.Grouped {
 		return v.appendGrouped(state, slot, pending)
 	}
-	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: slot}
-	if !pending.Deleted {
-		appended.source = source
-	}
+	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: slot, source: source}
+	appended.source.isTombstone = pending.Deleted
 	var isNew bool
 	appended.handle, isNew = v.store.AppendPendingAt(handle, *pending)
 	if isNew {

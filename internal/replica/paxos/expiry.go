@@ -23,7 +23,9 @@ const (
 	maxOpenExpiries = 1 << 14
 	// backlogExpiriesPerSecond is a voter's rate beside one expiry for each TTL that begins: three voters delete a million keys in 9 s.
 	// A step starts from minBacklogStep to maxBacklogStep of those.
-	backlogExpiriesPerSecond, minBacklogStep, maxBacklogStep = 40_000, 16, 384
+	backlogExpiriesPerSecond, minBacklogStep, maxBacklogStep = 40_000, 16, 256
+	// minBacklogWindow covers the cycles that the two phases spend in busy loops.
+	minBacklogWindow = 640
 	// maxClaimedKeys outlasts a pass at the highest rate. Ephemeral keys may take as much again.
 	maxClaimedKeys = 1 << 16
 	// A step examines an eightieth of all timers, or at least minStepTimers.
@@ -66,6 +68,9 @@ func (v *Voter) expireKeys(now time.Duration) {
 		v.startPass(now)
 	}
 	if x.end > 0 {
+		for _, state := range v.ranges {
+			v.rankVoter(state)
+		}
 		// The delay covers the time from a voter's save to the writer's acknowledgement.
 		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFullyFenced, v.claimKey)
 	}
@@ -89,7 +94,7 @@ func (v *Voter) countBacklogExpiries(elapsed time.Duration) int {
 		}
 	}
 	// Each phase waits for the running sync, and for its own.
-	window := maxBacklogStep + int(2*(2*v.GetDiskLatency()+roundTrip).Seconds()*backlogExpiriesPerSecond)
+	window := minBacklogWindow + int(2*(2*v.GetDiskLatency()+roundTrip).Seconds()*backlogExpiriesPerSecond)
 	return max(minBacklogStep, min(int(elapsed.Seconds()*backlogExpiriesPerSecond), maxBacklogStep, window-openCount))
 }
 
@@ -131,21 +136,24 @@ func (v *Voter) claimKey(due storage.DueKey) bool {
 	return true
 }
 
-// isOwnExpiry divides the slots among the reachable voters, so that they rarely preempt each other.
-func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
-	voterCount, rank := 1, 0
+// rankVoter divides the slots of state among its reachable voters, so that they rarely preempt each other.
+func (v *Voter) rankVoter(state *rangeState) {
+	state.reachableCount, state.rank = 1, 0
 	for _, neighbor := range state.OtherVoters {
 		if neighbor.IsReachable() {
-			if voterCount++; neighbor.ID < v.node.ID {
-				rank++
+			if state.reachableCount++; neighbor.ID < v.node.ID {
+				state.rank++
 			}
 		}
 	}
-	if int(due.Slot)%voterCount == rank {
-		return voterCount >= ring.QuorumSize
+}
+
+func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
+	if uint32(due.Slot)%state.reachableCount == state.rank {
+		return state.reachableCount >= ring.QuorumSize
 	}
 	// The voter of the slot may have a later deadline, after a restart or a copy.
-	if due.Lateness < v.expirer.requestTimeout/2+time.Duration(rank)*v.expirer.requestTimeout/4 {
+	if due.Lateness < v.expirer.requestTimeout/2+time.Duration(state.rank)*v.expirer.requestTimeout/4 {
 		return false
 	}
 	v.expirer.lateCount++

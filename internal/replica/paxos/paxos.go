@@ -101,8 +101,10 @@ type rangeState struct {
 	*role.Range
 	// outboxes has one element for each of OtherVoters.
 	outboxes []*outbox
-	// proposed is the records that this node has proposed.
+	// proposed is the records and promises that this node has proposed.
 	proposed wire.ProposalRun
+	// This node was number rank of reachableCount voters at the last step of expiry.
+	reachableCount, rank uint32
 	// recoveryBackoffs has only keys that had a pending record at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
 }

@@ -83,7 +83,7 @@ func getProposalBytes(sent *wire.Proposal) int {
 // proposeRecord runs phase 2. The caller has checked that the record is not superseded. handle is that of its key.
 func (v *Voter) proposeRecord(state *rangeState, handle storage.Handle, p *proposal) {
 	v.startProposal(state, p)
-	p.appended = v.appendPending(state, handle, p.slot, &p.Record, proposalSource{state.proposed.LogEpoch, p.ID})
+	p.appended = v.appendPending(state, handle, p.slot, &p.Record, proposalSource{logEpoch: state.proposed.LogEpoch, id: p.ID})
 	// The proposal outlives the buffer in which its value arrived.
 	if p.appended.state != nil {
 		p.Record.Value, p.pin = v.store.PinValue(p.appended.handle, p.Record.Key, p.Record.Version)
@@ -94,14 +94,14 @@ func (v *Voter) proposeRecord(state *rangeState, handle storage.Handle, p *propo
 
 // proposePromise runs phase 1 for the next generation of key.
 func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Writer, needsValue bool, done func(prepareResult)) {
-	held, _ := v.store.Get(key)
+	handle, held := v.store.Find(key)
 	generation := held.Promise + 1
-	v.store.AppendPromise(key, generation)
+	handle, _ = v.store.AppendPromiseAt(handle, key, generation)
 	p := v.newProposal()
 	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}
-	p.slot = ring.HashKey(key)
+	p.slot, p.appended.handle = ring.HashKey(key), handle
 	p.onEnd = func(status wire.Status) {
-		held, _ := v.store.Get(key)
+		_, held := v.store.FindAt(handle, key)
 		result := prepareResult{generation: generation, newest: record.Record{Key: key, Header: held.GetNewest()}}
 		result.floor = max(p.acceptorFloor, v.store.GetFloor(p.slot))
 		switch {
@@ -123,6 +123,7 @@ func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Wr
 		done(result)
 	}
 	v.startProposal(state, p)
+	v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: state.proposed.LogEpoch, id: p.ID})
 }
 
 // readRecord loads the value of a record that the store holds.
@@ -149,7 +150,7 @@ func (v *Voter) startProposal(state *rangeState, p *proposal) {
 func (v *Voter) enqueueProposal(state *rangeState, p *proposal) {
 	p.ID, p.RangeEpoch = v.firstProposalID+uint64(v.proposals.Len()), state.Epoch
 	p.state, p.outstandingVoteCount, p.acceptedCount, p.acceptorRecord = state, 0, 0, nil
-	if p.Promise == 0 {
+	if p.Query == wire.QueryNone {
 		p.PreviousID = state.proposed.LastID
 		state.proposed.Extend(p.PreviousID, p.ID)
 	}

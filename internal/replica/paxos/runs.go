@@ -9,8 +9,8 @@ import (
 // range. A Pull carries the puller's runs, and its reply leaves out the log entries that they cover.
 // So while all voters get every proposal, a pull lists next to nothing.
 //
-// The puller may hold such a record only as pending. That is enough for a barrier and
-// for a full pull, but not for a purge, so the entries of tombstones are always listed.
+// The puller may hold such a record only as pending. That is enough for a barrier and for a full pull. A purge
+// needs it saved, which wire.Pull.Held says from format version 3. For an older puller, tombstones are always listed.
 
 // sourceTableLength covers a second at the highest write rate. A pull that is later lists every key, and falls further behind.
 const sourceTableLength = 1 << 17
@@ -19,6 +19,7 @@ const sourceTableLength = 1 << 17
 type proposalSource struct {
 	// logEpoch is that of the origin, which is new at each of its starts.
 	logEpoch, id uint64
+	isTombstone  bool
 }
 
 // sourceTable remembers which proposal caused each recent log entry.
@@ -39,8 +40,8 @@ func (t *sourceTable) setSource(entry uint64, source proposalSource) {
 	t.elements[index] = entrySource{entry, source}
 }
 
-// IsCoveredBy reports whether a voter with runs holds the record of one of this node's log entries.
-func (v *Voter) IsCoveredBy(entry uint64, runs []wire.ProposalRun) bool {
+// IsCoveredBy reports whether a voter with runs holds the record or the promise of one of this node's log entries.
+func (v *Voter) IsCoveredBy(entry uint64, runs []wire.ProposalRun, coversTombstones bool) bool {
 	index := int(entry % sourceTableLength)
 	if index >= len(v.sources.elements) || v.sources.elements[index].entry != entry {
 		return false
@@ -48,7 +49,7 @@ func (v *Voter) IsCoveredBy(entry uint64, runs []wire.ProposalRun) bool {
 	source := v.sources.elements[index].proposalSource
 	for _, run := range runs {
 		if run.Contains(source.logEpoch, source.id) {
-			return true
+			return coversTombstones || !source.isTombstone
 		}
 	}
 	return false

@@ -38,7 +38,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 			v.voteOnQuery(vote, state, received)
 			continue
 		case received.Promise != 0:
-			v.voteOnPromise(vote, state, received)
+			v.voteOnPromise(vote, state, received, exchange.Durable.LogEpoch)
 			continue
 		case received.Record.IsIntent():
 			v.voteOnIntents(&vote, state, received, exchange.Durable.LogEpoch)
@@ -68,7 +68,7 @@ func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wi
 	if !proposed.Describes(proposed.Value) {
 		return
 	}
-	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{originLogEpoch, received.ID})
+	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{logEpoch: originLogEpoch, id: received.ID})
 	v.acceptRecord(vote, state, received, originLogEpoch, appended)
 }
 
@@ -81,15 +81,18 @@ func (v *Voter) acceptRecord(vote *unsyncedVote, state *rangeState, received *wi
 }
 
 // voteOnPromise grants each generation once, and returns the newest record if the origin lacks it.
-func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wire.Proposal) {
+func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64) {
 	key := received.Record.Key
-	held, _ := v.store.Get(key)
+	handle, held := v.store.Find(key)
 	if received.Promise <= held.Promise {
 		vote.PromisedGeneration = held.Promise
 		v.queueVote(vote)
 		return
 	}
-	v.store.AppendPromise(key, received.Promise)
+	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
+		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).accepted.Extend(received.PreviousID, received.ID)
+		v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: originLogEpoch, id: received.ID})
+	}
 	if now := v.loop.Now(); received.Proposer.Name == "" && len(held.Pending) > 0 {
 		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
 	}
