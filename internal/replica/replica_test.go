@@ -130,6 +130,43 @@ func TestPurgeWaitsForEveryVoterAndRefusesDelayedWrite(t *testing.T) {
 	require.Greater(t, c.put(3, "key", testValue), generation)
 }
 
+func TestPullsListNoPromiseOrTombstoneThatThePullerGot(t *testing.T) {
+	c, listedCount := startCluster(t, Config{PurgeDelay: time.Second}), 0
+	c.put(1, "first", testValue)
+	c.world.RunFor(time.Second)
+	c.world.OnDeliver = func(_, _ string, message wire.Message) {
+		if reply, isReply := message.(*wire.PullReply); isReply {
+			listedCount += len(reply.States)
+		}
+	}
+	const keyCount = 200
+	for index := range keyCount {
+		c.put(1, fmt.Sprint("key", index), nil)
+	}
+	c.world.RunFor(5 * time.Second)
+	// A pull names what its sender had before the last proposals arrived.
+	require.Less(t, listedCount, keyCount/2)
+	require.EqualValues(t, keyCount, c.nodes[3].replica.GetStats().Purges)
+}
+
+// Node 3 has the tombstone from its proposal, so no pull lists it, and it does not hear that it is saved.
+func TestPurgeWaitsUntilEveryVoterHasTheTombstoneSaved(t *testing.T) {
+	c := startCluster(t, Config{PurgeDelay: 100 * time.Millisecond, RecoveryDelay: time.Hour})
+	generation := c.put(1, "key", testValue)
+	c.world.RunFor(time.Second)
+	c.world.OnSend = func(_, to string, message wire.Message) {
+		if exchange, isExchange := message.(*wire.Exchange); isExchange && to == getAddress(3) {
+			exchange.DurableID = 0
+		} else if reply, isReply := message.(*wire.PullReply); isReply && to == getAddress(3) {
+			reply.DurableRuns, reply.States = nil, nil
+		}
+	}
+	require.Equal(t, wire.StatusOK, c.write(1, "key", generation, 2, nil))
+	c.world.RunFor(3 * time.Second)
+	require.True(t, c.getSaved(3, "key").IsLive())
+	require.True(t, c.getSaved(1, "key").Deleted)
+}
+
 func TestReturningNodeDropsPurgedKey(t *testing.T) {
 	c := startCluster(t, Config{PurgeDelay: time.Second})
 	c.put(1, "deleted", testValue)
