@@ -85,6 +85,10 @@ func (n gatedNetwork) Dial(address string, handler eventloop.Handler) eventloop.
 	return n.Network.Dial(address, &gatedHandler{handler, n.participant})
 }
 
+func (n gatedNetwork) DialBulk(address string, handler eventloop.Handler) eventloop.Connection {
+	return n.Network.DialBulk(address, &gatedHandler{handler, n.participant})
+}
+
 type gatedHandler struct {
 	handler     eventloop.Handler
 	participant *Participant

@@ -45,6 +45,8 @@ type testNode struct {
 	router      eventloop.Router
 	suspects    []ring.NodeID
 	invalidated error
+	// bulkConnection is the last accepted one that carries transfers alone.
+	bulkConnection eventloop.Connection
 }
 
 func (n *testNode) AdoptRing(next *ring.Ring) {
@@ -54,6 +56,9 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 }
 
 func (n *testNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if hello, isHello := message.(*wire.BulkHello); isHello && n.replica.node.Peers.Find(hello.From).Link.Connection != connection {
+		n.bulkConnection = connection
+	}
 	n.router.Dispatch(connection, message)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -66,6 +67,23 @@ func TestEmptyNodeGetsEachValueOnceAndNamesNoKey(t *testing.T) {
 	c.requireCopy(4)
 	require.Empty(t, *fetches)
 	require.Equal(t, transferKeyCount, traffic.valueCount)
+}
+
+func TestFastTransferTakesASecondConnectionAndSurvivesItsLoss(t *testing.T) {
+	c, traffic := startTransferCluster(t)
+	c.addLearner(2, 1, 2, 3)
+	c.waitUntil("half of the copy", func() bool { return traffic.valueCount > transferKeyCount/2 })
+	var bulk eventloop.Connection
+	for _, source := range c.nodes[1:4] {
+		if source.bulkConnection != nil {
+			bulk = source.bulkConnection
+			require.Less(t, source.replica.node.Peers.Find(4).Link.GetProgress().BulkQueuedBytes, uint64(transferKeyCount*transferValueBytes/10))
+		}
+	}
+	// The source goes on sending its replies there.
+	bulk.Close()
+	c.requireCopy(4)
+	require.Less(t, traffic.valueCount, transferKeyCount*4/3)
 }
 
 func TestTransferResumes(t *testing.T) {

@@ -35,7 +35,7 @@ func (c *Connection) SendBulk(message wire.Message) {
 	if c.isClosed {
 		return
 	}
-	bulk, frame := c.getBulkStream(), c.appendMessage(c.loop.buffers.takeBuffer(), message)
+	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.takeBuffer(), message)
 	bulk.unsent.PushBack(frame)
 	bulk.queuedBytes += uint64(len(frame))
 	c.checkQueue(message, len(frame))

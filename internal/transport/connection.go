@@ -79,7 +79,7 @@ func (c *Connection) Send(message wire.Message) {
 		return
 	}
 	chunk := c.getOpenChunk()
-	c.lastChunk = c.appendMessage(chunk, message)
+	c.lastChunk = c.network.appendMessage(chunk, message)
 	frameBytes := len(c.lastChunk) - len(chunk)
 	c.queuedBytes += frameBytes
 	c.checkQueue(message, frameBytes)
@@ -97,12 +97,12 @@ func (c *Connection) getOpenChunk() []byte {
 }
 
 // appendMessage appends the frame of message to buffer, and counts it.
-func (c *Connection) appendMessage(buffer []byte, message wire.Message) []byte {
+func (n *Network) appendMessage(buffer []byte, message wire.Message) []byte {
 	start := len(buffer)
-	buffer = c.loop.codec.Encode(append(buffer, 0, 0, 0, 0), message)
+	buffer = n.loop.codec.Encode(append(buffer, 0, 0, 0, 0), message)
 	appendFrameHeader(buffer[:start], frameMessage, len(buffer)-start-frameHeaderBytes)
-	c.network.stats.SentMessages++
-	c.network.stats.SentBytesByKind[buffer[start+frameHeaderBytes]] += uint64(len(buffer) - start)
+	n.stats.SentMessages++
+	n.stats.SentBytesByKind[buffer[start+frameHeaderBytes]] += uint64(len(buffer) - start)
 	return buffer
 }
 

@@ -24,6 +24,8 @@ const (
 	modeTLS       byte = 1
 	// modeFull refuses a connection past the listener's limit.
 	modeFull byte = 2
+	// modeBulk is added to the mode of DialBulk, which needs format version 3.
+	modeBulk byte = 8
 )
 
 func encodePreamble(mode byte) []byte {
@@ -57,18 +59,20 @@ type handshakeResult struct {
 	stream        *net.TCPConn
 	cipher        *cipherStream
 	formatVersion uint8
+	// isBulk says that the peer has dialed with modeBulk.
+	isBulk bool
 }
 
 // runHandshake blocks until stream is ready for frames or ctx ends. tlsConfig is
 // nil for plaintext; wrapTLS is [tls.Client] or [tls.Server]. On failure it closes stream.
 func (n *Network) runHandshake(ctx context.Context, stream *net.TCPConn, tlsConfig *tls.Config,
-	wrapTLS func(net.Conn, *tls.Config) *tls.Conn,
+	wrapTLS func(net.Conn, *tls.Config) *tls.Conn, isBulk bool,
 ) (handshakeResult, error) {
 	stopCancellation := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	result := handshakeResult{stream: stream}
 	err := n.configureStream(stream)
 	if err == nil {
-		result.formatVersion, err = exchangePreambles(stream, tlsConfig != nil)
+		result.formatVersion, result.isBulk, err = exchangePreambles(stream, tlsConfig != nil, isBulk)
 	}
 	if err == nil && tlsConfig != nil {
 		result.cipher, err = startTLS(ctx, stream, tlsConfig, wrapTLS)
@@ -98,22 +102,25 @@ func (n *Network) configureStream(stream *net.TCPConn) error {
 }
 
 // exchangePreambles returns the format version of the connection.
-func exchangePreambles(stream net.Conn, usesTLS bool) (uint8, error) {
-	mode := modePlaintext
+func exchangePreambles(stream net.Conn, usesTLS, isBulk bool) (version uint8, isPeerBulk bool, err error) {
+	mode, flags := modePlaintext, byte(0)
 	if usesTLS {
 		mode = modeTLS
 	}
-	_, writeErr := stream.Write(encodePreamble(mode))
+	if isBulk {
+		flags = modeBulk
+	}
+	_, writeErr := stream.Write(encodePreamble(mode | flags))
 	var preamble [preambleBytes]byte
 	if _, err := io.ReadFull(stream, preamble[:]); err != nil {
-		return 0, errors.Join(writeErr, err)
+		return 0, false, errors.Join(writeErr, err)
 	}
 	if string(preamble[:len(preambleMagic)]) != preambleMagic {
-		return 0, fmt.Errorf("%w: the peer is not ringkv: it sent %q", ErrIncompatible, preamble[:])
+		return 0, false, fmt.Errorf("%w: the peer is not ringkv: it sent %q", ErrIncompatible, preamble[:])
 	}
 	peerNewest, olderCount, peerMode := preamble[preambleBytes-2], preamble[preambleBytes-1]>>4, preamble[preambleBytes-1]&0x0f
-	version, err := versionRange{wire.MinFormatVersion, wire.FormatVersion}.negotiateVersion(versionRange{peerNewest - olderCount, peerNewest})
-	return version, cmp.Or(err, checkPeerMode(mode, peerMode), writeErr)
+	version, err = versionRange{wire.MinFormatVersion, wire.FormatVersion}.negotiateVersion(versionRange{peerNewest - olderCount, peerNewest})
+	return version, peerMode&modeBulk != 0, cmp.Or(err, checkPeerMode(mode, peerMode&^modeBulk), writeErr)
 }
 
 func checkPeerMode(mode, peerMode byte) error {

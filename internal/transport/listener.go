@@ -87,13 +87,18 @@ func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn) {
 	network, remoteAddress := l.network, stream.RemoteAddr().String()
 	ctx, cancel := context.WithTimeout(ctx, network.config.HandshakeTimeout)
 	defer cancel()
-	result, err := network.runHandshake(ctx, stream, network.config.ServerTLS, tls.Server)
+	result, err := network.runHandshake(ctx, stream, network.config.ServerTLS, tls.Server, false)
 	if err != nil {
 		l.connectionCount.Add(-1)
 		// A peer that only connects and leaves is a port probe or a cancelled dial.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, context.Canceled) {
 			l.reportRefusal(remoteAddress, err)
 		}
+		return
+	}
+	if result.isBulk {
+		network.newBulkConnection(remoteAddress, l.handler).serve(result, maxDialerFrameBytes)
+		l.connectionCount.Add(-1)
 		return
 	}
 	if !network.loop.Call(func() {

@@ -98,7 +98,7 @@ func (n *Network) Dial(address string, handler eventloop.Handler) eventloop.Conn
 	connection.cancelDial = cancel
 	n.loop.goroutines.Go(func() {
 		defer cancel()
-		result, err := n.connect(ctx, address)
+		result, err := n.connect(ctx, address, false)
 		if err != nil {
 			n.loop.Call(func() { connection.fail(err) })
 		} else if !n.loop.Call(func() { connection.establish(result) }) {
@@ -145,7 +145,7 @@ func resolveAddress(ctx context.Context, address string) (resolved []string, err
 	return resolved, err
 }
 
-func (n *Network) connect(ctx context.Context, address string) (handshakeResult, error) {
+func (n *Network) connect(ctx context.Context, address string, isBulk bool) (handshakeResult, error) {
 	dialer := net.Dialer{KeepAlive: -1}
 	if n.config.LocalAddress != "" {
 		source, err := netip.ParseAddr(n.config.LocalAddress)
@@ -163,7 +163,7 @@ func (n *Network) connect(ctx context.Context, address string) (handshakeResult,
 		return handshakeResult{}, err
 	}
 	tcpStream, _ := stream.(*net.TCPConn)
-	return n.runHandshake(ctx, tcpStream, n.config.ClientTLS, tls.Client)
+	return n.runHandshake(ctx, tcpStream, n.config.ClientTLS, tls.Client, isBulk)
 }
 
 func (n *Network) addConnection(remoteAddress string, handler eventloop.Handler) *Connection {

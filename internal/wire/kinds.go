@@ -68,6 +68,7 @@ func (*TransferReply) Kind() Kind        { return 53 }
 func (*ListTimers) Kind() Kind           { return 54 }
 func (*ListTimersReply) Kind() Kind      { return 55 }
 func (*Space) Kind() Kind                { return 56 }
+func (*BulkHello) Kind() Kind            { return 57 }
 func (*StagedValue) Kind() Kind          { return 58 }
 func (*BulkVote) Kind() Kind             { return 59 }
 func (*Heartbeat) Kind() Kind            { return 60 }
@@ -152,6 +153,7 @@ var constructors = [256]func() Message{
 	54:  newMessage[ListTimers],
 	55:  newMessage[ListTimersReply],
 	56:  newMessage[Space],
+	57:  newMessage[BulkHello],
 	58:  newMessage[StagedValue],
 	59:  newMessage[BulkVote],
 	60:  newMessage[Heartbeat],

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // FilePosition is a point in the order of a source's files. Only that source interprets it.
@@ -16,6 +17,20 @@ type FilePosition struct {
 func (p *FilePosition) transcode(c *Codec) {
 	Integer(c, &p.Rank)
 	Integer(c, &p.Item)
+}
+
+// BulkHello opens a second connection to a neighbor, for its TransferReply messages, from format version 3.
+// The same message goes on the link that the connection belongs to.
+type BulkHello struct {
+	From ring.NodeID
+	// Token is random and not zero.
+	Token uint64
+}
+
+// Transcode implements Message.
+func (m *BulkHello) Transcode(c *Codec) {
+	Integer(c, &m.From)
+	Integer(c, &m.Token)
 }
 
 // Transfer asks for the next saved records of a range, in the order of the source's files.

@@ -20,7 +20,7 @@ const (
 	rateDecrease, rateIncrease = 0.75, 1.1
 	// Below preferredRate, clients may be twice as slow. A range has less redundancy until its copy ends, and stalls
 	// that have nothing to do with the rate would otherwise hold it near the lowest.
-	preferredRate = 400 << 20
+	preferredRate = 288 << 20
 	// Clients that are slow even at the lowest rate are so for another reason, such as a failed node. Each such interval
 	// adds toleranceStep percent to the tolerance, and every interval multiplies the addition by toleranceDecay.
 	toleranceStep, toleranceDecay, maxExcessTolerance = 10, 0.99, 300
@@ -108,6 +108,7 @@ func (e *Engine) adjustPacing() {
 			slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool { return e.node.Ring.FindNode(id).State == ring.NodeUp })
 		for _, s := range state.streams {
 			if s.transfer != nil {
+				s.transfer.recentBytes = 0
 				floor, slowdown, hasCopy = floor+writeRateFactor*s.transfer.writeRate, max(slowdown, s.writeSlowdown), true
 			}
 		}

@@ -29,6 +29,9 @@ const (
 	minTransferBytes = 16 << 20
 	// fetchCostBytes is about the value bytes whose transfer costs as much as fetching one key by name.
 	fetchCostBytes = 3000
+	// A transfer that gets BatchKeyCount times fastLinkFactor bytes in one interval of the pacer, or 20 MiB/s, takes a connection of
+	// its own. On a slower path it keeps to the link's bulk stream, whose window leaves no queue in front of votes.
+	fastLinkFactor = 4 << 10
 	// finalRoundPages times BatchKeyCount is a backlog of entries that is left to pulls.
 	finalRoundPages = 8
 )
@@ -59,6 +62,8 @@ type transfer struct {
 	isProbing bool
 	// lastBacklog is the number of entries that the source appended during the last round, or zero.
 	lastBacklog uint64
+	// recentBytes counts the values stored in this interval of the pacer.
+	recentBytes int
 	// writeRate is the cost of the range's incoming writes in one second.
 	writeRate float64
 }
@@ -247,6 +252,9 @@ func (e *Engine) storeChunk(s *stream, records []record.Record, omitsValues bool
 		}
 	})
 	e.countCopiedBytes(s, storedBytes, true)
+	if t.recentBytes += storedBytes; t.recentBytes > fastLinkFactor*e.config.BatchKeyCount {
+		s.peer.RequestBulkConnection()
+	}
 	if offeredBytes > 0 {
 		t.omitsValues = offeredBytes-neededBytes-storedBytes > neededCount*fetchCostBytes
 	}

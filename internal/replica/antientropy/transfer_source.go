@@ -58,7 +58,7 @@ func (e *Engine) answerTransfer(neighbor *peer.Peer, state *rangeState, request 
 			e.measureGrowth(state)
 			reply.Records, reply.Next, reply.IsEnd = read.Records, wire.FilePosition(read.Next), read.IsEnd
 			reply.EntriesPerSecond, reply.BytesPerSecond = state.growth.entriesPerSecond, state.growth.bytesPerSecond
-			link.SendBulk(reply)
+			link.SendTransferReply(reply)
 		},
 	})
 }

@@ -52,6 +52,7 @@ type Link struct {
 	// Space is the last one that the neighbor sent, and SentSpace the last one sent to it.
 	Space, SentSpace wire.Space
 
+	incoming, outgoing bulkConnection
 	// sentRingVersion is the newest ring sent, whole or as deltas.
 	sentRingVersion uint64
 	lastRequestID   uint64

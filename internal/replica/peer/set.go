@@ -124,6 +124,8 @@ func (s *Set) Disconnect(neighbor *Peer) {
 		return
 	}
 	neighbor.Link.Close()
+	neighbor.Link.incoming.close()
+	neighbor.Link.outgoing.close()
 	neighbor.Link = nil
 	neighbor.nextDial = s.config.Loop.Now() + eventloop.DrawDuration(s.config.Loop, s.config.RetryInterval/4, s.config.RetryInterval/2)
 	s.config.Handler.HandleDisconnect(neighbor)
@@ -152,6 +154,13 @@ func (s *Set) HandleMessage(connection eventloop.Connection, message wire.Messag
 	case *wire.PeerHello:
 		s.handleHello(connection, neighbor, m)
 		return
+	case *wire.BulkHello:
+		s.handleBulkHello(connection, neighbor, m)
+		return
+	case *wire.TransferReply:
+		if source, bulk := s.findByBulkConnection(connection); source != nil {
+			neighbor, bulk.isUsed = source, true
+		}
 	case *wire.Refusal:
 		if neighbor != nil {
 			s.config.Logger.Debug("neighbor refused the connection", "node", neighbor.ID, "reason", m.Reason)
@@ -176,6 +185,10 @@ func (s *Set) HandleMessage(connection eventloop.Connection, message wire.Messag
 func (s *Set) HandleClose(connection eventloop.Connection, _ error) {
 	if neighbor := s.findByConnection(connection); neighbor != nil {
 		s.Disconnect(neighbor)
+	} else if neighbor, bulk := s.findByBulkConnection(connection); neighbor != nil {
+		if bulk.Connection = nil; bulk.isUsed {
+			s.Disconnect(neighbor)
+		}
 	}
 }
 

@@ -62,6 +62,11 @@ type endpoint struct {
 	jitter, jitterEnd time.Duration
 }
 
+// DialBulk implements eventloop.Network.
+func (p *Process) DialBulk(address string, handler eventloop.Handler) eventloop.Connection {
+	return p.Dial(address, handler)
+}
+
 // Dial implements eventloop.Network.
 func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Connection {
 	if p.world.ResolveAddress != nil {
