@@ -83,7 +83,7 @@ func listCommands() map[string]*command {
 		"RKV.RELEASE":  {1, 4, 1, 0, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
 		"RKV.WRITERS":  {1, 4, 0, flagBarrier, (*connection).runWriters},
-		"RKV.ADOPT":    {2, 2, 0, flagBarrier, (*connection).runAdopt},
+		"RKV.ADOPT":    {2, 3, 0, flagBarrier, (*connection).runAdopt},
 		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
 		"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
 

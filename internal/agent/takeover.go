@@ -96,9 +96,12 @@ func (c *connection) selectNewEvents(events []ringkv.WriterEvent, hasState bool)
 	return selected
 }
 
-// runAdopt implements RKV.ADOPT name epoch. Each of its steps has the client's timeout.
+// runAdopt implements RKV.ADOPT name epoch [PARTIAL]. Each of its steps has the client's timeout.
 func (c *connection) runAdopt(arguments [][]byte) error {
-	name := string(arguments[0])
+	name, allowsPartial := string(arguments[0]), len(arguments) > 2
+	if allowsPartial && parseKeyword(arguments[2]) != "PARTIAL" {
+		return fmt.Errorf("%w, expected RKV.ADOPT name epoch [PARTIAL]", errSyntax)
+	}
 	epoch, err := parseEpoch(arguments[1])
 	if err != nil {
 		return err
@@ -111,16 +114,30 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		return err
 	}
 	c.prepareToBlock()
-	var keys []string
+	var (
+		keys             []string
+		unavailableError error
+	)
 	for item, err := range writer.Adopt(c.ctx, name, epoch) {
-		if errors.Is(err, ringkv.ErrUnavailable) {
-			return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, err)
-		} else if err != nil {
+		switch {
+		case err == nil:
+			keys = append(keys, item.Key)
+		case !errors.Is(err, ringkv.ErrUnavailable):
 			return err
+		case !allowsPartial:
+			return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, err)
+		default:
+			unavailableError = err
 		}
-		keys = append(keys, item.Key)
 	}
 	c.outputInvalidations()
+	if allowsPartial {
+		if c.output.writeArray(2); unavailableError == nil {
+			c.output.writeNull()
+		} else {
+			c.output.writeString(unavailableError.Error())
+		}
+	}
 	c.output.writeArray(len(keys))
 	for _, key := range keys {
 		c.output.writeString(key)

@@ -136,3 +136,44 @@ func TestOwnedKeysOfAvailableRangesPrecedeTheError(t *testing.T) {
 	require.Less(t, len(page[1].([]any)), keyCount)
 	requireErrorCode(t, client, "UNAVAILABLE", "RKV.OWNED", page[0])
 }
+
+func TestPartialAdoptionReturnsEachKeyOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 5})
+	config := agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 2 * time.Second}}
+	zone, expected := openWriter(t, config.Client, "zone"), []any{}
+	for index := range keyCount {
+		expected = append(expected, fmt.Sprint(index))
+		putValue(t, zone, fmt.Sprint(index), "1")
+	}
+	rescuer := connectRedis(t, redis.Options{Addr: startAgent(t, config), ReadTimeout: time.Minute})
+	requireReply(t, rescuer, "OK", "RKV.OPEN", "rescuer")
+	requireErrorCode(t, rescuer, "ERR", "RKV.ADOPT", "zone", zone.Epoch(), "PARTLY")
+	var stops sync.WaitGroup
+	for index := range 2 {
+		stops.Go(func() { assert.NoError(t, cluster.StopNode(index)) })
+	}
+	stops.Wait()
+
+	var adopted []any
+	adoptKeys := func() (isComplete bool) {
+		reply, err := rescuer.Do(t.Context(), "RKV.ADOPT", "zone", zone.Epoch(), "PARTIAL").Slice()
+		require.NoError(t, err)
+		adopted = append(adopted, reply[1].([]any)...)
+		return reply[0] == nil
+	}
+	deadline := time.Now().Add(time.Minute)
+	for len(adopted) == 0 && time.Now().Before(deadline) {
+		require.False(t, adoptKeys())
+	}
+	require.NotEmpty(t, adopted)
+	require.Less(t, len(adopted), keyCount)
+	for index := range 2 {
+		require.NoError(t, cluster.StartNode(index))
+	}
+	for !adoptKeys() {
+		require.True(t, time.Now().Before(deadline), "the adoption is incomplete after a minute")
+	}
+	require.ElementsMatch(t, expected, adopted)
+}
