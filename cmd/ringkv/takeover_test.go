@@ -15,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -44,6 +46,28 @@ func TestLeasedZoneProcess(t *testing.T) {
 	if errors.Is(err, ringkv.ErrFenced) || errors.Is(zone.CheckEpoch(t.Context()), ringkv.ErrFenced) {
 		fmt.Println("fenced")
 	}
+}
+
+func TestWriterCloseEndsOnlyCrashedWritersWithoutALease(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	operator := admin.NewClient(c.addresses, nil)
+	defer operator.Close()
+	openAndCrash := func(name string, lease time.Duration) uint64 {
+		reply, err := operator.RunCommand(t.Context(), wire.Command{Action: wire.ActionOpenWriter, Name: name, Lease: lease}, nil)
+		require.NoError(t, err)
+		return reply.Epoch
+	}
+	crashedEpoch, live := openAndCrash("job-crashed", 0), c.openWriter("job-live")
+	openAndCrash("job-leased", time.Hour)
+	openAndCrash("other", 0)
+
+	require.Equal(t, "would close job-crashed\n", c.run("writer", "close", "job-").requireSuccess())
+	require.Equal(t, "closed job-crashed\n", c.run("writer", "close", "job-", "--force").requireSuccess())
+	require.Equal(t, "would close other\n", c.run("writer", "close", "").requireSuccess())
+	require.NoError(t, live.CheckEpoch(t.Context()))
+	_, err := c.connect().OpenWriter(t.Context(), "job-crashed", ringkv.IfEpoch(crashedEpoch))
+	require.NoError(t, err)
 }
 
 // rescueZone waits for the end of a zone's epoch, and returns the items that it adopts.

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +14,7 @@ import (
 )
 
 func newWriterCommand() *cobra.Command {
-	return newParentCommand("writer", "List or retire writer names", newWriterListCommand(), newWriterRetireCommand())
+	return newParentCommand("writer", "List, close or retire writer names", newWriterListCommand(), newWriterCloseCommand(), newWriterRetireCommand())
 }
 
 func newWriterListCommand() *cobra.Command {
@@ -50,6 +52,41 @@ func describeWriter(listed admin.WriterState) string {
 	default:
 		return "idle"
 	}
+}
+
+func newWriterCloseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "close PREFIX",
+		Short: "Close the writer names that crashed processes have left open",
+		Long: `List the names under PREFIX that are open, have no lease and are connected to no node.
+With --force, close them, so that the controller can make room for new names. They keep
+their keys and can be opened again. A process that is only cut off or paused is fenced.`,
+		Args: requireArguments(1, 1),
+	}
+	cluster := newClusterFlags(command, 10*time.Minute, "the command")
+	isForced := command.Flags().Bool("force", false, "close the names instead of listing them")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
+			writers, err := client.ListWriters(ctx)
+			if err != nil {
+				return err
+			}
+			writers = slices.DeleteFunc(writers, func(listed admin.WriterState) bool {
+				return !listed.NeedsClose || listed.IsConnected || !strings.HasPrefix(listed.Name, arguments[0])
+			})
+			verb := "would close"
+			if *isForced {
+				if verb, err = "closed", client.CloseWriters(ctx, writers); err != nil {
+					return err
+				}
+			}
+			for _, listed := range writers {
+				fmt.Fprintln(stdout, verb, printable.Quote(listed.Name))
+			}
+			return nil
+		})
+	}
+	return command
 }
 
 func newWriterRetireCommand() *cobra.Command {

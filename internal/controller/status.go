@@ -87,7 +87,7 @@ func (l *leader) finishStatusRound() {
 		return
 	}
 	cluster := describeRing(l.getRing())
-	cluster.Leader = l.config.Address
+	cluster.Leader, cluster.Warnings = l.config.Address, l.replica.state.listWriterWarnings()
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.IsHealthy = len(cluster.Problems) == 0; cluster.IsHealthy {
 		cluster.Problems = []string{}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -9,8 +10,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxWriterBytes limits the sum of getWriterEntryBytes over the writer table, which is part of each snapshot.
-const maxWriterBytes = 4 << 20
+const (
+	// maxWriterBytes limits the sum of getWriterEntryBytes over the writer table, which is part of each snapshot.
+	maxWriterBytes           = 4 << 20
+	writerEntryOverheadBytes = 52
+	// writerWarningPercent is the share of maxWriterBytes that cannot be evicted at which status warns.
+	writerWarningPercent = 75
+)
 
 // storedWriter is the stored form of a record.Writer.
 type storedWriter struct {
@@ -103,7 +109,7 @@ func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
 	s.Writers[lost.Writer.Name] = writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
 }
 
-func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + 52 }
+func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + writerEntryOverheadBytes }
 
 // reserveWriterEntry counts a new name against maxWriterBytes, and reports whether the table can hold name.
 func (s *state) reserveWriterEntry(name string) bool {
@@ -159,9 +165,28 @@ func (s *state) evictOlderHalf(isCandidate func(writerEntry) bool) bool {
 	return len(candidates) > 0
 }
 
+// listWriterWarnings warns before the table refuses new names.
+func (s *state) listWriterWarnings() []string {
+	if 100*s.WriterBytes < writerWarningPercent*maxWriterBytes {
+		return nil
+	}
+	nameCount, byteCount := 0, 0
+	for name, current := range s.Writers {
+		if !current.isEvictable() {
+			nameCount, byteCount = nameCount+1, byteCount+len(name)+len(`""`)+writerEntryOverheadBytes
+		}
+	}
+	if percent := (100*byteCount + maxWriterBytes/2) / maxWriterBytes; percent >= writerWarningPercent {
+		return []string{fmt.Sprintf("%d open or retired writer names fill %d%% of the controller's table, which refuses new names when full: "+
+			"close those of crashed processes with ringkv writer close", nameCount, percent)}
+	}
+	return nil
+}
+
 func (s *state) listWriters() (writers []wire.WriterStatus) {
 	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
-		writers = append(writers, wire.WriterStatus{Name: name, Epoch: s.Writers[name].Epoch, IsRetired: s.Writers[name].IsRetired})
+		current := s.Writers[name]
+		writers = append(writers, wire.WriterStatus{Name: name, Epoch: current.Epoch, IsRetired: current.IsRetired, NeedsClose: current.isOpen() && current.LeaseMilliseconds == 0})
 	}
 	return writers
 }

@@ -75,12 +75,14 @@ func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
 	table.cycleOtherNames()
 	require.NotContains(t, table.Writers, "closed")
 	require.Contains(t, table.Writers, "lapsed")
+	require.Empty(t, table.listWriterWarnings())
 
 	status := wire.StatusOK
 	for range maxWriterBytes / 250 {
 		_, status = table.openOtherName()
 	}
 	require.Equal(t, wire.StatusNoSpace, status)
+	require.Regexp(t, `fill 100% .* ringkv writer close`, table.listWriterWarnings())
 	require.LessOrEqual(t, len(encodeJSON(table.Writers)), maxWriterBytes)
 	for _, name := range []string{"open", "unconfirmed", "retired"} {
 		require.Contains(t, table.Writers, name)

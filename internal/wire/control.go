@@ -200,7 +200,7 @@ type ClusterStatus struct {
 	IsHealthy bool `json:"healthy"`
 	// Problems says what is wrong, and what an operator can do.
 	Problems []string `json:"problems"`
-	// Warnings says what will go wrong unless an operator acts. The reader of a status adds them, by its own clock.
+	// Warnings says what will go wrong unless an operator acts. The reader of a status adds those that depend on a clock.
 	Warnings    []string `json:"warnings"`
 	ClusterID   uint64   `json:"cluster_id,string"`
 	RingVersion uint64   `json:"ring_version"`
@@ -267,6 +267,8 @@ type WriterStatus struct {
 	Name      string `json:"name"`
 	Epoch     uint64 `json:"epoch"`
 	IsRetired bool   `json:"retired"`
+	// NeedsClose means that the epoch is open and has no lease, so a crash does not end it.
+	NeedsClose bool `json:"needs_close"`
 }
 
 // RecoveredRange is a range that ActionRecover restarted from one node.

@@ -2,16 +2,23 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// inspectWritersTimeout is short because the answer is advisory, and a writer uses many nodes.
-const inspectWritersTimeout = time.Second
+const (
+	// inspectWritersTimeout is short because the answer is advisory, and a writer uses many nodes.
+	inspectWritersTimeout = time.Second
+	maxConcurrentCloses   = 64
+)
 
 // WriterState is one row of the list of writers.
 type WriterState struct {
@@ -20,7 +27,7 @@ type WriterState struct {
 	IsConnected bool `json:"connected"`
 }
 
-// ListWriters returns every writer name that was ever opened.
+// ListWriters returns the writer names that the controller holds.
 func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
 	if err != nil {
@@ -35,6 +42,22 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 		states = append(states, WriterState{WriterStatus: status, IsConnected: connected[status.Name] && !status.IsRetired})
 	}
 	return states, nil
+}
+
+// CloseWriters ends the epochs of writers, as their own processes would have. It skips a name that was opened since.
+func (c *Client) CloseWriters(ctx context.Context, writers []WriterState) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentCloses)
+	for _, listed := range writers {
+		group.Go(func() error {
+			_, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: listed.Name, Epoch: listed.Epoch}}, nil)
+			if err != nil {
+				return fmt.Errorf("close writer %q: %w", listed.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // FilterConnectedWriters returns those of names that a process uses on an open connection, sorted.
