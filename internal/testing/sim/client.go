@@ -85,7 +85,8 @@ func (cl *client) stop(mode stopMode) {
 func (cl *client) openWriter(name string, options writer.Options, onOpen func()) (cancel func(cause error)) {
 	call := &writerOpen{client: cl, name: name, start: cl.cluster.Now(), end: history.Never}
 	cl.isOpening, cl.cluster.opens = true, append(cl.cluster.opens, call)
-	return cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {
+	var cancelCause error
+	cancelOpen := cl.dispatcher.OpenWriter(name, options, func(opened *writer.Writer, err error) {
 		cl.writer, cl.isOpening, call.end = opened, false, cl.cluster.Now()
 		clear(cl.ownedKeys)
 		if err == nil {
@@ -94,10 +95,14 @@ func (cl *client) openWriter(name string, options writer.Options, onOpen func())
 			cl.cluster.openedWriters = append(cl.cluster.openedWriters, opened.GetIdentity())
 			cl.cluster.expiries.ephemeralOwners = append(cl.cluster.expiries.ephemeralOwners, ephemeralOwner{opened, cl})
 			onOpen()
-		} else if !errors.Is(err, writer.ErrFenced) && !errors.Is(err, session.ErrUnavailable) {
+		} else if !errors.Is(err, writer.ErrFenced) && !errors.Is(err, cancelCause) {
 			cl.cluster.fail(fmt.Errorf("%s: open writer %q: %w", cl.address, name, err))
 		}
 	})
+	return func(cause error) {
+		cancelCause = cause
+		cancelOpen(cause)
+	}
 }
 
 var operationKinds = map[history.Kind]writer.Kind{
