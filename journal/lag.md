@@ -38,3 +38,17 @@ With a threshold of 5 ms, one connection through a token bucket with 1,500-byte 
 
 Several connections on one link each keep such a queue. While four clients saved 1 GB of 4 MiB values over 1 Gbit/s links, on a machine with twice as many runnable threads as cores,
 other writers had a p99 of 71 and 93 ms before, 131 to 236 with 5 ms, and 102 and 205 with 2 ms.
+
+### Jitter within a burst
+
+On 60 loaded machines, copies still ran at 2.6 to 5 MB/s a link, about the write rate of a range ([full-size.md](full-size.md)). Two busy loops and the tunnels put milliseconds
+between the acknowledgements of one burst, and that counted as the path's time for it. The unit test's model of such a path gives the same rate. Small messages are timed
+through a token bucket on a busy machine, one run of 5 s each; the rate on those links was the same with every rule.
+
+| a window is harmless while | model, MB/s | median round trip of a small message at 10, 100 and 1,000 Mbit/s, ms | with bulk data in both directions |
+|---|---|---|---|
+| The path needs 2 ms for it | 5.2 | 40, 6.5, 16 | 82, 8.4, 9.4 |
+| The fastest of 16 bursts says so, up to 10 times the mean rate | 93 | 40, 9.6, 31 | 82, 40, 31: acknowledgements bunch |
+| **The path needs a quarter of the round trip's growth for it, from 2 to 20 ms** | 76 | 40, 7.1, 16 | 82, 6.3, 8.6 |
+
+By reasoning, over four connections that fill one link can now queue up to 20 ms each. That was not measured.

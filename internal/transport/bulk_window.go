@@ -16,8 +16,10 @@ const (
 	bulkWindowStep      = 250 * time.Microsecond
 	maxBulkWindowBytes  = 8 << 20
 	bulkDelayTarget     = 5 * time.Millisecond
-	// maxHarmlessTime is the time of the path up to which a window is not the cause. Several connections may share the path.
-	maxHarmlessTime = 2 * time.Millisecond
+	// A window is not the cause while the path takes less than 1/harmlessShareDivisor of the growth for it, within
+	// these bounds: jitter also spreads a burst, and several connections may share the path.
+	harmlessShareDivisor             = 4
+	minHarmlessTime, maxHarmlessTime = 2 * time.Millisecond, 20 * time.Millisecond
 	// rateSampleCount is the length of the moving average of the path's rate.
 	rateSampleCount = 4
 )
@@ -71,7 +73,8 @@ func (w *bulkWindow) handleAcknowledgement(byteCount int, now time.Duration, has
 	}
 	w.deliveredBytes += uint64(byteCount)
 	w.measureBursts(now)
-	isWindowQueued := w.burstTime*time.Duration(w.windowBytes) > maxHarmlessTime*time.Duration(w.burstBytes)
+	harmlessTime := min(max((roundTrip-w.shortestRoundTrip)/harmlessShareDivisor, minHarmlessTime), maxHarmlessTime)
+	isWindowQueued := w.burstTime*time.Duration(w.windowBytes) > harmlessTime*time.Duration(w.burstBytes)
 	if isWindowQueued && roundTrip > w.shortestRoundTrip+bulkDelayTarget {
 		w.windowBytes = max(w.windowBytes-byteCount/2, minBulkWindowBytes)
 	} else if hasBacklog && w.burstBytes > 0 {

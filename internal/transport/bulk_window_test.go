@@ -44,6 +44,18 @@ func TestBulkWindowIgnoresDelayThatItDidNotCause(t *testing.T) {
 	require.Greater(t, meanRate, 4<<20)
 }
 
+// Both loops are busy, so each acknowledgement has a delay of its own.
+func TestBulkWindowIgnoresJitterWithinABurst(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	meanRate, _ := runBulkPath(500e6, func(now time.Duration) time.Duration {
+		if now < time.Second {
+			return time.Millisecond
+		}
+		return 15*time.Millisecond + time.Duration(random.Int64N(int64(15*time.Millisecond)))
+	})
+	require.Greater(t, meanRate, 15<<20)
+}
+
 func TestBulkWindowKeepsTheQueueOfASlowLinkShort(t *testing.T) {
 	const bytesPerSecond = 1_250_000
 	meanRate, maxQueueTime := runBulkPath(bytesPerSecond, func(time.Duration) time.Duration { return time.Millisecond })

@@ -1,0 +1,48 @@
+# Helmsgate's size, and 1,000 machines
+
+[many-machines.md](many-machines.md) describes the machines. Each figure is from one run.
+
+## 200 million keys
+
+`scale/full-size.json` at commit `2ebffca`, with counters for each message kind added: 60 storage and 60 load machines, 400 clients, TLS, `--memory-bytes 4GiB --replace-after 15m`.
+The active keys have Helmsgate's values, and the 198.7 million others 420 incompressible bytes on average. A node held 10.0 million keys, 4.5 GB of live data and 11 GB of files,
+and used 1.9 GB of memory (the largest 2.2), of which 1.2 GB was its index. The clock error was up to 58 ms; the p99 within one process was 119 ms, beside 122 overall.
+
+None of 106 million writes failed, and no read was wrong. The final read of all keys found nothing lost or revived. The replicas were not compared, because the run had one
+violation: the cluster was healthy 54 s after the last write, where the promise is 30 s.
+
+| seconds | event | visible p50, ms | p99 of the median and the worst second, ms | highest lag |
+|---|---|---|---|---|
+| 4 to 24 | 150,000 writes/s | 30 | 102, 139 | 0.7 s |
+| 24 to 44 | The market burst: 170,000 writes/s | 37 | 126, 160 | 0.6 s |
+| 44 to 47 | One node is paused, for 600 s | 39 | 179, 192; 861 for its keys | 1.7 s |
+| 124 to 170 | The burst has ended | 29 | 100, 185 | 0.7 s |
+| 170 to 180 | A machine is destroyed | 29 | 122, 191; 724 for the slowest node's keys | 1.1 s |
+| 181 to 222 | `leave`; six ranges are being copied | 33 | 127, 377 | 2.8 s |
+| 222 to 260 | Their source is killed, and started 9 s later. Four ranges have no quorum for 26 s | 34 | 3,973, 21,365 | 26 s |
+| 260 to 644 | The copies go on | 31 | 237, 9,306 | 6.9 s |
+| 644 to 694 | The paused node has returned | 28 | 143, 301 | 2.5 s |
+
+From 257 to 330 s a compiler that we started by mistake took the cores of one of the two voters of a range. That machine also lost a core to its host throughout, and it causes the worst seconds of that row.
+
+| sent by the median node, healthy | KB/s | messages/s |
+|---|---|---|
+| Pulls and their replies | 365; the highest 486 | 670 |
+| Fetches and their replies | 57 | 7 |
+| Proposals and votes | 9,015 | 1,378 |
+| Replies to writers | 31 | 2,567 |
+| Deliveries and heartbeats to views | 9,084 | 13,556 |
+| All, in TCP packets | 20,517 | 18,504 |
+
+### What it found
+
+| finding | cause | state |
+|---|---|---|
+| At `64074c6`, a saturating load of new keys raised the lag of 11 of 18 nodes without bound, and their cursors left the retained log | Pulls waited for fetches ([lag.md](lag.md)) | Fixed before this run: about 1 s at 23,000 keys/s for each node |
+| The handoff of 4.4 GB took 10 minutes, and ended only after the load. A node that had been away for 13 s was a learner for minutes. The slow machine's lag reached 7 minutes | Each link carried 2.6 to 5 MB/s of bulk data | [Changed](lag.md#jitter-within-a-burst); this run was not repeated |
+| The paused node voted 90 s after its return, and 40 s after the last write | Its transfers of 0.45 GB took 30 s. But 39,000 purged keys touch every slot, so the resync compared all 10 million keys, one page for each round trip: 70 pages/s under writes, 500 without. One range's promotion also restarted the others' comparisons | Open |
+| The search for tombstones took a tenth of the loop | It scanned whole slots | Replaced by a queue of candidates in `42f7a9b` |
+| A first attempt, with 960,000 creates in flight, stalled. On a range with three saturated voters an origin completed 624,000 prepares, saved 343,000 writes and refused 248,000 | Probably hedged prepares that preempt their own writer | The load now has 123,000 in flight, with under 1% refused. It took 449 s |
+| In that load, pulls carried 2.9 MB/s beside 4.4 MB/s of proposals | A promise belongs to no proposal run, so every new key is listed | Open |
+
+The final read of 200 million keys took 6 minutes, at about 10,000 disk reads a second on each node. We stopped the slow machine halfway through it.
