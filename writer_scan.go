@@ -13,13 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-const (
-	// A scan acquires between minScanWindow and maxScanWindow keys at once, as many as
-	// fit in scanWindowBytes at the size of the largest recent value.
-	minScanWindow, maxScanWindow, scanWindowBytes = 4, 256, 8 << 20
-	// maxRangeDelay is how long one range may keep a scan from the keys of the others.
-	maxRangeDelay = time.Second
-)
+// maxRangeDelay is how long one range may keep a scan from the keys of the others.
+const maxRangeDelay = time.Second
 
 // Scan acquires the keys under prefix that this name owns, and yields those that have a value. A restarted process
 // loads its state with it. It misses no key of a write that a predecessor was told is saved.
@@ -84,10 +79,9 @@ type keyScan struct {
 	yield       func(Item, error) bool
 	isInherited bool
 	// keys holds those that remain, and window the acquisitions of the first of them.
-	keys   []string
-	window []*Future
-	// windowSize grows from zero with each key, while largestBytes decays.
-	windowSize, largestBytes int
+	keys       []string
+	window     []*Future
+	windowSize writer.ScanWindow
 	// missing has the ranges that were given up, and skippedKeys what was listed in them.
 	missing     writer.MissingRangesError
 	skippedKeys []string
@@ -142,7 +136,7 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 		}
 	}
 	for len(s.keys) > 0 && err == nil {
-		s.fillWindow(max(s.windowSize, minScanWindow))
+		s.fillWindow(s.windowSize.GetSize(s.writer.core))
 		if s.window[0].isDone.Load() || s.awaitFirstKey(ctx) {
 			err = s.yieldFirstKey()
 		}
@@ -184,7 +178,7 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 				s.keys = append(s.keys, late...)
 				return false
 			}
-			if index := slices.IndexFunc(s.keys, func(key string) bool { return !writer.ContainsKey(spans, key) }); index < maxScanWindow {
+			if index := slices.IndexFunc(s.keys, func(key string) bool { return !writer.ContainsKey(spans, key) }); index < s.writer.core.GetMaxScanWindow() {
 				s.fillWindow(index + 1)
 			}
 			isOvertaken = slices.ContainsFunc(s.window, func(other *Future) bool {
@@ -218,8 +212,7 @@ func (s *keyScan) yieldFirstKey() error {
 	}
 	s.window[0] = nil
 	s.keys, s.window = s.keys[1:], s.window[1:]
-	s.largestBytes = max(len(item.Value), s.largestBytes-s.largestBytes/maxScanWindow, 1)
-	s.windowSize = min(s.windowSize+2*minScanWindow, maxScanWindow, scanWindowBytes/s.largestBytes)
+	s.windowSize.RecordValue(len(item.Value))
 	if item.Found && !s.yield(item, nil) {
 		return errScanStopped
 	}

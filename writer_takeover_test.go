@@ -2,6 +2,7 @@ package ringkv_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"iter"
 	"slices"
@@ -60,10 +61,46 @@ func TestTakeover(t *testing.T) {
 		"adoption of a name that moved on": testAdoptionOfReopenedNameFails,
 		"events":                           testWriterEvents,
 		"an idle writer is done":           testIdleWriterIsDone,
+		"scan window":                      testScanWindow,
 		"lease limits":                     testLeaseLimits,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, config) })
 	}
+}
+
+// testScanWindow counts the keys that a scan has acquired ahead of its consumer.
+func testScanWindow(t *testing.T, config ringkv.Config) {
+	const consumedCount = 500
+	countReadAhead := func() (acquiredCount int) {
+		client, restarted := startWriter(t, config, "scanning")
+		versions := map[string]ringkv.Version{}
+		for item, err := range client.Scan(t.Context(), "scanned/") {
+			require.NoError(t, err)
+			versions[item.Key] = item.Version
+		}
+		for item, err := range restarted.Scan(t.Context(), "scanned/") {
+			if require.NoError(t, err); item.Key == fmt.Sprintf("scanned/%04d", consumedCount) {
+				require.NoError(t, restarted.Flush(t.Context()))
+				break
+			}
+		}
+		for item, err := range client.Scan(t.Context(), "scanned/") {
+			if require.NoError(t, err); item.Version != versions[item.Key] {
+				acquiredCount++
+			}
+		}
+		return acquiredCount - consumedCount
+	}
+	_, zone := startWriter(t, config, "scanning")
+	putKeys(t, zone, "scanned/", 3000)
+	require.Equal(t, 2048, countReadAhead())
+
+	large := make([]byte, ringkv.MaxValueBytes)
+	_, _ = rand.Read(large)
+	_, zone = startWriter(t, config, "scanning")
+	_, err := zone.Put(t.Context(), "scanned/large", large)
+	require.NoError(t, err)
+	require.Equal(t, 256, countReadAhead())
 }
 
 func testOneRescuerWins(t *testing.T, config ringkv.Config) {

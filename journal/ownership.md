@@ -122,3 +122,20 @@ A node also no longer starts phase 1 over another writer's pending release or ac
 | **Yield the others after a second, and then wait for the late range** | Chosen. Only its keys leave the order, and keys with one tag stay together |
 
 A range can also list its keys and not save them, so the acquisitions follow the same rule. A range counts as late only if another has overtaken it, or slow disks would reorder every scan.
+
+## The window of a scan
+
+`Writer.Scan` of 100,000 keys took over 7 s with the client half idle. Listing was 0.2 s of that. The rest was 390 windows of 256 keys, each of two round trips with an fsync.
+Values of 200 bytes, 3 nodes on one machine at a load average of 50 on 32 cores, three alternating runs:
+
+| window | scan, s | CPU of the nodes, s | median of the same writer's puts meanwhile, ms |
+|---|---|---|---|
+| 256 | 7.3 to 7.8 | 7.0 to 7.9 | 8 |
+| 1,024 | 2.7 to 3.6 | 4.4 to 4.9 | 10 to 12 |
+| **2,048** | 2.0 to 2.6 | 3.7 to 4.5 | 14 to 17 |
+| 4,096 | 1.7 to 2.5 | 3.4 to 4.5 | 20 to 24 |
+
+Writing those keys took 2.2 s, so a scan now costs what its writes cost. Going lower needs a scan that acquires nothing, which would give up its guarantee.
+
+Raising the constant alone would let a window that small values had widened meet 2,048 values of 1 MiB. A listing therefore reports its largest value, and the window passes 256 only as far as
+`MaxPendingBytes` holds values of that size.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 const (
@@ -22,8 +23,6 @@ const (
 	maxCursors = 64
 	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
 	cursorBufferDivisor = 8 * maxCursors
-	// Writer.Scan reads up to readAheadKeys values ahead, of about readAheadBytes in all.
-	readAheadKeys, readAheadBytes = 256, 8 << 20
 )
 
 var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern or writer")
@@ -41,8 +40,8 @@ type cursor struct {
 	next   func() (ringkv.Item, error, bool)
 	cancel context.CancelFunc
 	stop   func()
-	// valueBytes estimates the values that the scan holds.
-	valueBytes int64
+	// window follows that of a Writer.Scan, and so estimates the values that it holds.
+	window writer.ScanWindow
 	// err is the error that ended the scan after the keys of the last reply.
 	err error
 }
@@ -74,16 +73,16 @@ type cursorTable struct {
 func (t *cursorTable) putCursor(idle *cursor, maxValueBytes int64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	excessBytes := idle.valueBytes - maxValueBytes
+	excessBytes := idle.window.EstimateBytes() - maxValueBytes
 	for _, other := range t.cursors {
-		excessBytes += other.valueBytes
+		excessBytes += other.window.EstimateBytes()
 	}
 	isFull := len(t.cursors) == maxCursors
 	t.cursors = slices.DeleteFunc(t.cursors, func(other *cursor) bool {
-		isDropped := isFull || excessBytes > 0 && other.valueBytes > 0
+		isDropped := isFull || excessBytes > 0 && other.window.EstimateBytes() > 0
 		if isDropped {
 			other.close()
-			isFull, excessBytes = false, excessBytes-other.valueBytes
+			isFull, excessBytes = false, excessBytes-other.window.EstimateBytes()
 		}
 		return isDropped
 	})
@@ -210,7 +209,9 @@ func (c *cursor) readKeys(options scanOptions) (keys []string, hasMore bool, err
 		} else if !isValid || err != nil {
 			return keys, false, err
 		}
-		c.valueBytes = max(c.valueBytes, min(int64(len(item.Value))*readAheadKeys, readAheadBytes))
+		if c.source.writer != nil {
+			c.window.RecordValue(len(item.Value))
+		}
 		if matchPattern(item.Key, options.pattern) {
 			keys = append(keys, item.Key)
 		}

@@ -173,12 +173,15 @@ func (m *ListAdopted) Transcode(c *Codec) {
 type ListAdoptedReply struct {
 	ListOwnedReply
 	EmptyCount int
+	// LargestValueBytes is the stored length of the largest saved value of Keys.
+	LargestValueBytes uint32
 }
 
 // Transcode implements Message.
 func (m *ListAdoptedReply) Transcode(c *Codec) {
 	m.ListOwnedReply.Transcode(c)
 	Integer(c, &m.EmptyCount)
+	Integer(c, &m.LargestValueBytes)
 }
 
 // CloseWriter removes Writer from the advisory list of the writers that use this

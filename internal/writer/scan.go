@@ -189,16 +189,22 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 		request := wire.ListOwned{
 			RequestID: requestID, Writer: l.writer.identity, Adopted: l.stamps[listed.stampIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
-		if following := l.listFollowingStamps(listed); len(following) > 0 && cursor.startKey == "" && l.writer.dispatcher.session.GetFormatVersion(cursor.node) >= 3 {
-			return &wire.ListAdopted{ListOwned: request, Following: following}
+		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < 3 {
+			return &request
 		}
-		return &request
+		extended := &wire.ListAdopted{ListOwned: request}
+		if cursor.startKey == "" {
+			extended.Following = l.listFollowingStamps(listed)
+		}
+		return extended
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
-		if reply, isAdoptedReply := message.(*wire.ListAdoptedReply); isAdoptedReply {
-			message, cursor.emptyCount = &reply.ListOwnedReply, max(0, reply.EmptyCount)
+		largestBytes := uint32(record.MaxValueBytes)
+		if reply, isExtended := message.(*wire.ListAdoptedReply); isExtended {
+			message, cursor.emptyCount, largestBytes = &reply.ListOwnedReply, max(0, reply.EmptyCount), reply.LargestValueBytes
 		}
 		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {
+			l.writer.largestListedBytes.Store(max(l.writer.largestListedBytes.Load(), largestBytes))
 			l.handlePage(listed, cursor, reply)
 		}
 	})

@@ -52,6 +52,8 @@ type Writer struct {
 
 	activeQueues list[keyQueue]
 	pendingBytes atomic.Int64
+	// largestListedBytes is the stored length of the largest value that a listing may have named.
+	largestListedBytes atomic.Uint32
 	// lastSequence numbers operations, rounds and batches.
 	lastSequence uint64
 	pendingCount int

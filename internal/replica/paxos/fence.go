@@ -132,7 +132,7 @@ func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writ
 		if reply.Status != wire.StatusOK {
 			return
 		}
-		if v.listOwnedKeys(state, request, &reply.ListOwnedReply); !reply.HasMore && len(following) > 0 {
+		if v.listOwnedKeys(state, request, reply); !reply.HasMore && len(following) > 0 {
 			reply.EmptyCount = v.countEmptyLists(state, following)
 		}
 	})
@@ -164,7 +164,7 @@ func (v *Voter) countEmptyLists(state *rangeState, adopted []record.Writer) int 
 
 // listOwnedKeys fills reply with one page. The owner index has the saved records, and the
 // unsettled keys, which are few, have the pending ones.
-func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ListOwnedReply) {
+func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ListAdoptedReply) {
 	startKey, budget := max(request.StartKey, request.Prefix), 4*v.config.BatchKeyCount
 	last := cmp.Or(request.Adopted, record.Writer{Name: request.Writer.Name, Epoch: math.MaxUint64})
 	isListed := func(header record.Header) bool {
@@ -179,7 +179,7 @@ func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply 
 			return false
 		}
 		if state.Contains(slot) && isListed(held.Saved) {
-			reply.Keys = append(reply.Keys, key)
+			reply.Keys, reply.LargestValueBytes = append(reply.Keys, key), max(reply.LargestValueBytes, held.Saved.ValueLength)
 		}
 		return true
 	})
