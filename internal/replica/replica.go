@@ -185,7 +185,7 @@ func (r *Replica) GetStats() Stats {
 // AddRoutes makes router pass writers' requests and neighbors' messages to the replica.
 func (r *Replica) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
-	eventloop.AddRoute(router, r.voter.HandleListAdopted)
+	eventloop.AddRoute(router, r.voter.HandleExtendedListOwned)
 	eventloop.AddRoute(router, r.voter.HandleReadHeaders)
 	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
 	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))

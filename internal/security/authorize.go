@@ -128,7 +128,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 		return i.CanUseWriter(message.Writer.Name)
 	case *wire.ListOwned:
 		return i.CanUseWriter(message.Writer.Name) && (message.Adopted.Name == "" || i.CanUseWriter(message.Adopted.Name))
-	case *wire.ListAdopted:
+	case *wire.ExtendedListOwned:
 		return i.canSend(&message.ListOwned) && !slices.ContainsFunc(message.Following, func(adopted record.Writer) bool { return !i.CanUseWriter(adopted.Name) })
 	case *wire.CloseWriter:
 		return i.CanUseWriter(message.Writer.Name)
@@ -193,7 +193,7 @@ func newDeniedReply(request wire.Message) wire.Message {
 		return newDeniedReply(&request.OpenWriter)
 	case *wire.Fence:
 		return &wire.FenceReply{RequestID: request.RequestID, Status: wire.StatusDenied}
-	case *wire.ListAdopted:
+	case *wire.ExtendedListOwned:
 		return newDeniedReply(&request.ListOwned)
 	case *wire.ListOwned:
 		return &wire.ListOwnedReply{RequestID: request.RequestID, Status: wire.StatusDenied}

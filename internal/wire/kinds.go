@@ -21,88 +21,88 @@ func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
 
 // The kind of each message. A released kind keeps its number and its fields.
 
-func (*Hello) Kind() Kind                { return 1 }
-func (*RingUpdate) Kind() Kind           { return 2 }
-func (*Refusal) Kind() Kind              { return 3 }
-func (*Suspicion) Kind() Kind            { return 4 }
-func (*Prepare) Kind() Kind              { return 5 }
-func (*PrepareReply) Kind() Kind         { return 6 }
-func (*Write) Kind() Kind                { return 7 }
-func (*WriteReply) Kind() Kind           { return 8 }
-func (*Fence) Kind() Kind                { return 9 }
-func (*FenceReply) Kind() Kind           { return 10 }
-func (*ListOwned) Kind() Kind            { return 11 }
-func (*ListOwnedReply) Kind() Kind       { return 12 }
-func (*Read) Kind() Kind                 { return 13 }
-func (*ReadReply) Kind() Kind            { return 14 }
-func (*OpenStream) Kind() Kind           { return 15 }
-func (*StreamRequest) Kind() Kind        { return 16 }
-func (*CloseStream) Kind() Kind          { return 17 }
-func (*FeedPull) Kind() Kind             { return 18 }
-func (*FeedBatch) Kind() Kind            { return 19 }
-func (*FeedValue) Kind() Kind            { return 20 }
-func (*SetTick) Kind() Kind              { return 21 }
-func (*ReadHeaders) Kind() Kind          { return 26 }
-func (*ReadHeadersReply) Kind() Kind     { return 27 }
-func (*LagReport) Kind() Kind            { return 29 }
-func (*OpenWriter) Kind() Kind           { return 30 }
-func (*OpenWriterReply) Kind() Kind      { return 31 }
-func (*GuardedOpenWriter) Kind() Kind    { return 32 }
-func (*ListAdopted) Kind() Kind          { return 33 }
-func (*ListAdoptedReply) Kind() Kind     { return 34 }
-func (*CloseWriter) Kind() Kind          { return 39 }
-func (*PeerHello) Kind() Kind            { return 40 }
-func (*Witness) Kind() Kind              { return 41 }
-func (*WriterEpochs) Kind() Kind         { return 42 }
-func (*Exchange) Kind() Kind             { return 43 }
-func (*Pull) Kind() Kind                 { return 44 }
-func (*Fetch) Kind() Kind                { return 45 }
-func (*CompareSlots) Kind() Kind         { return 46 }
-func (*ComparePages) Kind() Kind         { return 47 }
-func (*PullReply) Kind() Kind            { return 48 }
-func (*FetchReply) Kind() Kind           { return 49 }
-func (*CompareSlotsReply) Kind() Kind    { return 50 }
-func (*ComparePagesReply) Kind() Kind    { return 51 }
-func (*Transfer) Kind() Kind             { return 52 }
-func (*TransferReply) Kind() Kind        { return 53 }
-func (*ListTimers) Kind() Kind           { return 54 }
-func (*ListTimersReply) Kind() Kind      { return 55 }
-func (*Space) Kind() Kind                { return 56 }
-func (*BulkHello) Kind() Kind            { return 57 }
-func (*StagedValue) Kind() Kind          { return 58 }
-func (*BulkVote) Kind() Kind             { return 59 }
-func (*Heartbeat) Kind() Kind            { return 60 }
-func (*HeartbeatReply) Kind() Kind       { return 61 }
-func (*Redirect) Kind() Kind             { return 62 }
-func (*Inspect) Kind() Kind              { return 63 }
-func (*InspectReply) Kind() Kind         { return 64 }
-func (*ForwardedCommand) Kind() Kind     { return 65 }
-func (*ForwardedReply) Kind() Kind       { return 66 }
-func (*RaftEnvelope) Kind() Kind         { return 67 }
-func (*Locate) Kind() Kind               { return 68 }
-func (*LocateReply) Kind() Kind          { return 69 }
-func (*FenceBatch) Kind() Kind           { return 70 }
-func (*FenceBatchReply) Kind() Kind      { return 71 }
-func (*NodeUsage) Kind() Kind            { return 79 }
-func (*Command) Kind() Kind              { return 80 }
-func (*CommandReply) Kind() Kind         { return 81 }
-func (*InspectDigests) Kind() Kind       { return 100 }
-func (*InspectDigestsReply) Kind() Kind  { return 101 }
-func (*InspectRecords) Kind() Kind       { return 102 }
-func (*InspectRecordsReply) Kind() Kind  { return 103 }
-func (*Scrub) Kind() Kind                { return 104 }
-func (*ScrubReply) Kind() Kind           { return 105 }
-func (*StartRepair) Kind() Kind          { return 106 }
-func (*StartRepairReply) Kind() Kind     { return 107 }
-func (*InspectWriters) Kind() Kind       { return 108 }
-func (*InspectWritersReply) Kind() Kind  { return 109 }
-func (*SnapshotCommand) Kind() Kind      { return 110 }
-func (*ReadSnapshot) Kind() Kind         { return 111 }
-func (*SnapshotReply) Kind() Kind        { return 112 }
-func (*InspectActivity) Kind() Kind      { return 113 }
-func (*InspectActivityReply) Kind() Kind { return 114 }
-func (*InspectHealth) Kind() Kind        { return 118 }
-func (*InspectHealthReply) Kind() Kind   { return 119 }
+func (*Hello) Kind() Kind                  { return 1 }
+func (*RingUpdate) Kind() Kind             { return 2 }
+func (*Refusal) Kind() Kind                { return 3 }
+func (*Suspicion) Kind() Kind              { return 4 }
+func (*Prepare) Kind() Kind                { return 5 }
+func (*PrepareReply) Kind() Kind           { return 6 }
+func (*Write) Kind() Kind                  { return 7 }
+func (*WriteReply) Kind() Kind             { return 8 }
+func (*Fence) Kind() Kind                  { return 9 }
+func (*FenceReply) Kind() Kind             { return 10 }
+func (*ListOwned) Kind() Kind              { return 11 }
+func (*ListOwnedReply) Kind() Kind         { return 12 }
+func (*Read) Kind() Kind                   { return 13 }
+func (*ReadReply) Kind() Kind              { return 14 }
+func (*OpenStream) Kind() Kind             { return 15 }
+func (*StreamRequest) Kind() Kind          { return 16 }
+func (*CloseStream) Kind() Kind            { return 17 }
+func (*FeedPull) Kind() Kind               { return 18 }
+func (*FeedBatch) Kind() Kind              { return 19 }
+func (*FeedValue) Kind() Kind              { return 20 }
+func (*SetTick) Kind() Kind                { return 21 }
+func (*ReadHeaders) Kind() Kind            { return 26 }
+func (*ReadHeadersReply) Kind() Kind       { return 27 }
+func (*LagReport) Kind() Kind              { return 29 }
+func (*OpenWriter) Kind() Kind             { return 30 }
+func (*OpenWriterReply) Kind() Kind        { return 31 }
+func (*GuardedOpenWriter) Kind() Kind      { return 32 }
+func (*ExtendedListOwned) Kind() Kind      { return 33 }
+func (*ExtendedListOwnedReply) Kind() Kind { return 34 }
+func (*CloseWriter) Kind() Kind            { return 39 }
+func (*PeerHello) Kind() Kind              { return 40 }
+func (*Witness) Kind() Kind                { return 41 }
+func (*WriterEpochs) Kind() Kind           { return 42 }
+func (*Exchange) Kind() Kind               { return 43 }
+func (*Pull) Kind() Kind                   { return 44 }
+func (*Fetch) Kind() Kind                  { return 45 }
+func (*CompareSlots) Kind() Kind           { return 46 }
+func (*ComparePages) Kind() Kind           { return 47 }
+func (*PullReply) Kind() Kind              { return 48 }
+func (*FetchReply) Kind() Kind             { return 49 }
+func (*CompareSlotsReply) Kind() Kind      { return 50 }
+func (*ComparePagesReply) Kind() Kind      { return 51 }
+func (*Transfer) Kind() Kind               { return 52 }
+func (*TransferReply) Kind() Kind          { return 53 }
+func (*ListTimers) Kind() Kind             { return 54 }
+func (*ListTimersReply) Kind() Kind        { return 55 }
+func (*Space) Kind() Kind                  { return 56 }
+func (*BulkHello) Kind() Kind              { return 57 }
+func (*StagedValue) Kind() Kind            { return 58 }
+func (*BulkVote) Kind() Kind               { return 59 }
+func (*Heartbeat) Kind() Kind              { return 60 }
+func (*HeartbeatReply) Kind() Kind         { return 61 }
+func (*Redirect) Kind() Kind               { return 62 }
+func (*Inspect) Kind() Kind                { return 63 }
+func (*InspectReply) Kind() Kind           { return 64 }
+func (*ForwardedCommand) Kind() Kind       { return 65 }
+func (*ForwardedReply) Kind() Kind         { return 66 }
+func (*RaftEnvelope) Kind() Kind           { return 67 }
+func (*Locate) Kind() Kind                 { return 68 }
+func (*LocateReply) Kind() Kind            { return 69 }
+func (*FenceBatch) Kind() Kind             { return 70 }
+func (*FenceBatchReply) Kind() Kind        { return 71 }
+func (*NodeUsage) Kind() Kind              { return 79 }
+func (*Command) Kind() Kind                { return 80 }
+func (*CommandReply) Kind() Kind           { return 81 }
+func (*InspectDigests) Kind() Kind         { return 100 }
+func (*InspectDigestsReply) Kind() Kind    { return 101 }
+func (*InspectRecords) Kind() Kind         { return 102 }
+func (*InspectRecordsReply) Kind() Kind    { return 103 }
+func (*Scrub) Kind() Kind                  { return 104 }
+func (*ScrubReply) Kind() Kind             { return 105 }
+func (*StartRepair) Kind() Kind            { return 106 }
+func (*StartRepairReply) Kind() Kind       { return 107 }
+func (*InspectWriters) Kind() Kind         { return 108 }
+func (*InspectWritersReply) Kind() Kind    { return 109 }
+func (*SnapshotCommand) Kind() Kind        { return 110 }
+func (*ReadSnapshot) Kind() Kind           { return 111 }
+func (*SnapshotReply) Kind() Kind          { return 112 }
+func (*InspectActivity) Kind() Kind        { return 113 }
+func (*InspectActivityReply) Kind() Kind   { return 114 }
+func (*InspectHealth) Kind() Kind          { return 118 }
+func (*InspectHealthReply) Kind() Kind     { return 119 }
 
 // constructors holds, by kind, a function that returns an empty message.
 var constructors = [256]func() Message{
@@ -133,8 +133,8 @@ var constructors = [256]func() Message{
 	30:  newMessage[OpenWriter],
 	31:  newMessage[OpenWriterReply],
 	32:  newMessage[GuardedOpenWriter],
-	33:  newMessage[ListAdopted],
-	34:  newMessage[ListAdoptedReply],
+	33:  newMessage[ExtendedListOwned],
+	34:  newMessage[ExtendedListOwnedReply],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],
 	41:  newMessage[Witness],

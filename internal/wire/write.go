@@ -157,20 +157,20 @@ func (m *ListOwnedReply) Transcode(c *Codec) {
 	c.Flags(&m.HasMore)
 }
 
-// ListAdopted is a ListOwned that also fences the adopted writers of Following, and looks for their records. It needs format version 3.
-type ListAdopted struct {
+// ExtendedListOwned replaces ListOwned from format version 3. It also fences the adopted writers of Following, and looks for their records.
+type ExtendedListOwned struct {
 	ListOwned
 	Following []record.Writer
 }
 
 // Transcode implements Message.
-func (m *ListAdopted) Transcode(c *Codec) {
+func (m *ExtendedListOwned) Transcode(c *Codec) {
 	m.ListOwned.Transcode(c)
 	List(c, &m.Following, (*Codec).Writer)
 }
 
-// ListAdoptedReply answers ListAdopted. On the last page, the lists of the first EmptyCount writers of Following are empty.
-type ListAdoptedReply struct {
+// ExtendedListOwnedReply answers ExtendedListOwned. On the last page, the lists of the first EmptyCount writers of Following are empty.
+type ExtendedListOwnedReply struct {
 	ListOwnedReply
 	EmptyCount int
 	// LargestValueBytes is the stored length of the largest saved value of Keys.
@@ -178,7 +178,7 @@ type ListAdoptedReply struct {
 }
 
 // Transcode implements Message.
-func (m *ListAdoptedReply) Transcode(c *Codec) {
+func (m *ExtendedListOwnedReply) Transcode(c *Codec) {
 	m.ListOwnedReply.Transcode(c)
 	Integer(c, &m.EmptyCount)
 	Integer(c, &m.LargestValueBytes)

@@ -263,7 +263,7 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.ListOwnedReply:
 		requestID = message.RequestID
-	case *wire.ListAdoptedReply:
+	case *wire.ExtendedListOwnedReply:
 		requestID = message.RequestID
 	case *wire.OpenWriterReply:
 		requestID = message.RequestID

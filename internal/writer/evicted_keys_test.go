@@ -17,7 +17,7 @@ func TestSweepForgetsOnlyKeysThatWereLostLongAgo(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
 	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
-		request, isList := message.(*wire.ListAdopted)
+		request, isList := message.(*wire.ExtendedListOwned)
 		if isList {
 			keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.registers)), func(key string) bool { return c.registers[key].newest.Owner.Name != "zone" })
 			connection.Send(&wire.ListOwnedReply{RequestID: request.RequestID, Keys: keys})

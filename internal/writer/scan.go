@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxFollowingStamps bounds wire.ListAdopted.Following.
+// maxFollowingStamps bounds wire.ExtendedListOwned.Following.
 const maxFollowingStamps = 1024
 
 // allSlots is the whole ring.
@@ -55,7 +55,7 @@ type listCursor struct {
 	node                      ring.NodeID
 	startKey                  string
 	isOutstanding, isComplete bool
-	// emptyCount is wire.ListAdoptedReply.EmptyCount.
+	// emptyCount is wire.ExtendedListOwnedReply.EmptyCount.
 	emptyCount int
 }
 
@@ -192,7 +192,7 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < 3 {
 			return &request
 		}
-		extended := &wire.ListAdopted{ListOwned: request}
+		extended := &wire.ExtendedListOwned{ListOwned: request}
 		if cursor.startKey == "" {
 			extended.Following = l.listFollowingStamps(listed)
 		}
@@ -200,7 +200,7 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	}, func(message wire.Message) {
 		cursor.isOutstanding = false
 		largestBytes := uint32(record.MaxValueBytes)
-		if reply, isExtended := message.(*wire.ListAdoptedReply); isExtended {
+		if reply, isExtended := message.(*wire.ExtendedListOwnedReply); isExtended {
 			message, cursor.emptyCount, largestBytes = &reply.ListOwnedReply, max(0, reply.EmptyCount), reply.LargestValueBytes
 		}
 		if reply, isReply := message.(*wire.ListOwnedReply); isReply && l.done != nil && slices.Contains(l.ranges, listed) {

@@ -106,16 +106,16 @@ func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence
 
 // HandleListOwned answers with one page of the keys that a writer may own.
 func (v *Voter) HandleListOwned(connection eventloop.Connection, request *wire.ListOwned) {
-	v.listAfterFences(request, nil, func(reply *wire.ListAdoptedReply) { connection.Send(&reply.ListOwnedReply) })
+	v.listAfterFences(request, nil, func(reply *wire.ExtendedListOwnedReply) { connection.Send(&reply.ListOwnedReply) })
 }
 
-// HandleListAdopted is HandleListOwned that also tells which of the next lists the writer may skip.
-func (v *Voter) HandleListAdopted(connection eventloop.Connection, request *wire.ListAdopted) {
-	v.listAfterFences(&request.ListOwned, request.Following, func(reply *wire.ListAdoptedReply) { connection.Send(reply) })
+// HandleExtendedListOwned is HandleListOwned that also tells which of the next lists the writer may skip.
+func (v *Voter) HandleExtendedListOwned(connection eventloop.Connection, request *wire.ExtendedListOwned) {
+	v.listAfterFences(&request.ListOwned, request.Following, func(reply *wire.ExtendedListOwnedReply) { connection.Send(reply) })
 }
 
-func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writer, done func(*wire.ListAdoptedReply)) {
-	reply := &wire.ListAdoptedReply{ListOwnedReply: wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}}
+func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writer, done func(*wire.ExtendedListOwnedReply)) {
+	reply := &wire.ExtendedListOwnedReply{ListOwnedReply: wire.ListOwnedReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}}
 	var fences []record.Writer
 	for _, adopted := range append(slices.Clip(following), request.Adopted) {
 		if adopted.Name != "" && reply.Status == wire.StatusOK {
@@ -164,7 +164,7 @@ func (v *Voter) countEmptyLists(state *rangeState, adopted []record.Writer) int 
 
 // listOwnedKeys fills reply with one page. The owner index has the saved records, and the
 // unsettled keys, which are few, have the pending ones.
-func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ListAdoptedReply) {
+func (v *Voter) listOwnedKeys(state *rangeState, request *wire.ListOwned, reply *wire.ExtendedListOwnedReply) {
 	startKey, budget := max(request.StartKey, request.Prefix), 4*v.config.BatchKeyCount
 	last := cmp.Or(request.Adopted, record.Writer{Name: request.Writer.Name, Epoch: math.MaxUint64})
 	isListed := func(header record.Header) bool {
