@@ -95,16 +95,32 @@ func (s *Store) visitCell(id index.CellID, visit func(key string, slot ring.Slot
 
 // ScanSlot is [Store.ScanKeys] for the keys of one slot.
 func (s *Store) ScanSlot(slot ring.Slot, startKey string, visit func(key string, state record.State) bool) {
-	s.ScanSlotLocations(slot, startKey, func(key string, state record.State, _ uint64) bool { return visit(key, state) })
-}
-
-// ScanSlotLocations is [Store.ScanSlot] with the location of each key's newest value.
-// Reading values in the order of their locations reads the files sequentially.
-func (s *Store) ScanSlotLocations(slot ring.Slot, startKey string, visit func(key string, state record.State, location uint64) bool) {
 	var state index.State
 	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
 		s.index.LoadState(id, &state)
-		return visit(s.index.GetKey(id), state.State, uint64(state.GetLocation(len(state.Pending))))
+		return visit(s.index.GetKey(id), state.State)
+	})
+}
+
+// KeyDigest is what a comparison of replicas needs of one key.
+type KeyDigest struct {
+	// Key is valid until the next mutation.
+	Key    string
+	Handle Handle
+	// KeyHash is the xxh3 hash of Key, and StateHash the result of [HashState].
+	KeyHash, StateHash uint64
+	// Location is that of the newest value. Reading values in the order of their locations reads the files sequentially.
+	Location uint64
+}
+
+// ScanSlotDigests is [Store.ScanSlot] that allocates nothing.
+func (s *Store) ScanSlotDigests(slot ring.Slot, startKey string, visit func(KeyDigest) bool) {
+	var state index.State
+	s.index.ScanSlot(slot, startKey, func(id index.CellID) bool {
+		s.index.LoadState(id, &state)
+		digest := KeyDigest{Key: s.index.BorrowKey(id), Handle: id, Location: uint64(state.GetLocation(len(state.Pending)))}
+		digest.KeyHash, digest.StateHash = state.ComputeHashes(digest.Key)
+		return visit(digest)
 	})
 }
 

@@ -27,6 +27,7 @@ type options struct {
 var steps = map[string]func(*cluster, context.Context) error{
 	"disk":    (*cluster).measureDisk,
 	"missed":  (*cluster).measureMissedWrites,
+	"purged":  (*cluster).measurePurgedKeys,
 	"empty":   (*cluster).measureEmptyNode,
 	"loaded":  (*cluster).measureEmptyNodeUnderWrites,
 	"handoff": (*cluster).measureHandoff,
@@ -45,7 +46,7 @@ func main() {
 	flag.IntVar(&o.writeRate, "write-rate", 7500, "writes/s during the steps loaded and handoff")
 	flag.IntVar(&o.writeBytes, "write-bytes", 3000, "size of those writes")
 	flag.BoolVar(&o.printsTimeline, "timeline", false, "print the latency and the receiver's progress each second of a load")
-	stepList := flag.String("steps", "disk,missed,empty,loaded,verify", "steps to run, in order; also handoff and expiry, which must be the last")
+	stepList := flag.String("steps", "disk,missed,empty,loaded,verify", "steps to run, in order; also purged, and handoff and expiry, which must be the last")
 	flag.Parse()
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runSteps(ctx, o, strings.Split(*stepList, ","))

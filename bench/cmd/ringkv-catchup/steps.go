@@ -77,6 +77,30 @@ func (c *cluster) measureMissedWrites(ctx context.Context) error {
 	return errors.Join(c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
 }
 
+// measurePurgedKeys pauses a node until the others have purged a key of nearly every slot, and resumes it under a load.
+func (c *cluster) measurePurgedKeys(ctx context.Context) error {
+	receiver := c.group.GetNodes()[sourceCount]
+	if err := errors.Join(c.ensureKeys(ctx), receiver.Pause(), c.waitForSlots(ctx, receiver, 0, nil)); err != nil {
+		return err
+	}
+	client, writer, err := c.openWriter(ctx, "fill-0")
+	if err != nil {
+		return err
+	}
+	const purgeTime = 25 * time.Second
+	for end := min(c.keyCount/fillWriterCount, 2*ring.SlotCount); c.deletedCount < end; c.deletedCount++ {
+		writer.DeleteAsync(formatKey(c.deletedCount * fillWriterCount))
+	}
+	if err := errors.Join(writer.Flush(ctx), client.Close()); err != nil {
+		return err
+	}
+	time.Sleep(purgeTime)
+	err = c.runUnderLoad(ctx, "purged", receiver, func() (time.Duration, error) {
+		return c.timeCatchUp(ctx, receiver, func() error { receiver.Resume(); return nil }, nil)
+	})
+	return errors.Join(err, c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+}
+
 // wipeReceiver returns once the third node is stopped, empty and demoted.
 func (c *cluster) wipeReceiver(ctx context.Context) (*server.Process, error) {
 	receiver := c.group.GetNodes()[sourceCount]

@@ -113,12 +113,8 @@ func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
 	s.isResyncPaced = (reply.HasClientWrites || e.config.WritePath.HasClientWrites()) && !reply.LacksQuorum
 }
 
-const (
-	// pacedKeyCount is the size of one step of a comparison while clients write.
-	pacedKeyCount = 128
-	// pacedStepInterval is the network round trip that allows one more paced step at a time.
-	pacedStepInterval = 400 * time.Microsecond
-)
+// pacedStepInterval is the network round trip that allows one more paced fetch at a time.
+const pacedStepInterval = 400 * time.Microsecond
 
 // countPacedSteps returns how many paced steps may be outstanding. With only one, a
 // longer round trip would slow the copy in proportion. journal/scale.md has the measurements.

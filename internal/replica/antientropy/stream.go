@@ -157,22 +157,25 @@ func (e *Engine) advanceStream(s *stream) {
 	}
 }
 
-// startBatch sends request, and merges the states that handle extracts from the reply.
-func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, request wire.PeerRequestMessage, handle func(Reply, *batch)) {
+// startBatch sends requests, and merges the states that handle extracts from the replies. A refusal ends the batch.
+func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, requests []wire.PeerRequestMessage, handle func(wire.PeerRequestMessage, Reply, *batch)) {
 	invariant.Check(s.batch == nil, "stream from node %d starts a batch during another", s.peer.ID)
-	started := &batch{requestCount: 1}
+	started := &batch{requestCount: len(requests)}
 	s.batch = started
-	sendRequest(s, request, func(reply Reply) {
-		started.requestCount--
-		s.isRefused = reply.GetPeerReply().IsRefused
-		if s.isRefused {
-			s.batch = nil
-		} else {
-			e.recordAnswer(s, reply.GetPeerReply())
-			handle(reply, started)
-		}
-		e.advanceStream(s)
-	})
+	for _, request := range requests {
+		sendRequest(s, request, func(reply Reply) {
+			if started.requestCount--; s.batch != started {
+				return
+			}
+			if s.isRefused = reply.GetPeerReply().IsRefused; s.isRefused {
+				s.batch = nil
+			} else {
+				e.recordAnswer(s, reply.GetPeerReply())
+				handle(request, reply, started)
+			}
+			e.advanceStream(s)
+		})
+	}
 }
 
 func (e *Engine) sendPull(s *stream) {
@@ -180,7 +183,7 @@ func (e *Engine) sendPull(s *stream) {
 	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
 	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
-	startBatch(e, s, pull, func(reply *wire.PullReply, current *batch) {
+	startBatch(e, s, []wire.PeerRequestMessage{pull}, func(_ wire.PeerRequestMessage, reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsAtEnd || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
 		}
@@ -238,16 +241,18 @@ func (s *stream) isBlockingBarriers() bool {
 	})
 }
 
-// sendComparison takes smaller steps under client writes, since each one occupies the loops of both ends.
+// A step of a comparison has this many requests, and fewer under client writes, since it occupies the loops of both ends.
+const comparisonRequestCount, pacedComparisonRequestCount = 8, 4
+
 func (e *Engine) sendComparison(s *stream) {
-	keyCount := e.config.BatchKeyCount
+	requestCount := comparisonRequestCount
 	if s.isResyncPaced && !s.isBlockingBarriers() {
-		keyCount = min(keyCount, s.countPacedSteps()*pacedKeyCount)
+		requestCount = pacedComparisonRequestCount
 	}
-	request := s.resync.BuildRequest(keyCount)
-	startBatch(e, s, request, func(reply wire.PeerReplyMessage, current *batch) {
+	requests := s.resync.BuildRequests(requestCount)
+	startBatch(e, s, requests, func(request wire.PeerRequestMessage, reply wire.PeerReplyMessage, current *batch) {
 		current.onComplete = func() {}
-		if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots && e.isTransferDue(s, slots) {
+		if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots && e.isTransferDue(s, request.(*wire.CompareSlots).Span, slots) {
 			if !isOtherStreamTransferring(s) {
 				e.startTransfer(s)
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -85,8 +86,19 @@ type chunk struct {
 	next                      wire.FilePosition
 }
 
-// isTransferDue reports whether the slots of reply differ so much that a transfer beats their comparison.
-func (e *Engine) isTransferDue(s *stream, reply *wire.CompareSlotsReply) bool {
+// isTransferDue reports whether the slots of span differ so much that a transfer beats their comparison.
+func (e *Engine) isTransferDue(s *stream, span ring.Span, reply *wire.CompareSlotsReply) bool {
+	if s.lastTransfer == transferHinted {
+		// A few purged keys make every slot differ. Only missing keys show that the hint was wrong.
+		missingCount := reply.KeyCount
+		e.store.ScanSlotSummaries(span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+			missingCount -= int64(summary.KeyCount)
+			return true
+		})
+		if missingCount*hintedShareDivisor <= reply.KeyCount {
+			return false
+		}
+	}
 	divisor := int64(unhintedShareDivisor)
 	if s.lastTransfer == transferNone && s.resumePoint.isHinted() {
 		divisor = hintedShareDivisor

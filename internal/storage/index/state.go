@@ -116,6 +116,12 @@ func HashState(key string, state record.State) uint64 {
 	return hashState(HashSaved(key, state.Saved), &state)
 }
 
+// ComputeHashes returns the hash of key, and the result of HashState for k.
+func (k *State) ComputeHashes(key string) (keyHash, stateHash uint64) {
+	keyHash = xxh3.HashString(key)
+	return keyHash, hashState(hashHeader(keyHash, &k.Saved), &k.State)
+}
+
 // HashSaved returns the term that a live saved record adds to [SlotSummary.LiveDigest].
 func HashSaved(key string, saved record.Header) uint64 {
 	return hashHeader(xxh3.HashString(key), &saved)

@@ -2,7 +2,7 @@
 //
 // The follower compares slot digests with the source, then bucket digests of
 // pages of the differing slots, and receives the states of the keys in differing
-// buckets. Each step is one bounded request, and the source keeps no state.
+// buckets. Each step is a few bounded requests, and the source keeps no state.
 //
 // The values that the follower lacks are queued, and then fetched in the order of
 // the source's files, so that the source reads sequentially.
@@ -10,10 +10,8 @@ package resync
 
 import (
 	"slices"
+	"strings"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -29,7 +27,7 @@ const (
 )
 
 // Follower walks the slots of one range. While HasMissingValue, fetch the results of
-// TakeMissingValue. Otherwise send the result of BuildRequest, and call HandleReply.
+// TakeMissingValue. Otherwise send the results of BuildRequests, and call HandleReply for each.
 type Follower struct {
 	store *storage.Store
 	span  ring.Span
@@ -39,15 +37,17 @@ type Follower struct {
 	pageKeyCount int
 	// nextSlot is the first slot whose digest has not been compared.
 	nextSlot int
-	// differingSlots remain to be compared by page, the first from startKey on.
+	// differingSlots remain to be compared by page, in order. Each starts at its element of startKeys, if it has one.
 	differingSlots []ring.Slot
-	startKey       string
+	startKeys      map[ring.Slot]string
 	queue          fetchQueue
+	// scanned is the memory of the last page.
+	scanned []storage.KeyDigest
 }
 
 // NewFollower starts a comparison of span.
 func NewFollower(store *storage.Store, span ring.Span, isOneWay bool, pageKeyCount int) *Follower {
-	return &Follower{store: store, span: span, isOneWay: isOneWay, pageKeyCount: pageKeyCount, nextSlot: int(span.First)}
+	return &Follower{store: store, span: span, isOneWay: isOneWay, pageKeyCount: pageKeyCount, nextSlot: int(span.First), startKeys: map[ring.Slot]string{}}
 }
 
 // IsDone reports whether every slot has been compared and every missing value taken.
@@ -57,32 +57,30 @@ func (f *Follower) isCompared() bool {
 	return len(f.differingSlots) == 0 && f.nextSlot > int(f.span.Last)
 }
 
-// HasMissingValue reports whether TakeMissingValue, and not BuildRequest, is the next step.
+// HasMissingValue reports whether TakeMissingValue, and not BuildRequests, is the next step.
 func (f *Follower) HasMissingValue() bool { return f.queue.isClosed }
 
 // TakeMissingValue removes and returns the next value to fetch.
 func (f *Follower) TakeMissingValue() MissingValue { return f.queue.takeValue() }
 
-// BuildRequest returns the next request, which covers about keyCount keys, at most
-// the page size. It may be built again if its reply is lost.
-func (f *Follower) BuildRequest(keyCount int) wire.PeerRequestMessage {
+// BuildRequests returns the next step: up to maxCount requests for different slots, each of which covers about
+// the page size. What a lost reply would have covered comes again in the next step.
+func (f *Follower) BuildRequests(maxCount int) (requests []wire.PeerRequestMessage) {
 	if len(f.differingSlots) == 0 {
-		return f.buildSlotRequest(keyCount)
+		return []wire.PeerRequestMessage{f.buildSlotRequest(f.pageKeyCount)}
 	}
-	// With twice the keys, the source rarely shortens a page that the follower holds too.
-	request := &wire.ComparePages{MaxKeyCount: 2 * keyCount}
-	startKey, budget := f.startKey, keyCount
-	for _, slot := range f.differingSlots {
-		page := wire.Page{Slot: slot, StartKey: startKey}
-		keys := scanPage(f.store, &page, budget)
-		page.Buckets = computeBucketDigests(keys, len(keys)/keysPerBucket+1)
-		request.Pages = append(request.Pages, page)
-		startKey, budget = "", budget-len(keys)-1
-		if budget <= 0 {
-			break
+	for slots := f.differingSlots; len(slots) > 0 && len(requests) < maxCount; {
+		// With twice the keys, the source rarely shortens a page that the follower holds too.
+		request := &wire.ComparePages{MaxKeyCount: 2 * f.pageKeyCount}
+		for budget := f.pageKeyCount; budget > 0 && len(slots) > 0; slots = slots[1:] {
+			page := wire.Page{Slot: slots[0], StartKey: f.startKeys[slots[0]]}
+			f.scanned = scanPage(f.store, &page, budget, f.scanned)
+			page.Buckets = computeBucketDigests(f.scanned, len(f.scanned)/keysPerBucket+1)
+			request.Pages, budget = append(request.Pages, page), budget-len(f.scanned)-1
 		}
+		requests = append(requests, request)
 	}
-	return request
+	return requests
 }
 
 func (f *Follower) buildSlotRequest(keyCount int) *wire.CompareSlots {
@@ -141,23 +139,28 @@ func (f *Follower) advancePages(request *wire.ComparePages, reply *wire.CompareP
 	var listedKeys map[string]bool
 	requestedPages := request.Pages
 	for index, page := range reply.Pages[:min(len(reply.Pages), len(requestedPages))] {
-		if f.startKey = page.EndKey; page.EndKey == "" {
+		f.startKeys[page.Slot] = page.EndKey
+		if position, isFound := slices.BinarySearch(f.differingSlots, page.Slot); isFound && page.EndKey == "" {
+			// The slot is near the front, so this moves few elements.
+			copy(f.differingSlots[1:], f.differingSlots[:position])
 			f.differingSlots = f.differingSlots[1:]
+			delete(f.startKeys, page.Slot)
 		}
-		if !f.isOneWay {
+		if !f.isOneWay || len(page.Buckets) == 0 {
 			continue
 		}
 		// Only this resync changes the range, so the page still fits the budget.
-		for _, local := range scanPage(f.store, &page, f.pageKeyCount) {
+		f.scanned = scanPage(f.store, &page, f.pageKeyCount, f.scanned)
+		for _, local := range f.scanned {
 			if listedKeys == nil {
 				listedKeys = make(map[string]bool, len(states))
 				for index := range states {
 					listedKeys[states[index].Key] = true
 				}
 			}
-			bucket := hashToBucket(local.key, len(requestedPages[index].Buckets))
-			if _, differs := slices.BinarySearch(page.Buckets, bucket); differs && !listedKeys[local.key] {
-				states = append(states, wire.KeyState{Key: local.key, IsAbsent: true})
+			bucket := local.KeyHash % uint64(len(requestedPages[index].Buckets))
+			if _, differs := slices.BinarySearch(page.Buckets, bucket); differs && !listedKeys[local.Key] {
+				states = append(states, wire.KeyState{Key: strings.Clone(local.Key), IsAbsent: true})
 			}
 		}
 	}
@@ -195,9 +198,10 @@ func AnswerSlots(store *storage.Store, request *wire.CompareSlots, reply *wire.C
 // AnswerPages fills reply with the source's side of request. It scans at most twice pageKeyCount keys.
 func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.ComparePagesReply, pageKeyCount int) {
 	budget := max(1, min(request.MaxKeyCount, 2*pageKeyCount))
+	keys := make([]storage.KeyDigest, 0, budget)
 	for _, requested := range request.Pages {
 		page := wire.Page{Slot: requested.Slot, StartKey: requested.StartKey, EndKey: requested.EndKey}
-		keys := scanPage(store, &page, budget)
+		keys = scanPage(store, &page, budget, keys)
 		digests := computeBucketDigests(keys, max(1, len(requested.Buckets)))
 		for bucket, digest := range digests {
 			if bucket >= len(requested.Buckets) || digest != requested.Buckets[bucket] {
@@ -205,9 +209,10 @@ func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.C
 			}
 		}
 		for _, source := range keys {
-			if _, differs := slices.BinarySearch(page.Buckets, hashToBucket(source.key, len(digests))); differs {
-				reply.States = append(reply.States, wire.NewKeyState(source.key, source.state, true))
-				reply.Locations = append(reply.Locations, source.location)
+			if _, differs := slices.BinarySearch(page.Buckets, source.KeyHash%uint64(len(digests))); differs {
+				_, state := store.FindAt(source.Handle, source.Key)
+				reply.States = append(reply.States, wire.NewKeyState(strings.Clone(source.Key), state, true))
+				reply.Locations = append(reply.Locations, source.Location)
 			}
 		}
 		reply.Pages = append(reply.Pages, page)
@@ -217,37 +222,27 @@ func AnswerPages(store *storage.Store, request *wire.ComparePages, reply *wire.C
 	}
 }
 
-type scannedKey struct {
-	key      string
-	state    record.State
-	location uint64
-}
-
-// scanPage returns the keys of page, and shortens page if it has more than limit.
-func scanPage(store *storage.Store, page *wire.Page, limit int) []scannedKey {
-	keys := make([]scannedKey, 0, min(limit, store.GetSlotSummary(page.Slot).KeyCount))
-	store.ScanSlotLocations(page.Slot, page.StartKey, func(key string, state record.State, location uint64) bool {
-		if page.EndKey != "" && key >= page.EndKey {
+// scanPage returns the keys of page in the memory of keys, and shortens page if it has more than limit.
+func scanPage(store *storage.Store, page *wire.Page, limit int, keys []storage.KeyDigest) []storage.KeyDigest {
+	keys = keys[:0]
+	store.ScanSlotDigests(page.Slot, page.StartKey, func(scanned storage.KeyDigest) bool {
+		if page.EndKey != "" && scanned.Key >= page.EndKey {
 			return false
 		}
 		if len(keys) == limit {
-			page.EndKey = key
+			page.EndKey = strings.Clone(scanned.Key)
 			return false
 		}
-		keys = append(keys, scannedKey{key, state, location})
+		keys = append(keys, scanned)
 		return true
 	})
 	return keys
 }
 
-func computeBucketDigests(keys []scannedKey, bucketCount int) []uint64 {
+func computeBucketDigests(keys []storage.KeyDigest, bucketCount int) []uint64 {
 	digests := make([]uint64, bucketCount)
-	for _, scanned := range keys {
-		digests[hashToBucket(scanned.key, bucketCount)] += storage.HashState(scanned.key, scanned.state)
+	for index := range keys {
+		digests[keys[index].KeyHash%uint64(bucketCount)] += keys[index].StateHash
 	}
 	return digests
-}
-
-func hashToBucket(key string, bucketCount int) uint64 {
-	return xxh3.HashString(key) % uint64(bucketCount)
 }
