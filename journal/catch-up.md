@@ -58,3 +58,24 @@ It read the values range by range, in an order that is random on disk. Each node
 
 [secondary-runs.md](secondary-runs.md#catch-up) has them. The targets were 10 s for 300-byte values, 500,000 keys/s for an empty node and
 80% of the disk for 10 KB; all three are missed. A handoff of a real 35 GB range was started once, and cut off by my own time limit on the run.
+
+## A connection of its own
+
+On an idle 32-vCPU machine with all three nodes on one disk, 3 KB values ran at about 570 MB/s. The source's loop was 83% busy: 1.0 s of each 3 in socket writes, and 0.7 s in copies.
+
+| option | result |
+|---|---|
+| The receiver borrows a chunk's values from the frame, and the source keeps its read buffers | Kept. It removes a copy, a pool and the source's page faults. Not measured alone |
+| A bulk window of 2 MiB, and the insertions of slot and owner sets divided among three jobs | Dropped. Together, 4.5 million keys of 300 B took 11.0 s with them and 9.9 s without, one run each |
+| Encode on a worker, and write fragments from the frame | Not built. The socket writes and TLS would stay on the loop |
+| **A second connection, served by goroutines** | Chosen. The source's loop encodes a chunk, and the receiver's appends it |
+
+Only replies use that connection. Requests stay on the link, so identity, epochs and timeouts are unchanged, and its loss after any reply ends the link. It has no delay-based
+window, so a transfer takes it only after it has run faster than the pacer's floor. A slow path keeps the bulk stream.
+
+## The comparison after a transfer
+
+With 10 million keys on a node, one that returned from a pause had its transfers done after 30 s and voted after 90 s. Some 39,000 purged keys made every slot differ. That started
+a second transfer, which listed every key, and then a comparison of 128 keys for each round trip.
+
+A second transfer now needs missing keys. The comparison sends 4 pages of 1,024 keys at a time under writes, and 8 without, and hashes each key in place.

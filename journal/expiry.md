@@ -97,3 +97,16 @@ My first simulator test of this passed on the old code. With fast syncs the expi
 
 The changed random draws of the simulator exposed two stalls of a second, each with one voter silent. A pull's reply overtook a promise of the same batch, so the puller refused
 the proposal as granted already; the promise now leaves first. And two hedged attempts of one writer refused each other's promise while the third voter's disk hung; the node with the higher ID now yields.
+
+## A million keys, in batches
+
+Three nodes under 7,500 writes/s.
+
+| variant | machine | seconds | visible p99 before, during, ms |
+|---|---|---|---|
+| A fixed rate of 132,000 a second | busy | 14.5, and a voter lost its cursor | 14, 3,178 |
+| The rate yields when any voter has more proposals open than its disk and link explain | idle | 18.9 | 5.6, 64 |
+
+I had guessed 5 µs for each key on each node. It was 17, so the fixed rate overloaded the loops. A third of that was pulls: promises and tombstones were always listed, and once a phase
+took longer than the pull interval, each key was listed 2.5 times to each neighbor. Both are now covered by runs, like values. A purge needs its tombstone saved at every voter, and
+not only pending, so a puller reports a held position only after a later barrier. Removing a key from an ordered set now scans the leaf's IDs, instead of searching their keys.
