@@ -79,3 +79,5 @@ With 10 million keys on a node, one that returned from a pause had its transfers
 a second transfer, which listed every key, and then a comparison of 128 keys for each round trip.
 
 A second transfer now needs missing keys. The comparison sends 4 pages of 1,024 keys at a time under writes, and 8 without, and hashes each key in place.
+With 1.5 million keys, of which 131,000 were purged, the node voted after 5.5 s instead of 23.7 s, under 7,500 writes/s on a busy machine (`ringkv-catchup -steps purged`, one run each, at the same time).
+The two changes were not measured apart.
