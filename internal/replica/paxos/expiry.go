@@ -170,9 +170,13 @@ func (v *Voter) startExpiries(maxCount int) {
 	x := &v.expirer
 	count := min(maxCount, x.claimed.Len(), maxOpenExpiries-x.openCount)
 	v.store.PrefetchHandles(count, x.claimed.At)
-	for range count {
+	keys := make([]string, count)
+	for index := range keys {
+		keys[index] = v.store.GetKeyAt(x.claimed.At(index))
+	}
+	v.store.PrefetchKeys(count, func(index int) string { return keys[index] })
+	for _, key := range keys {
 		handle := x.claimed.PopFront()
-		key := v.store.GetKeyAt(handle)
 		state := role.FindSlot(v.ranges, ring.HashKey(key))
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
 		if _, held := v.store.FindAt(handle, key); len(held.Pending) == 0 && !v.recoveringKeys[key] && v.hasExpired(key, held.Saved) && v.checkChange(state, key, 0) == wire.StatusOK {
