@@ -66,7 +66,7 @@ func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
 	}
 }
 
-// FenceWriters stores the controller's fences. A full table skips a new name, all of whose epochs it refuses.
+// FenceWriters stores fences that the controller has decided. A full table skips a new name, all of whose epochs it refuses.
 func (v *Voter) FenceWriters(fences []record.Writer) {
 	v.RaiseWriterEpochs(slices.DeleteFunc(slices.Clone(fences), func(fence record.Writer) bool { return !v.hasSpaceFor(fence.Name) })...)
 }
@@ -122,7 +122,7 @@ func (v *Voter) listAfterFences(request *wire.ListOwned, following []record.Writ
 			fences = append(fences, record.Writer{Name: adopted.Name, Epoch: adopted.Epoch + 1})
 		}
 	}
-	v.RaiseWriterEpochs(fences...)
+	v.FenceWriters(fences)
 	v.store.Sync(func() {
 		defer done(reply)
 		state := role.FindEpoch(v.ranges, request.RangeEpoch)

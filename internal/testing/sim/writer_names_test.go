@@ -46,6 +46,15 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 		write := successor.submitWrite(history.Put, "key", 0)
 		c.waitUntil("a write under a known name", func() bool { return write.Outcome == history.Saved })
 
+		adopted := record.Writer{Name: "adopted", Epoch: 1}
+		filler.Send(&wire.ExtendedListOwned{ListOwned: wire.ListOwned{Writer: successor.writer.GetIdentity()}, Following: []record.Writer{adopted}})
+		c.onMessage = func(_, _ string, message wire.Message) {
+			if table, isTable := message.(*wire.WriterEpochs); isTable {
+				require.NotEqual(t, adopted.Name, table.Writers[0].Name, "a listing adds no name to a full table")
+			}
+		}
+		c.advanceTime(1000 * millisecond)
+
 		var refusal error
 		successor.dispatcher.OpenWriter("new", writer.Options{}, func(_ *writer.Writer, err error) { refusal = err })
 		c.waitUntil("the refusal of a new name", func() bool { return refusal != nil })
