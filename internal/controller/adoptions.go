@@ -46,7 +46,7 @@ func (s *state) markAdopted(current writerEntry) writerEntry {
 	if current.isOpen() {
 		adopted.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
 	}
-	if s.FormatVersion >= 3 {
+	if s.FormatVersion >= wire.FormatVersion3 {
 		// No writer gets the skipped epoch.
 		s.LastWriterEpoch++
 		adopted.AdoptionFence, adopted.UnfencedEpoch = s.LastWriterEpoch+1, cmp.Or(adopted.UnfencedEpoch, current.Epoch+1)

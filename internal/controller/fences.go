@@ -128,7 +128,7 @@ func (t *fenceTracker) listFences(first, last uint64) (fences []record.Writer, c
 func (t *fenceTracker) sendFences() {
 	for _, node := range t.leader.getRing().Nodes {
 		open := t.leader.getRecord(node.ID).session
-		if open == nil || open.connection.GetFormatVersion() < 3 || open.storedFenceSequence < open.sentFenceSequence {
+		if open == nil || open.connection.GetFormatVersion() < wire.FormatVersion3 || open.storedFenceSequence < open.sentFenceSequence {
 			continue
 		}
 		if fences, covered := t.listFences(open.sentFenceSequence, t.lastSequence); len(fences) > 0 {
@@ -151,7 +151,7 @@ func (t *fenceTracker) getStoredSequence(voters []ring.NodeID) uint64 {
 	for index, id := range voters {
 		switch node := t.leader.getRecord(id); {
 		case node == nil || node.session == nil || !t.leader.isAdmitted(node.session):
-		case node.session.connection.GetFormatVersion() < 3:
+		case node.session.connection.GetFormatVersion() < wire.FormatVersion3:
 			sequences[index] = math.MaxUint64 // It gets fences only from its neighbors, and cannot confirm them.
 		default:
 			sequences[index] = node.session.storedFenceSequence

@@ -182,7 +182,7 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
 	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
-		if link.lastSent != nil && link.lastSent.Probe != link.probe && link.connection.GetFormatVersion() >= 3 {
+		if link.lastSent != nil && link.lastSent.Probe != link.probe && link.connection.GetFormatVersion() >= wire.FormatVersion3 {
 			link.connection.Send(&report.Usage)
 		}
 		link.lastSent = heartbeat

@@ -69,7 +69,7 @@ func (t *leaseTable) renewLease(writer storedWriter, lease time.Duration) wire.C
 // restoreLease lets an epoch whose entry a recovery has lost be renewed, and lapse, again. lease is zero if it is unknown.
 func (t *leaseTable) restoreLease(writer storedWriter, lease time.Duration) {
 	applied := t.leader.replica.state
-	if applied.FormatVersion < 3 || !applied.isBeforeRecovery(writer.Epoch) || applied.hasEnded(writer) || writer.Name == "" {
+	if applied.FormatVersion < wire.FormatVersion3 || !applied.isBeforeRecovery(writer.Epoch) || applied.hasEnded(writer) || writer.Name == "" {
 		return
 	}
 	if current := applied.Writers[writer.Name]; current.Epoch != writer.Epoch || lease != 0 && current.LeaseMilliseconds != roundUpToMilliseconds(lease) {

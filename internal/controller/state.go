@@ -108,7 +108,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	for _, writer := range change.EndedWriters {
-		s.applyEpochEnd(writer, change.IsClose && s.FormatVersion >= 3)
+		s.applyEpochEnd(writer, change.IsClose && s.FormatVersion >= wire.FormatVersion3)
 	}
 	for _, fence := range change.ConfirmedFences {
 		s.applyConfirmedFence(fence)

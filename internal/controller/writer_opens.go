@@ -41,7 +41,7 @@ func (l *leader) openWriter(command wire.Command, done replyFunc) {
 		Name: command.Name, IsRetirement: command.Action == wire.ActionRetireWriter, OpenID: command.OpenID, ExpectedEpoch: command.ExpectedEpoch,
 		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
 	}
-	if applied.FormatVersion >= 3 {
+	if applied.FormatVersion >= wire.FormatVersion3 {
 		var completeAt time.Duration
 		change.Guard = command.Guard
 		change.NodeFence, completeAt = l.config.Host.GetWriterFence(command.Name)
@@ -93,7 +93,7 @@ func (s *state) isUnchanged(change *writerChange) bool {
 	case change.Guard != nil && change.Guard.RetryID != 0 && change.Guard.RetryID == current.RetryID:
 		return true
 	default:
-		return s.FormatVersion >= 3 && expected != 0 && expected == s.findResumableEpoch(change)
+		return s.FormatVersion >= wire.FormatVersion3 && expected != 0 && expected == s.findResumableEpoch(change)
 	}
 }
 
@@ -135,7 +135,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
 	}
-	if s.FormatVersion >= 3 && !s.reserveWriterEntry(change.Name) || s.FormatVersion < 3 && !s.reserveWriterEntryV2(change) {
+	if s.FormatVersion >= wire.FormatVersion3 && !s.reserveWriterEntry(change.Name) || s.FormatVersion < wire.FormatVersion3 && !s.reserveWriterEntryV2(change) {
 		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)
 		if change.Guard != nil {
 			reply.Status = wire.StatusNoSpace

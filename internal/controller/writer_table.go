@@ -59,7 +59,7 @@ func (s *state) hasEnded(writer storedWriter) bool {
 	current, exists := s.Writers[writer.Name]
 	if !exists {
 		// Only names that have ended are evicted.
-		return s.FormatVersion >= 3 && writer.Epoch <= s.LastWriterEpoch && !s.isBeforeRecovery(writer.Epoch)
+		return s.FormatVersion >= wire.FormatVersion3 && writer.Epoch <= s.LastWriterEpoch && !s.isBeforeRecovery(writer.Epoch)
 	}
 	return current.Epoch > writer.Epoch || current.Epoch == writer.Epoch && !current.isOpen()
 }

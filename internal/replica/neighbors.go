@@ -73,7 +73,7 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 func (r *Replica) announceSpace() {
 	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull()}
 	for _, neighbor := range r.node.Peers.List() {
-		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space && link.GetFormatVersion() >= 3 {
+		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space && link.GetFormatVersion() >= wire.FormatVersion3 {
 			link.SentSpace = space
 			link.Send(&link.SentSpace)
 		}

@@ -119,7 +119,7 @@ func (r *activityRecorder) measureRange(span ring.Span) activity.RangeLoad {
 func (r *activityRecorder) getReaderLags() (lags map[uint64]time.Duration, silent []activity.SilentReader) {
 	lags = map[uint64]time.Duration{}
 	for connection, id := range r.node.Clients() {
-		if connection.GetFormatVersion() < wire.LagReportFormatVersion {
+		if connection.GetFormatVersion() < wire.FormatVersion3 {
 			lags[id] = r.node.GetFeed().GetClientStats(connection).Lag
 		}
 	}

@@ -14,7 +14,9 @@ import (
 
 const (
 	// FormatVersion is the newest version of the wire format that this build speaks.
-	FormatVersion = 3
+	FormatVersion = FormatVersion3
+	// FormatVersion3 is what a connection needs for the kinds and rules that are marked "format version 3".
+	FormatVersion3 = 3
 	// MinFormatVersion is the oldest. A connection uses the newest that both ends speak.
 	MinFormatVersion = 2
 	// MaxMessageBytes is the limit on one encoded message.

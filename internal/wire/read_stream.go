@@ -117,14 +117,12 @@ type CloseStream struct {
 func (m *CloseStream) Transcode(c *Codec) { Integer(c, &m.StreamID) }
 
 const (
-	// LagReportFormatVersion is the first with LagReport.
-	LagReportFormatVersion = 3
 	// A client with views sends a LagReport to up to MaxLagReceivers nodes in each LagReportInterval.
 	LagReportInterval = time.Second
 	MaxLagReceivers   = 3
 )
 
-// LagReport tells a node the highest lag of the sender's views, which only operators read. It has no reply.
+// LagReport tells a node the highest lag of the sender's views, which only operators read. It has no reply, and needs format version 3.
 type LagReport struct {
 	Lag time.Duration
 	// Receivers lists all nodes that get this report. It is empty in the last report to a node.

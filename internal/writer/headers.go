@@ -8,15 +8,12 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// headersFormatVersion is the first version of the wire format with wire.ReadHeaders.
-const headersFormatVersion = 3
-
 // readHeaders asks each responsive voter for the saved records of keys, which share a slot. It reports
 // whether there is one, and later passes visit each answer. None is proof: a voter may be behind.
 func (d *Dispatcher) readHeaders(keys []string, visit func([]record.Header)) (isSent bool) {
 	current := d.session.GetRing()
 	for _, id := range current.FindRange(ring.HashKey(keys[0])).Voters {
-		if d.session.GetFormatVersion(id) < headersFormatVersion || d.session.IsSuspected(id) {
+		if d.session.GetFormatVersion(id) < wire.FormatVersion3 || d.session.IsSuspected(id) {
 			continue
 		}
 		isSent = true

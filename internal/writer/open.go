@@ -132,7 +132,7 @@ func (o *opening) requestEpoch() {
 	}
 	request := o.request
 	d.sendRequest(id, func(requestID uint64) wire.Message {
-		if request.RequestID = requestID; d.session.GetFormatVersion(id) < 3 {
+		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
 			return &request.OpenWriter
 		}
 		return &request

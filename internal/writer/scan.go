@@ -189,7 +189,7 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 		request := wire.ListOwned{
 			RequestID: requestID, Writer: l.writer.identity, Adopted: l.stamps[listed.stampIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
-		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < 3 {
+		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < wire.FormatVersion3 {
 			return &request
 		}
 		extended := &wire.ExtendedListOwned{ListOwned: request}

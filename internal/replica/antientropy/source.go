@@ -110,7 +110,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	}
 	reply.IsAtEnd = true
 	page := state.pullPages[neighbor.ID].grow(reply.Cursor.Entry - min(pull.After.Entry, reply.Cursor.Entry))
-	keyLimit, isHeldSettled := e.config.BatchKeyCount<<page.doublingCount, neighbor.Link.GetFormatVersion() >= 3
+	keyLimit, isHeldSettled := e.config.BatchKeyCount<<page.doublingCount, neighbor.Link.GetFormatVersion() >= wire.FormatVersion3
 	// The reply is encoded before the next one is built.
 	listedKeys := e.listedKeys
 	clear(listedKeys)
