@@ -135,7 +135,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
 	}
-	if s.FormatVersion >= wire.FormatVersion3 && !s.reserveWriterEntry(change.Name) || s.FormatVersion < wire.FormatVersion3 && !s.reserveWriterEntryV2(change) {
+	if !s.reserveWriterEntry(change.Name, next) {
 		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)
 		if change.Guard != nil {
 			reply.Status = wire.StatusNoSpace

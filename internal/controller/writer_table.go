@@ -2,20 +2,11 @@ package controller
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/wire"
-)
-
-const (
-	// maxWriterBytes limits the sum of getWriterEntryBytes over the writer table, which is part of each snapshot.
-	maxWriterBytes           = 4 << 20
-	writerEntryOverheadBytes = 52
-	// writerWarningPercent is the share of maxWriterBytes that cannot be evicted at which status warns.
-	writerWarningPercent = 75
 )
 
 // storedWriter is the stored form of a record.Writer.
@@ -103,84 +94,10 @@ func (s *state) applyConfirmedFence(fence storedWriter) {
 
 // applyLeaseRestoration enters a leased epoch that a recovery has lost, or corrects its lease.
 func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
-	if s.hasEnded(lost.Writer) || !s.reserveWriterEntry(lost.Writer.Name) {
-		return
+	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
+	if !s.hasEnded(lost.Writer) && s.reserveWriterEntry(lost.Writer.Name, restored) {
+		s.Writers[lost.Writer.Name] = restored
 	}
-	s.Writers[lost.Writer.Name] = writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
-}
-
-func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + writerEntryOverheadBytes }
-
-// reserveWriterEntry counts a new name against maxWriterBytes, and reports whether the table can hold name.
-func (s *state) reserveWriterEntry(name string) bool {
-	if _, exists := s.Writers[name]; exists {
-		return true
-	}
-	entryBytes := getWriterEntryBytes(name)
-	for s.WriterBytes+entryBytes > maxWriterBytes {
-		// A lapsed name may yet be adopted, and the nodes' tables do not hold a ResumableEpoch.
-		if !s.evictOlderHalf(func(e writerEntry) bool {
-			return e.isEvictable() && e.State != wire.WriterLeaseLapsed && e.ResumableEpoch == 0
-		}) &&
-			!s.evictOlderHalf(writerEntry.isEvictable) {
-			return false
-		}
-	}
-	s.WriterBytes += entryBytes
-	return true
-}
-
-// isEvictable reports whether the name has ended, and a quorum of every range holds its fence.
-func (e writerEntry) isEvictable() bool { return e.State != wire.WriterAlive && e.UnfencedEpoch == 0 }
-
-// reserveWriterEntryV2 is reserveWriterEntry as replicas of format version 2 apply it. They evict open names too.
-func (s *state) reserveWriterEntryV2(change *writerChange) bool {
-	if _, exists := s.Writers[change.Name]; exists {
-		return true
-	}
-	entryBytes := getWriterEntryBytes(change.Name)
-	if s.WriterBytes+entryBytes > maxWriterBytes {
-		s.evictOlderHalf(func(e writerEntry) bool { return !e.IsRetired && e.LeaseMilliseconds == 0 })
-	}
-	if (change.IsRetirement || change.LeaseMilliseconds > 0) && s.WriterBytes+entryBytes > maxWriterBytes {
-		return false
-	}
-	s.WriterBytes += entryBytes
-	return true
-}
-
-// evictOlderHalf removes half of the entries that isCandidate accepts, and reports whether there was one.
-func (s *state) evictOlderHalf(isCandidate func(writerEntry) bool) bool {
-	var candidates []storedWriter
-	for name, current := range s.Writers {
-		if isCandidate(current) {
-			candidates = append(candidates, storedWriter{Name: name, Epoch: current.Epoch})
-		}
-	}
-	slices.SortFunc(candidates, func(a, b storedWriter) int { return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Name, b.Name)) })
-	for _, evicted := range candidates[:(len(candidates)+1)/2] {
-		delete(s.Writers, evicted.Name)
-		s.WriterBytes -= getWriterEntryBytes(evicted.Name)
-	}
-	return len(candidates) > 0
-}
-
-// listWriterWarnings warns before the table refuses new names.
-func (s *state) listWriterWarnings() []string {
-	if 100*s.WriterBytes < writerWarningPercent*maxWriterBytes {
-		return nil
-	}
-	nameCount, byteCount := 0, 0
-	for name, current := range s.Writers {
-		if !current.isEvictable() {
-			nameCount, byteCount = nameCount+1, byteCount+len(name)+len(`""`)+writerEntryOverheadBytes
-		}
-	}
-	if percent := (100*byteCount + maxWriterBytes/2) / maxWriterBytes; percent >= writerWarningPercent {
-		return []string{fmt.Sprintf("%d open or retired writer names fill %d%% of the controller's table, which refuses new names when full: "+
-			"close those of crashed processes with ringkv writer close", nameCount, percent)}
-	}
-	return nil
 }
 
 func (s *state) listWriters() (writers []wire.WriterStatus) {
