@@ -25,25 +25,21 @@ func (d *Dispatcher) scheduleEpochChecks() {
 func (d *Dispatcher) repeatFences(id ring.NodeID) {
 	for _, open := range d.writers {
 		if open.stopCause == nil {
-			open.repeatFence(id, func(error) {})
+			open.sendFence(id, func(*wire.FenceReply) {})
 		}
 	}
 }
 
-// repeatFence sends the writer's fence to node id, which refuses it if it knows a higher epoch.
-func (w *Writer) repeatFence(id ring.NodeID, done func(error)) {
+// sendFence sends the writer's fence to node id, which refuses it if it knows a higher epoch. done gets nil if the node disconnects.
+func (w *Writer) sendFence(id ring.NodeID, done func(*wire.FenceReply)) {
 	w.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
 		return &wire.Fence{RequestID: requestID, Writer: w.identity}
 	}, func(message wire.Message) {
-		reply, isReply := message.(*wire.FenceReply)
-		if !isReply {
-			done(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
-			return
-		}
-		if reply.Status == wire.StatusFenced {
+		reply, _ := message.(*wire.FenceReply)
+		if reply != nil && reply.Status == wire.StatusFenced {
 			w.markFenced()
 		}
-		done(w.stopCause)
+		done(reply)
 	})
 }
 
@@ -58,8 +54,15 @@ func (w *Writer) CheckEpoch(done func(error)) (cancel func(cause error)) {
 	}
 	if w.stopCause != nil {
 		finish(w.stopCause)
-	} else {
-		w.repeatFence(w.dispatcher.chooseNode(), finish)
+		return finish
 	}
+	id := w.dispatcher.chooseNode()
+	w.sendFence(id, func(reply *wire.FenceReply) {
+		if reply == nil {
+			finish(fmt.Errorf("%w: node %d disconnected", session.ErrUnavailable, id))
+		} else {
+			finish(w.stopCause)
+		}
+	})
 	return finish
 }

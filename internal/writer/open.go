@@ -214,15 +214,11 @@ func (o *opening) sendFences() {
 func (o *opening) sendFence(id ring.NodeID) {
 	o.fenceStates[id] = fenceOutstanding
 	o.outstandingCount++
-	o.dispatcher.sendRequest(id, func(requestID uint64) wire.Message {
-		return &wire.Fence{RequestID: requestID, Writer: o.writer.identity}
-	}, func(message wire.Message) {
+	o.writer.sendFence(id, func(reply *wire.FenceReply) {
 		o.fenceStates[id] = fenceFailed
-		if reply, isReply := message.(*wire.FenceReply); isReply && reply.Status == wire.StatusOK {
+		if reply != nil && reply.Status == wire.StatusOK {
 			o.fenceStates[id] = fenceDone
-		} else if isReply && reply.Status == wire.StatusFenced {
-			o.writer.markFenced()
-		} else if isReply && reply.Status == wire.StatusNoSpace && o.done != nil {
+		} else if reply != nil && reply.Status == wire.StatusNoSpace && o.done != nil {
 			o.writer.stop(fmt.Errorf("%w: node %d holds the maximum of writer names; use a name that was opened before", session.ErrTooLarge, id))
 		}
 		o.outstandingCount--
