@@ -1,0 +1,93 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/security"
+)
+
+// openSharedWriter opens Config.WriterName, and stores its epoch before any write uses it.
+// If the name has moved past the stored epoch, it leaves server.writer nil.
+func (s *server) openSharedWriter(ctx context.Context, credentials *security.Credentials) error {
+	const unwritableFormat = "--writer needs a writable --state-dir, got %q: %w"
+	file, err := newEpochFile(s.config, s.client.ClusterID())
+	if err != nil {
+		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
+	}
+	if !s.config.ShouldTakeOver {
+		if err = file.loadEpoch(); err == nil && file.Epoch == 0 {
+			err = s.checkNameFree(ctx, credentials)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// With the stored ID, a later start can tell the epoch of this open from that of a successor.
+	if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
+		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
+	}
+	if s.writer, err = s.openStoredName(ctx, file); errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
+		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
+		s.markFenced()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := file.storeEpoch(s.writer.Epoch(), 0); err != nil {
+		return fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err)
+	}
+	return nil
+}
+
+// checkNameFree returns an error if a live process holds Config.WriterName.
+func (s *server) checkNameFree(ctx context.Context, credentials *security.Credentials) error {
+	operator := admin.NewClient(s.config.Client.Addresses, credentials)
+	defer operator.Close()
+	operator.PinCluster(s.client.ClusterID())
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
+	defer cancel()
+	connected, err := operator.FilterConnectedWriters(ctx, map[string]bool{s.config.WriterName: true})
+	if err != nil {
+		return fmt.Errorf("check whether a process holds the writer name %q: %w", s.config.WriterName, err)
+	}
+	if len(connected) > 0 {
+		return fmt.Errorf("a live process holds the writer name %q, and --state-dir has no epoch of it for this --listen; --take-over fences that process", s.config.WriterName)
+	}
+	return nil
+}
+
+// openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
+func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.Writer, error) {
+	var options []ringkv.WriterOption
+	if s.config.Lease != 0 {
+		options = append(options, ringkv.WithLease(s.config.Lease))
+	}
+	if file.Epoch != 0 {
+		options = append(options, ringkv.IfEpoch(file.Epoch), func(options *client.WriterOptions) { options.RetryID = file.RetryID })
+	}
+	for {
+		writer, err := s.client.OpenWriter(ctx, s.config.WriterName, options...)
+		if file.Epoch == 0 || !errors.Is(err, ringkv.ErrUnavailable) || ctx.Err() != nil {
+			return writer, err
+		}
+		s.config.Logger.Warn("still waiting to reopen the writer", "error", err)
+	}
+}
+
+// markFenced records that Config.WriterName has moved on, which lasts until the agent stops.
+func (s *server) markFenced() {
+	if !s.isFenced.Swap(true) {
+		s.config.Logger.Error("the agent serves only reads", "error", s.newFencedError())
+	}
+}
+
+func (s *server) newFencedError() error {
+	return fmt.Errorf("%w: the name %q was opened again, adopted or retired, or lost its lease: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
+}
