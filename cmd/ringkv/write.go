@@ -75,20 +75,12 @@ func (f *writeFlags) checkNameFree(ctx context.Context) error {
 		return nil
 	}
 	return f.cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
-		return checkWritersIdle(ctx, client, map[string]bool{f.writerName: true})
-	})
-}
-
-// checkWritersIdle returns an error if a live process holds one of names.
-func checkWritersIdle(ctx context.Context, client *admin.Client, names map[string]bool) error {
-	connected, err := client.FilterConnectedWriters(ctx, names)
-	if err != nil {
+		isConnected, err := client.IsWriterConnected(ctx, f.writerName)
+		if isConnected {
+			return fmt.Errorf("a live process holds the writer name %q; --force fences it", f.writerName)
+		}
 		return err
-	}
-	if len(connected) > 0 {
-		return fmt.Errorf("a live process holds the writer name %q; --force fences it", connected[0])
-	}
-	return nil
+	})
 }
 
 func newPutCommand() *cobra.Command {

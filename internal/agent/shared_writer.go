@@ -53,11 +53,11 @@ func (s *server) checkNameFree(ctx context.Context, credentials *security.Creden
 	operator.PinCluster(s.client.ClusterID())
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.config.Client.Timeout, s.config.WriteTimeout))
 	defer cancel()
-	connected, err := operator.FilterConnectedWriters(ctx, map[string]bool{s.config.WriterName: true})
+	isConnected, err := operator.IsWriterConnected(ctx, s.config.WriterName)
 	if err != nil {
 		return fmt.Errorf("check whether a process holds the writer name %q: %w", s.config.WriterName, err)
 	}
-	if len(connected) > 0 {
+	if isConnected {
 		return fmt.Errorf("a live process holds the writer name %q, and --state-dir has no epoch of it for this --listen; --take-over fences that process", s.config.WriterName)
 	}
 	return nil

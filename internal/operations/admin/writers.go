@@ -72,6 +72,12 @@ func (c *Client) FilterConnectedWriters(ctx context.Context, names map[string]bo
 	return slices.DeleteFunc(sorted, func(name string) bool { return !connected[name] }), err
 }
 
+// IsWriterConnected is FilterConnectedWriters for one name.
+func (c *Client) IsWriterConnected(ctx context.Context, name string) (bool, error) {
+	connected, err := c.findConnectedWriters(ctx, name)
+	return connected[name], err
+}
+
 // findConnectedWriters asks every node that is not known to be down. It fails only if none answers.
 func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map[string]bool, error) {
 	currentRing, err := c.GetRing(ctx)
