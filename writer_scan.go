@@ -24,7 +24,7 @@ const maxRangeDelay = time.Second
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		scan := keyScan{writer: w, yield: yield}
-		err := scan.run(ctx, func(timeout time.Duration) ([]string, error) {
+		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
 			}
@@ -48,7 +48,7 @@ func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2
 		target := record.Writer{Name: name, Epoch: epoch}
 		scan := keyScan{writer: w, yield: yield, isInherited: true, keys: w.swapUnyieldedKeys(target, nil)}
 		defer func() { w.swapUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...)) }()
-		err := scan.run(ctx, func(timeout time.Duration) ([]string, error) {
+		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if name == w.Name() {
 				return nil, errors.New("a writer cannot adopt its own name; use Scan")
 			}
@@ -82,15 +82,15 @@ type keyScan struct {
 	keys       []string
 	window     []*Future
 	windowSize writer.ScanWindow
-	// missing has the ranges that were given up, and skippedKeys what was listed in them.
+	// missing has the ranges that were skipped, and skippedKeys what was listed in them.
 	missing     writer.MissingRangesError
 	skippedKeys []string
 }
 
 var errScanStopped = errors.New("the caller stopped the scan")
 
-// run calls list with a short timeout, and lists the late ranges again once it has yielded the others.
-func (s *keyScan) run(ctx context.Context, list func(timeout time.Duration) ([]string, error)) error {
+// yieldKeys calls list with a short timeout, and lists the late ranges again once it has yielded the others.
+func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration) ([]string, error)) error {
 	client := s.writer.client
 	defer func() {
 		for _, future := range s.window {
@@ -188,7 +188,7 @@ func (s *keyScan) awaitFirstKey(ctx context.Context) bool {
 	}
 }
 
-// skipRanges gives up the ranges of keys.
+// skipRanges adds the ranges of keys to those that are missing.
 func (s *keyScan) skipRanges(keys []string, cause error) {
 	spans := s.findSpans(keys)
 	s.skippedKeys = append(s.skippedKeys, s.removeIncompleteKeys(spans)...)

@@ -21,8 +21,8 @@ type changeFeed struct {
 	prefixCounts map[int]int
 	trackers     map[*tracker]struct{}
 	index        keyIndex
-	// isDraining is set by the first call of View.Changes, from which the view remembers changes.
-	isDraining bool
+	// isCollecting is set by the first call of View.Changes, from which the view remembers changes.
+	isCollecting bool
 }
 
 type subscribedPrefix struct {
@@ -58,9 +58,9 @@ func (f *changeFeed) isSubscribed(target *subscription, key string) bool {
 	return false
 }
 
-// distributeChanges drains the view into the subscriptions and trackers. The caller holds the mutex.
+// distributeChanges moves the view's changes into the subscriptions and trackers. The caller holds the mutex.
 func (f *changeFeed) distributeChanges() {
-	f.isDraining = true
+	f.isCollecting = true
 	for item := range f.view.Changes() {
 		growth := f.index.applyChange(&item)
 		for subscribed := range f.listPrefixes(item.Key) {
@@ -75,18 +75,18 @@ func (f *changeFeed) distributeChanges() {
 	}
 }
 
-// drainView moves the view's changes into the subscriptions and trackers, whose size is bounded.
-func (f *changeFeed) drainView() {
+// collectChanges is distributeChanges under the mutex. Unlike the view's set of changes, those that it fills are bounded.
+func (f *changeFeed) collectChanges() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isDraining {
+	if f.isCollecting {
 		f.distributeChanges()
 	}
 }
 
 // runMaintenance bounds the memory of the feed and of the view's changes.
 func (f *changeFeed) runMaintenance() {
-	f.drainView()
+	f.collectChanges()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.forgetKeys(f.index.listStaleKeys(f.view))
@@ -106,7 +106,7 @@ func (f *changeFeed) forgetKeys(keys []string) {
 // before a write is acknowledged.
 func (f *changeFeed) handleChange() {
 	if f.listenerCount.Load() > 0 {
-		f.drainView()
+		f.collectChanges()
 	}
 }
 
@@ -163,7 +163,7 @@ func (f *changeFeed) unsubscribe(target *subscription, prefix string) {
 
 // findExcessPrefix returns the largest subscribed prefix, if all together exceed maxBytes.
 func (f *changeFeed) findExcessPrefix(maxBytes int64) (largest string, isFound bool) {
-	f.drainView()
+	f.collectChanges()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var totalBytes, largestBytes int64

@@ -39,7 +39,7 @@ type witnesses struct {
 	verifiedAt          time.Duration
 	isWaitLogged        bool
 
-	// isUpToDate was computed at checkedAt. It was last false, for a lack of news, at gapAt.
+	// isUpToDate was computed at checkedAt. It was last false, for lack of recent messages, at gapAt.
 	isUpToDate       bool
 	checkedAt, gapAt time.Duration
 	// upToDateLeaderAt is the time of the last message from a leader that was up to date, or zero.

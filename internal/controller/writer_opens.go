@@ -68,7 +68,7 @@ func (s *state) findRecentOpen(openID uint64) uint64 {
 	return 0
 }
 
-// findResumableEpoch returns the epoch after which nobody but maintenance has opened or adopted the name of change, or zero.
+// findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.
 func (s *state) findResumableEpoch(change *writerChange) uint64 {
 	switch current, exists := s.Writers[change.Name]; {
 	case exists && current.State != wire.WriterAdopted:
@@ -130,7 +130,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	if current.LeaseMilliseconds > 0 || change.IsRetirement && current.isOpen() {
 		next.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
 	}
-	if guard := change.Guard; guard != nil && guard.IsMaintenance {
+	if guard := change.Guard; guard != nil && guard.IsTool {
 		next.ResumableEpoch, next.RetryID = s.findResumableEpoch(change), current.RetryID
 	} else if guard != nil {
 		next.RetryID = guard.RetryID

@@ -26,7 +26,7 @@ type writerEntry struct {
 	UnfencedEpoch uint64 `json:"Unfenced,omitempty"`
 	// AdoptionFence exceeds Epoch+1, so that the nodes' tables tell an adopted name from a closed one.
 	AdoptionFence uint64 `json:"AdoptionFence,omitempty"`
-	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of maintenance opens.
+	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
 	RetryID        uint64 `json:"RetryID,omitempty"`
 	ResumableEpoch uint64 `json:"Resumable,omitempty"`
 }

@@ -16,8 +16,8 @@ import (
 // testTable is a state with the table of writer epochs that the nodes keep.
 type testTable struct {
 	*state
-	nodeFences map[string]uint64
-	crowdCount int
+	nodeFences     map[string]uint64
+	otherNameCount int
 }
 
 func newTestTable() *testTable {
@@ -50,8 +50,8 @@ func (t *testTable) closeWriter(writer storedWriter) {
 }
 
 func (t *testTable) openOtherName() (storedWriter, wire.Status) {
-	t.crowdCount++
-	name := fmt.Sprintf("%0250d", t.crowdCount)
+	t.otherNameCount++
+	name := fmt.Sprintf("%0250d", t.otherNameCount)
 	reply := t.openName(name, nil, wire.OpenGuard{})
 	return storedWriter{Name: name, Epoch: reply.Epoch}, reply.Status
 }
@@ -111,13 +111,13 @@ func TestEvictedNameIsUnchangedOnlyAtItsLastEpoch(t *testing.T) {
 	}
 }
 
-func TestMaintenanceIsNoSuccessor(t *testing.T) {
+func TestToolIsNoSuccessor(t *testing.T) {
 	table := newTestTable()
 	superseded, zone := table.startWriter("zone"), table.startWriter("zone")
 	table.closeWriter(zone)
 	for range 2 {
 		table.cycleOtherNames()
-		table.closeWriter(storedWriter{Name: "zone", Epoch: table.openName("zone", nil, wire.OpenGuard{IsMaintenance: true}).Epoch})
+		table.closeWriter(storedWriter{Name: "zone", Epoch: table.openName("zone", nil, wire.OpenGuard{IsTool: true}).Epoch})
 	}
 	require.Equal(t, wire.StatusFenced, table.openName("zone", &superseded.Epoch, wire.OpenGuard{}).Status)
 	require.Equal(t, wire.StatusOK, table.openName("zone", &zone.Epoch, wire.OpenGuard{}).Status)

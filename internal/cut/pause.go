@@ -78,19 +78,19 @@ func (p *Participant) awaitIntents(connection eventloop.Connection, command *wir
 	}
 	previousTimes := p.intentTimes
 	p.intentTimes = map[wire.KeyVersion]time.Duration{}
-	var stuck, awaited []wire.KeyVersion
+	var overdue, awaited []wire.KeyVersion
 	for _, intent := range p.host.ListIntents() {
 		seenAt, isKnown := previousTimes[intent]
 		if !isKnown {
 			seenAt = now
 		}
 		if p.intentTimes[intent] = seenAt; now-seenAt >= min(command.Duration, maxPauseDuration) {
-			stuck = append(stuck, intent)
+			overdue = append(overdue, intent)
 		} else if isAwaited(seenAt) {
 			awaited = append(awaited, intent)
 		}
 	}
-	if voted := omitRanges(p.listVotedRanges(), stuck); len(omitRanges(slices.Clone(voted), awaited)) < len(voted) {
+	if voted := omitRanges(p.listVotedRanges(), overdue); len(omitRanges(slices.Clone(voted), awaited)) < len(voted) {
 		p.loop.After(pausePollInterval, func() { p.awaitIntents(connection, command, p.loop.Now(), isAwaited) })
 	} else {
 		connection.Send(&wire.SnapshotReply{RequestID: command.RequestID, Ranges: voted})

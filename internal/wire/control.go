@@ -48,8 +48,8 @@ type OpenGuard struct {
 	// RetryID, unless zero, is the same in all calls that repeat one conditional open. The
 	// epochs that they have received do not count against its condition.
 	RetryID uint64 `json:"RetryID,omitempty"`
-	// IsMaintenance marks the open of a tool, whose epoch counts against no later condition.
-	IsMaintenance bool `json:"IsMaintenance,omitempty"`
+	// IsTool marks the open of a tool, whose epoch counts against no later condition.
+	IsTool bool `json:"IsTool,omitempty"`
 }
 
 // GuardedOpenWriter replaces OpenWriter from format version 3. A cluster that still has older nodes ignores Guard.
@@ -63,7 +63,7 @@ func (m *GuardedOpenWriter) Transcode(c *Codec) {
 	m.OpenWriter.Transcode(c)
 	Integer(c, &m.Guard.SeenEpoch)
 	Integer(c, &m.Guard.RetryID)
-	c.Flags(&m.Guard.IsMaintenance)
+	c.Flags(&m.Guard.IsTool)
 }
 
 // OpenWriterReply answers OpenWriter. StatusUnavailable and StatusOverloaded ask

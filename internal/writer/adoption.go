@@ -38,20 +38,20 @@ func (w *Writer) Adopt(target record.Writer, timeout time.Duration, done func(ke
 		w.adoptions = append(slices.DeleteFunc(slices.Clone(w.adoptions), func(known record.Adoption) bool {
 			return known.Owner != w.identity.Name || isReceived[known]
 		}), reply.Adoptions...)
-		stamps := w.listAdoptedStamps(func(adoption record.Adoption) bool {
+		owners := w.listAdoptedOwners(func(adoption record.Adoption) bool {
 			return adoption.DecisionEpoch == target.Epoch || adoption.LastEpoch == target.Epoch
 		})
-		cancelStep = w.listSelection(keySelection{stamps: stamps, spans: allSlots}, timeout, done)
+		cancelStep = w.listSelection(keySelection{owners: owners, spans: allSlots}, timeout, done)
 	})
 	return func(cause error) { cancelStep(cause) }
 }
 
-// listAdoptedStamps returns the name and last epoch of each adoption to this writer's name that isIncluded accepts, oldest first.
-func (w *Writer) listAdoptedStamps(isIncluded func(record.Adoption) bool) (stamps []record.Writer) {
+// listAdoptedOwners returns the name and last epoch of each adoption to this writer's name that isIncluded accepts, oldest first.
+func (w *Writer) listAdoptedOwners(isIncluded func(record.Adoption) bool) (owners []record.Writer) {
 	for _, adoption := range w.adoptions {
 		if adoption.Owner == w.identity.Name && isIncluded(adoption) {
-			stamps = append(stamps, record.Writer{Name: adoption.Name, Epoch: adoption.LastEpoch})
+			owners = append(owners, record.Writer{Name: adoption.Name, Epoch: adoption.LastEpoch})
 		}
 	}
-	return stamps
+	return owners
 }

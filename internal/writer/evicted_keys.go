@@ -55,7 +55,7 @@ func (w *Writer) rememberEvictedKey(key string, held claim) {
 	if e.isSweeping = true; e.unlisted == nil {
 		e.unlisted, e.owned = e.owned, claimSet{}
 	}
-	w.startListing(keySelection{stamps: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
+	w.startListing(keySelection{owners: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
 		if e.isSweeping, e.listedCount = false, len(e.owned); err == nil {
 			e.lost, e.unlisted = e.unlisted, nil
 		}

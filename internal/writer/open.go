@@ -75,7 +75,7 @@ func (d *Dispatcher) newOpenRequest(name string, options Options) wire.GuardedOp
 	}
 	request := wire.GuardedOpenWriter{
 		OpenWriter: wire.OpenWriter{Name: name, OpenID: d.drawID(), Lease: options.Lease, IsConditional: options.IsConditional, ExpectedEpoch: options.ExpectedEpoch},
-		Guard:      wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsMaintenance: options.IsMaintenance},
+		Guard:      wire.OpenGuard{SeenEpoch: options.ExpectedEpoch, IsTool: options.IsTool},
 	}
 	if options.IsConditional {
 		request.Guard.RetryID = cmp.Or(options.RetryID, request.OpenID)

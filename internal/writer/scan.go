@@ -12,17 +12,17 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxFollowingStamps bounds wire.ExtendedListOwned.Following.
-const maxFollowingStamps = 1024
+// maxFollowingOwners bounds wire.ExtendedListOwned.Following.
+const maxFollowingOwners = 1024
 
 // allSlots is the whole ring.
 var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
 
-// keySelection is the keys under prefix, in spans, whose records name one of stamps. A zero stamp is the writer's own name.
+// keySelection is the keys under prefix, in spans, whose records name one of owners. A zero owner is the writer's own name.
 type keySelection struct {
-	// stamps are listed in turn. A key only passes from an older adoption's name to a newer
+	// owners are listed in turn. A key only passes from an older adoption's name to a newer
 	// one's, so in that order none escapes between two lists.
-	stamps []record.Writer
+	owners []record.Writer
 	prefix string
 	spans  []ring.Span
 }
@@ -42,10 +42,10 @@ type listing struct {
 	ranges []*rangeListing
 }
 
-// rangeListing reads the lists of all voters of one range epoch for one stamp, and needs any two.
+// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two.
 type rangeListing struct {
 	ring.Range
-	stampIndex    int
+	ownerIndex    int
 	cursors       []listCursor
 	completeCount int
 }
@@ -66,8 +66,8 @@ type listCursor struct {
 // If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
 // gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	stamps := w.listAdoptedStamps(func(record.Adoption) bool { return true })
-	return w.listSelection(keySelection{append(stamps, record.Writer{}), prefix, allSlots}, timeout, done)
+	owners := w.listAdoptedOwners(func(record.Adoption) bool { return true })
+	return w.listSelection(keySelection{append(owners, record.Writer{}), prefix, allSlots}, timeout, done)
 }
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
@@ -98,7 +98,7 @@ func ContainsKey(spans []ring.Span, key string) bool {
 
 func (w *Writer) startListing(selection keySelection, timeout time.Duration, visit func([]string), done func(error)) (cancel func(cause error)) {
 	l := &listing{writer: w, keySelection: selection, visit: visit, done: done, timeout: timeout, progressAt: w.dispatcher.loop.Now()}
-	for index := 0; index < len(l.spans) && len(l.stamps) > 0; index++ {
+	for index := 0; index < len(l.spans) && len(l.owners) > 0; index++ {
 		l.addRanges(l.spans[index])
 	}
 	w.dispatcher.loop.Defer(l.requestMissingPages)
@@ -114,8 +114,8 @@ func (l *listing) addRanges(span ring.Span) {
 	}
 }
 
-func (l *listing) addRange(placement ring.Range, stampIndex int) *rangeListing {
-	added := &rangeListing{Range: placement, stampIndex: stampIndex}
+func (l *listing) addRange(placement ring.Range, ownerIndex int) *rangeListing {
+	added := &rangeListing{Range: placement, ownerIndex: ownerIndex}
 	for _, id := range placement.Voters {
 		added.cursors = append(added.cursors, listCursor{node: id})
 	}
@@ -187,14 +187,14 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	cursor.isOutstanding = true
 	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
 		request := wire.ListOwned{
-			RequestID: requestID, Writer: l.writer.identity, Adopted: l.stamps[listed.stampIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+			RequestID: requestID, Writer: l.writer.identity, Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
 		}
 		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < wire.FormatVersion3 {
 			return &request
 		}
 		extended := &wire.ExtendedListOwned{ListOwned: request}
 		if cursor.startKey == "" {
-			extended.Following = l.listFollowingStamps(listed)
+			extended.Following = l.listFollowingOwners(listed)
 		}
 		return extended
 	}, func(message wire.Message) {
@@ -210,25 +210,25 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	})
 }
 
-// listFollowingStamps returns the adopted writers after that of listed. Most of them own no key any more.
-func (l *listing) listFollowingStamps(listed *rangeListing) []record.Writer {
-	following := l.stamps[listed.stampIndex+1:]
-	following = following[:min(len(following), maxFollowingStamps)]
+// listFollowingOwners returns the adopted writers after that of listed. Most of them own no key any more.
+func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
+	following := l.owners[listed.ownerIndex+1:]
+	following = following[:min(len(following), maxFollowingOwners)]
 	if index := slices.Index(following, record.Writer{}); index >= 0 {
 		return following[:index]
 	}
 	return following
 }
 
-// getNextStampIndex skips the stamps for which every voter with a complete list has no record.
-func (r *rangeListing) getNextStampIndex() int {
-	emptyCount := maxFollowingStamps
+// getNextOwnerIndex skips the owners for which every voter with a complete list has no record.
+func (r *rangeListing) getNextOwnerIndex() int {
+	emptyCount := maxFollowingOwners
 	for _, cursor := range r.cursors {
 		if cursor.isComplete {
 			emptyCount = min(emptyCount, cursor.emptyCount)
 		}
 	}
-	return r.stampIndex + 1 + emptyCount
+	return r.ownerIndex + 1 + emptyCount
 }
 
 func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wire.ListOwnedReply) {
@@ -253,8 +253,8 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	}
 	cursor.isComplete = true
 	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
-		if l.removeRange(listed); listed.getNextStampIndex() < len(l.stamps) {
-			l.requestRangePages(l.addRange(listed.Range, listed.getNextStampIndex()))
+		if l.removeRange(listed); listed.getNextOwnerIndex() < len(l.owners) {
+			l.requestRangePages(l.addRange(listed.Range, listed.getNextOwnerIndex()))
 		}
 	}
 	if len(l.ranges) == 0 {

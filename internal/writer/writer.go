@@ -29,9 +29,9 @@ type Options struct {
 	// IsConditional makes OpenWriter fail with ErrFenced unless the name is at ExpectedEpoch.
 	IsConditional bool
 	ExpectedEpoch uint64
-	// RetryID and IsMaintenance are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
-	RetryID       uint64
-	IsMaintenance bool
+	// RetryID and IsTool are those of wire.OpenGuard. RetryID lets another process repeat a conditional open.
+	RetryID uint64
+	IsTool  bool
 	// HasCrashed, if set, is called on the loop when the writer closes. True makes watchers see a lapse of its lease instead.
 	HasCrashed func() bool
 }

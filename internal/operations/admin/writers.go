@@ -106,6 +106,6 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 // crash of a tool does not make takeover loops adopt the keys of the name that it used.
 const ToolLease = 24 * time.Hour
 
-// MarkAsTool is a ringkv.WriterOption for a tool that borrows a name. Its epoch is no successor, so the
+// MarkAsTool is a ringkv.WriterOption for a tool that opens an application's name. Its epoch is no successor, so the
 // name's stopped owner can still open it with IfEpoch.
-func MarkAsTool(options *client.WriterOptions) { options.IsMaintenance = true }
+func MarkAsTool(options *client.WriterOptions) { options.IsTool = true }
