@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
@@ -62,7 +63,7 @@ func printStatus(status *wire.ClusterStatus, showsAllRanges bool) error {
 	if status.IsHealthy {
 		health = "healthy"
 	}
-	fmt.Fprintf(stdout, "%s: %d nodes, %d ranges, ring version %d\n", health, len(status.Nodes), len(status.Ranges), status.RingVersion)
+	fmt.Fprintf(stdout, "%s: %s, %s, ring version %d\n", health, english.Plural(len(status.Nodes), "node", ""), english.Plural(len(status.Ranges), "range", ""), status.RingVersion)
 	for index, problem := range status.Problems {
 		if index == maxPrintedProblems {
 			fmt.Fprintf(stdout, "  and %d more; see --json\n", len(status.Problems)-index)
