@@ -483,7 +483,7 @@ func TestWriterEpochs(t *testing.T) {
 	first, second := c.openWriter("a"), c.openWriter("b")
 	retirement := c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "a"}).Epoch
 	require.True(t, first < second && second < retirement)
-	require.Equal(t, []wire.WriterStatus{{Name: "a", Epoch: retirement, IsRetired: true}, {Name: "b", Epoch: second}},
+	require.Equal(t, []wire.WriterStatus{{Name: "a", Epoch: retirement, IsRetired: true}, {Name: "b", Epoch: second, NeedsClose: true}},
 		c.runCommand(wire.Command{Action: wire.ActionListWriters}).Writers)
 	caller := &Controller{config: Config{Loop: c.operator, Network: c.operator}}
 	for name, expected := range map[string]wire.Status{
