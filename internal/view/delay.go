@@ -16,6 +16,8 @@ const (
 	delayHalfLife = 8 * time.Second
 	// A sample counts as at most maxSampleFactor times the average that it joins, so that one stall is soon forgotten.
 	maxSampleFactor = 4
+	// If all sources are silent, the client's own machine has probably stalled. It assumes that for up to maxCommonSilence.
+	maxCommonSilence = 200 * time.Millisecond
 	// typicalSampleCount is the length, in intervals, of the moving average over all sources.
 	typicalSampleCount = 64
 )
@@ -33,7 +35,7 @@ func (r *Reader) getTimeout(serving *source, id ring.NodeID, now time.Duration) 
 	var total, count time.Duration
 	for _, other := range r.sources {
 		if other != serving && other.streamCount > 0 {
-			total, count = total+other.delay.Get(now, r.typicalDelay), count+1
+			total, count = total+max(other.delay.Get(now, r.typicalDelay), min(now-other.deadline, maxCommonSilence)), count+1
 		}
 	}
 	return latency.GetClearlySlower(max(r.getDelay(id, now), total/max(count, 1)))
