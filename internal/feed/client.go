@@ -138,7 +138,7 @@ func (f *Feed) setTick(s *stream, tickTime, interval time.Duration) {
 // getMinHeartbeat returns the silence allowed after a change to c.
 func (f *Feed) getMinHeartbeat(c *client) time.Duration {
 	// A heartbeat may be a quarter early, and must not precede the next batch of changes.
-	interval := max(f.config.MinHeartbeat, time.Duration(len(f.clients))*heartbeatDelayPerClient, f.getDeliveryGap(c)*3/2)
+	interval := max(f.config.MinHeartbeat, time.Duration(f.streamingCount)*heartbeatDelayPerClient, f.getDeliveryGap(c)*3/2)
 	if current := f.replica.GetRing(); current != nil {
 		interval = max(interval, time.Duration(len(current.Nodes))*heartbeatDelayPerNode)
 	}

@@ -58,6 +58,8 @@ type Config struct {
 	Loop    eventloop.Loop
 	Store   Store
 	Replica Replica
+	// Batcher may be nil.
+	Batcher Batcher
 	// OnDelivery and OnRead, unless nil, see each record that is being sent to a view, and in answer to a plain read.
 	OnDelivery, OnRead func(connection eventloop.Connection, key string, byteCount int)
 
@@ -113,9 +115,11 @@ type Feed struct {
 
 	clientsByConnection map[eventloop.Connection]*client
 	// clients holds the same clients, in a deterministic order.
-	clients       []*client
-	subscriptions subscriptionIndex
-	history       changeHistory
+	clients []*client
+	// streamingCount counts those that have a stream.
+	streamingCount int
+	subscriptions  subscriptionIndex
+	history        changeHistory
 
 	// changedClients have changes to send, largeValueStreams large values, and loadingStreams have loads to run.
 	changedClients                    deque.Deque[*client]

@@ -117,7 +117,9 @@ func (f *Feed) openStream(connection eventloop.Connection, request *wire.OpenStr
 		client: owner, id: request.StreamID, incarnation: request.Incarnation, span: request.Span,
 		keys: map[string]bool{}, prefixes: map[string]bool{}, changedKeys: map[string]bool{}, largeChanges: map[string]bool{},
 	}
-	owner.streams = append(owner.streams, opened)
+	if owner.streams = append(owner.streams, opened); len(owner.streams) == 1 {
+		f.streamingCount++
+	}
 	owner.streamsByID[opened.id] = opened
 	f.stats.Streams++
 	if len(owner.streams) > maxStreamsPerClient {
@@ -163,7 +165,9 @@ func (f *Feed) closeStream(s *stream) {
 	s.largeValues.Clear()
 	s.groups = groupQueue{}
 	f.setTick(s, 0, 0)
-	s.client.streams = removeElement(s.client.streams, s)
+	if s.client.streams = removeElement(s.client.streams, s); len(s.client.streams) == 0 {
+		f.streamingCount--
+	}
 	delete(s.client.streamsByID, s.id)
 	f.stats.Streams--
 	f.closedStreams = append(f.closedStreams, s)

@@ -127,7 +127,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		IsDiskTrusted:       s.config.IsDiskTrusted,
 		Logger:              s.config.Logger,
 		MaxClients:          s.descriptors.clientCount,
-		Feed:                feed.Config{OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
+		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:             replica.Config{Admission: s.memory.admission},
 		OnFailure:           s.reportFailure,
 		OnWrite:             recorder.writes.AddRecord,

@@ -26,12 +26,16 @@ const (
 	// the interval grows by a millisecond for each writeRatePerMillisecond.
 	unbatchedWriteRate      = 4000
 	writeRatePerMillisecond = 1000
+	// networkIntervalLifetime ends an interval for the network once no client measures that any more.
+	networkIntervalLifetime = 5 * time.Second
 )
 
 // pacer chooses a loop's batch interval. The zero pacer never delays.
 type pacer struct {
 	isEnabled, isAutomatic bool
 	interval               time.Duration
+	// networkInterval is the least automatic interval, until networkIntervalEnd.
+	networkInterval, networkIntervalEnd time.Duration
 	// cycle is a time.Duration, which the poller reads between batches. A fixed interval bounds it, and the rate of writes sets it.
 	cycle atomic.Int64
 	// writeRate is a moving average, in writes a second. Each node counts a share of every record that it receives.
@@ -45,13 +49,18 @@ type pacer struct {
 }
 
 // SetBatchInterval makes the loop read from accepted client connections only once in each interval, and run in cycles while
-// it is busy. A nil interval is chosen from the rate of writes, and is zero while that is low. It may be called only on the loop.
+// it is busy. A nil interval is chosen from the rate of writes and the network, and is zero while both allow that. It may be called only on the loop.
 func (l *Loop) SetBatchInterval(interval *time.Duration) {
 	p := &l.pacer
 	p.isEnabled, p.isAutomatic, p.windowStart = true, interval == nil, readClock()
 	if p.batchStart = p.windowStart; interval != nil {
 		p.interval = *interval
 	}
+}
+
+// SetNetworkInterval implements feed.Batcher. A slow network gains from fewer packets at any rate of writes. It may be called only on the loop.
+func (l *Loop) SetNetworkInterval(interval time.Duration) {
+	l.pacer.networkInterval, l.pacer.networkIntervalEnd = min(interval, maxAutomaticInterval), l.pacer.windowStart+networkIntervalLifetime
 }
 
 // GetBatchInterval returns the present batch interval. It may be called only on the loop.
@@ -84,8 +93,11 @@ func (p *pacer) recordBatch(end time.Duration) {
 	p.writeRate += weight * (float64(p.recordCount)/ring.ReplicaCount/elapsed.Seconds() - p.writeRate)
 	p.windowStart, p.recordCount = end, 0
 	automatic := min(time.Duration((p.writeRate-unbatchedWriteRate)/writeRatePerMillisecond*float64(time.Millisecond)), maxAutomaticInterval)
+	if end >= p.networkIntervalEnd {
+		p.networkInterval = 0
+	}
 	if p.isAutomatic {
-		p.interval = automatic
+		p.interval = max(automatic, p.networkInterval)
 	}
 	cycle := min(p.interval, automatic) / cyclesPerInterval
 	if cycle < minCycle {

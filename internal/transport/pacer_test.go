@@ -25,6 +25,11 @@ func TestIntervalAndCycleFollowTheWriteRate(t *testing.T) {
 	require.Equal(t, []time.Duration{4 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))
 	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
 
+	loop.SetNetworkInterval(3 * time.Millisecond)
+	require.Equal(t, []time.Duration{3 * time.Millisecond, 0}, runForOneSecond(1))
+	now += networkIntervalLifetime
+	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
+
 	loop.pacer.isAutomatic, loop.pacer.interval = false, 20*time.Millisecond
 	require.Equal(t, []time.Duration{20 * time.Millisecond, 0}, runForOneSecond(1))
 	require.Equal(t, []time.Duration{20 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))

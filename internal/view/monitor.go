@@ -93,7 +93,11 @@ func (r *Reader) hasPassed(deadline, now time.Duration) bool {
 func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *source, now time.Duration) (hasMoved bool) {
 	confirmationTime := current.confirmationTime
 	current.confirmationTime = 0
-	deadline := streaming.deadline + r.config.SilenceMargin<<current.getBackoffShift()
+	deadline := streaming.deadline
+	if !r.session.IsSuspected(serving.id) {
+		// Without a neighbor's hint, the node may only have been late to send.
+		deadline += r.config.SilenceMargin << current.getBackoffShift()
+	}
 	if !r.hasPassed(deadline, now) {
 		return false
 	}

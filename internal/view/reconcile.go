@@ -8,7 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxReplayAge limits the recent changes that a new source sends before its barrier.
+// maxReplayAge is the lag up to which a new source sends the recent changes before its barrier. With more, the
+// network is probably congested, and the range will return to its source before the barrier.
 const maxReplayAge = time.Second
 
 // reconcilePhase is how far a new stream is in bringing its partition up to date. Changes
@@ -170,7 +171,9 @@ func (p *partition) finishSubscribing() {
 		p.startPhase(phaseFollowing)
 		return
 	}
-	p.requests[0].ReplayAge = min(max(p.view.loop.Now()-time.Duration(p.getWatermark()), 1), maxReplayAge)
+	if lag := p.view.loop.Now() - time.Duration(p.getWatermark()); lag <= maxReplayAge {
+		p.requests[0].ReplayAge = max(lag, 1)
+	}
 	index := slices.IndexFunc(p.cursors, func(cursor wire.LogPosition) bool { return cursor.Node == p.source.id })
 	if index < 0 {
 		p.startPhase(phaseListing)
