@@ -14,7 +14,7 @@ test for "clearly slower" of the writers ([origins.md](origins.md)). An unmeasur
 
 | the source | the range moves |
 |---|---|
-| Is late with a batch by 15 ms plus 1.5 times the next voter's delay, or the mean of the client's other sources | At once |
+| Is late with a batch by 15 ms plus 1.5 times the next voter's delay, or the mean delay or silence of the client's other sources. A hint waives the 15 ms | At once |
 | Is twice that late with a barrier: it reports a lag of 400 ms, or a hint made the client ask for one | Once another voter has completed a barrier first |
 | Is clearly slower than the next voter, or asks to be avoided | Likewise, one range of a client at a time |
 
@@ -45,5 +45,7 @@ Simulated. `TestViewsAddLittleTrafficToACongestedNetwork` stalls 1% of all messa
 - I expected the overlap to make moves cheap. On a congested network it doubles the traffic, since no reconcile ends. Only the return made it calm.
 - An average over all sources includes the one that is failing. With one or two sources, the timeout grew faster than the silence.
 - One faulty node **together with** 60 ms of jitter on every link still passed 1 s in 9 of 400 seeds when last tried. The test has that jitter only without a fault.
+- A view that is a second behind now asks for no replay, since most of its moves end in a return. That gave 77,000 to 89,000 records in 16 seeds, where 2 of 6 had been over the limit.
+- A node spaced its heartbeats by all clients that had ever had a stream. Moves would have raised that from 33 to 100 ms at 400 clients.
 - The lag test also found two faults in the nodes. A staged value left out its second voter although the first had a slow disk, and was then pending
   for that disk's commit. And two voters preempted each other's recovery of a large value seven times; a voter now lets the recovery for which it has promised finish.

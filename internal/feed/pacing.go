@@ -7,7 +7,7 @@ import (
 )
 
 // On a slow network, where packets queue, a connection gets changes at most once in each delivery gap, or together with a
-// reply. The gap is deliveryGapFactor times the part of the round trip above fastRoundTrip. See journal/delivery.md.
+// reply. The gap is deliveryGapFactor times the part of the round trip above fastRoundTrip. See journal/pacing.md.
 const (
 	fastRoundTrip     = 2 * time.Millisecond
 	deliveryGapFactor = 8
