@@ -25,7 +25,8 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [views.md](views.md) | Ordering, failover and the read table | Its failover, by [view-failover.md](view-failover.md). Its batching and choice of sources, by [delivery.md](delivery.md) |
 | [view-failover.md](view-failover.md) | A failover whose cost follows the changed keys | When to leave a source, by [sources.md](sources.md) |
 | [sources.md](sources.md) | Sources by measured delay, and overlapping streams | |
-| [delivery.md](delivery.md) | The work and the messages for each delivery | |
+| [delivery.md](delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](sources.md) |
+| [pacing.md](pacing.md) | Fewer packets on a slow network | |
 | [lag.md](lag.md) | What a barrier waits for, and the bulk window | |
 | [clock.md](clock.md) | The clock behind lag | |
 | [callbacks.md](callbacks.md) | Where callbacks run | |
@@ -105,3 +106,4 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [secondary-runs.md](secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [scale-runs.md](scale-runs.md) | The first release on 60 to 1,000 nodes | |
 | [many-machines.md](many-machines.md) | A comparison with Valkey on separate machines | |
+| [full-size.md](full-size.md) | 200 million keys, and 1,000 machines | |
