@@ -207,7 +207,7 @@ func (c *keyChecker) canTransfer(previous, next *write) bool {
 	canInherit := func(w *write) bool { return c.history.writers.canInherit(w.Session, next.Session.Name, next.End) }
 	return c.hasLaterWrite(getState(previous), next.End, func(w *write) bool {
 		// An expiry ends with the write that it deletes, which can precede an acquisition.
-		return w != next && (w.End >= previous.Start || w.Start > w.End) &&
+		return w != next && (w.End >= previous.Start || w.IsExpiry) &&
 			(w.Kind == kindDelete || w.isRelease() || w.Kind == kindForce && (w.Session.Name == next.Session.Name || canInherit(w)))
 	}) || canInherit(previous)
 }

@@ -18,7 +18,7 @@ func (c *keyChecker) addExpiries() {
 		if w.Outcome == outcomeRefused || !w.canExpire() {
 			continue
 		}
-		expiry := &write{Key: w.Key, Kind: kindDelete, Session: w.Session, Start: w.Start + w.TTL, End: w.End, Outcome: outcomeUnknown}
+		expiry := &write{Key: w.Key, Kind: kindDelete, Session: w.Session, Start: w.Start + w.TTL, End: w.End, Outcome: outcomeUnknown, IsExpiry: true}
 		if w.IsEphemeral {
 			// The writer is fenced before its keys expire, so no write that begins afterwards is saved.
 			expiry.Start = max(w.Start, c.history.lastSavedStarts[w.Session])

@@ -273,6 +273,11 @@ func TestFeatureChecks(t *testing.T) {
 			addTestCall(h, callAdopt, newServer, oldServer, 2)
 			addTestCall(h, callDone, oldServer, oldServer, selectValue(isBroken, 4.0, 4.1)).IsFenced = true
 		}},
+		{"acquired key whose put took longer than its TTL", "ownership", func(h *history, isBroken bool) {
+			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1).TTL = selectValue(isBroken, 100*time.Millisecond, 0)
+			addKeyWrite(h, "key", newServer, kindForce, 2, 1, 2)
+			addKeyWrite(h, "key", thirdServer, kindAcquire, 3, 0, 4)
+		}},
 		{"refusal of the only writer", "sole-owner", func(h *history, isBroken bool) {
 			addTestCall(h, callAdopt, newServer, oldServer, selectValue(isBroken, 1.0, 9.0))
 			w := addKeyWrite(h, timerPrefix+"1", oldServer, kindPut, 2, 1, 0)

@@ -64,6 +64,8 @@ type write struct {
 	CommitID    uint64
 	TTL         time.Duration
 	IsEphemeral bool
+	// IsExpiry marks a delete that addExpiries has added.
+	IsExpiry bool
 	// IsSplit sends a release as a put and a release without a value, in one commit.
 	IsSplit bool
 }
