@@ -65,3 +65,8 @@ Afterwards the replicas ignore one that was downgraded. I also considered a snap
 A scan listed each adopted name in turn, so a zone restarted in 1.2 s instead of 12 ms after 2,000 adoptions. I first planned to mark an adoption as complete once all of its keys were acquired.
 But a create with an unknown outcome can surface later, and would then belong to a writer whose scan never shows it. Instead each request carries the next 1,024 names, and the
 voter says how many of them own nothing. The restart takes 16 ms, against 6 ms with no adoption (one run, 6 nodes on a shared machine).
+
+## Crashed writers without a lease
+
+Nothing ends such an epoch, so 59,918 names of 16 bytes filled the table of a real cluster, and it refused new ones. Evicting them would fence a zone that is only cut off, which is the fault that
+this design removed. So `status` warns from 75%, and the operator decides with `ringkv writer close --force`. That closed all of them in 24 s (one run, 3 nodes on a shared machine), and a new name opened.
