@@ -74,8 +74,8 @@ func (h host) HandleGroupedSaved(slot ring.Slot, key string) {
 }
 
 func (h host) countSaved(slot ring.Slot) {
-	if counts := h.config.SavedCounts; counts != nil {
-		counts[slot]++
+	if h.config.OnSaved != nil {
+		h.config.OnSaved(slot)
 	}
 }
 

@@ -48,8 +48,8 @@ type Config struct {
 	GetCredentialExpiry func() time.Time
 	// OnWrite, if set, observes each record that a client asks to write.
 	OnWrite func(connection eventloop.Connection, key string, byteCount int)
-	// SavedCounts, if set, is incremented for each record that becomes saved in a slot in which the node votes.
-	SavedCounts *[ring.SlotCount]uint32
+	// OnSaved, if set, sees the slot of each record that becomes saved where the node votes.
+	OnSaved func(ring.Slot)
 
 	// Only the tuning fields of these are read.
 	Storage    storage.Config

@@ -40,7 +40,7 @@ type activityRecorder struct {
 	lastSaveLatency latency.Histogram
 	history         []activity.Point
 	// savedCounts counts the saved records of each slot since lastPointTime.
-	savedCounts [ring.SlotCount]uint32
+	savedCounts activity.SlotCounter
 	// sizes are the ranges of the last point, when the change log ended at sizesHead.
 	sizes     []activity.RangeLoad
 	sizesHead record.Position
@@ -88,15 +88,12 @@ func (r *activityRecorder) takePoint(now time.Duration) activity.Point {
 	}
 	for _, status := range r.node.GetReplica().GetRangeStatuses() {
 		if status.IsServing {
-			load, savedCount := r.measureRange(status.Range.Span), uint32(0)
-			for _, count := range r.savedCounts[load.First : int(load.Last)+1] {
-				savedCount += count
-			}
+			load, savedCount := r.measureRange(status.Range.Span), r.savedCounts.SumEvents(status.Range.Span)
 			load.SavedWritesPerSecond, load.IsStale = float64(savedCount)/seconds, status.Lag > maxCurrentLag
 			point.Ranges = append(point.Ranges, load)
 		}
 	}
-	clear(r.savedCounts[:])
+	r.savedCounts.Reset()
 	r.sizes = point.Ranges
 	return point
 }

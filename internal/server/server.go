@@ -132,7 +132,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		OnFailure:           s.reportFailure,
 		OnWrite:             recorder.writes.AddRecord,
 		GetCredentialExpiry: s.config.Credentials.GetLoadedExpiry,
-		SavedCounts:         &recorder.savedCounts,
+		OnSaved:             recorder.savedCounts.AddEvent,
 		Storage: storage.Config{
 			LogRetentionBytes: s.config.LogRetentionBytes, CacheBytes: s.config.CacheBytes, SegmentBytes: s.config.SegmentBytes,
 			MaxOpenFiles: s.descriptors.segmentFileCount, MemoryBytes: s.memory.storageBytes,

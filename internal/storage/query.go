@@ -25,6 +25,9 @@ func (s *Store) PrefetchKeys(count int, getKey func(position int) string) {
 	s.index.PrefetchKeys(count, getKey, false, &s.cache)
 }
 
+// PrefetchKey starts to load what a mutation of key will read first, and waits for none of it.
+func (s *Store) PrefetchKey(key string) { s.index.PrefetchKey(key) }
+
 // PrefetchKeysForChange is [Store.PrefetchKeys] with what a mutation of the keys will write.
 func (s *Store) PrefetchKeysForChange(count int, getKey func(position int) string) {
 	s.index.PrefetchKeys(count, getKey, true, &s.cache)

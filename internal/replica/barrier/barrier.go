@@ -18,7 +18,9 @@ import (
 const (
 	// maxOpenBarriers covers 10 s of pulls from two voters. Past it, the newest barrier replaces the one before.
 	maxOpenBarriers = 1024
-	maxWaiters      = 1 << 16
+	// minUnsettledCapacity keeps the queue from shrinking and growing again between two barriers.
+	minUnsettledCapacity = 1024
+	maxWaiters           = 1 << 16
 )
 
 // Timestamp is a loop time with a logical clock that breaks ties. The zero Timestamp means never.
@@ -73,7 +75,9 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that has completed no barrier.
 func NewTracker(clock *Clock, store *storage.Store) *Tracker {
-	return &Tracker{clock: clock, store: store}
+	t := &Tracker{clock: clock, store: store}
+	t.unsettled.SetBaseCap(minUnsettledCapacity)
+	return t
 }
 
 // GetStart returns the start of the last completed barrier.

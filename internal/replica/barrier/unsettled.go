@@ -14,6 +14,8 @@ type unsettledRecord struct {
 	arrival time.Duration
 	// isSaved, if set, says that the record is settled, which spares an index lookup.
 	isSaved bool
+	// isRetried says that arrival is that of a recovery attempt, and so out of order.
+	isRetried bool
 }
 
 // TrackPending makes later barriers wait for a pending record, and returns its number, which is positive.
@@ -64,8 +66,11 @@ func (t *Tracker) trimSettled() int {
 func (t *Tracker) ScanOverdue(now, delay time.Duration, limit int, tryRecovery func(key string) bool) {
 	for index := range min(t.unsettled.Len(), limit) {
 		pending := t.unsettled.At(index)
+		if pending.arrival+delay > now && !pending.isRetried {
+			return
+		}
 		if pending.arrival+delay <= now && pending.arrival+delay/2 <= t.lastFullPull && !t.isSettled(pending) && tryRecovery(pending.key) {
-			pending.arrival = now
+			pending.arrival, pending.isRetried = now, true
 			t.unsettled.Set(index, pending)
 		}
 	}

@@ -45,6 +45,7 @@ func (v *Voter) findOrCreateInbox(state *rangeState, originID ring.NodeID, logEp
 		}
 	}
 	created := &inbox{state: state, originID: originID, accepted: wire.ProposalRun{LogEpoch: logEpoch}}
+	created.records.SetBaseCap(minQueueCapacity)
 	v.inboxes = append(v.inboxes, created)
 	return created
 }

@@ -21,6 +21,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// minQueueCapacity keeps a queue of records from shrinking and growing again in each batch.
+const minQueueCapacity = 512
+
 // Config holds a Voter's environment and tuning. See replica.Config.
 type Config struct {
 	Node *role.Node
@@ -125,6 +128,8 @@ func New(config Config) *Voter {
 	}
 	v.proposalTime.Window = config.RequestTimeout
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
+	v.proposals.SetBaseCap(minQueueCapacity)
+	v.unsyncedVotes.SetBaseCap(minQueueCapacity)
 	v.loadWriterEpochs()
 	return v
 }

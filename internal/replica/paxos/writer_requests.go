@@ -55,6 +55,8 @@ func isValidWrite(request *wire.Write) bool {
 
 // HandleWrite runs phase 2 for a writer.
 func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write) {
+	// The index arrives in the CPU cache while the value's checksum is computed.
+	v.store.PrefetchKey(request.Record.Key)
 	if !isValidWrite(request) {
 		v.answerWrite(connection, request, wire.StatusInvalid)
 		return

@@ -48,6 +48,13 @@ func (x *Index) PrefetchKeys(count int, getKey func(index int) string, isForChan
 	}
 }
 
+// PrefetchKey loads the parts of the index whose address follows from key alone.
+func (x *Index) PrefetchKey(key string) {
+	hash := xxh3.HashString(key)
+	x.byHash.prefetchBucket(hash)
+	x.slots.prefetchSlot(guessSlot(hash))
+}
+
 // PrefetchCells is PrefetchKeys for a change of the keys in count cells. It skips ID 0 and free cells.
 func (x *Index) PrefetchCells(count int, getID func(index int) CellID, cache *Cache) {
 	var ids [PrefetchCount]CellID
