@@ -54,7 +54,7 @@ node and stop it.`,
 	flags.Var(newByteCountValue(&config.CacheBytes), "cache-bytes", "size of the value cache (default 128MiB)")
 	flags.Var(newByteCountValue(&config.MemoryBytes), "memory-bytes", "memory limit of the node, at least 256MiB (default: that of its cgroup, or the machine's memory)")
 	flags.DurationVar(&batchInterval, "batch-interval", 0,
-		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 4ms, by load)")
+		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 3ms, by load)")
 	flags.BoolVar(&config.IsDiskTrusted, "skip-disk-verification", false,
 		"start without waiting for absent nodes to confirm --data-dir; an outdated copy or snapshot then loses saved writes")
 	addCredentialsFlag(flags, &credentialsPath)

@@ -26,8 +26,8 @@ func (p *epollPoller) runCycles() (isOpen bool) {
 		if remaining := cycleStart + cycle - now; remaining <= 0 {
 			cycleStart = now
 		} else if !hasBacklog {
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(remaining))), nil) // a signal only shortens the cycle
 			cycleStart += cycle
+			p.sleepUntil(cycleStart)
 		}
 		if p.pollEvents(); !p.loop.Call(runCycle) {
 			return false
@@ -37,4 +37,17 @@ func (p *epollPoller) runCycles() (isOpen bool) {
 		p.isCycling = false
 		p.loop.runExpiredTimers()
 	})
+}
+
+// sleepUntil handles only the file I/O that completes before deadline. The kernel wakes the thread for that
+// anyway, and votes that waited for the next cycle would add as much to every write.
+func (p *epollPoller) sleepUntil(deadline time.Duration) {
+	for remaining := deadline - readClock(); remaining > 0; remaining = deadline - readClock() {
+		// poll ignores a negative descriptor.
+		watched := [1]unix.PollFd{{Fd: p.files.descriptor.Load() - 1, Events: unix.POLLIN}}
+		count, _ := unix.Ppoll(watched[:], new(unix.NsecToTimespec(int64(remaining))), nil) // fails only with EINTR
+		if count > 0 && !p.loop.Call(p.files.completeRequests) {
+			return
+		}
+	}
 }

@@ -4,7 +4,7 @@ package transport
 const maxHeldOutputBytes = 64 << 10
 
 // flushConnections sends proposals and votes first, since more writes wait for them than for any one
-// client's output. Under a batch interval, that output leaves only twice in each interval, and once if the loop runs in cycles.
+// client's output. Under a batch interval, that output leaves only twice in each interval, and once in a cycle.
 func (l *Loop) flushConnections() {
 	isHolding := l.holdsClientOutput()
 	clients := l.unflushed[:0]
@@ -29,7 +29,7 @@ func (l *Loop) flushConnections() {
 	l.unflushed = clients[:0]
 	if interval := l.GetBatchInterval(); interval > 0 {
 		l.pacer.isHoldingOutput = true
-		l.runAfterBatchStart((interval+l.getCycle())/2, func() { l.pacer.isHoldingOutput = false })
+		l.runAfterBatchStart(interval/2, func() { l.pacer.isHoldingOutput = false })
 	}
 }
 

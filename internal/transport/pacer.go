@@ -10,12 +10,10 @@ import (
 
 // A node's cost is mostly system calls and wake-ups, which do not depend on the size of a batch. A loop that served each
 // event at once would spend any speed that it gained on smaller batches. So a busy loop runs in cycles: it sleeps between
-// them, and no event wakes it. It serves neighbors, disks and timers in every cycle, and its clients once in each batch
-// interval, which is two cycles. See journal/cycles.md.
+// them, and no event wakes it. Only a commit that ends is handled at once. See journal/cycles.md.
 const (
 	// maxAutomaticInterval is the longest interval that a loop chooses by itself. Its cycle is far below the silence that makes a neighbor suspect.
-	maxAutomaticInterval = 4 * time.Millisecond
-	cyclesPerInterval    = 2
+	maxAutomaticInterval = 3 * time.Millisecond
 	// minBatchInterval is the interval below which a timer costs more than it saves.
 	minBatchInterval = 150 * time.Microsecond
 	// minCycle is the cycle below which a sleep saves no batch.
@@ -25,7 +23,7 @@ const (
 	// Up to unbatchedWriteRate writes a second, one loop keeps up with a batch for each write. Above it,
 	// the interval grows by a millisecond for each writeRatePerMillisecond.
 	unbatchedWriteRate      = 4000
-	writeRatePerMillisecond = 1000
+	writeRatePerMillisecond = 4400
 	// networkIntervalLifetime ends an interval for the network once no client measures that any more.
 	networkIntervalLifetime = 5 * time.Second
 )
@@ -99,7 +97,7 @@ func (p *pacer) recordBatch(end time.Duration) {
 	if p.isAutomatic {
 		p.interval = max(automatic, p.networkInterval)
 	}
-	cycle := min(p.interval, automatic) / cyclesPerInterval
+	cycle := min(p.interval, automatic)
 	if cycle < minCycle {
 		cycle = 0
 	}

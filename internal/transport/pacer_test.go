@@ -21,8 +21,8 @@ func TestIntervalAndCycleFollowTheWriteRate(t *testing.T) {
 		return []time.Duration{loop.GetBatchInterval().Round(time.Millisecond), loop.getCycle().Round(time.Millisecond)}
 	}
 	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(3))
-	require.Equal(t, []time.Duration{2 * time.Millisecond, time.Millisecond}, runForOneSecond(6))
-	require.Equal(t, []time.Duration{4 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))
+	require.Equal(t, []time.Duration{2 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(13))
+	require.Equal(t, []time.Duration{maxAutomaticInterval, maxAutomaticInterval}, runForOneSecond(100))
 	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(1))
 
 	loop.SetNetworkInterval(3 * time.Millisecond)
@@ -32,7 +32,7 @@ func TestIntervalAndCycleFollowTheWriteRate(t *testing.T) {
 
 	loop.pacer.isAutomatic, loop.pacer.interval = false, 20*time.Millisecond
 	require.Equal(t, []time.Duration{20 * time.Millisecond, 0}, runForOneSecond(1))
-	require.Equal(t, []time.Duration{20 * time.Millisecond, 2 * time.Millisecond}, runForOneSecond(100))
+	require.Equal(t, []time.Duration{20 * time.Millisecond, maxAutomaticInterval}, runForOneSecond(100))
 	loop.pacer.interval = 0
 	require.Equal(t, []time.Duration{0, 0}, runForOneSecond(100))
 }
