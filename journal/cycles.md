@@ -1,0 +1,51 @@
+# Cycles, and what a write still costs
+
+This replaces the three rules and the sender threads of [batching.md](batching.md), both last in `64074c6`.
+
+## Problem
+
+A loop that serves each event at once spends any speed that it gains on smaller batches: prototypes that made a write cheaper raised the number of commits by 14 to 32%. Only clients were paced,
+so each neighbor's message still caused a wake-up, a commit and further messages. And a loop with long batches had so few waits that it counted as idle, which turned io_uring off.
+
+## The shape of a cycle
+
+`helmsgate-small --data-share 0.01` at 76,600 writes/s, 6 nodes on an idle 32-vCPU machine, runs of 4 or 5 s. Each cell lists every run with at most 3% of steal time.
+The machines differed between the two series, and the second has the client's pipelining of a hot key.
+
+| first series: cycle, clients read, clients written, ms | server CPU, µs | visible p50, ms | p99 |
+|---|---|---|---|
+| No cycle, 4, 2 | 57.9, 56.1 | 7.3, 6.8 | 21, 17 |
+| 2, 4, 4 | 49.0, 46.2 | 11.5, 10.8 | 26, 24 |
+| 1, 4, 2 | 55.0, 51.5 | 8.3, 7.8 | 19, 18 |
+| 1, 3, 3 | 50.7, 54.8 | 8.1, 8.9 | 19, 20 |
+| 1, 2, 2 | 59.7, 57.0 | 7.4, 6.9 | 26, 17 |
+| 2, 2, 2 | 55.8, 53.2 | 8.0, 7.5 | 19, 17 |
+
+| second series: cycle, clients served, ms | a finished commit ends the sleep | server CPU, µs | visible p50, ms | p99 |
+|---|---|---|---|---|
+| 2, 4 (`e050111`) | no | 51.0, 46.6 | 12.7, 12.1 | 26, 21 |
+| 1, 3 | no | 48.9 | 8.4 | 15 |
+| 2, 4 | yes | 49.2, 46.3 | 10.8, 10.5 | 20, 20 |
+| 1.5, 3 | yes | 51.7, 52.4 | 8.8, 8.9 | 17, 17 |
+| 4, 4 | yes | 46.0 | 11.8 | 21 |
+| **2, 2** | **yes** | 50.4 | 6.3 | 12 |
+
+I first took the cheapest row, and its median was worse than that of `64074c6`. A commit starts at the end of a batch, so it often missed the next cycle too. Handling it at once cost nothing
+that I could measure, probably because io_uring wakes the thread for its completion anyway. No shape reached 42 µs. Latency is the main job, so the last row stayed; it is also the simplest.
+Users who prefer CPU time have `--batch-interval`. The cycle grows with the rate to 3 ms, and a saturated loop lengthens it further by not sleeping.
+
+One rule remains for the load: the rate of records. The rule for saturation is gone, because a saturated loop batches by itself. A loop in cycles arms no system timer, which had taken 2.2% of its time.
+
+## What a write costs now
+
+`perf` at 76,600 writes/s on 6 nodes: socket writes 19%, reads 8%, the store and index 13%, page faults 6%, context switches 6%, the codec 6%, the feed 6%, disk submission 4%, allocation and collection 4%.
+On 3 nodes with one core each, at the same rate, a write costs 29 µs: most of the difference is socket writes to sleeping clients, and their wake-ups.
+
+| attempt | outcome |
+|---|---|
+| Queues that keep their capacity, a prefetch at the origin, saved records counted in batches | 29.0 against 32.5 µs on 3 cores; 46.6 against 46.4 on 6 nodes (one quiet pair each) |
+| A cheaper clock for 7 of the 11 readings of a write | Not measured by itself; the clock was 1.9% of the profile |
+| A thread that touches the heap's huge pages before the loop does | Worse in every pair: a price p99 of 4.0 and 4.6 ms against 2.8 and 3.4, and 36 against 25 ms on 3 cores. Removed |
+| No huge pages, at 15,300 writes/s | No difference: a price p99 of 2.7 and 3.1 ms against 2.7 and 3.8 |
+| One vote for a run, and fixed-width proposals | Not built. Votes and all varints together are about 4% of the profile, and both need a second encoding of `Exchange` for as long as version 2 lives |
+| One index update for a record | Not built. A pending record must be visible to phase 1, pulls and checkpoints, so keeping it out of the index changes recovery and the disk format. An incorrect prototype bounded this and the row above at 12% together |
