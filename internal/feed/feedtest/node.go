@@ -7,6 +7,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -32,6 +33,8 @@ type Node struct {
 	IsDiskFailing bool
 	// ExtraBarrierDelay slows every barrier.
 	ExtraBarrierDelay time.Duration
+	// lentValues are the results of PeekSaved since the last disk read, whose end overwrites them.
+	lentValues [][]byte
 	// LookupCount counts the calls of PeekSaved.
 	LookupCount int
 
@@ -195,7 +198,10 @@ func (n *Node) PeekSaved(_ storage.Handle, key string) (saved record.Record, has
 	state, _ := n.getState(key)
 	saved = record.Record{Key: key, Header: state.Saved}
 	if saved.ValueLength > 0 && n.cluster.World.Random().Float64() >= n.cluster.DiskReadShare {
-		saved.Value = n.getValue(key)
+		if saved.Value = n.getValue(key); n.cluster.DiskReadShare > 0 {
+			saved.Value = slices.Clone(saved.Value)
+			n.lentValues = append(n.lentValues, saved.Value)
+		}
 	}
 	return saved, len(saved.Value) == int(saved.ValueLength)
 }
@@ -210,7 +216,13 @@ func (n *Node) ReadValues(records []record.Record, done func(errors []error)) {
 			records[index].Value = n.getValue(records[index].Key)
 		}
 	}
-	n.runAfter(n.cluster.DiskDelay, func() { done(failures) })
+	n.runAfter(n.cluster.DiskDelay, func() {
+		for _, value := range n.lentValues {
+			invariant.Overwrite(value)
+		}
+		n.lentValues = nil
+		done(failures)
+	})
 }
 
 // ScanKeys implements feed.Store.

@@ -26,6 +26,9 @@ func skipStatement(name, file, statement string) mutation {
 }
 
 var mutations = []mutation{
+	// The lifetimes of buffers.
+	newMutation("queue-keeps-borrowed-request", "replica/admission/admission.go", "wire.Retain(message)", "message"),
+	skipStatement("origin-keeps-borrowed-request", "replica/paxos/writer_requests.go", "request = wire.Retain(request)"),
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
 	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
@@ -37,7 +40,7 @@ var mutations = []mutation{
 	disableCondition("origin-appends-superseded-write", "replica/paxos/writer_requests.go", "version.Generation < held.Promise"),
 	disableCondition("voter-ignores-writer-epoch", "replica/paxos/vote.go", "received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name]"),
 	disableCondition("scan-omits-pending-records", "replica/paxos/fence.go", "slices.ContainsFunc(held.Pending, isListed)"),
-	newMutation("voter-exposes-before-origin-sync", "replica/paxos/vote.go", "received, 0, received.originDurableID", "received, 0, received.durable.LastID"),
+	newMutation("voter-exposes-before-origin-sync", "replica/paxos/inbox.go", "min(received.originDurableID, received.durable.LastID)", "received.durable.LastID"),
 	newMutation("voter-exposes-before-own-sync", "replica/paxos/inbox.go", "min(received.originDurableID, received.durable.LastID)", "received.originDurableID"),
 	newMutation("voter-exposes-on-one-remote-sync", "replica/paxos/runs.go", "min(run.LastID, max(received.durable.LastID, received.originDurableID))", "run.LastID"),
 	disableCondition("run-continues-over-gap", "wire/peer.go", "previousID != r.LastID"),
