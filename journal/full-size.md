@@ -43,6 +43,6 @@ From 257 to 330 s a compiler that we started by mistake took the cores of one of
 | The paused node voted 90 s after its return, and 40 s after the last write | Its transfers of 0.45 GB took 30 s. But 39,000 purged keys touch every slot, so the resync compared all 10 million keys, one page for each round trip: 70 pages/s under writes, 500 without. One range's promotion also restarted the others' comparisons | Open |
 | The search for tombstones took a tenth of the loop | It scanned whole slots | Replaced by a queue of candidates in `42f7a9b` |
 | A first attempt, with 960,000 creates in flight, stalled. On a range with three saturated voters an origin completed 624,000 prepares, saved 343,000 writes and refused 248,000 | Probably hedged prepares that preempt their own writer | The load now has 123,000 in flight, with under 1% refused. It took 449 s |
-| In that load, pulls carried 2.9 MB/s beside 4.4 MB/s of proposals | A promise belongs to no proposal run, so every new key is listed | Open |
+| In that load, pulls carried 2.9 MB/s beside 4.4 MB/s of proposals | A promise belongs to no proposal run, so every new key is listed | Fixed in `375a57f` |
 
 The final read of 200 million keys took 6 minutes, at about 10,000 disk reads a second on each node. We stopped the slow machine halfway through it.
