@@ -46,3 +46,19 @@ From 257 to 330 s a compiler that we started by mistake took the cores of one of
 | In that load, pulls carried 2.9 MB/s beside 4.4 MB/s of proposals | A promise belongs to no proposal run, so every new key is listed | Fixed in `375a57f` |
 
 The final read of 200 million keys took 6 minutes, at about 10,000 disk reads a second on each node. We stopped the slow machine halfway through it.
+
+## 1,000 machines
+
+**The run failed before any load, and was not repeated.** Commit `a54adda` ran on 914 machines with 1 vCPU each, beside 50 for later joins and 36 for the load. At this size a tunnel's
+first packet to a peer can take seconds, and one machine was cut off from about half of the others.
+
+| attempt | outcome | cause |
+|---|---|---|
+| `init` with all 914 | No cluster after 180 s, and again after 14 s | A node must hear from all others within 2 s in one attempt. After each 700 ms the command went to one more node, and each of those dialed all 914 |
+| `init` with 100, while the other 814 joined at once | The ring had 914 nodes within 50 s, at version 11. Then no leader answered, and in the next minute no join address did either. The one whose log we kept was at its limit of 10,000 connections | Why the leader was lost is unknown. Without one, every node opened a connection to each join address and controller replica twice a second: 1,800 a second for each, by the code |
+
+The second is a trap for any large cluster that loses its leader, since that load can keep the replicas from electing another. Now about 64 nodes ask for addresses at a time, besides the replicas and the nodes that have moved.
+`TestNodesWithoutALeaderDoNotFloodTheReplicas` counted 502 connections a second with 256 simulated nodes before, and allows 192. The search for a leader still opens one connection a second from each node,
+spread over about ten addresses. Whether that suffices on real machines is unknown.
+
+We had rehearsed on 13 local nodes, and with 1,000 nodes only on 100 machines ([scale-runs.md](scale-runs.md)). Next time, form the cluster from 100 nodes and add 100 at a time.

@@ -20,6 +20,9 @@ const (
 	hintLockMultiple = 1
 )
 
+// maxLocatingNodeCount is about the number of nodes that ask for addresses at one time because they have no leader.
+const maxLocatingNodeCount = 64
+
 // addressBook finds the nodes whose address in the ring is outdated.
 //
 // Only a leader can change the ring, and electing one needs the addresses. So a node without a leader, or at
@@ -102,9 +105,15 @@ func (b *addressBook) refreshHints() {
 	c, now, interval := b.controller, b.config.Loop.Now(), b.config.getHeartbeatInterval()
 	maps.DeleteFunc(b.hints, func(_ ring.NodeID, hint addressHint) bool { return now-hint.heardAt > hintLifetimeMultiple*interval })
 	isLeaderless := c.client.getLeaderAddress() == "" && now-c.client.leaderHeardAt > interval
-	if current := b.config.Host.GetRing(); current != nil && (isLeaderless || b.hasMoved()) {
+	if current := b.config.Host.GetRing(); current != nil && (b.hasMoved() || isLeaderless && b.isSampled(current)) {
 		b.locateNodes(current)
 	}
+}
+
+// isSampled draws whether this node asks now. All nodes lose their leader together, and their connections would keep
+// the controller replicas from electing one. A node that has moved announces itself to those that need it anyway.
+func (b *addressBook) isSampled(current *ring.Ring) bool {
+	return len(current.Nodes) <= maxLocatingNodeCount || b.controller.replica != nil || b.config.Loop.Random().IntN(len(current.Nodes)) < maxLocatingNodeCount
 }
 
 // listNeededNodes returns the controller replicas and the nodes that share a range with this one, sorted.

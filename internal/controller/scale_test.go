@@ -2,6 +2,7 @@ package controller
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,31 @@ func TestTenthOfNodesFailsAndJoins(t *testing.T) {
 		c.addNode().start()
 	}
 	runChange("join", time.Second)
+}
+
+// Each Locate is a new connection, and a controller replica that is flooded with them cannot elect a leader.
+func TestNodesWithoutALeaderDoNotFloodTheReplicas(t *testing.T) {
+	const nodeCount, seconds = 4 * maxLocatingNodeCount, 10
+	c := startHealthyCluster(t, 1, nodeCount)
+	replicas := c.listNodes(func(node *testNode) bool {
+		return slices.ContainsFunc(c.newest.Controllers, func(id ring.NodeID) bool { return c.newest.FindNode(id).Address == node.address })
+	})
+	for _, replica := range replicas[1:] {
+		replica.crash()
+	}
+	c.world.RunFor(10 * time.Second)
+	locateCount := 0
+	c.world.OnSend = func(_, to string, message wire.Message) {
+		if _, isLocate := message.(*wire.Locate); isLocate && to == replicas[0].address {
+			locateCount++
+		}
+	}
+	c.world.RunFor(seconds * time.Second)
+	require.Positive(t, locateCount)
+	require.Less(t, locateCount/seconds, 3*maxLocatingNodeCount)
+
+	for _, replica := range replicas[1:] {
+		replica.start()
+	}
+	c.waitUntilHealthy(30 * time.Second)
 }
