@@ -47,6 +47,10 @@ func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgres
 // sendCommand returns the first successful or final reply. It starts at the node
 // that answered last, and tries each other node once if that one fails or is slow.
 func (c *Client) sendCommand(ctx context.Context, command wire.Command) (*wire.CommandReply, error) {
+	if command.Action == wire.ActionInit {
+		// The receiver dials every node and needs them all, so another could do no better. The first address forms the cluster.
+		return c.sendCommandTo(ctx, slices.Min(c.addresses), command)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type attempt struct {

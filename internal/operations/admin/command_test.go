@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/transport"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// formingNode completes an init at the third request that any node has received.
+type formingNode struct {
+	address   string
+	receivers *[]string
+}
+
+func (*formingNode) HandleClose(eventloop.Connection, error) {}
+
+func (n *formingNode) HandleMessage(connection eventloop.Connection, _ wire.Message) {
+	reply := wire.CommandReply{IsDone: true}
+	if *n.receivers = append(*n.receivers, n.address); len(*n.receivers) < 3 {
+		reply = wire.NewFailure(wire.StatusUnavailable, "waiting for a node")
+	}
+	connection.Send(&reply)
+}
+
+func TestInitAsksOnlyTheNodeThatFormsTheCluster(t *testing.T) {
+	loop := transport.NewLoop()
+	defer loop.Close()
+	network := transport.NewNetwork(loop, transport.Config{})
+	var addresses, receivers []string
+	for range 5 {
+		node := &formingNode{receivers: &receivers}
+		listener, err := network.Listen("127.0.0.1:0", node)
+		require.NoError(t, err)
+		loop.Call(func() { node.address = listener.GetAddress() })
+		addresses = append(addresses, listener.GetAddress())
+	}
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	require.NoError(t, client.InitCluster(t.Context(), nil))
+	loop.Call(func() {})
+	require.Equal(t, slices.Repeat([]string{slices.Min(addresses)}, 3), receivers)
+}
