@@ -47,3 +47,31 @@ On the idle one it only moved the delay, and was worse in every pair. Runs of 10
 |---|---|---|---|
 | **Sends** (kept) | 2.08*, 1.92, 1.86, 1.84 | 7.10*, 6.94, 6.69, 6.21 | 1.42*, 1.19, 1.09, 1.08 |
 | Wakes the loop | 2.38*, 2.13, 1.91, 2.00 | 7.36*, 7.23, 7.42, 8.51 | 0.95*, 0.77, 0.72, 0.75 |
+
+## Overload at that time
+
+`bench/cmd/ringkv-overload` against `ringkv dev --nodes 3` on an idle 8-vCPU machine, at commit `2e7efff`. Twenty clients offer 10 times
+the capacity for 5 s, and then a quarter of it. Capacity is the best of three closed loops of 2 s, so it is noisy and errs high. Rates are thousands of records/s.
+
+| nodes' cores, value | capacity | saved in the spike | share, % | a quiet writer's longest save, ms | backlog gone after, s |
+|---|---|---|---|---|---|
+| 1 for all, 1 KB | 33; 35; 43; 30; 24 | 36; 28; 47; 39; 29 | 106; 78; 108; 130; 118 | 100 to 256 | 3 to 4 |
+| 3 for all, 10 KB | 39; 46; 34 | 38; 34; 33 | 98; 74; 98 | 74 to 132 | 1 |
+
+One run in each row misses the target of 90%. The backlog is one write for each key: 80,000 in the first row, and 20,000 in the second. A view's lag reached 1.3 s.
+
+With 400 ms flushes on all 3 nodes, under 8,000 puts of 3 KB a second, a save takes 0.7 s at the median. The first write of a key takes twice as many flushes, and 1.9 to 2.5 s at p99 (2 runs).
+
+## Hardware limits
+
+These are **estimated** from this machine's 17 µs round trip, 9 µs of CPU for a message at both ends, and 0.3 ms durable write (p99 0.6 ms).
+A value has 3.2 KB on average, and 1.9 KB compressed.
+
+| for each write | limit |
+|---|---|
+| Visible p50 and p99 | 0.35 and 0.7 ms: two round trips and one fsync. The generator's lateness adds 0.5 to 1.3 ms at p99 |
+| Server CPU | 25 µs: one request and reply, three index updates, eight copies of the value |
+| Disk bytes for each logical byte, before cleaning | 1.8 |
+| Bytes between nodes for each logical byte | 1.2 |
+
+This machine's scheduler packs threads onto few cores: at 15,300 writes/s, their wait in run queues was 47 to 70% of their run time. The limits leave that out.
