@@ -35,8 +35,9 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 
 | file | subject | superseded |
 |---|---|---|
-| [write-path.md](write-path.md) | Latency against CPU in the first release | Its batching, by [batching.md](batching.md) |
-| [batching.md](batching.md) | The batch interval | |
+| [write-path.md](write-path.md) | Latency against CPU in the first release | Its batching, by [batching.md](batching.md) and [cycles.md](cycles.md) |
+| [batching.md](batching.md) | The first batch interval | Its rules for the interval and its sender threads, by [cycles.md](cycles.md) |
+| [cycles.md](cycles.md) | A busy loop in cycles, and what a write still costs | |
 | [transport.md](transport.md) | Sockets and the event loop | |
 | [client-wake-ups.md](client-wake-ups.md) | The client's CPU time | |
 | [compression.md](compression.md) | Compressing values in the client | |
@@ -49,6 +50,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 |---|---|---|
 | [storage-engine.md](storage-engine.md) | A log with an index in memory | Its removal of prewriting, by [commit-path.md](commit-path.md) |
 | [commit-path.md](commit-path.md) | Prewritten files and io_uring | Its overlapping commits, by its own "Later" |
+| [log-tail.md](log-tail.md) | The end of the log in memory | |
 | [exhaustion.md](exhaustion.md) | A full disk, a full index and too few file descriptors | |
 | [memory-limit.md](memory-limit.md) | One memory limit for a node | |
 | [format-conversion.md](format-conversion.md) | When a data directory is converted | |
