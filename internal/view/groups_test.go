@@ -105,3 +105,14 @@ func TestPagedReadIsRepeatedAfterAPurgeBetweenItsPages(t *testing.T) {
 	c.waitUntil("the read completes", func() bool { return items != nil })
 	require.Equal(t, items[len(items)-1].Value, items[0].Value)
 }
+
+func TestOwnCommitWaitsForTheCommitsBeforeIt(t *testing.T) {
+	for name, previous := range map[string]record.Version{"over a later version": {Generation: 1, Counter: 2}, "over an absent key": {}} {
+		c, v := startCommitView(t)
+		own := record.Record{Key: offerKey, Header: record.Header{Version: record.Version{Generation: 2}, Grouped: true, Link: &record.Link{Previous: previous}}}
+		isDone := false
+		c.reader.HandleOwnCommit([]record.Record{own}, c.process.Now(), func() { isDone = true })
+		require.Equal(t, "old", readValue(v, offerKey), name)
+		require.False(t, isDone, name)
+	}
+}
