@@ -36,4 +36,14 @@ so differences in p99 below about 25% mean nothing. Packet counts vary by 2%.
 - Slower pulls save about 0.15 packets by their count, and add to the lag. Not kept.
 - A gap of 30 ms meets the target, and costs the p99 about what it adds to the gap. Latency comes first.
 
+The defaults that resulted, alternating with `64074c6` on other machines of the same kind and with a new seed:
+
+| build | visible p50 / p99, ms | packets for each write | highest healthy lag, ms |
+|---|---|---|---|
+| `64074c6` | 21 / 70, 22 / 91 | 12.8, 13.1 | 623, 566 |
+| Defaults | 23 / 65, 26 / 57, 23 / 48 | 9.0, 8.8, 8.8 | 265, 179, 150 |
+| The same, replies without changes | 24 / 58, 25 / 47 | 9.4, 8.9 | 176, 155 |
+
+So the target of 8 is missed, and the median is about 2 ms higher. Changes in replies save about 0.3 packets, which is near the noise.
+
 One machine with 32 cores pays nothing. `helmsgate-small`, three alternating runs before and after sources and the first gap: p50 1.71 to 1.77 and 1.69 to 1.83 ms, p99 5.8 to 7.7 and 6.1 to 7.3 ms, and 298 µs of node CPU for each write in both.

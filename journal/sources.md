@@ -25,6 +25,21 @@ That one backoff replaces the margin, its decay, the hold time, the hint toleran
 Either stream may be behind the other, and nothing orders a record against a key's absence. Two equal streams would need a barrier for each absence. Instead, records of
 both count as overlays, for which those rules existed, and the old stream ends at the first absence, large value, reload or new watch. The watermark then waits for the reconcile, as before.
 
+## Results
+
+18 storage and 24 load machines, `scale/steady-18.json`, outages of 5 s, one run in each column. A cell has the p99 of the worst second for the failed node's keys, that of their worst healthy second, and the highest lag, in ms.
+
+| | `64074c6` | first version | final |
+|---|---|---|---|
+| Pause | 304, 41, 1,708 | 91, 45, 211 | 128, 70, 267 |
+| Its return | 99, 41, 841 | 83, 45, 206 | 83, 70, 197 |
+| Death with no packet sent | 861, 99, 4,215 | 108, 45, 221 | **332**, 64, 249 |
+| Its return | 181, 99, 5,329 | 91, 45, 231 | 140, 64, 307 |
+| Kill | | 140, 64, 294 | 70, 70, 164 |
+
+The target of twice the healthy figure is met in 2 of 6 outages, and three more are within 2.4 times. The 332 ms came 4 s after the failure, whose own second had 117 ms; its cause is not known.
+A run with a slow disk, a lossy link and a slow link on three nodes did not finish within its timeout, also for an unknown reason, so those faults are checked only in the simulator.
+
 ## What failed
 
 Simulated. `TestViewsAddLittleTrafficToACongestedNetwork` stalls 1% of all messages for up to 2 s; 72,000 records are due, and 100,800 allowed. The lag test has 400 seeds.
