@@ -81,3 +81,16 @@ a second transfer, which listed every key, and then a comparison of 128 keys for
 A second transfer now needs missing keys. The comparison sends 4 pages of 1,024 keys at a time under writes, and 8 without, and hashes each key in place.
 With 1.5 million keys, of which 131,000 were purged, the node voted after 5.5 s instead of 23.7 s, under 7,500 writes/s on a busy machine (`ringkv-catchup -steps purged`, one run each, at the same time).
 The two changes were not measured apart.
+
+## Results with both
+
+Single runs on a 32-vCPU machine. "Before" had the borrowed values, but neither the second connection nor the new comparison, and its loops did not yet run in cycles.
+
+| step | before | `1fe789a` |
+|---|---|---|
+| 4.5 million keys of 3 KB, one disk | 30.1 s | 17.2 s |
+| 4.5 million keys of 300 B, one disk | 9.9 s, idle | 11.5 s at `0681b4c`, busy. The idle run did not end in its 7 minutes, on a starved host, and is void |
+| 35 GB handoff, source killed | 91.5 s; p99 2.4, then 9.4 ms | 67.9 s; p99 2.3, then 4.3 ms |
+
+The pacer's preferred rate fell from 400 to 288 MiB/s in the same step, so the gain in p99 is not that of the connection alone. In both 3 KB runs the rate
+fell by half or more near the end. In the second the disk's time for a write rose from 0.3 to 2.5 ms then.

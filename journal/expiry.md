@@ -110,3 +110,12 @@ Three nodes under 7,500 writes/s.
 I had guessed 5 µs for each key on each node. It was 17, so the fixed rate overloaded the loops. A third of that was pulls: promises and tombstones were always listed, and once a phase
 took longer than the pull interval, each key was listed 2.5 times to each neighbor. Both are now covered by runs, like values. A purge needs its tombstone saved at every voter, and
 not only pending, so a puller reports a held position only after a later barrier. Removing a key from an ordered set now scans the leaf's IDs, instead of searching their keys.
+
+| variant | machine | seconds | visible p99 before, during, ms |
+|---|---|---|---|
+| Yielding, with pulls that list everything | busy | 28.2 | 15, 252 |
+| With runs that cover promises and tombstones (`0681b4c`) | busy | 21.8 | 14, 203 |
+
+The target of 10 s is missed, and the last variant has no idle run. Pulls have left the profile. What remains is three changes of the index for each key on each node, about 13 µs on the busy
+machine. Merging both phases into one conditional accept is unsafe: a tombstone that only a minority accepted would outrank a newer write of the owner's generation.
+Clients also pay more than under the old 16 in flight, where the p99 was 11 to 13 ms for 70 s.
