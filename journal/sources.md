@@ -38,7 +38,7 @@ both count as overlays, for which those rules existed, and the old stream ends a
 | Kill | | 140, 64, 294 | 70, 70, 164 |
 
 The target of twice the healthy figure is met in 2 of 6 outages, and three more are within 2.4 times. The 332 ms came 4 s after the failure, whose own second had 117 ms; its cause is not known.
-A run with a slow disk, a lossy link and a slow link on three nodes did not finish within its timeout, also for an unknown reason, so those faults are checked only in the simulator.
+A run with a slow disk, a lossy link and a slow link on three nodes did not finish within its timeout, also for an unknown reason. On one machine at 5,000 writes/s, the highest lag was 74 ms in `peak-slow-disk` and 107 ms in `peak-slow-link`. Loss is checked only in the simulator.
 
 ## What failed
 
