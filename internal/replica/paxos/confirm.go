@@ -23,12 +23,13 @@ func (v *Voter) acquireGeneration(state *rangeState, key string, proposer record
 		}
 		result.newest.Link = nil
 		finish := func(status wire.Status) {
-			if held, _ := v.store.Get(key); status != wire.StatusOK || held.Promise != result.generation || held.Saved.Version != newest.Version {
+			if held, _ := v.store.Get(key); status != wire.StatusOK || held.Promise != result.generation ||
+				held.Saved.Version != newest.Version && !mayHavePurged(held, newest) {
 				result = prepareResult{status: wire.StatusPreempted}
 			}
 			done(result)
 		}
-		v.awaitSaved(key, newest, maxConfirmationBarriers, func(current *rangeState) {
+		confirm := func(current *rangeState) {
 			switch {
 			case current == nil:
 				finish(wire.StatusUnavailable)
@@ -37,25 +38,40 @@ func (v *Voter) acquireGeneration(state *rangeState, key string, proposer record
 			default:
 				v.proposeQuery(current, wire.QueryConfirm, record.Record{Key: key, Header: result.newest.Header}, func(status wire.Status, _ *record.Record) { finish(status) })
 			}
+		}
+		if held, _ := v.store.Get(key); !mayHavePurged(held, newest) || !state.canVote() {
+			v.awaitSaved(key, newest, false, maxConfirmationBarriers, confirm)
+			return
+		}
+		v.readQuorumSaved(state, key, func(status wire.Status, saved record.Record) {
+			v.awaitSaved(key, newest, status == wire.StatusOK && saved.Version == newest.Version, maxConfirmationBarriers, confirm)
 		})
 	})
 }
 
+// mayHavePurged reports whether a node that holds held for a key can have had the record expected, and purged it.
+func mayHavePurged(held record.State, expected record.Header) bool {
+	return expected.Deleted && expected.Owner.Name == "" && held.GetNewest().Version.IsZero()
+}
+
 // awaitSaved passes done the range of key once this node has expected or a newer record saved, and the slot
 // is consistent if expected is grouped. It passes nil if that takes more than barrierCount barriers.
-func (v *Voter) awaitSaved(key string, expected record.Header, barrierCount int, done func(*rangeState)) {
+//
+// A tombstone that isSavedElsewhere, and that a barrier has not brought, was purged here. That counts as saved.
+func (v *Voter) awaitSaved(key string, expected record.Header, isSavedElsewhere bool, barrierCount int, done func(*rangeState)) {
 	slot := ring.HashKey(key)
 	state := v.findVotingRange(slot)
 	held, _ := v.store.Get(key)
+	isPurged := isSavedElsewhere && barrierCount < maxConfirmationBarriers && mayHavePurged(held, expected)
 	switch {
-	case state == nil || held.Saved.Version.Compare(expected.Version) >= 0 && (!expected.Grouped || state.IsSlotConsistent(slot)):
+	case state == nil || (isPurged || held.Saved.Version.Compare(expected.Version) >= 0) && (!expected.Grouped || state.IsSlotConsistent(slot)):
 		done(state)
 	case barrierCount == 0:
 		done(nil)
 	default:
 		v.config.RunBarrier(slot, func(isCompleted bool) {
 			if isCompleted {
-				v.awaitSaved(key, expected, barrierCount-1, done)
+				v.awaitSaved(key, expected, isSavedElsewhere, barrierCount-1, done)
 			} else {
 				done(nil)
 			}
@@ -75,7 +91,7 @@ func (v *Voter) proposeQuery(state *rangeState, query wire.Query, subject record
 func (v *Voter) voteOnQuery(vote unsyncedVote, state *rangeState, received *wire.Proposal) {
 	key := received.Record.Key
 	if received.Query == wire.QueryConfirm {
-		v.awaitSaved(key, received.Record.Header, maxConfirmationBarriers, func(current *rangeState) {
+		v.awaitSaved(key, received.Record.Header, true, maxConfirmationBarriers, func(current *rangeState) {
 			vote.IsAccepted = current == state
 			v.queueVote(vote)
 		})

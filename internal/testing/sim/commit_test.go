@@ -166,3 +166,40 @@ func TestForcedAcquisitionWinsAgainstABusyOwner(t *testing.T) {
 		require.Less(s.t, s.counts[Commits], uint64(100))
 	})
 }
+
+// Voters purge at different times, and each attempt of phase 1 postpones the purge at those that still hold the tombstone.
+func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
+	for name, listPurged := range map[string]func(s *scenario) []*machine{
+		"origin":       func(s *scenario) []*machine { return []*machine{s.a} },
+		"other voters": func(s *scenario) []*machine { return []*machine{s.b, s.c} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDirected(t, 3, func(s *scenario) {
+				l := s.newLedger()
+				owner := s.startTeller(l, "owner")
+				l.deletesZeros = true
+				s.saveBalances(owner, 1, -1)
+				s.saveBalances(owner, 0, 0)
+				s.awaitSettlement()
+				// No pull brings the tombstone back once A has a run of proposals, and the cursors have passed it.
+				s.startPrepare(s.a, secondWriter)
+				s.advanceTime(s.settings.node.Replica.PurgeDelay / 2)
+				for _, m := range s.machines {
+					held, _ := m.node.GetStore().Get(s.key)
+					require.True(s.t, held.Saved.Deleted && held.Saved.Grouped, "%s has %+v", m.address, held)
+				}
+				for _, m := range listPurged(s) {
+					m.node.GetStore().Purge(s.key)
+				}
+				// The floor of a purge can preempt the first attempt.
+				status := wire.StatusPreempted
+				for attemptCount := 0; attemptCount < 2 && status == wire.StatusPreempted; attemptCount++ {
+					reply := s.startPrepare(s.a, secondWriter)
+					s.requireThat("the reply to phase 1", func() bool { return reply.RequestID != 0 })
+					status = reply.Status
+				}
+				require.Equal(s.t, wire.StatusOK, status)
+			})
+		})
+	}
+}

@@ -74,6 +74,12 @@ func (l *ledger) checkConfirmation(message wire.Message) {
 		state, _ := m.node.GetStore().Get(write.Key)
 		return state.Saved.Version.Compare(reply.Newest.Version) >= 0
 	})
+	// listMachines leaves out a voter that was destroyed after its vote.
+	for _, voter := range c.listVoters(write.Key) {
+		if voter != nil && voter.isRetired {
+			holders = append(holders, voter)
+		}
+	}
 	if len(holders) < ring.QuorumSize {
 		l.reportViolation("phase 1 returns version %v of %q, which %d nodes have saved", reply.Newest.Version, write.Key, len(holders))
 	}
