@@ -60,13 +60,12 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 	isAdmitted := current.IsAdmitted(self, diskID)
 	for index := range current.Ranges {
 		descriptor := &current.Ranges[index]
-		isVoter := descriptor.HasVoter(self)
-		_, outgoing := descriptor.FindSwap()
-		if !isAdmitted || !isVoter && outgoing != self && !slices.Contains(descriptor.Learners, self) {
+		isVoter, isOutgoing := descriptor.HasVoter(self), descriptor.FindOutgoing() == self
+		if !isAdmitted || !isVoter && !isOutgoing && !slices.Contains(descriptor.Learners, self) {
 			continue
 		}
 		state := role.FindEpoch(previousRanges, descriptor.Epoch)
-		if state == nil || state.IsVoter != isVoter {
+		if state == nil || state.IsVoter != isVoter || state.IsOutgoing != isOutgoing {
 			state = node.NewRange(descriptor)
 			if isVoter || state.IsOutgoing {
 				r.inheritTrust(state, previousRanges)

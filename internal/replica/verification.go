@@ -18,7 +18,7 @@ import (
 // goes through the values of role.Trust:
 //
 //  1. Witnesses compare the last position that they saw in this node's log. That exposes any rollback but the shortest.
-//  2. The node fully pulls the other voters. That returns the writes whose positions they had not stored before their own crash.
+//  2. The node fully pulls the other voters, and one that is being removed. That returns the writes whose positions they had not stored before their own crash.
 //
 // With all three voters present, this is exact. Otherwise the controller stands in for the absent ones.
 // journal/old-disks.md has the reasons.
@@ -70,12 +70,16 @@ func (r *Replica) checkVerification() {
 		if state.IsVoter && state.Trust == role.TrustNone && r.hasEnoughWitnesses(state) {
 			state.Trust, hasChanged = role.TrustWitnessed, true
 		}
-		if state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) {
+		if state.IsVoter && state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) && r.hasRestoredFromOutgoing(state) {
 			state.Trust, hasChanged = role.TrustFull, true
+			r.engine.EndRestoration(state)
 			r.engine.RequestPulls(state)
 		}
 		if state.IsOutgoing && state.Trust == role.TrustNone && r.maySkipAbsentVoters() {
-			state.Trust, hasChanged = role.TrustFull, true
+			// A removal may be undone, and its outgoing voter must then restore its own writes.
+			if state.Trust, hasChanged = role.TrustFull, true; state.IsRemoving() {
+				state.Trust = role.TrustWitnessed
+			}
 		}
 		if state.IsIncoming && r.engine.HasPulledPrevious(state) {
 			state.IsIncoming, hasChanged = false, true
@@ -107,4 +111,16 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 		isRestored, isServing := r.engine.GetRestoration(state, neighbor)
 		return !isRestored && (!maySkip || isServing && !isFull)
 	})
+}
+
+// hasRestoredFromOutgoing covers the writes that this node saved with a voter that is being removed, and that the third lacks.
+// Like an absent voter, one that is absent is skipped. One that refuses, as with a stalled disk, gets time to verify its own.
+func (r *Replica) hasRestoredFromOutgoing(state *role.Range) bool {
+	if !state.IsRemoving() {
+		return true
+	}
+	outgoing := r.node.Peers.FindOrCreate(state.FindOutgoing())
+	isRestored, isServing := r.engine.GetRestoration(state, outgoing)
+	hasTime := r.node.Loop.Now() < r.verification.confirmedAt+2*r.config.RequestTimeout
+	return isRestored || state.IsFull() || r.maySkipAbsentVoters() && !isServing && (!outgoing.IsUsable() || !hasTime)
 }

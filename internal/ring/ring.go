@@ -100,11 +100,18 @@ func (r *Range) HasVoter(id NodeID) bool { return slices.Contains(r.Voters, id) 
 // FindSwap returns the voter that is replacing another, and that other. Both are zero unless a swap is under way.
 func (r *Range) FindSwap() (incoming, outgoing NodeID) {
 	incomingIndex := slices.IndexFunc(r.Voters, func(id NodeID) bool { return !slices.Contains(r.Previous, id) })
-	outgoingIndex := slices.IndexFunc(r.Previous, func(id NodeID) bool { return !r.HasVoter(id) })
-	if incomingIndex < 0 || outgoingIndex < 0 {
+	if outgoing = r.FindOutgoing(); incomingIndex < 0 || outgoing == 0 {
 		return 0, 0
 	}
-	return r.Voters[incomingIndex], r.Previous[outgoingIndex]
+	return r.Voters[incomingIndex], outgoing
+}
+
+// FindOutgoing returns the voter that an unfinished swap or removal takes out, or zero.
+func (r *Range) FindOutgoing() NodeID {
+	if index := slices.IndexFunc(r.Previous, func(id NodeID) bool { return !r.HasVoter(id) }); index >= 0 {
+		return r.Previous[index]
+	}
+	return 0
 }
 
 // IsSwapping reports whether one voter is replacing another.
@@ -112,6 +119,9 @@ func (r *Range) IsSwapping() bool {
 	incoming, _ := r.FindSwap()
 	return incoming != 0
 }
+
+// IsRemoving reports whether a voter is being taken out with no replacement.
+func (r *Range) IsRemoving() bool { return r.FindOutgoing() != 0 && !r.IsSwapping() }
 
 // IsChanging reports whether a voter change is under way. Voters purge nothing meanwhile.
 func (r *Range) IsChanging() bool { return len(r.Previous) > 0 || r.Joining != 0 }

@@ -160,11 +160,18 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	return result
 }
 
-// GetRestoration reports, for another voter of one of the node's ranges, whether the node has durably fully pulled it
+// GetRestoration reports, for another or the outgoing voter of one of the node's ranges, whether the node has durably fully pulled it
 // under role.TrustWitnessed, and whether it serves such a full pull.
 func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isRestored, isServing bool) {
 	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
 	return s.isRestored, source.IsUsable() && !s.isRefused
+}
+
+// EndRestoration stops following the voter that a removal takes out, once the node trusts its disk in current.
+func (e *Engine) EndRestoration(current *role.Range) {
+	if state := role.FindEpoch(e.ranges, current.Epoch); !state.IsIncoming {
+		state.streams = slices.DeleteFunc(slices.Clone(state.streams), func(s *stream) bool { return !state.HasVoter(s.peer.ID) })
+	}
 }
 
 // HasPulledPrevious reports whether the incoming voter of a swap has fully pulled a quorum of the previous voters in this epoch.
@@ -228,7 +235,7 @@ func (e *Engine) createRange(current *role.Range, stored progress, previousRange
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}
 	}
 	sources := current.OtherVoters
-	if _, outgoing := current.FindSwap(); current.IsIncoming {
+	if outgoing := current.FindOutgoing(); current.IsIncoming || current.IsVoter && current.Trust != role.TrustFull && current.IsRemoving() {
 		sources = append(slices.Clip(sources), e.node.Peers.FindOrCreate(outgoing))
 	}
 	for _, neighbor := range sources {

@@ -54,7 +54,8 @@ type Range struct {
 	*ring.Range
 	node    *Node
 	IsVoter bool
-	// IsOutgoing marks the voter that a swap replaces. It neither votes nor pulls, and serves the incoming voter's full pull.
+	// IsOutgoing marks the voter that a swap or a removal takes out. It neither votes nor pulls. It serves
+	// the full pull of the incoming voter, or of one that stays and does not trust its disk yet.
 	IsOutgoing bool
 	// IsIncoming marks the voter that a swap adds, until it has fully pulled two of Previous.
 	IsIncoming bool
@@ -72,8 +73,8 @@ type Range struct {
 // NewRange returns the node's part in descriptor. It does not add it to Ranges.
 func (n *Node) NewRange(descriptor *ring.Range) *Range {
 	created := &Range{Range: descriptor, node: n, IsVoter: descriptor.HasVoter(n.ID), Barriers: barrier.NewTracker(&n.Clock, n.Store)}
-	incoming, outgoing := descriptor.FindSwap()
-	created.IsIncoming, created.IsOutgoing = incoming == n.ID, outgoing == n.ID
+	incoming, _ := descriptor.FindSwap()
+	created.IsIncoming, created.IsOutgoing = incoming == n.ID, descriptor.FindOutgoing() == n.ID
 	for _, id := range descriptor.Voters {
 		if created.IsVoter && id != n.ID {
 			created.OtherVoters = append(created.OtherVoters, n.Peers.FindOrCreate(id))

@@ -132,3 +132,32 @@ func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T
 		s.requireFinalContent(created.Content)
 	})
 }
+
+// A and B save a write while C is cut off, and the controller has begun to remove B. Then A returns without it.
+func TestRestoredDirectoryPullsTheVoterThatIsBeingRemoved(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		_, next := s.createKey()
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		backup := snapshot{contents: s.a.disk.Clone()}
+		holdReplication := func(isHeld func(from, to string) bool) {
+			s.HoldMessages(func(from, to string, message wire.Message) bool {
+				return isReplicationMessage(message) && isHeld(from, to)
+			})
+		}
+		holdReplication(func(from, to string) bool { return from == s.c.address || to == s.c.address })
+		saved := s.saveWrite(s.b, firstWriter, history.Put, next)
+		s.stopNode(s.a, losePower)
+		s.stopNode(s.b, losePower)
+		s.replaceDisk(s.a, backup.restoreContents())
+		s.Heal()
+		// The removal cannot end while A and C do not reach each other.
+		holdReplication(func(from, to string) bool { return from == s.a.address || to == s.a.address })
+		s.startNode(s.a)
+		s.requireThat("the removal of B", func() bool { return s.ring.FindRange(ring.HashKey(s.key)).IsRemoving() })
+		s.stopNode(s.a, killProcess)
+		s.Heal()
+		s.startNode(s.b)
+		s.startNode(s.a)
+		s.requireFinalContent(saved.Content)
+	})
+}
