@@ -80,3 +80,13 @@ Later commits changed the random draws, so each got a directed test that failed 
 | 765749 | [Lost leases are entered again](writer-lifecycle.md#when-a-writer-is-dead) | `TestLeasesSurviveTheLossOfTheController` |
 
 Applied to `2e7efff`, the first two fixes pass their seeds; 721999 is healthy after 24.5 s. The third needs new messages, and was not replayed.
+
+## Three seeds at `b219891`
+
+Of 16,677 seeds, 3 failed. The first two now have a directed test that failed first.
+
+| seed | cause | fix |
+|---|---|---|
+| 1202538 | **Saved writes were lost.** A and B saved them while C was cut off, and the controller had begun to remove B. All nodes stopped, and A returned with a disk from just before them, too recent for the stored witnesses. A pulled only C, the removal ended, and B's copy was dropped | The outgoing voter of a removal serves a restarted voter's pull. Like any voter, it is skipped if it is absent. If it refuses, it is skipped after 2 s |
+| 1213009 | A commit never completed. The origin had purged a grouped tombstone that the other voters still held, and waited to have it saved. Each attempt's promise postponed their purge. A pull used to bring the tombstone back, by accident, until pulls left out promises | A tombstone that is saved elsewhere, and that a barrier does not bring, counts as saved. Counting any tombstone below the slot's floor was rejected on paper: it may be a pending intent |
+| 1214709 | The check did not count a voter that was destroyed 0.1 ms after its confirmation | The check counts it |
