@@ -14,7 +14,10 @@ var commitMutations = []mutation{
 	newMutation("commit-copy-forgets-original", "record/recovery.go", "return h.Version.GetCopyVersion(generation)", "return Version{Generation: generation, Counter: 1}"),
 	newMutation("commit-phase-one-skips-confirmation", "replica/paxos/confirm.go", "case !newest.Grouped:", "case true:"),
 	newMutation("commit-phase-one-returns-intent", "replica/paxos/confirm.go", "!newest.Grouped && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
-	newMutation("commit-proof-is-purged", "replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"),
+	{"commit-proof-is-purged", []replacement{
+		{"replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"},
+		{"replica/antientropy/stream.go", "Held: s.settledCursor", "Held: s.heldCursor"},
+	}},
 	newMutation("commit-flag-is-not-inherited", "writer/ownership.go", "= newest.Grouped, newest.Version", "= false, newest.Version"),
 	disableCondition("commit-is-repeated-blindly", "writer/commit.go", "!c.isUnapplied"),
 	disableCondition("commit-fed-from-inconsistent-slot", "feed/groups.go", "!f.replica.IsSlotConsistent(next.slot)"),
