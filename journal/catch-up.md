@@ -92,5 +92,9 @@ Single runs on a 32-vCPU machine. "Before" had the borrowed values, but neither 
 | 4.5 million keys of 300 B, one disk | 9.9 s, idle | 11.5 s at `0681b4c`, busy. The idle run did not end in its 7 minutes, on a starved host, and is void |
 | 35 GB handoff, source killed | 91.5 s; p99 2.4, then 9.4 ms | 67.9 s; p99 2.3, then 4.3 ms |
 
+The target of 20 s for 3 KB is met, and that of 10 s for 300 B is missed. The receiver's event loop is the limit: it inserts each key into the index, and copies each value into the log.
+The handoff, at 516 MB/s, met its targets of 180 s and of twice the healthy p99, though its worst second had 17 ms. The receiver's memory was to stay flat,
+and rose from 0.2 to 0.79 GB as the 3.5 million keys arrived. The replicas were identical afterwards.
+
 The pacer's preferred rate fell from 400 to 288 MiB/s in the same step, so the gain in p99 is not that of the connection alone. In both 3 KB runs the rate
 fell by half or more near the end. In the second the disk's time for a write rose from 0.3 to 2.5 ms then.
