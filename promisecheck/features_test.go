@@ -273,6 +273,12 @@ func TestFeatureChecks(t *testing.T) {
 			addTestCall(h, callAdopt, newServer, oldServer, 2)
 			addTestCall(h, callDone, oldServer, oldServer, selectValue(isBroken, 4.0, 4.1)).IsFenced = true
 		}},
+		{"fenced writer whose process exits", "late-done", func(h *history, isBroken bool) {
+			h.healthy = []interval{{0, time.Minute}}
+			addTestCall(h, callOpen, oldServer, oldServer, 1).ReportsDone = true
+			addTestCall(h, callAdopt, newServer, oldServer, 2)
+			addTestCall(h, callExit, oldServer, session{}, selectValue(isBroken, 4.0, 5.0))
+		}},
 		{"acquired key whose put took longer than its TTL", "ownership", func(h *history, isBroken bool) {
 			addKeyWrite(h, "key", oldServer, kindPut, 1, 1, 1).TTL = selectValue(isBroken, 100*time.Millisecond, 0)
 			addKeyWrite(h, "key", newServer, kindForce, 2, 1, 2)

@@ -82,10 +82,10 @@ func checkDone(h *history, open call) {
 		return
 	}
 	// A process sends its calls every reportInterval.
-	isKilled := slices.ContainsFunc(h.calls, func(c call) bool {
-		return c.Kind == callKill && c.Client == open.Client && c.Start < deadline+2*reportInterval
+	hasExited := slices.ContainsFunc(h.calls, func(c call) bool {
+		return (c.Kind == callKill || c.Kind == callExit) && c.Client == open.Client && c.Start < deadline+2*reportInterval
 	})
-	if !isKilled && !h.writers.hasCall(callInterrupt, open.Target, deadline) {
+	if !hasExited && !h.writers.hasCall(callInterrupt, open.Target, deadline) {
 		h.addViolation("late-done", "", "%+v was fenced by %v, and not done by %v", open, fenceTime, deadline)
 	}
 }

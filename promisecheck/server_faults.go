@@ -37,6 +37,10 @@ func (f *injector) startServer(name, interfaceName string, lifetime time.Duratio
 	f.history.addEvent("start %s as %s-%d", name, interfaceName, number)
 	current := f.startApplication(applicationConfig{Epoch: number, Server: config})
 	current.clientName = fmt.Sprintf("%s-%d", interfaceName, number)
+	go func() {
+		<-current.exited
+		f.history.addCall(call{Kind: callExit, Client: current.clientName, Start: f.history.getTime()})
+	}()
 	return current
 }
 

@@ -21,6 +21,8 @@ const (
 	// callInterrupt is a pause of the writer's process, or its Close.
 	callInterrupt callKind = "interrupt"
 	callKill      callKind = "kill"
+	// callExit is the end of a server's process, by a signal or by itself.
+	callExit callKind = "exit"
 	// callDone is the end of a wait for Writer.Done.
 	callDone callKind = "done"
 )
