@@ -94,6 +94,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [assumptions.md](assumptions.md) | Assumptions about Raft, clocks, TCP, TLS and RESP | Its `maxslewrate` setting, by [clock.md](clock.md) |
 | [defaults.md](defaults.md) | A review of the manual's caveats | |
 | [design-review.md](design-review.md) | A review of the code's structure | |
+| [feedback-loops.md](feedback-loops.md) | The feedback loops at `64074c6` and today | |
 
 ## Measurements
 
