@@ -56,7 +56,7 @@ final one (one run each, other changes in between).
 
 In a quiet run a commit took 0.5 ms at p50 and 1.9 at p99, a node's batch 0.08 and 0.65, append to saved 1.2 and 3.5, and the client saw 5.9 at p99.
 `/proc/PID/task/*/schedstat` shows the cause. The nodes' threads waited in a run queue for 47% as long as they ran, and the clients' for 70%, while 20 of the 32
-CPUs were idle: this machine's kernel packs threads onto few virtual CPUs. A thread that a socket write wakes often takes the writer's CPU.
+CPUs were idle: the test machine's kernel packs threads onto few virtual CPUs. A thread that a socket write wakes often takes the writer's CPU.
 
 | attempt | outcome |
 |---|---|

@@ -64,7 +64,7 @@ With 400 ms flushes on all 3 nodes, under 8,000 puts of 3 KB a second, a save ta
 
 ## Hardware limits
 
-These are **estimated** from this machine's 17 µs round trip, 9 µs of CPU for a message at both ends, and 0.3 ms durable write (p99 0.6 ms).
+These are **estimated** from the test machine's 17 µs round trip, 9 µs of CPU for a message at both ends, and 0.3 ms durable write (p99 0.6 ms).
 A value has 3.2 KB on average, and 1.9 KB compressed.
 
 | for each write | limit |
@@ -74,4 +74,4 @@ A value has 3.2 KB on average, and 1.9 KB compressed.
 | Disk bytes for each logical byte, before cleaning | 1.8 |
 | Bytes between nodes for each logical byte | 1.2 |
 
-This machine's scheduler packs threads onto few cores: at 15,300 writes/s, their wait in run queues was 47 to 70% of their run time. The limits leave that out.
+The test machine's scheduler packs threads onto few cores: at 15,300 writes/s, their wait in run queues was 47 to 70% of their run time. The limits leave that out.

@@ -104,7 +104,7 @@ At 1,200 writes/s in a tmpfs, etcd's failover took 304 to 426 ms and NATS over 8
 
 ## Roofline
 
-The limits are **estimated** from this machine's 17 µs round trip, 9 µs of CPU for a message at both ends, 0.3 ms durable write (p99 0.6 ms) and 2 GB/s of sequential writes.
+The limits are **estimated** from the test machine's 17 µs round trip, 9 µs of CPU for a message at both ends, 0.3 ms durable write (p99 0.6 ms) and 2 GB/s of sequential writes.
 A value has 3.2 KB on average, and 1.9 KB compressed.
 
 | for each write | limit | measured | the difference |

@@ -125,7 +125,7 @@ from a stack instead of a `sync.Pool`, which kept one for each processor.
 
 ## Restart of 10 million keys
 
-The guess was 0.3 µs for each key. The first version took 59 s: a dependent cache miss cost about 0.3 µs on this machine, and an
+The guess was 0.3 µs for each key. The first version took 59 s: a dependent cache miss cost about 0.3 µs on the test machine, and an
 ordered insert had dozens. The test is a bad case: a restart right after a bulk load in random order. From the second row on it uses one
 directory, with 8.7 million keys in the checkpoint and 1.3 million in the log. One run each unless several are listed.
 

@@ -79,7 +79,7 @@ After a flush, the next one waits for a time in proportion to the batches and re
 | 8,000 | **50, 2** | 0.9-1.1 | 253-338 | 339-396 |
 | 8,000 | 50, 10 | 1.7-2.0 | 199-257 | 312-389 |
 
-Longer delays save system calls, but the CPU saved is within this machine's noise, while the added latency is clear. So the delay stays short. 10 µs for each record
+Longer delays save system calls, but the CPU saved is within the test machine's noise, while the added latency is clear. So the delay stays short. 10 µs for each record
 (commit 9108c75) was a guess that this table did not support. On a quiet machine, measure again: no delay at all may be best at low load.
 
 Each client covers the ring with a third of the nodes, starting at a random slot. That needs no coordination, but the load is binomial: in one
@@ -88,7 +88,7 @@ simulated run a node had 53 of 120 clients, against a mean of 40.
 ## The read table
 
 An open-addressing table with one writer. A key is one allocation without pointers, so the collector marks one object for each key and scans none.
-A table is replaced, never resized in place, which keeps entries and watermarks consistent without a lock. A read is two dependent cache misses, and on this machine those are nearly all of its time.
+A table is replaced, never resized in place, which keeps entries and watermarks consistent without a lock. A read is two dependent cache misses, and on the test machine those are nearly all of its time.
 
 `BenchmarkViewGet`, ns for each read, one goroutine, with updates arriving:
 
