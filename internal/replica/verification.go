@@ -114,7 +114,8 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 }
 
 // hasRestoredFromOutgoing covers the writes that this node saved with a voter that is being removed, and that the third lacks.
-// Like an absent voter, one that is absent is skipped. One that refuses, as with a stalled disk, gets time to verify its own.
+// An absent outgoing voter is skipped like any other. One that refuses pulls, as with a stalled disk, is skipped only
+// 2*RequestTimeout after ConfirmDisk, because it may still be verifying its own disk.
 func (r *Replica) hasRestoredFromOutgoing(state *role.Range) bool {
 	if !state.IsRemoving() {
 		return true

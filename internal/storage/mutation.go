@@ -57,9 +57,8 @@ func (s *Store) AppendPendingAt(handle Handle, pending record.Record) (Handle, b
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
-// that are not newer, and reports whether it did. It ignores the
-// value if that version is pending. An absent key does not
-// inherit its slot's floor here, so that a copy equals its source.
+// that are not newer, and reports whether it did. It ignores the value if that version is pending.
+// An absent key does not inherit its slot's floor here, so that a copy equals its source.
 func (s *Store) AppendSaved(saved record.Record) bool {
 	var lookup index.Lookup
 	s.index.FindKey(saved.Key, &lookup)

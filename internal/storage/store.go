@@ -4,8 +4,7 @@
 // A [Store] is a deterministic state machine, and all its methods run on its
 // event loop. A mutation updates the index at once and becomes durable later,
 // in order: a crash keeps a prefix of all mutations. It copies the values that it is given.
-// docs/disk-format.md
-// describes the files and the recovery rules.
+// docs/disk-format.md describes the files and the recovery rules.
 package storage
 
 import (

@@ -54,7 +54,7 @@ type voter struct {
 	failureTime, staleTime time.Duration
 	// isProbed is set while a read tests whether it could be the source.
 	isProbed bool
-	// barrierTime, unless zero, is since when it has owed a barrier as a source that is suspected or stale.
+	// barrierTime, unless zero, is since when a barrier has been due from it as a source that is suspected or stale.
 	barrierTime time.Duration
 	// isOverdue says that it was left for its silence.
 	isOverdue bool

@@ -79,7 +79,7 @@ func (r *Reader) attachPartition(id ring.NodeID, p *partition) (attached *source
 	return attached, streamID
 }
 
-// addPartition makes serving owe p its heartbeats.
+// addPartition adds p to the partitions of serving. The first one starts the timeout for its heartbeats.
 func (r *Reader) addPartition(serving *source, p *partition) {
 	if len(serving.partitions) == 0 {
 		serving.deadline = max(serving.deadline, r.loop.Now()+openAllowance)

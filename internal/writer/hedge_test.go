@@ -60,7 +60,7 @@ func TestFailedNodeFailsNoWriteAndRetriesKeepTheVersion(t *testing.T) {
 		"power off": func(node *scriptedNode) { node.PowerOff() },
 		"slow disk": func(node *scriptedNode) { node.replyDelay = 100 * time.Millisecond },
 	} {
-		// An interval of zero is a tick's burst, which exceeds the hedge budget.
+		// An interval of zero is a tick's burst, which is sent before any write is late.
 		for _, interval := range []time.Duration{0, time.Millisecond} {
 			t.Run(fmt.Sprint(name, " ", interval), func(t *testing.T) {
 				c, w := startWriter(t)

@@ -102,7 +102,7 @@ type Engine struct {
 type rangeState struct {
 	*role.Range
 	// streams has one element for each other voter or, on a learner, for its source.
-	// The incoming voter of a swap also has one for the outgoing voter.
+	// The incoming voter of a swap also has one for the outgoing voter, as has a voter of a removal until EndRestoration.
 	streams []*stream
 	// isCaughtUp says that every stream, or two of three, was fully pulled in this epoch, durably.
 	isCaughtUp  bool
@@ -160,8 +160,8 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	return result
 }
 
-// GetRestoration reports, for another or the outgoing voter of one of the node's ranges, whether the node has durably fully pulled it
-// under role.TrustWitnessed, and whether it serves such a full pull.
+// GetRestoration reports whether a full pull of source, begun under role.TrustWitnessed, is durable, and whether source
+// serves such a pull. source must be another voter of current or, until EndRestoration, the outgoing voter of its removal.
 func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isRestored, isServing bool) {
 	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
 	return s.isRestored, source.IsUsable() && !s.isRefused

@@ -116,7 +116,7 @@ func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
 // pacedStepInterval is the network round trip that allows one more paced fetch at a time.
 const pacedStepInterval = 400 * time.Microsecond
 
-// countPacedSteps returns how many paced steps may be outstanding. With only one, a
+// countPacedSteps returns how many paced fetches may be outstanding. With only one, a
 // longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
 func (s *stream) countPacedSteps() int {
 	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), maxFetchCount)

@@ -52,7 +52,7 @@ func (m *Monitor) LimitSample(duration time.Duration) time.Duration {
 	return min(duration, maxSampleFactor*m.config.RequestTimeout)
 }
 
-// HandleTick excuses the disk for lateness, the time for which the process did not run. It reports whether that voids all recent samples.
+// HandleTick excludes lateness, the time for which the process did not run, from the disk's wait. It reports whether that invalidates all recent samples.
 func (m *Monitor) HandleTick(now, lateness time.Duration) (wasPaused bool) {
 	if lateness > m.getOldestWait(now)/2 {
 		m.resumeTime = now
