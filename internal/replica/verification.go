@@ -122,6 +122,6 @@ func (r *Replica) hasRestoredFromOutgoing(state *role.Range) bool {
 	}
 	outgoing := r.node.Peers.FindOrCreate(state.FindOutgoing())
 	isRestored, isServing := r.engine.GetRestoration(state, outgoing)
-	hasTime := r.node.Loop.Now() < r.verification.confirmedAt+2*r.config.RequestTimeout
-	return isRestored || state.IsFull() || r.maySkipAbsentVoters() && !isServing && (!outgoing.IsUsable() || !hasTime)
+	isBeforeTimeout := r.node.Loop.Now() < r.verification.confirmedAt+2*r.config.RequestTimeout
+	return isRestored || state.IsFull() || r.maySkipAbsentVoters() && !isServing && (!outgoing.IsUsable() || !isBeforeTimeout)
 }

@@ -81,8 +81,8 @@ func (s *Store) getMemoryUse() MemoryUse {
 // fitCache shrinks or grows the cache to the memory that the other parts leave.
 func (s *Store) fitCache() {
 	use := s.getMemoryUse()
-	leftBytes := s.config.MemoryBytes - use.IndexBytes - use.IndexGapBytes - use.HistoryBytes - use.BufferBytes - use.SnapshotBytes
-	s.divideCache(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, leftBytes)))
+	remainingBytes := s.config.MemoryBytes - use.IndexBytes - use.IndexGapBytes - use.HistoryBytes - use.BufferBytes - use.SnapshotBytes
+	s.divideCache(min(s.config.CacheBytes, max(s.config.MemoryBytes/minCacheDivisor, remainingBytes)))
 }
 
 // IsBacklogged reports that the caller should append no further value until the disk has caught up.

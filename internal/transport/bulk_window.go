@@ -16,10 +16,10 @@ const (
 	bulkWindowStep      = 250 * time.Microsecond
 	maxBulkWindowBytes  = 8 << 20
 	bulkDelayTarget     = 5 * time.Millisecond
-	// A window is not the cause while the path takes less than 1/harmlessShareDivisor of the growth for it, within
+	// A window is not the cause while the path takes less than 1/negligibleShareDivisor of the growth for it, within
 	// these bounds: jitter also spreads a burst, and several connections may share the path.
-	harmlessShareDivisor             = 4
-	minHarmlessTime, maxHarmlessTime = 2 * time.Millisecond, 20 * time.Millisecond
+	negligibleShareDivisor               = 4
+	minNegligibleTime, maxNegligibleTime = 2 * time.Millisecond, 20 * time.Millisecond
 	// rateSampleCount is the length of the moving average of the path's rate.
 	rateSampleCount = 4
 )
@@ -73,8 +73,8 @@ func (w *bulkWindow) handleAcknowledgement(byteCount int, now time.Duration, has
 	}
 	w.deliveredBytes += uint64(byteCount)
 	w.measureBursts(now)
-	harmlessTime := min(max((roundTrip-w.shortestRoundTrip)/harmlessShareDivisor, minHarmlessTime), maxHarmlessTime)
-	isWindowQueued := w.burstTime*time.Duration(w.windowBytes) > harmlessTime*time.Duration(w.burstBytes)
+	negligibleTime := min(max((roundTrip-w.shortestRoundTrip)/negligibleShareDivisor, minNegligibleTime), maxNegligibleTime)
+	isWindowQueued := w.burstTime*time.Duration(w.windowBytes) > negligibleTime*time.Duration(w.burstBytes)
 	if isWindowQueued && roundTrip > w.shortestRoundTrip+bulkDelayTarget {
 		w.windowBytes = max(w.windowBytes-byteCount/2, minBulkWindowBytes)
 	} else if hasBacklog && w.burstBytes > 0 {

@@ -20,9 +20,9 @@ const (
 	// barrierDelayFactor times a node's delay is the time of a barrier there.
 	barrierDelayFactor = 2
 	// Past freeMoveCount, which covers one false alarm, each move for a late source makes the range's timeouts
-	// four times as long. While the range is reconciled, one move is forgotten in each moveMemory.
+	// four times as long. While the range is reconciled, moveCount falls by one in each moveDecayInterval.
 	freeMoveCount, maxMoveCount = 2, 5
-	moveMemory                  = 4 * time.Second
+	moveDecayInterval           = 4 * time.Second
 	// A voter that the client prefers gets its range back at returnPercent of the source's delay, plus returnMargin.
 	returnPercent, returnMargin = 120, 500 * time.Microsecond
 )
@@ -66,7 +66,7 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 	case serving == nil || serving.isDown && r.hasHealthyVoter(current, now):
 		r.selectSource(current)
 	default:
-		if current.moveCount > 0 && now-current.moveTime >= moveMemory && r.isFollowing(current) {
+		if current.moveCount > 0 && now-current.moveTime >= moveDecayInterval && r.isFollowing(current) {
 			current.moveCount, current.moveTime = current.moveCount-1, now
 		}
 		if !r.checkHeartbeat(current, serving, streaming, now) {

@@ -93,9 +93,9 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 		step = ring.ReplicaCount - 1
 	}
 	// A grouped record that changes its origin can overtake its predecessor, which delays both.
-	tolerated := d.latency.typical
+	toleratedLatency := d.latency.typical
 	if queue.isGrouped() {
-		tolerated = d.latency.getUsualLimit()
+		toleratedLatency = d.latency.getUsualLimit()
 	}
 	candidates, minPenalty := make([]choice, 0, ring.ReplicaCount), math.MaxInt
 	for offset := range r.voters {
@@ -114,7 +114,7 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 			continue
 		}
 		candidate.latency = d.measureLatency(candidate.origin, now)
-		if penalty == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, tolerated) {
+		if penalty == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, toleratedLatency) {
 			return candidate
 		}
 		if penalty < minPenalty {

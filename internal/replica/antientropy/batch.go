@@ -61,7 +61,7 @@ func (e *Engine) advanceBatch(s *stream) {
 		// Fetches after a pull keep up with the incoming writes, so only those of a learner's resync yield to clients.
 		fetchBytes, fetchCount := maxFetchBytes, maxFetchCount
 		if current.isResync && s.isResyncPaced && !state.IsVoter {
-			fetchBytes, fetchCount = pacedChunkBytes, s.countPacedSteps()
+			fetchBytes, fetchCount = pacedChunkBytes, s.countPacedFetches()
 		}
 		for s.hasUnrequestedValue(now) && current.requestCount < fetchCount {
 			e.sendFetch(s, e.takeMissingValues(s, fetchBytes, maxFetchKeyCount, now))
@@ -113,13 +113,13 @@ func (e *Engine) recordAnswer(s *stream, reply *wire.PeerReply) {
 	s.isResyncPaced = (reply.HasClientWrites || e.config.WritePath.HasClientWrites()) && !reply.LacksQuorum
 }
 
-// pacedStepInterval is the network round trip that allows one more paced fetch at a time.
-const pacedStepInterval = 400 * time.Microsecond
+// roundTripPerPacedFetch is the network round trip that allows one more paced fetch at a time.
+const roundTripPerPacedFetch = 400 * time.Microsecond
 
-// countPacedSteps returns how many paced fetches may be outstanding. With only one, a
+// countPacedFetches returns how many paced fetches may be outstanding. With only one, a
 // longer round trip would slow the copy in proportion. journal/scale.md has the measurements.
-func (s *stream) countPacedSteps() int {
-	return min(1+int(s.peer.Link.ShortestRoundTrip/pacedStepInterval), maxFetchCount)
+func (s *stream) countPacedFetches() int {
+	return min(1+int(s.peer.Link.ShortestRoundTrip/roundTripPerPacedFetch), maxFetchCount)
 }
 
 // isFetchBlocked keeps two streams from fetching many values twice, and one stream from piling up fetches that it no longer needs.

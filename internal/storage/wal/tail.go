@@ -123,8 +123,8 @@ func (w *Writer) releaseImage() []byte {
 	return released.buffer
 }
 
-// hasImageRoom reports whether the last image can hold the active segment up to end.
-func (w *Writer) hasImageRoom(end int64) bool {
+// hasImageCapacity reports whether the last image can hold the active segment up to end.
+func (w *Writer) hasImageCapacity(end int64) bool {
 	if len(w.tail.images) == 0 {
 		return false
 	}

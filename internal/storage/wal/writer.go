@@ -158,7 +158,7 @@ func (w *Writer) getOpenBytes() int64 {
 func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 	addedBytes := int64(operationBytes + len(value))
 	end := w.offset + GetFrameBytes(w.directory, w.getOpenBytes()+addedBytes)
-	if w.open != nil && (end-w.offset > targetFrameBytes && !w.isDiskSlow() || !w.hasImageRoom(end)) {
+	if w.open != nil && (end-w.offset > targetFrameBytes && !w.isDiskSlow() || !w.hasImageCapacity(end)) {
 		w.closeFrame()
 		end = w.offset + GetFrameBytes(w.directory, addedBytes)
 	}
@@ -182,7 +182,7 @@ func (w *Writer) Reserve(operationBytes int, value []byte) segment.Location {
 }
 
 func (w *Writer) openFrame(minBytes int64) {
-	if !w.hasImageRoom(w.offset + minBytes) {
+	if !w.hasImageCapacity(w.offset + minBytes) {
 		w.startImage(minBytes)
 	}
 	if last := len(w.spareFrames) - 1; last >= 0 {
