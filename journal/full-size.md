@@ -57,6 +57,8 @@ first packet to a peer can take seconds, and one machine was cut off from about 
 | `init` with all 914 | No cluster after 180 s, and again after 14 s | A node must hear from all others within 2 s in one attempt. After each 700 ms the command went to one more node, and each of those dialed all 914 |
 | `init` with 100, while the other 814 joined at once | The ring had 914 nodes within 50 s, at version 11. Then no leader answered, and in the next minute no join address did either. The one whose log we kept was at its limit of 10,000 connections | Why the leader was lost is unknown. Without one, every node opened a connection to each join address and controller replica twice a second: 1,800 a second for each, by the code |
 
+`init` now goes only to the lowest address, which has not run at this size; its limit of 2 s remains.
+
 The second is a trap for any large cluster that loses its leader, since that load can keep the replicas from electing another. Now about 64 nodes ask for addresses at a time, besides the replicas and the nodes that have moved.
 `TestNodesWithoutALeaderDoNotFloodTheReplicas` counted 502 connections a second with 256 simulated nodes before, and allows 192. The search for a leader still opens one connection a second from each node,
 spread over about ten addresses. Whether that suffices on real machines is unknown.
