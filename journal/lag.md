@@ -51,4 +51,5 @@ through a token bucket on a busy machine, one run of 5 s each; the rate on those
 | The fastest of 16 bursts says so, up to 10 times the mean rate | 93 | 40, 9.6, 31 | 82, 40, 31: acknowledgements bunch |
 | **The path needs a quarter of the round trip's growth for it, from 2 to 20 ms** | 76 | 40, 7.1, 16 | 82, 6.3, 8.6 |
 
+On 60 loaded machines, a node then copied 320 MB from up to three sources in 5 s. Transfers had also got a connection of their own by then, so this rule's share of the gain is unknown.
 By reasoning, over four connections that fill one link can now queue up to 20 ms each. That was not measured.

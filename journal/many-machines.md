@@ -48,3 +48,51 @@ become a voter after 2.3 s. Until then the range's writes waited, as they must.
 | Skip the check when a cluster has a spare node | Rejected: that is every cluster of over 3 nodes |
 | Count any running node that was ever a replica | Rejected: it would excuse the whole fault |
 | **Sample the voters every 200 ms while two nodes are stopped** | A write may count a node that the samples around it name as a voter. Learners no longer count, and the check also runs with joins, leaves and replacements. It cannot see a write that one disk confirmed in the last 200 ms before a promotion |
+
+## 60 machines
+
+`steady.json --data-share 0.001` on 60 storage and 67 load machines, in this order, with 4 s of warmup and 15 s measured. "New" is `2c93b41`, and "old" `64074c6`; both used the new benchmark.
+No write failed and no run had a violation. The clock error was at most 16 ms. Packets are those that all machines sent. Pairs are p50 / p99 in ms.
+
+| store | visible | p99 of the median second | save | highest lag | packets for each write | server CPU, µs | plain TCP round trip |
+|---|---|---|---|---|---|---|---|
+| New | 25 / 90 | 78 | 15 / 84 | 430 | 8.9 | 219 | 4.3 / 40 |
+| Old | 25 / 129 | 96 | 23 / 93 | 1,308 | 13.1 | 222 | 7.4 / 37 |
+| Valkey, 3 primaries | 36 / 256 | 260 | 34 / 258 | | 15.5 | 319 | 12 / 57 |
+| Valkey, 1 primary | 24 / 999 | 537 | 21 / 668 | | 11.7 | 195 | 7.4 / 33 |
+| New, then faults | 23 / 59 | 55 | 14 / 52 | 294 | 8.9 | 215 | 4.0 / 20 |
+| Old, then faults | 31 / 137 | 126 | 24 / 126 | 2,729 | 13.0 | 223 | 7.6 / 39 |
+| Valkey, 3 primaries, then faults | 34 / 8,192 | 6,095 | 32 / 6,324 | | 15.7 | 316 | 11 / 43 |
+| New | 20 / 60 | 54 | 12 / 58 | 497 | 9.4 | 213 | 3.4 / 20 |
+| Old | 24 / 126 | 112 | 22 / 117 | 1,607 | 13.2 | 221 | 6.9 / 34 |
+| Valkey, 3 primaries | 34 / 6,750 | 6,390 | 33 / 6,193 | | 15.6 | 315 | 11 / 50 |
+| New, with another seed and shape, 10 s | 27 / 78 | 68 | 16 / 71 | 459 | 9.8 | 247 | 4.3 / 25 |
+
+The last row has a 10 Hz tick and 138,000 writes/s, with larger and more skewed player values, flatter prices and hotter guilds. Nothing else ran that shape.
+
+In Valkey's two slow runs, one or two groups fell behind by seconds, with no failover. Each had a machine that lost 0.5 to 1.2 cores to its host; ringkv's runs had machines that lost 1.3 to 2.2.
+A Valkey client cannot avoid a slow primary, and the driver keeps a subscriber on its replica until the Sentinels report that as down. A driver that left slow replicas might do better, and so might 2 primaries,
+which we did not run at this size. One primary has the better median and uses less CPU than ringkv. Valkey's best run is therefore the fair one to compare with.
+
+Each fault hit another node for 5 s, and was followed by 4 s of recovery. Figures are the visible p99 of that node's keys in their worst second: during the fault / after it (and before all faults).
+
+| | pause | kill | kill with all its packets dropped | highest lag |
+|---|---|---|---|---|
+| New | 70 / 59 (54) | 70 / 83 (64) | 117 / 99 (54) | 348 |
+| Old | 2,048 / 11,585 (181) | 166 / 235 (197) | 3,158 / 128 (117) | 3,437 |
+| Valkey, Sentinels with 500 ms | 6,317 / 2,896 (181) | 4,467 / 1,328 (362) | 4,871 / 724 (117) | |
+
+The last fault looks like a power loss to the other machines, but keeps unsynced writes. Valkey's Sentinels announced each new primary after about 3 s; the rest is probably the backlog and the subscribers' reload.
+
+| target | result |
+|---|---|
+| Half of the old p99, and of Valkey's | Met by the medians, 60 against 129, and against Valkey's best run. The first pair of runs gave 0.7 |
+| A failed node's keys within 2 times their healthy figure | Met for the pause and the kill; 2.2 times for the silent kill |
+| Lag under 1 s | Met. A slow or lossy node was not run at this size |
+| 8 packets for each write | Missed: 8.9 to 9.4 |
+
+In the run with the other shape, a node was killed and came back with an empty disk after 1 s. Its keys had a p99 of 861 ms in two seconds, and we did not find why. It copied 320 MB
+in 5 s under the load, from up to three sources, and the cluster was healthy 8 s after the kill.
+
+An idle node used 1.5% of a core and 35 MB. Its machine sent 220 packets a second, and it sent 2.6 KB/s. With 67 idle clients it used 2% and 43 MB.
+Such a client, with a writer and 2,000 watched keys, used 4% of a core and 54 MB, the benchmark included, and sent 211 packets a second. Each was measured over 4 s. The figures at 1,000 nodes are [missing](full-size.md#1000-machines).
