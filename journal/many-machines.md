@@ -70,7 +70,7 @@ No write failed and no run had a violation. The clock error was at most 16 ms. P
 
 The last row has a 10 Hz tick and 138,000 writes/s, with larger and more skewed player values, flatter prices and hotter guilds. Nothing else ran that shape.
 
-In Valkey's two slow runs, one or two groups fell behind by seconds, with no failover. Each had a machine that lost 0.5 to 1.2 cores to its host; ringkv's runs had machines that lost 1.3 to 2.2.
+In Valkey's two slow runs, one or two groups fell behind by seconds, with no failover. Each had a machine that lost 0.5 to 1.2 cores to its host; the worst storage machine of a run of the new ringkv lost 1.1 to 1.4.
 A Valkey client cannot avoid a slow primary, and the driver keeps a subscriber on its replica until the Sentinels report that as down. A driver that left slow replicas might do better, and so might 2 primaries,
 which we did not run at this size. One primary has the better median and uses less CPU than ringkv. Valkey's best run is therefore the fair one to compare with.
 
