@@ -170,7 +170,9 @@ func (v *Voter) HandleDisconnect(neighbor *peer.Peer) {
 	v.channels = slices.DeleteFunc(v.channels, func(c *channel) bool { return c.peer == neighbor })
 	for _, state := range v.ranges {
 		if queue := state.findOutbox(neighbor); queue != nil {
-			*queue = outbox{peer: neighbor}
+			for queue.isSubscribed = false; queue.proposals.Len() > 0; {
+				v.recycleIfUnused(queue.takeProposal())
+			}
 		}
 	}
 }

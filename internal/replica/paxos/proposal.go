@@ -52,7 +52,8 @@ func (v *Voter) newProposal() *proposal {
 		return new(proposal)
 	}
 	p := v.spareProposals[lastIndex]
-	v.spareProposals = v.spareProposals[:lastIndex]
+	// A proposal that is never recycled must not stay reachable, with the log's image that it pins.
+	v.spareProposals[lastIndex], v.spareProposals = nil, v.spareProposals[:lastIndex]
 	return p
 }
 
