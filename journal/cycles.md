@@ -49,3 +49,40 @@ On 3 nodes with one core each, at the same rate, a write costs 29 µs: most of t
 | No huge pages, at 15,300 writes/s | No difference: a price p99 of 2.7 and 3.1 ms against 2.7 and 3.8 |
 | One vote for a run, and fixed-width proposals | Not built. Votes and all varints together are about 4% of the profile, and both need a second encoding of `Exchange` for as long as version 2 lives |
 | One index update for a record | Not built. A pending record must be visible to phase 1, pulls and checkpoints, so keeping it out of the index changes recovery and the disk format. An incorrect prototype bounded this and the row above at 12% together |
+
+## Against `64074c6` and Valkey
+
+Commit `0681b4c`, `helmsgate-small --data-share 0.01 --duration 5 --warmup 1 --no-faults`, three alternating rounds on an idle 32-vCPU machine. Each commit has its own client. Latencies are in ms and
+leave out `world/`. A star marks over 3% of steal time. No run had a wrong answer or a failed write.
+
+| run | figure | ringkv | `64074c6` | Valkey (primaries on each 3 nodes) |
+|---|---|---|---|---|
+| 15,300 writes/s, shared CPUs | p99 | 8.0, 6.1, 11.2* | 7.0, 7.7, 6.1 | (1) 9.2, 6.8, 10.2* |
+| | CPU, µs | 305, 289, 263* | 305, 290, 285 | 202, 176, 200* |
+| The same, 2 CPUs each | p99 | 5.1, 3.1, 3.5 | 4.2, 3.2, 4.3 | (1) 7.3, 5.3, 6.4 |
+| | price p99 | 3.7, 2.9, 3.5 | 3.7, 2.9, 4.0 | 7.1, 4.9, 6.2 |
+| 76,600 writes/s, shared CPUs | p99 | 21*, 12.7, 24* | 25, 19, 24 | (1) 64; (2) 40, 13.6, 48*; (3) 16.6 |
+| | CPU, µs | 59*, 52, 56* | 67, 62, 63 | (1) 57; (2) 98, 79, 93*; (3) 90 |
+| The same, 2 CPUs each | p99; CPU | 14.1; 52 | 23; 62 | (2) 16.1; 72 |
+| The same, shared, TLS | p99; CPU | 19; 62 | 32; 71 | |
+| 3 nodes of one core, 54,000 offered | p99 | | 42, 47, 96 | (1) 121, 91, 49.7; (2) 77 |
+| 65,000 | p99 | | 1,475, 39, 43 | (1) 379, 218, 143 |
+| 84,000 | p99 | 37, 31, 1,344* | 1,036, saving 76,000 at 38 µs | |
+| | CPU, µs | 29, 28, 31* | | |
+| 92,000 | p99 | 4,555, 440, 42 | | |
+| | CPU, µs | 32, 30, 27 | | |
+| 115,000 | p99 | 733, saving 113,000 at 25 µs | | |
+| 6 cores, 115,000: 3 nodes; 6 nodes | p99 | 76; 315* | | |
+| `incompressible.json`, 3 nodes, 15,300 writes/s | p99; CPU | 6.6; 177 | 7.5; 198 | |
+| Largest node at 76,600 | MiB | 383 to 393 | 729 to 736 | 409 to 466 |
+| Idle after a load | % of a core | 0.6 | 0.6 | |
+
+The aim was twice the writes of `64074c6` on a core. It is 1.3 times at a p99 under 50 ms, and 1.5 times at saturation. That commit did far better here than the 23,000 writes/s of the machine on which the aim was set.
+Past saturation a write got cheaper with 115,000 offered, where saved writes include those that the clients coalesced, but up to 16% dearer in the two runs that fell behind at 92,000. Two nodes on each pair of cores
+showed no gain in their one run, which lost 29% of its CPU time to the host.
+
+## The stall of 54 ms
+
+One earlier run had a p99 of 54 ms inside the nodes' save. That takes a stall of at least two nodes, so I looked for a shared resource. Beside these runs, one probe made a durable 4 KiB write
+every 25 ms, another slept, and a third counted the kernel's compaction stalls. There was no compaction. The disk stalled for 25 to 239 ms at the end of most runs, when the benchmark deletes its data
+on a file system mounted with `discard`. Another job's deletion on the one virtual disk is therefore the probable cause. No run at 15,300 writes/s stalled during its load, so it is not proven.
