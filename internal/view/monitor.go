@@ -50,12 +50,12 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 	var streaming *source
 	for _, v := range r.views {
 		switch p := v.partitions[index]; {
-		case p.isEmpty():
-		case p.source == nil:
+		case p.source != nil:
+			// The stream of an emptied partition stays open for a moment, and keeps the range's source.
+			isWatched, streaming = true, p.source
+		case !p.isEmpty():
 			isWatched = true
 			v.sendTask.Defer()
-		default:
-			isWatched, streaming = true, p.source
 		}
 	}
 	serving := current.findVoter(current.source)
