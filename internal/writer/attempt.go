@@ -38,6 +38,12 @@ func (q *keyQueue) countRefusals(id ring.NodeID) int {
 func (q *keyQueue) advance() {
 	w, d := q.writer, q.writer.dispatcher
 	q.waitingLink.unlink()
+	if deadline := q.sentAt + d.config.FenceTimeout; w.stopCause != nil && q.attemptCount > 0 && q.uncertainCount > 0 &&
+		d.loop.Now() < deadline && slices.Contains(d.writers, w) {
+		// The writer is fenced and not closed. If its outstanding attempts are refused too, the batch fails definitely.
+		d.schedule.setDeadline(q, deadline)
+		return
+	}
 	for w.stopCause != nil && q.head != nil {
 		q.failBatch(w.stopCause)
 	}

@@ -41,6 +41,7 @@ type Config struct {
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes, and separates two checks of a writer's epoch.
+	// It also bounds the wait of a fenced writer for its last replies.
 	FenceTimeout time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
 	MaxWindow int

@@ -154,3 +154,15 @@ func TestEquallyOverloadedVotersKeepTheirWrites(t *testing.T) {
 		require.Equal(t, origins[write.Key], write.node, "origin of %s", write.Key)
 	}
 }
+
+func TestHedgedWriteOfFencedWriterFailsDefinitely(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	// The second group is empty, so its record is the hedge.
+	calls, held := c.sendRecords(w, []string{"put k b"}, nil)
+	held[0].answer(wire.StatusFenced)
+	c.world.RunFor(100 * time.Millisecond)
+	held[1].answer(wire.StatusFenced)
+	c.waitFor(calls...)
+	requireOnly(t, calls[0].Err, writer.ErrFenced)
+}
