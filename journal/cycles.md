@@ -81,6 +81,22 @@ The aim was twice the writes of `64074c6` on a core. It is 1.3 times at a p99 un
 Past saturation a write got cheaper with 115,000 offered, where saved writes include those that the clients coalesced, but up to 16% dearer in the two runs that fell behind at 92,000. Two nodes on each pair of cores
 showed no gain in their one run, which lost 29% of its CPU time to the host.
 
+### A failure at the peak
+
+`variants/peak-kill.json --duration 6` kills the hottest key's node. Commit `cd3089a`, shared CPUs, three alternating rounds, no wrong answer or failed write.
+
+| writes/s | figure | ringkv | `64074c6` |
+|---|---|---|---|
+| 17,000 | p99 during the fault | 8, 8, 7 | 9, 8, 7 |
+| | p99 outside it | 9.7, 8.4, 8.8 | 8.5, 7.4, 8.2 |
+| | CPU, µs | 267, 266, 271 | 286, 281, 281 |
+| 50,000 | p99 during the fault | 10, 9, 14 | 16, 17, 17 |
+| | p99 outside it | 21, 27, 49 | 25, 39, 20 |
+| | CPU, µs | 89, 88, 87 | 85, 83, 84 |
+
+So the p99 outside the fault is about 1 ms higher at the lower rate, and a write costs 5% more at the higher one. An earlier pair at 50,000 had fault p99s of 897 and 1,262 ms: a probe
+beside ringkv's run saw the machine stall for 2.9 s, and `64074c6` saved only 42,000 writes/s.
+
 ## The stall of 54 ms
 
 One earlier run had a p99 of 54 ms inside the nodes' save. That takes a stall of at least two nodes, so I looked for a shared resource. Beside these runs, one probe made a durable 4 KiB write
