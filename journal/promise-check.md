@@ -165,3 +165,46 @@ These are the medians of `-soak -network -nodes 6 -duration 61m -seed 2001` at `
 
 The agent's memory had not leveled off: its live heap grew from 2.3 to 4.7 MB. Three quarters of that are the writer's record of failed
 writes, which the code limits to 4,096.
+
+## Fourth check
+
+A model that wrote none of the system added checks for `State`, `Done`, releases with a TTL and sole owners, and a load of hot keys with several
+writes in flight. Each new check fails in `go test ./promisecheck`, and each caught a deliberate bug on real processes:
+
+| deliberate bug | violations |
+|---|---|
+| An idle writer never checks its epoch | 5 `late-done` |
+| An idle writer reports a fence that has not happened | 10 `early-done` |
+| Closed and lapsed are exchanged | 64 `event-state` |
+| A release without a value drops the TTL of its commit | 9 `late-expiry` |
+| An ephemeral key can be released | 25 `ephemeral-release` |
+| A writer's claim outlasts the expiry of its key | 639 `sole-owner`. A milder form of the bug was missed |
+| An earlier record of a hot key acknowledges the later ones | 62 `resurrection`, 17 `stale-read` |
+| The new client renews no lease | The upgrade check fails |
+| The controller ignores the guard of an open | **Missed** in 2 runs. It needs a delayed request, which only the simulator arranges |
+
+### Findings before the last fixes
+
+| finding | seen | outcome |
+|---|---|---|
+| A client or agent panicked when a write timed out while its range had no voter | Seeds 3003 and 3004, in 4 processes, at `35c7115` | Fixed, with a directed test |
+| Saved writes were lost when a voter returned with an old disk during the removal of the other holder | Simulator seed 1202538 at `b219891` | Fixed in `0a8dbfb` |
+| A commit never completed on a tombstone that only its origin had purged | Simulator seed 1213009 | Fixed in `96ecbbe` |
+| The simulator did not count a destroyed voter | Simulator seed 1214709 | Its check was corrected |
+| A quiet writer waited 7.5 and 2.3 s in an overload, against a limit of 2 s | `-overload` seeds 1018 and 1052, of 1001 to 1200 at `65d3542`. `64074c6` fails only seed 1191 | Open |
+| A node's RSS did not level off | Soaks of 12 and 24 minutes: from 183 to 261 MiB, and from 217 to 279, between the third and the last sixth | Open. See below |
+| With nodes of both releases, a closed writer is reported as lapsed | Seed 3020: 32 `event-state` | By design, since the old nodes give no reason |
+| Lag reached 1.6 s just after a recovery | Seed 3028, with the race detector, large values and a log of 1 MiB, so that all nodes resynchronized | Not traced. No race was reported |
+
+Those three simulator seeds were the only failures among 50,150 on four commits. In the longer soak a node's live heap rose from 72 to about 110 MB.
+The log's images took 8, 8, 10, 17, 28, 29, 22 and 23 MB of it at intervals of 3 minutes, while the cache reported 3.5 MB. So something keeps released
+images reachable; stale slices in reused objects are the guess. The index rose from 4 to 13 MB with the servers' keys.
+
+Errors of the checker, each now corrected:
+
+- `scan-order` failed seeds 3001 and 3002, because a writer's scan now yields a late range last. It allows that after 1 s, and still no key twice.
+- It required a release without a value to change the value, and took the close of its own clients, and a host's close for an exited server, for events without a cause.
+- `ownership` failed seeds 3021 and 3024, where an acquired key expired whose put had taken longer than its TTL.
+- `late-done` failed seed 3102, whose server had exited by itself 0.5 s after the fence.
+
+Seed 3011, which had a deliberate bug, also repeated the `backup` failure of seed 1035. That deadline is unchanged.

@@ -44,9 +44,13 @@ func (c *keyChecker) checkUnversionedWrites() {
 		return w.Outcome != outcomeSaved || !w.Version.IsZero() || w.isAcquire() || w.Kind == kindDisown
 	})
 	slices.SortFunc(writes, func(a, b *write) int { return cmp.Compare(a.End, b.End) })
-	byClient := map[string][]*write{}
+	byClient, hasAcquisition := map[string][]*write{}, slices.ContainsFunc(c.writes, (*write).isAcquire)
 	for _, w := range writes {
 		byClient[w.Client] = append(byClient[w.Client], w)
+		if !hasAcquisition {
+			// The search below would take quadratic time on a hot key.
+			continue
+		}
 		acquisition := c.findLastWrite(w.End, func(a *write) bool {
 			return a.isAcquire() && a.Outcome == outcomeSaved && a.Session.Name != w.Session.Name && !c.canReflect(&read{ValueID: a.ValueID, End: a.End}, w)
 		})
