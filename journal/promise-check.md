@@ -208,3 +208,32 @@ Errors of the checker, each now corrected:
 - `late-done` failed seed 3102, whose server had exited by itself 0.5 s after the fence.
 
 Seed 3011, which had a deliberate bug, also repeated the `backup` failure of seed 1035. That deadline is unchanged.
+The history of the 24-minute soak was never checked: one search took quadratic time on the agent's hot key, and was stopped after 18 minutes. It is now linear there.
+
+### Results at `a268d0b`
+
+The machine had 32 shared cores, and a load average of 50 to 100.
+
+| runs | saved writes | reads checked | adoptions | failed checks |
+|---|---|---|---|---|
+| 7 runs of 1 minute, seeds 3101 to 3107, on 3 to 9 nodes, with every profile and fault flag | 3,198,528 | 10,046,740 | 195 | `late-done` in seed 3102, the checker's error above |
+| Seed 3100, `-soak -network -nodes 6 -duration 12m` | 2,772,126 | 13,425,661 | 223 | `resource-growth`: one node's RSS from 204 to 281 MiB, and the heap and RSS of the checker's process |
+| Seed 3108: the checker and clients of `64074c6`, while 6 nodes pass from both releases to the new one | 139,251 | 1,507,145 | 41 | none |
+
+No run lost a saved write, returned a wrong value or showed part of a commit.
+
+The simulator ran 78,806 seeds with invariants, short of the target of 100,000 because the machine was busy: 40,910 from 2000001, 25,889 from 3000001
+and 12,007 from 4000001. **Seeds 2032438 and 3025358 fail, and are open.** In both a view gets an update on a stream whose range has no source, which violates
+the invariant in `partition.handleUpdate`. Without invariants both keep every promise.
+
+At `1171d6c`, after `9512ade` had dropped references to log images, one run of 35 s (seed 3109, `-nodes 5 -network -overload`) saved 1,383,623 writes and failed no check.
+No soak has measured that change.
+
+| compatibility | result |
+|---|---|
+| `upgrade/run.sh 64074c6`, with 5 nodes and SIGTERM, and with 3 and SIGKILL | No call failed. The slowest write or commit step took 473 ms |
+| Killed clusters of 5 nodes and 17,095 keys, made by `deff221` and by `64074c6` | The same keys, values, owners and versions after the upgrade. Their backups import whole. No disk or backup format changed |
+| The C++, C# and hiredis examples of `64074c6` | They pass, the C++ and C# ones also as built against the old header and binding |
+| Its `examples/zones` | It passes `Batch.Release` as a function value, so it compiles only after the step in the changelog. It then passes |
+| Its tests of the Go API | They pass, except one that compares a whole `WriterEvent`, which now has `State` |
+| Its flags | Only `--trust-copied-directory` is gone |
