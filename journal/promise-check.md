@@ -224,7 +224,7 @@ No run lost a saved write, returned a wrong value or showed part of a commit.
 
 The simulator ran 78,806 seeds with invariants, short of the target of 100,000 because the machine was busy: 40,910 from 2000001, 25,889 from 3000001
 and 12,007 from 4000001. **Seeds 2032438 and 3025358 failed.** In both a view gets an update on a stream whose range has no source, which violates
-the invariant in `partition.handleUpdate`. Without invariants both keep every promise. `b721465` fixes that: at `e872100` both pass, as do 5,745 seeds from 5000001.
+the invariant in `partition.handleUpdate`. Without invariants both keep every promise. `b721465` fixes that: at `e872100` both pass, as do 5,745 seeds from 5000001 and 22,000 from 6000001.
 
 At `1171d6c`, after `9512ade` had dropped references to log images, one run of 35 s (seed 3109, `-nodes 5 -network -overload`) saved 1,383,623 writes and failed no check.
 No soak has measured that change.
