@@ -45,7 +45,7 @@ segments that Open did not yet count as free, and the first segment's allocation
 
 ## Concurrent commits: slower
 
-We expected a second commit in flight to remove the wait for the first. `BenchmarkCommitLatency`, 7,500 writes/s of 3.3 KB for
+We expected a second commit in flight to remove the wait for the first. `BenchmarkSyncLatency`, 7,500 writes/s of 3.3 KB for
 each store, one run each, while recycling and cleaning:
 
 | commits in flight | 1 store: p50 / p99 ms, CPU µs/write | 6 stores |
@@ -55,7 +55,7 @@ each store, one run each, while recycling and cleaning:
 | 4 | 0.71 / 5.5, 191 | 1.57 / 6.9, 109 |
 
 Runs with growing data had the same order for p50 and CPU. The likely cause is that this virtual disk serves flushes one at a
-time. `MaxConcurrentCommits` stays as a setting for other disks. CPU includes the benchmark's timers.
+time. `MaxConcurrentSyncs` stays as a setting for other disks. CPU includes the benchmark's timers.
 
 ## Prewriting new files: kept at first, then removed
 

@@ -146,7 +146,7 @@ func (n *testNode) GetReport() Report {
 	return report
 }
 
-func (*testNode) GetCommitWait() time.Duration { return 0 }
+func (*testNode) GetDiskStallTime() time.Duration { return 0 }
 
 func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) { return nil, nil }
 

@@ -52,8 +52,8 @@ type Host interface {
 	AdoptRing(next *ring.Ring)
 	// GetReport returns the current report.
 	GetReport() Report
-	// GetCommitWait returns for how long the oldest unfinished commit has waited.
-	GetCommitWait() time.Duration
+	// GetDiskStallTime returns for how long the oldest unfinished sync has waited.
+	GetDiskStallTime() time.Duration
 	// ListNeighbors returns the neighbors that were heard within maxSilence, and the others that the node depends on.
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// FenceWriters makes the nodes refuse the epochs below those of fences.

@@ -79,7 +79,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 func (d *impairmentDetector) addFindings(report *Report) {
 	now := d.config.Loop.Now()
 	// A full disk has its own rules, and its commits may wait for the cleaner.
-	if d.config.Host.GetCommitWait() >= d.config.DemoteAfter && !report.IsDiskFull {
+	if d.config.Host.GetDiskStallTime() >= d.config.DemoteAfter && !report.IsDiskFull {
 		d.stalledUntil = now + d.config.DemoteAfter
 	}
 	report.IsDiskStalled = now < d.stalledUntil

@@ -38,7 +38,7 @@ func (h host) InvalidateDisk(cause error) {
 	h.applyRing()
 }
 
-func (h host) GetCommitWait() time.Duration { return h.replica.GetCommitWait() }
+func (h host) GetDiskStallTime() time.Duration { return h.replica.GetDiskStallTime() }
 
 func (h host) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {
 	return h.replica.ListNeighbors(maxSilence)

@@ -7,8 +7,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// GetCommitWait returns for how long a commit has waited without any finishing.
-func (r *Replica) GetCommitWait() time.Duration { return r.node.Disk.GetStallTime() }
+// GetDiskStallTime returns for how long a sync has waited without any finishing.
+func (r *Replica) GetDiskStallTime() time.Duration { return r.node.Disk.GetStallTime() }
 
 // ListNeighbors returns the neighbors that were heard within maxSilence, and the others whose logs this node follows.
 func (r *Replica) ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID) {

@@ -52,10 +52,10 @@ func TestLargeValueIsSavedWithOneVoterPaused(t *testing.T) {
 }
 
 func TestSlowDisksCauseNoRecoveryOrTimeout(t *testing.T) {
-	for _, commitTime := range []time.Duration{80 * time.Millisecond, 400 * time.Millisecond} {
+	for _, syncTime := range []time.Duration{80 * time.Millisecond, 400 * time.Millisecond} {
 		c := startCluster(t, Config{})
 		for _, n := range c.nodes[1:] {
-			n.process.ExtraBlockingDelay = commitTime
+			n.process.ExtraBlockingDelay = syncTime
 		}
 		const writeCount = 1000
 		for index := range uint64(writeCount) {
@@ -70,7 +70,7 @@ func TestSlowDisksCauseNoRecoveryOrTimeout(t *testing.T) {
 			require.Equal(t, wire.StatusOK, reply.(*wire.WriteReply).Status)
 		}
 		for _, n := range c.nodes[1:] {
-			require.Zero(t, n.replica.GetStats().Recoveries, "commit time %v", commitTime)
+			require.Zero(t, n.replica.GetStats().Recoveries, "sync time %v", syncTime)
 		}
 		require.Empty(t, c.nodes[1].suspects)
 	}

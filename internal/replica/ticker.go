@@ -90,10 +90,10 @@ func (r *Replica) handleTick() {
 	r.voter.HandleTick(now, wasPaused)
 }
 
-// checkDisk reports this node to its clients while a commit is overdue. Such a node soon
+// checkDisk reports this node to its clients while a sync is overdue. Such a node soon
 // takes no more values, and would look healthy to its views until they were stale.
 func (r *Replica) checkDisk(now time.Duration) {
-	if now >= r.ticker.nextDiskHint && r.node.Disk.IsOverdue(now, r.voter.GetNeighborCommitTime()) {
+	if now >= r.ticker.nextDiskHint && r.node.Disk.IsOverdue(now, r.voter.GetNeighborSyncTime()) {
 		r.ticker.nextDiskHint = now + r.config.IdlePullInterval
 		r.config.Host.HandleSuspicion(r.node.ID)
 	}

@@ -161,8 +161,8 @@ func addStorageMetrics(c *collector) {
 	c.AddGauge("log_retained_bytes", "Bytes of the log that neighbors can still pull.", func(s *snapshot) float64 { return float64(s.storage.RetainedBytes) })
 	c.AddCounter("disk_read_bytes", "Bytes read from the store's files.", func(s *snapshot) float64 { return float64(s.storage.ReadBytes) })
 	c.AddCounter("disk_written_bytes", "Bytes written to the store's files.", func(s *snapshot) float64 { return float64(s.storage.WrittenBytes) })
-	c.AddCounter("commits", "Group commits of the log.", func(s *snapshot) float64 { return float64(s.storage.CommitCount) })
-	c.AddHistogram("commit_seconds", "Time to write and sync those commits.", func(s *snapshot) *latency.Histogram { return &s.storage.CommitLatency })
+	c.AddCounter("commits", "Syncs of the log.", func(s *snapshot) float64 { return float64(s.storage.SyncCount) })
+	c.AddHistogram("commit_seconds", "Duration of those syncs.", func(s *snapshot) *latency.Histogram { return &s.storage.SyncLatency })
 	c.AddCounter("cache_misses", "Values read from the disk for a request.", func(s *snapshot) float64 { return float64(s.storage.CacheMissCount) })
 	c.AddGauge("live_bytes", "Bytes of the live records.", func(s *snapshot) float64 { return float64(s.storage.LiveBytes) })
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// getActivity names the background work of store. The first commits of a segment overlap the footer of the last one.
+// getActivity names the background work of store. The first syncs of a segment overlap the footer of the last one.
 func getActivity(store *Store) string {
 	switch {
 	case store.checkpoints.phase == checkpointWriting:

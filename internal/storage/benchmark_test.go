@@ -155,20 +155,20 @@ func BenchmarkSaturatedWrites(b *testing.B) {
 	b.ReportMetric(float64(after.DiskBytes)/float64(after.LiveBytes), "disk/live")
 }
 
-// BenchmarkCommitLatency offers each store 7,500 writes/s of 3.3 KB, open loop, each
+// BenchmarkSyncLatency offers each store 7,500 writes/s of 3.3 KB, open loop, each
 // a pending record, a Sync and a saved mark. Run it with -benchtime=60000x. With
 // many keys the log grows into new files; with few it recycles and cleans.
-func BenchmarkCommitLatency(b *testing.B) {
+func BenchmarkSyncLatency(b *testing.B) {
 	variants := []struct {
 		name   string
 		config Config
-	}{{"default", Config{}}, {"concurrent-commits", Config{MaxConcurrentCommits: 2}}}
+	}{{"default", Config{}}, {"concurrent-syncs", Config{MaxConcurrentSyncs: 2}}}
 	for _, storeCount := range []int{1, 6} {
 		for _, keyCount := range []int{20_000, 100_000_000} {
 			for _, variant := range variants {
 				variant.config.LogRetentionBytes = 16 << 20
 				b.Run(fmt.Sprintf("stores=%d/keys=%d/%s", storeCount, keyCount, variant.name), func(b *testing.B) {
-					measureCommitLatency(b, storeCount, keyCount, variant.config)
+					measureSyncLatency(b, storeCount, keyCount, variant.config)
 				})
 			}
 		}
@@ -202,7 +202,7 @@ func (n *realStore) offerWrites(writeCount, writesPerSecond int, drawWrite func(
 	group.Wait()
 }
 
-func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config) {
+func measureSyncLatency(b *testing.B, storeCount, keyCount int, config Config) {
 	const valueBytes, writesPerSecond = 3300, 7500
 	latencies, nodes := make([]time.Duration, storeCount*b.N), make([]*realStore, storeCount)
 	var group sync.WaitGroup
@@ -228,7 +228,7 @@ func measureCommitLatency(b *testing.B, storeCount, keyCount int, config Config)
 	stats := nodes[0].getStats()
 	b.ReportMetric(float64((getCPUTime(b)-startCPU).Microseconds())/float64(len(latencies)), "cpu-µs/op")
 	b.ReportMetric(float64(stats.WrittenBytes)/float64(b.N*valueBytes), "written/logical")
-	b.ReportMetric(float64(b.N)/float64(stats.CommitCount), "writes/commit")
+	b.ReportMetric(float64(b.N)/float64(stats.SyncCount), "writes/sync")
 }
 
 // BenchmarkVoterWrites reports the loop's time for the calls that a voter makes for

@@ -47,7 +47,7 @@ const (
 	checkpointIdle checkpointPhase = iota
 	// checkpointAllocating extends the files. Allocation may write zeros, so it excludes a checkpoint.
 	checkpointAllocating
-	// checkpointWriting overwrites the file that does not hold the committed checkpoint.
+	// checkpointWriting overwrites the file that does not hold the durable checkpoint.
 	checkpointWriting
 )
 
@@ -57,8 +57,8 @@ type checkpointer struct {
 	phase         checkpointPhase
 	files         [checkpointFileCount]*datadir.File
 	reservedBytes int64
-	// committed is the newest durable checkpoint. Its FileID is zero if there is none.
-	committed wal.Root
+	// durable is the newest durable checkpoint. Its FileID is zero if there is none.
+	durable wal.Root
 	// replayCost is that of the operations since the last checkpoint began.
 	replayCost     int
 	completedCount int64
@@ -157,7 +157,7 @@ func (c *checkpointer) postponeRoutine() {
 
 func (c *checkpointer) isDue() bool {
 	s := c.store
-	segmentCount := int64(s.log.GetActive().ID-c.committed.FirstSegment) / segment.IDStep
+	segmentCount := int64(s.log.GetActive().ID-c.durable.FirstSegment) / segment.IDStep
 	// The log since a checkpoint cannot be cleaned. Keep it near a quarter of the
 	// live data, but the checkpoints between 1/32 and 1/4 of the bytes written.
 	size := c.estimateBytes()
@@ -176,7 +176,7 @@ func (c *checkpointer) startIfDue() {
 		return
 	}
 	c.phase, c.replayCost = checkpointWriting, 0
-	number := c.committed.FileID + 1
+	number := c.durable.FileID + 1
 	writer := &checkpointWriter{store: s, file: c.files[number%checkpointFileCount], description: wal.Root{
 		FileID: number, Offset: wal.GetRootBytes(s.directory), FirstSegment: s.log.GetActive().ID, FirstSequence: s.log.GetFirstSequence(),
 	}}
@@ -243,7 +243,7 @@ func (w *checkpointWriter) writeNextFrame() {
 	if isLast {
 		next = func() {
 			w.description.NextSequence, w.description.Head = s.log.GetLastSequence()+1, s.history.GetHead()
-			s.log.RunWhenDurable(w.commit)
+			s.log.RunWhenDurable(w.publish)
 		}
 	}
 	w.runWrite(func() error { return wal.WriteFrame(s.directory, header, w.buffer, w.file.WriteAt) }, func() {
@@ -267,10 +267,10 @@ func (w *checkpointWriter) syncFrames(done func()) {
 	})
 }
 
-func (w *checkpointWriter) commit() {
+func (w *checkpointWriter) publish() {
 	s := w.store
 	w.runWrite(func() error { return wal.WriteRoot(s.directory, w.file, w.description) }, func() {
-		s.checkpoints.committed, s.checkpoints.phase, s.checkpoints.isRequired = w.description, checkpointIdle, false
+		s.checkpoints.durable, s.checkpoints.phase, s.checkpoints.isRequired = w.description, checkpointIdle, false
 		s.checkpoints.completedCount++
 		s.scheduleMaintenance()
 	})

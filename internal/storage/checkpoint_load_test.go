@@ -72,7 +72,7 @@ func TestConcurrentRecoveryRestoresIndexDeterministically(t *testing.T) {
 		h.disk = original.Clone()
 		require.NoError(t, h.openStore())
 		require.False(t, h.store.IsDamaged())
-		require.Greater(t, h.store.checkpoints.committed.Offset, int64(minConcurrentBytes))
+		require.Greater(t, h.store.checkpoints.durable.Offset, int64(minConcurrentBytes))
 		require.Equal(t, expected, describeIndex(h.store))
 		h.store.index.ScanCells(func(id index.CellID) {
 			cellOrders[attempt] = append(cellOrders[attempt], fmt.Sprint(id, h.store.index.GetKey(id)))

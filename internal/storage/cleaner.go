@@ -232,7 +232,7 @@ func (c *cleaner) relocateValues(reads []segment.Read, target segment.Location) 
 }
 
 // endStep continues once the step's operations are durable, if the log is
-// behind, so that the cleaner cannot fill the memory while commits stall.
+// behind, so that the cleaner cannot fill the memory while syncs stall.
 func (c *cleaner) endStep() {
 	s := c.store
 	switch {
@@ -240,7 +240,7 @@ func (c *cleaner) endStep() {
 		c.phase, c.victims, c.moves, c.buffer = cleanerIdle, nil, nil, nil
 		s.scheduleMaintenance()
 	case s.space.IsFull() && s.log.IsNearEnd():
-		// The rest of the log is for the commits that a checkpoint waits for.
+		// The rest of the log is for the syncs that a checkpoint waits for.
 		s.executor.RunAfter(s.config.RetryDelay/10, c.endStep)
 	case s.log.IsBehind():
 		s.log.RunWhenDurable(c.runStep)

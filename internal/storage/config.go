@@ -53,9 +53,9 @@ type Config struct {
 	SegmentBytes int64
 	// ImageBytes is the unit in which the end of the log stays in memory. Default 1 to 8 MiB, by CacheBytes and MemoryBytes.
 	ImageBytes int64
-	// MaxConcurrentCommits bounds the requested group commits in flight. Default 1: more shorten a write only on a slow disk
+	// MaxConcurrentSyncs bounds the requested syncs in flight. Default 1: more shorten a write only on a slow disk
 	// that serves flushes in parallel, and cost CPU time on any other. See journal/commit-path.md.
-	MaxConcurrentCommits int
+	MaxConcurrentSyncs int
 	// FlushDelay bounds the time before a mutation with no Sync is written. Default 10 ms.
 	FlushDelay time.Duration
 	// RetryDelay separates attempts to get space on a full disk. Default 1 s.
@@ -79,7 +79,7 @@ func (c *Config) applyDefaults() error {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<60)
 	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 16384)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
-	c.MaxConcurrentCommits = cmp.Or(c.MaxConcurrentCommits, 1)
+	c.MaxConcurrentSyncs = cmp.Or(c.MaxConcurrentSyncs, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
@@ -97,8 +97,8 @@ func (c *Config) applyDefaults() error {
 		return errors.New("storage configuration needs Loop, FS and Directory")
 	case c.SegmentBytes < segment.MinBytes || c.SegmentBytes > segment.MaxBytes:
 		return fmt.Errorf("SegmentBytes is %d, expected %d to %d", c.SegmentBytes, segment.MinBytes, segment.MaxBytes)
-	case c.MaxConcurrentCommits < 0 || c.MaxConcurrentCommits > wal.MaxFramesInFlight:
-		return fmt.Errorf("MaxConcurrentCommits is %d, expected 0 to %d", c.MaxConcurrentCommits, wal.MaxFramesInFlight)
+	case c.MaxConcurrentSyncs < 0 || c.MaxConcurrentSyncs > wal.MaxFramesInFlight:
+		return fmt.Errorf("MaxConcurrentSyncs is %d, expected 0 to %d", c.MaxConcurrentSyncs, wal.MaxFramesInFlight)
 	case c.LogRetentionBytes < 0 || c.MaxRetainedEntries < 0 || c.CacheBytes < 0 || c.MemoryBytes < 0:
 		return fmt.Errorf("LogRetentionBytes (%d), MaxRetainedEntries (%d), CacheBytes (%d) and MemoryBytes (%d) must not be negative",
 			c.LogRetentionBytes, c.MaxRetainedEntries, c.CacheBytes, c.MemoryBytes)

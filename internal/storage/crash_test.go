@@ -73,7 +73,7 @@ func TestCrashAtEachOperation(t *testing.T) {
 	}{
 		{name: "unsynced data dropped", seed: 0},
 		{name: "unsynced data torn", seed: 12, isTorn: true},
-		{name: "concurrent commits torn", seed: 6, isTorn: true},
+		{name: "concurrent syncs torn", seed: 6, isTorn: true},
 		{name: "process killed before the power loss", seed: 2, isTorn: true, isPowerKept: true},
 		{name: "one failed operation", seed: 4, isTorn: true, isSingle: true},
 	}

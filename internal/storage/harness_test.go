@@ -53,7 +53,7 @@ func newHarness(t testing.TB, seed uint64, config Config) *harness {
 func getSmallConfig(seed uint64) Config {
 	return Config{
 		SegmentBytes: 2048 << (seed % 2), ImageBytes: int64(seed%5) * 512, LogRetentionBytes: 3000, CacheBytes: 1 + int64(seed%3)*1000,
-		MaxConcurrentCommits: 1 + int(seed/2%wal.MaxFramesInFlight), RetryDelay: 20 * time.Millisecond,
+		MaxConcurrentSyncs: 1 + int(seed/2%wal.MaxFramesInFlight), RetryDelay: 20 * time.Millisecond,
 		MaxOpenFiles: 3 + int(seed%5)*4,
 	}
 }

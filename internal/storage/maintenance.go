@@ -35,7 +35,7 @@ func (s *Store) isReclaimable(candidate *segment.Segment) bool {
 	if !candidate.ID.IsLog() {
 		return !candidate.IsWriting
 	}
-	return candidate.ID < s.checkpoints.committed.FirstSegment && (candidate.LastEntry <= s.history.GetTruncated() || s.space.IsFull())
+	return candidate.ID < s.checkpoints.durable.FirstSegment && (candidate.LastEntry <= s.history.GetTruncated() || s.space.IsFull())
 }
 
 // getOldestRetainedSegment bounds the disk space of the retained entries, which

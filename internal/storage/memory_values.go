@@ -16,7 +16,7 @@ const (
 	minTailDivisor = 4
 	// One image of the log has at most 1/imageMemoryDivisor of Config.MemoryBytes.
 	imageMemoryDivisor = 32
-	// minImageBytes keeps a small cache from splitting commits.
+	// minImageBytes keeps a small cache from splitting frames.
 	minImageBytes = 1 << 20
 )
 

@@ -59,14 +59,14 @@ func (s *Store) PutMetadata(name string, value []byte) {
 		return
 	}
 	if held := s.GetMetadata(name); held == nil || !slices.Equal(held, value) {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationPutMetadata, Name: name, Value: append([]byte{}, value...)})
+		s.logOperation(&wal.Operation{Kind: wal.OperationPutMetadata, Name: name, Value: append([]byte{}, value...)})
 	}
 }
 
 // DeleteMetadata removes name, if it is present.
 func (s *Store) DeleteMetadata(name string) {
 	if _, isFound := s.metadata.values.Get(name); isFound {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationDeleteMetadata, Name: name})
+		s.logOperation(&wal.Operation{Kind: wal.OperationDeleteMetadata, Name: name})
 	}
 }
 

@@ -133,21 +133,21 @@ func (s *Store) Repair(intact record.Record) {
 // Purge removes all state of key and raises its slot's floor above the key's promise.
 func (s *Store) Purge(key string) {
 	if state, isPresent := s.Get(key); isPresent {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: max(state.Promise, state.Promise+1)})
+		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: max(state.Promise, state.Promise+1)})
 	}
 }
 
 // Drop removes all state of key and leaves the floor, so the key may later get lower versions.
 func (s *Store) Drop(key string) {
 	if _, isPresent := s.Get(key); isPresent {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key})
+		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key})
 	}
 }
 
 // DropSpan is [Store.Drop] for every key in span. It frees their memory and space in the background.
 func (s *Store) DropSpan(span ring.Span) {
 	if !s.index.ScanSlotSummaries(span, func(_ ring.Slot, summary SlotSummary, _ uint64) bool { return summary.KeyCount == 0 }) {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationDropSpan, Span: span})
+		s.logOperation(&wal.Operation{Kind: wal.OperationDropSpan, Span: span})
 		s.startSweep()
 	}
 }
@@ -155,7 +155,7 @@ func (s *Store) DropSpan(span ring.Span) {
 // RaiseFloor raises the promise that the absent keys of slot inherit.
 func (s *Store) RaiseFloor(slot ring.Slot, floor uint64) {
 	if floor > s.GetFloor(slot) {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor})
+		s.logOperation(&wal.Operation{Kind: wal.OperationFloor, Span: ring.Span{First: slot}, Number: floor})
 	}
 }
 
@@ -197,8 +197,8 @@ func (s *Store) changeKey(lookup *index.Lookup, change *wal.Operation, value app
 	s.applyState(lookup, change, s.log.GetActive())
 }
 
-// commitOperation logs and applies an operation that has no value.
-func (s *Store) commitOperation(change *wal.Operation) {
+// logOperation logs and applies an operation that has no value.
+func (s *Store) logOperation(change *wal.Operation) {
 	s.log.Reserve(change.GetMaxBytes(), nil)
 	s.log.Append(change)
 	s.applyOperation(change, s.log.GetActive())

@@ -19,7 +19,7 @@ type recovery struct {
 	scanner     wal.FrameScanner
 	batchBuffer []wal.Operation
 	runner      index.TaskRunner
-	// nextSequence is the commit that must come next.
+	// nextSequence is the frame that must come next.
 	nextSequence  uint64
 	tail          logTail
 	isDamageFound bool
@@ -58,7 +58,7 @@ func (s *Store) recoverState() error {
 	r.resumeLog()
 	s.recycleEmptySegments()
 	s.isMaintenanceScheduled = false
-	s.commitOperation(&wal.Operation{Kind: wal.OperationEpoch, Number: s.config.Loop.Random().Uint64() | 1, Extra: s.history.GetHead()})
+	s.logOperation(&wal.Operation{Kind: wal.OperationEpoch, Number: s.config.Loop.Random().Uint64() | 1, Extra: s.history.GetHead()})
 	return s.log.WriteQueuedFrames()
 }
 
@@ -81,7 +81,7 @@ func (r *recovery) findCheckpoint() error {
 			newest = description
 		}
 	}
-	s.checkpoints.committed, r.nextSequence = newest, newest.FirstSequence
+	s.checkpoints.durable, r.nextSequence = newest, newest.FirstSequence
 	s.index.ReserveKeys(int(newest.KeyCount))
 	r.runner.IsConcurrent = newest.Offset >= minConcurrentBytes
 	return nil
@@ -89,7 +89,7 @@ func (r *recovery) findCheckpoint() error {
 
 // loadCheckpoint loads the checkpoint's parts and the retained entries that precede it.
 func (r *recovery) loadCheckpoint() error {
-	s, description := r.store, r.store.checkpoints.committed
+	s, description := r.store, r.store.checkpoints.durable
 	if description.FileID == 0 {
 		return nil
 	}
@@ -154,7 +154,7 @@ func (r *recovery) listLogSegments(first, end segment.ID) []*segment.Segment {
 }
 
 func (r *recovery) loadRetainedLog() error {
-	end := r.store.checkpoints.committed.FirstSegment
+	end := r.store.checkpoints.durable.FirstSegment
 	for _, source := range r.listLogSegments(r.store.getOldestRetainedSegment(end), end) {
 		if err := r.loadRetainedEntries(source); err != nil {
 			return err
@@ -175,14 +175,14 @@ func (r *recovery) applyOperations(operations []byte, source *segment.Segment) {
 }
 
 func (r *recovery) replayLog() error {
-	s, checkpoint := r.store, r.store.checkpoints.committed
+	s, checkpoint := r.store, r.store.checkpoints.durable
 	for _, source := range r.listLogSegments(checkpoint.FirstSegment, math.MaxUint32) {
 		if err := r.replaySegment(source); err != nil {
 			return err
 		}
 	}
 	if r.nextSequence < checkpoint.NextSequence {
-		r.reportDamage("the log ends before commit %d, and the checkpoint needs commit %d", r.nextSequence, checkpoint.NextSequence-1)
+		r.reportDamage("the log ends before frame %d, and the checkpoint needs frame %d", r.nextSequence, checkpoint.NextSequence-1)
 		r.nextSequence = checkpoint.NextSequence
 	}
 	if s.history.GetHead() < checkpoint.Head {
@@ -205,8 +205,8 @@ func (r *recovery) readFooter(source *segment.Segment, visit func(wal.Root, []by
 	return isFound, err
 }
 
-func (r *recovery) scanCommits(source *segment.Segment, visit func(*wal.ScannedFrame)) error {
-	return r.scanner.ScanFrames(source.File, wal.FrameCommit, uint32(source.ID), wal.GetRootBytes(r.store.directory), source.FileBytes, visit)
+func (r *recovery) scanLogFrames(source *segment.Segment, visit func(*wal.ScannedFrame)) error {
+	return r.scanner.ScanFrames(source.File, wal.FrameLog, uint32(source.ID), wal.GetRootBytes(r.store.directory), source.FileBytes, visit)
 }
 
 // loadRetainedEntries reads the entries of a segment that precedes the checkpoint.
@@ -226,9 +226,9 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 	if isFound, err := r.readFooter(source, appendEntries); isFound || err != nil {
 		return err
 	}
-	// A frame written while an earlier one was lost was never applied; see replayCommit.
+	// A frame written while an earlier one was lost was never applied; see replayFrame.
 	var nextSequence uint64
-	return r.scanCommits(source, func(frame *wal.ScannedFrame) {
+	return r.scanLogFrames(source, func(frame *wal.ScannedFrame) {
 		if frame.IsIntact && (frame.Sequence == nextSequence || frame.UndurableCount == 0) {
 			nextSequence = frame.Sequence + 1
 			appendEntries(wal.Root{}, frame.Operations)
@@ -239,7 +239,7 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 func (r *recovery) replaySegment(source *segment.Segment) error {
 	isFound, err := r.readFooter(source, func(description wal.Root, operations []byte) {
 		if description.FirstSequence != r.nextSequence {
-			r.reportDamage("%s starts with commit %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
+			r.reportDamage("%s starts with frame %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
 		}
 		r.applyOperations(operations, source)
 		r.nextSequence, r.tail = description.NextSequence, logTail{segment: source, isSealed: true}
@@ -250,18 +250,18 @@ func (r *recovery) replaySegment(source *segment.Segment) error {
 	if err := source.File.Sync(); err != nil {
 		return err
 	}
-	return r.scanCommits(source, func(frame *wal.ScannedFrame) { r.replayCommit(source, frame) })
+	return r.scanLogFrames(source, func(frame *wal.ScannedFrame) { r.replayFrame(source, frame) })
 }
 
-// replayCommit applies frame if it continues the log. A missing commit is a torn
-// tail unless a later frame was written after that commit became durable.
-func (r *recovery) replayCommit(source *segment.Segment, frame *wal.ScannedFrame) {
+// replayFrame applies frame if it continues the log. A missing frame is a torn
+// tail unless a later frame was written after that frame became durable.
+func (r *recovery) replayFrame(source *segment.Segment, frame *wal.ScannedFrame) {
 	if r.tail.segment != source {
 		r.tail = logTail{segment: source, firstSequence: r.nextSequence}
 	}
 	r.tail.offset = frame.EndOffset
 	if frame.Sequence-uint64(frame.UndurableCount) > r.nextSequence {
-		r.reportDamage("%s continues with commit %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
+		r.reportDamage("%s continues with frame %d at offset %d, expected %d", source.ID.GetName(), frame.Sequence, frame.Offset, r.nextSequence)
 		r.nextSequence = frame.Sequence
 	}
 	if frame.IsIntact && frame.Sequence == r.nextSequence {
@@ -290,10 +290,10 @@ func (r *recovery) removeKeysWithoutFiles() {
 	})
 }
 
-// resumeLog sets the position of the next commit and of the next moved value.
+// resumeLog sets the position of the next frame and of the next moved value.
 func (r *recovery) resumeLog() {
 	s := r.store
-	unusedLogID := s.checkpoints.committed.FirstSegment + segment.IDStep
+	unusedLogID := s.checkpoints.durable.FirstSegment + segment.IDStep
 	s.cleaner.nextID = segment.FirstDataID
 	for _, listed := range s.segments.GetSegments() {
 		if listed.ID.IsLog() {
@@ -308,7 +308,7 @@ func (r *recovery) resumeLog() {
 		// The damaged files stay as they are until a checkpoint replaces them.
 		tail.Segment = unusedLogID
 	case r.tail.segment == nil:
-		tail.Segment = s.checkpoints.committed.FirstSegment
+		tail.Segment = s.checkpoints.durable.FirstSegment
 	case r.tail.isSealed:
 		tail.Segment = r.tail.segment.ID + segment.IDStep
 	default:
@@ -318,6 +318,6 @@ func (r *recovery) resumeLog() {
 	if r.isDamageFound {
 		s.checkpoints.isRequired = true
 		s.history.ResetEntries(s.history.GetHead())
-		s.commitOperation(&wal.Operation{Kind: wal.OperationDamage, Number: 1})
+		s.logOperation(&wal.Operation{Kind: wal.OperationDamage, Number: 1})
 	}
 }

@@ -88,7 +88,7 @@ func TestFullDiskAdmitsRemovalsAndRecovers(t *testing.T) {
 	}
 }
 
-func TestCommitsWaitForSpace(t *testing.T) {
+func TestSyncsWaitForSpace(t *testing.T) {
 	h := startHarness(t, 1, getSmallConfig(1))
 	h.world.RunFor(time.Second)
 	h.disk.SetCapacity(1)

@@ -117,7 +117,7 @@ func (s *Store) openParts() (err error) {
 	}
 	s.log = wal.NewWriter(wal.Config{
 		Executor: s.executor, Segments: s.segments, Space: s.space, History: &s.history,
-		MaxConcurrentCommits: s.config.MaxConcurrentCommits, FlushDelay: s.config.FlushDelay, ImageBytes: s.getImageBytes(),
+		MaxConcurrentSyncs: s.config.MaxConcurrentSyncs, FlushDelay: s.config.FlushDelay, ImageBytes: s.getImageBytes(),
 		OnDurable: s.fitCache, OnRotate: s.scheduleMaintenance,
 	})
 	return s.checkpoints.openFiles()
@@ -137,21 +137,21 @@ func (s *Store) Close() error {
 }
 
 // Sync runs done on the loop, in call order and never inside Sync, once all
-// earlier mutations are durable. The commit starts at the end of the loop's batch.
+// earlier mutations are durable. The sync starts at the end of the loop's batch.
 func (s *Store) Sync(done func()) { s.log.Sync(done) }
 
 // GetUnsyncedBytes returns the size of the mutations that are not durable. The
 // caller bounds it by delaying its appends.
 func (s *Store) GetUnsyncedBytes() int { return s.log.GetUnsyncedBytes() }
 
-// GetDiskLatency returns the time that the disk needs for a commit that meets no backlog.
+// GetDiskLatency returns the time that the disk needs for a sync that meets no backlog.
 func (s *Store) GetDiskLatency() time.Duration { return s.log.GetDiskLatency() }
 
-// GetOldestWait returns for how long the oldest commit that is not durable has been due, or zero.
+// GetOldestWait returns for how long the oldest sync that is not durable has been due, or zero.
 func (s *Store) GetOldestWait() time.Duration { return s.log.GetOldestWait() }
 
-// GetLastCommitTime returns when the last commit became durable.
-func (s *Store) GetLastCommitTime() time.Duration { return s.log.GetLastCommitTime() }
+// GetLastSyncTime returns when the last sync became durable.
+func (s *Store) GetLastSyncTime() time.Duration { return s.log.GetLastSyncTime() }
 
 // IsDamaged reports whether [Open] found corruption other than a torn tail. The
 // store then holds what could be salvaged, which may lack keys or include
@@ -163,7 +163,7 @@ func (s *Store) IsDamaged() bool { return s.isDamaged }
 // checkpoint has replaced the damaged files finds the damage again.
 func (s *Store) ClearDamage() {
 	if s.isDamaged {
-		s.commitOperation(&wal.Operation{Kind: wal.OperationDamage})
+		s.logOperation(&wal.Operation{Kind: wal.OperationDamage})
 	}
 }
 

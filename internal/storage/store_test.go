@@ -59,7 +59,7 @@ func TestRestartKeepsRetainedEntriesAndReadsFewValues(t *testing.T) {
 
 func TestSyncGroupsMutationsAndKeepsCallOrder(t *testing.T) {
 	h := startHarness(t, 1, Config{SegmentBytes: 64 << 10})
-	commitCount := h.store.GetStats().CommitCount
+	syncCount := h.store.GetStats().SyncCount
 	var order []int
 	for index := range 4 {
 		h.store.Sync(func() { order = append(order, index) })
@@ -69,7 +69,7 @@ func TestSyncGroupsMutationsAndKeepsCallOrder(t *testing.T) {
 	require.Greater(t, h.store.GetUnsyncedBytes(), 400)
 	h.waitUntil(func() bool { return len(order) == 4 })
 	require.Equal(t, []int{0, 1, 2, 3}, order)
-	require.Equal(t, commitCount+1, h.store.GetStats().CommitCount)
+	require.Equal(t, syncCount+1, h.store.GetStats().SyncCount)
 	require.Zero(t, h.store.GetUnsyncedBytes())
 
 	h.putValue("key", 100)
@@ -239,7 +239,7 @@ func TestSameSeedWritesSameBytes(t *testing.T) {
 
 func TestOpenRefusesInvalidConfig(t *testing.T) {
 	for message, config := range map[string]Config{
-		"SegmentBytes is 1": {SegmentBytes: 1}, "MaxConcurrentCommits is 9": {MaxConcurrentCommits: 9}, "CacheBytes (-1)": {CacheBytes: -1},
+		"SegmentBytes is 1": {SegmentBytes: 1}, "MaxConcurrentSyncs is 9": {MaxConcurrentSyncs: 9}, "CacheBytes (-1)": {CacheBytes: -1},
 	} {
 		require.ErrorContains(t, newHarness(t, 1, config).openStore(), message)
 	}

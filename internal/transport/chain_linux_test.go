@@ -43,13 +43,13 @@ func TestMain(m *testing.M) {
 }
 
 // chainNode forwards writes to the next node, or, if it is the last, to a client.
-// A write with an Incarnation first waits for a simulated group commit.
+// A write with an Incarnation first waits for a simulated sync.
 type chainNode struct {
-	loop         *Loop
-	next         eventloop.Connection
-	clients      []eventloop.Connection
-	uncommitted  []*wire.Write
-	isCommitting bool
+	loop      *Loop
+	next      eventloop.Connection
+	clients   []eventloop.Connection
+	unsynced  []*wire.Write
+	isSyncing bool
 }
 
 func (n *chainNode) HandleClose(eventloop.Connection, error) {}
@@ -65,8 +65,8 @@ func (n *chainNode) HandleMessage(connection eventloop.Connection, message wire.
 	case write.Incarnation == 0:
 		n.sendToClient(write)
 	default:
-		n.uncommitted = append(n.uncommitted, write)
-		n.loop.Defer(n.startCommit)
+		n.unsynced = append(n.unsynced, write)
+		n.loop.Defer(n.startSync)
 	}
 }
 
@@ -74,16 +74,16 @@ func (n *chainNode) sendToClient(write *wire.Write) {
 	n.clients[write.RequestID%uint64(len(n.clients))].Send(write)
 }
 
-func (n *chainNode) startCommit() {
-	writes := n.uncommitted
-	if n.isCommitting || len(writes) == 0 {
+func (n *chainNode) startSync() {
+	writes := n.unsynced
+	if n.isSyncing || len(writes) == 0 {
 		return
 	}
-	n.uncommitted, n.isCommitting = nil, true
+	n.unsynced, n.isSyncing = nil, true
 	delay := unix.NsecToTimespec(int64(simulatedFsyncTime))
 	n.loop.RunBlocking(func() { _ = unix.Nanosleep(&delay, nil) }, func() {
-		n.isCommitting = false
-		n.startCommit()
+		n.isSyncing = false
+		n.startSync()
 		for _, write := range writes {
 			n.sendToClient(write)
 		}

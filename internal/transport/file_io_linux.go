@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
-// maxFileRequests is more than the commits and reads that a store keeps in flight.
+// maxFileRequests is more than the syncs and reads that a store keeps in flight.
 const maxFileRequests = 64
 
 // fileQueue submits a loop's file I/O through io_uring, which spares each request

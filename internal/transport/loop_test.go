@@ -114,9 +114,9 @@ func TestBlockingWorkIsConcurrentAndBounded(t *testing.T) {
 		})
 	}
 	startJobs(MaxWorkers - 1)
-	committed := make(chan struct{})
-	loop.Post(func() { loop.RunBlocking(func() {}, func() { close(committed) }) })
-	receiveValue(t, committed)
+	synced := make(chan struct{})
+	loop.Post(func() { loop.RunBlocking(func() {}, func() { close(synced) }) })
+	receiveValue(t, synced)
 
 	startJobs(jobCount - MaxWorkers + 1)
 	require.Eventually(t, func() bool { return startedCount.Load() == MaxWorkers }, testTimeout, time.Millisecond)

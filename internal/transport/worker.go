@@ -45,7 +45,7 @@ func (l *Loop) dispatchJobs() {
 
 // runWorker runs each done callback itself if the loop is idle, which saves a
 // thread wake-up. It is on top of the idle stack by then, so work that done starts,
-// such as the next group commit, continues on this thread too. If the loop is busy,
+// such as the next sync, continues on this thread too. If the loop is busy,
 // done joins its next batch: waiting for the lock could take a millisecond.
 func (l *Loop) runWorker(current job) {
 	jobs := make(chan job, 1)

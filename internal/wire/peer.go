@@ -121,8 +121,8 @@ type Exchange struct {
 	CreditBytes int
 	// Durable is the durable end of the sender's log.
 	Durable record.Position
-	// CommitTime is the longest that the sender has recently waited for its disk.
-	CommitTime time.Duration
+	// SyncTime is the longest that the sender has recently waited for its disk.
+	SyncTime time.Duration
 	// HeldStageIDs confirm the receiver's staged values. ReleasedStageIDs name those of the sender that no proposal will take.
 	HeldStageIDs, ReleasedStageIDs []uint64
 }
@@ -152,7 +152,7 @@ func (m *Exchange) Transcode(c *Codec) {
 	List(c, &m.Votes, transcodeVote)
 	Integer(c, &m.CreditBytes)
 	c.Position(&m.Durable)
-	Integer(c, &m.CommitTime)
+	Integer(c, &m.SyncTime)
 	List(c, &m.HeldStageIDs, Integer)
 	List(c, &m.ReleasedStageIDs, Integer)
 }

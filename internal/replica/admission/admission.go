@@ -28,7 +28,7 @@ type Proposer interface {
 	HandlePrepare(connection eventloop.Connection, request *wire.Prepare)
 	// HasLaggingVoter reports whether a voter that writes do not wait for is about to miss some.
 	HasLaggingVoter() bool
-	// GetDiskLatency returns the time of a commit that meets no backlog.
+	// GetDiskLatency returns the time of a sync that meets no backlog.
 	GetDiskLatency() time.Duration
 }
 

@@ -5,7 +5,7 @@ import "time"
 const (
 	// targetQueueDelay is the time that a request may spend in queues, beyond what the path's own latency allows.
 	targetQueueDelay = 20 * time.Millisecond
-	// diskLatencyFactor covers the commit that a write finds in flight, its own, and the spread among three disks.
+	// diskLatencyFactor covers the sync that a write finds in flight, its own, and the spread among three disks.
 	diskLatencyFactor = 3
 	// averageRoundCount damps the base latency and the usual throughput, so that the start of a spike barely moves them.
 	averageRoundCount = 32

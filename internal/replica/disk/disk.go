@@ -13,11 +13,11 @@ import (
 const (
 	// maxSampleFactor times Config.RequestTimeout limits one sample.
 	maxSampleFactor = 2
-	// overdueFactor times the commit time of the fastest neighbor is the wait after which a commit is overdue.
+	// overdueFactor times the sync time of the fastest neighbor is the wait after which a sync is overdue.
 	overdueFactor = 3
-	// maxStallTime is the time without a finished commit past which the node does not count as accepting writes.
+	// maxStallTime is the time without a finished sync past which the node does not count as accepting writes.
 	maxStallTime = 2 * time.Second
-	// A neighbor returns credit after its commit, so credit is multiplied by one more for each creditStep of latency.
+	// A neighbor returns credit after its sync, so credit is multiplied by one more for each creditStep of latency.
 	creditStep      = 100 * time.Millisecond
 	maxCreditFactor = 4
 )
@@ -27,7 +27,7 @@ type Config struct {
 	Loop           eventloop.Loop
 	Store          *storage.Store
 	RequestTimeout time.Duration
-	// MinOverdueWait is the least wait after which a commit is overdue.
+	// MinOverdueWait is the least wait after which a sync is overdue.
 	MinOverdueWait time.Duration
 }
 
@@ -67,7 +67,7 @@ func (m *Monitor) getOldestWait(now time.Duration) time.Duration {
 	return min(m.config.Store.GetOldestWait(), max(now-m.resumeTime, 0))
 }
 
-// GetLatency returns the time of a commit that meets no backlog.
+// GetLatency returns the time of a sync that meets no backlog.
 func (m *Monitor) GetLatency() time.Duration { return m.config.Store.GetDiskLatency() }
 
 // GetFinishedSyncTime returns the longest recent Sync that has ended.
@@ -78,7 +78,7 @@ func (m *Monitor) GetSyncTime(now time.Duration) time.Duration {
 	return max(m.syncTime.Get(now), m.LimitSample(m.getOldestWait(now)))
 }
 
-// GetVoteTime returns how long a neighbor with a disk like this one may need for a vote: the commit in flight, and its own.
+// GetVoteTime returns how long a neighbor with a disk like this one may need for a vote: the sync in flight, and its own.
 func (m *Monitor) GetVoteTime(now time.Duration) time.Duration {
 	return 2 * min(max(m.GetLatency(), m.getOldestWait(now)), m.config.RequestTimeout)
 }
@@ -88,15 +88,15 @@ func (m *Monitor) GetCreditFactor() int {
 	return int(min(1+m.GetLatency()/creditStep, maxCreditFactor))
 }
 
-// IsOverdue reports whether a commit has waited for much longer than neighborSyncTime, that of the fastest neighbor.
+// IsOverdue reports whether a sync has waited for much longer than neighborSyncTime, that of the fastest neighbor.
 func (m *Monitor) IsOverdue(now, neighborSyncTime time.Duration) bool {
 	return m.getOldestWait(now) >= max(m.config.MinOverdueWait, overdueFactor*neighborSyncTime)
 }
 
-// GetStallTime returns for how long a commit has waited without any finishing. A backlog on a slow disk does not count.
+// GetStallTime returns for how long a sync has waited without any finishing. A backlog on a slow disk does not count.
 func (m *Monitor) GetStallTime() time.Duration {
 	now := m.config.Loop.Now()
-	return min(m.getOldestWait(now), now-m.config.Store.GetLastCommitTime())
+	return min(m.getOldestWait(now), now-m.config.Store.GetLastSyncTime())
 }
 
 // IsStalled reports whether the disk is too slow for any write to wait for it.

@@ -15,5 +15,5 @@ func (v *Voter) HasLaggingVoter() bool {
 	})
 }
 
-// GetDiskLatency returns the time that this node's disk needs for a commit that meets no backlog.
+// GetDiskLatency returns the time that this node's disk needs for a sync that meets no backlog.
 func (v *Voter) GetDiskLatency() time.Duration { return v.node.Disk.GetLatency() }

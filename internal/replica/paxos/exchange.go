@@ -29,14 +29,14 @@ type channel struct {
 	unansweredCount int
 
 	stages channelStages
-	// commitTime is the neighbor's longest recent commit.
-	commitTime time.Duration
+	// syncTime is the neighbor's longest recent sync.
+	syncTime time.Duration
 }
 
 // HandleExchange votes on the proposals of neighbor, and counts its votes.
 func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
 	c := v.findChannel(neighbor)
-	c.commitTime = exchange.CommitTime
+	c.syncTime = exchange.SyncTime
 	v.handleProposals(c, exchange)
 	v.handleOriginDurable(exchange.Durable.LogEpoch, exchange.DurableID)
 	v.handleVotes(c, exchange)
@@ -55,7 +55,7 @@ func (v *Voter) scheduleFlush() {
 	}
 }
 
-// flushBatch ends a batch of events. It starts one group commit for the batch's
+// flushBatch ends a batch of events. It starts one sync for the batch's
 // proposals and votes, and sends each neighbor one Exchange.
 func (v *Voter) flushBatch() {
 	v.isFlushScheduled = false
@@ -135,7 +135,7 @@ func (v *Voter) addOutgoingBytes(c *channel, size int) {
 
 func (v *Voter) sendExchange(c *channel) {
 	outgoing := &c.outgoing
-	outgoing.DurableID, outgoing.Durable, outgoing.CommitTime = v.durableID, v.store.GetDurable(), v.node.Disk.GetSyncTime(v.loop.Now())
+	outgoing.DurableID, outgoing.Durable, outgoing.SyncTime = v.durableID, v.store.GetDurable(), v.node.Disk.GetSyncTime(v.loop.Now())
 	c.link.Send(outgoing)
 	clear(outgoing.Proposals)
 	clear(outgoing.Votes)

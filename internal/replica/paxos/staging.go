@@ -111,7 +111,7 @@ func (s *channelStages) countUnconfirmedBytes() (total int) {
 func (v *Voter) isStageFinished(active *stage) bool {
 	now := v.loop.Now()
 	// Without the straggler, the record is pending until the slower of two disks has it.
-	mayEndEarly := len(active.holders) > 0 && now-active.start >= max(v.node.Disk.GetSyncTime(now), active.holders[0].commitTime)
+	mayEndEarly := len(active.holders) > 0 && now-active.start >= max(v.node.Disk.GetSyncTime(now), active.holders[0].syncTime)
 	return mayEndEarly && now >= active.deadline || !slices.ContainsFunc(active.recipients, func(c *channel) bool {
 		return c.peer.Link == c.link && c.peer.IsReachable() && (!mayEndEarly || !c.peer.IsSuspected())
 	})

@@ -3,14 +3,14 @@ package paxos
 import "time"
 
 // The configured timeouts are minimums, for fast disks and links. They stretch with the time that
-// commits and proposals have recently taken, so that slow hardware does not look like a failure.
+// syncs and proposals have recently taken, so that slow hardware does not look like a failure.
 // See journal/slow-parts.md.
 const (
 	requestTimeoutFactor = 4
 	recoveryDelayFactor  = 2
 )
 
-// getStepTime returns the longest recent time of a commit or a proposal.
+// getStepTime returns the longest recent time of a sync or a proposal.
 func (v *Voter) getStepTime(now time.Duration) time.Duration {
 	return max(v.node.Disk.GetFinishedSyncTime(now), v.proposalTime.Get(now))
 }
@@ -25,17 +25,17 @@ func (v *Voter) getRecoveryDelay(now time.Duration) time.Duration {
 	return max(v.config.RecoveryDelay, recoveryDelayFactor*max(v.node.Disk.GetSyncTime(now), v.proposalTime.Get(now)))
 }
 
-// areDisksSlow reports whether recent commits of this node and of every neighbor took over RecoveryDelay.
+// areDisksSlow reports whether recent syncs of this node and of every neighbor took over RecoveryDelay.
 // A healthy origin is then silent for long enough to be suspected.
 func (v *Voter) areDisksSlow(now time.Duration) bool {
-	return min(v.node.Disk.GetFinishedSyncTime(now), v.GetNeighborCommitTime()) > v.config.RecoveryDelay
+	return min(v.node.Disk.GetFinishedSyncTime(now), v.GetNeighborSyncTime()) > v.config.RecoveryDelay
 }
 
-// GetNeighborCommitTime returns the longest recent commit of the neighbor whose disk is the fastest.
-func (v *Voter) GetNeighborCommitTime() (fastest time.Duration) {
+// GetNeighborSyncTime returns the longest recent sync of the neighbor whose disk is the fastest.
+func (v *Voter) GetNeighborSyncTime() (fastest time.Duration) {
 	for _, c := range v.channels {
-		if c.commitTime > 0 && (fastest == 0 || c.commitTime < fastest) {
-			fastest = c.commitTime
+		if c.syncTime > 0 && (fastest == 0 || c.syncTime < fastest) {
+			fastest = c.syncTime
 		}
 	}
 	return fastest

@@ -96,7 +96,7 @@ func (d *Directory) createFormat() error {
 // HasOlderFormat reports whether an older release could open the directory when [Open] read it.
 func (d *Directory) HasOlderFormat() bool { return d.hasOlderFormat }
 
-// UpgradeFormat makes older releases refuse the directory, and must precede the first commit. It
+// UpgradeFormat makes older releases refuse the directory, and must precede the first sync. It
 // overwrites one copy of the header at a time, so it needs no space and a crash leaves a valid copy.
 func (d *Directory) UpgradeFormat() error {
 	for _, offset := range d.staleFormatCopies {

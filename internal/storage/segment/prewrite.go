@@ -2,31 +2,31 @@ package segment
 
 import "slices"
 
-// A commit to blocks that are only allocated must also make file system metadata durable,
+// A write to blocks that are only allocated must also make file system metadata durable,
 // which about doubles its latency. So while the log has no recycled files, spare files are
 // filled with zeros, in small steps at the log's own rate. journal/commit-path.md has the measurements.
 const (
-	// maxPrewriteStepBytes bounds what a concurrent commit's flush has to carry.
+	// maxPrewriteStepBytes bounds what a concurrent sync has to carry.
 	maxPrewriteStepBytes = 128 << 10
 	// writtenFileCount files of the pool are kept ready for the log.
 	writtenFileCount = 2
-	// Commits of more than maxPrewrittenCommitBytes on average show a disk whose bandwidth is
-	// scarce, and gain less than the zeros cost. The average is over commitAverageCount commits.
-	maxPrewrittenCommitBytes = 64 << 10
-	commitAverageCount       = 64
+	// Frames of more than maxPrewrittenFrameBytes on average show a disk whose bandwidth is
+	// scarce, and gain less than the zeros cost. The average is over frameAverageCount frames.
+	maxPrewrittenFrameBytes = 64 << 10
+	frameAverageCount       = 64
 )
 
 // prewritePacer decides when the next zeros are due.
 type prewritePacer struct {
-	averageCommitBytes, creditBytes int64
+	averageFrameBytes, creditBytes int64
 }
 
 func (s *Space) isWritten(spare *poolFile) bool { return spare.writtenBytes >= s.table.segmentBytes }
 
-// CountCommit earns the zeros that replace commitBytes of the log's written blocks.
-func (s *Space) CountCommit(commitBytes int64) {
+// CountFrame earns the zeros that replace frameBytes of the log's written blocks.
+func (s *Space) CountFrame(frameBytes int64) {
 	p := &s.pacer
-	p.averageCommitBytes += (commitBytes - p.averageCommitBytes) / commitAverageCount
+	p.averageFrameBytes += (frameBytes - p.averageFrameBytes) / frameAverageCount
 	writtenCount := 0
 	for _, spare := range s.pool {
 		if s.isWritten(spare) {
@@ -34,14 +34,14 @@ func (s *Space) CountCommit(commitBytes int64) {
 		}
 	}
 	switch {
-	case writtenCount >= writtenFileCount || p.averageCommitBytes > maxPrewrittenCommitBytes || s.isFull:
+	case writtenCount >= writtenFileCount || p.averageFrameBytes > maxPrewrittenFrameBytes || s.isFull:
 		p.creditBytes = 0
 		return
 	case writtenCount == 0:
 		// The log takes its next file after 1/8 of the active one.
-		p.creditBytes += commitBytes * 8
+		p.creditBytes += frameBytes * 8
 	default:
-		p.creditBytes += commitBytes * 5 / 4
+		p.creditBytes += frameBytes * 5 / 4
 	}
 	stepBytes := s.getPrewriteStepBytes()
 	if p.creditBytes = min(p.creditBytes, 2*stepBytes); p.creditBytes >= stepBytes {

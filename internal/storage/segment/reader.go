@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxReadsInFlight leaves most of the loop's workers free for commits.
+	// maxReadsInFlight leaves most of the loop's workers free for syncs.
 	maxReadsInFlight = 32
 	// MaxReadsPerCall leaves room for other callers beside one large batch.
 	MaxReadsPerCall = 8

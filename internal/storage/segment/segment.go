@@ -18,7 +18,7 @@ const (
 )
 
 // ID is twice a log segment's number, or twice a data segment's number plus one.
-// A log segment holds commits; a data segment holds only moved values.
+// A log segment holds frames; a data segment holds only moved values.
 type ID uint32
 
 // The first ID of each kind.
@@ -86,6 +86,6 @@ type Segment struct {
 
 	// useCount counts the reads and writes that keep the file from being recycled.
 	useCount int
-	// releaseSequence is a commit at or after the last one that superseded a value here.
+	// releaseSequence is a frame at or after the last one that superseded a value here.
 	releaseSequence uint64
 }

@@ -35,7 +35,7 @@ func NewTable(segmentBytes, blockBytes int64, onGarbage func()) *Table {
 // GetSegmentBytes returns the size of a new segment.
 func (t *Table) GetSegmentBytes() int64 { return t.segmentBytes }
 
-// GetStepBytes returns the size of one paced background read or write. A commit waits behind at most one of them.
+// GetStepBytes returns the size of one paced background read or write. A sync waits behind at most one of them.
 func (t *Table) GetStepBytes() int64 { return t.stepBytes }
 
 // GetLiveBytes returns the size of all held values.
@@ -69,7 +69,7 @@ func (t *Table) RetainValues(id ID, length int64) {
 	t.liveBytes += length
 }
 
-// ReleaseValue counts length bytes of the segment with id as garbage, once the commit with sequence is durable.
+// ReleaseValue counts length bytes of the segment with id as garbage, once the frame with sequence is durable.
 func (t *Table) ReleaseValue(id ID, length int64, sequence uint64) {
 	holder := t.FindSegment(id)
 	holder.LiveBytes -= length
@@ -94,7 +94,7 @@ func (t *Table) EndUse(used *Segment) {
 }
 
 // RemoveEmpty passes to recycle the segments that isReclaimable accepts, that have no live
-// value and no user, and that the commits up to durableSequence emptied.
+// value and no user, and that the frames up to durableSequence emptied.
 func (t *Table) RemoveEmpty(durableSequence uint64, isReclaimable func(*Segment) bool, recycle func(*Segment)) {
 	t.releasedBytes = 0
 	t.list = slices.DeleteFunc(t.list, func(candidate *Segment) bool {

@@ -13,7 +13,7 @@ const (
 	// bytes. Emptier segments cost fewer moved bytes (journal/secondary-paths.md).
 	spareGarbagePercent = 65
 	// A segment whose live share is below 1/sparseDivisor is cleaned at any time:
-	// moving its values is cheap, and commits to a recycled file are faster than to a new one.
+	// moving its values is cheap, and syncs to a recycled file are faster than to a new one.
 	sparseDivisor = 8
 	// A batch has at most 1/batchDivisor of the segments, and shares one scan of the index.
 	batchDivisor     = 32

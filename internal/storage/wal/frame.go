@@ -12,8 +12,8 @@ import (
 type FrameKind byte
 
 const (
-	// FrameCommit is one group commit in a log segment.
-	FrameCommit FrameKind = iota + 1
+	// FrameLog holds the operations of one sync in a log segment.
+	FrameLog FrameKind = iota + 1
 	// FrameFooter repeats the operations of a log segment without the values.
 	FrameFooter
 	// FrameCheckpoint is one part of a checkpoint.
@@ -40,7 +40,7 @@ type FrameHeader struct {
 	FileID   uint32
 	Offset   int64
 	Sequence uint64
-	// UndurableCount is the number of preceding commits that were still in flight.
+	// UndurableCount is the number of preceding frames that were still in flight.
 	UndurableCount             uint8
 	valueBytes, operationBytes int64
 	bodyChecksum               uint64
@@ -143,7 +143,7 @@ type Root struct {
 	FileID uint32
 	// Offset is the start of a footer or the end of a checkpoint.
 	Offset int64
-	// FirstSequence and NextSequence are the commits of a segment, or those that
+	// FirstSequence and NextSequence are the frames of a segment, or those that
 	// must be replayed to make a checkpoint consistent. NextSequence is exclusive.
 	FirstSequence, NextSequence uint64
 	// The remaining fields are those of a checkpoint.

@@ -3,17 +3,17 @@ package wal
 import "time"
 
 const (
-	// maxSmallBacklogBytes is the data in flight up to which a commit measures the latency of the disk, not its bandwidth.
+	// maxSmallBacklogBytes is the data in flight up to which a sync measures the latency of the disk, not its bandwidth.
 	maxSmallBacklogBytes = 256 << 10
-	// No lack of bandwidth explains flushBoundLatency for a small commit. Under load such a disk gets only large ones, which therefore count.
+	// No lack of bandwidth explains flushBoundLatency for a small sync. Under load such a disk gets only large ones, which therefore count.
 	flushBoundLatency = 250 * time.Millisecond
-	slowCommitTime    = 20 * time.Millisecond
+	slowSyncTime      = 20 * time.Millisecond
 )
 
-// GetDiskLatency returns the time that the disk needs for a commit that meets no backlog, or zero before the first.
+// GetDiskLatency returns the time that the disk needs for a sync that meets no backlog, or zero before the first.
 func (w *Writer) GetDiskLatency() time.Duration { return w.diskLatency }
 
-// GetOldestWait returns for how long the oldest commit that is not durable has been due, or zero.
+// GetOldestWait returns for how long the oldest sync that is not durable has been due, or zero.
 func (w *Writer) GetOldestWait() time.Duration {
 	if len(w.queue) == 0 {
 		return 0
@@ -21,11 +21,11 @@ func (w *Writer) GetOldestWait() time.Duration {
 	return w.executor.Loop.Now() - w.queue[0].dueTime
 }
 
-// GetLastCommitTime returns when the last commit became durable.
-func (w *Writer) GetLastCommitTime() time.Duration { return w.lastCommitTime }
+// GetLastSyncTime returns when the last sync became durable.
+func (w *Writer) GetLastSyncTime() time.Duration { return w.lastSyncTime }
 
 // isDiskSlow reports whether small frames would limit what the log stores.
-func (w *Writer) isDiskSlow() bool { return max(w.diskLatency, w.GetOldestWait()) > slowCommitTime }
+func (w *Writer) isDiskSlow() bool { return max(w.diskLatency, w.GetOldestWait()) > slowSyncTime }
 
 // markDue notes that the open frame should be written.
 func (w *Writer) markDue() {
@@ -34,11 +34,11 @@ func (w *Writer) markDue() {
 	}
 }
 
-func (w *Writer) recordLatency(commit *frame) {
-	latency := w.executor.Loop.Now() - commit.startTime
-	w.counters.CommitLatency.Add(latency)
-	// Any other commit gives only an upper bound.
-	if commit.backlogBytes <= maxSmallBacklogBytes || w.diskLatency > flushBoundLatency || latency < w.diskLatency {
+func (w *Writer) recordLatency(logFrame *frame) {
+	latency := w.executor.Loop.Now() - logFrame.startTime
+	w.counters.SyncLatency.Add(latency)
+	// Any other sync gives only an upper bound.
+	if logFrame.backlogBytes <= maxSmallBacklogBytes || w.diskLatency > flushBoundLatency || latency < w.diskLatency {
 		w.diskLatency = latency
 	}
 }

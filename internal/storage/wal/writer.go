@@ -1,4 +1,4 @@
-// Package wal is the change log: the encoding of operations and frames, group commit,
+// Package wal is the change log: the encoding of operations and frames, syncs,
 // and the list of retained entries.
 package wal
 
@@ -27,8 +27,8 @@ type Config struct {
 	Segments *segment.Table
 	Space    *segment.Space
 	History  *History
-	// MaxConcurrentCommits bounds the requested commits in flight.
-	MaxConcurrentCommits int
+	// MaxConcurrentSyncs bounds the requested syncs in flight.
+	MaxConcurrentSyncs int
 	// ImageBytes is the unit in which the end of the log stays in memory, in whole blocks.
 	ImageBytes int64
 	// FlushDelay bounds the time before an operation with no Sync is written.
@@ -37,10 +37,10 @@ type Config struct {
 	OnDurable, OnRotate func()
 }
 
-// Counters describes the group commits.
+// Counters describes the syncs.
 type Counters struct {
-	CommitCount   int64
-	CommitLatency latency.Histogram
+	SyncCount   int64
+	SyncLatency latency.Histogram
 }
 
 // Resumption is the point at which a recovered log continues.
@@ -61,8 +61,8 @@ type Writer struct {
 	directory *datadir.Directory
 	counters  Counters
 	tail      logTail
-	// These are the results of GetDiskLatency and GetLastCommitTime.
-	diskLatency, lastCommitTime time.Duration
+	// These are the results of GetDiskLatency and GetLastSyncTime.
+	diskLatency, lastSyncTime time.Duration
 
 	// requestedThrough is the last log segment that has a file or is waiting for one.
 	requestedThrough segment.ID
@@ -84,8 +84,8 @@ type Writer struct {
 	durableEntry                  uint64
 	waiters                       []durabilityWaiter
 
-	isCommitRequested, isFlushDeferred, isTimerSet bool
-	flushCallback, flushTimerCallback              func()
+	isSyncRequested, isFlushDeferred, isTimerSet bool
+	flushCallback, flushTimerCallback            func()
 }
 
 // NewWriter returns a writer that accepts operations after [Writer.Resume].
@@ -95,7 +95,7 @@ func NewWriter(config Config) *Writer {
 	return w
 }
 
-// Resume sets the position of the next commit.
+// Resume sets the position of the next frame.
 func (w *Writer) Resume(point Resumption) {
 	w.lastSequence, w.durableSequence = point.NextSequence-1, point.NextSequence-1
 	w.activateSegment(point.Segment)
@@ -107,13 +107,13 @@ func (w *Writer) Resume(point Resumption) {
 // GetActive returns the segment of the next operation.
 func (w *Writer) GetActive() *segment.Segment { return w.active }
 
-// GetFirstSequence returns the first commit of the active segment.
+// GetFirstSequence returns the first frame of the active segment.
 func (w *Writer) GetFirstSequence() uint64 { return w.firstSequence }
 
-// GetLastSequence returns the commit that holds the last operation.
+// GetLastSequence returns the frame that holds the last operation.
 func (w *Writer) GetLastSequence() uint64 { return w.lastSequence }
 
-// GetDurableSequence returns the last durable commit.
+// GetDurableSequence returns the last durable frame.
 func (w *Writer) GetDurableSequence() uint64 { return w.durableSequence }
 
 // GetDurableEntry returns the number of the last durable entry.
@@ -191,7 +191,7 @@ func (w *Writer) openFrame(minBytes int64) {
 		w.open = w.newFrame()
 	}
 	w.lastSequence++
-	w.open.header = FrameHeader{Kind: FrameCommit, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
+	w.open.header = FrameHeader{Kind: FrameLog, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
 	w.open.segment, w.open.operationStart, w.open.startTime = w.active, len(w.operations), w.executor.Loop.Now()
 	w.open.phase, w.open.isSealed, w.open.isWritten, w.open.image = frameOpen, false, false, w.tail.getLast()
 	w.open.image.lastSequence, w.open.dueTime = w.lastSequence, 0
@@ -206,7 +206,7 @@ func (w *Writer) closeFrame() {
 	}
 	w.markDue()
 	closed.operations, closed.lastEntry = w.operations[closed.operationStart:], w.config.History.head
-	closed.phase, w.open, w.isCommitRequested = frameQueued, nil, false
+	closed.phase, w.open, w.isSyncRequested = frameQueued, nil, false
 	w.queue = append(w.queue, closed)
 	w.queuedBytes += closed.getBodyBytes()
 	closed.buffer = closed.image.buffer[w.offset-closed.image.start.GetOffset():][:GetFrameBytes(w.directory, closed.getBodyBytes())]

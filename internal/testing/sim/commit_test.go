@@ -76,7 +76,7 @@ func TestCommitTakesOneRequestAndOneSyncOnEachVoter(t *testing.T) {
 		s.advanceTime(500 * millisecond)
 		countSyncs := func() (counts []int64) {
 			for _, m := range s.machines {
-				counts = append(counts, m.node.GetStore().GetStats().CommitCount)
+				counts = append(counts, m.node.GetStore().GetStats().SyncCount)
 			}
 			return counts
 		}

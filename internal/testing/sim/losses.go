@@ -192,7 +192,7 @@ func (f *injector) corruptDisk(target *machine) {
 }
 
 // corruptValue damages a value of a running node, which learns of it only when it
-// reads the value or restarts. Every voter has saved the value, and has committed since.
+// reads the value or restarts. Every voter has saved the value, and has synced since.
 func (f *injector) corruptValue(target *machine) {
 	key := pickElement(f.random, f.settings.keys...)
 	store := target.node.GetStore()

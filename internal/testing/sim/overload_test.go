@@ -24,7 +24,7 @@ func TestOverloadOnFiniteHardwareEndsWithItsCause(t *testing.T) {
 	}
 }
 
-func TestDisksThatBecomeSlowDelayWritesOnlyByTheirCommits(t *testing.T) {
+func TestDisksThatBecomeSlowDelayWritesOnlyByTheirSyncs(t *testing.T) {
 	t.Parallel()
 	const syncTime = 400 * millisecond
 	runSlowDiskScenario(t, 3, func(c *cluster) {

@@ -133,12 +133,12 @@ func (s *settings) useProductionTimeouts() {
 func (s *settings) drawNodeTuning(random *rand.Rand) {
 	segmentBytes := pickElement[int64](random, 4<<10, 16<<10, 16<<10, 32<<10)
 	s.node.Storage = storage.Config{
-		SegmentBytes:         segmentBytes,
-		LogRetentionBytes:    segmentBytes * pickElement[int64](random, 1, 1, 2, 16),
-		CacheBytes:           pickElement[int64](random, 1, 1<<10, 16<<10),
-		MaxRetainedEntries:   pickElement(random, 4, 16, 64, 256),
-		MaxConcurrentCommits: pickElement(random, 0, 1, 3),
-		RetryDelay:           20 * millisecond, ScrubInterval: pickElement(random, 500*millisecond, time.Hour),
+		SegmentBytes:       segmentBytes,
+		LogRetentionBytes:  segmentBytes * pickElement[int64](random, 1, 1, 2, 16),
+		CacheBytes:         pickElement[int64](random, 1, 1<<10, 16<<10),
+		MaxRetainedEntries: pickElement(random, 4, 16, 64, 256),
+		MaxConcurrentSyncs: pickElement(random, 0, 1, 3),
+		RetryDelay:         20 * millisecond, ScrubInterval: pickElement(random, 500*millisecond, time.Hour),
 	}
 	pullInterval := pickElement(random, 10*millisecond, 20*millisecond, 20*millisecond)
 	s.node.Replica = replica.Config{

@@ -39,8 +39,8 @@ func TestIncompleteFileRequestIsRepeatedByAWorker(t *testing.T) {
 	h.recoverStore()
 }
 
-// countPrewrittenShare returns the zeros written to spare files, as a share of the bytes of commitCount commits of new keys.
-func countPrewrittenShare(t *testing.T, commitCount, valueBytes int) float64 {
+// countPrewrittenShare returns the zeros written to spare files, as a share of the bytes of syncCount syncs of new keys.
+func countPrewrittenShare(t *testing.T, syncCount, valueBytes int) float64 {
 	h := startHarness(t, 1, Config{SegmentBytes: 512 << 10, CacheBytes: 1})
 	stepCount := 0
 	h.disk.SetFault(func(operation vfs.Operation, path string) error {
@@ -51,15 +51,15 @@ func countPrewrittenShare(t *testing.T, commitCount, valueBytes int) float64 {
 	})
 	h.world.RunFor(time.Second)
 	require.Zero(t, stepCount, "idle store")
-	for number := range commitCount {
+	for number := range syncCount {
 		h.overwriteValue(fmt.Sprint("key/", number), valueBytes)
 		h.waitUntilDurable()
 	}
 	h.checkValues()
-	return float64(int64(stepCount)*h.store.segments.GetStepBytes()) / float64(commitCount*valueBytes)
+	return float64(int64(stepCount)*h.store.segments.GetStepBytes()) / float64(syncCount*valueBytes)
 }
 
-func TestGrowingLogIsPrewrittenOnlyForSmallCommits(t *testing.T) {
+func TestGrowingLogIsPrewrittenOnlyForSmallSyncs(t *testing.T) {
 	require.InDelta(t, 1.1, countPrewrittenShare(t, 2000, 4000), 0.15)
 	require.Less(t, countPrewrittenShare(t, 200, 160_000), 0.2)
 }

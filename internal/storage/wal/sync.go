@@ -25,7 +25,7 @@ const (
 	frameWritten
 )
 
-// frame is one group commit, from its first operation until it is durable.
+// frame holds the operations of one sync, from its first operation until it is durable.
 type frame struct {
 	phase   framePhase
 	header  FrameHeader
@@ -59,10 +59,10 @@ type durabilityWaiter struct {
 }
 
 // Sync runs done on the loop, in call order and never inside Sync, once all
-// earlier mutations are durable. The commit starts at the end of the loop's batch.
+// earlier mutations are durable. The sync starts at the end of the loop's batch.
 func (w *Writer) Sync(done func()) {
 	if w.open != nil {
-		w.isCommitRequested = true
+		w.isSyncRequested = true
 		w.markDue()
 		w.deferFlush()
 	}
@@ -71,7 +71,7 @@ func (w *Writer) Sync(done func()) {
 	}
 }
 
-// RunWhenDurable is Sync without the request for an early commit.
+// RunWhenDurable is Sync without the request for an early sync.
 func (w *Writer) RunWhenDurable(callback func()) {
 	if w.executor.IsStopped() {
 		return
@@ -84,14 +84,14 @@ func (w *Writer) RunWhenDurable(callback func()) {
 
 func (w *Writer) newFrame() *frame {
 	created := &frame{}
-	write := func() error { return w.writeCommit(created) }
+	write := func() error { return w.writeLogFrame(created) }
 	// The result is passed in the frame, under the gate, so that Close may read it too.
 	created.work = func() { _ = w.directory.RunUnlessStopped(write) }
-	created.done = func() { w.handleCommitDone(created) }
+	created.done = func() { w.handleSyncDone(created) }
 	created.request = w.executor.NewRequest(func(_ []byte, err error) {
 		if !errors.Is(err, eventloop.ErrIncomplete) {
 			created.err, created.isWritten = err, err == nil
-			w.handleCommitDone(created)
+			w.handleSyncDone(created)
 		} else if !w.executor.IsStopped() {
 			w.executor.Loop.RunBlocking(created.work, created.done)
 		}
@@ -102,27 +102,27 @@ func (w *Writer) newFrame() *frame {
 // maxLoopFrameBytes is below a full frame. Those come from copies, whose checksums a worker takes off the loop.
 const maxLoopFrameBytes = targetFrameBytes / 4 * 3
 
-// startCommit starts the write of a frame that has a file.
-func (w *Writer) startCommit(commit *frame) {
-	if len(commit.buffer) > maxLoopFrameBytes || !commit.request.StartWrite(commit.segment.File, commit.header.Offset, w.sealCommit(commit)) {
-		w.executor.Loop.RunBlocking(commit.work, commit.done)
+// startSync starts the write of a frame that has a file.
+func (w *Writer) startSync(logFrame *frame) {
+	if len(logFrame.buffer) > maxLoopFrameBytes || !logFrame.request.StartWrite(logFrame.segment.File, logFrame.header.Offset, w.getSealedBytes(logFrame)) {
+		w.executor.Loop.RunBlocking(logFrame.work, logFrame.done)
 	}
-	w.config.Space.CountCommit(int64(len(commit.buffer)))
+	w.config.Space.CountFrame(int64(len(logFrame.buffer)))
 }
 
-// sealCommit returns the complete bytes of commit.
-func (w *Writer) sealCommit(commit *frame) []byte {
-	if !commit.isSealed {
-		commit.isSealed = true
-		sealFrame(w.directory, commit.buffer, &commit.header, commit.operations)
+// getSealedBytes returns the complete bytes of logFrame.
+func (w *Writer) getSealedBytes(logFrame *frame) []byte {
+	if !logFrame.isSealed {
+		logFrame.isSealed = true
+		sealFrame(w.directory, logFrame.buffer, &logFrame.header, logFrame.operations)
 	}
-	return commit.buffer
+	return logFrame.buffer
 }
 
-func (w *Writer) writeCommit(commit *frame) error {
-	commit.err = commit.segment.File.WriteDurableAt(w.sealCommit(commit), commit.header.Offset)
-	commit.isWritten = commit.err == nil
-	return commit.err
+func (w *Writer) writeLogFrame(logFrame *frame) error {
+	logFrame.err = logFrame.segment.File.WriteDurableAt(w.getSealedBytes(logFrame), logFrame.header.Offset)
+	logFrame.isWritten = logFrame.err == nil
+	return logFrame.err
 }
 
 func (w *Writer) setFlushTimer(delay time.Duration) {
@@ -157,7 +157,7 @@ func (w *Writer) flush() {
 	if w.executor.IsStopped() {
 		return
 	}
-	if w.isCommitRequested && len(w.queue) < w.config.MaxConcurrentCommits {
+	if w.isSyncRequested && len(w.queue) < w.config.MaxConcurrentSyncs {
 		w.closeFrame()
 	}
 	w.isFlushDeferred = false
@@ -167,7 +167,7 @@ func (w *Writer) flush() {
 		invariant.Check(next.phase == frameQueued, "a frame was started twice")
 		next.phase, next.backlogBytes = frameWriting, w.queuedBytes
 		w.startedCount++
-		w.startCommit(next)
+		w.startSync(next)
 	}
 }
 
@@ -179,20 +179,20 @@ func (w *Writer) runWaiters() {
 	w.waiters = slices.Delete(w.waiters, 0, count)
 }
 
-func (w *Writer) handleCommitDone(commit *frame) {
+func (w *Writer) handleSyncDone(logFrame *frame) {
 	switch {
 	case w.executor.IsStopped():
-	case commit.err == nil:
-		commit.phase = frameWritten
-		w.recordLatency(commit)
+	case logFrame.err == nil:
+		logFrame.phase = frameWritten
+		w.recordLatency(logFrame)
 		w.retireFrames()
 		w.deferFlush()
 		w.runWaiters()
-	case vfs.IsNoSpace(commit.err):
-		w.config.Space.HandleNoSpace(commit.err)
-		w.executor.RunAfter(w.executor.RetryDelay, func() { w.executor.Loop.RunBlocking(commit.work, commit.done) })
+	case vfs.IsNoSpace(logFrame.err):
+		w.config.Space.HandleNoSpace(logFrame.err)
+		w.executor.RunAfter(w.executor.RetryDelay, func() { w.executor.Loop.RunBlocking(logFrame.work, logFrame.done) })
 	default:
-		w.executor.Fail("write to "+commit.segment.ID.GetName(), commit.err)
+		w.executor.Fail("write to "+logFrame.segment.ID.GetName(), logFrame.err)
 	}
 }
 
@@ -200,15 +200,15 @@ func (w *Writer) handleCommitDone(commit *frame) {
 func (w *Writer) retireFrames() {
 	count := 0
 	for ; count < len(w.queue) && w.queue[count].phase == frameWritten; count++ {
-		commit := w.queue[count]
-		invariant.Check(commit.header.Sequence == w.durableSequence+1, "commits became durable out of order")
-		w.durableSequence, w.durableEntry = commit.header.Sequence, commit.lastEntry
-		w.queuedBytes -= commit.getBodyBytes()
-		w.counters.CommitCount++
-		w.lastCommitTime = w.executor.Loop.Now()
-		commit.image, commit.buffer, commit.operations = nil, nil, nil
+		logFrame := w.queue[count]
+		invariant.Check(logFrame.header.Sequence == w.durableSequence+1, "frames became durable out of order")
+		w.durableSequence, w.durableEntry = logFrame.header.Sequence, logFrame.lastEntry
+		w.queuedBytes -= logFrame.getBodyBytes()
+		w.counters.SyncCount++
+		w.lastSyncTime = w.executor.Loop.Now()
+		logFrame.image, logFrame.buffer, logFrame.operations = nil, nil, nil
 		if len(w.spareFrames) <= MaxFramesInFlight {
-			w.spareFrames = append(w.spareFrames, commit)
+			w.spareFrames = append(w.spareFrames, logFrame)
 		}
 	}
 	w.queue, w.startedCount = slices.Delete(w.queue, 0, count), max(0, w.startedCount-count)
@@ -218,26 +218,26 @@ func (w *Writer) retireFrames() {
 // WriteQueuedFrames makes all mutations durable before it returns. No work may be running.
 func (w *Writer) WriteQueuedFrames() error {
 	w.closeFrame()
-	for _, commit := range w.queue {
-		if !commit.isWritten {
-			if commit.err != nil && !vfs.IsNoSpace(commit.err) {
-				return commit.err
+	for _, logFrame := range w.queue {
+		if !logFrame.isWritten {
+			if logFrame.err != nil && !vfs.IsNoSpace(logFrame.err) {
+				return logFrame.err
 			}
-			if err := w.config.Space.AttachFileNow(commit.segment); err != nil {
+			if err := w.config.Space.AttachFileNow(logFrame.segment); err != nil {
 				return err
 			}
-			if err := w.writeCommit(commit); err != nil {
+			if err := w.writeLogFrame(logFrame); err != nil {
 				return err
 			}
 		}
-		commit.phase = frameWritten
+		logFrame.phase = frameWritten
 	}
 	w.retireFrames()
 	return nil
 }
 
-// Close ends the log with an empty commit, after which corruption of the last
-// real commit cannot pass for a torn write.
+// Close ends the log with an empty frame, after which corruption of the last
+// real frame cannot pass for a torn write.
 func (w *Writer) Close() error {
 	if err := w.WriteQueuedFrames(); err != nil {
 		return err
