@@ -53,7 +53,7 @@ func NewCoordinator(config Config) *Coordinator {
 	config.Retention = max(config.Retention, 6*config.RequestTimeout)
 	c := &Coordinator{config: config}
 	for _, member := range config.Ring.Nodes {
-		c.links = append(c.links, &link{coordinator: c, node: member})
+		c.links = append(c.links, newLink(c, member))
 	}
 	return c
 }
@@ -161,7 +161,7 @@ func (c *Coordinator) DiscardCut(done func()) {
 func (c *Coordinator) Close() {
 	c.isClosed = true
 	for _, closed := range c.links {
-		closed.disconnect(errors.New("the coordinator was closed"))
+		closed.Disconnect(errors.New("the coordinator was closed"))
 	}
 }
 

@@ -4,79 +4,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-const maxIdleLinksPerAddress = 4
+const maxIdleCallersPerAddress = 4
 
 // ErrRefused reports that a node refused the connection or the request, for
 // example because of the credential. A retry does not help.
 var ErrRefused = errors.New("refused")
 
-// link is a connection that carries one request at a time. It belongs to the loop.
-type link struct {
-	client     *Client
-	address    string
-	connection eventloop.Connection
-	// isReply and results are set while a request is outstanding.
-	isReply func(wire.Message) bool
-	results chan<- callResult
+func convertRefusal(refusal *wire.Refusal) error {
+	if refusal.Cause == wire.RefusalOther {
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
+	}
+	// A retry resolves the address again.
+	return errors.New(refusal.Reason)
 }
 
-type callResult struct {
-	reply wire.Message
-	err   error
-}
-
-// HandleMessage implements eventloop.Handler.
-func (l *link) HandleMessage(_ eventloop.Connection, message wire.Message) {
-	if refusal, isRefusal := message.(*wire.Refusal); isRefusal {
-		if refusal.Cause == wire.RefusalOther {
-			l.close(fmt.Errorf("%w: %s", ErrRefused, refusal.Reason))
-		} else {
-			// A retry resolves the address again.
-			l.close(errors.New(refusal.Reason))
-		}
-		return
-	}
-	if l.results == nil || !l.isReply(message) {
-		return
-	}
-	l.results <- callResult{reply: message}
-	l.results = nil
-	// After a Hello the node pushes ring updates, which a later Hello would take for its reply.
-	_, isSubscribed := message.(*wire.RingUpdate)
-	if idle := l.client.idleLinks[l.address]; !isSubscribed && len(idle) < maxIdleLinksPerAddress {
-		l.client.idleLinks[l.address] = append(idle, l)
-		return
-	}
-	l.connection.Close()
-}
-
-// HandleClose implements eventloop.Handler.
-func (l *link) HandleClose(_ eventloop.Connection, cause error) { l.close(cause) }
-
-func (l *link) close(cause error) {
-	l.connection.Close()
-	l.client.idleLinks[l.address] = slices.DeleteFunc(l.client.idleLinks[l.address], func(other *link) bool { return other == l })
-	if l.results != nil {
-		l.results <- callResult{err: cause}
-		l.results = nil
-	}
-}
-
-// takeLink returns an idle or a new link to address. It runs on the loop.
-func (c *Client) takeLink(address string) *link {
-	if idle := c.idleLinks[address]; len(idle) > 0 {
-		c.idleLinks[address] = idle[:len(idle)-1]
+// takeCaller returns an idle or a new caller. Each has one call at a time, since replies have no ID. It runs on the loop.
+func (c *Client) takeCaller(address string) *eventloop.Caller {
+	if idle := c.idleCallers[address]; len(idle) > 0 {
+		c.idleCallers[address] = idle[:len(idle)-1]
 		return idle[len(idle)-1]
 	}
-	created := &link{client: c, address: address}
-	created.connection = c.network.Dial(address, created)
-	return created
+	return &eventloop.Caller{Loop: c.loop, Dial: c.network.Dial, Address: address, ConvertRefusal: convertRefusal}
+}
+
+// releaseCaller keeps the connection of a call that got reply, which is nil after a failure. It runs on the loop.
+func (c *Client) releaseCaller(caller *eventloop.Caller, reply wire.Message) {
+	// After a Hello the node pushes ring updates, which a later Hello would take for its reply.
+	if idle := c.idleCallers[caller.Address]; reply != nil && !eventloop.IsType[*wire.RingUpdate](reply) && len(idle) < maxIdleCallersPerAddress {
+		c.idleCallers[caller.Address] = append(idle, caller)
+	} else {
+		caller.Disconnect(nil)
+	}
 }
 
 // newIdentityCheck returns the Hello that keeps request from reaching another node than the
@@ -103,36 +66,40 @@ func (c *Client) newIdentityCheck(address string, request wire.Message) *wire.He
 
 // callNode sends request to the node at address and returns its first message of type Reply.
 func callNode[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
-	results := make(chan callResult, 1)
-	var used *link
+	var (
+		reply Reply
+		// caller is nil once the call has ended. It belongs to the loop.
+		caller *eventloop.Caller
+	)
+	result := make(chan error, 1)
 	client.loop.Post(func() {
-		used = client.takeLink(address)
-		used.results = results
-		used.isReply = func(message wire.Message) bool {
-			_, isReply := message.(Reply)
-			return isReply
-		}
+		requests := []wire.Message{request}
 		if check := client.newIdentityCheck(address, request); check != nil {
-			used.connection.Send(check)
+			requests = []wire.Message{check, request}
 		}
-		used.connection.Send(request)
+		caller = client.takeCaller(address)
+		caller.StartCall(0, eventloop.IsType[Reply], func(message wire.Message, err error) {
+			client.releaseCaller(caller, message)
+			caller = nil
+			reply, _ = message.(Reply)
+			result <- err
+		}, requests...)
 	})
-	var result callResult
+	var err error
 	select {
-	case result = <-results:
+	case err = <-result:
 	case <-ctx.Done():
-		result.err = fmt.Errorf("no reply: %w", ctx.Err())
+		err = fmt.Errorf("no reply: %w", ctx.Err())
 		client.loop.Post(func() {
-			if used.results == results {
-				used.close(ctx.Err())
+			if caller != nil {
+				caller.Disconnect(ctx.Err())
 			}
 		})
 	}
-	if result.err != nil {
+	if err != nil {
 		var none Reply
-		return none, fmt.Errorf("node %s: %w", address, result.err)
+		return none, fmt.Errorf("node %s: %w", address, err)
 	}
-	reply, _ := result.reply.(Reply)
 	return reply, nil
 }
 

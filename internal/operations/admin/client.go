@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/transport"
@@ -39,8 +40,8 @@ type Client struct {
 	preferredIndex atomic.Int64
 	loop           *transport.Loop
 	network        *transport.Network
-	// idleLinks belongs to the loop.
-	idleLinks map[string][]*link
+	// idleCallers belongs to the loop.
+	idleCallers map[string][]*eventloop.Caller
 }
 
 // NewClient returns a client of the cluster with nodes at addresses, which is not
@@ -52,7 +53,7 @@ func NewClient(addresses []string, credentials *security.Credentials) *Client {
 		credentials: credentials,
 		loop:        loop,
 		network:     transport.NewNetwork(loop, transport.Config{ClientTLS: credentials.GetClientTLS()}),
-		idleLinks:   map[string][]*link{},
+		idleCallers: map[string][]*eventloop.Caller{},
 	}
 }
 
