@@ -2,10 +2,8 @@ package ringkv_test
 
 import (
 	"bytes"
-	"io"
 	"log/slog"
-	"net"
-	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -38,52 +37,16 @@ func TestClusterIDPinsTheCluster(t *testing.T) {
 	require.Equal(t, clusterID, status.ClusterID)
 }
 
-// forwardConnections makes address lead to target, as a stale name does.
-func forwardConnections(t *testing.T, address, target string) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	copyAndClose := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source)
-		_ = destination.Close()
-	}
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			if dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", target); err == nil {
-				go copyAndClose(accepted, dialed)
-				go copyAndClose(dialed, accepted)
-			}
-		}
-	}()
-}
-
-type lockedBuffer struct {
-	mutex  sync.Mutex
-	buffer bytes.Buffer
-}
-
-func (b *lockedBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.Write(data)
-}
-
-func (b *lockedBuffer) contains(text string) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return bytes.Contains(b.buffer.Bytes(), []byte(text))
-}
-
 func TestRefusalReachesErrorsAndLog(t *testing.T) {
 	own, other := ringkvtest.Start(t, ringkvtest.Config{}), ringkvtest.Start(t, ringkvtest.Config{})
-	var log lockedBuffer
+	var log testutil.LockedBuffer
 	config := ringkv.Config{Addresses: own.GetAddresses(), Timeout: time.Second, Logger: slog.New(slog.NewTextHandler(&log, nil))}
 	client, writer := startWriter(t, config, "zone")
 	for index, address := range own.GetAddresses() {
 		require.NoError(t, own.StopNode(index))
-		forwardConnections(t, address, other.GetAddresses()[index])
+		testutil.ForwardConnections(t, address, other.GetAddresses()[index])
 	}
-	require.Eventually(t, func() bool { return log.contains("belongs to cluster") }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return strings.Contains(log.String(), "belongs to cluster") }, time.Minute, time.Millisecond)
 
 	_, putErr := writer.Put(t.Context(), "key", nil)
 	_, getErr := client.Get(t.Context(), "key")

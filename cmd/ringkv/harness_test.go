@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/localcluster"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,29 +50,12 @@ func allocateAddresses(count int) []string {
 	return addresses
 }
 
-type lockedBuffer struct {
-	mutex  sync.Mutex
-	buffer bytes.Buffer
-}
-
-func (b *lockedBuffer) Write(data []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.Write(data)
-}
-
-func (b *lockedBuffer) String() string {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.buffer.String()
-}
-
 // process is one run of the ringkv command. It is killed at the end of the test.
 type process struct {
 	*localcluster.Process
 	t              *testing.T
 	arguments      []string
-	stdout, stderr lockedBuffer
+	stdout, stderr testutil.LockedBuffer
 }
 
 func startProcess(t *testing.T, environment []string, arguments ...string) *process {

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +18,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/testutil"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -192,30 +191,11 @@ func TestRefusalOfAnotherClusterReachesTheLog(t *testing.T) {
 	})
 	stopNodes(t, original)
 	for index, address := range original.GetAddresses() {
-		forwardConnections(t, address, replacement.GetAddresses()[index])
+		testutil.ForwardConnections(t, address, replacement.GetAddresses()[index])
 	}
 	require.Eventually(t, func() bool { return errors.Is(running.checkReady(), ringkv.ErrWrongCluster) }, testTimeout, pollInterval)
 	log, err := os.ReadFile(logPath)
 	require.NoError(t, err)
 	require.Contains(t, string(log), "belongs to cluster")
 	require.ErrorContains(t, connectRedis(t, redis.Options{Addr: running.address}).Get(t.Context(), "key").Err(), "belongs to cluster")
-}
-
-// forwardConnections serves address as a proxy of target, until the test ends.
-func forwardConnections(t *testing.T, address, target string) {
-	listener, err := net.Listen("tcp", address)
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	copyBytes := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source)
-		_ = destination.Close()
-	}
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			if dialed, err := net.Dial("tcp", target); err == nil {
-				go copyBytes(accepted, dialed)
-				go copyBytes(dialed, accepted)
-			}
-		}
-	}()
 }
