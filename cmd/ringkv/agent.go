@@ -61,13 +61,25 @@ func newAgentCommand() *cobra.Command {
 // getDefaultStateDirectory follows the XDG Base Directory Specification. Without a home
 // directory, as in the container image, it returns the system's directory.
 func getDefaultStateDirectory() string {
-	if base := os.Getenv("XDG_STATE_HOME"); base != "" {
-		return filepath.Join(base, "ringkv")
+	base := os.Getenv("XDG_STATE_HOME")
+	if base == "" {
+		home := os.Getenv("HOME")
+		if home == "" || home == "/" {
+			return "/var/lib/ringkv"
+		}
+		base = filepath.Join(home, ".local", "state")
 	}
-	if home := os.Getenv("HOME"); home != "" && home != "/" {
-		return filepath.Join(home, ".local", "state", "ringkv")
+	// The last release used the name of the binary. Its directory may be a mounted volume, so it stays in use.
+	directory, releasedDirectory := filepath.Join(base, "ringkv-agent"), filepath.Join(base, "ringkv")
+	if !isDirectory(directory) && isDirectory(releasedDirectory) {
+		return releasedDirectory
 	}
-	return "/var/lib/ringkv"
+	return directory
+}
+
+func isDirectory(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.IsDir()
 }
 
 func runMonitoredAgent(ctx context.Context, config agent.Config, httpAddress string) error {
