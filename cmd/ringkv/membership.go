@@ -93,13 +93,14 @@ cannot come back. Without --accept-data-loss it lists the ranges and changes not
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
 			reply, err := client.RunCommand(ctx, wire.Command{Action: wire.ActionRecover, IsDryRun: !*isAccepted}, newCommandProgress("recover").report)
-			if err == nil {
-				printRecovery(reply, *isAccepted)
+			if err != nil {
+				return err
 			}
-			if !*isAccepted {
-				return errors.Join(err, errors.New("nothing was changed: recovery requires --accept-data-loss"))
+			printRecovery(reply, *isAccepted)
+			if !*isAccepted && (len(reply.Recovered) > 0 || reply.Message != "") {
+				return errors.New("nothing was changed: recovery requires --accept-data-loss")
 			}
-			return err
+			return nil
 		})
 	}
 	return command

@@ -123,6 +123,7 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	cluster.writeKeys("zone", 100)
 	cluster.requireConvergence()
 	expected := cluster.readAll()
+	require.Equal(t, "no range needs recovery\n", cluster.run("recover").requireSuccess())
 	for _, lost := range cluster.nodes[1:] {
 		lost.kill()
 	}
