@@ -63,6 +63,8 @@ type clientAccess struct {
 	*transport.Loop
 	// ScanKeys is Client.Scan with view.Reader.NewKeyScanner.
 	ScanKeys func(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error]
+	// Probe is view.Reader.Probe.
+	Probe func(ctx context.Context) error
 }
 
 // Client is a connection to a cluster.
@@ -166,7 +168,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
@@ -293,6 +295,11 @@ func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
 
 func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {
 	return callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.Get(keys, done) })
+}
+
+func (c *Client) probeRange(ctx context.Context) error {
+	_, err := callLoop(ctx, c, c.reader.Probe)
+	return err
 }
 
 // scanPage is one result of view.Scanner, whose lags are as of arrivalTime.

@@ -127,6 +127,11 @@ func (p *process) waitForOutput(expectedText string) {
 	waitUntil(p.t, fmt.Sprintf("the output has %q", expectedText), func() bool { return strings.Contains(p.stdout.String(), expectedText) })
 }
 
+func (p *process) waitForLog(expectedText string) {
+	p.t.Helper()
+	waitUntil(p.t, fmt.Sprintf("the log has %q", expectedText), func() bool { return strings.Contains(p.stderr.String(), expectedText) })
+}
+
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !isSatisfied(); time.Sleep(pollInterval) {

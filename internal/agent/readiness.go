@@ -2,12 +2,12 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 const (
@@ -55,12 +55,11 @@ func (s *server) runProbes(ctx context.Context) {
 	})
 }
 
-// probeCluster reads a random key, so that one unavailable range fails few probes.
+// probeCluster asks a random range, so that one unavailable range fails few probes.
 func (s *server) probeCluster(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := s.client.Get(ctx, rand.Text())
-	return err
+	return client.GetTarget(s.client).Probe(ctx)
 }
 
 // runPeriodically calls task once in each interval, until ctx ends.

@@ -107,6 +107,18 @@ func (r *Reader) GetWithTTL(key string, ttl *time.Duration, done func([]Item, er
 	return r.startKeyRead(&keyRead{keys: []string{key}, ttl: ttl}, done)
 }
 
+// Probe is Get of no key in the range of a random slot. No node counts it as a read.
+func (r *Reader) Probe(done func([]Item, error)) (cancel func(cause error)) {
+	probe := r.newOperation(func(err error) { done(nil, err) })
+	slot := ring.Slot(r.loop.Random().IntN(ring.SlotCount))
+	var send func()
+	send = func() {
+		probe.startCall(r.findRoute(slot), wire.Read{}, func(*wire.ReadReply, time.Duration) error { return nil }, send)
+	}
+	send()
+	return probe.end
+}
+
 func (r *Reader) startKeyRead(read *keyRead, done func([]Item, error)) (cancel func(cause error)) {
 	keys, items := read.keys, make([]Item, len(read.keys))
 	read.items = items
