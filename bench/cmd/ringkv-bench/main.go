@@ -19,6 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/helmsgate/ringkv/bench/internal/catchup"
 	"github.com/helmsgate/ringkv/bench/internal/runner"
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
@@ -63,15 +64,21 @@ type benchmark struct {
 }
 
 func main() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(defaultGCPercent)
-	}
 	root := &cobra.Command{Use: "ringkv-bench", Short: "Benchmark and check ringkv and comparable stores", SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
 		newCommand("run", "Start a cluster, run a workload with its faults, and check every answer", &benchmark{}),
 		newCommand("capacity", "Find the highest load factor with no failed write and visible and save p99 under 50 ms", &benchmark{findsCapacity: true}),
 		newLoadCommand(), newMergeCommand(), newTickCommand(),
 	)
+	for _, command := range root.Commands() {
+		command.PreRun = func(*cobra.Command, []string) {
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(defaultGCPercent)
+			}
+		}
+	}
+	// Its one load needs no larger heap, so it keeps the default of Go.
+	root.AddCommand(catchup.NewCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	stop()

@@ -14,7 +14,7 @@ import (
 // Node indexes are positions in the sorted addresses of all nodes, and there are no counters.
 func Attach(ctx context.Context, config target.Config, addresses []string) (target.Cluster, error) {
 	config.Binary = cmp.Or(config.Binary, "ringkv")
-	c := &cluster{Config: config, httpClient: http.DefaultClient, attachedAddresses: addresses}
+	c := &Cluster{Config: config, httpClient: http.DefaultClient, attachedAddresses: addresses}
 	options := c.newOptions()
 	options.StringVar(&c.credentialsDirectory, "credentials", "", "directory with operator.pem and writer.pem")
 	options.BoolVar(&c.skipsValueVerification, "quick-verify", false, "compare the replicas without reading every stored value")
@@ -34,7 +34,7 @@ func Attach(ctx context.Context, config target.Config, addresses []string) (targ
 }
 
 // findNodeIndex returns -1 for an unknown address.
-func (c *cluster) findNodeIndex(address string) int {
+func (c *Cluster) findNodeIndex(address string) int {
 	if c.attachedAddresses != nil {
 		return slices.Index(c.attachedVoters, address)
 	}

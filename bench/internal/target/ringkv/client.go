@@ -25,7 +25,7 @@ func convertItem(item *ringkv.Item) target.Item {
 	return target.Item{Key: item.Key, Value: item.Value, Found: item.Found, Version: target.Version(item.Version), Lag: item.Lag}
 }
 
-func (c *cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
+func (c *Cluster) Connect(ctx context.Context, config target.ClientConfig) (target.Client, error) {
 	connection, err := ringkv.Connect(ctx, ringkv.Config{
 		Addresses:          c.listAddresses(),
 		CredentialsFile:    c.getCredentialsPath("writer"),

@@ -58,7 +58,8 @@ func BuildBinary(ctx context.Context, directory string, hasShiftableClock bool) 
 	return path, nil
 }
 
-type cluster struct {
+// Cluster implements target.Cluster and all of its optional interfaces.
+type Cluster struct {
 	target.Config
 	isCompressed bool
 	// tickInterval, unless zero, is passed to View.SetTick.
@@ -73,7 +74,7 @@ type cluster struct {
 }
 
 // newOptions returns the options that Start and Attach share.
-func (c *cluster) newOptions() *flag.FlagSet {
+func (c *Cluster) newOptions() *flag.FlagSet {
 	options := flag.NewFlagSet("ringkv", flag.ContinueOnError)
 	options.BoolVar(&c.isCompressed, "compression", true, "compress values in the client")
 	options.DurationVar(&c.tickInterval, "tick", 0, "ask for deliveries once in this interval, aligned with the first tick")
@@ -82,7 +83,12 @@ func (c *cluster) newOptions() *flag.FlagSet {
 
 // Start implements target.StartFunc.
 func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
-	c := &cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
+	return StartCluster(ctx, config)
+}
+
+// StartCluster is Start with a concrete result. It also uses the nodes that config.Servers already has.
+func StartCluster(ctx context.Context, config target.Config) (*Cluster, error) {
+	c := &Cluster{Config: config, httpClient: http.DefaultClient, httpScheme: "http"}
 	options := c.newOptions()
 	usesTLS := options.Bool("tls", false, "use mutual TLS on every connection")
 	if err := config.Options.Apply(options); err != nil {
@@ -93,24 +99,28 @@ func Start(ctx context.Context, config target.Config) (target.Cluster, error) {
 			return nil, err
 		}
 	}
-	for range config.Workload.StorageNodeCount {
+	for len(c.Servers.GetNodes()) < config.Workload.StorageNodeCount {
 		if _, err := c.Servers.AddNode(2); err != nil {
 			return nil, err
 		}
 	}
-	addresses := c.listAddresses()
 	for _, node := range c.Servers.GetNodes() {
-		if err := c.startNode(node, addresses); err != nil {
+		if err := c.StartNode(node); err != nil {
 			return nil, err
 		}
 	}
 	if _, err := c.runClusterCommand(ctx, "init"); err != nil {
 		return nil, err
 	}
-	return c, target.RetryUntilSuccess(ctx, 100*time.Millisecond, func() error { return c.checkHealth(ctx) })
+	return c, c.WaitUntilHealthy(ctx)
 }
 
-func (c *cluster) generateCredentials(ctx context.Context) error {
+// WaitUntilHealthy returns the last problem if ctx ends first.
+func (c *Cluster) WaitUntilHealthy(ctx context.Context) error {
+	return target.RetryUntilSuccess(ctx, 100*time.Millisecond, func() error { return c.checkHealth(ctx) })
+}
+
+func (c *Cluster) generateCredentials(ctx context.Context) error {
 	c.credentialsDirectory = filepath.Join(c.Servers.GetDirectory(), "credentials")
 	if _, err := c.runCommand(ctx, "credentials", "generate", c.credentialsDirectory); err != nil {
 		return err
@@ -124,15 +134,17 @@ func (c *cluster) generateCredentials(ctx context.Context) error {
 }
 
 // getCredentialsPath returns an empty path without TLS.
-func (c *cluster) getCredentialsPath(role string) string {
+func (c *Cluster) getCredentialsPath(role string) string {
 	if c.credentialsDirectory == "" {
 		return ""
 	}
 	return filepath.Join(c.credentialsDirectory, role+".pem")
 }
 
-func (c *cluster) startNode(node *server.Process, joinAddresses []string) error {
+// StartNode starts a node of Config.Servers for the first time.
+func (c *Cluster) StartNode(node *server.Process) error {
 	location := localcluster.Node{DataDirectory: node.DataDirectory, Address: node.Addresses[0], HTTPAddress: node.Addresses[1]}
+	joinAddresses := c.listAddresses()
 	joinAddresses = joinAddresses[:min(len(joinAddresses), maxJoinAddressCount)]
 	node.Command = append([]string{c.Binary}, location.ListArguments(joinAddresses, "--credentials", c.getCredentialsPath("node"))...)
 	if seconds := c.Workload.ReplaceAfterSeconds; seconds != 0 {
@@ -146,7 +158,7 @@ func (c *cluster) startNode(node *server.Process, joinAddresses []string) error 
 }
 
 // listAddresses omits the nodes that are stopped or paused.
-func (c *cluster) listAddresses() (addresses []string) {
+func (c *Cluster) listAddresses() (addresses []string) {
 	if c.attachedAddresses != nil {
 		return c.attachedAddresses
 	}
@@ -158,7 +170,7 @@ func (c *cluster) listAddresses() (addresses []string) {
 	return addresses
 }
 
-func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+func (c *Cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	var standardError bytes.Buffer
 	command := exec.CommandContext(ctx, c.Binary, arguments...)
 	command.Stderr = &standardError
@@ -169,7 +181,7 @@ func (c *cluster) runCommand(ctx context.Context, arguments ...string) ([]byte, 
 	return output, nil
 }
 
-func (c *cluster) runClusterCommand(ctx context.Context, arguments ...string) ([]byte, error) {
+func (c *Cluster) runClusterCommand(ctx context.Context, arguments ...string) ([]byte, error) {
 	return c.runCommand(ctx, append(arguments,
 		"--cluster", strings.Join(c.listAddresses(), ","), "--credentials", c.getCredentialsPath("operator"))...)
 }
@@ -186,7 +198,7 @@ type status struct {
 	} `json:"ranges"`
 }
 
-func (c *cluster) getStatus(ctx context.Context) (*status, error) {
+func (c *Cluster) getStatus(ctx context.Context) (*status, error) {
 	output, commandError := c.runClusterCommand(ctx, "status", "--json")
 	var current status
 	if err := json.Unmarshal(output, &current); err != nil || len(current.Ranges) == 0 {
@@ -198,7 +210,7 @@ func (c *cluster) getStatus(ctx context.Context) (*status, error) {
 	return &current, nil
 }
 
-func (c *cluster) checkHealth(ctx context.Context) error {
+func (c *Cluster) checkHealth(ctx context.Context) error {
 	current, err := c.getStatus(ctx)
 	if err == nil && !current.IsHealthy {
 		err = fmt.Errorf("cluster is not healthy: %s", strings.Join(current.Problems, "; "))
@@ -206,7 +218,7 @@ func (c *cluster) checkHealth(ctx context.Context) error {
 	return err
 }
 
-func (c *cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
+func (c *Cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
 	current, err := c.getStatus(ctx)
 	if err != nil {
 		return nil, err
@@ -231,7 +243,7 @@ func (c *cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
 	return placement, nil
 }
 
-func (c *cluster) CheckConvergence(ctx context.Context) error {
+func (c *Cluster) CheckConvergence(ctx context.Context) error {
 	if err := c.checkHealth(ctx); err != nil {
 		return err
 	}
@@ -239,7 +251,7 @@ func (c *cluster) CheckConvergence(ctx context.Context) error {
 	return err
 }
 
-func (c *cluster) VerifyValues(ctx context.Context) error {
+func (c *Cluster) VerifyValues(ctx context.Context) error {
 	if c.skipsValueVerification {
 		return nil
 	}
@@ -247,42 +259,41 @@ func (c *cluster) VerifyValues(ctx context.Context) error {
 	return err
 }
 
-func (c *cluster) formatURL(nodeIndex int, path string) string {
+func (c *Cluster) formatURL(nodeIndex int, path string) string {
 	return c.httpScheme + "://" + c.Servers.GetNodes()[nodeIndex].Addresses[1] + path
 }
 
-func (c *cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {
+func (c *Cluster) GetCounters(ctx context.Context, nodeIndex int) (map[string]float64, error) {
 	return target.FetchCounters(ctx, c.httpClient, c.formatURL(nodeIndex, "/metrics"), "ringkv_")
 }
 
-func (c *cluster) FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error) {
+func (c *Cluster) FetchProfile(ctx context.Context, nodeIndex, seconds int) ([]byte, error) {
 	return target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/debug/pprof/profile?seconds="+strconv.Itoa(seconds)))
 }
 
-func (c *cluster) CheckReady(ctx context.Context, nodeIndex int) error {
+func (c *Cluster) CheckReady(ctx context.Context, nodeIndex int) error {
 	_, err := target.FetchURL(ctx, c.httpClient, c.formatURL(nodeIndex, "/ready"))
 	return err
 }
 
-func (c *cluster) AddNode() (int, error) {
-	joinAddresses := c.listAddresses()
+func (c *Cluster) AddNode() (int, error) {
 	node, err := c.Servers.AddNode(2)
 	if err != nil {
 		return 0, err
 	}
-	return node.Index, c.startNode(node, joinAddresses)
+	return node.Index, c.StartNode(node)
 }
 
-func (c *cluster) RemoveNode(ctx context.Context, nodeIndex int) error {
+func (c *Cluster) RemoveNode(ctx context.Context, nodeIndex int) error {
 	_, err := c.runClusterCommand(ctx, "leave", c.Servers.GetNodes()[nodeIndex].Addresses[0])
 	return err
 }
 
-func (c *cluster) ExportBackup(ctx context.Context, path string) error {
+func (c *Cluster) ExportBackup(ctx context.Context, path string) error {
 	_, err := c.runClusterCommand(ctx, "export", path)
 	return err
 }
 
-func (c *cluster) ReportsLag() bool { return true }
+func (c *Cluster) ReportsLag() bool { return true }
 
-func (c *cluster) Close() { c.httpClient.CloseIdleConnections() }
+func (c *Cluster) Close() { c.httpClient.CloseIdleConnections() }

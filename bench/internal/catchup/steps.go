@@ -1,6 +1,4 @@
-//go:build linux
-
-package main
+package catchup
 
 import (
 	"cmp"
@@ -22,7 +20,7 @@ func (c *cluster) ensureKeys(ctx context.Context) error {
 	if c.passCount > 0 {
 		return nil
 	}
-	return errors.Join(c.writeKeys(ctx), c.runCommand(ctx, "status", "--wait"))
+	return errors.Join(c.writeKeys(ctx), c.waitUntilHealthy(ctx))
 }
 
 // checkReplicas fails unless all voters are identical, and hold exactly the keys that were written and not deleted.
@@ -53,7 +51,7 @@ func (c *cluster) timeCatchUp(ctx context.Context, receiver *server.Process, sta
 	if err := start(); err != nil {
 		return 0, err
 	}
-	c.startProfiles()
+	c.startProfiles(ctx)
 	err := c.waitForSlots(ctx, receiver, ring.SlotCount, onPoll)
 	return time.Since(startTime), err
 }
@@ -74,7 +72,7 @@ func (c *cluster) measureMissedWrites(ctx context.Context) error {
 		return err
 	}
 	c.printRates("missed", duration, c.writeLimit, describeMemory(receiver))
-	return errors.Join(c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+	return errors.Join(c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
 // measurePurgedKeys pauses a node until the others have purged a key of nearly every slot, and resumes it under a load.
@@ -98,7 +96,7 @@ func (c *cluster) measurePurgedKeys(ctx context.Context) error {
 	err = c.runUnderLoad(ctx, "purged", receiver, func() (time.Duration, error) {
 		return c.timeCatchUp(ctx, receiver, func() error { receiver.Resume(); return nil }, nil)
 	})
-	return errors.Join(err, c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+	return errors.Join(err, c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
 // wipeReceiver returns once the third node is stopped, empty and demoted.
@@ -121,7 +119,7 @@ func (c *cluster) measureEmptyNode(ctx context.Context) error {
 		return err
 	}
 	c.printRates("empty", duration, c.writeLimit, describeMemory(receiver))
-	return errors.Join(c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+	return errors.Join(c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
 // runUnderLoad calls measure during a load, and prints its result with the load's latency before and meanwhile.
@@ -155,7 +153,7 @@ func (c *cluster) measureEmptyNodeUnderWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+	return errors.Join(c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
 // measureHandoff moves everything from the third node to a new one under a load. Halfway, it kills the node that has served most of the copy.
@@ -169,6 +167,7 @@ func (c *cluster) measureHandoff(ctx context.Context) error {
 		return err
 	}
 	var killed *server.Process
+	getReadBytes := func(node *server.Process) float64 { return c.getCounters(ctx, node)["disk_read_bytes"] }
 	readBytes := map[*server.Process]float64{}
 	killSourceAtHalf := func() {
 		if killed == nil && receiver.GetUsage().DiskWrittenBytes > int64(c.keyCount)*int64(c.valueBytes)/2 {
@@ -184,11 +183,15 @@ func (c *cluster) measureHandoff(ctx context.Context) error {
 			readBytes[node] = getReadBytes(node)
 		}
 		return c.timeCatchUp(ctx, receiver, func() error {
-			if err := errors.Join(c.startNode(receiver), c.waitForMember(ctx, receiver)); err != nil {
+			if err := errors.Join(c.store.StartNode(receiver), c.waitForMember(ctx, receiver)); err != nil {
 				return err
 			}
 			old[sourceCount].ExpectExit()
-			go func() { left <- c.runCommand(ctx, "leave", old[sourceCount].Addresses[0]) }()
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+				defer cancel()
+				left <- c.store.RemoveNode(ctx, sourceCount)
+			}()
 			return nil
 		}, killSourceAtHalf)
 	})
@@ -198,7 +201,7 @@ func (c *cluster) measureHandoff(ctx context.Context) error {
 	if killed != old[sourceCount] {
 		err = killed.Start()
 	}
-	return errors.Join(err, <-left, c.runCommand(ctx, "status", "--wait"), c.checkReplicas(ctx, true))
+	return errors.Join(err, <-left, c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
 // measureVerify reports the rate of each node. Nodes that share a disk each get a part of its limit.
@@ -210,7 +213,7 @@ func (c *cluster) measureVerify(ctx context.Context) error {
 	if c.sourceDirectory == "" {
 		limit /= ring.ReplicaCount
 	}
-	c.startProfiles()
+	c.startProfiles(ctx)
 	if err := c.checkReplicas(ctx, false); err != nil {
 		return err
 	}
@@ -232,11 +235,12 @@ func (c *cluster) measureExpiry(ctx context.Context) error {
 			return 0, fmt.Errorf("the keys expired during the baseline: they were written at less than %d keys/s", minFillRate)
 		}
 		time.Sleep(time.Until(c.expiryTime))
-		c.startProfiles()
+		c.startProfiles(ctx)
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			var expiredCount float64
 			for _, node := range c.group.GetNodes() {
-				expiredCount += getCounter(node, "ringkv_expired_keys_total") + getCounter(node, "ringkv_recoveries_total")
+				counters := c.getCounters(ctx, node)
+				expiredCount += counters["expired_keys"] + counters["recoveries"]
 			}
 			// The sum is not exact, since a key can be recovered more than once or by a pull.
 			if expiredCount >= 0.999*float64(c.keyCount) {

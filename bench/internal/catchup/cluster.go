@@ -1,21 +1,18 @@
-//go:build linux
-
-package main
+package catchup
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
+	store "github.com/helmsgate/ringkv/bench/internal/target/ringkv"
+	"github.com/helmsgate/ringkv/bench/internal/workload"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -23,6 +20,8 @@ import (
 const (
 	sourceCount  = 2
 	pollInterval = 20 * time.Millisecond
+	// operationTimeout bounds a start, a leave, and a wait for a healthy cluster.
+	operationTimeout = 20 * time.Minute
 )
 
 // cluster is three nodes, of which the third catches up, and one more after a handoff.
@@ -32,6 +31,7 @@ type cluster struct {
 	expiryTime time.Time
 
 	group *server.Group
+	store *store.Cluster
 	admin *admin.Client
 	// ring is the newest one seen. A node that has just resumed answers with an old one.
 	ring *ring.Ring
@@ -69,13 +69,13 @@ func (c *cluster) start(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, node := range c.group.GetNodes() {
-		if err := c.startNode(node); err != nil {
-			return err
-		}
-	}
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
 	c.admin = admin.NewClient(c.listAddresses(), nil)
-	return errors.Join(c.runCommand(ctx, "init"), c.runCommand(ctx, "status", "--wait"))
+	c.store, err = store.StartCluster(ctx, target.Config{
+		Workload: &workload.Workload{StorageNodeCount: ring.ReplicaCount, ReplaceAfterSeconds: time.Hour.Seconds()}, Servers: c.group, Binary: c.binary,
+	})
+	return err
 }
 
 func (c *cluster) close() (err error) {
@@ -101,20 +101,10 @@ func (c *cluster) listAddresses() (addresses []string) {
 	return addresses
 }
 
-func (c *cluster) startNode(node *server.Process) error {
-	node.Command = []string{
-		c.binary, "node", "--data-dir", node.DataDirectory, "--listen", node.Addresses[0], "--http", node.Addresses[1],
-		"--join", strings.Join(c.listAddresses(), ","), "--replace-after", "1h",
-	}
-	return node.Start()
-}
-
-func (c *cluster) runCommand(ctx context.Context, arguments ...string) error {
-	arguments = append(arguments, "--cluster", strings.Join(c.listAddresses(), ","), "--timeout", "20m")
-	if output, err := exec.CommandContext(ctx, c.binary, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("ringkv %s: %w: %s", arguments[0], err, output)
-	}
-	return nil
+func (c *cluster) waitUntilHealthy(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	return c.store.WaitUntilHealthy(ctx)
 }
 
 // countVotingSlots returns the number of slots in which node votes, in the newest ring.
@@ -155,37 +145,25 @@ func (c *cluster) waitForMember(ctx context.Context, node *server.Process) error
 	}
 }
 
-// fetchPath returns a page of the node's HTTP server, or nil if it does not answer.
-func fetchPath(node *server.Process, path string) []byte {
-	response, err := http.Get("http://" + node.Addresses[1] + path)
-	if err != nil {
-		return nil
-	}
-	defer response.Body.Close()
-	page, _ := io.ReadAll(response.Body)
-	return page
-}
-
-// getCounter returns the value of a metric without labels, or zero if node does not answer.
-func getCounter(node *server.Process, name string) (value float64) {
-	_, rest, _ := strings.Cut(string(fetchPath(node, "/metrics")), "\n"+name+" ")
-	_, _ = fmt.Sscan(rest, &value)
-	return value
-}
-
-func getReadBytes(node *server.Process) float64 {
-	return getCounter(node, "ringkv_disk_read_bytes_total")
+// getCounters returns nil if node does not answer.
+func (c *cluster) getCounters(ctx context.Context, node *server.Process) map[string]float64 {
+	counters, _ := c.store.GetCounters(ctx, node.Index)
+	return counters
 }
 
 // startProfiles does nothing without a profileDirectory.
-func (c *cluster) startProfiles() {
+func (c *cluster) startProfiles(ctx context.Context) {
+	if c.profileDirectory == "" {
+		return
+	}
 	for _, node := range c.group.GetNodes() {
 		time.AfterFunc(time.Second/2, func() {
-			if c.profileDirectory != "" {
-				path := filepath.Join(c.profileDirectory, fmt.Sprintf("node%d.pprof", node.Index))
-				if err := os.WriteFile(path, fetchPath(node, "/debug/pprof/profile?seconds=3"), 0o600); err != nil {
-					fmt.Fprintln(os.Stderr, err)
-				}
+			profile, err := c.store.FetchProfile(ctx, node.Index, 3)
+			if err == nil {
+				err = os.WriteFile(filepath.Join(c.profileDirectory, fmt.Sprintf("node%d.pprof", node.Index)), profile, 0o600)
+			}
+			if err != nil {
+				fmt.Fprintln(os.Stderr, err)
 			}
 		})
 	}
