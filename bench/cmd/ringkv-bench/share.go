@@ -30,6 +30,7 @@ type loadProcess struct {
 	startUnixSeconds int64
 	outputPath       string
 	profilePath      string
+	onlyFills        bool
 }
 
 func newLoadCommand() *cobra.Command {
@@ -59,12 +60,14 @@ func newLoadCommand() *cobra.Command {
 	flags.Float64Var(&p.durationSeconds, "duration", 0, "scale the workload to `SECONDS`")
 	flags.DurationVar(&p.tickInterval, "tick", 0, "ask for deliveries once in this `INTERVAL`, aligned with the first tick")
 	flags.StringVar(&p.profilePath, "profile", "", "write this process's CPU profile to `FILE`")
+	flags.BoolVar(&p.onlyFills, "fill", false, "only save the keys of the classes without writes")
+	flags.BoolVar(&p.share.IsFilled, "filled", false, "--fill has saved those keys")
 	return command
 }
 
 func (p *loadProcess) runShare(ctx context.Context) (err error) {
-	if len(p.clusterAddresses) == 0 || p.share.CoordinatorAddress == "" || p.outputPath == "" {
-		return errors.New("--cluster, --coordinator and --output are required")
+	if len(p.clusterAddresses) == 0 || !p.onlyFills && (p.share.CoordinatorAddress == "" || p.outputPath == "") {
+		return errors.New("--cluster is required, and without --fill so are --coordinator and --output")
 	}
 	attach := attachableTargets[p.TargetName]
 	if attach == nil {
@@ -79,7 +82,7 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 	if p.startUnixSeconds != 0 {
 		p.share.StartTime = time.Unix(p.startUnixSeconds, 0)
 	}
-	if p.share.ProcessIndex == 0 {
+	if p.share.ProcessIndex == 0 && !p.onlyFills {
 		server, err := coordinator.Listen(p.share.CoordinatorAddress, p.share.ProcessCount)
 		if err != nil {
 			return err
@@ -102,6 +105,9 @@ func (p *loadProcess) runShare(ctx context.Context) (err error) {
 		return err
 	}
 	p.Logger = log.New(os.Stderr, "", 0)
+	if p.onlyFills {
+		return runner.Fill(ctx, p.Config, p.share)
+	}
 	result, err := runner.RunShare(ctx, p.Config, p.share)
 	if err != nil {
 		return err

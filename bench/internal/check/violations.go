@@ -24,6 +24,7 @@ const (
 	LocalReadRefused   Kind = "local_read_refused"
 	UndeliveredWrite   Kind = "undelivered_write"
 	LostWrite          Kind = "lost_write"
+	WrongKeyCount      Kind = "wrong_key_count"
 	SavedWithoutQuorum Kind = "saved_without_quorum"
 	ConvergenceTimeout Kind = "convergence_timeout"
 	ReplicaMismatch    Kind = "replica_mismatch"

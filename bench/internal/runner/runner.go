@@ -99,6 +99,9 @@ func newClass(history *check.History, index int) *class {
 // countKeys returns the number of key indexes that the run uses.
 func (c *class) countKeys() int { return len(c.FirstWrites) }
 
+// isStatic reports whether the run writes no key of the class.
+func (c *class) isStatic() bool { return c.Class.WritesPerSecond == 0 }
+
 func (c *class) getKey(keyIndex int) string {
 	if keyIndex < c.firstActiveIndex {
 		return c.Class.FormatKey(keyIndex)
@@ -235,7 +238,7 @@ func (r *runner) loadInitialState(ctx context.Context, result *Result) error {
 		return err
 	}
 	start := time.Now()
-	if err := r.writeInitialKeys(ctx); err != nil {
+	if err := r.writeInitialKeys(ctx, r.classes); err != nil {
 		return fmt.Errorf("write initial keys: %w", err)
 	}
 	result.InitialWriteSeconds, start = roundNumber(time.Since(start).Seconds()), time.Now()

@@ -2,7 +2,10 @@ package runner
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +24,8 @@ const (
 	remoteIssueLead = 10 * time.Second
 	// roundTripInterval is the time between two samples of the network's round trip.
 	roundTripInterval = 100 * time.Millisecond
+	// One in filledSampleStride of the keys that Fill saved is read after the run. It is a prime, so every writer has some.
+	filledSampleStride = 101
 )
 
 // Share describes one of the load processes of a run on many machines.
@@ -32,7 +37,34 @@ type Share struct {
 	// StartTime is read on the coordinator's clock. If it is zero, the run starts when all processes are ready.
 	StartTime time.Time
 	Cluster   target.Cluster
+	// IsFilled says that Fill has saved the keys of the classes without writes.
+	IsFilled bool
 }
+
+func (s *Share) checkIndex() error {
+	if s.ProcessIndex < 0 || s.ProcessIndex >= s.ProcessCount {
+		return fmt.Errorf("process index is %d, expected 0 to %d", s.ProcessIndex, s.ProcessCount-1)
+	}
+	return nil
+}
+
+// Fill saves one process's keys of the classes without writes. It needs no coordinator, and fewer processes than the run.
+func Fill(ctx context.Context, config Config, share Share) error {
+	r := &runner{Config: config, clock: newClock(), cluster: share.Cluster, share: &share}
+	defer r.closeApplications()
+	if err := errors.Join(share.checkIndex(), r.prepare()); err != nil {
+		return err
+	}
+	if err := r.visitApplications(ctx, (*application).connect); err != nil {
+		return err
+	}
+	start := time.Now()
+	err := r.writeInitialKeys(ctx, slices.DeleteFunc(slices.Clone(r.classes), func(c *class) bool { return !c.isStatic() }))
+	r.Logger.Printf("wrote for %.1f s", time.Since(start).Seconds())
+	return err
+}
+
+func (r *runner) isFilled(class *class) bool { return r.share.IsFilled && class.isStatic() }
 
 // isLocal reports whether this process runs node.
 func (r *runner) isLocal(node *application) bool {
@@ -56,8 +88,8 @@ type shareRunner struct {
 // RunShare runs one process's application nodes against a running cluster. It
 // starts no server and applies no fault. config.Workload must have no faults.
 func RunShare(ctx context.Context, config Config, share Share) (*ShareResult, error) {
-	if share.ProcessIndex < 0 || share.ProcessIndex >= share.ProcessCount {
-		return nil, fmt.Errorf("process index is %d, expected 0 to %d", share.ProcessIndex, share.ProcessCount-1)
+	if err := share.checkIndex(); err != nil {
+		return nil, err
 	}
 	r := &shareRunner{
 		runner:      &runner{Config: config, clock: newClock(), cluster: share.Cluster, share: &share},
@@ -96,7 +128,9 @@ func (r *shareRunner) loadShare(ctx context.Context) (err error) {
 		run      func() error
 	}{
 		{"connected", &r.result.ConnectTime, func() error { return r.visitApplications(ctx, (*application).connect) }},
-		{"loaded", &r.result.InitialWriteTime, func() error { return r.writeInitialKeys(ctx) }},
+		{"loaded", &r.result.InitialWriteTime, func() error {
+			return r.writeInitialKeys(ctx, slices.DeleteFunc(slices.Clone(r.classes), r.isFilled))
+		}},
 		{"settled", new(time.Duration), func() error {
 			if r.share.ProcessIndex != 0 {
 				return nil
@@ -218,22 +252,34 @@ func (r *shareRunner) checkShare(ctx context.Context) error {
 	return err
 }
 
-// checkReplicas returns the time until the replicas were identical.
+// checkReplicas returns the time until the replicas were identical. It also compares them after a late convergence.
 func (r *shareRunner) checkReplicas(ctx context.Context) time.Duration {
 	start := time.Now()
-	convergenceContext, cancel := context.WithTimeout(ctx, convergenceLimit)
+	convergenceContext, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	err := r.waitForConvergence(convergenceContext)
 	duration := time.Since(start)
 	if err != nil {
-		r.violations.Report(check.ConvergenceTimeout, "after %v: %v", convergenceLimit, err)
-	} else if err := r.cluster.VerifyValues(ctx); err != nil {
+		r.violations.Report(check.ConvergenceTimeout, "after %v: %v", duration, err)
+		return duration
+	}
+	if duration > convergenceLimit {
+		r.violations.Report(check.ConvergenceTimeout, "the replicas converged after %v, expected at most %v", duration, convergenceLimit)
+	}
+	if err := r.cluster.VerifyValues(ctx); err != nil {
 		r.violations.Report(check.ReplicaMismatch, "%v", err)
+	}
+	if counter, canCount := r.cluster.(target.KeyCounter); canCount {
+		r.result.HasStoredKeyCount = true
+		if r.result.StoredKeyCount, err = counter.CountKeys(ctx); err != nil {
+			r.violations.Report(check.UnreadableAfterRun, "%v", err)
+		}
 	}
 	return duration
 }
 
 // listShareKeys returns the keys of class that this process owns, watches or has seen a write to.
+// It omits most keys that Fill saved, and adds those to the ExpectedKeyCount.
 func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
 	isSubscribed := make([]bool, class.countKeys())
 	for _, node := range r.applications {
@@ -244,7 +290,10 @@ func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
 		}
 	}
 	for keyIndex := range class.countKeys() {
-		if isSubscribed[keyIndex] || r.isLocalKey(class, keyIndex) || class.WasKeyObserved(keyIndex) {
+		switch isLocal := r.isLocalKey(class, keyIndex); {
+		case isLocal && r.isFilled(class) && keyIndex%filledSampleStride != 0 && !isSubscribed[keyIndex]:
+			r.result.ExpectedKeyCount++
+		case isLocal || isSubscribed[keyIndex] || class.WasKeyObserved(keyIndex):
 			keyIndexes = append(keyIndexes, keyIndex)
 		}
 	}
@@ -252,7 +301,13 @@ func (r *shareRunner) listShareKeys(class *class) (keyIndexes []int) {
 }
 
 func (r *shareRunner) readShareKeys(ctx context.Context) error {
-	return r.readFinalValues(ctx, r.listShareKeys, func(class *class, keyIndex int, item *target.Item, savedBefore time.Duration) {
+	var foundCount atomic.Int64
+	err := r.readFinalValues(ctx, r.listShareKeys, func(class *class, keyIndex int, item *target.Item, savedBefore time.Duration) {
 		class.RecordFinalWrite(class.CheckFinalValue(keyIndex, item, savedBefore))
+		if item.Found && r.isLocalKey(class, keyIndex) {
+			foundCount.Add(1)
+		}
 	})
+	r.result.ExpectedKeyCount += foundCount.Load()
+	return err
 }

@@ -26,6 +26,7 @@ type MergedResult struct {
 	SavedBytesPerSecond   float64       `json:"saved_bytes_per_s"`
 	MaxLag                float64       `json:"max_lag_ms"`
 	ConnectSeconds        float64       `json:"connect_s"`
+	StoredKeyCount        int64         `json:"stored_key_count,omitempty"`
 	Faults                []MergedFault `json:"faults,omitempty"`
 }
 
@@ -81,6 +82,9 @@ func (m *Merger) Finish(faults []ExternalFault, logger *log.Logger) (*MergedResu
 		}
 		check.NewHistory(schedule, &violations).CheckEvidence(evidences, total.ClockError)
 	}
+	if total.HasStoredKeyCount && total.StoredKeyCount != total.ExpectedKeyCount {
+		violations.Report(check.WrongKeyCount, "the store has %d keys, expected %d", total.StoredKeyCount, total.ExpectedKeyCount)
+	}
 	total.addViolations(violations.GetSummary())
 	total.printTimeline(logger)
 	result := total.summarizeRun(faults)
@@ -91,6 +95,9 @@ func (s *ShareResult) addShare(other *ShareResult) {
 	s.ClockError, s.ConnectTime = max(s.ClockError, other.ClockError), max(s.ConnectTime, other.ConnectTime)
 	s.InitialWriteTime, s.InitialWatchTime = max(s.InitialWriteTime, other.InitialWriteTime), max(s.InitialWatchTime, other.InitialWatchTime)
 	s.ConvergenceTime = max(s.ConvergenceTime, other.ConvergenceTime)
+	s.HasStoredKeyCount = s.HasStoredKeyCount || other.HasStoredKeyCount
+	s.StoredKeyCount += other.StoredKeyCount
+	s.ExpectedKeyCount += other.ExpectedKeyCount
 	s.CPUTime += other.CPUTime
 	s.SavedBytes += other.SavedBytes
 	s.ReadCount += other.ReadCount
@@ -205,7 +212,7 @@ func (s *ShareResult) summarizeRun(faults []ExternalFault) *MergedResult {
 		SameProcessVisibleP50: healthy.SameProcessVisible.GetQuantileMilliseconds(0.5),
 		SameProcessVisibleP99: healthy.SameProcessVisible.GetQuantileMilliseconds(0.99),
 		SavedBytesPerSecond:   divideRounded(float64(s.SavedBytes), seconds),
-		MaxLag:                toMilliseconds(all.MaxLag), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()),
+		MaxLag:                toMilliseconds(all.MaxLag), ConnectSeconds: roundNumber(s.ConnectTime.Seconds()), StoredKeyCount: s.StoredKeyCount,
 	}
 	for index := range s.Workload.Classes {
 		visible := healthy.getClassVisible(index)

@@ -34,6 +34,9 @@ type ShareResult struct {
 	SavedBytes, ReadCount, DeliveryCount                                      int64
 	TickLatency, ColdReadLatency, RoundTrip                                   histogram.Histogram
 	Seconds                                                                   []ShareSecond
+	// ExpectedKeyCount counts the process's own keys that must exist after the run. StoredKeyCount is the store's count of all keys.
+	ExpectedKeyCount, StoredKeyCount int64
+	HasStoredKeyCount                bool
 	// Evidences is indexed by class.
 	Evidences []check.Evidence
 

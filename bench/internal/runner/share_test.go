@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"errors"
 	"io"
 	"log"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/helmsgate/ringkv/bench/internal/check"
 	"github.com/helmsgate/ringkv/bench/internal/coordinator"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/target/ringkv"
@@ -27,12 +29,21 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	require.NoError(t, err)
 	defer server.Close()
 
+	newConfig := func() Config {
+		config := newTestConfig(t)
+		config.Workload.Classes = append(config.Workload.Classes, workload.Class{
+			Prefix: "static/", PrefixCount: 1, KeyCount: 500, ActiveKeyCount: 1, WriterCount: 2, ValueBytes: config.Workload.Classes[0].ValueBytes,
+		})
+		return config
+	}
+	require.NoError(t, Fill(t.Context(), newConfig(), Share{ProcessCount: 1, Cluster: cluster}))
+
 	shares := make([]*ShareResult, processCount)
 	group, ctx := errgroup.WithContext(t.Context())
 	for index := range shares {
-		config, path := newTestConfig(t), filepath.Join(t.TempDir(), strconv.Itoa(index))
+		config, path := newConfig(), filepath.Join(t.TempDir(), strconv.Itoa(index))
 		group.Go(func() error {
-			share, err := RunShare(ctx, config, Share{ProcessIndex: index, ProcessCount: processCount, CoordinatorAddress: server.GetAddress(), Cluster: cluster})
+			share, err := RunShare(ctx, config, Share{ProcessIndex: index, ProcessCount: processCount, CoordinatorAddress: server.GetAddress(), Cluster: cluster, IsFilled: true})
 			if err == nil {
 				err = share.Save(path)
 			}
@@ -59,6 +70,13 @@ func TestTwoLoadProcessesMergeIntoOneRun(t *testing.T) {
 	for _, figure := range []float64{result.VisibleP99, result.SameProcessVisibleP99, result.SaveP99, result.DeliveriesPerSecond, result.ClockError, result.RoundTripP50, result.MaxHealthyLag} {
 		require.Positive(t, figure, "%+v", result)
 	}
+
+	shares[0].StoredKeyCount--
+	merger = Merger{}
+	require.NoError(t, errors.Join(merger.AddShare(shares[0]), merger.AddShare(shares[1])))
+	result, err = merger.Finish(nil, logger)
+	require.NoError(t, err)
+	require.Equal(t, map[check.Kind]int{check.WrongKeyCount: 1}, result.ViolationCounts)
 }
 
 func TestMergeSeparatesTheSecondsOfFaults(t *testing.T) {

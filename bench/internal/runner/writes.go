@@ -88,11 +88,11 @@ func (r *runner) issueWrite(session *session, write scheduledWrite) {
 	})
 }
 
-// writeInitialKeys saves write number 0 of every initial key through the key's own writer.
-func (r *runner) writeInitialKeys(ctx context.Context) error {
+// writeInitialKeys saves write number 0 of every initial key of classes through the key's own writer.
+func (r *runner) writeInitialKeys(ctx context.Context, classes []*class) error {
 	clusterWindow := semaphore.NewWeighted(clusterLoadBytes)
 	group, ctx := errgroup.WithContext(ctx)
-	for _, class := range r.classes {
+	for _, class := range classes {
 		for writerIndex := range class.Class.WriterCount {
 			_, node := r.findOwner(class, writerIndex)
 			if !r.isLocal(node) {

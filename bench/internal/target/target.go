@@ -156,3 +156,8 @@ type Writer interface {
 	// done is called once, with nil if the write is saved on 2 of 3 replicas.
 	Write(key string, value []byte, done func(error))
 }
+
+// KeyCounter is a Cluster that can count its keys without reading them.
+type KeyCounter interface {
+	CountKeys(ctx context.Context) (int64, error)
+}

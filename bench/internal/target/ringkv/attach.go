@@ -3,6 +3,7 @@ package ringkv
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -31,6 +32,18 @@ func Attach(ctx context.Context, config target.Config, addresses []string) (targ
 	slices.Sort(c.attachedVoters)
 	c.attachedVoters = slices.Compact(c.attachedVoters)
 	return c, nil
+}
+
+// CountKeys implements target.KeyCounter. It fails unless the replicas are identical.
+func (c *Cluster) CountKeys(ctx context.Context) (int64, error) {
+	output, err := c.runClusterCommand(ctx, "verify", "--quick", "--json")
+	var result struct {
+		KeyCount int64 `json:"key_count"`
+	}
+	if err == nil {
+		err = json.Unmarshal(output, &result)
+	}
+	return result.KeyCount, err
 }
 
 // findNodeIndex returns -1 for an unknown address.
