@@ -158,3 +158,51 @@ func TestTransferOutlastsTheRetainedLog(t *testing.T) {
 	c.requireCopy(4)
 	require.Less(t, traffic.valueCount, transferKeyCount*4/3+1000)
 }
+
+// All keys share a few slots, as on a node of a large cluster, so each slot has purged keys and writes in flight.
+func TestReturnAndPromotionComparePagesOfNoSlot(t *testing.T) {
+	const tagCount, keyCount, deletedCount = 20, 4000, 100
+	c := startCluster(t, Config{BatchKeyCount: 16, PurgeDelay: 100 * time.Millisecond})
+	formatKey := func(index int) string { return fmt.Sprintf("{%d}%d", index%tagCount, index) }
+	for index := range keyCount {
+		for _, n := range c.nodes[1:4] {
+			n.store.AppendSaved(c.buildWrite(formatKey(index), 1, 1, []byte("old")).Record)
+		}
+	}
+	c.world.RunFor(3 * time.Second)
+	c.world.Partition([]string{getAddress(3)}, []string{getAddress(1), getAddress(2)})
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}})
+	for index := range deletedCount {
+		require.Equal(t, wire.StatusOK, c.write(1, formatKey(index), 1, 2, nil))
+		require.Equal(t, wire.StatusOK, c.write(1, formatKey(deletedCount+index), 1, 2, []byte("new")))
+	}
+	c.waitUntil("the purges", func() bool {
+		return c.nodes[1].replica.GetStats().Purges == deletedCount && c.nodes[2].replica.GetStats().Purges == deletedCount
+	})
+	pageCount := 0
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if request, isComparison := message.(*wire.ComparePages); isComparison {
+			pageCount += len(request.Pages)
+		}
+	}
+	c.world.Heal()
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}})
+	c.requireCopy(3)
+	require.Len(t, c.listSaved(3), keyCount-deletedCount)
+
+	// Only the learner's source has purged these, or only the other voter.
+	for index := range tagCount {
+		require.Equal(t, wire.StatusOK, c.write(1, formatKey(keyCount-1-index), 1, 2, nil))
+	}
+	c.runBarrier(2)
+	c.nodes[3].replica.ConfirmDisk()
+	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}, Joining: 3})
+	c.waitUntilCaughtUp(1, 2, 3)
+	for index := range tagCount {
+		c.nodes[1+index%2].store.Purge(formatKey(keyCount - 1 - index))
+	}
+	c.changeRange(ring.Range{Epoch: 4, Voters: []ring.NodeID{1, 2, 3}})
+	c.waitUntilCaughtUp(1, 2, 3)
+	require.Equal(t, c.listSaved(1), c.listSaved(3))
+	require.Zero(t, pageCount)
+}

@@ -59,6 +59,15 @@ func (s *Store) TakePurgeable(count int, getMaxEntry func(ring.Slot) uint64) (ke
 	return keys
 }
 
+// ScanPurgeable visits the purgeable keys of the slots that isSelected accepts, in time proportional to GetPurgeCandidateCount.
+// It may visit a key twice. visit must not mutate the store.
+func (s *Store) ScanPurgeable(isSelected func(ring.Slot) bool, visit func(key string, slot ring.Slot)) {
+	s.index.ScanPurgeable(isSelected, func(id index.CellID) { visit(s.index.GetKey(id), s.index.GetSlot(id)) })
+}
+
+// GetKeyCount returns the number of keys with any state.
+func (s *Store) GetKeyCount() int { return s.index.GetKeyCount() }
+
 // GetFloor returns the promise that the absent keys of slot inherit.
 func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.GetFloor(slot) }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/antientropy/resync"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -91,6 +92,7 @@ type Engine struct {
 	listedStates []wire.KeyState
 
 	purge       purgeSweep
+	purgedKeys  resync.PurgedKeys
 	resumeHints resumeHints
 	pacer       pacer
 	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
@@ -221,10 +223,25 @@ func (e *Engine) HandleRanges() {
 	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
+	if !slices.ContainsFunc(e.ranges, (*rangeState).expectsCopy) {
+		e.purgedKeys = resync.PurgedKeys{}
+	}
 	for _, witness := range stored.Witnesses {
 		if neighbor := e.node.Peers.Find(witness.Node); neighbor != nil {
 			neighbor.Witness = wire.Witness{DiskID: witness.DiskID, Position: record.Position(witness.Position)}
 		}
+	}
+}
+
+// expectsCopy reports whether a node that is no voter may come to compare its keys with the range.
+func (state *rangeState) expectsCopy() bool {
+	return len(state.Voters) < ring.ReplicaCount || len(state.Learners) > 0
+}
+
+// rememberPurge lets such a node drop key without a scan of its slot.
+func (e *Engine) rememberPurge(key string) {
+	if slot := ring.HashKey(key); role.FindSlot(e.ranges, slot).expectsCopy() {
+		e.purgedKeys.AddKey(key, slot, e.store.GetKeyCount())
 	}
 }
 

@@ -38,6 +38,8 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 		e.answerPull(neighbor, state, m, reply.(*wire.PullReply))
 	case *wire.CompareSlots:
 		resync.AnswerSlots(e.store, m, reply.(*wire.CompareSlotsReply))
+	case *wire.CompareRecent:
+		resync.AnswerRecent(e.store, &e.purgedKeys, m, reply.(*wire.CompareRecentReply), e.config.BatchKeyCount)
 	case *wire.ComparePages:
 		resync.AnswerPages(e.store, m, reply.(*wire.ComparePagesReply), e.config.BatchKeyCount)
 	case *wire.Fetch:
@@ -67,6 +69,8 @@ func isWithinSpan(request wire.PeerRequestMessage, span ring.Span) bool {
 	switch m := request.(type) {
 	case *wire.CompareSlots:
 		return span.Contains(m.Span.First) && span.Contains(m.Span.Last)
+	case *wire.CompareRecent:
+		return !slices.ContainsFunc(m.Slots, func(slot ring.Slot) bool { return !span.Contains(slot) })
 	case *wire.ComparePages:
 		return !slices.ContainsFunc(m.Pages, func(page wire.Page) bool { return !span.Contains(page.Slot) })
 	case *wire.Fetch:

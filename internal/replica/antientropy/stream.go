@@ -228,10 +228,14 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
 	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
 	s.settledCursor, s.settlingCursor = record.Position{}, record.Position{}
-	s.resync, s.unfetched = resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount), nil
+	s.resync, s.unfetched = e.createFollower(s), nil
 	if !s.state.IsVoter {
 		s.state.isCaughtUp, s.state.translatedCursors, s.fullPull = false, nil, barrier.Timestamp{}
 	}
+}
+
+func (e *Engine) createFollower(s *stream) *resync.Follower {
+	return resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount)
 }
 
 // isBlockingBarriers reports whether the range can complete no barrier until the resync of s ends.
@@ -245,19 +249,21 @@ func (s *stream) isBlockingBarriers() bool {
 const comparisonRequestCount, pacedComparisonRequestCount = 8, 4
 
 func (e *Engine) sendComparison(s *stream) {
+	if s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
+		s.resync.EndRecentPass()
+	}
+	if difference := s.resync.TakeDifference(); difference != nil && e.isTransferDue(s, difference) {
+		e.startTransfer(s)
+		e.advanceTransfer(s)
+		return
+	}
 	requestCount := comparisonRequestCount
 	if s.isResyncPaced && !s.isBlockingBarriers() {
 		requestCount = pacedComparisonRequestCount
 	}
-	requests := s.resync.BuildRequests(requestCount)
+	requests := s.resync.BuildRequests(requestCount, s.cursor.Entry)
 	startBatch(e, s, requests, func(request wire.PeerRequestMessage, reply wire.PeerReplyMessage, current *batch) {
 		current.onComplete = func() {}
-		if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots && e.isTransferDue(s, request.(*wire.CompareSlots).Span, slots) {
-			if !isOtherStreamTransferring(s) {
-				e.startTransfer(s)
-			}
-			return
-		}
 		s.resync.HandleReply(request, reply, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) })
 		s.endResyncIfDone()
 	})
@@ -332,7 +338,7 @@ func (e *Engine) StartRepair(span ring.Span) {
 	for _, state := range e.ranges {
 		for _, s := range state.streams {
 			if state.IsVoter && state.Overlaps(span) && s.phase == phaseFollowing {
-				s.phase, s.resync = phaseComparing, resync.NewFollower(e.store, state.Span, false, e.config.BatchKeyCount)
+				s.phase, s.resync = phaseComparing, e.createFollower(s)
 				e.advanceStream(s)
 			}
 		}

@@ -86,16 +86,16 @@ type chunk struct {
 	next                      wire.FilePosition
 }
 
-// isTransferDue reports whether the slots of span differ so much that a transfer beats their comparison.
-func (e *Engine) isTransferDue(s *stream, span ring.Span, reply *wire.CompareSlotsReply) bool {
+// isTransferDue reports whether difference is so large that a transfer beats a comparison by page.
+func (e *Engine) isTransferDue(s *stream, difference *resync.Difference) bool {
 	if s.lastTransfer == transferHinted {
 		// A few purged keys make every slot differ. Only missing keys show that the hint was wrong.
-		missingCount := reply.KeyCount
-		e.store.ScanSlotSummaries(span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
+		missingCount := difference.KeyCount
+		e.store.ScanSlotSummaries(difference.Span, func(_ ring.Slot, summary storage.SlotSummary, _ uint64) bool {
 			missingCount -= int64(summary.KeyCount)
 			return true
 		})
-		if missingCount*hintedShareDivisor <= reply.KeyCount {
+		if missingCount*hintedShareDivisor <= difference.KeyCount {
 			return false
 		}
 	}
@@ -103,8 +103,8 @@ func (e *Engine) isTransferDue(s *stream, span ring.Span, reply *wire.CompareSlo
 	if s.lastTransfer == transferNone && s.resumePoint.isHinted() {
 		divisor = hintedShareDivisor
 	}
-	isLarge := reply.DifferingKeyCount >= int64(e.config.BatchKeyCount) || reply.DifferingBytes >= minTransferBytes
-	return s.phase == phaseResyncing && s.lastTransfer != transferWhole && isLarge && reply.DifferingKeyCount*divisor > reply.KeyCount
+	isLarge := difference.DifferingKeyCount >= int64(e.config.BatchKeyCount) || difference.DifferingBytes >= minTransferBytes
+	return s.phase == phaseResyncing && s.lastTransfer != transferWhole && isLarge && difference.DifferingKeyCount*divisor > difference.KeyCount
 }
 
 // isOtherStreamTransferring keeps a voter from taking the same records from both neighbors.
@@ -300,5 +300,5 @@ func (e *Engine) endRound(s *stream) {
 		return
 	}
 	s.transfer, s.cursor, s.isPullDue = nil, start, true
-	s.phase, s.resync = phaseResyncing, resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount)
+	s.phase, s.resync = phaseResyncing, e.createFollower(s)
 }

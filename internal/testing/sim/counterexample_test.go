@@ -311,6 +311,8 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 				states = reply.States
 			case *wire.FetchReply:
 				states = reply.States
+			case *wire.CompareRecentReply:
+				states = reply.States
 			case *wire.ComparePagesReply:
 				states = reply.States
 			}

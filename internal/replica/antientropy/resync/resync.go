@@ -1,8 +1,8 @@
 // Package resync finds the keys in which two replicas of a range differ.
 //
-// The follower compares slot digests with the source, then bucket digests of
-// pages of the differing slots, and receives the states of the keys in differing
-// buckets. Each step is a few bounded requests, and the source keeps no state.
+// The follower compares slot digests with the source, then the same digests without the recent keys (recent.go),
+// and then bucket digests of pages of the slots that still differ. It receives the states of the recent keys, and of those in
+// differing buckets. Each step is a few bounded requests, and the source keeps no state for a follower.
 //
 // The values that the follower lacks are queued, and then fetched in the order of
 // the source's files, so that the source reads sequentially.
@@ -37,12 +37,23 @@ type Follower struct {
 	pageKeyCount int
 	// nextSlot is the first slot whose digest has not been compared.
 	nextSlot int
+	// recent precedes the pages of the same slots.
+	recent recentPass
+	// difference is that of the last CompareSlots, until TakeDifference. It has differingSlotCount slots.
+	difference         *Difference
+	differingSlotCount int
 	// differingSlots remain to be compared by page, in order. Each starts at its element of startKeys, if it has one.
 	differingSlots []ring.Slot
 	startKeys      map[ring.Slot]string
 	queue          fetchQueue
 	// scanned is the memory of the last page.
 	scanned []storage.KeyDigest
+}
+
+// Difference estimates how much of the source's keys in Span needs a comparison by page.
+type Difference struct {
+	Span                                        ring.Span
+	KeyCount, DifferingKeyCount, DifferingBytes int64
 }
 
 // NewFollower starts a comparison of span.
@@ -54,7 +65,7 @@ func NewFollower(store *storage.Store, span ring.Span, isOneWay bool, pageKeyCou
 func (f *Follower) IsDone() bool { return f.isCompared() && !f.HasMissingValue() }
 
 func (f *Follower) isCompared() bool {
-	return len(f.differingSlots) == 0 && f.nextSlot > int(f.span.Last)
+	return len(f.differingSlots) == 0 && len(f.recent.slots) == 0 && f.nextSlot > int(f.span.Last)
 }
 
 // HasMissingValue reports whether TakeMissingValue, and not BuildRequests, is the next step.
@@ -63,9 +74,25 @@ func (f *Follower) HasMissingValue() bool { return f.queue.isClosed }
 // TakeMissingValue removes and returns the next value to fetch.
 func (f *Follower) TakeMissingValue() MissingValue { return f.queue.takeValue() }
 
+// TakeDifference returns nil, except once before the pages of each run of slots.
+func (f *Follower) TakeDifference() *Difference {
+	difference := f.difference
+	if difference == nil || len(f.recent.slots) > 0 || len(f.differingSlots) == 0 {
+		return nil
+	}
+	share := float64(len(f.differingSlots)) / float64(f.differingSlotCount)
+	difference.DifferingKeyCount, difference.DifferingBytes = int64(share*float64(difference.DifferingKeyCount)), int64(share*float64(difference.DifferingBytes))
+	f.difference = nil
+	return difference
+}
+
 // BuildRequests returns the next step: up to maxCount requests for different slots, each of which covers about
 // the page size. What a lost reply would have covered comes again in the next step.
-func (f *Follower) BuildRequests(maxCount int) (requests []wire.PeerRequestMessage) {
+// The follower holds the source's changes up to cursorEntry.
+func (f *Follower) BuildRequests(maxCount int, cursorEntry uint64) (requests []wire.PeerRequestMessage) {
+	if len(f.recent.slots) > 0 {
+		return []wire.PeerRequestMessage{&wire.CompareRecent{Slots: f.recent.slots, After: cursorEntry}}
+	}
 	if len(f.differingSlots) == 0 {
 		return []wire.PeerRequestMessage{f.buildSlotRequest(f.pageKeyCount)}
 	}
@@ -104,10 +131,13 @@ func (f *Follower) buildSlotRequest(keyCount int) *wire.CompareSlots {
 func (f *Follower) HandleReply(request wire.PeerRequestMessage, reply wire.PeerReplyMessage, merge func(*wire.KeyState) bool) {
 	var states []wire.KeyState
 	var locations []uint64
-	if slots, isSlots := reply.(*wire.CompareSlotsReply); isSlots {
-		f.advanceSlots(request.(*wire.CompareSlots), slots)
-	} else if pages, isPages := reply.(*wire.ComparePagesReply); isPages {
-		states, locations = f.advancePages(request.(*wire.ComparePages), pages), pages.Locations
+	switch answer := reply.(type) {
+	case *wire.CompareSlotsReply:
+		f.advanceSlots(request.(*wire.CompareSlots), answer)
+	case *wire.CompareRecentReply:
+		states = f.advanceRecent(answer)
+	case *wire.ComparePagesReply:
+		states, locations = f.advancePages(request.(*wire.ComparePages), answer), answer.Locations
 	}
 	f.store.PrefetchKeys(len(states), func(index int) string { return states[index].Key })
 	for index := range states {
@@ -130,7 +160,8 @@ func (f *Follower) advanceSlots(request *wire.CompareSlots, reply *wire.CompareS
 			f.store.RaiseFloor(floor.Slot, floor.Value)
 		}
 	}
-	f.differingSlots, f.nextSlot = reply.DifferingSlots, int(request.Span.Last)+1
+	f.recent, f.differingSlotCount, f.nextSlot = recentPass{slots: reply.DifferingSlots}, len(reply.DifferingSlots), int(request.Span.Last)+1
+	f.difference = &Difference{request.Span, reply.KeyCount, reply.DifferingKeyCount, reply.DifferingBytes}
 }
 
 // advancePages moves past the pages that reply covers, and returns the differing states.
