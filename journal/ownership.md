@@ -86,16 +86,23 @@ created a listing again that a buyer had taken and deleted. And a put of unknown
 | Decide by the tombstone's expiry ID | No answer after the purge, which a partition of 10 s reaches. It also refuses a lock that expired and that another writer then took and deleted |
 | Keep such tombstones while their writer lives | One for each sale or each expiry, without a bound, and a new field on disk |
 | Nodes tell an owner that its key was taken | Lost exactly when the owner is cut off |
-| **The writer's claim ends at the earliest deadline of what it has sent** | Chosen. An expiry is never early, so before that time only another owner can have deleted the key |
+| The writer's claim ends at the earliest deadline of what it has sent | The first fix, up to `46ee4b1`. A key that was taken, deleted and purged was created again by a write after its deadline. It also needed the voters' deadlines of an acquired key, and refused the owner if those differed by over 10 s |
+| A taker's tombstone stays until the old deadline and a margin | Only moves that window, and the deadline would have to follow the key through every later put |
+| A hidden key for each sale, owned by the seller and written in one commit with the take | Exact, but it doubles a forced group past the limit of a commit, needs a key in the same slot that no credential covers, and stays until a crashed seller is opened again. Not built |
+| **A forced acquisition skips 10,000 generations** | Chosen. The generation is the one field that every later record, every release of the client, and the floor after a purge already carry |
 
-After the deadline the key would be gone in any case, and the writer may create it. Two things still refuse it then: having seen another owner's record in time,
-and a tombstone in the very next generation, since an expiry would have taken that one. What stays undecidable is a key that was taken, deleted and purged, and is next written after its deadline.
+The origin of a forced phase 1 promises a generation that far above the record of a running owner. A claim with a TTL is lost exactly if the key's generation has risen by that much,
+unless the tombstone has the ID of the writer's own value. No clock takes part, so a sold key is never created again, however long its seller was away. An adoption leaves no gap, since its old owner is fenced.
 
-The clock decides only who may create an absent key. No saved write depends on it.
+- I first let the taker round up to a multiple of the gap, which needs no knowledge of the record. But ordinary generations cross such a boundary too, and a contended lock would then be refused once in a few thousand turns.
+- The gap is small because a recovery's copy of a grouped record stores its distance from the original in 30 bits.
+- Keys without a TTL get the gap too. Their owner may have sent a TTL whose outcome is unknown, and which the taker's quorum lacks.
 
-An acquisition keeps a deadline that the acquirer does not know, so a restarted seller had no claim. It now asks the voters for the remaining TTL, and takes the
-least. Nodes of the last release cannot answer, and the claim then ends at once. If the voter with the earliest deadline does not answer, the claim outlasts the expiry by the
-difference between two replicas' deadlines. The tombstone's ID covers the first 10 s of that.
+A floor belongs to a slot, so after a purge the gap of a sold key also covers its expired neighbors. The writer therefore reads a key's header 4 s after its deadline, in batches,
+and ends the claim while the tombstone of the expiry exists. That also frees its memory of expired keys. A wrong deadline only makes the read miss.
+
+One case is undecidable in bounded memory: the writer reaches no voter for the whole life of that tombstone, and another key of the same slot was taken by force, deleted and purged since its last write.
+Deciding it needs a record for each expiry or sale for as long as the writer stays away. The writer then takes the safe side, and `Put` asks for an `Acquire`. A node of the last release leaves no gap, so a mixed cluster can behave as that release does.
 
 ## A refused group acquisition
 

@@ -34,14 +34,20 @@ func (q *keyQueue) countRefusals(id ring.NodeID) int {
 	return 0
 }
 
+// awaitsLastReplies reports whether the writer is fenced but not closed, and has recent attempts
+// outstanding. If those are refused too, the batch fails definitely.
+func (q *keyQueue) awaitsLastReplies() bool {
+	w, d := q.writer, q.writer.dispatcher
+	return w.stopCause != nil && q.attemptCount > 0 && q.uncertainCount > 0 &&
+		d.loop.Now() < q.sentAt+d.config.FenceTimeout && slices.Contains(d.writers, w)
+}
+
 // advance sends the next attempt, or arranges to. It frees q if no operation remains.
 func (q *keyQueue) advance() {
 	w, d := q.writer, q.writer.dispatcher
 	q.waitingLink.unlink()
-	if deadline := q.sentAt + d.config.FenceTimeout; w.stopCause != nil && q.attemptCount > 0 && q.uncertainCount > 0 &&
-		d.loop.Now() < deadline && slices.Contains(d.writers, w) {
-		// The writer is fenced and not closed. If its outstanding attempts are refused too, the batch fails definitely.
-		d.schedule.setDeadline(q, deadline)
+	if q.awaitsLastReplies() {
+		d.schedule.setDeadline(q, q.sentAt+d.config.FenceTimeout)
 		return
 	}
 	for w.stopCause != nil && q.head != nil {

@@ -310,7 +310,7 @@ func (c *commit) fail(w *Writer, cause error) {
 func (c *commit) applyUncertain(w *Writer) {
 	for _, proposed := range c.proposals {
 		for index := range c.members {
-			w.keys[c.members[index].Key].applyUncertain(&proposed.records[index], &c.members[index])
+			w.applyUncertain(w.keys[c.members[index].Key], &proposed.records[index])
 		}
 	}
 }

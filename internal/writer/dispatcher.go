@@ -43,6 +43,8 @@ type Config struct {
 	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes, and separates two checks of a writer's epoch.
 	// It also bounds the wait of a fenced writer for its last replies.
 	FenceTimeout time.Duration
+	// ExpiryCheckDelay (4 s) is the time from a key's deadline to the read that finds its expiry. It is well under the nodes' purge delay.
+	ExpiryCheckDelay time.Duration
 	// MaxWindow (16 MiB) bounds the window that a node grants for one lane.
 	MaxWindow int
 }
@@ -138,6 +140,7 @@ func NewDispatcher(config Config) *Dispatcher {
 	config.MaxRetryDelay = cmp.Or(config.MaxRetryDelay, 200*time.Millisecond)
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, 10*time.Second)
 	config.FenceTimeout = cmp.Or(config.FenceTimeout, time.Second)
+	config.ExpiryCheckDelay = cmp.Or(config.ExpiryCheckDelay, 4*time.Second)
 	config.MaxWindow = cmp.Or(config.MaxWindow, 16<<20)
 	d := &Dispatcher{
 		config:   config,

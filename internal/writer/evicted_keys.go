@@ -57,6 +57,9 @@ func (w *Writer) rememberEvictedKey(key string, held claim) {
 	}
 	w.startListing(keySelection{owners: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
 		if e.isSweeping, e.listedCount = false, len(e.owned); err == nil {
+			for _, forgotten := range e.lost {
+				w.stopCheck(forgotten.check)
+			}
 			e.lost, e.unlisted = e.unlisted, nil
 		}
 	})

@@ -8,33 +8,20 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// readHeaders asks each responsive voter for the saved records of keys, which share a slot. It reports
-// whether there is one, and later passes visit each answer. None is proof: a voter may be behind.
-func (d *Dispatcher) readHeaders(keys []string, visit func([]record.Header)) (isSent bool) {
-	current := d.session.GetRing()
-	for _, id := range current.FindRange(ring.HashKey(keys[0])).Voters {
-		if d.session.GetFormatVersion(id) < wire.FormatVersion3 || d.session.IsSuspected(id) {
-			continue
-		}
-		isSent = true
-		d.sendRequest(id, func(requestID uint64) wire.Message {
-			return &wire.ReadHeaders{RequestID: requestID, Incarnation: current.Incarnation, Keys: keys}
-		}, func(message wire.Message) {
-			if reply, isReply := message.(*wire.ReadHeadersReply); isReply && len(reply.Headers) == len(keys) {
-				visit(reply.Headers)
-			}
-		})
-	}
-	return isSent
+// listHeaderSources returns the responsive voters of placement that answer wire.ReadHeaders.
+func (d *Dispatcher) listHeaderSources(placement *ring.Range) []ring.NodeID {
+	return slices.DeleteFunc(slices.Clone(placement.Voters), func(id ring.NodeID) bool {
+		return d.session.GetFormatVersion(id) < wire.FormatVersion3 || d.session.IsSuspected(id)
+	})
 }
 
-// learnDeadline extends the claim on key, whose acquisition has just saved a TTL, to the earliest deadline that a voter has.
-func (w *Writer) learnDeadline(key *keyState, acquired record.Header) {
-	sentAt, earliest := w.dispatcher.loop.Now(), noDeadline
-	w.dispatcher.readHeaders([]string{key.name}, func(headers []record.Header) {
-		if headers[0].Expiry.ID == acquired.Expiry.ID && key.version == acquired.Version {
-			earliest = min(earliest, getEarliestExpiry(sentAt, headers[0].Expiry.TTL))
-			key.claim.deadline = earliest
+// readHeaders passes visit the saved records of keys, which share a range, if voter id answers. The voter may be behind.
+func (d *Dispatcher) readHeaders(id ring.NodeID, keys []string, visit func([]record.Header)) {
+	d.sendRequest(id, func(requestID uint64) wire.Message {
+		return &wire.ReadHeaders{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: keys}
+	}, func(message wire.Message) {
+		if reply, isReply := message.(*wire.ReadHeadersReply); isReply && len(reply.Headers) == len(keys) {
+			visit(reply.Headers)
 		}
 	})
 }
@@ -59,7 +46,11 @@ func (c *commit) checkOwners(w *Writer) {
 		c.resumeMembers(w)
 	}
 	d := w.dispatcher
-	if c.isChecking = d.readHeaders(keys, endCheck); c.isChecking {
+	for _, id := range d.listHeaderSources(d.session.GetRing().FindRange(ring.HashKey(keys[0]))) {
+		c.isChecking = true
+		d.readHeaders(id, keys, endCheck)
+	}
+	if c.isChecking {
 		d.loop.After(d.config.MaxRetryDelay, func() { endCheck(nil) })
 	}
 }

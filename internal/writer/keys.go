@@ -31,13 +31,26 @@ type keyState struct {
 func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
 	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
-	key.isLive, key.isEphemeral, key.expiryID, key.claim = !saved.Deleted, saved.IsEphemeral, saved.Expiry.ID, claim{}
-	if keepsKey = !operation.Kind.clearsOwner(); keepsKey {
-		if key.claim = newClaim(saved, operation); saved.Expiry.ID != 0 && operation.Kind.rewritesNewest() {
-			w.learnDeadline(key, saved.Header)
-		}
+	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.Expiry.ID
+	if operation.Kind.clearsOwner() {
+		w.setClaim(key, 0)
+		return false
 	}
-	return keepsKey
+	// A rewrite has no Timer: it keeps a deadline that only the voters know.
+	w.claimSaved(key, saved.Header, operation.Timer.TTL)
+	return true
+}
+
+// endClaim forgets a key whose value has expired.
+func (w *Writer) endClaim(name string) {
+	switch key := w.keys[name]; {
+	case key == nil:
+		w.evictedKeys.take(name)
+	case key.queue == nil:
+		w.removeKey(key)
+	default:
+		w.setClaim(key, 0)
+	}
 }
 
 // forgetGenerations makes every key run phase 1 again, after versions may have gone back.
@@ -46,6 +59,9 @@ func (w *Writer) forgetGenerations() {
 		w.removeKey(w.idleKeys.getFirst())
 	}
 	w.evictedKeys = newEvictedKeys()
+	for _, check := range w.checks.queue.Items() {
+		w.stopCheck(check)
+	}
 	for _, queue := range w.activeQueues.listElements() {
 		queue.key.version, queue.key.claim = record.Version{}, claim{}
 		queue.startRound()

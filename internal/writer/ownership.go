@@ -50,8 +50,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.writer.markFenced()
 		return false
 	}
-	resolved := q.writer.resolveOwner(newest)
-	ownerName := resolved.Owner.Name
+	ownerName := q.writer.resolveOwner(newest).Owner.Name
 	if reply.Status == wire.StatusNotOwner && ownerName == q.writer.identity.Name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
 		q.head.IsInherited = true
@@ -65,7 +64,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 			q.startRound()
 			return true
 		}
-		q.applyRefusal(resolved)
+		q.applyRefusal(reply, ownerName)
 		q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
 		return false
 	}
@@ -73,8 +72,9 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		q.failBatch(err)
 		return false
 	}
-	if ownerName != q.writer.identity.Name && !q.isClaimed(newest) {
-		q.key.claim = claim{}
+	if newest.Version.IsZero() && !q.isDisplaced(reply) {
+		// Any record that has replaced the writer's own may be pending, and may yet be lost.
+		q.writer.setClaim(q.key, 0)
 	}
 	if q.uncertainCount == 0 {
 		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
@@ -122,7 +122,7 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 		// it then would apply it twice, and could revive a deleted key.
 		return newest.Owner == identity || q.isRecordRewritten(newest, reply.Value)
 	default:
-		return isOwnName || !q.isClaimed(newest) && identity.CanAcquire(newest, record.AcquireImplicit)
+		return isOwnName || !q.isDisplaced(reply) && identity.CanAcquire(newest, record.AcquireImplicit)
 	}
 }
 

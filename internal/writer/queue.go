@@ -209,7 +209,7 @@ func (q *keyQueue) failBatch(cause error) {
 	last := q.findBatchTail()
 	if q.uncertainCount > 0 {
 		cause = newUnknownError(cause)
-		q.key.applyUncertain(&q.record, last)
+		q.writer.applyUncertain(q.key, &q.record)
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head

@@ -49,6 +49,7 @@ type Writer struct {
 	// idleKeys holds the keys with no operation, least recently used first.
 	idleKeys    list[keyState]
 	evictedKeys *evictedKeys
+	checks      expiryChecks
 
 	activeQueues list[keyQueue]
 	pendingBytes atomic.Int64
@@ -68,7 +69,7 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
-	writer.stopped = make(chan struct{})
+	writer.stopped, writer.checks.queue = make(chan struct{}), newCheckQueue()
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer

@@ -185,7 +185,7 @@ func (v *Voter) Subscribe(pulled *role.Range, neighbor *peer.Peer) {
 		queue.isSubscribed = true
 		v.scheduleFlush()
 	}
-	if c.usedCreditBytes < v.config.CreditBytes && queue.proposals.Index(func(p *proposal) bool { return p.Promise != 0 }) >= 0 {
+	if c.usedCreditBytes < v.getCreditBytes() && queue.proposals.Index(func(p *proposal) bool { return p.Promise != 0 }) >= 0 {
 		v.sendProposals(c, queue)
 		v.sendExchange(c)
 	}

@@ -134,6 +134,22 @@ func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) b
 		request.Writer.CanAcquire(held.Saved, request.Mode) && (canTakeNewest || isAfterBarrier)
 }
 
+// getLeastGeneration returns the generation that request needs to replace newest, or zero if any will do.
+func (v *Voter) getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
+	owner := newest.Owner
+	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name || owner.Epoch < v.writerEpochs[owner.Name] {
+		return 0
+	}
+	return newest.Version.Generation + record.DisplacementGap
+}
+
+// skipGenerations makes the next generation of the key high enough for request to replace newest.
+func (v *Voter) skipGenerations(request *wire.Prepare, newest record.Header) {
+	if least := v.getLeastGeneration(request, newest); least != 0 && v.findVotingRange(ring.HashKey(request.Key)) != nil {
+		v.store.AppendPromise(request.Key, least-1)
+	}
+}
+
 // HandleReadHeaders answers from memory, if this node could originate a proposal for the keys.
 func (v *Voter) HandleReadHeaders(connection eventloop.Connection, request *wire.ReadHeaders) {
 	reply := &wire.ReadHeadersReply{RequestID: request.RequestID}
@@ -163,11 +179,18 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			connection.Send(reply)
 			return false
 		}
-		if held, _ := v.store.Get(request.Key); !canPrepare(request, held, isAfterBarrier) {
+		held, _ := v.store.Get(request.Key)
+		if !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true
 		}
+		v.skipGenerations(request, held.GetNewest())
 		v.acquireGeneration(state, request.Key, request.Writer, request.NeedsValue, request.NeedsSaved, func(result prepareResult) {
+			if result.status == wire.StatusOK && result.generation < v.getLeastGeneration(request, result.newest.Header) {
+				// Only the other voter had the record.
+				v.skipGenerations(request, result.newest.Header)
+				result = prepareResult{status: wire.StatusPreempted}
+			}
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
 			if v.needsStaging(reply.Value) {

@@ -192,13 +192,7 @@ func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
 					m.node.GetStore().Purge(s.key)
 				}
 				// The floor of a purge can preempt the first attempt.
-				status := wire.StatusPreempted
-				for attemptCount := 0; attemptCount < 2 && status == wire.StatusPreempted; attemptCount++ {
-					reply := s.startPrepare(s.a, secondWriter)
-					s.requireThat("the reply to phase 1", func() bool { return reply.RequestID != 0 })
-					status = reply.Status
-				}
-				require.Equal(s.t, wire.StatusOK, status)
+				s.repeatPrepare(s.a, secondWriter, 2)
 			})
 		})
 	}

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -27,6 +30,10 @@ type market struct {
 	load          *workload
 	keys          []string
 	seller, buyer trader
+	// claims holds the version of the last write of each key that the seller's present writer has saved.
+	claims map[string]record.Version
+	// deadlines holds the earliest time at which a value that a key may have can expire.
+	deadlines map[string]time.Duration
 }
 
 type trader struct {
@@ -37,7 +44,26 @@ type trader struct {
 func startMarket(c *cluster, load *workload) {
 	tag := c.random.IntN(1000)
 	m := &market{cluster: c, load: load, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
-	m.openTrader(&m.seller, "seller", func() { m.openTrader(&m.buyer, "buyer", m.listItems) })
+	m.deadlines = map[string]time.Duration{}
+	m.openSeller(func() { m.openTrader(&m.buyer, "buyer", m.listItems) })
+}
+
+func (m *market) openSeller(next func()) {
+	m.claims = map[string]record.Version{}
+	m.openTrader(&m.seller, "seller", next)
+}
+
+func (m *market) mayHaveExpired(key string) bool {
+	deadline, hasDeadline := m.deadlines[key]
+	return hasDeadline && m.cluster.Now() >= deadline
+}
+
+// hasHiddenExpiry reports whether key may have expired, and the gap of another key can have reached the floor of its slot.
+// The seller cannot tell that from a sale if it has missed the tombstone, which is purged within milliseconds here.
+func (m *market) hasHiddenExpiry(key string) bool {
+	return m.mayHaveExpired(key) && slices.ContainsFunc(m.cluster.history.Writes, func(other *history.Write) bool {
+		return other.Key != key && ring.HashKey(other.Key) == ring.HashKey(key) && other.Version.Generation > m.claims[key].Generation+record.DisplacementGap/2
+	})
 }
 
 func (m *market) openTrader(t *trader, name string, next func()) {
@@ -63,23 +89,40 @@ func (m *market) listItems() {
 	ttl, keys := pickElement(c.random, 0, lastingTTL, shortTTL, shortTTL, shortTTL), m.keys[:1+c.random.IntN(2)]
 	timeout := pickElement(c.random, 0, drawDuration(c.random, 0, 4*millisecond))
 	m.submitCall(m.seller, history.Put, keys, ttl, timeout, func(err error) {
+		refusal, isRefused := errors.AsType[*writer.NotOwnerError](err)
 		switch {
+		case isRefused && m.hasHiddenExpiry(cmp.Or(refusal.Key, keys[0])):
+			m.saveCall(m.seller, history.Acquire, cmp.Or(refusal.Key, keys[0]), m.listItems)
 		case errors.Is(err, writer.ErrNotOwner) && !c.hasAcceptedLoss:
 			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
-		case err == nil && ttl != shortTTL && c.random.IntN(2) == 0:
-			m.sellItem(pickElement(c.random, keys...))
 		default:
-			m.listItems()
+			m.continueWith(pickElement(c.random, keys...))
 		}
 	})
+}
+
+// continueWith sells key, acquires it again, perhaps after a restart of the seller, or leaves it.
+func (m *market) continueWith(key string) {
+	reacquire := func() { m.saveCall(m.seller, history.Acquire, key, func() { m.continueWith(key) }) }
+	switch choice := m.cluster.random.IntN(8); {
+	case choice < 3 && !m.claims[key].IsZero():
+		m.sellItem(key)
+	case choice == 3:
+		reacquire()
+	case choice == 4:
+		m.openSeller(reacquire)
+	default:
+		m.listItems()
+	}
 }
 
 func (m *market) sellItem(key string) {
 	c := m.cluster
 	m.saveCall(m.buyer, history.Force, key, func() {
 		m.saveCall(m.buyer, history.Delete, key, func() {
+			mayHaveExpired := m.mayHaveExpired(key)
 			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
-				if err == nil && !c.hasAcceptedLoss {
+				if err == nil && !mayHaveExpired && !c.hasAcceptedLoss {
 					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
 				}
 				c.counts[Sales]++
@@ -108,6 +151,7 @@ func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, tim
 			return
 		}
 		writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
+		deadline := c.Now() + ttl - ttl/100 // A node's clock may be fast.
 		for index, key := range keys {
 			writes[index] = c.recordWrite(t.address, t.owner.GetIdentity(), kind, key)
 			members[index] = writer.Operation{Key: key, Kind: operationKinds[kind], Value: []byte(writes[index].Content.Value), Timer: writer.Timer{TTL: ttl}}
@@ -116,11 +160,19 @@ func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, tim
 			}
 			if t.openCount++; ttl > 0 {
 				c.recordExpiry(writes[index], ttl)
+				m.deadlines[key] = min(cmp.Or(m.deadlines[key], deadline), deadline)
 			}
 		}
 		operation := c.submitMembers(t.owner, members, func(results []writer.Result) {
 			for index, write := range writes {
-				t.finishWrite(write, results[index])
+				if t.finishWrite(write, results[index]); t == m.seller && results[index].Err == nil {
+					m.claims[write.Key] = results[index].Version
+				}
+				if kind == history.Put && results[index].Err == nil {
+					if m.deadlines[write.Key] = deadline; ttl == 0 {
+						delete(m.deadlines, write.Key)
+					}
+				}
 			}
 			done(results[0].Err)
 		})

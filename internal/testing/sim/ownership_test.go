@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -71,24 +72,78 @@ func TestOnlyWriterKeepsAKeyThatExpiredBeforeItsReplyArrived(t *testing.T) {
 	})
 }
 
+// The seller is paused from before the sale until its TTL has passed and the tombstone is purged.
 func TestLostKeyWithATTLIsNotCreatedAgain(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		t.Run(fmt.Sprint("restarted seller: ", isRestarted), func(t *testing.T) {
-			runDirected(t, 3, func(s *scenario) {
+	const shortTTL = 500 * millisecond
+	for _, ttl := range []time.Duration{lastingTTL, shortTTL} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("TTL %v, restarted seller: %v", ttl, isRestarted), func(t *testing.T) {
+				runDirected(t, 3, func(s *scenario) {
+					seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+					s.putExpiring(seller, ttl)
+					if isRestarted {
+						seller = s.startWriter("seller")
+						s.saveThroughClient(seller, history.Resume, s.key)
+					}
+					seller.process.Pause()
+					s.saveThroughClient(buyer, history.Force, s.key)
+					s.saveThroughClient(buyer, history.Delete, s.key)
+					s.awaitPurge(s.a, s.b, s.c)
+					s.advanceTime(2 * shortTTL)
+					seller.process.Resume()
+					require.NotEqual(s.t, history.Saved, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
+					require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
+				})
+			})
+		}
+	}
+}
+
+// The origin of the buyer's phase 1 learns of the seller's record only from the other voter.
+func TestForcedAcquisitionLeavesTheGapAtAnOriginThatIsBehind(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		sold := s.acquireVersion(s.a, firstWriter)
+		s.requireThat("the promise at C", func() bool { return s.getState(s.c).Promise == sold.Generation })
+		s.Block(s.a.address, s.c.address)
+		s.saveWrite(s.a, firstWriter, history.Put, sold)
+		reply := s.repeatPrepare(s.c, secondWriter, 2)
+		require.GreaterOrEqual(s.t, reply.Generation, sold.Generation+record.DisplacementGap)
+	})
+}
+
+func TestSaleAndExpiryOfKeysInOneSlotAreToldApart(t *testing.T) {
+	for _, maxCachedKeys := range []int{1, 64} {
+		t.Run(fmt.Sprint("cached keys: ", maxCachedKeys), func(t *testing.T) {
+			useLongPurgeDelay := func(drawn *settings) {
+				drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 500*millisecond, 200*millisecond
+			}
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
-				s.putExpiring(seller, lastingTTL)
-				if isRestarted {
-					seller = s.startWriter("seller")
-					s.saveThroughClient(seller, history.Resume, s.key)
+				s.openWith(seller, "seller", writer.Options{MaxCachedKeys: maxCachedKeys})
+				keys := s.settings.keys
+				for _, key := range keys {
+					require.Equal(s.t, history.Saved, s.awaitOutcome(seller.submitTimedPut(key, writer.Timer{TTL: 300 * millisecond})))
 				}
-				s.saveThroughClient(buyer, history.Force, s.key)
-				s.saveThroughClient(buyer, history.Delete, s.key)
+				s.saveThroughClient(buyer, history.Force, keys[1])
+				s.saveThroughClient(buyer, history.Delete, keys[1])
 				s.awaitPurge(s.a, s.b, s.c)
-				require.NotEqual(s.t, history.Saved, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
-				require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, s.key, 0)))
+				s.advanceTime(2 * time.Second)
+				require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, keys[1], 0)))
+				s.saveThroughClient(seller, history.Put, keys[0])
+				s.saveThroughClient(seller, history.Put, keys[2])
 			})
 		})
 	}
+}
+
+func TestOwnerKeepsAnExpiredKeyThatAnotherWriterFailedToTake(t *testing.T) {
+	runAdjusted(t, func(drawn *settings) { drawn.node.Replica.PurgeDelay = 500 * millisecond }, func(s *scenario) {
+		owner := s.startWriter("first")
+		s.putExpiring(owner, 100*millisecond)
+		s.acquireVersion(s.a, secondWriter)
+		s.requireThat("the expiry", func() bool { return s.countLiveCopies() == 0 })
+		s.saveThroughClient(owner, history.Put, s.key)
+	})
 }
 
 // Two writers use one key in turn, as a lock that its first holder let expire.

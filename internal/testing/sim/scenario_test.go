@@ -33,26 +33,32 @@ var (
 // stopped nodes and makes all the checks of a random run.
 func runDirected(t *testing.T, nodeCount int, steps func(s *scenario)) {
 	t.Helper()
-	runDirectedSeeds(t, unstagedSeedCount, nodeCount, steps)
+	runDirectedSeeds(t, unstagedSeedCount, nodeCount, func(*settings) {}, steps)
 }
 
 // runDirectedWithStaging adds seeds in which every value is staged. It suits no
 // scenario in which an origin appends a value that no other voter has received.
 func runDirectedWithStaging(t *testing.T, nodeCount int, steps func(s *scenario)) {
 	t.Helper()
-	runDirectedSeeds(t, unstagedSeedCount+3, nodeCount, steps)
+	runDirectedSeeds(t, unstagedSeedCount+3, nodeCount, func(*settings) {}, steps)
+}
+
+// runAdjusted is runDirected on three nodes, with settings that adjust has changed.
+func runAdjusted(t *testing.T, adjust func(*settings), steps func(s *scenario)) {
+	t.Helper()
+	runDirectedSeeds(t, unstagedSeedCount, ring.ReplicaCount, adjust, steps)
 }
 
 // unstagedSeedCount is the last seed of a directed test that stages no value.
 const unstagedSeedCount = 6
 
-func runDirectedSeeds(t *testing.T, seedCount uint64, nodeCount int, steps func(s *scenario)) {
+func runDirectedSeeds(t *testing.T, seedCount uint64, nodeCount int, adjust func(*settings), steps func(s *scenario)) {
 	t.Helper()
 	t.Parallel()
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			drawn := drawDirectedSettings(seed, nodeCount)
-			if seed > unstagedSeedCount {
+			if adjust(&drawn); seed > unstagedSeedCount {
 				drawn.node.Replica.StageBytes = 1
 			}
 			result := runScenario(drawn, Options{}, func(c *cluster) {
@@ -119,13 +125,23 @@ func (s *scenario) startPrepare(origin *machine, identity record.Writer) *wire.P
 	return reply
 }
 
+// repeatPrepare runs phase 1 at origin until it succeeds. Only preemptions may precede that, fewer than maxAttemptCount.
+func (s *scenario) repeatPrepare(origin *machine, identity record.Writer, maxAttemptCount int) *wire.PrepareReply {
+	s.t.Helper()
+	for attemptCount := 1; ; attemptCount++ {
+		reply := s.startPrepare(origin, identity)
+		s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
+		if reply.Status != wire.StatusPreempted || attemptCount == maxAttemptCount {
+			require.Equal(s.t, wire.StatusOK, reply.Status)
+			return reply
+		}
+	}
+}
+
 // acquireVersion runs phase 1 at origin, and returns the first version of its generation.
 func (s *scenario) acquireVersion(origin *machine, identity record.Writer) record.Version {
 	s.t.Helper()
-	reply := s.startPrepare(origin, identity)
-	s.requireThat("phase 1", func() bool { return reply.RequestID != 0 })
-	require.Equal(s.t, wire.StatusOK, reply.Status)
-	return record.Version{Generation: reply.Generation, Counter: 1}
+	return record.Version{Generation: s.repeatPrepare(origin, identity, 1).Generation, Counter: 1}
 }
 
 // manualWrite is one phase 2 request.

@@ -113,9 +113,11 @@ var mutations = []mutation{
 	skipStatement("moved-node-is-not-located", "controller/addresses.go", "b.locateNodes(current)"),
 
 	// Clients.
-	newMutation("key-with-ttl-has-no-claim", "writer/claim.go", "q.writer.dispatcher.loop.Now() < held.deadline || hasNotExpired", "held.deadline == noDeadline || hasNotExpired && false"),
-	newMutation("unknown-write-keeps-the-later-deadline", "writer/claim.go", "min(next.deadline, key.claim.deadline)", "key.claim.deadline"),
-	skipStatement("acquired-deadline-is-not-learned", "writer/keys.go", "w.learnDeadline(key, saved.Header)"),
+	newMutation("forced-acquisition-leaves-no-gap", "replica/paxos/writer_requests.go", "newest.Version.Generation + record.DisplacementGap", "0"),
+	disableCondition("origin-that-is-behind-leaves-no-gap", "replica/paxos/writer_requests.go", "result.generation < v.getLeastGeneration(request, result.newest.Header)"),
+	disableCondition("unknown-write-adds-no-ttl-to-its-claim", "writer/claim.go", "key.claim.isSet() && sent.Expiry.ID != 0"),
+	newMutation("failed-acquisition-displaces-the-owner", "writer/claim.go", "return !isOwnExpiry &&", "return (true || isOwnExpiry) &&"),
+	skipStatement("expiry-is-not-checked", "writer/expiry_check.go", "w.endClaim(check.key)"),
 	skipStatement("refused-group-preempts-its-owner", "writer/commit.go", "c.checkOwners(w)"),
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
 	newMutation("recovered-tombstone-proves-too-much", "writer/ownership.go", "reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation", "reply.Newest.Deleted"),
