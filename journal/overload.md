@@ -161,3 +161,19 @@ A path can also become slow where no disk shows it. After a cut the load is limi
 
 A loaded disk with slow flushes gets no small commit, so a change from 400 to 800 ms went unseen, and cuts let the backlog grow. Comparing each commit with the last one of its size noticed it on
 one node of three. Above 250 ms, which no lack of bandwidth explains, every commit now counts.
+
+## A limit that the path has never shown
+
+At `31cfe1d`, 3 of overload seeds 1000 to 1299 fail. In 1052 and 1276 the disks write 4 MiB/s, and the quiet writer waits 2.4 and 2.6 s at the start of a tenfold spike, where 2 s are allowed.
+The limiter starts from a rate of 196 MB/s, and lowers it only when latency passes the target. Background writes make such a disk's latency look like 30 to 50 ms, so the target is never passed,
+and the spike fills a limit of up to 32 MiB. A burst on a disk with slow flushes needs that same optimism. None of these was kept (all simulated):
+
+| rule | quiet writer in 1052 and 1276, s | cost |
+|---|---|---|
+| A limited round caps the rate at 2 to 8 times its throughput | 0.6, 1.1 | Saves take 2.4 and 6.8 s after flushes become slow, where the tests allow 1.2 and 4 |
+| The same, from the larger of that and the usual throughput | 0.6, 0.8 | A burst of new keys on 400 ms flushes takes 4.4 to 5.9 s, against 2.8 |
+| The same with a factor of 8 | 0.9, 0.8 | 3.5 to 4.2 s |
+| The rate decays by a quarter in each limited round | 1.9, 2.6 | No gain: limited rounds are rare before a spike. 3 of 300 seeds still fail |
+| Only time that a sync's size cannot explain raises the disk's latency | 1.0, 1.9 | The limit stayed as high, so the gain is probably chance; lag rose to 2.8 s in 1276 |
+
+Seed 1196 has one disk with 400 ms flushes and two links of 10 Mbit/s, and saves 63% of its capacity in the spike.
