@@ -21,7 +21,7 @@ const (
 )
 
 // maxLocatingNodeCount is about the number of nodes that ask for addresses at one time because they have no leader.
-const maxLocatingNodeCount = 64
+const maxLocatingNodeCount = 16
 
 // addressBook finds the nodes whose address in the ring is outdated.
 //

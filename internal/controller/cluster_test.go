@@ -53,6 +53,7 @@ type testNode struct {
 	joinAddresses     []string
 	process           *simnet.Process
 	controller        *Controller
+	router            eventloop.Router
 
 	disk, durableDisk testDisk
 	unsynced          []func(*testDisk)
@@ -175,9 +176,7 @@ func (n *testNode) Fail(cause error) {
 }
 
 func (n *testNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	var router eventloop.Router
-	n.controller.AddRoutes(&router)
-	require.True(n.cluster.t, router.Dispatch(connection, message))
+	require.True(n.cluster.t, n.router.Dispatch(connection, message))
 }
 
 func (n *testNode) HandleClose(connection eventloop.Connection, _ error) {
@@ -188,6 +187,7 @@ func (n *testNode) isRunning() bool { return n.process != nil && !n.process.IsCr
 
 func (n *testNode) start() {
 	n.process = n.cluster.world.StartProcess(n.address)
+	n.process.Hardware = n.cluster.hardware
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
 	n.epochSeenAt = map[uint64]time.Duration{}
 	n.appendEntries(n.process.Random().Uint64(), 0)
@@ -199,6 +199,8 @@ func (n *testNode) start() {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	n.controller = New(config)
+	n.router = eventloop.Router{}
+	n.controller.AddRoutes(&n.router)
 	n.process.Listen(n)
 }
 
@@ -229,6 +231,8 @@ type testCluster struct {
 	world    *simnet.World
 	operator *simnet.Process
 	nodes    []*testNode
+	// hardware applies to the nodes that start from now on.
+	hardware simnet.Hardware
 	// rings holds every version that a node adopted.
 	rings  map[uint64]*ring.Ring
 	newest *ring.Ring

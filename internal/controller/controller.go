@@ -39,6 +39,10 @@ type Controller struct {
 	fenceQueries fenceQueries
 	addresses    addressBook
 	impairments  impairmentDetector
+	// initSurvey is the last one that is incomplete, or nil.
+	initSurvey *initSurvey
+	// referralCount counts the redirects since the last call of handleTimer.
+	referralCount int
 
 	isStarted, isClosed bool
 }
@@ -83,6 +87,7 @@ func (c *Controller) ensureStarted() bool {
 func (c *Controller) handleTimer() {
 	if !c.isClosed {
 		c.config.Loop.After(c.config.getHeartbeatInterval()/2, c.handleTimer)
+		c.referralCount = 0
 		c.addresses.refreshHints()
 		c.impairments.checkNeighbors()
 	}
@@ -284,8 +289,16 @@ func (c *Controller) invalidateDisk(cause error) {
 	}
 }
 
+// maxReferrals is to how many nodes this one names the leader in a heartbeat interval. The others back off.
+// Without it, the nodes that have queued at a busy leader all move on to its successor, and depose that too.
+const maxReferrals = 16
+
 func (c *Controller) sendRedirect(connection eventloop.Connection) {
 	redirect := &wire.Redirect{}
+	if c.referralCount++; c.referralCount > maxReferrals/2 {
+		connection.Send(redirect)
+		return
+	}
 	if c.replica != nil {
 		redirect.LeaderAddress = c.replica.getLeaderAddress()
 	}

@@ -103,7 +103,7 @@ func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyF
 	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
 	default:
-		c.inspectNodes(command.Addresses, &wire.Inspect{}, func(results []inspection) {
+		c.surveyNodes(command.Addresses, func(results []inspection) {
 			if c.getClusterID() != 0 {
 				c.runInit(command, isDelegated, done)
 			} else {
@@ -122,15 +122,11 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 			return
 		}
 	}
+	if missing := slices.DeleteFunc(slices.Clone(results), inspection.isComplete); len(missing) > 0 {
+		done(wire.NewFailure(wire.StatusUnavailable, "%s", describeMissingNodes(missing)))
+		return
+	}
 	for _, result := range results {
-		if result.err != nil {
-			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s: %v", result.address, result.err))
-			return
-		}
-		if result.reply.DiskID == 0 {
-			done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to open its disk", result.address))
-			return
-		}
 		if result.reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.reply.Address }) {
 			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
 			return
@@ -152,6 +148,25 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 		c.formGroup(newState(placement.NewInitial(command.ClusterID, nodes)))
 		c.commands.forwardCommand(command, done)
 	}
+}
+
+// maxNamedNodes limits the addresses in a message.
+const maxNamedNodes = 8
+
+func describeMissingNodes(missing []inspection) string {
+	message := fmt.Sprintf("waiting for node %s to open its disk", missing[0].address)
+	if missing[0].err != nil {
+		message = fmt.Sprintf("waiting for node %s: %v", missing[0].address, missing[0].err)
+	}
+	if len(missing) > 1 {
+		message += fmt.Sprintf("; and for %d more", len(missing)-1)
+	}
+	if len(missing) <= maxNamedNodes {
+		for _, other := range missing[1:] {
+			message += ", " + other.address
+		}
+	}
+	return message
 }
 
 // formGroup makes this node the only member of a new Raft group. Nothing of initial

@@ -20,13 +20,17 @@ type leader struct {
 	nodes       map[nodeKey]*nodeRecord
 	sessions    map[eventloop.Connection]*session
 	lastSession uint64
-	detector    failureDetector
-	leases      *leaseTable
-	watches     *writerWatches
-	fences      *fenceTracker
-	startedAt   time.Duration
+	// Two windows, so that the transfers of a mass join do not keep a node from finding the leader.
+	announcements, ringTransfers *requestWindow
+	detector                     failureDetector
+	leases                       *leaseTable
+	watches                      *writerWatches
+	fences                       *fenceTracker
+	startedAt                    time.Duration
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
+	// hasAnnouncedToAll means that the first announcement to each node has started.
+	hasAnnouncedToAll bool
 
 	proposals      map[uint64]replyFunc
 	lastProposalID uint64
@@ -71,6 +75,7 @@ func newLeader(replica *raftReplica) *leader {
 		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
+	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	for _, node := range l.getRing().Nodes {
@@ -78,6 +83,10 @@ func newLeader(replica *raftReplica) *leader {
 		record.position = replica.state.Positions[node.ID]
 		l.announceTo(record)
 	}
+	l.announcements.addRequest(func(finish func()) {
+		l.hasAnnouncedToAll = true
+		finish()
+	})
 	return l
 }
 
@@ -180,9 +189,12 @@ func (l *leader) handleReplicaProgress() {
 
 func (l *leader) handleTick() {
 	now := l.config.Loop.Now()
+	if !l.hasAnnouncedToAll {
+		l.detector.extendGrace(2 * l.config.DemoteAfter)
+	}
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
 	for _, node := range l.getRing().Nodes {
-		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && now >= record.nextAnnouncementAt {
+		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && !record.isAnnouncing && now >= record.nextAnnouncementAt {
 			l.announceTo(record)
 		}
 	}

@@ -14,9 +14,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxBackoffShift is the number of failed attempts after which the search for a
-// leader has slowed to one attempt for each heartbeat interval.
-const maxBackoffShift = 7
+const (
+	// maxBackoffShift is the number of failed attempts after which the search for a
+	// leader has slowed to one attempt for each heartbeat interval.
+	maxBackoffShift = 7
+	// maxSearchAttempts is about how many attempts all nodes together make in a heartbeat interval.
+	// They lose their leader together, and a new one announces itself as fast as it can accept them.
+	maxSearchAttempts = 128
+	// assumedNodeCount is the size of the cluster that a node without a ring allows for.
+	assumedNodeCount = 1024
+)
 
 // leaderClient finds the leader, sends it heartbeats and adopts its rings.
 type leaderClient struct {
@@ -50,12 +57,16 @@ type leaderCandidate struct {
 	// isAuthoritative means that a join address or an announcement led here. Other
 	// addresses come from the stored ring, and another cluster may have taken them.
 	isAuthoritative bool
+	// isNamed means that another node, or an earlier session, has named this one as the leader.
+	isNamed bool
 	// duplicateSince is when this leader first said that the node also runs at another address, or zero.
 	duplicateSince time.Duration
 }
 
 func (l *leaderClient) start() {
 	l.leaderHeardAt = l.config.Loop.Now()
+	// Nodes that start together divide themselves among the join addresses.
+	l.attemptCount = l.config.Loop.Random().IntN(max(1, len(l.config.JoinAddresses)))
 	l.connect(l.chooseCandidate())
 }
 
@@ -100,7 +111,13 @@ func (l *leaderClient) connect(candidate leaderCandidate) {
 	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now()}
 	link.connection = l.controller.dialNode(candidate.address, &eventloop.HandlerFuncs{
 		OnMessage: l.handleMessage,
-		OnClose:   func(cause error) { l.retryLater(leaderCandidate{}, cause) },
+		OnClose: func(cause error) {
+			if link.session != 0 {
+				l.retryLater(leaderCandidate{address: link.address, isNamed: true}, cause)
+			} else {
+				l.retryLater(leaderCandidate{}, cause)
+			}
+		},
 	})
 	l.link = link
 	l.scheduleHeartbeat(link.heardAt + l.config.getHeartbeatInterval())
@@ -113,7 +130,7 @@ func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
 		l.config.Logger.Info("looking for the controller leader", "last_address", l.link.address, "cause", cause)
 	}
 	l.stop()
-	delay := l.config.getHeartbeatInterval() >> max(0, maxBackoffShift-l.failureCount)
+	delay := l.drawRetryDelay(next)
 	l.failureCount++
 	l.timer = l.config.Loop.After(delay, func() {
 		if next.address == "" {
@@ -121,6 +138,20 @@ func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
 		}
 		l.connect(next)
 	})
+}
+
+func (l *leaderClient) drawRetryDelay(next leaderCandidate) time.Duration {
+	interval := l.config.getHeartbeatInterval()
+	initial, maximum := interval>>maxBackoffShift, interval
+	switch current := l.config.Host.GetRing(); {
+	case next.address != "":
+	case current == nil:
+		initial, maximum = interval, interval*assumedNodeCount/maxSearchAttempts
+	default:
+		initial = interval * time.Duration(len(current.Nodes)) / maxSearchAttempts
+		maximum = max(interval, initial)
+	}
+	return eventloop.DrawBackoff(l.config.Loop, initial, maximum, l.failureCount)
 }
 
 func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
@@ -131,7 +162,8 @@ func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
 func (l *leaderClient) handleTimer() {
 	interval := l.config.getHeartbeatInterval()
 	timeout := interval * 3 / 2
-	if l.link.session != 0 {
+	// A further connection would only add to the work of a busy leader.
+	if l.link.session != 0 || l.link.isNamed {
 		timeout += heartbeatsPerReply * interval
 	}
 	if silence := l.config.Loop.Now() - l.link.heardAt; silence > timeout {
@@ -217,7 +249,7 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 		return
 	}
 	l.failureCount = 0
-	l.connect(leaderCandidate{address: announcement.LeaderAddress, isAuthoritative: true})
+	l.connect(leaderCandidate{address: announcement.LeaderAddress, isAuthoritative: true, isNamed: true})
 }
 
 func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
@@ -232,7 +264,7 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	case redirect.LeaderAddress == l.link.address:
 		l.retryLater(leaderCandidate{}, nil)
 	default:
-		l.retryLater(leaderCandidate{address: redirect.LeaderAddress, isAuthoritative: l.link.isAuthoritative}, nil)
+		l.retryLater(leaderCandidate{address: redirect.LeaderAddress, isAuthoritative: l.link.isAuthoritative, isNamed: true}, nil)
 	}
 }
 

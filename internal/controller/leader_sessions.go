@@ -21,6 +21,8 @@ const (
 	// heartbeatBatchSize is how many nodes send their heartbeats at the same time, so
 	// that the leader wakes once for all. Larger batches would delay its data path.
 	heartbeatBatchSize = 64
+	// maxSmallUpdateEntries is the number of nodes and ranges above which a ring update waits for leader.ringTransfers.
+	maxSmallUpdateEntries = 64
 )
 
 // nodeKey is the ID of a member, or else the address of a node that asks to join.
@@ -44,6 +46,7 @@ type nodeRecord struct {
 	liveness           liveness
 	position           diskPosition
 	nextAnnouncementAt time.Duration
+	isAnnouncing       bool
 }
 
 // session is one connection from a node.
@@ -62,8 +65,11 @@ type session struct {
 	record *nodeRecord
 	// ringVersion is what the node has once all sent replies arrive.
 	ringVersion uint64
-	isConfirmed bool
-	repliedAt   time.Duration
+	// isTransferQueued is set while a large ring update waits. finishTransfer is set from its start until the node reports it.
+	isTransferQueued bool
+	finishTransfer   func()
+	isConfirmed      bool
+	repliedAt        time.Duration
 	// The node has durably stored the pending fences up to storedFenceSequence.
 	sentFenceSequence, storedFenceSequence uint64
 }
@@ -99,16 +105,27 @@ func (l *leader) findOriginalAddress(heartbeat *wire.Heartbeat) string {
 	return ""
 }
 
-// announceTo tells a node who leads. It is how a node without a useful join address,
-// or one that waits for a paused leader, finds this one.
+// announceTo tells a node who leads. It is how the nodes find a new leader, also
+// one without a useful join address, or one that waits for a paused leader.
 func (l *leader) announceTo(node *nodeRecord) {
-	delay := l.config.getHeartbeatInterval()
-	if node.liveness.isExpired {
-		delay = l.config.DemoteAfter
-	}
-	node.nextAnnouncementAt = l.config.Loop.Now() + delay
-	announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
-	callNode(l.replica.controller, l.replica.controller.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+	node.isAnnouncing = true
+	l.announcements.addRequest(func(finish func()) {
+		if l.isStopped || l.getRecord(node.id) != node || l.detector.isReporting(node) {
+			node.isAnnouncing = false
+			finish()
+			return
+		}
+		c := l.replica.controller
+		announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
+		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
+			delay := l.config.getHeartbeatInterval()
+			if err == nil || node.liveness.isExpired {
+				delay = l.config.DemoteAfter
+			}
+			node.isAnnouncing, node.nextAnnouncementAt = false, l.config.Loop.Now()+delay
+			finish()
+		})
+	})
 }
 
 // checkSender returns the answer to a heartbeat that this leader does not accept, or nil.
@@ -145,6 +162,10 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	}
 	previous := open.heartbeat
 	open.heartbeat, open.ringVersion = heartbeat, max(open.ringVersion, heartbeat.RingVersion)
+	if finish := open.finishTransfer; finish != nil && heartbeat.RingVersion == open.ringVersion {
+		open.finishTransfer = nil
+		l.config.Loop.Defer(finish)
+	}
 	if rejection := l.checkSender(heartbeat); rejection != nil {
 		l.rejectSession(open, rejection)
 		return
@@ -173,7 +194,7 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 	}
 	open.record.heardAt = l.config.Loop.Now()
 	l.recordPosition(open)
-	if interval := l.config.getHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version ||
+	if interval := l.config.getHeartbeatInterval(); isNew || open.ringVersion < l.getRing().Version && !open.isTransferQueued ||
 		open.record.heardAt-open.repliedAt > heartbeatsPerReply*interval-interval/2 {
 		l.sendReply(open, false)
 	}
@@ -213,7 +234,7 @@ func (l *leader) establishSession(open *session, key nodeKey) {
 	if node.session != nil {
 		delete(l.sessions, node.session.connection)
 	}
-	open.record, node.session, node.lastSession = node, open, open.number
+	open.record, node.session, node.lastSession, node.nextAnnouncementAt = node, open, open.number, 0
 	l.scheduleDecision()
 }
 
@@ -317,22 +338,43 @@ func (l *leader) getHeartbeatDelay(open *session) time.Duration {
 	return interval - (now+offset)%interval
 }
 
+// sendReply includes the ring that the node lacks, or queues a transfer of it.
 func (l *leader) sendReply(open *session, needsReport bool) {
+	update := &wire.RingUpdate{}
+	if l.isAdmitted(open) && !open.isTransferQueued {
+		if update = wire.NewRingUpdate(l.getRing(), open.ringVersion); update.CountEntries() > maxSmallUpdateEntries {
+			update = &wire.RingUpdate{}
+			defer l.queueRingTransfer(open)
+		}
+	}
+	l.sendReplyWithUpdate(open, needsReport, update)
+}
+
+func (l *leader) queueRingTransfer(open *session) {
+	open.isTransferQueued = true
+	l.ringTransfers.addRequest(func(finish func()) {
+		open.isTransferQueued = false
+		if l.isStopped || !l.isAdmitted(open) || !l.detector.isReporting(open.record) || open.ringVersion == l.getRing().Version {
+			finish()
+			return
+		}
+		open.finishTransfer = finish
+		l.sendReplyWithUpdate(open, true, wire.NewRingUpdate(l.getRing(), open.ringVersion))
+	})
+}
+
+// sendReplyWithUpdate takes an empty update for none.
+func (l *leader) sendReplyWithUpdate(open *session, needsReport bool, update *wire.RingUpdate) {
 	current := l.getRing()
+	open.ringVersion, open.repliedAt = max(open.ringVersion, update.Version), l.config.Loop.Now()
 	reply := &wire.HeartbeatReply{
 		Session: open.number, Probe: l.status.lastProbe, NeedsReport: needsReport,
 		IsReplica:    l.membership != membershipSettled || l.replica.state.findReplica(open.heartbeat.ReplicaID) != nil,
 		AppliedIndex: l.replica.appliedIndex, RingVersion: current.Version, HeartbeatDelay: l.getHeartbeatDelay(open),
+		Ring: update.Ring, Deltas: update.Deltas,
+		// A confirmation follows the adoption of the ring.
+		IsConfirmed: open.isConfirmed && l.isAdmitted(open) && open.ringVersion == current.Version,
 	}
 	reply.DiskID, reply.Position = l.getKnownDisk(l.identifySender(open.heartbeat))
-	if l.isAdmitted(open) {
-		reply.IsConfirmed = open.isConfirmed
-		if open.ringVersion < current.Version {
-			update := wire.NewRingUpdate(current, open.ringVersion)
-			reply.Ring, reply.Deltas = update.Ring, update.Deltas
-			open.ringVersion = current.Version
-		}
-	}
-	open.repliedAt = l.config.Loop.Now()
 	open.connection.Send(reply)
 }

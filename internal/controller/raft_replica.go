@@ -18,6 +18,8 @@ import (
 const (
 	// ticksPerElectionTimeout is also the number of Raft heartbeats in one.
 	ticksPerElectionTimeout = 3
+	// nodesPerElectionTimeout is the cluster size above which followers wait longer for their leader.
+	nodesPerElectionTimeout = 256
 	// maxLogBytes triggers a compaction, whatever the number of entries.
 	maxLogBytes = 4 << 20
 	// maxSnapshotAmplification limits the bytes of snapshots written for each byte of entries.
@@ -126,6 +128,16 @@ func (r *raftReplica) stopLeader() {
 
 func (r *raftReplica) getElectionTimeout() time.Duration { return r.config.getHeartbeatInterval() }
 
+// getLeaderTimeout returns the silence after which a follower gives up its leader. In a large cluster it is up to
+// Config.DemoteAfter: the leader's bursts of work are longer, and so is the time for which a change interrupts it.
+func (r *raftReplica) getLeaderTimeout() time.Duration {
+	timeout := r.getElectionTimeout()
+	if r.state == nil {
+		return timeout
+	}
+	return min(max(timeout, timeout*time.Duration(len(r.state.Placement.Ring.Nodes))/nodesPerElectionTimeout), r.config.DemoteAfter)
+}
+
 // isAfterFullRestart reports whether this replica may have restarted together with
 // all other nodes, which may still be starting: it has not yet seen a leader for long.
 // With Config.IsDiskTrusted, the operator has given up waiting for them.
@@ -135,7 +147,7 @@ func (r *raftReplica) isAfterFullRestart() bool {
 
 // getLeaderAddress returns the address of a leader heard recently, or "".
 func (r *raftReplica) getLeaderAddress() string {
-	if r.config.Loop.Now()-r.leaderHeardAt > r.getElectionTimeout() {
+	if r.config.Loop.Now()-r.leaderHeardAt > r.getLeaderTimeout() {
 		return ""
 	}
 	return r.peers.findAddress(r.node.BasicStatus().Lead)
@@ -186,7 +198,7 @@ func (r *raftReplica) handleTimer() {
 // leader is alive, the other followers refuse the pre-vote and nothing changes.
 func (r *raftReplica) handlePeerClose(id uint64) {
 	if timeout := r.getElectionTimeout(); !r.isTicking && id == r.node.BasicStatus().Lead && r.getLeaderAddress() != "" {
-		r.leaderHeardAt = r.config.Loop.Now() - 2*timeout
+		r.leaderHeardAt = r.config.Loop.Now() - 2*r.getLeaderTimeout()
 		r.scheduleCampaign(timeout/64, timeout/8)
 	}
 }
@@ -202,7 +214,7 @@ func (r *raftReplica) isVoter() bool {
 // stepMessage passes a message from a peer to Raft.
 func (r *raftReplica) stepMessage(message *raftpb.Message) {
 	now, timeout := r.config.Loop.Now(), r.getElectionTimeout()
-	if isVoteRequest(message) && now-r.leaderHeardAt >= timeout {
+	if isVoteRequest(message) && now-r.leaderHeardAt >= r.getLeaderTimeout() {
 		// Without ticks, the leader's lease would never end.
 		_ = r.node.ForgetLeader()
 	}
@@ -212,7 +224,7 @@ func (r *raftReplica) stepMessage(message *raftpb.Message) {
 	status := r.node.BasicStatus()
 	if status.Lead == message.GetFrom() && isFromLeader(message) {
 		r.leaderHeardAt = now
-		r.postponeCampaign(timeout, timeout/2)
+		r.postponeCampaign(r.getLeaderTimeout(), timeout/2)
 	} else if message.GetType() == raftpb.MsgVote && status.GetVote() == message.GetFrom() {
 		r.postponeCampaign(timeout, timeout/2)
 	}

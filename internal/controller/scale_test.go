@@ -56,7 +56,7 @@ func TestTenthOfNodesFailsAndJoins(t *testing.T) {
 
 // Each Locate is a new connection, and a controller replica that is flooded with them cannot elect a leader.
 func TestNodesWithoutALeaderDoNotFloodTheReplicas(t *testing.T) {
-	const nodeCount, seconds = 4 * maxLocatingNodeCount, 10
+	const nodeCount, seconds = 256, 10
 	c := startHealthyCluster(t, 1, nodeCount)
 	replicas := c.listNodes(func(node *testNode) bool {
 		return slices.ContainsFunc(c.newest.Controllers, func(id ring.NodeID) bool { return c.newest.FindNode(id).Address == node.address })

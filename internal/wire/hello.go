@@ -43,11 +43,22 @@ type RingUpdate struct {
 func NewRingUpdate(current *ring.Ring, knownVersion uint64) *RingUpdate {
 	update := &RingUpdate{Version: current.Version}
 	if knownVersion < current.Version {
-		if update.Deltas = current.GetDeltasSince(knownVersion); update.Deltas == nil {
-			update.Ring = current
+		if update.Deltas = current.GetDeltasSince(knownVersion); update.Deltas == nil || update.CountEntries() > len(current.Nodes)+len(current.Ranges) {
+			update.Ring, update.Deltas = current, nil
 		}
 	}
 	return update
+}
+
+// CountEntries returns the number of nodes and ranges that m carries.
+func (m *RingUpdate) CountEntries() (entryCount int) {
+	if m.Ring != nil {
+		entryCount = len(m.Ring.Nodes) + len(m.Ring.Ranges)
+	}
+	for index := range m.Deltas {
+		entryCount += len(m.Deltas[index].Nodes) + len(m.Deltas[index].Ranges)
+	}
+	return entryCount
 }
 
 // ResolveRing returns the ring that m carries, or that its deltas make of current. It

@@ -78,9 +78,18 @@ func (p *Process) Dial(address string, handler eventloop.Handler) eventloop.Conn
 	local.delivery.callback, remote.delivery.callback = local.deliverPacket, remote.deliverPacket
 	if !p.isCrashed {
 		p.endpoints = append(p.endpoints, local)
-		local.enqueue(packet{})
+		p.resources.cpu.reserve(p.world.now, p.Hardware.ConnectionTime)
+		local.enqueue(packet{arrival: p.world.getLinkReadyTime(p.address, address)})
 	}
 	return local
+}
+
+func (w *World) getLinkReadyTime(from, to string) time.Duration {
+	pair := link{min(from, to), max(from, to)}
+	if _, exists := w.linkReadyAt[pair]; !exists && w.Config.FirstDialDelay != (Delay{}) {
+		w.linkReadyAt[pair] = w.now + w.Config.FirstDialDelay.Draw(w.random)
+	}
+	return w.linkReadyAt[pair]
 }
 
 // Send implements eventloop.Connection. It panics on a message that the codec
@@ -170,7 +179,7 @@ func (e *endpoint) fail(cause error) {
 }
 
 func (e *endpoint) enqueue(next packet) {
-	next.arrival = e.process.chargeMessage(e.world.now, next.byteCount) + e.drawDelay()
+	next.arrival = max(next.arrival, e.process.chargeMessage(e.world.now, next.byteCount)) + e.drawDelay()
 	e.packets = append(e.packets, next)
 	e.queuedBytes += next.byteCount
 	e.scheduleDelivery()
@@ -276,6 +285,7 @@ func (e *endpoint) receivePacket(next packet) {
 		if process := e.world.processes[e.localAddress]; process.isRunning() && process.listener != nil {
 			e.process, e.handler = process, process.listener
 			process.endpoints = append(process.endpoints, e)
+			process.resources.cpu.reserve(e.world.now, process.Hardware.ConnectionTime)
 		} else {
 			e.isClosed = true
 			e.enqueue(packet{closeCause: ErrRefused})

@@ -17,6 +17,8 @@ const (
 type Hardware struct {
 	// MessageTime and KibibyteTime are the CPU time to send or receive a message, and each KiB of it.
 	MessageTime, KibibyteTime time.Duration
+	// ConnectionTime is the time of a finite CPU to dial or accept a connection.
+	ConnectionTime time.Duration
 	// StallTime is for how long a finite CPU is taken away, as by a hypervisor, after each StallInterval.
 	StallTime, StallInterval Delay
 	// LinkBytesPerSecond and LinkDelay apply to each direction.

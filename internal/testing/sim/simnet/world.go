@@ -48,6 +48,8 @@ type Config struct {
 	// LinkJitter adds to NetworkDelay. Each direction of a connection draws it anew after each JitterInterval.
 	LinkJitter     Delay
 	JitterInterval time.Duration
+	// FirstDialDelay adds to the first connection between two addresses, as the setup of a tunnel does.
+	FirstDialDelay Delay
 	// BlockingDelay is drawn twice for each RunBlocking call: until work runs,
 	// and from then until done runs. Default: 50 to 500 µs.
 	BlockingDelay Delay
@@ -84,7 +86,9 @@ type World struct {
 	buffer       []byte
 	processes    map[string]*Process
 	blockedLinks map[link]struct{}
-	shouldHold   func(from, to string, message wire.Message) bool
+	// linkReadyAt holds the end of Config.FirstDialDelay for each pair of addresses, the lower one first.
+	linkReadyAt map[link]time.Duration
+	shouldHold  func(from, to string, message wire.Message) bool
 	// stalled holds the endpoints whose next packet waits for a fault to end.
 	stalled []*endpoint
 	// runningQueued is the event that has just had its turn in a run queue.
@@ -106,6 +110,7 @@ func NewWorld(config Config) *World {
 		random:       rand.New(rand.NewPCG(config.Seed, 0x72696e676b76)),
 		processes:    map[string]*Process{},
 		blockedLinks: map[link]struct{}{},
+		linkReadyAt:  map[link]time.Duration{},
 	}
 }
 

@@ -1,0 +1,91 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+var errNoReplyYet = errors.New("no reply yet")
+
+// initSurvey collects an answer from each node of an init, over as many attempts of the command as that takes.
+// The answers serve one attempt. So the token of the first survey is checked against a second one, which
+// begins once all nodes are known to run.
+type initSurvey struct {
+	controller *Controller
+	window     *requestWindow
+	addresses  []string
+	results    []inspection
+	// isAsking marks the results whose request is queued or open, and askingCount counts them.
+	isAsking    []bool
+	askingCount int
+	attempts    []surveyAttempt
+	attemptedAt time.Duration
+}
+
+type surveyAttempt struct {
+	timer eventloop.Timer
+	done  func([]inspection)
+}
+
+// surveyNodes asks the addresses that have not answered yet, and passes done all results so far.
+func (c *Controller) surveyNodes(addresses []string, done func([]inspection)) {
+	s, now := c.initSurvey, c.config.Loop.Now()
+	if s == nil || !slices.Equal(s.addresses, addresses) || now-s.attemptedAt > 2*c.config.DemoteAfter {
+		s = &initSurvey{controller: c, window: newRequestWindow(&c.config), addresses: addresses, isAsking: make([]bool, len(addresses))}
+		for _, address := range addresses {
+			s.results = append(s.results, inspection{address: address, err: errNoReplyYet})
+		}
+		c.initSurvey = s
+	}
+	s.attemptedAt = now
+	s.attempts = append(s.attempts, surveyAttempt{timer: c.config.Loop.After(2*c.config.getHeartbeatInterval(), s.finishAttempts), done: done})
+	for index := range s.results {
+		if !s.isAsking[index] && !s.results[index].isComplete() {
+			s.askNode(index)
+		}
+	}
+	if s.askingCount == 0 {
+		s.finishAttempts()
+	}
+}
+
+func (i inspection) isComplete() bool { return i.err == nil && i.reply.DiskID != 0 }
+
+func (s *initSurvey) askNode(index int) {
+	c, result := s.controller, &s.results[index]
+	s.isAsking[index] = true
+	s.askingCount++
+	s.window.addRequest(func(finish func()) {
+		if c.isClosed {
+			return
+		}
+		callNode(c, result.address, &wire.Inspect{}, 2*c.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			result.reply, result.err, s.isAsking[index] = reply, err, false
+			finish()
+			if s.askingCount--; s.askingCount == 0 {
+				s.finishAttempts()
+			}
+		})
+	})
+}
+
+func (s *initSurvey) finishAttempts() {
+	c, attempts := s.controller, s.attempts
+	if len(attempts) == 0 || c.isClosed {
+		return
+	}
+	// An answer that names a cluster ends the command, and may be outdated for the next one.
+	isRefused := slices.ContainsFunc(s.results, func(result inspection) bool { return result.err == nil && result.reply.ClusterID != 0 })
+	if c.initSurvey == s && (isRefused || !slices.ContainsFunc(s.results, func(result inspection) bool { return !result.isComplete() })) {
+		c.initSurvey = nil
+	}
+	s.attempts = nil
+	for _, attempt := range attempts {
+		attempt.timer.Stop()
+		attempt.done(s.results)
+	}
+}

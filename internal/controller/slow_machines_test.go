@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+var slowNodeCount = flag.Int("slow-nodes", 1000, "cluster size in the tests on slow machines")
+
+// newSlowCluster has machines that need 5 s to accept a connection from each of 1,000 nodes, and 6 s to send each the ring.
+func newSlowCluster(t *testing.T) *testCluster {
+	t.Parallel()
+	c := newTestCluster(t, 1, 0)
+	c.hardware = simnet.Hardware{MessageTime: 150 * time.Microsecond, ConnectionTime: 5 * time.Millisecond, KibibyteTime: 150 * time.Microsecond}
+	c.world.Config.FirstDialDelay = simnet.Delay{Maximum: 200 * time.Millisecond, TailProbability: 0.03, Tail: 3 * time.Second}
+	return c
+}
+
+func (c *testCluster) startNodes(count int) {
+	for range count {
+		node := c.addNode()
+		node.joinAddresses = []string{"node0000:1", "node0001:1", "node0002:1", "node0003:1", "node0004:1"}
+		node.start()
+	}
+}
+
+// initCluster sends the command to the first node only, as ringkv init does.
+func (c *testCluster) initCluster(timeout time.Duration) {
+	c.t.Helper()
+	command := c.newInitCommand()
+	for deadline := c.world.Now() + timeout; ; c.world.RunFor(100 * time.Millisecond) {
+		reply := c.sendAttempt(c.nodes[0], command)
+		if reply.IsDone {
+			return
+		}
+		if reply.Token != (wire.CommandToken{}) {
+			command.Token = reply.Token
+		}
+		require.Less(c.t, c.world.Now(), deadline, reply.Message)
+	}
+}
+
+// waitUntilConnected does not ask for the status, which is work for the leader.
+func (c *testCluster) waitUntilConnected(timeout time.Duration, runningCount int) {
+	c.t.Helper()
+	start := c.world.Now()
+	for {
+		current := c.listNodes(func(node *testNode) bool {
+			return node.isRunning() && node.isConfirmed && node.controller.client.getLeaderAddress() != "" && c.getState(node) == ring.NodeUp
+		})
+		if len(current) == runningCount {
+			break
+		}
+		require.Less(c.t, c.world.Now()-start, timeout, "%d of %d nodes are up and have the leader, in term %d", len(current), runningCount, c.getHighestTerm())
+		c.world.RunFor(250 * time.Millisecond)
+	}
+	c.t.Logf("connected after %v, in term %d and ring version %d", c.world.Now()-start, c.getHighestTerm(), c.newest.Version)
+}
+
+func (c *testCluster) getHighestTerm() (term uint64) {
+	for _, node := range c.nodes {
+		if replica := node.controller.replica; replica != nil {
+			term = max(term, replica.appliedTerm)
+		}
+	}
+	return term
+}
+
+func TestInitOnSlowMachines(t *testing.T) {
+	c := newSlowCluster(t)
+	c.startNodes(*slowNodeCount)
+	c.world.RunFor(10 * time.Second)
+	c.initCluster(2 * time.Minute)
+	t.Logf("formed after %v", c.world.Now()-10*time.Second)
+	c.waitUntilConnected(time.Minute, *slowNodeCount)
+	require.EqualValues(t, 2, c.getHighestTerm(), "expected only the first election")
+}
+
+func TestMassJoinOnSlowMachinesCausesNoSeriesOfElections(t *testing.T) {
+	c := newSlowCluster(t)
+	c.startNodes(*slowNodeCount / 10)
+	c.initCluster(time.Minute)
+	term := c.getHighestTerm()
+	c.startNodes(*slowNodeCount - len(c.nodes))
+	c.waitUntilConnected(2*time.Minute, *slowNodeCount)
+	// The leader is a join address, and a fifth of the nodes dial it in the same instant.
+	require.LessOrEqual(t, c.getHighestTerm(), term+1)
+}
+
+func TestNewLeaderOnSlowMachinesDemotesOnlyTheOldOne(t *testing.T) {
+	c := newSlowCluster(t)
+	hardware, firstDialDelay := c.hardware, c.world.Config.FirstDialDelay
+	c.hardware, c.world.Config.FirstDialDelay = simnet.Hardware{}, simnet.Delay{}
+	c.startNodes(*slowNodeCount)
+	c.initCluster(time.Minute)
+	c.waitUntilHealthy(time.Minute)
+	c.world.Config.FirstDialDelay = firstDialDelay
+	for _, node := range c.nodes {
+		node.process.Hardware = hardware
+	}
+	leader, term, firstVersion := c.getLeader(), c.getHighestTerm(), c.newest.Version
+	leader.process.PowerOff()
+	c.world.RunFor(10 * time.Second)
+	c.waitUntilConnected(time.Minute, *slowNodeCount-1)
+	require.Equal(t, term+1, c.getHighestTerm())
+	for version, current := range c.rings {
+		for _, node := range current.Nodes {
+			require.False(t, version > firstVersion && node.State != ring.NodeUp && node.Address != leader.address, "ring %d demotes %s", version, node.Address)
+		}
+	}
+}
