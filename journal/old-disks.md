@@ -41,7 +41,7 @@ ends that until it has followed a leader again. A machine that is powered off re
 - With two voters, the other voter's word is not enough: the restored node alone may have been the source of a later voter set.
 - Waiting for a witness that has lost its own replica never ends (simulator seed 3666: a restore to before the node had that replica).
   A node that answers without the replica now counts, unless it is further ahead and may have left the group normally.
-- A full disk cannot finish a drain, so it skips that step once the controller has confirmed it. Otherwise three full nodes could not restart and take deletes.
+- A full disk cannot finish a drain, so it skips that step once the controller has confirmed it. Otherwise three full nodes could not restart and take deletes. It now does so only if another replica is full too.
 
 ## What a long run found
 
@@ -54,6 +54,24 @@ Six of 420,000 simulator seeds failed here.
 - **A wait for a node that had left the group normally** never ended, if the replica that replaced it had lost its disk (four seeds; in one of them only the applied ring was behind). The
   group of the newest ring now testifies in its place. Accepting the longest log of any witness was simpler, but ignores a new member that is only absent.
 - A restarted replica could verify itself before it had replayed its log, while its snapshot named it as the only voter. It then needed no witness, and a rolled-back node lost a saved write (an earlier run).
+
+## One rule for whom a restarted node pulls
+
+Seed 1202538 lost a write whose other holder was being removed. Its fix added a second predicate for that voter, with a timeout of its own. Directed tests then lost the same write in three more ways:
+
+| the other holder | why it was skipped |
+|---|---|
+| Runs, but refuses the pull until the controller has confirmed its own disk | The timeout |
+| Is the outgoing voter of a swap | Only the incoming voter pulled it, and any two of the old three satisfy that one |
+| Runs, while the restarted node is full | A full node skipped every pull |
+
+The node now waits for every voter and outgoing voter that is connected. A restoring pull no longer needs the source's ring to be durable, so a disk that hangs does not prolong that wait.
+Letting a node serve before it trusts its own disk would end the wait sooner, but an old disk could then revive purged keys.
+
+My first version waited for a voter whose removal had ended, because a removal ends within its epoch: 3 of 2,000 seeds stalled.
+
+Two cases remain. An unreachable holder looks exactly like a dead one beside an intact disk, so waiting for it would stop a range after every restart with one node dead.
+And two full replicas may each lack what the other holds, so neither could ever vote for a delete. Both also need a rollback that no witness saw.
 
 ## The window that remains
 

@@ -18,7 +18,7 @@ import (
 // goes through the values of role.Trust:
 //
 //  1. Witnesses compare the last position that they saw in this node's log. That exposes any rollback but the shortest.
-//  2. The node fully pulls the other voters, and one that is being removed. That returns the writes whose positions they had not stored before their own crash.
+//  2. The node fully pulls the other voters, and one that a removal or swap takes out. That returns the writes whose positions they had not stored before their own crash.
 //
 // With all three voters present, this is exact. Otherwise the controller stands in for the absent ones.
 // journal/old-disks.md has the reasons.
@@ -70,7 +70,7 @@ func (r *Replica) checkVerification() {
 		if state.IsVoter && state.Trust == role.TrustNone && r.hasEnoughWitnesses(state) {
 			state.Trust, hasChanged = role.TrustWitnessed, true
 		}
-		if state.IsVoter && state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) && r.hasRestoredFromOutgoing(state) {
+		if state.IsVoter && state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) {
 			state.Trust, hasChanged = role.TrustFull, true
 			r.engine.EndRestoration(state)
 			r.engine.RequestPulls(state)
@@ -104,24 +104,23 @@ func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 	return hasAllVoters && isRingCurrent || r.maySkipAbsentVoters()
 }
 
+// hasRestoredWrites reports whether the node has fully pulled every connected node with which it may have saved a write of state.
+// One that refuses is still verifying its own disk, and is awaited.
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
-	// A full disk cannot finish a full pull, and must vote for the deletes that free space.
-	maySkip, isFull := r.maySkipAbsentVoters(), state.IsFull()
-	return !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool {
-		isRestored, isServing := r.engine.GetRestoration(state, neighbor)
-		return !isRestored && (!maySkip || isServing && !isFull)
+	// A removal ends within its epoch.
+	holders := slices.DeleteFunc(r.engine.ListSources(state), func(source *peer.Peer) bool {
+		return !state.HasVoter(source.ID) && source.ID != state.FindOutgoing()
+	})
+	// A full node cannot finish a full pull. If another is full too, only their votes for deletes can free space.
+	isVoteNeeded := state.IsFull() && slices.ContainsFunc(holders, mayBeFull)
+	return !slices.ContainsFunc(holders, func(holder *peer.Peer) bool {
+		// A node of format version 2 has no role in a range from which it is being removed.
+		canServe := holder.IsUsable() && (!state.IsRemoving() || state.HasVoter(holder.ID) || holder.Link.GetFormatVersion() >= wire.FormatVersion3)
+		return !r.engine.IsRestored(state, holder) && (!r.maySkipAbsentVoters() || canServe && !isVoteNeeded)
 	})
 }
 
-// hasRestoredFromOutgoing covers the writes that this node saved with a voter that is being removed, and that the third lacks.
-// An absent outgoing voter is skipped like any other. One that refuses pulls, as with a stalled disk, is skipped only
-// 2*RequestTimeout after ConfirmDisk, because it may still be verifying its own disk.
-func (r *Replica) hasRestoredFromOutgoing(state *role.Range) bool {
-	if !state.IsRemoving() {
-		return true
-	}
-	outgoing := r.node.Peers.FindOrCreate(state.FindOutgoing())
-	isRestored, isServing := r.engine.GetRestoration(state, outgoing)
-	isBeforeTimeout := r.node.Loop.Now() < r.verification.confirmedAt+2*r.config.RequestTimeout
-	return isRestored || state.IsFull() || r.maySkipAbsentVoters() && !isServing && (!outgoing.IsUsable() || !isBeforeTimeout)
+// mayBeFull counts a node of format version 2, which does not report its space.
+func mayBeFull(neighbor *peer.Peer) bool {
+	return neighbor.IsUsable() && (neighbor.GetSpace() != wire.Space{} || neighbor.Link.GetFormatVersion() < wire.FormatVersion3)
 }

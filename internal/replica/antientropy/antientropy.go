@@ -41,7 +41,7 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnCaughtUp reports that a range has caught up in its epoch.
 	OnCaughtUp func()
-	// OnRestored reports a change in the result of GetRestoration or HasPulledPrevious.
+	// OnRestored reports a change in the result of IsRestored or HasPulledPrevious.
 	OnRestored func()
 	// OnSourceChange reports that a learner follows another neighbor.
 	OnSourceChange func()
@@ -104,7 +104,7 @@ type Engine struct {
 type rangeState struct {
 	*role.Range
 	// streams has one element for each other voter or, on a learner, for its source.
-	// The incoming voter of a swap also has one for the outgoing voter, as has a voter of a removal until EndRestoration.
+	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration.
 	streams []*stream
 	// isCaughtUp says that every stream, or two of three, was fully pulled in this epoch, durably.
 	isCaughtUp  bool
@@ -162,14 +162,20 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	return result
 }
 
-// GetRestoration reports whether a full pull of source, begun under role.TrustWitnessed, is durable, and whether source
-// serves such a pull. source must be another voter of current or, until EndRestoration, the outgoing voter of its removal.
-func (e *Engine) GetRestoration(current *role.Range, source *peer.Peer) (isRestored, isServing bool) {
-	s := role.FindEpoch(e.ranges, current.Epoch).findStream(source)
-	return s.isRestored, source.IsUsable() && !s.isRefused
+// ListSources returns the other voters of current and, until EndRestoration, its outgoing voter.
+func (e *Engine) ListSources(current *role.Range) (sources []*peer.Peer) {
+	for _, s := range role.FindEpoch(e.ranges, current.Epoch).streams {
+		sources = append(sources, s.peer)
+	}
+	return sources
 }
 
-// EndRestoration stops following the voter that a removal takes out, once the node trusts its disk in current.
+// IsRestored reports whether a full pull of source, one of ListSources, was begun under role.TrustWitnessed and is durable.
+func (e *Engine) IsRestored(current *role.Range, source *peer.Peer) bool {
+	return role.FindEpoch(e.ranges, current.Epoch).findStream(source).isRestored
+}
+
+// EndRestoration stops following the outgoing voter, once the node trusts its disk in current.
 func (e *Engine) EndRestoration(current *role.Range) {
 	if state := role.FindEpoch(e.ranges, current.Epoch); !state.IsIncoming {
 		state.streams = slices.DeleteFunc(slices.Clone(state.streams), func(s *stream) bool { return !state.HasVoter(s.peer.ID) })
@@ -252,7 +258,7 @@ func (e *Engine) createRange(current *role.Range, stored progress, previousRange
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}
 	}
 	sources := current.OtherVoters
-	if outgoing := current.FindOutgoing(); current.IsIncoming || current.IsVoter && current.Trust != role.TrustFull && current.IsRemoving() {
+	if outgoing := current.FindOutgoing(); current.IsIncoming || current.IsVoter && current.Trust != role.TrustFull && outgoing != 0 {
 		sources = append(slices.Clip(sources), e.node.Peers.FindOrCreate(outgoing))
 	}
 	for _, neighbor := range sources {

@@ -21,7 +21,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	header := reply.GetPeerReply()
 	header.RequestID, header.HasClientWrites = request.GetPeerRequest().RequestID, e.config.WritePath.HasClientWrites()
 	state := role.FindEpoch(e.ranges, request.GetPeerRequest().RangeEpoch)
-	if state == nil || !state.canServe(request.GetPeerRequest()) || !state.IsEpochDurable || !isWithinSpan(request, state.Span) {
+	if state == nil || !state.canServe(request.GetPeerRequest()) || !isWithinSpan(request, state.Span) {
 		header.IsRefused = true
 		link.Send(reply)
 		return
@@ -61,7 +61,8 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 }
 
 func (state *rangeState) canServe(request *wire.PeerRequest) bool {
-	return state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull || state.Trust != role.TrustNone && request.IsRestoring
+	// A restoring pull is no barrier, so it does not wait for a disk that hangs.
+	return state.Trust != role.TrustNone && request.IsRestoring || state.IsEpochDurable && (state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull)
 }
 
 // isWithinSpan reports whether span has every slot and key that request names.

@@ -13,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/vfs"
@@ -81,6 +82,8 @@ type machine struct {
 	// isDiskTrusted is the operator's override for a start.
 	isDiskTrusted bool
 	startedAt     time.Duration
+	// lastStore is the store of the last process, as that left it in memory.
+	lastStore *storage.Store
 }
 
 func newCluster(drawn settings, options Options) *cluster {
@@ -307,6 +310,9 @@ func (c *cluster) stopNode(m *machine, mode stopMode) {
 		m.process.PowerOff()
 		m.disk.Crash(c.random.Uint64() * c.random.Uint64N(3))
 		m.disk.markDurable()
+	}
+	if m.node != nil {
+		m.lastStore = m.node.GetStore()
 	}
 	m.process, m.node = nil, nil
 }

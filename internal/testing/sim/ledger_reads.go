@@ -59,7 +59,8 @@ func (l *ledger) checkReplicas() {
 	}
 }
 
-// checkConfirmation checks that a quorum has saved a grouped value that phase 1 returns, unless a node or a disk is missing.
+// checkConfirmation checks that a quorum has saved a grouped value that phase 1 returns, unless a disk was lost.
+// A node that has stopped since counts by what it held then.
 func (l *ledger) checkConfirmation(message wire.Message) {
 	c := l.cluster
 	reply, isReply := message.(*wire.PrepareReply)
@@ -67,19 +68,17 @@ func (l *ledger) checkConfirmation(message wire.Message) {
 		return
 	}
 	write := c.valueWrites[appendValueIDs(nil, []byte(c.getContent(reply.Newest).Value))[0]]
-	holders := c.listMachines(func(m *machine) bool {
-		if !m.isRunning() || m.process.IsCrashed() {
+	holders := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool {
+		store := m.lastStore
+		if m.isRunning() {
+			store = m.node.GetStore()
+		}
+		if store == nil {
 			return true
 		}
-		state, _ := m.node.GetStore().Get(write.Key)
-		return state.Saved.Version.Compare(reply.Newest.Version) >= 0
+		state, _ := store.Get(write.Key)
+		return state.Saved.Version.Compare(reply.Newest.Version) < 0
 	})
-	// listMachines leaves out a voter that was destroyed after its vote.
-	for _, voter := range c.listVoters(write.Key) {
-		if voter != nil && voter.isRetired {
-			holders = append(holders, voter)
-		}
-	}
 	if len(holders) < ring.QuorumSize {
 		l.reportViolation("phase 1 returns version %v of %q, which %d nodes have saved", reply.Newest.Version, write.Key, len(holders))
 	}

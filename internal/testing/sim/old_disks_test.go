@@ -133,31 +133,98 @@ func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T
 	})
 }
 
-// A and B save a write while C is cut off, and the controller has begun to remove B. Then A returns without it.
+// holdReplication stalls the replication from and to m.
+func (s *scenario) holdReplication(m *machine) {
+	s.HoldMessages(func(from, to string, message wire.Message) bool {
+		return isReplicationMessage(message) && (from == m.address || to == m.address)
+	})
+}
+
+// rollBackDuringRemoval has A and B save a write while C is cut off. It leaves B stopped and being removed, and A stopped without the write.
+func (s *scenario) rollBackDuringRemoval() manualWrite {
+	_, next := s.createKey()
+	s.advanceTime(s.settings.node.Controller.DemoteAfter)
+	backup := snapshot{contents: s.a.disk.Clone()}
+	s.holdReplication(s.c)
+	saved := s.saveWrite(s.b, firstWriter, history.Put, next)
+	s.stopNode(s.a, losePower)
+	s.stopNode(s.b, losePower)
+	s.replaceDisk(s.a, backup.restoreContents())
+	// The removal cannot end while A and C do not reach each other.
+	s.holdReplication(s.a)
+	s.startNode(s.a)
+	s.requireThat("the removal of B", func() bool { return s.getRange().IsRemoving() })
+	s.stopNode(s.a, killProcess)
+	s.Heal()
+	return saved
+}
+
 func TestRestoredDirectoryPullsTheVoterThatIsBeingRemoved(t *testing.T) {
 	runDirected(t, 6, func(s *scenario) {
+		saved := s.rollBackDuringRemoval()
+		s.startNode(s.b)
+		s.startNode(s.a)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+// B refuses the pull for as long as the controller has not confirmed its disk.
+func TestRestoredDirectoryWaitsForAnOutgoingVoterThatRefuses(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		saved := s.rollBackDuringRemoval()
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.Heartbeat)
+			return isHeartbeat && from == s.b.address
+		})
+		s.startNode(s.b)
+		s.startNode(s.a)
+		s.advanceTime(6 * s.settings.node.Replica.RequestTimeout)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+// Only B has the write, and C cannot pull it from there.
+func TestRestoredDirectoryThatIsFullFormsNoQuorumWithAStaleVoter(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
 		_, next := s.createKey()
 		s.advanceTime(s.settings.node.Controller.DemoteAfter)
 		backup := snapshot{contents: s.a.disk.Clone()}
-		holdReplication := func(isHeld func(from, to string) bool) {
-			s.HoldMessages(func(from, to string, message wire.Message) bool {
-				return isReplicationMessage(message) && isHeld(from, to)
-			})
-		}
-		holdReplication(func(from, to string) bool { return from == s.c.address || to == s.c.address })
+		s.isolateMachine(s.c)
 		saved := s.saveWrite(s.b, firstWriter, history.Put, next)
-		s.stopNode(s.a, losePower)
-		s.stopNode(s.b, losePower)
+		s.restoreAfterPowerLoss(backup)
+		s.HoldMessages(func(from, to string, message wire.Message) bool {
+			return isReplicationMessage(message) && from == s.b.address && to == s.c.address
+		})
+		s.a.disk.SetCapacity(s.a.disk.GetUsedBytes())
+		s.startNodesExcept(nil)
+		for range 20 {
+			reply := s.startPrepare(s.c, firstWriter)
+			s.advanceTime(s.settings.node.Replica.RequestTimeout / 4)
+			require.False(s.t, reply.RequestID != 0 && reply.Status == wire.StatusOK && reply.Newest.Version.Compare(next) < 0, "phase 1 returned %+v", reply.Newest)
+		}
+		s.a.disk.SetCapacity(0)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+// A and the outgoing C save a write. The incoming voter may fully pull A and B instead of C.
+func TestRestoredDirectoryPullsTheOutgoingVoterOfASwap(t *testing.T) {
+	runDirected(t, 4, func(s *scenario) {
+		_, version := s.createKey()
+		swap := startSwap(s, func(current *ring.Range) bool { return current.Joining != 0 })
+		cuts := [][2]*machine{{s.a, s.b}, {s.a, swap.incoming}, {s.c, s.b}, {s.c, swap.incoming}}
+		swap.setCutLinks(cuts...)
+		backup := snapshot{contents: s.a.disk.Clone()}
+		saved := s.saveWrite(s.c, firstWriter, history.Put, version)
+		s.stopNode(s.c, losePower)
+		swap.holdsReport = nil
+		s.HoldMessages(swap.isHeld)
+		s.requireThat("the swap", func() bool { return s.getRange().IsSwapping() })
 		s.replaceDisk(s.a, backup.restoreContents())
-		s.Heal()
-		// The removal cannot end while A and C do not reach each other.
-		holdReplication(func(from, to string) bool { return from == s.a.address || to == s.a.address })
+		swap.setCutLinks(cuts[2:]...)
+		s.startNode(s.c)
 		s.startNode(s.a)
-		s.requireThat("the removal of B", func() bool { return s.ring.FindRange(ring.HashKey(s.key)).IsRemoving() })
-		s.stopNode(s.a, killProcess)
-		s.Heal()
-		s.startNode(s.b)
-		s.startNode(s.a)
+		s.advanceTime(6 * s.settings.node.Replica.RequestTimeout)
 		s.requireFinalContent(saved.Content)
 	})
 }

@@ -66,6 +66,8 @@ var mutations = []mutation{
 		{"controller/raft_peers.go", "counter.WriteCount > p.startWriteCount", "false"},
 	}},
 	newMutation("restored-directory-skips-full-pull", "replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
+	newMutation("full-node-skips-full-pull", "replica/verification.go", "state.IsFull() && slices.ContainsFunc(holders, mayBeFull)", "state.IsFull()"),
+	newMutation("restored-directory-skips-swapped-voter", "replica/antientropy/antientropy.go", "role.TrustFull && outgoing != 0", "role.TrustFull && current.IsRemoving()"),
 	newMutation("voter-skips-witnesses-without-controller", "replica/verification.go", "return r.verification.isConfirmedByController && r.node.Loop", "return r.node.Loop"),
 	newMutation("replica-witnesses-itself", "controller/witnesses.go", "w.countMissingWitnesses() <= 0", "w.countMissingWitnesses() <= 1"),
 	disableCondition("unconfirmed-raft-connection-stays", "controller/raft_peers.go", "!connection.isConfirmed"),
