@@ -45,3 +45,35 @@ The rest was mostly the Go scheduler, which wakes an idle thread for each ready 
 With `GOMAXPROCS=32`, 50 clients got 5,300-6,700 SETs a second from the agent over 6 nodes, and 29,000-35,000 with pipelines of 16.
 One unreplicated valkey-server with `appendfsync always` gave 8,900-13,500 and 88,000-95,000. It writes one copy and the cluster
 writes three, on the same disk, so this is a bound and not a comparison of equals.
+
+## The memory limit
+
+`--max-bytes` covered the view and the replies. Every other buffer had a bound for each connection or writer, and the product of those bounds
+with the number of connections was the real limit. The known figure, 70 MiB under a limit of 32, came from the mildest load. Peak resident MiB of a real agent under
+`--max-bytes 32MiB`, one run each on a busy machine. An idle agent has 20, of which 17 are pages of the binary.
+
+| load | before | after | what held it |
+|---|---|---|---|
+| 16 open transactions of 28 MiB | 1,827 | 60 | A pool for commands, and a command limit of a quarter of the whole |
+| 32 connections pipeline 4 MiB writes | 1,015, and 76 of 192 refused | 100, none refused | A pool for incomplete writes, which waits instead of refusing |
+| 16 connections send 30 MB and read nothing | 744 | 32 | A pool for input that is read ahead |
+| 4 connections pipeline acquisitions of 4 MiB | 305 | 71 | A pool for pending replies |
+| 150 MiB of commits under a prefix, while the agent is paused | 177 | 60 | Staged records count, and the prefix is dropped for them |
+| 32 connections track 30,000 keys each | 148 | 63 | A pool for key sets, which discards the largest |
+| 16 connections read sparse 1 MiB values | 147 | 84 | Values that are being decoded count |
+| 240,000 new keys are written | 131 | 64 | The writer's cache of versions follows the limit |
+| 150,000 small keys are read | 90 | 62 | The collector's limit |
+
+Under 256 MiB, reading 600 MB of values went from 516 to 288, and the 4 MiB writes from 1,100 to 363.
+
+One pool for all buffers would deadlock: input that was read ahead is freed only by running the command that waits for memory. Partial commands can deadlock within their own
+pool too, so one connection at a time may overdraw it. Waiters first polled in no order, and 3 of the 192 large writes starved for 5 s; they now queue.
+Reserving a write's bytes until its future completes was rejected, because coalesced writes hold no value, and a short outage would have filled the pool with bytes that do not exist.
+
+The collector's limit costs CPU once the agent is full: 1.2 to 2.6 times as much in these loads. A fixed limit would make the collector run without pause when uncounted memory,
+such as that of thousands of connections, exceeds it. So it follows the live heap, in place of the agent's use of `limitHeapGrowth`.
+
+## The default state directory
+
+It was `$XDG_STATE_HOME/ringkv`, so an agent exited if the binary was in that parent. It is now `ringkv-agent`, as in the systemd unit. Moving the released
+directory's files was rejected: it may be a mounted volume, and a rollback needs them there. It stays in use where it exists.

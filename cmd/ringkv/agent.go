@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -31,7 +32,7 @@ func newAgentCommand() *cobra.Command {
 	flags.DurationVar(&config.Lease, "lease", 0, "lease of --writer, after which a dead agent is fenced and reported (default: none)")
 	flags.BoolVar(&config.ShouldTakeOver, "take-over", false, "take --writer from a live process, or back from one that opened it after this agent")
 	flags.DurationVar(&config.WriteTimeout, "write-timeout", agent.DefaultWriteTimeout, "time after which a write fails")
-	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for watched keys and values, and the replies being sent")
+	flags.Var(newByteCountValue(&config.MaxBytes), "max-bytes", "memory limit for watched keys and values, and the buffers of clients and writers")
 	flags.IntVar(&config.MaxConnections, "max-connections", agent.DefaultMaxConnections, "limit on client connections")
 	flags.StringVar(&config.PasswordFile, "password-file", "", "`FILE` with the password that clients must send with AUTH")
 	httpAddress := flags.String("http", "", "`HOST:PORT` for /metrics, /health, /ready and /debug/pprof/")
@@ -49,7 +50,7 @@ func newAgentCommand() *cobra.Command {
 		}
 		trimPadding(&config.ListenAddress, httpAddress)
 		setAgentProcessorCount()
-		go limitHeapGrowth(command.Context())
+		go limitAgentHeap(command.Context(), cmp.Or(config.MaxBytes, agent.DefaultMaxBytes))
 		if *httpAddress == "" {
 			return agent.Run(command.Context(), config)
 		}

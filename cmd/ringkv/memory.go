@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -33,5 +36,29 @@ func findAvailableMemory(logger *slog.Logger) int64 {
 func limitHeap(memoryBytes int64) {
 	if os.Getenv("GOMEMLIMIT") == "" && memoryBytes >= server.MinMemoryBytes {
 		debug.SetMemoryLimit(memoryBytes - nonHeapBytes - memoryBytes/nonHeapDivisor)
+	}
+}
+
+const (
+	// agentRuntimeBytes is the Go runtime's own memory, and the least room for garbage.
+	agentRuntimeBytes = 12 << 20
+	// agentGarbageDivisor gives garbage at least 1/8 of the live heap.
+	agentGarbageDivisor = 8
+)
+
+// limitAgentHeap makes the garbage collector keep the agent within maxBytes, until ctx ends. The limit follows a live heap that is
+// larger, as with thousands of connections, where a fixed one would make the collector run without pause. Setting GOMEMLIMIT turns this off.
+func limitAgentHeap(ctx context.Context, maxBytes int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for currentBytes := int64(0); ctx.Err() == nil; time.Sleep(time.Second) {
+		metrics.Read(samples)
+		liveBytes := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
+		if limitBytes := max(maxBytes, liveBytes+liveBytes/agentGarbageDivisor); limitBytes != currentBytes {
+			debug.SetMemoryLimit(limitBytes + agentRuntimeBytes)
+			currentBytes = limitBytes
+		}
 	}
 }

@@ -33,8 +33,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 	// maintenanceInterval is the period of runMaintenance.
 	maintenanceInterval = time.Second
-	// overflowMarginBytes is the growth past the limit that ordinary writes may cause before runMaintenance has evicted.
-	overflowMarginBytes = 4 * ringkv.MaxValueBytes
+	// minOverflowBytes is the growth past the limit that one commit may cause before runMaintenance has evicted.
+	minOverflowBytes = ringkv.MaxValueBytes
 	// refusalTimeout bounds the attempt to tell a client why it is refused.
 	refusalTimeout = 100 * time.Millisecond
 )
@@ -56,7 +56,7 @@ type Config struct {
 	ShouldTakeOver bool
 	// WriteTimeout bounds each command's wait for the cluster.
 	WriteTimeout time.Duration
-	// MaxBytes limits the agent's view together with the values of the replies that it is sending.
+	// MaxBytes limits the agent's view together with the buffers of its connections and writers.
 	MaxBytes       int64
 	MaxConnections int
 	// PasswordFile, if set, holds the password that clients must send with AUTH.
@@ -79,11 +79,13 @@ type server struct {
 	writer     *ringkv.Writer
 	writeOrder writeOrder
 	cache      *cache
-	budget     *replyBudget
+	budget     *budget
 	changes    *changeFeed
 	cursors    cursorTable
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
+	// refusedRecords gives it the sizes, by key, of unpublished records that did not fit.
+	refusedRecords chan map[string]int64
 	// tlsConfig is nil for a listener without TLS, and passwordHash without a password.
 	tlsConfig    *tls.Config
 	passwordHash []byte
@@ -108,7 +110,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if config.WriteTimeout < 0 || config.MaxBytes < 0 {
 		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
 	}
-	s := &server{config: config, startedAt: time.Now(), overflowed: make(chan struct{}, 1)}
+	s := &server{config: config, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
 	}
@@ -151,15 +153,16 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Credentials) error {
-	s.changes = newChangeFeed()
 	view, err := s.client.NewView(ringkv.ViewConfig{MaxBytes: s.config.MaxBytes, OnChange: s.handleChange})
 	if err != nil {
 		return err
 	}
-	client.GetTarget(s.client).Call(func() { client.GetTarget(view).SetExpansionLimit(s.config.MaxBytes + overflowMarginBytes) })
-	s.changes.view = view
-	s.cache = newCache(view, s.config.MaxBytes, s.changes)
-	s.budget = newReplyBudget(s.cache, s.config.MaxBytes)
+	client.GetTarget(s.client).Call(func() {
+		client.GetTarget(view).SetExpansionLimit(s.config.MaxBytes+max(s.config.MaxBytes/8, minOverflowBytes), s.handleRefusal)
+	})
+	s.budget = newBudget(view, s.config.MaxBytes)
+	s.changes = newChangeFeed(view, &s.budget.keySets)
+	s.cache = newCache(s.budget, s.changes)
 	if s.config.OnConnect != nil {
 		s.config.OnConnect(s.client, view)
 	}
@@ -179,20 +182,34 @@ func (s *server) handleChange(ringkv.Item) {
 	}
 }
 
+// handleRefusal may drop stagedBytes, since the stream repeats its records.
+func (s *server) handleRefusal(stagedBytes map[string]int64) {
+	select {
+	case s.refusedRecords <- stagedBytes:
+	default:
+	}
+}
+
 // runMaintenance bounds the memory that grows without any command: values that other
 // processes write, and changes that no client collects.
 func (s *server) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
+		var stagedBytes map[string]int64
 		select {
+		case stagedBytes = <-s.refusedRecords:
 		case <-ticker.C:
 			s.changes.runMaintenance()
 		case <-s.overflowed:
 		case <-ctx.Done():
 		}
-		s.cache.evictEntries(s.cache.getTargetBytes())
-		for prefix, isDropped := s.cache.dropExcessPrefix(); isDropped; prefix, isDropped = s.cache.dropExcessPrefix() {
+		targetBytes := s.cache.getTargetBytes()
+		for _, byteCount := range stagedBytes {
+			targetBytes -= byteCount
+		}
+		s.cache.evictEntries(targetBytes)
+		for prefix, isDropped := s.cache.dropExcessPrefix(stagedBytes); isDropped; prefix, isDropped = s.cache.dropExcessPrefix(stagedBytes) {
 			s.config.Logger.Warn("dropped a watched prefix that outgrew --max-bytes", "prefix", prefix)
 		}
 	}

@@ -34,6 +34,8 @@ func TestAgent(t *testing.T) {
 		"transactions":                testTransactions,
 		"client-side caching":         testTracking,
 		"reply memory":                testReplyMemory,
+		"command memory":              testCommandMemory,
+		"key set memory":              testKeySetMemory,
 		"redis-py":                    testRedisPy,
 		"node-redis":                  testNodeRedis,
 		"many prefixes":               testManyPrefixes,

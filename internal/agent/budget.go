@@ -1,81 +1,137 @@
 package agent
 
 import (
-	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
-// minReplyBudgetBytes is what replies may hold even if the view is full, so that any value can be read.
-const minReplyBudgetBytes = 2 * ringkv.MaxValueBytes
+const (
+	// minReplyBytes is what replies may hold even if the view is full, so that any value can be read.
+	minReplyBytes = 2 * ringkv.MaxValueBytes
+	// minPoolBytes is the same for each other pool.
+	minPoolBytes = 1 << 20
+	// commandBlockBytes is the unit of a reservation for commands. A connection needs none for its first block.
+	commandBlockBytes = maxArenaBytes
+	// A wait for memory polls at intervals that double from minPollInterval to maxPollInterval.
+	minPollInterval, maxPollInterval = 100 * time.Microsecond, 5 * time.Millisecond
+	// bytesPerCachedKey of Config.MaxBytes let a writer cache one key's version, which takes about a fifth of that.
+	bytesPerCachedKey, minCachedKeys = 1 << 10, 1 << 14
+)
 
-// replyBudget shares Config.MaxBytes between the cache and the values of the replies that are
-// being sent. A connection holds at most one reservation, so waiting for one cannot deadlock.
-type replyBudget struct {
-	cache *cache
-	// maxBytes is the agent's limit, and maxReplyBytes the part of it that replies may take.
-	maxBytes, maxReplyBytes int64
-
+// budget shares Config.MaxBytes between the view and the buffers of all connections. Each kind of buffer
+// has a pool of its own, so that a connection never waits for memory that only its own progress would free.
+type budget struct {
+	view     *ringkv.View
+	maxBytes int64
+	// mutex makes the test and the addition of a reservation one step.
 	mutex sync.Mutex
-	// released is closed at the next release. It is nil if nobody waits.
-	released chan struct{}
+
+	// replies has the values that are being sent, and commands the large commands and transactions that are being read.
+	replies, commands pool
+	// readAhead has the input of connections that wait, and pipelines their pending replies.
+	readAhead, pipelines pool
+	// writes has the incomplete writes of all writers, and keySets the keys of trackers and subscriptions.
+	writes, keySets pool
+	// overdraftHolder is the connection, if any, whose command may exceed its pool. It keeps partial commands from deadlocking.
+	overdraftHolder atomic.Pointer[connection]
 }
 
-func newReplyBudget(cache *cache, maxBytes int64) *replyBudget {
-	return &replyBudget{cache: cache, maxBytes: maxBytes, maxReplyBytes: max(maxBytes/2, minReplyBudgetBytes)}
+// pool may always hold minBytes, and up to maxBytes while the budget has room.
+type pool struct {
+	budget             *budget
+	minBytes, maxBytes int64
+	usedBytes          atomic.Int64
+	// turn is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
+	turn chan struct{}
 }
 
-// getAvailableBytes returns what one reply can reserve without an eviction, once no other is being sent.
-func (b *replyBudget) getAvailableBytes() int64 {
-	return min(max(b.maxBytes-b.cache.view.GetBytes(), minReplyBudgetBytes), b.maxReplyBytes)
-}
-
-// tryReserve reserves byteCount and returns nil, or returns a channel that signals a release.
-func (b *replyBudget) tryReserve(byteCount int64) <-chan struct{} {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	total := b.cache.replyBytes.Load() + byteCount
-	if total <= minReplyBudgetBytes || total <= b.maxReplyBytes && total+b.cache.view.GetBytes() <= b.maxBytes {
-		b.cache.replyBytes.Store(total)
-		return nil
+func newBudget(view *ringkv.View, maxBytes int64) *budget {
+	b := &budget{view: view, maxBytes: maxBytes}
+	for _, each := range b.listPools() {
+		each.budget, each.minBytes, each.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
 	}
-	if b.released == nil {
-		b.released = make(chan struct{})
-	}
-	return b.released
+	b.replies.minBytes, b.replies.maxBytes = minReplyBytes, max(maxBytes/2, minReplyBytes)
+	b.commands.turn, b.writes.turn = make(chan struct{}, 1), make(chan struct{}, 1)
+	return b
 }
 
-// reserveBytes evicts from the cache, and then waits for other replies, until byteCount fits or ctx ends.
-func (b *replyBudget) reserveBytes(ctx context.Context, byteCount int64) error {
-	for byteCount <= b.maxReplyBytes {
-		if total := b.cache.replyBytes.Load() + byteCount; total <= b.maxReplyBytes {
-			b.cache.evictEntries(b.maxBytes - total)
+func (b *budget) listPools() [6]*pool {
+	return [...]*pool{&b.replies, &b.commands, &b.readAhead, &b.pipelines, &b.writes, &b.keySets}
+}
+
+func (b *budget) getBufferBytes() (byteCount int64) {
+	for _, each := range b.listPools() {
+		byteCount += each.usedBytes.Load()
+	}
+	return byteCount
+}
+
+func (b *budget) getFreeBytes() int64 { return b.maxBytes - b.view.GetBytes() - b.getBufferBytes() }
+
+// getAvailableReplyBytes returns what one reply can reserve without an eviction, once no other is being sent.
+func (b *budget) getAvailableReplyBytes() int64 {
+	return min(max(b.getFreeBytes()+b.replies.usedBytes.Load(), b.replies.minBytes), b.replies.maxBytes)
+}
+
+// getRequestLimits returns the limits of an authenticated client, under which one command fits in its pool or has one maximal value.
+func (b *budget) getRequestLimits() requestLimits {
+	limits := authenticatedLimits
+	limits.maxCommandBytes = min(limits.maxCommandBytes, max(int(b.commands.maxBytes), ringkv.MaxValueBytes+minPoolBytes))
+	return limits
+}
+
+// limitWriter is the ringkv.WriterOption of every writer of the agent.
+func (b *budget) limitWriter(options *client.WriterOptions) {
+	options.SharedPendingBytes = &b.writes.usedBytes
+	options.MaxCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys))
+}
+
+func (p *pool) hasRoom(byteCount int64) bool {
+	total := p.usedBytes.Load() + byteCount
+	return total <= p.minBytes || total <= p.maxBytes && byteCount <= p.budget.getFreeBytes()
+}
+
+func (p *pool) tryReserve(byteCount int64) bool {
+	p.budget.mutex.Lock()
+	defer p.budget.mutex.Unlock()
+	hasRoom := p.hasRoom(byteCount)
+	if hasRoom {
+		p.usedBytes.Add(byteCount)
+	}
+	return hasRoom
+}
+
+// waitForMemory evicts from the cache to make room for byteCount in target, until tryProceed succeeds.
+// It returns false after Config.WriteTimeout, or when the connection ends.
+func (c *connection) waitForMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	if target.turn != nil {
+		select {
+		case target.turn <- struct{}{}:
+			defer func() { <-target.turn }()
+		case <-ctx.Done():
+			return false
 		}
-		released := b.tryReserve(byteCount)
-		if released == nil {
-			return nil
+	}
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		if target.usedBytes.Load()+byteCount <= target.maxBytes {
+			c.server.cache.evictEntries(target.budget.maxBytes - target.budget.getBufferBytes() - byteCount)
 		}
-		if b.cache.replyBytes.Load() == 0 && !isClosed(released) {
-			return fmt.Errorf("%w: watched prefixes leave no room in --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
+		if tryProceed() {
+			return true
 		}
 		select {
-		case <-released:
+		case <-time.After(interval):
 		case <-ctx.Done():
-			return fmt.Errorf("%w: replies that other clients have not read leave no room in --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
+			return false
 		}
-	}
-	return fmt.Errorf("%w: the reply's values exceed %d bytes, the share of --max-bytes for replies: read fewer keys at once", ringkv.ErrOverloaded, b.maxReplyBytes)
-}
-
-func (b *replyBudget) releaseBytes(byteCount int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.cache.replyBytes.Add(-byteCount)
-	if b.released != nil {
-		close(b.released)
-		b.released = nil
 	}
 }
 
@@ -83,25 +139,82 @@ func (b *replyBudget) releaseBytes(byteCount int64) {
 // If it must wait, it gives up the present reservation first.
 func (c *connection) reserveReply(byteCount int64) error {
 	budget := c.server.budget
-	if byteCount <= max(c.reservedBytes, flushBytes) {
+	if byteCount <= max(c.replyBytes, flushBytes) {
 		return nil
 	}
-	if budget.tryReserve(byteCount-c.reservedBytes) != nil {
-		c.releaseReply()
-		c.prepareToBlock()
-		ctx, cancel := c.newCallContext()
-		defer cancel()
-		if err := budget.reserveBytes(ctx, byteCount); err != nil {
-			return err
+	if !budget.replies.tryReserve(byteCount - c.replyBytes) {
+		if c.releaseReply(); byteCount > budget.replies.maxBytes {
+			return fmt.Errorf("%w: the reply's values exceed %d bytes, the share of --max-bytes for replies: read fewer keys at once", ringkv.ErrOverloaded, budget.replies.maxBytes)
+		}
+		if byteCount > minReplyBytes {
+			if _, prefixBytes := c.server.changes.findLargestPrefix(nil); prefixBytes+byteCount > budget.maxBytes {
+				return fmt.Errorf("%w: watched prefixes leave no room in --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
+			}
+		}
+		if !c.waitForMemory(&budget.replies, byteCount, func() bool { return budget.replies.tryReserve(byteCount) }) {
+			return fmt.Errorf("%w: the buffers of other clients leave no room in --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
 		}
 	}
-	c.reservedBytes = byteCount
+	c.replyBytes = byteCount
 	return nil
 }
 
 func (c *connection) releaseReply() {
-	if c.reservedBytes > 0 {
-		c.server.budget.releaseBytes(c.reservedBytes)
-		c.reservedBytes = 0
+	if c.replyBytes > 0 {
+		c.server.budget.replies.usedBytes.Add(-c.replyBytes)
+		c.replyBytes = 0
 	}
+}
+
+// reserveCommand makes the connection's reservation cover its transaction and byteCount more, until releaseCommand.
+func (c *connection) reserveCommand(byteCount int) error {
+	budget := c.server.budget
+	growth := c.countCommandBytes(byteCount) - c.commandBytes
+	if growth <= 0 {
+		return nil
+	}
+	tryReserve := func() bool {
+		if budget.commands.tryReserve(growth) {
+			return true
+		}
+		if budget.overdraftHolder.CompareAndSwap(nil, c); budget.overdraftHolder.Load() != c {
+			return false
+		}
+		budget.commands.usedBytes.Add(growth)
+		return true
+	}
+	if isQueued := len(budget.commands.turn) > 0 && budget.overdraftHolder.Load() != c; isQueued || !tryReserve() {
+		if c.finishPendingReplies(); !c.waitForMemory(&budget.commands, growth, tryReserve) {
+			return fmt.Errorf("%w: the commands and open transactions of other clients leave no room in --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
+		}
+	}
+	c.commandBytes += growth
+	return nil
+}
+
+func (c *connection) countCommandBytes(byteCount int) int64 {
+	return int64(c.transaction.byteCount+byteCount) / commandBlockBytes * commandBlockBytes
+}
+
+// releaseCommand keeps the reservation of an open transaction.
+func (c *connection) releaseCommand() {
+	budget := c.server.budget
+	if keptBytes := c.countCommandBytes(0); keptBytes < c.commandBytes {
+		budget.commands.usedBytes.Add(keptBytes - c.commandBytes)
+		if c.commandBytes = keptBytes; keptBytes == 0 {
+			budget.overdraftHolder.CompareAndSwap(c, nil)
+		}
+	}
+}
+
+// waitForWriteMemory precedes a write, whose command has bounded the amount by which it can exceed the pool.
+func (c *connection) waitForWriteMemory() error {
+	writes := &c.server.budget.writes
+	hasRoom := func() bool { return writes.hasRoom(0) }
+	// The connection's own writes are cancelled at their deadline only while it waits for their replies.
+	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 && !hasRoom() })
+	if (len(writes.turn) > 0 || !hasRoom()) && !c.waitForMemory(writes, 0, hasRoom) {
+		return fmt.Errorf("%w: incomplete writes hold %d bytes, their share of --max-bytes", ringkv.ErrOverloaded, writes.usedBytes.Load())
+	}
+	return c.ctx.Err()
 }

@@ -27,11 +27,10 @@ const (
 // algorithm evicts the least used. A prefix that a connection holds is dropped only if such
 // prefixes alone exceed the limit.
 type cache struct {
-	view     *ringkv.View
-	feed     *changeFeed
-	maxBytes int64
-	// replyBytes is the part of maxBytes that replyBudget has given to replies.
-	replyBytes               atomic.Int64
+	view   *ringkv.View
+	feed   *changeFeed
+	budget *budget
+
 	missCount, evictionCount atomic.Int64
 
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
@@ -60,10 +59,10 @@ type cacheEntry struct {
 	isDropped atomic.Bool
 }
 
-func newCache(view *ringkv.View, maxBytes int64, feed *changeFeed) *cache {
+func newCache(budget *budget, feed *changeFeed) *cache {
 	return &cache{
-		view: view, feed: feed, maxBytes: maxBytes, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
-		usedFlags: make([]atomic.Uint32, min(max(maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
+		view: budget.view, feed: feed, budget: budget, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
+		usedFlags: make([]atomic.Uint32, min(max(budget.maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
 	}
 }
 
@@ -74,9 +73,9 @@ func (c *cache) findUsedFlag(key string) (*atomic.Uint32, uint32) {
 }
 
 // getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
-// replies, and more if the replies need it.
+// buffers, and more if the buffers need it.
 func (c *cache) getTargetBytes() int64 {
-	return c.maxBytes - max(c.maxBytes/8, min(c.replyBytes.Load(), c.maxBytes/2))
+	return c.budget.maxBytes - max(c.budget.maxBytes/8, c.budget.getBufferBytes())
 }
 
 // appendCachedItems appends the item of each key to items, marks the keys as used, and
@@ -180,16 +179,16 @@ func (c *cache) unwatchEntries(keys, prefixes []string) {
 	c.feed.handleUnwatch(keys, prefixes)
 }
 
-// dropExcessPrefix drops the largest held prefix if those alone take the view past the limit, and returns it.
+// dropExcessPrefix drops the largest held prefix if those and their keys in stagedBytes take the view past the limit, and returns it.
 // The view's size would not tell: it includes the loads of other commands, which fail instead.
-func (c *cache) dropExcessPrefix() (prefix string, isDropped bool) {
-	if c.view.GetBytes() <= c.maxBytes {
+func (c *cache) dropExcessPrefix(stagedBytes map[string]int64) (prefix string, isDropped bool) {
+	if c.view.GetBytes() <= c.budget.maxBytes && len(stagedBytes) == 0 {
 		return "", false
 	}
-	prefix, isFound := c.feed.findExcessPrefix(c.maxBytes)
+	prefix, totalBytes := c.feed.findLargestPrefix(stagedBytes)
 	c.mutex.Lock()
 	entry := c.prefixes[prefix]
-	if isDropped = isFound && entry != nil && entry.holderCount > 0; isDropped {
+	if isDropped = totalBytes > c.budget.maxBytes && entry != nil && entry.holderCount > 0; isDropped {
 		entry.isDropped.Store(true)
 		delete(c.prefixes, prefix)
 	}

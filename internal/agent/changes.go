@@ -70,6 +70,7 @@ func (c *connection) closeSubscription() {
 	for prefix := range c.subscription.prefixes {
 		c.unwatchPrefix(prefix, true)
 	}
+	c.server.changes.removeSubscription(c.subscription)
 }
 
 // parseChangesOptions parses [BLOCK milliseconds] [WITHOWNER].
@@ -106,7 +107,7 @@ func (c *connection) runChanges(arguments [][]byte) error {
 	}
 	// The changes of one tag may exceed what a reply can reserve. Their values are the view's, which counts them too.
 	defer c.releaseReply()
-	if err := c.reserveReply(min(countReplyBytes(items, format), c.server.budget.getAvailableBytes())); err != nil {
+	if err := c.reserveReply(min(countReplyBytes(items, format), c.server.budget.getAvailableReplyBytes())); err != nil {
 		c.server.changes.restoreChanges(c.subscription, items)
 		return err
 	}
@@ -119,7 +120,7 @@ func (c *connection) runChanges(arguments [][]byte) error {
 func (c *connection) waitForChanges(timeout time.Duration) ([]ringkv.Item, error) {
 	feed := c.server.changes
 	// The last item may pass maxBytes.
-	maxBytes := min(maxChangeReplyBytes, c.server.budget.getAvailableBytes()-ringkv.MaxValueBytes)
+	maxBytes := min(maxChangeReplyBytes, c.server.budget.getAvailableReplyBytes()-ringkv.MaxValueBytes)
 	if timeout == 0 {
 		return feed.takeChanges(c.subscription, maxBytes)
 	}

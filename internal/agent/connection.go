@@ -53,8 +53,8 @@ type connection struct {
 	// reply holds the reply to the current command, and output the unsent replies.
 	reply, output replyBuffer
 	pipeline      pipeline
-	// reservedBytes is the connection's part of the server's replyBudget.
-	reservedBytes int64
+	// replyBytes and commandBytes are the connection's reservations in those pools.
+	replyBytes, commandBytes int64
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
 	// keys and items are scratch space for the current command. The keys of a read point into its request.
@@ -74,10 +74,10 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
-	c.pipeline.expectedValueBytes = ringkv.MaxValueBytes
+	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
-	c.input = newInput(secured, func() { s.writeOrder.addDraining(c.id) })
+	c.input = newInput(secured, &s.budget.readAhead, func() { s.writeOrder.addDraining(c.id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
 	}
@@ -85,7 +85,9 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c.flushOutput()
 	cancel()
 	c.cancelPendingReplies()
-	c.input.stopReporting()
+	c.input.close()
+	c.transaction = transaction{}
+	c.releaseCommand()
 	s.writeOrder.removeDraining(c.id)
 	c.stopTracking()
 	c.closeSubscription()
@@ -95,11 +97,11 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 
 // executeRequests returns when the input or the connection has ended.
 func (c *connection) executeRequests() {
-	reader := newRequestReader(c)
+	reader := newRequestReader(c, c.reserveCommand)
 	for c.ctx.Err() == nil {
 		limits := unauthenticatedLimits
 		if c.isAuthenticated {
-			limits = authenticatedLimits
+			limits = c.server.budget.getRequestLimits()
 		}
 		next, err := reader.readRequest(limits)
 		if errors.Is(err, errProtocol) {
@@ -112,6 +114,7 @@ func (c *connection) executeRequests() {
 		if len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)
 		}
+		c.releaseCommand()
 	}
 }
 

@@ -21,6 +21,7 @@ type changeFeed struct {
 	prefixCounts map[int]int
 	trackers     map[*tracker]struct{}
 	index        keyIndex
+	keySets      keySetTable
 	// isCollecting is set by the first call of View.Changes, from which the view remembers changes.
 	isCollecting bool
 }
@@ -31,8 +32,11 @@ type subscribedPrefix struct {
 	byteCount int64
 }
 
-func newChangeFeed() *changeFeed {
-	return &changeFeed{prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{}, trackers: map[*tracker]struct{}{}}
+func newChangeFeed(view *ringkv.View, keyPool *pool) *changeFeed {
+	return &changeFeed{
+		view: view, keySets: keySetTable{pool: keyPool, sets: map[keySet]struct{}{}},
+		prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{}, trackers: map[*tracker]struct{}{},
+	}
 }
 
 // listPrefixes yields each subscribed prefix of key. The caller holds the mutex.
@@ -66,7 +70,7 @@ func (f *changeFeed) distributeChanges() {
 		for subscribed := range f.listPrefixes(item.Key) {
 			subscribed.byteCount += growth
 			for target := range subscribed.targets {
-				target.addKey(item.Key)
+				f.addChangedKey(target, item.Key)
 			}
 		}
 		for target := range f.trackers {
@@ -90,6 +94,7 @@ func (f *changeFeed) runMaintenance() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.forgetKeys(f.index.listStaleKeys(f.view))
+	f.keySets.enforceLimit()
 }
 
 // forgetKeys removes keys that have no value in the view from the index. The caller holds the mutex.
@@ -115,6 +120,7 @@ func (f *changeFeed) addPrefix(target *subscription, held *cacheEntry) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	prefix := held.name
+	f.keySets.sets[target] = struct{}{}
 	if target.prefixes[prefix] = held; held.isDropped.Load() {
 		target.droppedPrefixes = append(target.droppedPrefixes, prefix)
 		return
@@ -131,12 +137,18 @@ func (f *changeFeed) addPrefix(target *subscription, held *cacheEntry) {
 	for key, size := range f.index.listKeys(prefix) {
 		subscribed.byteCount += size
 		if item, _ := f.view.Get(key); item.Found {
-			target.addKey(key)
+			f.addChangedKey(target, key)
 		} else {
 			staleKeys = append(staleKeys, key)
 		}
 	}
 	f.forgetKeys(staleKeys)
+}
+
+func (f *changeFeed) removeSubscription(target *subscription) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.keySets.sets, target)
 }
 
 // removePrefix undoes addPrefix.
@@ -161,12 +173,18 @@ func (f *changeFeed) unsubscribe(target *subscription, prefix string) {
 	}
 }
 
-// findExcessPrefix returns the largest subscribed prefix, if all together exceed maxBytes.
-func (f *changeFeed) findExcessPrefix(maxBytes int64) (largest string, isFound bool) {
+// findLargestPrefix returns the largest subscribed prefix, and the size of all. The sizes include their keys in stagedBytes.
+func (f *changeFeed) findLargestPrefix(stagedBytes map[string]int64) (largest string, totalBytes int64) {
 	f.collectChanges()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	var totalBytes, largestBytes int64
+	addedBytes := map[*subscribedPrefix]int64{}
+	for key, byteCount := range stagedBytes {
+		for subscribed := range f.listPrefixes(key) {
+			addedBytes[subscribed] += byteCount
+		}
+	}
+	var largestBytes int64
 	for prefix, subscribed := range f.prefixes {
 		isCovered := false
 		for other := range f.listPrefixes(prefix) {
@@ -175,11 +193,12 @@ func (f *changeFeed) findExcessPrefix(maxBytes int64) (largest string, isFound b
 		if isCovered {
 			continue
 		}
-		if totalBytes += subscribed.byteCount; subscribed.byteCount > largestBytes {
-			largest, largestBytes = prefix, subscribed.byteCount
+		byteCount := subscribed.byteCount + addedBytes[subscribed]
+		if totalBytes += byteCount; byteCount > largestBytes {
+			largest, largestBytes = prefix, byteCount
 		}
 	}
-	return largest, totalBytes > maxBytes
+	return largest, totalBytes
 }
 
 // handleDrop tells the subscriptions of dropped that its changes have ended.

@@ -1,8 +1,8 @@
 package agent
 
 import (
-	"bytes"
 	"io"
+	"net"
 	"sync"
 	"time"
 )
@@ -20,14 +20,17 @@ const (
 // pipeline before it reads any reply. See journal/agent.md.
 type input struct {
 	socket io.Reader
+	pool   *pool
 	// ready signals that buffered has grown, that err is set, or that the connection has a change to send.
 	ready chan struct{}
 	// chunk is the buffer of the goroutine that reads ahead.
 	chunk []byte
 
-	mutex    sync.Mutex
-	buffered bytes.Buffer
-	err      error
+	mutex sync.Mutex
+	// buffered has chunks of up to readBufferBytes, and bufferedBytes is their part of pool.
+	buffered      net.Buffers
+	bufferedBytes int
+	err           error
 	// onEnded is called, with the mutex held, when reading ahead meets err.
 	onEnded func()
 	// isWaiting is set while the connection's goroutine does not take input.
@@ -40,15 +43,21 @@ type input struct {
 	maxBytes int
 }
 
-func newInput(socket io.Reader, onEnded func()) *input {
-	return &input{socket: socket, ready: make(chan struct{}, 1), onEnded: onEnded, maxBytes: readBufferBytes}
+func newInput(socket io.Reader, pool *pool, onEnded func()) *input {
+	return &input{socket: socket, pool: pool, ready: make(chan struct{}, 1), onEnded: onEnded, maxBytes: readBufferBytes}
 }
 
-// stopReporting prevents any later call of onEnded.
-func (i *input) stopReporting() {
+// close frees the input, and prevents any later call of onEnded.
+func (i *input) close() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.onEnded = func() {}
+	i.buffered, i.err = nil, net.ErrClosed
+	i.countBytes(-i.bufferedBytes)
+}
+
+func (i *input) countBytes(growth int) {
+	i.bufferedBytes += growth
+	i.pool.usedBytes.Add(int64(growth))
 }
 
 // raiseLimit allows maxReadAheadBytes, which a client gets once it is authenticated.
@@ -64,13 +73,11 @@ func (i *input) takeBuffered(buffer []byte) (byteCount int, isReadingAhead bool,
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.isWaiting = false
-	if i.buffered.Len() == 0 {
+	if i.bufferedBytes == 0 {
 		return 0, i.isReadingAhead, i.err
 	}
-	byteCount = copy(buffer, i.buffered.Next(len(buffer)))
-	if i.buffered.Len() == 0 && i.buffered.Cap() > 4*readBufferBytes {
-		i.buffered = bytes.Buffer{}
-	}
+	byteCount, _ = i.buffered.Read(buffer) // Its only error is io.EOF, for the last chunk.
+	i.countBytes(-byteCount)
 	return byteCount, i.isReadingAhead, nil
 }
 
@@ -87,6 +94,10 @@ func (i *input) readAheadIfBlocked() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.isWaiting = true
+	i.armTimer()
+}
+
+func (i *input) armTimer() {
 	if !i.isTimerArmed {
 		i.isTimerArmed = true
 		time.AfterFunc(blockedSendDelay, i.handleSendTimer)
@@ -100,8 +111,16 @@ func (i *input) handleSendTimer() {
 	i.startReading()
 }
 
+// shouldReadAhead arms the timer if only the pool prevents it.
 func (i *input) shouldReadAhead() bool {
-	return i.isWaiting && i.err == nil && i.buffered.Len() < i.maxBytes
+	if !i.isWaiting || i.err != nil || i.bufferedBytes >= i.maxBytes {
+		return false
+	}
+	hasRoom := i.bufferedBytes < readBufferBytes || i.pool.hasRoom(readBufferBytes)
+	if !hasRoom {
+		i.armTimer()
+	}
+	return hasRoom
 }
 
 func (i *input) startReading() {
@@ -119,15 +138,26 @@ func (i *input) fillBuffer() {
 	for isReading := true; isReading; {
 		byteCount, err := i.socket.Read(i.chunk)
 		i.mutex.Lock()
-		i.buffered.Write(i.chunk[:byteCount])
-		if i.err = err; err != nil {
-			i.onEnded()
+		if i.err == nil {
+			i.appendChunk(i.chunk[:byteCount])
+			if i.err = err; err != nil {
+				i.onEnded()
+			}
 		}
 		isReading = i.shouldReadAhead()
 		i.isReadingAhead = isReading
 		i.mutex.Unlock()
 		i.signalReady()
 	}
+}
+
+func (i *input) appendChunk(chunk []byte) {
+	last := len(i.buffered) - 1
+	if last < 0 || len(i.buffered[last])+len(chunk) > readBufferBytes {
+		i.buffered, last = append(i.buffered, nil), last+1
+	}
+	i.buffered[last] = append(i.buffered[last], chunk...)
+	i.countBytes(len(chunk))
 }
 
 // signalReady wakes the connection's goroutine, if it waits for ready. Any goroutine may call it.

@@ -1,12 +1,13 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 )
 
-// maxSupersededTargets bounds drainingConnection.superseded.
+// maxSupersededTargets bounds drainingConnection.superseded. The draining connections share it equally.
 const maxSupersededTargets = 1 << 18
 
 // writeOrder keeps the queued writes of a connection whose input has ended from overtaking
@@ -66,7 +67,7 @@ func (c *connection) orderWrite(kind targetKind, names []string, submit func()) 
 		earlier = earlier[:ownIndex]
 	}
 	for _, other := range earlier {
-		other.addTargets(kind, names)
+		other.addTargets(kind, names, maxSupersededTargets/len(order.draining))
 	}
 	if ownIndex < 0 {
 		order.mutex.Unlock()
@@ -75,8 +76,8 @@ func (c *connection) orderWrite(kind targetKind, names []string, submit func()) 
 	return nil
 }
 
-func (d *drainingConnection) addTargets(kind targetKind, names []string) {
-	d.hasOverflowed = d.hasOverflowed || len(d.superseded)+len(names) > maxSupersededTargets
+func (d *drainingConnection) addTargets(kind targetKind, names []string, maxCount int) {
+	d.hasOverflowed = d.hasOverflowed || len(d.superseded)+len(names) > maxCount
 	if d.hasOverflowed {
 		d.superseded = nil
 		return
@@ -88,7 +89,7 @@ func (d *drainingConnection) addTargets(kind targetKind, names []string) {
 
 func (d *drainingConnection) checkTargets(kind targetKind, names []string) error {
 	if d.hasOverflowed {
-		return fmt.Errorf("other connections wrote over %d keys after this one stopped sending", maxSupersededTargets)
+		return errors.New("other connections wrote too many keys to remember after this one stopped sending")
 	}
 	for _, name := range names {
 		if _, isSuperseded := d.superseded[writeTarget{kind, name}]; isSuperseded {

@@ -35,7 +35,7 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	}
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	options = append(options, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
+	options = append(options, c.server.budget.limitWriter, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
 	opened, err := c.server.client.OpenWriter(ctx, name, options...)
 	if err != nil {
 		return err

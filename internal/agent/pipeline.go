@@ -20,6 +20,8 @@ const (
 	maxEncodedBytes = 1 << 20
 	// minExpectedValueBytes is the least that a key of unknown size counts toward maxPendingBytes.
 	minExpectedValueBytes = 16 << 10
+	// callOverheadBytes and replyOverheadBytes approximate a pendingReply with and without a goroutine.
+	callOverheadBytes, replyOverheadBytes = 8 << 10, 1 << 10
 )
 
 // closedChannel is the done of a call that has nothing to wait for.
@@ -33,6 +35,8 @@ var closedChannel = func() chan struct{} {
 // command order. Their commands run concurrently, except on the same key.
 type pipeline struct {
 	replies []*pendingReply
+	// pool counts their memory.
+	pool *pool
 	// byteCount is the sum of their byteCount, and encodedBytes the length of their encoded.
 	byteCount, encodedBytes int
 	keyUses                 map[string]keyUse
@@ -64,6 +68,8 @@ type pendingReply struct {
 	err       error
 	keys      []string
 	byteCount int
+	// holdsValues is set for a call that keeps byteCount until its output. A write's bytes are in another pool, and a read's in the view.
+	holdsValues bool
 
 	// futures[completeCount:] are the incomplete writes, which are cancelled at deadline.
 	futures       []*ringkv.Future
@@ -113,6 +119,18 @@ func (p *pipeline) countKeyUses(pending *pendingReply, delta int) {
 	}
 	p.byteCount += delta * pending.byteCount
 	p.encodedBytes += delta * len(pending.encoded)
+	p.pool.usedBytes.Add(int64(delta * pending.countHeldBytes()))
+}
+
+func (p *pendingReply) countHeldBytes() int {
+	switch {
+	case p.holdsValues:
+		return callOverheadBytes + p.byteCount
+	case p.done != nil && p.done != closedChannel:
+		return callOverheadBytes
+	default:
+		return replyOverheadBytes + len(p.encoded)
+	}
 }
 
 func (c *connection) pushPendingReply(pending *pendingReply) {
@@ -121,7 +139,8 @@ func (c *connection) pushPendingReply(pending *pendingReply) {
 }
 
 func (p *pipeline) isFull() bool {
-	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes || p.encodedBytes > maxEncodedBytes
+	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes || p.encodedBytes > maxEncodedBytes ||
+		len(p.replies) > 0 && !p.pool.hasRoom(0)
 }
 
 // queueReply moves the reply to the current command, if it has one yet, behind the earlier ones.
@@ -274,7 +293,7 @@ func (c *connection) cancelPendingReplies() {
 	}
 	c.calls.Wait()
 	for _, pending := range c.pipeline.replies {
-		if pending.undo != nil && pending.err == nil {
+		if c.pipeline.countKeyUses(pending, -1); pending.undo != nil && pending.err == nil {
 			pending.undo()
 		}
 	}

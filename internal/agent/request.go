@@ -50,10 +50,12 @@ type requestReader struct {
 	arguments [][]byte
 	// arena holds the small arguments of a command that was not buffered whole.
 	arena []byte
+	// reserve precedes the allocation of each argument of such a command, and gets the command's size with it.
+	reserve func(byteCount int) error
 }
 
-func newRequestReader(source io.Reader) *requestReader {
-	return &requestReader{Reader: bufio.NewReaderSize(source, readBufferBytes)}
+func newRequestReader(source io.Reader, reserve func(byteCount int) error) *requestReader {
+	return &requestReader{Reader: bufio.NewReaderSize(source, readBufferBytes), reserve: reserve}
 }
 
 // parseBuffered is the fast path of readRequest. It takes a well-formed array that is buffered
@@ -156,7 +158,7 @@ func (r *requestReader) readRequest(limits requestLimits) (request, error) {
 
 func (r *request) readArgument(reader *requestReader, limits requestLimits) error {
 	buffered, _ := reader.Peek(reader.Buffered())
-	if argument, rest := cutArgument(buffered, limits); argument != nil && r.err == nil && r.byteCount+len(argument) <= limits.maxCommandBytes {
+	if argument, rest := cutArgument(buffered, limits); argument != nil && r.admitArgument(reader, len(argument), limits) {
 		copy(r.addArgument(reader, len(argument)), argument)
 		_, err := reader.Discard(len(buffered) - len(rest))
 		return err
@@ -169,12 +171,7 @@ func (r *request) readArgument(reader *requestReader, limits requestLimits) erro
 	if err != nil {
 		return err
 	}
-	if length > limits.maxArgumentBytes {
-		r.err = fmt.Errorf("%w: argument of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, length, limits.maxArgumentBytes)
-	} else if r.err == nil && r.byteCount+length > limits.maxCommandBytes {
-		r.err = fmt.Errorf("%w: command exceeds the limit of %d bytes", ringkv.ErrTooLarge, limits.maxCommandBytes)
-	}
-	if r.err != nil {
+	if !r.admitArgument(reader, length, limits) {
 		_, err = reader.Discard(length)
 	} else {
 		_, err = io.ReadFull(reader, r.addArgument(reader, length))
@@ -186,6 +183,20 @@ func (r *request) readArgument(reader *requestReader, limits requestLimits) erro
 		return fmt.Errorf("%w: argument is longer than its declared %d bytes", errProtocol, length)
 	}
 	return err
+}
+
+// admitArgument reports whether the request may take an argument of length bytes. Otherwise err is set.
+func (r *request) admitArgument(reader *requestReader, length int, limits requestLimits) bool {
+	switch {
+	case length > limits.maxArgumentBytes:
+		r.err = fmt.Errorf("%w: argument of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, length, limits.maxArgumentBytes)
+	case r.err != nil:
+	case r.byteCount+length > limits.maxCommandBytes:
+		r.err = fmt.Errorf("%w: command exceeds the limit of %d bytes", ringkv.ErrTooLarge, limits.maxCommandBytes)
+	default:
+		r.err = reader.reserve(r.byteCount + length)
+	}
+	return r.err == nil
 }
 
 // addArgument appends an argument of length bytes, for the caller to fill.

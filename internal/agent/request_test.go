@@ -15,6 +15,8 @@ import (
 
 var testLimits = requestLimits{maxArgumentCount: 4, maxArgumentBytes: 8, maxDiscardedBytes: 16, maxCommandBytes: 64}
 
+func reserveNothing(int) error { return nil }
+
 func TestReadRequest(t *testing.T) {
 	for input, expected := range map[string]struct {
 		arguments                 string
@@ -41,7 +43,7 @@ func TestReadRequest(t *testing.T) {
 		strings.Repeat("x", 20000):                  {streamError: errProtocol},
 		"*1\r\n$3\r\nGE":                            {streamError: io.ErrUnexpectedEOF},
 	} {
-		reader := newRequestReader(strings.NewReader(input))
+		reader := newRequestReader(strings.NewReader(input), reserveNothing)
 		parsed, err := reader.readRequest(testLimits)
 		require.ErrorIs(t, err, expected.streamError, "%q", input)
 		require.ErrorIs(t, parsed.err, expected.requestError, "%q", input)
@@ -57,7 +59,7 @@ func FuzzReadRequest(f *testing.F) {
 	f.Add([]byte("*2\r\n$9\r\n123456789\r\n$1\r\nx\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		// One byte at a time never takes a fast path.
-		reader, slowReader := newRequestReader(bytes.NewReader(input)), newRequestReader(iotest.OneByteReader(bytes.NewReader(input)))
+		reader, slowReader := newRequestReader(bytes.NewReader(input), reserveNothing), newRequestReader(iotest.OneByteReader(bytes.NewReader(input)), reserveNothing)
 		for {
 			parsed, err := reader.readRequest(testLimits)
 			expected, expectedError := slowReader.readRequest(testLimits)

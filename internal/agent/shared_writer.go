@@ -65,7 +65,7 @@ func (s *server) checkNameFree(ctx context.Context, credentials *security.Creden
 
 // openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
 func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.Writer, error) {
-	var options []ringkv.WriterOption
+	options := []ringkv.WriterOption{s.budget.limitWriter}
 	if s.config.Lease != 0 {
 		options = append(options, ringkv.WithLease(s.config.Lease))
 	}

@@ -13,7 +13,7 @@ import (
 // maxChangedKeys bounds the keys that one subscription has yet to collect.
 const maxChangedKeys = 1 << 20
 
-var errChangesLost = fmt.Errorf("%w: over %d changed keys were not collected: read the keys again", ringkv.ErrOverloaded, maxChangedKeys)
+var errChangesLost = fmt.Errorf("%w: the uncollected changes exceeded %d keys or their share of --max-bytes: read the keys again", ringkv.ErrOverloaded, maxChangedKeys)
 
 // subscription is the set of changed keys of one connection. The feed's mutex guards it,
 // except that the connection, which alone changes prefixes, may read them.
@@ -27,6 +27,16 @@ type subscription struct {
 	droppedPrefixes []string
 	// wake is called when takeChanges has something new to return.
 	wake func()
+}
+
+func (s *subscription) countKeys() int { return s.changedCount }
+
+func (s *subscription) discardKeys() { s.changedKeys, s.changedCount, s.hasOverflowed = nil, 0, true }
+
+// addChangedKey needs the feed's mutex.
+func (f *changeFeed) addChangedKey(target *subscription, key string) {
+	target.addKey(key)
+	f.keySets.recordGrowth(1)
 }
 
 func (s *subscription) addKey(key string) {
@@ -46,7 +56,7 @@ func (s *subscription) addKey(key string) {
 	s.changedCount -= len(group)
 	group[key] = struct{}{}
 	if s.changedCount += len(group); s.changedCount > maxChangedKeys {
-		s.changedKeys, s.changedCount, s.hasOverflowed = nil, 0, true
+		s.discardKeys()
 	}
 }
 

@@ -22,6 +22,13 @@ type tracker struct {
 	wake            func()
 }
 
+func (t *tracker) countKeys() int { return len(t.keys) + len(t.invalidatedKeys) }
+
+func (t *tracker) discardKeys() {
+	t.keys, t.invalidatedKeys, t.isFlushDue = map[string]struct{}{}, nil, true
+	t.wake()
+}
+
 func (t *tracker) invalidateKey(key string) {
 	if _, isTracked := t.keys[key]; isTracked {
 		delete(t.keys, key)
@@ -69,7 +76,7 @@ func (c *connection) runTracking(arguments [][]byte) error {
 			c.tracker = &tracker{keys: map[string]struct{}{}, wake: c.input.signalReady}
 			feed.listenerCount.Add(1)
 			feed.mutex.Lock()
-			feed.trackers[c.tracker] = struct{}{}
+			feed.trackers[c.tracker], feed.keySets.sets[c.tracker] = struct{}{}, struct{}{}
 			feed.mutex.Unlock()
 		}
 	default:
@@ -85,6 +92,7 @@ func (c *connection) stopTracking() {
 		feed.mutex.Lock()
 		defer feed.mutex.Unlock()
 		delete(feed.trackers, c.tracker)
+		delete(feed.keySets.sets, c.tracker)
 		c.tracker = nil
 	}
 }
@@ -99,8 +107,8 @@ func (c *connection) trackKeys(keys []string) {
 	defer feed.mutex.Unlock()
 	// An earlier change, such as the first load, must not invalidate this read.
 	feed.distributeChanges()
-	if len(target.keys)+len(target.invalidatedKeys)+len(keys) > maxTrackedKeys {
-		target.keys, target.invalidatedKeys, target.isFlushDue = map[string]struct{}{}, nil, true
+	if feed.keySets.recordGrowth(len(keys)); target.countKeys()+len(keys) > maxTrackedKeys {
+		target.discardKeys()
 	}
 	for _, key := range keys {
 		target.keys[strings.Clone(key)] = struct{}{}

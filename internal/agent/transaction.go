@@ -60,10 +60,13 @@ func (c *connection) runMulti([][]byte) error {
 // queueRequest adds next, whose command has flags, to the open transaction.
 func (c *connection) queueRequest(next request, flags commandFlags) error {
 	open, stage := &c.transaction, stagingFunctions[string(next.arguments[0])]
-	for _, argument := range next.arguments {
-		open.byteCount += len(argument) + argumentOverheadBytes
+	for index := 0; index < len(next.arguments) && open.state != transactionAborted; index++ {
+		open.byteCount += len(next.arguments[index]) + argumentOverheadBytes
 	}
-	switch limit := authenticatedLimits.maxCommandBytes; {
+	if err := c.reserveCommand(0); err != nil {
+		return err
+	}
+	switch limit := c.server.budget.getRequestLimits().maxCommandBytes; {
 	case stage == nil && flags&flagRead == 0:
 		return fmt.Errorf("%s is not allowed in MULTI", next.arguments[0])
 	case open.state == transactionAborted:

@@ -12,6 +12,9 @@ import (
 // submitWrite calls submit, which must not block, if the connection may write its keys.
 func (c *connection) submitWrite(submit func(*ringkv.Writer)) error {
 	writer, err := c.getWriter(c.keys...)
+	if err == nil {
+		err = c.waitForWriteMemory()
+	}
 	if err != nil {
 		return err
 	}
@@ -117,7 +120,7 @@ func (c *connection) startAcquire(format readFormat, acquire func(context.Contex
 		return nil
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
-		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, output: output}, func(ctx context.Context) (err error) {
+		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, holdsValues: true, output: output}, func(ctx context.Context) (err error) {
 			items, err = acquire(ctx, writer, keys)
 			return err
 		})

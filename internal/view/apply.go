@@ -2,7 +2,6 @@ package view
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -63,39 +62,14 @@ func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePrese
 	switch {
 	case presence == wire.ValueOmitted:
 		p.confirmStaged(saved.Key)
-	case p.view.refusesExpansion(saved):
-		return ErrFull
 	case presence == wire.ValueIncluded && p.mustStage(saved):
 		return p.stageRecord(saved, nil, p.startedRequest)
+	case isHighlyCompressed(saved) && p.refusesExpansion(saved):
+		return ErrFull
 	case p.deferRecord(saved, presence):
 		return nil
 	}
 	return p.applyRecord(saved, keyTag, nil, p.startedRequest)
-}
-
-// maxUncheckedExpansion is the ratio of a value's size to its compressed size up to which a source's credit bounds a view's growth.
-const maxUncheckedExpansion = 16
-
-// SetExpansionLimit makes a stream fail, and start again later, instead of decompressing highly compressed values
-// into a view that has over maxBytes. One update could hold gigabytes of those. The caller must then unwatch some keys.
-func (v *View) SetExpansionLimit(maxBytes int64) { v.maxExpansionBytes = maxBytes }
-
-func (v *View) refusesExpansion(saved *record.Record) bool {
-	if v.maxExpansionBytes == 0 || len(saved.Value) == 0 {
-		return false
-	}
-	if length, _ := record.GetValueLength(saved.Header, saved.Value); length <= maxUncheckedExpansion*len(saved.Value) {
-		return false
-	}
-	// Staged records go with the stream. Unless a watch fails for them, the next stream would fail again.
-	size := v.GetBytes()
-	if slices.ContainsFunc(v.waiters, func(waiting *waiter) bool { return waiting.canOverflow }) {
-		size = v.getProjectedBytes()
-	}
-	if size > v.maxExpansionBytes {
-		v.refusedBytes = size
-	}
-	return size > v.maxExpansionBytes
 }
 
 // applyRecord applies the record that the source had when its stream was at startedRequest.

@@ -63,6 +63,8 @@ type stage struct {
 	lastBlockingID uint64
 	// stagedBytes is about what the publication will add to a view that has Options.MaxBytes.
 	stagedBytes int64
+	// unpublishedBytes is the memory of the records until then, while the entries that they replace remain.
+	unpublishedBytes int64
 }
 
 // mayFollowCommit reports whether saved may be, or come after, a write of its key in a commit that is later than
@@ -101,6 +103,9 @@ func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedReq
 	if !p.route.span.Contains(ring.HashKey(saved.Key)) {
 		return fmt.Errorf("key %q is outside the slots %v of its stream", saved.Key, p.route.span)
 	}
+	if p.refusesExpansion(saved) {
+		return ErrFull
+	}
 	if decoded == nil && !saved.Version.IsZero() {
 		if decoded, err = newRecordEntry(saved, 0); err != nil {
 			return err
@@ -119,19 +124,22 @@ func (p *partition) stageRecord(saved *record.Record, decoded *entry, startedReq
 			p.stagedIndexes = map[string]int{}
 		}
 		p.stagedIndexes[staged.Key], p.stagedRecords = len(p.stagedRecords), append(p.stagedRecords, staged)
-		p.countStagedBytes(decoded)
+		p.countStagedBytes(decoded, 1)
 	case decoded == nil || startedRequest >= p.stagedRecords[index].startedRequest && saved.Version.Compare(p.stagedRecords[index].Version) >= 0:
 		// Otherwise a later record has overtaken this large one.
+		p.countStagedBytes(p.stagedRecords[index].decoded, -1)
+		p.countStagedBytes(decoded, 1)
 		p.stagedRecords[index] = staged
 	}
 	return nil
 }
 
-func (p *partition) countStagedBytes(staged *entry) {
+func (p *partition) countStagedBytes(staged *entry, sign int64) {
 	if staged != nil && p.view.options.MaxBytes > 0 {
-		p.stagedBytes += staged.getBytes()
+		p.unpublishedBytes += sign * staged.getBytes()
+		p.stagedBytes += sign * staged.getBytes()
 		if replaced := p.view.table.lookUp(staged.getKey()).entry; replaced != nil {
-			p.stagedBytes -= replaced.getBytes()
+			p.stagedBytes -= sign * replaced.getBytes()
 		}
 	}
 }
@@ -168,7 +176,7 @@ func (p *partition) publishGroups() {
 	})
 	clear(p.stagedRecords)
 	clear(p.stagedIndexes)
-	p.stagedBytes = 0
+	p.stagedBytes, p.unpublishedBytes = 0, 0
 	if p.stagedRecords = p.stagedRecords[:0]; cap(p.stagedRecords) > 2*record.MaxCommitKeys {
 		p.stagedRecords, p.stagedIndexes = nil, nil
 	}

@@ -54,7 +54,8 @@ func (p *partition) supersedePendingValues(saved *record.Record) {
 // deferRecord reports whether saved, which is borrowed memory, will be applied later.
 func (p *partition) deferRecord(saved *record.Record, presence wire.ValuePresence) bool {
 	reader := p.view.reader
-	if presence == wire.ValueIncluded && (!reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount) {
+	if presence == wire.ValueIncluded && (!reader.isSlowToDecode(saved) || reader.backgroundValueCount >= maxBackgroundValueCount ||
+		p.view.findExcessBytes(p.view.expansion.decodingBytes) > 0) {
 		return false
 	}
 	added := &pendingValue{Record: *saved, startedRequest: p.startedRequest}
@@ -101,10 +102,13 @@ func (p *partition) decodeInBackground(pending *pendingValue, done func()) {
 	reader, streamID, saved := p.view.reader, p.streamID, pending.Record
 	pending.phase = pendingDecoding
 	reader.backgroundValueCount++
+	length, _ := record.GetValueLength(saved.Header, saved.Value)
+	p.view.expansion.decodingBytes += int64(length)
 	var decoded *entry
 	// After an error, applyRecord repeats the attempt and reports it.
 	reader.loop.RunBlocking(func() { decoded, _ = newRecordEntry(&saved, 0) }, func() {
 		reader.backgroundValueCount--
+		p.view.expansion.decodingBytes -= int64(length)
 		done()
 		if p.streamID == streamID {
 			p.applyPendingValue(pending, decoded)

@@ -66,8 +66,7 @@ type View struct {
 	lastRequestID uint64
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
-	// maxExpansionBytes is zero until SetExpansionLimit.
-	maxExpansionBytes int64
+	expansion              expansionLimit
 	// refusedBytes is the size at which a stream failed for that limit, until checkWaiters has seen it.
 	refusedBytes int64
 	// commitWaiterCount counts the waiters of awaitCommit.

@@ -17,6 +17,8 @@ import (
 type Options struct {
 	// MaxPendingBytes (256 MiB) bounds the operations that Reserve admits.
 	MaxPendingBytes int64
+	// SharedPendingBytes, if set, counts the same bytes for several writers.
+	SharedPendingBytes *atomic.Int64
 	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
 	// A write to any other key runs phase 1 first.
 	MaxCachedKeys int
@@ -68,6 +70,7 @@ type Writer struct {
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
+	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	writer.stopped, writer.checks.queue = make(chan struct{}), newCheckQueue()
 	dispatcher.writers = append(dispatcher.writers, writer)
@@ -87,12 +90,16 @@ func (w *Writer) Reserve(operation *Operation) error {
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
 	}
 	operation.reservedBytes = int32(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
 	return nil
 }
 
 // AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
 // that outlives an operation. It may be called from any goroutine.
-func (w *Writer) AddPendingBytes(byteCount int64) { w.pendingBytes.Add(byteCount) }
+func (w *Writer) AddPendingBytes(byteCount int64) {
+	w.pendingBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
+}
 
 // Submit queues operation behind the earlier ones for its key. It is retried until
 // it is saved, is cancelled, or can no longer be saved.
@@ -214,7 +221,7 @@ func (w *Writer) Err() error {
 func (w *Writer) releaseBytes(operation *Operation, byteCount int32) {
 	byteCount = min(byteCount, operation.reservedBytes)
 	operation.reservedBytes -= byteCount
-	w.pendingBytes.Add(-int64(byteCount))
+	w.AddPendingBytes(-int64(byteCount))
 }
 
 // completeOperation reports result, unless operation was cancelled earlier.
