@@ -1,5 +1,3 @@
-//go:build linux
-
 // Command promisecheck runs real ringkv processes under load and seeded faults, records
 // what the clients send and receive, and checks that history against the documented promises.
 package main
