@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The simulator and the benchmark were written with knowledge of the protocol. [promisecheck](../promisecheck/README.md) was designed
+The simulator and the benchmark were written with knowledge of the protocol. [promisecheck](../bench/cmd/promisecheck/README.md) was designed
 from the requirements and the manual alone. The implementation was read only to diagnose a violation.
 
 ## Runs
@@ -45,7 +45,7 @@ member for 73 s, and left 15 s after the last restart. The delay is deliberate a
 ## Second check
 
 Another model that wrote none of the system listed the promises again and extended the checker. The
-[README](../promisecheck/README.md) has the results.
+[README](../bench/cmd/promisecheck/README.md) has the results.
 
 | gap | added | deliberate bug that it caught |
 |---|---|---|

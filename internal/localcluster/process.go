@@ -1,5 +1,5 @@
 // Package localcluster runs the processes of a cluster on one machine, for "ringkv dev",
-// the tests of the command, promisecheck and the benchmark.
+// the tests of the command, and the bench module.
 package localcluster
 
 import (

@@ -10,8 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/helmsgate/ringkv"
 )
 
 func connectAgent(agent *process) *redis.Client {
@@ -21,9 +22,12 @@ func connectAgent(agent *process) *redis.Client {
 // startAgent starts an agent, and Redis clients that each write and read their own keys until ctx ends.
 // Another reads the keys of other writers, which the agent sometimes has to evict.
 func (l *workload) startAgent(ctx context.Context, random *rand.Rand) *process {
-	agent := &process{address: filepath.Join(l.directory, "agent.socket"), logPath: filepath.Join(l.directory, "agent.log")}
-	l.startProcess(agent, "agent", "--listen", "unix:"+agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB",
-		"--state-dir", filepath.Join(l.directory, "agent"), "--http", l.allocateAddress(), "--cluster", strings.Join(l.getAddresses(), ","))
+	created, err := l.group.AddAuxiliary("agent")
+	requireNoError(err)
+	agent := &process{Process: created, address: filepath.Join(l.directory, "agent.socket")}
+	agent.Command = []string{l.binary, "agent", "--listen", "unix:" + agent.address, "--writer", "agent", "--write-timeout", "1s", "--max-bytes", "1MiB",
+		"--state-dir", agent.DataDirectory, "--http", agent.Addresses[0], "--cluster", strings.Join(l.getAddresses(), ",")}
+	requireNoError(agent.Start())
 	time.Sleep(500 * time.Millisecond)
 	for index := range 2 {
 		keys, workerRandom := l.createKeys(fmt.Sprintf("agent/%d/", index), agentKeyCount), forkRandom(random)

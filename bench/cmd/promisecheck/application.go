@@ -253,9 +253,9 @@ func (f *injector) injectAgentPauses(ctx context.Context, random *rand.Rand, age
 	for sleepUntilDone(ctx, getRandomDuration(random, 4*f.faultGap)) {
 		f.gate.RLock()
 		f.recordFault("agent-pause", agent)
-		agent.sendSignal(syscall.SIGSTOP)
+		requireNoError(agent.Pause())
 		sleepUntilDone(ctx, getRandomDuration(random, 4*time.Second))
-		agent.sendSignal(syscall.SIGCONT)
+		agent.Resume()
 		f.gate.RUnlock()
 	}
 }

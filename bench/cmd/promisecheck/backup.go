@@ -51,16 +51,14 @@ func (c *cluster) startExport(faultContext context.Context, random *rand.Rand) (
 // checkBackup imports the backup into a new cluster while a node of it is killed, and records its contents as reads.
 func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	destination := &cluster{options: options{binary: l.binary, nodeCount: 4, replaceAfter: time.Minute, logRetentionBytes: "1MiB"},
-		history: newHistory(), directory: filepath.Join(l.directory, "data", "destination")}
+		history: newHistory(), directory: filepath.Join(l.directory, "destination")}
 	destination.history.eventLog = l.history.eventLog
 	destination.startNodes()
 	defer func() {
-		for _, node := range destination.nodes {
-			node.stop(syscall.SIGKILL)
-		}
+		destination.close()
 		l.history.update(func() { l.history.violations = append(l.history.violations, destination.history.violations...) })
 	}()
-	time.AfterFunc(getRandomDuration(random, 300*time.Millisecond), func() { destination.nodes[0].stop(syscall.SIGKILL) })
+	time.AfterFunc(getRandomDuration(random, 300*time.Millisecond), func() { destination.stopNode(destination.nodes[0], syscall.SIGKILL) })
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	if err := destination.runInterrupted(ctx, random, "import", l.getBackupPath()); err != nil {

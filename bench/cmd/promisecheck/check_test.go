@@ -5,8 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
 )
 
 var (

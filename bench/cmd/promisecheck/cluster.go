@@ -14,29 +14,23 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/localcluster"
-
 	"github.com/helmsgate/ringkv"
+	harness "github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/internal/localcluster"
 )
 
 const (
-	tmpfsSize           = "4g"
+	volumeBytes         = 4 << 30
 	credentialsVariable = "RINGKV_CREDENTIALS"
 )
 
-// process is a child process that can be started repeatedly. A fault holds mutex while it acts on it.
+// process is a node or the agent. A fault holds mutex while it acts on it.
 type process struct {
-	mutex              sync.Mutex
-	address, directory string
-	logPath            string
-	// location and flags are those of a node.
-	location localcluster.Node
-	flags    []string
-	running  atomic.Pointer[localcluster.Process]
-	proxy    *proxy
-	// isExitExpected belongs to the current run. It is set by stop.
-	isExitExpected *atomic.Bool
-	isDeparted     atomic.Bool
+	*harness.Process
+	mutex   sync.Mutex
+	address string
+	// isStopped is true from stopNode until startNode.
+	isStopped, isDeparted atomic.Bool
 	// isPersistent exempts a node from every fault that ends its process.
 	isPersistent bool
 	// hasJoined is set once the cluster is known to have listed the node.
@@ -48,31 +42,23 @@ type cluster struct {
 	options
 	history   *history
 	directory string
-	mutex     sync.Mutex
-	nodes     []*process
-	addresses []string // of the initial nodes
+	group     *harness.Group
+	// firewall is nil outside a private namespace.
+	firewall *harness.Firewall
+	mutex    sync.Mutex
+	nodes    []*process
 	// runningCount counts node processes, paused ones included.
 	runningCount atomic.Int32
-	partition    atomic.Pointer[partition]
 }
 
-func (c *cluster) allocateAddress() string {
-	addresses, err := localcluster.AllocateAddresses(1)
-	requireNoError(err)
-	return addresses[0]
-}
-
-// removeData deletes the data directories of the stopped nodes.
-func (c *cluster) removeData() {
-	for _, node := range c.nodes {
-		if c.hasFullDisks {
-			requireNoError(syscall.Unmount(filepath.Dir(node.directory), 0))
+// close kills the processes, reports those that had ended by themselves, and deletes their data.
+func (c *cluster) close() {
+	requireNoError(c.group.Close())
+	for _, p := range c.group.GetProcesses() {
+		for _, crash := range p.GetCrashes() {
+			c.history.addViolation("process-exit", "", "%s: %v", p.Addresses[0], crash)
 		}
 	}
-	for index := 0; c.hasSlowDisks && index < volumeCount; index++ {
-		requireNoError(syscall.Unmount(c.getVolumeDirectory(index), 0))
-	}
-	requireNoError(os.RemoveAll(filepath.Join(c.directory, "data")))
 }
 
 // generateCredentials secures every later node, command and client of this program and its child processes.
@@ -88,53 +74,44 @@ func getClientConfig(addresses []string) ringkv.Config {
 
 // startNodes starts the initial nodes and forms the cluster.
 func (c *cluster) startNodes() {
-	requireNoError(os.MkdirAll(c.directory, 0o700))
-	if c.hasSlowDisks {
-		c.mountVolumes()
-	}
+	c.group = harness.NewGroup(harness.GroupConfig{
+		Directory: c.directory, Environment: []string{"GOMAXPROCS=2"}, IsIdentified: c.firewall != nil,
+		HasVolumes: c.hasSlowDisks || c.hasFullDisks, VolumeBytes: volumeBytes,
+	})
 	for range c.nodeCount {
-		c.addresses = append(c.addresses, c.allocateAddress())
+		node := c.createNode()
+		node.hasJoined, c.nodes = true, append(c.nodes, node)
 	}
-	for _, address := range c.addresses {
-		c.addNode(address, "").hasJoined = true
+	for _, node := range c.nodes {
+		c.startNode(node)
 	}
 	requireNoError(c.runCommand(context.Background(), "init", "--timeout", "60s"))
-	c.addresses = nil
+}
+
+func (c *cluster) createNode() *process {
+	created, err := c.group.AddNode(2)
+	requireNoError(err)
+	return &process{Process: created, address: created.Addresses[0], isPersistent: c.isSoak && created.Index < 2}
 }
 
 // addNode starts a node. Unless movedDirectory is empty, the node takes over that data directory.
-func (c *cluster) addNode(address, movedDirectory string) *process {
-	name := fmt.Sprintf("node-%d", len(c.nodes)+1)
-	node := &process{address: address, directory: filepath.Join(c.directory, "data", name), logPath: filepath.Join(c.directory, name+".log")}
-	if c.hasFullDisks {
-		requireNoError(os.MkdirAll(node.directory, 0o700))
-		requireNoError(syscall.Mount("tmpfs", node.directory, "tmpfs", 0, "size="+tmpfsSize))
-		node.directory = filepath.Join(node.directory, name)
-	} else if c.hasSlowDisks {
-		node.directory = filepath.Join(c.getVolumeDirectory(len(c.nodes)), name)
-	}
+func (c *cluster) addNode(movedDirectory string) *process {
+	node := c.createNode()
 	if movedDirectory != "" {
-		runProgram("mv", movedDirectory, node.directory)
+		moveDirectory(movedDirectory, node.DataDirectory)
 	}
-	node.isPersistent = c.isSoak && len(c.nodes) < 2
-	node.location = localcluster.Node{DataDirectory: node.directory, Address: address}
-	if c.hasNetworkFaults || c.hasSlowLinks {
-		node.location.Address = c.allocateAddress()
-		node.proxy = c.startProxy(node, node.location.Address)
-	}
-	node.flags = []string{"--advertise", address, "--replace-after", c.replaceAfter.String()}
-	node.flags = append(node.flags, "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB")
-	if c.hasOverload {
-		node.flags = append(node.flags, "--memory-bytes", "256MiB")
-	}
-	if node.isPersistent {
-		node.location.HTTPAddress = c.allocateAddress()
-	}
-	c.startNode(node, append(c.getAddresses(), c.addresses...))
+	c.startNode(node)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.nodes = append(c.nodes, node)
 	return node
+}
+
+// moveDirectory also works between volumes.
+func moveDirectory(source, destination string) {
+	if output, err := exec.Command("mv", source, destination).CombinedOutput(); err != nil {
+		requireNoError(fmt.Errorf("move %s to %s: %w: %s", source, destination, err, output))
+	}
 }
 
 func (c *cluster) getMembers() []*process {
@@ -157,7 +134,7 @@ func (c *cluster) getAddresses() []string {
 	return addresses
 }
 
-func (c *cluster) startNode(node *process, joinAddresses []string, extraFlags ...string) {
+func (c *cluster) startNode(node *process, extraFlags ...string) {
 	if c.runningCount.Add(1) == 2 {
 		c.history.update(func() {
 			if count := len(c.history.outages); count > 0 {
@@ -165,41 +142,28 @@ func (c *cluster) startNode(node *process, joinAddresses []string, extraFlags ..
 			}
 		})
 	}
-	c.startProcess(node, node.location.ListArguments(joinAddresses, slices.Concat(node.flags, extraFlags)...)...)
+	location := localcluster.Node{DataDirectory: node.DataDirectory, Address: node.address}
+	if node.isPersistent {
+		location.HTTPAddress = node.Addresses[1]
+	}
+	flags := []string{"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
+	if c.hasOverload {
+		flags = append(flags, "--memory-bytes", "256MiB")
+	}
+	node.Command = slices.Concat([]string{c.binary}, location.ListArguments(c.getAddresses(), flags...), extraFlags)
+	node.isStopped.Store(false)
+	requireNoError(node.Start())
 }
 
 func (c *cluster) stopNode(node *process, signal syscall.Signal) {
-	if node.stop(signal) && c.runningCount.Add(-1) == 1 {
+	if node.isStopped.Swap(true) {
+		return
+	}
+	harness.StopAll([]*harness.Process{node.Process}, signal)
+	if c.runningCount.Add(-1) == 1 {
 		c.history.update(func() { c.history.outages = append(c.history.outages, interval{Start: c.history.getTime()}) })
 	}
 }
-
-func (c *cluster) startProcess(p *process, arguments ...string) {
-	command := exec.Command(c.binary, arguments...)
-	command.Env = append(os.Environ(), "GOMAXPROCS=2")
-	running, err := localcluster.StartWithLog(command, p.logPath)
-	requireNoError(err)
-	isExitExpected := new(atomic.Bool)
-	p.isExitExpected = isExitExpected
-	p.running.Store(running)
-	go func() {
-		if state := running.WaitForExit(); !isExitExpected.Load() && (!p.isDeparted.Load() || !state.Success()) {
-			c.history.addViolation("process-exit", "", "%s exited at %v with %v; see %s", p.address, c.history.getTime(), state, p.logPath)
-		}
-	}()
-}
-
-// stop ends the process and waits for it. It returns false if it was already stopped.
-func (p *process) stop(signal syscall.Signal) bool {
-	if p.isExitExpected.Swap(true) {
-		return false
-	}
-	localcluster.Stop(signal, p.running.Load())
-	return true
-}
-
-// sendSignal ignores a process that has exited, which startProcess reports.
-func (p *process) sendSignal(signal syscall.Signal) { p.running.Load().SendSignal(signal) }
 
 // getListedAddresses returns the nodes that status lists, and marks them as joined.
 func (c *cluster) getListedAddresses() ([]string, error) {

@@ -96,7 +96,7 @@ func (f *injector) lockNodes(random *rand.Rand, count int, isRestart bool) []*pr
 
 func (f *injector) restartNode(node *process) {
 	f.history.addEvent("start %s", node.address)
-	f.startNode(node, f.getAddresses())
+	f.startNode(node)
 }
 
 func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
@@ -127,10 +127,10 @@ func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
 		group.Go(func() {
 			defer node.mutex.Unlock()
 			if kind.signal == syscall.SIGSTOP {
-				node.sendSignal(syscall.SIGSTOP)
+				requireNoError(node.Pause())
 				sleepUntilDone(ctx, duration)
 				f.history.addEvent("resume %s", node.address)
-				node.sendSignal(syscall.SIGCONT)
+				node.Resume()
 				return
 			}
 			f.stopNode(node, kind.signal)
@@ -139,26 +139,4 @@ func (f *injector) injectProcessFault(ctx context.Context, random *rand.Rand) {
 		})
 	}
 	group.Wait()
-}
-
-// injectNetworkFault stalls the inbound connections of up to 2 nodes, and then delivers or discards their data.
-func (f *injector) injectNetworkFault(ctx context.Context, random *rand.Rand) {
-	f.gate.RLock()
-	defer f.gate.RUnlock()
-	members := f.getMembers()
-	var nodes []*process
-	for _, index := range random.Perm(len(members))[:1+random.IntN(2)] {
-		nodes = append(nodes, members[index])
-		members[index].proxy.stall.Lock()
-	}
-	kind := []string{"stall", "reset"}[random.IntN(2)]
-	f.recordFault(kind, nodes...)
-	sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}[random.IntN(3)]))
-	for _, node := range nodes {
-		if kind == "reset" {
-			node.proxy.resetCount.Add(1)
-		}
-		f.history.addEvent("forward %s", node.address)
-		node.proxy.stall.Unlock()
-	}
 }

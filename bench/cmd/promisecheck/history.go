@@ -11,8 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"golang.org/x/sys/unix"
+
+	"github.com/helmsgate/ringkv"
 )
 
 type writeKind string

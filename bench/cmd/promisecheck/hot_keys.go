@@ -6,8 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/helmsgate/ringkv"
 )
 
 const (

@@ -14,8 +14,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
+
+	harness "github.com/helmsgate/ringkv/bench/internal/server"
 )
 
 const convergenceTimeout = 30 * time.Second
@@ -66,11 +67,11 @@ func main() {
 	flag.DurationVar(&c.replaceAfter, "replace-after", 6*time.Second, "the nodes' --replace-after")
 	flag.StringVar(&c.logRetentionBytes, "log-retention-bytes", "1MiB", "the nodes' --log-retention-bytes")
 	flag.DurationVar(&c.faultGap, "fault-gap", 5*time.Second, "longest wait between two faults of a stream")
-	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also partition the network, and stall and reset connections, through a proxy for each node")
+	flag.BoolVar(&c.hasNetworkFaults, "network", false, "also partition the network, and stall and reset connections, as root")
 	flag.BoolVar(&c.hasCorruption, "corruption", false, "also corrupt bytes in data directories")
-	flag.BoolVar(&c.hasFullDisks, "full-disk", false, "mount a tmpfs for each node, and fill them; run under unshare --mount, as root")
-	flag.BoolVar(&c.hasSlowLinks, "slow-link", false, "also limit the rate of connections and delay them, through a proxy for each node")
-	flag.BoolVar(&c.hasSlowDisks, "slow-disk", false, "put the nodes on 3 loop devices, and freeze them; run under unshare --mount, as root")
+	flag.BoolVar(&c.hasFullDisks, "full-disk", false, "give each node a loop device, and fill them, as root")
+	flag.BoolVar(&c.hasSlowLinks, "slow-link", false, "also limit the rate of connections and delay them, as root")
+	flag.BoolVar(&c.hasSlowDisks, "slow-disk", false, "give each node a loop device, and freeze them, as root")
 	flag.BoolVar(&c.hasOverload, "overload", false, "also write as fast as possible for seconds, to nodes with 256 MiB of memory")
 	flag.StringVar(&c.libraryHost, "library-host", "", "path of the built library_host, through which servers use the C library")
 	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
@@ -82,9 +83,13 @@ func main() {
 	if c.profile, exists = profiles[c.profileName]; !exists {
 		requireNoError(fmt.Errorf("-profile is %q, expected one of %v", c.profileName, slices.Sorted(maps.Keys(profiles))))
 	}
-	var err error
-	c.directory, err = os.MkdirTemp(*parentDirectory, fmt.Sprintf("promisecheck-%d-", c.seed))
+	if c.hasNetworkFaults || c.hasSlowLinks || c.hasSlowDisks || c.hasFullDisks {
+		c.enterNamespace()
+	}
+	directory, err := os.MkdirTemp(*parentDirectory, fmt.Sprintf("promisecheck-%d-", c.seed))
 	requireNoError(err)
+	// Nodes run in directories of their own.
+	c.directory, c.binary = getAbsolutePath(directory), getAbsolutePath(c.binary)
 
 	c.history.eventLog, err = os.Create(filepath.Join(c.directory, "faults.txt"))
 	requireNoError(err)
@@ -107,7 +112,6 @@ func main() {
 			c.history.addViolation("coverage", "", "no server saved a write through the interface %q", name)
 		}
 	}
-	c.removeData()
 	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s %s violations=%d\n",
 		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, records.describeCoverage(), summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
@@ -115,6 +119,34 @@ func main() {
 		os.Exit(1)
 	}
 	requireNoError(os.RemoveAll(c.directory))
+}
+
+// enterNamespace returns only in a new process, which has private network and mount namespaces.
+func (c *cluster) enterNamespace() {
+	if !harness.IsInNamespace() {
+		code, err := harness.RunInNamespace()
+		requireNoError(err)
+		os.Exit(code)
+	}
+	var err error
+	c.firewall, err = harness.NewFirewall()
+	requireNoError(err)
+	if c.hasNetworkFaults {
+		requireNoError(c.firewall.ShortenRetransmissions())
+	}
+	if c.hasSlowLinks {
+		requireNoError(c.firewall.PrepareLinkDelay())
+	}
+}
+
+// getAbsolutePath leaves a name without a directory to the search of PATH.
+func getAbsolutePath(path string) string {
+	if !strings.Contains(path, "/") {
+		return path
+	}
+	absolute, err := filepath.Abs(path)
+	requireNoError(err)
+	return absolute
 }
 
 // runScenario records one run in c.history, and returns a summary of its faults.
@@ -159,9 +191,7 @@ func runScenario(c *cluster) string {
 			h.addViolation("verify", "", "%v", err)
 		}
 	}
-	for _, p := range append(c.nodes, agent) {
-		p.stop(syscall.SIGKILL)
-	}
+	c.close()
 	h.closeTime = h.getTime()
 	for _, client := range load.clients {
 		// Close repeats the errors of asynchronous writes, which the history already holds.

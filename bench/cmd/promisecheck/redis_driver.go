@@ -9,8 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/helmsgate/ringkv"
 )
 
 // redisDriver uses the agent, or library_host, which serves the same commands from the C library.

@@ -44,19 +44,19 @@ func (s *resourceSampler) sampleResources(ctx context.Context) {
 	for sleepUntilDone(ctx, sampleInterval) {
 		maxima := map[string]float64{}
 		for _, node := range s.getMembers() {
-			usage := node.running.Load().GetUsage()
+			usage := node.GetCurrentUsage()
 			for name, value := range map[string]float64{
 				"rss-mib": float64(usage.ResidentBytes) / mebibyte, "files": float64(usage.OpenFileCount),
-				"disk-mib": float64(localcluster.GetStoredBytes(node.directory)) / mebibyte,
+				"disk-mib": float64(node.GetStoredBytes()) / mebibyte,
 			} {
-				record(filepath.Base(node.directory)+" "+name, value, node.isPersistent)
+				record(filepath.Base(node.Directory)+" "+name, value, node.isPersistent)
 				maxima[name] = max(maxima[name], value)
 			}
 		}
 		for name, value := range maxima {
 			record("node-maximum "+name, value, true)
 		}
-		for name, usage := range map[string]localcluster.Usage{"agent": s.agent.running.Load().GetUsage(), "clients": localcluster.GetOwnUsage()} {
+		for name, usage := range map[string]localcluster.Usage{"agent": s.agent.GetCurrentUsage(), "clients": localcluster.GetOwnUsage()} {
 			record(name+" rss-mib", float64(usage.ResidentBytes)/mebibyte, true)
 			record(name+" files", float64(usage.OpenFileCount), true)
 		}

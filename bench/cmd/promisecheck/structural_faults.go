@@ -3,14 +3,12 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -36,7 +34,7 @@ func (f *injector) pickStructuralFault(random *rand.Rand) string {
 func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
 	kind := f.pickStructuralFault(random)
 	if kind == "join" {
-		f.recordFault(kind, f.addNode(f.allocateAddress(), ""))
+		f.recordFault(kind, f.addNode(""))
 		return true
 	}
 	if kind == "exchange" {
@@ -87,10 +85,7 @@ func (f *injector) moveNode(ctx context.Context, random *rand.Rand, node *proces
 	f.stopNode(node, syscall.SIGKILL)
 	sleepUntilDone(ctx, getRandomDuration(random, 4*time.Second))
 	node.isDeparted.Store(true)
-	if node.proxy != nil {
-		requireNoError(node.proxy.listener.Close())
-	}
-	moved := f.addNode(f.allocateAddress(), node.directory)
+	moved := f.addNode(node.DataDirectory)
 	moved.hasJoined = true
 	f.history.addEvent("moved %s to %s", node.address, moved.address)
 }
@@ -110,10 +105,10 @@ func (f *injector) exchangeAddresses(ctx context.Context, random *rand.Rand) boo
 	f.recordFault("exchange", nodes...)
 	for _, node := range nodes {
 		f.stopNode(node, syscall.SIGKILL)
-		runProgram("mv", node.directory, node.directory+".exchanged")
+		moveDirectory(node.DataDirectory, node.DataDirectory+".exchanged")
 	}
 	for index, node := range nodes {
-		runProgram("mv", nodes[(index+1)%len(nodes)].directory+".exchanged", node.directory)
+		moveDirectory(nodes[(index+1)%len(nodes)].DataDirectory+".exchanged", node.DataDirectory)
 	}
 	for _, node := range nodes {
 		sleepUntilDone(ctx, getRandomDuration(random, 500*time.Millisecond))
@@ -129,61 +124,45 @@ func (f *injector) retireNode(ctx context.Context, random *rand.Rand, node *proc
 		sleepUntilDone(ctx, f.replaceAfter+getRandomDuration(random, 3*time.Second))
 	}
 	node.isDeparted.Store(true)
+	node.ExpectExit()
 	if err := f.removeNode(node); err != nil {
 		return err
 	}
 	f.history.addEvent("left %s", node.address)
 	f.stopNode(node, syscall.SIGKILL)
-	requireNoError(os.RemoveAll(node.directory))
-	if node.proxy != nil {
-		return node.proxy.listener.Close()
-	}
+	requireNoError(node.WipeDisk())
 	return nil
 }
 
 // damageDirectory wipes, restores or corrupts the data directory of node, which is locked.
 func (f *injector) damageDirectory(ctx context.Context, random *rand.Rand, node *process, kind string) {
-	snapshotDirectory := node.directory + ".snapshot"
 	f.stopNode(node, syscall.SIGKILL)
-	requireNoError(os.MkdirAll(node.directory, 0o700))
 	switch kind {
 	case "corrupt":
-		f.corruptFile(random, node.directory)
+		f.corruptFile(random, node.DataDirectory)
 	case "wipe":
-		requireNoError(os.RemoveAll(node.directory))
+		requireNoError(node.WipeDisk())
 	default:
-		runProgram("cp", "-a", node.directory, snapshotDirectory)
+		requireNoError(node.SnapshotDisk())
 		f.restartNode(node)
 		node.mutex.Unlock()
 		sleepUntilDone(ctx, getRandomDuration(random, []time.Duration{time.Second, 13 * time.Second}[random.IntN(2)]))
 		node.mutex.Lock()
 		f.history.addEvent("roll back %s", node.address)
 		f.stopNode(node, syscall.SIGKILL)
-		requireNoError(errors.Join(os.RemoveAll(node.directory), os.Rename(snapshotDirectory, node.directory)))
+		requireNoError(node.RestoreDisk())
 	}
 	sleepUntilDone(ctx, getRandomDuration(random, 2*time.Second))
 	f.restartNode(node)
 }
 
-// fillDisk shrinks the node's tmpfs to the space in use, for a while. Process faults go on.
+// fillDisk takes away the node's free space for a while. Process faults go on.
 func (f *injector) fillDisk(ctx context.Context, random *rand.Rand, node *process) {
-	mountDirectory := filepath.Dir(node.directory)
-	resize := func(size string) error {
-		return syscall.Mount("", mountDirectory, "", syscall.MS_REMOUNT, "size="+size)
-	}
-	// The kernel refuses a size below the space in use, which keeps changing.
-	for {
-		var status syscall.Statfs_t
-		requireNoError(syscall.Statfs(mountDirectory, &status))
-		err := resize(strconv.FormatInt(int64(status.Blocks-status.Bfree+1)*status.Bsize, 10))
-		if !errors.Is(err, syscall.EINVAL) {
-			requireNoError(err)
-			break
-		}
-	}
+	free, err := node.FillDisk()
+	requireNoError(err)
 	sleepUntilDone(ctx, getRandomDuration(random, 20*time.Second))
 	f.history.addEvent("space returns %s", node.address)
-	requireNoError(resize(tmpfsSize))
+	requireNoError(free())
 }
 
 // corruptFile inverts 64 bytes at a random offset of a random file under directory.
@@ -279,7 +258,7 @@ func (f *injector) overrideMissingWitness(departed *process) {
 	f.gate.Lock()
 	defer f.gate.Unlock()
 	members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
-	if len(members) > 3 || !departed.isExitExpected.Load() {
+	if len(members) > 3 || !departed.isStopped.Load() {
 		return
 	}
 	// Nodes that have just restarted wait briefly for each other.
@@ -295,7 +274,7 @@ func (f *injector) overrideMissingWitness(departed *process) {
 	f.recordFault("trust-directory", members...)
 	for _, node := range members {
 		f.stopNode(node, syscall.SIGTERM)
-		f.startNode(node, f.getAddresses(), flag)
+		f.startNode(node, flag)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -200,7 +201,7 @@ func (f *faultRunner) applyFault(ctx context.Context, fault *fault) (end func() 
 		server.KillAll(nodes)
 		return restart, nil
 	case workload.ActionRestart:
-		server.TerminateAll(nodes)
+		server.StopAll(nodes, syscall.SIGTERM)
 		return func() error { return errors.Join(restart(), f.waitUntilReady(ctx, nodes)) }, nil
 	case workload.ActionWipeDisk:
 		server.KillAll(nodes)

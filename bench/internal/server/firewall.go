@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -53,7 +54,11 @@ func RunInNamespace(extraArguments ...string) (int, error) {
 
 // Firewall drops the packets of selected connections. It marks each connection
 // with the group ID of the process that opened it, and identifies the other end by its port.
-type Firewall struct{ shaperOnce sync.Once }
+type Firewall struct {
+	shaperOnce sync.Once
+	// delay is the time for which the TUN device holds a packet.
+	delay atomic.Int64
+}
 
 // NewFirewall prepares the namespace of RunInNamespace for identified processes.
 func NewFirewall() (*Firewall, error) {
@@ -79,46 +84,107 @@ func FormatClientAddress(nodeIndex, restartCount int) string {
 	return fmt.Sprintf("127.%d.%d.%d", restartCount+1, nodeIndex/250, nodeIndex%250+1)
 }
 
-// IsolateNodes drops the packets between nodes and the other servers, the
-// application nodes, or both, until heal is called.
-func (f *Firewall) IsolateNodes(name string, nodes []*Process, fromServers, fromClients bool) (heal func() error, err error) {
-	var rules []string
+// Condition selects TCP connections, with the packets of both directions.
+type Condition struct {
+	field     string
+	values    []string
+	isNegated bool
+}
+
+// MatchOpeners selects the connections that one of nodes opened.
+func MatchOpeners(nodes ...*Process) Condition {
+	condition := Condition{field: "ct mark"}
 	for _, node := range nodes {
-		incoming := matchAcceptedConnections(node) + " "
-		serverMarks := fmt.Sprintf("%d-%d", firstGroupID, lastGroupID)
-		if fromServers {
-			rules = append(rules, matchOpenedConnections(node)+" drop", incoming+"ct mark "+serverMarks+" drop")
+		condition.values = append(condition.values, fmt.Sprint(node.groupID))
+	}
+	return condition
+}
+
+// MatchAcceptors selects the connections to an address of one of nodes.
+func MatchAcceptors(nodes ...*Process) Condition {
+	condition := Condition{field: "ct original proto-dst"}
+	for _, node := range nodes {
+		for _, address := range node.Addresses {
+			condition.values = append(condition.values, address[strings.LastIndexByte(address, ':')+1:])
 		}
-		if fromClients {
-			rules = append(rules, incoming+"ct mark != "+serverMarks+" drop")
+	}
+	return condition
+}
+
+// MatchClient selects the connections from the IP address of a client.
+func MatchClient(address string) Condition {
+	return Condition{field: "ct original ip saddr", values: []string{address}}
+}
+
+// Negate selects all other connections.
+func (c Condition) Negate() Condition {
+	c.isNegated = !c.isNegated
+	return c
+}
+
+// formatRule returns the nftables rule that applies action to the packets that meet all conditions.
+func formatRule(action string, conditions ...Condition) string {
+	rule := "meta l4proto tcp "
+	for _, condition := range conditions {
+		operator := "=="
+		if condition.isNegated {
+			operator = "!="
 		}
+		rule += fmt.Sprintf("%s %s { %s } ", condition.field, operator, strings.Join(condition.values, ", "))
+	}
+	return rule + action
+}
+
+// DropPackets drops the packets that meet all conditions of one of selections, until heal is called.
+// No two faults have the same name at a time.
+func (f *Firewall) DropPackets(name string, selections ...[]Condition) (heal func() error, err error) {
+	var rules []string
+	for _, conditions := range selections {
+		rules = append(rules, formatRule("drop", conditions...))
 	}
 	// On input a drop is silent. On output it returns an error to the sender.
 	return addRules(name, "input", rules)
 }
 
-func matchOpenedConnections(node *Process) string { return fmt.Sprintf("ct mark %d", node.groupID) }
-
-func matchAcceptedConnections(node *Process) string {
-	var ports []string
-	for _, address := range node.Addresses {
-		ports = append(ports, address[strings.LastIndexByte(address, ':')+1:])
+// IsolateNodes drops the packets between each of nodes and the other servers, the
+// application nodes, or both, until heal is called.
+func (f *Firewall) IsolateNodes(name string, nodes []*Process, fromServers, fromClients bool) (heal func() error, err error) {
+	var selections [][]Condition
+	byServers := Condition{field: "ct mark", values: []string{fmt.Sprintf("%d-%d", firstGroupID, lastGroupID)}}
+	if fromServers {
+		selections = append(selections, []Condition{MatchOpeners(nodes...)}, []Condition{MatchAcceptors(nodes...), byServers})
 	}
-	return fmt.Sprintf("ct original proto-dst { %s }", strings.Join(ports, ", "))
+	if fromClients {
+		selections = append(selections, []Condition{MatchAcceptors(nodes...), byServers.Negate()})
+	}
+	return f.DropPackets(name, selections...)
 }
 
 // IsolateClient drops the packets of the client at address until heal is called.
 func (f *Firewall) IsolateClient(name, address string) (heal func() error, err error) {
-	return addRules(name, "input", []string{"ct original ip saddr " + address + " drop"})
+	return f.DropPackets(name, []Condition{MatchClient(address)})
 }
 
-// addRules applies rules to the TCP packets at a netfilter hook.
-func addRules(table, hook string, rules []string) (remove func() error, err error) {
-	script := fmt.Sprintf("table ip %s { chain rules { type filter hook %s priority 0\n", table, hook)
-	for _, rule := range rules {
-		script += "meta l4proto tcp " + rule + "\n"
+// ShortenRetransmissions makes data that DropPackets has stalled arrive soon after the fault, and at most
+// 1 s later. Linux before 6.15 lacks one or both settings: a stall then lasts 200 ms or more, and up to twice the fault.
+func (f *Firewall) ShortenRetransmissions() error {
+	for name, value := range map[string]string{"tcp_rto_min_us": "5000", "tcp_rto_max_ms": "1000"} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0o600); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
-	return func() error { return runScript("nft", "delete table ip "+table) }, runScript("nft", script+"}\n}")
+	return nil
+}
+
+// ResetConnections aborts the connections that nodes have accepted. Their undelivered data is lost.
+func (f *Firewall) ResetConnections(nodes ...*Process) error {
+	return runCommand("ss", "--kill", "--tcp", "--numeric", "state", "established", "sport = :"+strings.Join(MatchAcceptors(nodes...).values, " or sport = :"))
+}
+
+// addRules applies rules at a netfilter hook.
+func addRules(table, hook string, rules []string) (remove func() error, err error) {
+	script := fmt.Sprintf("table ip %s { chain rules { type filter hook %s priority 0\n%s\n}\n}", table, hook, strings.Join(rules, "\n"))
+	return func() error { return runScript("nft", "delete table ip "+table) }, runScript("nft", script)
 }
 
 // runScript runs the lines of script with program, which is nft, ip or tc.

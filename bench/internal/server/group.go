@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -25,10 +26,12 @@ type GroupConfig struct {
 	CPUsPerNode int
 	// IsIdentified runs each process under its own group ID, which a Firewall matches.
 	IsIdentified bool
-	// HasVolumes gives each storage node its own file system, which PowerOff needs.
+	// HasVolumes gives each storage node its own file system, which PowerOff, FreezeDisk and FillDisk need.
 	HasVolumes bool
 	// HasSlowVolumes does so too, on disks that SetFlushTime can delay.
 	HasSlowVolumes bool
+	// VolumeBytes is the size of each sparse volume, or zero for 64 GiB.
+	VolumeBytes int64
 }
 
 // Group owns the processes of one cluster.
@@ -93,7 +96,7 @@ func (g *Group) addProcess(list *[]*Process, name string, addressCount int, hasV
 		return nil, err
 	}
 	if hasVolume {
-		if process.volume, err = createVolume(process.Directory, g.config.HasSlowVolumes); err != nil {
+		if process.volume, err = createVolume(process.Directory, cmp.Or(g.config.VolumeBytes, 64<<30), g.config.HasSlowVolumes); err != nil {
 			return nil, err
 		}
 	}

@@ -34,11 +34,11 @@ type Process struct {
 	// exited is closed once the end of running has been recorded.
 	exited   chan struct{}
 	isPaused bool
-	// isExitExpected is true from Kill or ExpectExit until the next Start.
-	isExitExpected bool
-	startCount     int
-	clockOffset    time.Duration
-	crashes        []error
+	// isStopping is true from SIGKILL or SIGTERM, and isExitExpected from ExpectExit, until the next Start.
+	isStopping, isExitExpected bool
+	startCount                 int
+	clockOffset                time.Duration
+	crashes                    []error
 	// finishedUsage sums the earlier runs of the process; currentUsage is the last sample of this one.
 	finishedUsage, currentUsage Usage
 }
@@ -69,17 +69,17 @@ func (p *Process) Start() error {
 	if err != nil {
 		return err
 	}
-	p.running, p.exited, p.isExitExpected = running, make(chan struct{}), false
+	p.running, p.exited, p.isStopping, p.isExitExpected = running, make(chan struct{}), false, false
 	p.startCount++
 	go p.recordExit(running)
 	return nil
 }
 
 func (p *Process) recordExit(running *localcluster.Process) {
-	running.WaitForExit()
+	state := running.WaitForExit()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isExitExpected {
+	if !p.isStopping && (!p.isExitExpected || !state.Success()) {
 		p.crashes = append(p.crashes, fmt.Errorf("%s ended: %s", filepath.Base(p.Directory), running.DescribeExit()))
 	}
 	p.finishedUsage, p.currentUsage = p.finishedUsage.Add(p.currentUsage), Usage{}
@@ -101,7 +101,7 @@ func (p *Process) GetState() (startCount int, isRunning bool) {
 	return p.startCount, p.isRemote || p.running != nil && !p.isPaused
 }
 
-// ExpectExit keeps the next exit from counting as a crash.
+// ExpectExit keeps the next exit from counting as a crash, if its status is 0.
 func (p *Process) ExpectExit() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -117,18 +117,16 @@ func (p *Process) sendSignal(signal syscall.Signal) <-chan struct{} {
 	}
 	p.sampleUsage()
 	p.isPaused = signal != syscall.SIGCONT
-	p.isExitExpected = p.isExitExpected || signal == syscall.SIGKILL || signal == syscall.SIGTERM
+	p.isStopping = p.isStopping || signal == syscall.SIGKILL || signal == syscall.SIGTERM
 	p.running.SendSignal(signal)
 	return p.exited
 }
 
 // KillAll sends SIGKILL to all processes, then waits until they have ended.
-func KillAll(processes []*Process) { stopAll(processes, syscall.SIGKILL) }
+func KillAll(processes []*Process) { StopAll(processes, syscall.SIGKILL) }
 
-// TerminateAll sends SIGTERM to all processes, then waits until they have ended.
-func TerminateAll(processes []*Process) { stopAll(processes, syscall.SIGTERM) }
-
-func stopAll(processes []*Process, signal syscall.Signal) {
+// StopAll sends signal to all processes, then waits until they have ended.
+func StopAll(processes []*Process, signal syscall.Signal) {
 	var exits []<-chan struct{}
 	for _, process := range processes {
 		if exited := process.sendSignal(signal); exited != nil {

@@ -18,6 +18,9 @@ const (
 	// delayQueueLength bounds the packets of one queue, in the device and in this process.
 	delayQueueLength = 4096
 	maxPacketBytes   = 65500
+
+	allPacketsFilter = "egress protocol ip u32 match u32 0 0"
+	slowLinkFilter   = "ingress protocol ip u32 match ip dsfield 4 0xfc"
 )
 
 var roundTripOnce sync.Once
@@ -25,11 +28,24 @@ var roundTripOnce sync.Once
 // AddRoundTrip delays every loopback packet by half of roundTrip, until the process ends. Later
 // calls do nothing. The packets pass through a TUN device, because many kernels lack netem.
 func (f *Firewall) AddRoundTrip(roundTrip time.Duration) (err error) {
-	roundTripOnce.Do(func() { err = redirectLoopback(roundTrip / 2) })
+	roundTripOnce.Do(func() {
+		f.SetLinkDelay(roundTrip / 2)
+		err = f.redirectLoopback(allPacketsFilter)
+	})
 	return err
 }
 
-func redirectLoopback(delay time.Duration) error {
+// PrepareLinkDelay passes the packets of SlowLinks through the TUN device, after their rate limit.
+// It must precede the first connection, and excludes AddRoundTrip.
+func (f *Firewall) PrepareLinkDelay() error {
+	return f.redirectLoopback(slowLinkFilter)
+}
+
+// SetLinkDelay sets the delay of each packet of SlowLinks. It needs PrepareLinkDelay.
+func (f *Firewall) SetLinkDelay(delay time.Duration) { f.delay.Store(int64(delay)) }
+
+// redirectLoopback delays the packets that a tc filter selects.
+func (f *Firewall) redirectLoopback(filter string) error {
 	// Each queue's thread keeps a processor, which it would otherwise wait for after every system call.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + delayQueueCount)
 	for range delayQueueCount {
@@ -37,7 +53,7 @@ func redirectLoopback(delay time.Duration) error {
 		if err != nil {
 			return fmt.Errorf("create TUN device %s: %w", delayDevice, err)
 		}
-		go reflectPackets(descriptor, delay)
+		go f.reflectPackets(descriptor)
 	}
 	for name, value := range map[string]string{"route_localnet": "1", "accept_local": "1", "rp_filter": "0"} {
 		if err := os.WriteFile("/proc/sys/net/ipv4/conf/all/"+name, []byte(value), 0o600); err != nil {
@@ -47,7 +63,7 @@ func redirectLoopback(delay time.Duration) error {
 	if err := runScript("ip", fmt.Sprintf("link set lo mtu %[2]d\nlink set %[1]s mtu %[2]d txqueuelen %[3]d up", delayDevice, maxPacketBytes, delayQueueLength)); err != nil {
 		return err
 	}
-	return runScript("tc", "qdisc add dev lo clsact\nfilter add dev lo egress protocol ip u32 match u32 0 0 action mirred egress redirect dev "+delayDevice)
+	return runScript("tc", "qdisc add dev lo clsact\nfilter add dev lo "+filter+" action mirred egress redirect dev "+delayDevice)
 }
 
 func openDelayQueue() (int, error) {
@@ -63,9 +79,9 @@ func openDelayQueue() (int, error) {
 	return descriptor, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 }
 
-// reflectPackets writes each packet back after delay. A failed transfer is a lost packet, which TCP retransmits.
+// reflectPackets writes each packet back after the delay. A failed transfer is a lost packet, which TCP retransmits.
 // One thread does both, so that no packet waits for Go's scheduler to pass it on.
-func reflectPackets(descriptor int, delay time.Duration) {
+func (f *Firewall) reflectPackets(descriptor int) {
 	type packet struct {
 		data  []byte
 		dueAt time.Time
@@ -79,7 +95,7 @@ func reflectPackets(descriptor int, delay time.Duration) {
 		}
 		if byteCount, err := unix.Read(descriptor, buffer); err == nil {
 			if len(packets) < delayQueueLength {
-				packets = append(packets, packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)})
+				packets = append(packets, packet{bytes.Clone(buffer[:byteCount]), time.Now().Add(time.Duration(f.delay.Load()))})
 			}
 			continue
 		}

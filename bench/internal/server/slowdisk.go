@@ -23,15 +23,16 @@ type slowImage struct {
 	file   *os.File
 	server *fuse.Server
 	// path is that of the served file.
-	path string
+	path      string
+	byteCount int64
 	// flushTime replaces the real fsync unless it is zero.
 	flushTime atomic.Int64
 }
 
-func mountSlowImage(imagePath string) (image *slowImage, err error) {
+func mountSlowImage(imagePath string, byteCount int64) (image *slowImage, err error) {
 	const fileName = "image"
 	directory, root := imagePath+".fuse", &fs.Inode{}
-	image = &slowImage{path: filepath.Join(directory, fileName)}
+	image = &slowImage{path: filepath.Join(directory, fileName), byteCount: byteCount}
 	if err := os.Mkdir(directory, 0o700); err != nil {
 		return nil, err
 	}
@@ -55,7 +56,7 @@ func (s *slowImage) unmount() error {
 }
 
 func (s *slowImage) Getattr(_ context.Context, _ fs.FileHandle, attributes *fuse.AttrOut) syscall.Errno {
-	attributes.Mode, attributes.Size = 0o600, volumeBytes
+	attributes.Mode, attributes.Size = 0o600, uint64(s.byteCount)
 	return fs.OK
 }
 

@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// assignClass also sets the DSCP by which PrepareLinkDelay recognizes the packets of slow links.
+const assignClass = "ip dscp set 1 meta priority set "
+
 // SlowLinks limits what each of nodes sends, and what it receives, to bitsPerSecond until heal is called.
 // nftables assigns each packet an HTB class, and HTB passes unassigned packets without a limit.
 func (f *Firewall) SlowLinks(name string, nodes []*Process, bitsPerSecond int64) (heal func() error, err error) {
@@ -16,10 +19,10 @@ func (f *Firewall) SlowLinks(name string, nodes []*Process, bitsPerSecond int64)
 	var rules, classes []string
 	for _, node := range nodes {
 		received, sent := fmt.Sprintf("1:%x", 2*node.Index+1), fmt.Sprintf("1:%x", 2*node.Index+2)
-		accepted, opened := matchAcceptedConnections(node), matchOpenedConnections(node)
-		rules = append(rules,
-			accepted+" ct direction original meta priority set "+received, opened+" ct direction reply meta priority set "+received,
-			accepted+" ct direction reply meta priority set "+sent, opened+" ct direction original meta priority set "+sent)
+		accepted, opened := MatchAcceptors(node), MatchOpeners(node)
+		const toAcceptor, toOpener = "ct direction original " + assignClass, "ct direction reply " + assignClass
+		rules = append(rules, formatRule(toAcceptor+received, accepted), formatRule(toOpener+received, opened),
+			formatRule(toOpener+sent, accepted), formatRule(toAcceptor+sent, opened))
 		classes = append(classes, received, sent)
 	}
 	setRate := func(bitsPerSecond int64) error {

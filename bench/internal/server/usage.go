@@ -26,6 +26,16 @@ func (p *Process) GetUsage() Usage {
 	return p.finishedUsage.Add(p.currentUsage)
 }
 
+// GetCurrentUsage returns the usage of this run of the process, or zeros if it is stopped.
+func (p *Process) GetCurrentUsage() localcluster.Usage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.running == nil {
+		return localcluster.Usage{}
+	}
+	return p.running.GetUsage()
+}
+
 // GetStoredBytes returns the disk space that the data directory occupies.
 func (p *Process) GetStoredBytes() int64 { return localcluster.GetStoredBytes(p.DataDirectory) }
 

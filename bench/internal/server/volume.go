@@ -4,14 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// volumeBytes is the size of the sparse image file.
-	volumeBytes     = 64 << 30
 	loopDeviceMajor = 7
 	unmountTimeout  = 10 * time.Second
 	// EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH in linux/ext4.h.
@@ -23,12 +22,13 @@ const (
 // namespace of the run. Its page cache can be discarded without affecting other files.
 type volume struct {
 	imagePath, mountPath string
+	byteCount            int64
 	// slowImage is nil if the loop device uses imagePath directly.
 	slowImage *slowImage
 }
 
-func createVolume(mountPath string, isSlow bool) (v *volume, err error) {
-	v = &volume{imagePath: mountPath + ".image", mountPath: mountPath}
+func createVolume(mountPath string, volumeBytes int64, isSlow bool) (v *volume, err error) {
+	v = &volume{imagePath: mountPath + ".image", mountPath: mountPath, byteCount: volumeBytes}
 	if err := errors.Join(os.WriteFile(v.imagePath, nil, 0o600), os.Truncate(v.imagePath, volumeBytes)); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func createVolume(mountPath string, isSlow bool) (v *volume, err error) {
 		return nil, err
 	}
 	if isSlow {
-		if v.slowImage, err = mountSlowImage(v.imagePath); err != nil {
+		if v.slowImage, err = mountSlowImage(v.imagePath, volumeBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -93,4 +93,23 @@ func (v *volume) destroy() error {
 		err = errors.Join(err, v.slowImage.unmount())
 	}
 	return errors.Join(err, os.Remove(v.imagePath))
+}
+
+// FreezeDisk blocks every write to the node's volume until thaw is called.
+func (p *Process) FreezeDisk() (thaw func() error, err error) {
+	return func() error { return runCommand("fsfreeze", "--unfreeze", p.volume.mountPath) }, runCommand("fsfreeze", "--freeze", p.volume.mountPath)
+}
+
+// FillDisk takes the free space of the node's volume until free is called. It writes no data to the image.
+func (p *Process) FillDisk() (free func() error, err error) {
+	file, err := os.Create(filepath.Join(p.volume.mountPath, "filler"))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// The file keeps the blocks that it got before the error.
+	if err = unix.Fallocate(int(file.Fd()), 0, 0, p.volume.byteCount); errors.Is(err, unix.ENOSPC) {
+		err = nil
+	}
+	return func() error { return os.Remove(file.Name()) }, err
 }

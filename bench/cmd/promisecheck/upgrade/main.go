@@ -17,8 +17,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/helmsgate/ringkv"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/helmsgate/ringkv"
 )
 
 const (

@@ -3,7 +3,9 @@
 # the agent and the C library of both. Any failed call or wrong answer fails it. It uses the ports from 17001 on loopback.
 # Usage: run.sh OLD_COMMIT [NODE_COUNT [SIGNAL]]
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+cd "$(dirname "$0")"
+client_source=$PWD/main.go
+cd ../../../..
 old_commit=$1 node_count=${2:-5} signal=${3:-TERM}
 directory=$(mktemp -d)
 trap 'status=$?; kill $(jobs -p) 2>/dev/null || true; wait; [ $status -eq 0 ] && rm -r "$directory" || echo "logs: $directory"' EXIT
@@ -12,9 +14,10 @@ trap 'status=$?; kill $(jobs -p) 2>/dev/null || true; wait; [ $status -eq 0 ] &&
 build_release() (
   cd "$1"
   output="$directory/$2"
-  go build -trimpath -o "$output/" ./cmd/ringkv ./promisecheck/upgrade
+  go build -trimpath -o "$output/" ./cmd/ringkv
+  go build -trimpath -o "$output/upgrade" "$client_source"
   go build -trimpath -buildmode=c-shared -o "$output/libringkv.so" ./libringkv
-  c++ -std=c++17 -pthread -Ilibringkv -o "$output/library_host" promisecheck/library_host/host.cc -L"$output" -lringkv -Wl,-rpath,"$output"
+  c++ -std=c++17 -pthread -Ilibringkv -o "$output/library_host" "$(find . -path '*/library_host/host.cc' -print -quit)" -L"$output" -lringkv -Wl,-rpath,"$output"
 )
 
 list_addresses() { seq -s, -f '127.0.0.1:%g' "$1" $(($1 + $2 - 1)); }
@@ -29,7 +32,6 @@ run_command() { "$directory/$1/ringkv" "${@:2}" --cluster "$addresses" >>"$direc
 
 mkdir "$directory/source"
 git archive "$old_commit" | tar -x -C "$directory/source"
-cp -r promisecheck/upgrade "$directory/source/promisecheck/"
 build_release "$directory/source" old
 build_release . new
 
