@@ -101,6 +101,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | file | subject | superseded |
 |---|---|---|
 | [benchmark.md](benchmark.md) | The benchmark's method | |
+| [one-harness.md](one-harness.md) | promisecheck and the catch-up timer on the benchmark's processes and faults | |
 | [baseline.md](baseline.md) | The first passing run | |
 | [first-comparison.md](first-comparison.md) | The first comparison with other stores | **Withdrawn**: [peers.md](peers.md) says why |
 | [peers.md](peers.md) | Drivers and layouts of Valkey, etcd and NATS | |

@@ -102,5 +102,5 @@ mounted, and its exit then unmounted that volume and waited for the server, whic
 
 ## One harness
 
-`ringkv dev`, its tests, promisecheck and the benchmark start processes and allocate ports through `internal/localcluster`. promisecheck keeps its proxies: the
-benchmark's nftables rules need root, and cannot stall or reset single connections as the proxies do.
+`ringkv dev`, its tests, promisecheck and the benchmark start processes and allocate ports through `internal/localcluster`. promisecheck kept its proxies at first, since the
+benchmark's nftables rules need root. It [now uses those rules](one-harness.md).
