@@ -46,8 +46,13 @@ earlier group, and the leader enters one that it lacks with a lease of 15 s. A l
 
 ## Forgotten names
 
-Only a name whose fence is confirmed is evicted, closed ones before lapsed ones. The nodes never forget a name, and a close at epoch E leaves E+1 in their table. So the leader
+Only a name whose fence is confirmed is evicted, closed ones before lapsed ones. The nodes keep a name [much longer](writer-names.md#at-the-limit), and a close at epoch E leaves E+1 in their table. So the leader
 answers `IfEpoch` for an evicted name from its own node's table, exactly. An adoption skips an epoch, which tells it from a close. Refusing every evicted name would have fenced an agent that was merely stopped for a day.
+
+## Epochs that no application used
+
+`ringkv put` under the name of a crashed zone ended with a close, so takeover loops skipped that zone's players. A restart whose `OpenWriter` timed out after it had its epoch did the same.
+Each open now records whether the name's last application had a lease that it never closed. The end of a tool's epoch, or of a failed open, restores that state. So the lapse of a crashed tool no longer gives away a closed zone either.
 
 ## Mixed versions
 

@@ -58,7 +58,9 @@ type Host interface {
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// FenceWriters makes the nodes refuse the epochs below those of fences.
 	FenceWriters(fences []record.Writer)
-	// GetWriterFence returns the lowest epoch of name that this node accepts. The node knows every fence
+	// ForgetWriters lets the nodes drop fences that isForgettable accepts, if they are short of space. listOpen returns the open epochs.
+	ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer)
+	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that

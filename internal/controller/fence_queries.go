@@ -13,9 +13,12 @@ import (
 // maxQueriedWriters keeps a wire.ActionCheckFences far under the size of a message.
 const maxQueriedWriters = 1 << 14
 
+// maxFencedNames limits fenceQueries.fencedEpochs.
+const maxFencedNames = 16 * maxQueriedWriters
+
 // fenceQueries asks the leader about the owners of this node's ephemeral keys.
 type fenceQueries struct {
-	// fencedEpochs has the highest epoch of each name that is known to be fully fenced. Each name is in the node's table of writers too.
+	// fencedEpochs has the highest epoch of each name that is known to be fully fenced. It is a cache.
 	fencedEpochs map[string]uint64
 	queued       map[record.Writer]struct{}
 	// isRunning is set from the scheduling of a query until the next may start.
@@ -59,6 +62,9 @@ func (c *Controller) queryFences() {
 				fence, _ := c.config.Host.GetWriterFence(owner.Name)
 				return fence <= owner.Epoch
 			})
+		}
+		if len(q.fencedEpochs) >= maxFencedNames {
+			clear(q.fencedEpochs)
 		}
 		for _, owner := range reply.FencedWriters {
 			q.fencedEpochs[owner.Name] = max(q.fencedEpochs[owner.Name], owner.Epoch)

@@ -27,6 +27,8 @@ type fenceTracker struct {
 	pending                  []pendingFence
 	lastSequence             uint64
 	isScheduled, isProposing bool
+	// nextForgettingEpoch is the state.LastWriterEpoch from which forgetEndedNames acts again.
+	nextForgettingEpoch uint64
 }
 
 type pendingFence struct {

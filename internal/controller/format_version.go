@@ -28,7 +28,7 @@ func (l *leader) raiseFormatVersion() {
 
 // applyFormatVersion makes the replicas' tables equal. A snapshot of format version 2 drops UnfencedEpoch, on which eviction depends from here on.
 func (s *state) applyFormatVersion(version uint8) {
-	s.FormatVersion = version
+	s.FormatVersion, s.LastUntrackedEpoch = version, s.LastWriterEpoch
 	for name, current := range s.Writers {
 		current.UnfencedEpoch = 0
 		s.Writers[name] = current

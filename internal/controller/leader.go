@@ -200,6 +200,7 @@ func (l *leader) handleTick() {
 	}
 	l.savePositions()
 	l.fences.scheduleStep()
+	l.fences.forgetEndedNames()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()

@@ -24,7 +24,13 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionRenewLease:
 		done(l.leases.renewLease(storedWriter(command.Writer), command.Lease))
 	case wire.ActionCloseWriter:
-		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}, IsClose: !command.IsLapse}, func(reply wire.CommandReply) {
+		cause := endByClose
+		if command.IsUnused {
+			cause = endByFailedOpen
+		} else if command.IsLapse {
+			cause = endByLapse
+		}
+		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}, EndCause: cause}, func(reply wire.CommandReply) {
 			l.fences.waitForFence(command.Writer.Name, func() { done(reply) })
 		})
 	case wire.ActionCheckFences:

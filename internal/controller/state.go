@@ -22,6 +22,8 @@ type state struct {
 	// Positions holds the last durable log position that each node reported.
 	Positions       map[ring.NodeID]diskPosition `json:"Positions"`
 	LastWriterEpoch uint64                       `json:"LastWriterEpoch"`
+	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.
+	LastUntrackedEpoch uint64 `json:"LastUntrackedEpoch,omitempty"`
 	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
 	Writers     map[string]writerEntry `json:"Writers"`
 	WriterBytes int                    `json:"WriterBytes"`
@@ -43,9 +45,9 @@ type entry struct {
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
 	Writer    *writerChange                `json:"Writer,omitempty"`
 	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
-	// EndedWriters were closed if they have no lease or, from format version 3, if IsClose. Otherwise the lease has lapsed.
+	// EndedWriters were closed if they have no lease. Otherwise the lease has lapsed or, from format version 3, EndCause decides.
 	EndedWriters []storedWriter `json:"EndedWriters,omitempty"`
-	IsClose      bool           `json:"IsClose,omitempty"`
+	EndCause     epochEnd       `json:"EndCause,omitempty"`
 	// ConfirmedFences are stored by a quorum of every range.
 	ConfirmedFences []storedWriter    `json:"ConfirmedFences,omitempty"`
 	Restoration     *leaseRestoration `json:"Restoration,omitempty"`
@@ -108,7 +110,11 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	for _, writer := range change.EndedWriters {
-		s.applyEpochEnd(writer, change.IsClose && s.FormatVersion >= wire.FormatVersion3)
+		if s.FormatVersion >= wire.FormatVersion3 {
+			s.applyEpochEnd(writer, change.EndCause)
+		} else {
+			s.applyEpochEnd(writer, endByLapse)
+		}
 	}
 	for _, fence := range change.ConfirmedFences {
 		s.applyConfirmedFence(fence)

@@ -3,8 +3,10 @@ package controller
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -14,6 +16,8 @@ const (
 	writerEntryOverheadBytes = 52
 	// writerWarningPercent is the share of maxWriterBytes that cannot be evicted at which status warns.
 	writerWarningPercent = 75
+	// epochsPerForgetting separates two passes over the table of the nodes.
+	epochsPerForgetting = 1024
 )
 
 func getWriterEntryBytes(name string) int { return len(encodeJSON(name)) + writerEntryOverheadBytes }
@@ -35,9 +39,9 @@ func (s *state) reserveWriterEntry(name string, added writerEntry) bool {
 			return false
 		}
 	}
-	// A lapsed name may yet be adopted, and the nodes' tables do not hold a ResumableEpoch.
+	// A lapsed name may yet be adopted, and the nodes' tables do not hold a ResumableEpoch. One with a RetryID is likely to be reopened with a condition.
 	isPreferred := func(e writerEntry) bool {
-		return e.isEvictable() && e.State != wire.WriterLeaseLapsed && e.ResumableEpoch == 0
+		return e.isEvictable() && e.State != wire.WriterLeaseLapsed && e.ResumableEpoch == 0 && e.RetryID == 0
 	}
 	for s.FormatVersion >= wire.FormatVersion3 && isFull() {
 		if !s.evictOlderHalf(isPreferred) && !s.evictOlderHalf(writerEntry.isEvictable) {
@@ -65,6 +69,35 @@ func (s *state) evictOlderHalf(isCandidate func(writerEntry) bool) bool {
 		s.WriterBytes -= getWriterEntryBytes(evicted.Name)
 	}
 	return len(candidates) > 0
+}
+
+// isForgettable reports whether fence, from a node's table, is that of a name that has ended and was evicted.
+func (s *state) isForgettable(fence record.Writer) bool {
+	_, exists := s.Writers[fence.Name]
+	return !exists && fence.Epoch > s.LastUntrackedEpoch && s.hasEnded(storedWriter(fence))
+}
+
+func (s *state) listOpenWriters() (open []record.Writer) {
+	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
+		if current := s.Writers[name]; current.State == wire.WriterAlive {
+			open = append(open, record.Writer{Name: name, Epoch: current.Epoch})
+		}
+	}
+	return open
+}
+
+// forgetEndedNames needs no commit. It concerns only epochs that this replica has applied, and a deposed leader knows of fewer ends.
+func (t *fenceTracker) forgetEndedNames() {
+	l, applied := t.leader, t.leader.replica.state
+	if applied.FormatVersion < wire.FormatVersion3 || applied.LastWriterEpoch < t.nextForgettingEpoch {
+		return
+	}
+	if l.getNodeFence(""); l.hasAllFences {
+		l.config.Host.ForgetWriters(func(fence record.Writer) bool {
+			t.nextForgettingEpoch = applied.LastWriterEpoch + epochsPerForgetting
+			return applied.isForgettable(fence)
+		}, applied.listOpenWriters)
+	}
 }
 
 // listWriterWarnings warns before the table refuses new names.

@@ -20,7 +20,7 @@ type writerChange struct {
 	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
 	Guard             *wire.OpenGuard `json:"Guard,omitempty"`
 	LeaseMilliseconds int64           `json:"Lease,omitempty"`
-	// NodeFence is the name's epoch in the table of the leader's node, which never forgets a name.
+	// NodeFence is the name's epoch in the table of the leader's node, or zero if that has forgotten it too.
 	NodeFence uint64 `json:"NodeFence,omitempty"`
 }
 
@@ -34,6 +34,14 @@ func roundUpToMilliseconds(lease time.Duration) int64 {
 	return (lease + time.Millisecond - 1).Milliseconds()
 }
 
+// getNodeFence returns the entry of name in the table of this node, or zero. It also updates hasAllFences.
+func (l *leader) getNodeFence(name string) uint64 {
+	fence, completeAt := l.config.Host.GetWriterFence(name)
+	// This leader passes every later fence to its node itself.
+	l.hasAllFences = l.hasAllFences || completeAt > l.startedAt
+	return fence
+}
+
 // openWriter runs wire.ActionOpenWriter or wire.ActionRetireWriter.
 func (l *leader) openWriter(command wire.Command, done replyFunc) {
 	applied := l.replica.state
@@ -42,11 +50,7 @@ func (l *leader) openWriter(command wire.Command, done replyFunc) {
 		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
 	}
 	if applied.FormatVersion >= wire.FormatVersion3 {
-		var completeAt time.Duration
-		change.Guard = command.Guard
-		change.NodeFence, completeAt = l.config.Host.GetWriterFence(command.Name)
-		// This leader passes every later fence to its node itself.
-		l.hasAllFences = l.hasAllFences || completeAt > l.startedAt
+		change.Guard, change.NodeFence = command.Guard, l.getNodeFence(command.Name)
 		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !l.hasAllFences {
 			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
 			return
@@ -130,8 +134,9 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	if current.LeaseMilliseconds > 0 || change.IsRetirement && current.isOpen() {
 		next.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
 	}
+	next.WasAbandoned = change.Guard != nil && current.isAbandoned()
 	if guard := change.Guard; guard != nil && guard.IsTool {
-		next.ResumableEpoch, next.RetryID = s.findResumableEpoch(change), current.RetryID
+		next.IsTool, next.ResumableEpoch, next.RetryID = true, s.findResumableEpoch(change), current.RetryID
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
 	}

@@ -29,6 +29,17 @@ type writerEntry struct {
 	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
 	RetryID        uint64 `json:"RetryID,omitempty"`
 	ResumableEpoch uint64 `json:"Resumable,omitempty"`
+	// IsTool marks an open epoch of a tool. WasAbandoned is the result of isAbandoned when the epoch was opened.
+	IsTool       bool `json:"Tool,omitempty"`
+	WasAbandoned bool `json:"Abandoned,omitempty"`
+}
+
+// isAbandoned reports whether the last application that used the name had a lease, and has not closed it.
+func (e writerEntry) isAbandoned() bool {
+	if e.IsTool {
+		return e.WasAbandoned
+	}
+	return e.State == wire.WriterLeaseLapsed || e.LeaseMilliseconds > 0
 }
 
 func (e writerEntry) isOpen() bool { return e.State == wire.WriterAlive && !e.IsRetired }
@@ -66,14 +77,26 @@ func (s *state) isBeforeRecovery(epoch uint64) bool {
 	return placement.GetGroup(epoch) < placement.GetGroup(s.LastWriterEpoch)
 }
 
-// applyEpochEnd closes writer or ends its lease, unless the name has moved on.
-func (s *state) applyEpochEnd(writer storedWriter, isClose bool) {
+// epochEnd says why an epoch ends.
+type epochEnd uint8
+
+const (
+	endByLapse epochEnd = iota
+	endByClose
+	endByFailedOpen
+)
+
+// applyEpochEnd ends writer, unless the name has moved on. An epoch that no application has used leaves a name closed or lapsed as it was.
+func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 	current := s.Writers[writer.Name]
 	if current.Epoch == 0 || current.Epoch != writer.Epoch || !current.isOpen() {
 		return
 	}
-	current.State = wire.WriterClosed
-	if current.LeaseMilliseconds > 0 && !isClose {
+	isLapsed := current.LeaseMilliseconds > 0 && cause == endByLapse
+	if current.IsTool || cause == endByFailedOpen {
+		isLapsed = current.WasAbandoned
+	}
+	if current.State, current.IsTool, current.WasAbandoned = wire.WriterClosed, false, false; isLapsed {
 		current.State = wire.WriterLeaseLapsed
 	}
 	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (t *testTable) confirmFence(name string) {
 }
 
 func (t *testTable) closeWriter(writer storedWriter) {
-	t.applyEpochEnd(writer, true)
+	t.applyEpochEnd(writer, endByClose)
 	t.confirmFence(writer.Name)
 }
 
@@ -67,9 +68,9 @@ func (t *testTable) cycleOtherNames() {
 func TestFullTableEvictsClosedNamesFirstAndThenRefuses(t *testing.T) {
 	table := newTestTable()
 	table.startWriter("open")
-	table.applyEpochEnd(table.startWriter("unconfirmed"), true)
+	table.applyEpochEnd(table.startWriter("unconfirmed"), endByClose)
 	table.applyWriterOpen(&writerChange{Name: "retired", IsRetirement: true})
-	table.applyEpochEnd(storedWriter{Name: "lapsed", Epoch: table.applyWriterOpen(&writerChange{Name: "lapsed", LeaseMilliseconds: 1}).Epoch}, false)
+	table.applyEpochEnd(storedWriter{Name: "lapsed", Epoch: table.applyWriterOpen(&writerChange{Name: "lapsed", LeaseMilliseconds: 1}).Epoch}, endByLapse)
 	table.confirmFence("lapsed")
 	table.closeWriter(table.startWriter("closed"))
 	table.cycleOtherNames()
@@ -124,6 +125,56 @@ func TestToolIsNoSuccessor(t *testing.T) {
 	require.Equal(t, wire.StatusFenced, table.openName("zone", &zone.Epoch, wire.OpenGuard{}).Status)
 }
 
+func TestEpochThatNoApplicationUsedKeepsTheStateOfItsName(t *testing.T) {
+	for name, test := range map[string]struct {
+		lease    int64
+		ends     []epochEnd
+		expected wire.WriterState
+	}{
+		"lapsed":             {1, []epochEnd{endByLapse}, wire.WriterLeaseLapsed},
+		"about to lapse":     {1, nil, wire.WriterLeaseLapsed},
+		"closed":             {1, []epochEnd{endByClose}, wire.WriterClosed},
+		"open with no lease": {0, nil, wire.WriterClosed},
+	} {
+		for _, cause := range []epochEnd{endByClose, endByLapse, endByFailedOpen} {
+			table := newTestTable()
+			openZone := func(lease int64, isTool bool) storedWriter {
+				guard := &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch, IsTool: isTool}
+				return storedWriter{Name: "zone", Epoch: table.applyWriterOpen(&writerChange{Name: "zone", LeaseMilliseconds: lease, Guard: guard}).Epoch}
+			}
+			zone := openZone(test.lease, false)
+			for _, end := range test.ends {
+				table.applyEpochEnd(zone, end)
+			}
+			openZone(1, true) // This tool crashes.
+			for range 2 {
+				table.applyEpochEnd(openZone(1, cause != endByFailedOpen), cause)
+				require.Equal(t, test.expected, table.Writers["zone"].State, "%s, cause %d", name, cause)
+			}
+			table.applyEpochEnd(openZone(1, false), endByClose)
+			require.Equal(t, wire.WriterClosed, table.Writers["zone"].State)
+		}
+	}
+}
+
+func TestOnlyEvictedNamesAreForgottenAndNeverCountAsUnchanged(t *testing.T) {
+	table := newTestTable()
+	untracked := table.startWriter("untracked")
+	delete(table.Writers, untracked.Name) // Format version 2 evicts open names.
+	table.applyFormatVersion(wire.FormatVersion)
+	closed := table.startWriter("closed")
+	table.closeWriter(closed)
+	table.startWriter("open")
+	table.closeWriter(storedWriter{Name: "agent", Epoch: table.openName("agent", new(uint64), wire.OpenGuard{RetryID: 7}).Epoch})
+	table.cycleOtherNames()
+	for name, expected := range map[string]bool{"untracked": false, "closed": true, "open": false, "agent": false} {
+		require.Equal(t, expected, table.isForgettable(record.Writer{Name: name, Epoch: table.nodeFences[name]}), name)
+	}
+	require.False(t, table.isForgettable(record.Writer{Name: "not applied yet", Epoch: table.LastWriterEpoch + 1}))
+	delete(table.nodeFences, closed.Name)
+	require.Equal(t, wire.StatusFenced, table.openName(closed.Name, &closed.Epoch, wire.OpenGuard{}).Status)
+}
+
 func TestRetryIDOutlastsOnlyItsOwnEpochs(t *testing.T) {
 	table := newTestTable()
 	zone, guard := table.startWriter("zone"), wire.OpenGuard{RetryID: 7}
@@ -155,7 +206,7 @@ func TestGuardAppliesOnlyOnceEveryReplicaIsUpgraded(t *testing.T) {
 
 // dropNewFields returns what a replica of format version 2 decodes of value.
 func dropNewFields[T any](t *testing.T, value *T) *T {
-	newFields := regexp.MustCompile(`,"(IsClose|Unfenced)":\w+`)
+	newFields := regexp.MustCompile(`,"(EndCause|Unfenced)":\w+`)
 	var decoded T
 	require.NoError(t, json.Unmarshal(newFields.ReplaceAll(encodeJSON(value), nil), &decoded))
 	return &decoded
@@ -166,9 +217,9 @@ func TestReplicasAgreeOnceTheFormatVersionIsRaised(t *testing.T) {
 	early, late := newState(nil), newState(nil)
 	for _, change := range []*entry{
 		{Writer: &writerChange{Name: "leased", LeaseMilliseconds: 1}},
-		{EndedWriters: []storedWriter{{Name: "leased", Epoch: 1}}, IsClose: true},
+		{EndedWriters: []storedWriter{{Name: "leased", Epoch: 1}}, EndCause: endByClose},
 		{Writer: &writerChange{Name: "unleased"}},
-		{EndedWriters: []storedWriter{{Name: "unleased", Epoch: 2}}, IsClose: true},
+		{EndedWriters: []storedWriter{{Name: "unleased", Epoch: 2}}, EndCause: endByClose},
 	} {
 		_, earlyError := early.applyEntry(change)
 		_, lateError := late.applyEntry(dropNewFields(t, change))

@@ -42,6 +42,8 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		h.engine.HandleRequest(neighbor, m)
 	case *wire.WriterEpochs:
 		h.voter.RaiseWriterEpochs(m.Writers...)
+	case *wire.WriterFloor:
+		h.voter.HandleWriterFloor(neighbor, m)
 	case *wire.Space:
 		neighbor.Link.Space = *m
 	case *wire.Witness:

@@ -215,7 +215,12 @@ func (r *Replica) HandleClose(connection eventloop.Connection) {
 // FenceWriters makes this node, and through its neighbors every node, refuse the epochs below those of fences.
 func (r *Replica) FenceWriters(fences []record.Writer) { r.voter.FenceWriters(fences) }
 
-// GetWriterFence returns the lowest epoch of name that this node accepts, and the start of its last barrier.
+// ForgetWriters is [paxos.Voter.ForgetWriters].
+func (r *Replica) ForgetWriters(isForgettable func(record.Writer) bool, listOpen func() []record.Writer) {
+	r.voter.ForgetWriters(isForgettable, listOpen)
+}
+
+// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry, and the start of its last barrier.
 // The node knows every fence that a quorum of every range had stored by then.
 func (r *Replica) GetWriterFence(name string) (epoch uint64, completeAt time.Duration) {
 	for _, state := range r.node.Ranges {

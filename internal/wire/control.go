@@ -140,6 +140,8 @@ type Command struct {
 	Lease time.Duration `json:",omitempty"`
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
+	// IsUnused says in ActionCloseWriter that the open of Writer has failed, so that its name returns to its earlier state.
+	IsUnused bool `json:",omitempty"`
 	// Writers is the subject of ActionCheckFences.
 	Writers []record.Writer `json:",omitempty"`
 	// Writer is the sender of a takeover action.

@@ -51,6 +51,19 @@ type WriterEpochs struct {
 // Transcode implements Message.
 func (m *WriterEpochs) Transcode(c *Codec) { List(c, &m.Writers, (*Codec).Writer) }
 
+// WriterFloor says that every writer name is fenced below Floor, except those in Kept and those with a higher fence.
+// A long list comes in parts, of which only the last has a Floor. It needs format version 3.
+type WriterFloor struct {
+	Floor uint64
+	Kept  []record.Writer
+}
+
+// Transcode implements Message.
+func (m *WriterFloor) Transcode(c *Codec) {
+	Integer(c, &m.Floor)
+	List(c, &m.Kept, (*Codec).Writer)
+}
+
 // Proposal is a log entry that the sender originated.
 type Proposal struct {
 	ID uint64

@@ -36,7 +36,7 @@ func (w *Writer) scheduleRenewal() {
 func (w *Writer) HasLease() bool { return w.options.Lease > 0 }
 
 func (w *Writer) newCloseCommand() wire.Command {
-	return wire.Command{Action: wire.ActionCloseWriter, Writer: w.identity, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed()}
+	return wire.Command{Action: wire.ActionCloseWriter, Writer: w.identity, IsUnused: !w.isOpened, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed()}
 }
 
 // ConfirmClose repeats the one report that Close sends to the controller, until every range has fenced the writer.

@@ -235,6 +235,7 @@ func (o *opening) checkFences() {
 		o.writer.Close()
 		o.finish(nil, cause)
 	} else if o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode() && o.hasQuorums() {
+		o.writer.isOpened = true
 		o.finish(o.writer, nil)
 	}
 }

@@ -61,6 +61,8 @@ type Writer struct {
 	lastSequence uint64
 	pendingCount int
 	flushes      []*Flush
+	// isOpened is set once OpenWriter has returned the writer.
+	isOpened bool
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 	// stopped is closed once stopCause is set, and never before.

@@ -102,10 +102,10 @@ func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map
 	return connected, err
 }
 
-// ToolLease lets a tool take an ephemeral key, which only a writer with a lease may. It is long so that the
-// crash of a tool does not make takeover loops adopt the keys of the name that it used.
+// ToolLease lets a tool take an ephemeral key, which only a writer with a lease may. It is long because
+// a controller of format version 2 reports its lapse, on which takeover loops adopt the keys of the name.
 const ToolLease = 24 * time.Hour
 
 // MarkAsTool is a ringkv.WriterOption for a tool that opens an application's name. Its epoch is no successor, so the
-// name's stopped owner can still open it with IfEpoch.
+// name's stopped owner can still open it with IfEpoch, and a name whose lease had lapsed is reported so again afterwards.
 func MarkAsTool(options *client.WriterOptions) { options.IsTool = true }

@@ -2,95 +2,35 @@ package paxos
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Every node keeps the highest epoch of every writer name. A connection between
-// neighbors starts with the whole table, unless both have the same, and carries each increase before any
-// later reply, so a node that has fully pulled a neighbor also has its table.
-
-const (
-	writerMetadataPrefix = "replica/writer/"
-	writersPerMessage    = 4096
-)
-
-func (v *Voter) listWriterEpochs() []record.Writer {
-	var writers []record.Writer
-	v.store.ScanMetadata(writerMetadataPrefix, func(name string, value []byte) bool {
-		writers = append(writers, record.Writer{Name: name[len(writerMetadataPrefix):], Epoch: binary.BigEndian.Uint64(value)})
-		return true
-	})
-	return writers
-}
-
-func (v *Voter) loadWriterEpochs() {
-	v.writerEpochs = map[string]uint64{}
-	for _, writer := range v.listWriterEpochs() {
-		v.writerEpochs[writer.Name] = writer.Epoch
-		v.writerSummary.raiseEpoch(writer.Name, 0, writer.Epoch)
-	}
-}
-
-func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
-	if neighbor.Link.Hello.WriterDigest == v.writerSummary.digest {
-		return
-	}
-	for writers := range slices.Chunk(v.listWriterEpochs(), writersPerMessage) {
-		neighbor.Link.Send(&wire.WriterEpochs{Writers: writers})
-	}
-}
-
-// RaiseWriterEpochs stores the epochs of writers that are higher than the known ones, and tells the neighbors.
-func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
-	var raised []record.Writer
-	for _, writer := range writers {
-		if known := v.writerEpochs[writer.Name]; writer.Epoch > known {
-			v.writerSummary.raiseEpoch(writer.Name, known, writer.Epoch)
-			v.writerEpochs[writer.Name] = writer.Epoch
-			v.store.PutMetadata(writerMetadataPrefix+writer.Name, binary.BigEndian.AppendUint64(nil, writer.Epoch))
-			raised = append(raised, writer)
-		}
-	}
-	if len(raised) > 0 {
-		v.node.Peers.Broadcast(&wire.WriterEpochs{Writers: raised})
-	}
-}
-
 // FenceWriters stores fences that the controller has decided. A full table skips a new name, all of whose epochs it refuses.
 func (v *Voter) FenceWriters(fences []record.Writer) {
-	v.RaiseWriterEpochs(slices.DeleteFunc(slices.Clone(fences), func(fence record.Writer) bool { return !v.hasSpaceFor(fence.Name) })...)
+	v.RaiseWriterEpochs(slices.DeleteFunc(slices.Clone(fences), func(fence record.Writer) bool { return !v.writers.hasSpaceFor(fence.Name) })...)
 }
-
-func (v *Voter) hasSpaceFor(name string) bool {
-	return v.writerEpochs[name] != 0 || v.writerSummary.byteCount < MaxWriterTableBytes
-}
-
-// GetWriterFence returns the lowest epoch of name that this node accepts.
-func (v *Voter) GetWriterFence(name string) uint64 { return v.writerEpochs[name] }
 
 // isFullyFenced reports whether the ephemeral keys of owner are due: no range can save its writes any more.
 func (v *Voter) isFullyFenced(owner record.Writer) bool {
-	return v.config.IsFullyFenced(owner, owner.Epoch < v.writerEpochs[owner.Name])
+	return v.config.IsFullyFenced(owner, owner.Epoch < v.writers.getFence(owner.Name))
 }
 
 // admitWriter records the epoch of writer, and returns StatusOK unless it is fenced, invalid or one name too many.
 func (v *Voter) admitWriter(writer record.Writer) wire.Status {
-	switch known := v.writerEpochs[writer.Name]; {
+	switch known := v.writers.getFence(writer.Name); {
 	case writer.Name == "" || writer.Epoch == 0:
 		return wire.StatusInvalid
 	case writer.Epoch < known:
 		return wire.StatusFenced
-	case known == 0 && !v.hasSpaceFor(writer.Name):
+	case !v.writers.hasSpaceFor(writer.Name):
 		return wire.StatusNoSpace
 	case writer.Epoch > known:
 		v.RaiseWriterEpochs(writer)

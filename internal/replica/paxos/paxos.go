@@ -66,9 +66,8 @@ type Voter struct {
 
 	ranges []*rangeState
 	// channels has one element for each neighbor whose link is open.
-	channels      []*channel
-	writerEpochs  map[string]uint64
-	writerSummary writerSummary
+	channels []*channel
+	writers  writerTable
 
 	// proposals holds the proposal with ID firstProposalID+i at index i, or nil
 	// once that proposal has ended.

@@ -32,7 +32,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: getProposalBytes(received)}
 		switch state := role.FindEpoch(v.ranges, received.RangeEpoch); {
 		case !isUsable || !state.canVote() || !state.HasVoter(c.peer.ID) ||
-			received.Proposer.Epoch < v.writerEpochs[received.Proposer.Name] ||
+			received.Proposer.Epoch < v.writers.getFence(received.Proposer.Name) ||
 			!state.CanAccept(received.Record.Key, len(received.Record.Value)):
 		case received.Query != wire.QueryNone:
 			v.voteOnQuery(vote, state, received)

@@ -1,31 +1,202 @@
 package paxos
 
-import "github.com/zeebo/xxh3"
+import (
+	"encoding/binary"
+	"slices"
 
-const (
-	// MaxWriterTableBytes limits a node's table of writer names. An entry is never dropped, since the process
-	// that it fences may still run, so a new name is refused instead. The table fits a neighbor's send queue.
-	MaxWriterTableBytes = 16 << 20
-	// writerEntryBytes is what an entry counts beside its name.
-	writerEntryBytes = 16
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// writerSummary describes a table of writer epochs.
-type writerSummary struct {
+// Every node keeps the fence of every writer name: the lowest epoch that it accepts. A connection between
+// neighbors starts with the whole table, unless both have the same, and carries each increase before any
+// later reply, so a node that has fully pulled a neighbor also has its table.
+//
+// A name without an entry has the table's floor as its fence. So an entry below the floor can go once its name
+// has ended, and no fence ever falls. journal/writer-names.md has the reasons.
+
+const (
+	// MaxWriterTableBytes limits a node's table of writer names, past which it refuses a new one. The table fits a neighbor's send queue.
+	MaxWriterTableBytes = 16 << 20
+	// ForgettingTableBytes is the size from which ForgetWriters acts.
+	ForgettingTableBytes = MaxWriterTableBytes / 4 * 3
+	// writerEntryBytes is what an entry counts beside its name.
+	writerEntryBytes  = 16
+	writersPerMessage = 4096
+
+	writerMetadataPrefix = "replica/writer/"
+	writerFloorName      = "replica/writer-floor"
+)
+
+// writerTable is the copy in memory of the stored fences.
+type writerTable struct {
+	fences    map[string]uint64
+	floor     uint64
 	byteCount int
-	// digest is equal for equal tables, which then need not be sent.
+	// digest is equal for equal fences, which then need not be sent.
 	digest uint64
 }
 
-// raiseEpoch accounts for a change of the epoch of name. previous is zero for a new name.
-func (s *writerSummary) raiseEpoch(name string, previous, epoch uint64) {
-	if previous == 0 {
-		s.byteCount += len(name) + writerEntryBytes
-	} else {
-		s.digest -= xxh3.HashStringSeed(name, previous)
+// getFence returns zero for the empty name, under which voters propose.
+func (t *writerTable) getFence(name string) uint64 {
+	if fence, exists := t.fences[name]; exists || name == "" {
+		return fence
 	}
-	s.digest += xxh3.HashStringSeed(name, epoch)
+	return t.floor
+}
+
+func (t *writerTable) hasSpaceFor(name string) bool {
+	return t.fences[name] != 0 || t.byteCount < MaxWriterTableBytes
+}
+
+// setFence adds or changes the entry of name, or removes it if fence is zero.
+func (t *writerTable) setFence(name string, fence uint64) {
+	if previous := t.fences[name]; previous != 0 {
+		t.byteCount, t.digest = t.byteCount-len(name)-writerEntryBytes, t.digest-xxh3.HashStringSeed(name, previous)
+	}
+	if fence == 0 {
+		delete(t.fences, name)
+		return
+	}
+	t.fences[name], t.byteCount, t.digest = fence, t.byteCount+len(name)+writerEntryBytes, t.digest+xxh3.HashStringSeed(name, fence)
 }
 
 // GetWriterDigest returns the digest of the table of writer epochs, for a wire.PeerHello.
-func (v *Voter) GetWriterDigest() uint64 { return v.writerSummary.digest }
+func (v *Voter) GetWriterDigest() uint64 { return v.writers.digest + v.writers.floor }
+
+// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry for name.
+func (v *Voter) GetWriterFence(name string) uint64 { return v.writers.fences[name] }
+
+func (v *Voter) listFences() []record.Writer {
+	var fences []record.Writer
+	v.store.ScanMetadata(writerMetadataPrefix, func(name string, value []byte) bool {
+		fences = append(fences, record.Writer{Name: name[len(writerMetadataPrefix):], Epoch: binary.BigEndian.Uint64(value)})
+		return true
+	})
+	return fences
+}
+
+func (v *Voter) loadWriterEpochs() {
+	v.writers = writerTable{fences: map[string]uint64{}}
+	if stored := v.store.GetMetadata(writerFloorName); stored != nil {
+		v.writers.floor = binary.BigEndian.Uint64(stored)
+	}
+	for _, fence := range v.listFences() {
+		v.writers.setFence(fence.Name, fence.Epoch)
+	}
+}
+
+func (v *Voter) storeFence(name string, fence uint64) {
+	v.writers.setFence(name, fence)
+	v.store.PutMetadata(writerMetadataPrefix+name, binary.BigEndian.AppendUint64(nil, fence))
+}
+
+func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
+	if neighbor.Link.Hello.WriterDigest != v.GetWriterDigest() {
+		for writers := range slices.Chunk(v.sendWriterFloor(neighbor.Link, v.listFences()), writersPerMessage) {
+			neighbor.Link.Send(&wire.WriterEpochs{Writers: writers})
+		}
+	}
+}
+
+// sendWriterFloor sends the floor, if there is one, with those of fences that are not above it. It returns the others.
+func (v *Voter) sendWriterFloor(link *peer.Link, fences []record.Writer) (unsent []record.Writer) {
+	if v.writers.floor == 0 || link.GetFormatVersion() < wire.FormatVersion3 {
+		return fences
+	}
+	message := &wire.WriterFloor{}
+	for _, fence := range fences {
+		if fence.Epoch > v.writers.floor {
+			unsent = append(unsent, fence)
+		} else if message.Kept = append(message.Kept, fence); len(message.Kept) == writersPerMessage {
+			link.Send(message)
+			message = &wire.WriterFloor{}
+		}
+	}
+	message.Floor = v.writers.floor
+	link.Send(message)
+	return unsent
+}
+
+// RaiseWriterEpochs stores the epochs of writers that are higher than their names' fences, and tells the neighbors.
+func (v *Voter) RaiseWriterEpochs(writers ...record.Writer) {
+	var raised []record.Writer
+	for _, writer := range writers {
+		if writer.Epoch > v.writers.getFence(writer.Name) {
+			v.storeFence(writer.Name, writer.Epoch)
+			raised = append(raised, writer)
+		}
+	}
+	for writers := range slices.Chunk(raised, writersPerMessage) {
+		v.node.Peers.Broadcast(&wire.WriterEpochs{Writers: writers})
+	}
+}
+
+// HandleWriterFloor applies the floor of a neighbor, once all of its parts have arrived.
+func (v *Voter) HandleWriterFloor(neighbor *peer.Peer, message *wire.WriterFloor) {
+	link := neighbor.Link
+	if link.KeptWriters = append(link.KeptWriters, message.Kept...); message.Floor != 0 {
+		kept := link.KeptWriters
+		link.KeptWriters = nil
+		v.raiseWriterFloor(message.Floor, kept)
+	} else if len(link.KeptWriters) > 2*MaxWriterTableBytes/writerEntryBytes {
+		v.node.Peers.Disconnect(neighbor)
+	}
+}
+
+// raiseWriterFloor drops every entry up to floor whose name is not in kept, and tells the neighbors.
+func (v *Voter) raiseWriterFloor(floor uint64, kept []record.Writer) {
+	if floor <= v.writers.floor {
+		v.RaiseWriterEpochs(kept...)
+		return
+	}
+	// The entries that stay precede the floor in the log, and the floor precedes the removals.
+	isKept := make(map[string]bool, len(kept))
+	for _, fence := range kept {
+		isKept[fence.Name] = true
+		v.storeFence(fence.Name, max(fence.Epoch, v.writers.getFence(fence.Name)))
+	}
+	v.writers.floor = floor
+	v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
+	var remaining []record.Writer
+	for _, fence := range v.listFences() {
+		if isKept[fence.Name] {
+			remaining = append(remaining, fence)
+		} else if fence.Epoch <= floor {
+			v.writers.setFence(fence.Name, 0)
+			v.store.DeleteMetadata(writerMetadataPrefix + fence.Name)
+		}
+	}
+	for _, neighbor := range v.node.Peers.List() {
+		if neighbor.IsOpen() {
+			v.sendWriterFloor(neighbor.Link, remaining)
+		}
+	}
+}
+
+// ForgetWriters makes all nodes drop the older half of the entries that isForgettable accepts, if the table is nearly full.
+// listOpen returns the writers that may be running, of which this node may lack some.
+func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) {
+	if v.writers.byteCount < ForgettingTableBytes {
+		return
+	}
+	var kept []record.Writer
+	var endedFences []uint64
+	for _, fence := range v.listFences() {
+		if isForgettable(fence) {
+			endedFences = append(endedFences, fence.Epoch)
+		} else {
+			kept = append(kept, fence)
+		}
+	}
+	if len(endedFences) == 0 {
+		return
+	}
+	slices.Sort(endedFences)
+	floor := endedFences[len(endedFences)/2]
+	kept = append(kept, slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return v.writers.fences[open.Name] != 0 })...)
+	v.raiseWriterFloor(floor, slices.DeleteFunc(kept, func(fence record.Writer) bool { return fence.Epoch > floor }))
+}

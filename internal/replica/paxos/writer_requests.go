@@ -137,7 +137,7 @@ func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) b
 // getLeastGeneration returns the generation that request needs to replace newest, or zero if any will do.
 func (v *Voter) getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
 	owner := newest.Owner
-	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name || owner.Epoch < v.writerEpochs[owner.Name] {
+	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name || owner.Epoch < v.writers.getFence(owner.Name) {
 		return 0
 	}
 	return newest.Version.Generation + record.DisplacementGap

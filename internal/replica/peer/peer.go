@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -51,6 +52,8 @@ type Link struct {
 	ShortestRoundTrip time.Duration
 	// Space is the last one that the neighbor sent, and SentSpace the last one sent to it.
 	Space, SentSpace wire.Space
+	// KeptWriters collects the parts of a wire.WriterFloor.
+	KeptWriters []record.Writer
 
 	incoming, outgoing bulkConnection
 	// sentRingVersion is the newest ring sent, whole or as deltas.

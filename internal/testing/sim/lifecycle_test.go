@@ -196,3 +196,29 @@ func TestLeasesSurviveTheLossOfTheController(t *testing.T) {
 		require.Equal(s.t, wire.WriterLeaseLapsed, last.State, "the zone has its own lease again")
 	})
 }
+
+func TestCrashedZoneStaysLapsedAfterAToolAndAFailedOpen(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		zone, event, other := s.startLeasedWriter("zone"), s.followWriter("zone"), s.startWriter("other")
+		requireLapse := func(epoch uint64) {
+			s.requireThat("the end of the epoch", func() bool { return event.Epoch >= epoch && !event.IsAlive })
+			require.Equal(s.t, wire.WriterLeaseLapsed, event.State)
+		}
+		zone.process.Pause()
+		requireLapse(zone.writer.GetIdentity().Epoch)
+		zone.process.Resume()
+		tool := s.openWith(other, "zone", writer.Options{IsTool: true})
+		closeWriter(other, "")
+		requireLapse(tool.GetIdentity().Epoch)
+
+		cancel := other.openWriter("zone", writer.Options{Lease: lastingTTL}, func() {})
+		s.HoldMessages(func(_, to string, message wire.Message) bool {
+			if _, isFenceReply := message.(*wire.FenceReply); isFenceReply && to == other.address {
+				other.process.Defer(func() { cancel(session.ErrUnavailable) })
+				return true
+			}
+			return false
+		})
+		requireLapse(tool.GetIdentity().Epoch + 1)
+	})
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -22,6 +24,7 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 	drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 16<<20, 3000*millisecond
 	result := runScenario(drawn, Options{}, func(c *cluster) {
 		c.startWriter("zone")
+		const unissuedEpoch = 1 << 62 // Nodes cannot forget such a name.
 		isFull := false
 		filler := c.operator.process.Dial(c.machines[0].address, discardingHandler{})
 		c.onMessage = func(_, _ string, message wire.Message) {
@@ -29,7 +32,7 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 			isFull = isFull || isReply && reply.Status == wire.StatusNoSpace
 		}
 		for index := range paxos.MaxWriterTableBytes / record.MaxWriterNameBytes {
-			filler.Send(&wire.Fence{Writer: record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: 1}})
+			filler.Send(&wire.Fence{Writer: record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: unissuedEpoch}})
 		}
 		c.waitUntil("a full table", func() bool { return isFull })
 		c.advanceTime(1000 * millisecond)
@@ -61,6 +64,58 @@ func TestFullTableOfWriterNamesRefusesOnlyNewNames(t *testing.T) {
 		require.ErrorIs(t, refusal, session.ErrTooLarge)
 	})
 	require.NoError(t, result.Err)
+}
+
+// Names that the controller does not hold stand for closed ones that it has evicted.
+func TestNodesForgetEndedNamesAndStillFenceThem(t *testing.T) {
+	t.Parallel()
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 5, keys: []string{"key"}, maxPaddingBytes: 1}
+	drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 16<<20, 3000*millisecond
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		s := &scenario{cluster: c, t: t, key: "key"}
+		c.waitUntilHealthy()
+		zone, lastEpoch := c.startWriter("zone"), uint64(0)
+		for range 3 {
+			lastEpoch = c.startWriter("other").writer.GetIdentity().Epoch
+		}
+		followers := c.listMachines(func(m *machine) bool { return m != s.findLeader() })
+		absent, wiped, restarted := followers[0], followers[1], followers[2]
+		paused := record.Writer{Name: "paused", Epoch: lastEpoch - 2}
+		require.False(t, s.isFencedAt(absent, paused))
+		c.stopNode(absent, killProcess)
+		require.False(t, s.isFencedAt(restarted, record.Writer{Name: paused.Name, Epoch: lastEpoch - 1}))
+		filler := c.operator.process.Dial(restarted.address, discardingHandler{})
+		var ended []record.Writer
+		for index := range paxos.ForgettingTableBytes/(record.MaxWriterNameBytes+16) + 1 {
+			ended = append(ended, record.Writer{Name: fmt.Sprintf("%0*d", record.MaxWriterNameBytes, index), Epoch: lastEpoch - 1})
+		}
+		for adopted := range slices.Chunk(ended, 1024) {
+			filler.Send(&wire.ExtendedListOwned{ListOwned: wire.ListOwned{Writer: zone.writer.GetIdentity()}, Following: adopted})
+		}
+		countEntries := func(m *machine) (count int) {
+			m.node.GetStore().ScanMetadata("replica/writer/", func(string, []byte) bool { count++; return count < 3 })
+			return count
+		}
+		s.requireThat("a large table", func() bool { return countEntries(wiped) > 2 })
+		s.requireThat("a small table", func() bool { return countEntries(wiped) == 2 && countEntries(restarted) == 2 })
+		c.startNode(absent)
+		c.waitUntilHealthy()
+		c.stopNode(restarted, losePower)
+		c.replaceDisk(wiped, vfs.NewMemory())
+		c.startNode(restarted)
+		c.startNode(wiped)
+		c.waitUntilHealthy()
+		for _, m := range c.machines {
+			require.Equal(t, 2, countEntries(m), m.address)
+			require.True(t, s.isFencedAt(m, paused), m.address)
+			require.False(t, s.isFencedAt(m, zone.writer.GetIdentity()), m.address)
+		}
+		s.saveThroughClient(zone, history.Put, s.key)
+		reopened := c.startWriter(paused.Name)
+		s.saveThroughClient(reopened, history.Force, s.key)
+		s.putExpiring(reopened, 10*millisecond)
+		s.requireThat("an expiry, whose proposer has no name", func() bool { return s.countLiveCopies() == 0 })
+	}).Err)
 }
 
 type discardingHandler struct{}
