@@ -40,7 +40,6 @@ type applicationConfig struct {
 type applicationReport struct {
 	Batch      batch
 	Violations []violation
-	Calls      []call
 	OpenTime   time.Duration
 	// BegunWrite is sent before the call, so that a write of a killed process is known.
 	BegunWrite *write
@@ -74,14 +73,13 @@ func runApplication() {
 	go func() {
 		for range time.Tick(reportInterval) {
 			var report applicationReport
-			// The calls are taken first, so that the reads of a completed adoption are never lost.
-			h.update(func() { report.Calls, report.Violations, h.calls, h.violations = h.calls, h.violations, nil, nil })
+			h.update(func() { report.Violations, h.violations = h.violations, nil })
 			report.Batch = h.takeBatch()
 			sendReport(report)
 		}
 	}()
 	if config.Server != nil {
-		l.onBeginCall = func(c call) { sendReport(applicationReport{Calls: []call{c}}) }
+		l.onBeginCall = func(c call) { sendReport(applicationReport{Batch: batch{Calls: []call{c}}}) }
 		l.runServer(config, random)
 		os.Exit(0)
 	}
@@ -187,7 +185,7 @@ func (a *application) receiveReports(h *history, decoder *gob.Decoder, epoch int
 			r.IsPausable = true
 			h.addRead(*r)
 		}
-		for _, c := range report.Calls {
+		for _, c := range report.Batch.Calls {
 			h.addCall(c)
 		}
 		for _, v := range report.Violations {

@@ -22,6 +22,7 @@ const (
 type batch struct {
 	Writes []*write
 	Reads  []*read
+	Calls  []call
 }
 
 type shard struct {
@@ -30,10 +31,11 @@ type shard struct {
 	encoder    *gob.Encoder
 }
 
-// archive holds a history's writes and reads on disk, sharded by key, so that a long run needs constant memory.
+// archive holds a history on disk, with its writes and reads sharded by key, so that a long run needs constant memory.
 type archive struct {
-	history       *history
-	shards        [shardCount]shard
+	history *history
+	// The last of shards holds the calls.
+	shards        [shardCount + 1]shard
 	outcomeCounts map[outcome]int
 	readCount     int
 	// featureCounts counts the saved writes of servers, by interface and by key prefix.
@@ -64,19 +66,19 @@ func createArchive(h *history, directory string) *archive {
 	return a
 }
 
-// takeBatch removes and returns the writes and reads that h holds.
+// takeBatch removes and returns the writes, reads and calls that h holds.
 func (h *history) takeBatch() (taken batch) {
 	h.update(func() {
-		taken = batch{h.writes, h.reads}
-		h.writes, h.reads = nil, nil
+		taken = batch{h.writes, h.reads, h.calls}
+		h.writes, h.reads, h.calls = nil, nil, nil
 	})
 	return taken
 }
 
-// flushHistory moves the history's writes and reads to disk, in order.
+// flushHistory moves the history's writes, reads and calls to disk, in order.
 func (a *archive) flushHistory() {
 	taken := a.history.takeBatch()
-	var batches [shardCount]batch
+	batches := [shardCount + 1]batch{shardCount: {Calls: taken.Calls}}
 	for _, w := range taken.Writes {
 		b := &batches[getShardIndex(w.Key)]
 		b.Writes = append(b.Writes, w)
@@ -120,7 +122,7 @@ func (a *archive) loadShard(index uint32) *history {
 			return h
 		}
 		requireNoError(err)
-		h.writes, h.reads = append(h.writes, b.Writes...), append(h.reads, b.Reads...)
+		h.writes, h.reads, h.calls = append(h.writes, b.Writes...), append(h.reads, b.Reads...), append(h.calls, b.Calls...)
 	}
 }
 
@@ -146,6 +148,8 @@ func (a *archive) checkShards() {
 	summary := newHistory()
 	a.visitShards(func(h *history) { summary.update(func() { summary.summarizeKeys(h) }) })
 	a.history.lastSavedStarts, a.history.backupCut = summary.lastSavedStarts, summary.backupCut
+	calls := a.loadShard(shardCount).calls
+	a.history.update(func() { a.history.calls = append(calls, a.history.calls...) })
 	a.history.writers = indexCalls(a.history.calls)
 	checkCalls(a.history)
 	a.visitShards(func(h *history) {

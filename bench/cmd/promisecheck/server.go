@@ -50,6 +50,8 @@ type serverConfig struct {
 	Program, Directory string
 	// Lifetime is the time after which the server closes its writer and exits.
 	Lifetime time.Duration
+	// HasSteadyKeyCount limits the permanent keys that the server creates to its first assets.
+	HasSteadyKeyCount bool
 }
 
 // server is an application process with a leased writer, which uses commits, expiry and takeover through one driver.
@@ -57,8 +59,10 @@ type server struct {
 	*owner
 	driver driver
 	writer driverWriter
-	mutex  sync.Mutex
-	assets []string
+	// hasSteadyKeyCount is that of serverConfig.
+	hasSteadyKeyCount bool
+	mutex             sync.Mutex
+	assets            []string
 }
 
 func isListening(socketPath string) bool {
@@ -103,6 +107,7 @@ func (l *workload) startHost(config applicationConfig) string {
 // runServer returns at the end of the server's lifetime, or soon after it is fenced.
 func (l *workload) runServer(config applicationConfig, random *rand.Rand) {
 	s := &server{owner: &owner{workload: l, clientName: fmt.Sprintf("%s-%d", config.Server.Interface, config.Epoch)}}
+	s.hasSteadyKeyCount = config.Server.HasSteadyKeyCount
 	if config.Server.Interface == interfaceGo {
 		s.driver = newGoDriver(connectUntilSuccess(config.Addresses))
 	} else {
@@ -398,7 +403,7 @@ func (s *server) writeAssets(random *rand.Rand) {
 	for index := 0; ; index++ {
 		time.Sleep(getRandomDuration(random, 20*time.Millisecond))
 		key := s.getOwnKey(assetPrefix, index)
-		if index%16 == 0 {
+		if index == 0 || index%16 == 0 && !s.hasSteadyKeyCount {
 			templates := []write{{Key: key + "0", Kind: kindPut}, {Key: key + "1", Kind: kindPut}}
 			s.startChanges(random, templates[:1+random.IntN(2)]...)()
 			s.addAssets([]ringkv.Item{{Key: key + "0"}})
@@ -422,6 +427,10 @@ func (s *server) writeTimers(random *rand.Rand) {
 		case 1:
 			w.Key, w.IsEphemeral = s.getOwnKey(presencePrefix, random.IntN(10)), true
 		case 2:
+			if !s.hasSteadyKeyCount {
+				break
+			}
+			fallthrough
 		default:
 			w.TTL = pickTTL(random)
 		}

@@ -26,7 +26,7 @@ func (o *options) getInterfaces() []string {
 }
 
 func (f *injector) startServer(name, interfaceName string, lifetime time.Duration) *application {
-	config := &serverConfig{name, interfaceName, f.binary, f.directory, lifetime}
+	config := &serverConfig{name, interfaceName, f.binary, f.directory, lifetime, f.isSoak && f.history.getTime() > f.duration/3}
 	if interfaceName == interfaceLibrary {
 		config.Program = f.libraryHost
 	}
