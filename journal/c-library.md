@@ -74,7 +74,14 @@ signal but the faults, and installs a filter under which `rt_sigprocmask` and `p
 thread of the host never sees a wrong state. It depends on the kernel's interface, and on no internals of Go.
 
 It has costs. Go loses asynchronous preemption, which only delays a collection during a loop with no calls. A fault in Go code reaches the host's
-crash handler, without Go's traceback. The host cannot install a filter with `TSYNC` afterwards. An emulator that refuses filters gets Go's usual behavior.
+crash handler, without Go's traceback. The host cannot install a filter with `TSYNC` afterwards. An emulator that refuses filters got Go's usual behavior.
+
+Those last two were caveats in the manual, so the rejected patched runtime was built after all. The objection had been that every user needs the patch, but the build script can apply it:
+`blockableSig` returns true, and the `init` of `syscall/rlimit.go` is renamed. The script fails if either line has changed, and the host test checks the effect. It patches a copy of `GOROOT`, which takes 2.6 s,
+because `-overlay` refuses files of a toolchain that Go has downloaded into the module cache. The shipped library then has no filter at all.
+
+Nothing in a source tree can make a plain `go build` patch the runtime: `--wrap` does not reach calls within Go's own object, and both system calls precede any package's `init`. The released manual
+documents that build, so it keeps the filter. Where the filter is refused, Go is now never started and `ringkv_connect` names the script, instead of running unconfined.
 
 ## Fork
 

@@ -15,8 +15,27 @@ build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 export CGO_ENABLED=1
 
-go build -buildmode=c-shared -ldflags "-extldflags=-Wl,-soname,$soname" -o "$build_directory/$soname" .
-go build -buildmode=c-archive -o "$build_directory/parts.a" .
+# Go has no setting that keeps a library from unblocking signals or raising RLIMIT_NOFILE, so a copy of it is patched.
+mkdir "$build_directory/go"
+cp -RL "$(go env GOROOT)"/{VERSION,go.env,bin,lib,pkg,src} "$build_directory/go"
+chmod -R u+w "$build_directory/go"
+export GOROOT=$build_directory/go GOTOOLCHAIN=local PATH=$build_directory/go/bin:$PATH
+
+# Usage: replace_line FILE LINE REPLACEMENT
+replace_line() {
+  if [ "$(grep -cxF "$2" "$GOROOT/src/$1")" != 1 ]; then
+    echo "cannot patch $(go env GOVERSION): expected one line '$2' in src/$1" >&2
+    exit 1
+  fi
+  sed -i "s/^$2\$/$3/" "$GOROOT/src/$1"
+}
+replace_line runtime/signal_unix.go 'func blockableSig(sig uint32) bool {' '& return true }; func _(sig uint32) bool {'
+replace_line syscall/rlimit.go 'func init() {' 'func _() {'
+
+# With -trimpath, the build cache does not depend on the directory of the copy.
+build_flags=(-trimpath -tags ringkv_patched_runtime)
+go build "${build_flags[@]}" -buildmode=c-shared -ldflags "-extldflags=-Wl,-soname,$soname" -o "$build_directory/$soname" .
+go build "${build_flags[@]}" -buildmode=c-archive -o "$build_directory/parts.a" .
 
 # The static library is one object, whose Go symbols are local. The --wrap flags of main.go then apply to it and not
 # to the program, and its constructors run before the program's, as those of a shared library do.

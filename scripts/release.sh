@@ -29,7 +29,7 @@ for architecture in amd64 arm64; do
     echo "skipped the C library for $architecture: $triplet-g++ is not installed" >&2
     continue
   fi
-  GOARCH=$architecture CC=${compiler:+$triplet-gcc} CXX=$compiler GOFLAGS=-trimpath scripts/build-library.sh "$staging_directory/lib$name" "$version"
+  GOARCH=$architecture CC=${compiler:+$triplet-gcc} CXX=$compiler scripts/build-library.sh "$staging_directory/lib$name" "$version"
   tar -czf "dist/lib$name.tar.gz" -C "$staging_directory" "lib$name"
   archives+=("lib$name.tar.gz")
 done

@@ -197,6 +197,12 @@ func (f fixture) testHost(t *testing.T) {
 	f.run(t, "c++", "-std=c++17", "-O1", "-pthread", "-I"+f.getPath("prefix/include"), "-o", path, "testdata/host.cc", "-ldl")
 	addresses, _ := f.startCluster(t)
 	f.run(t, path, "libringkv.so.1", addresses)
+	f.run(t, path, "libringkv.so.1", addresses, "")
+
+	unpatched := filepath.Join(t.TempDir(), "libringkv.so")
+	f.run(t, "go", "build", "-buildmode=c-shared", "-o", unpatched, sourceDirectory)
+	f.run(t, path, unpatched, addresses)
+	f.run(t, path, unpatched, addresses, "needs seccomp")
 }
 
 func (f fixture) testCMake(t *testing.T) {

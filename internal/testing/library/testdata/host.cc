@@ -1,10 +1,15 @@
 // Checks that the library leaves its host's signals, limits and child processes alone. It loads the library in the
 // first argument with dlopen, in order to compare the process before and after. The second has the cluster's addresses.
+// With a third, the kernel refuses seccomp filters, and that argument is the expected error of ringkv_connect, or empty.
 #include <dirent.h>
 #include <dlfcn.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <ringkv.h>
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -42,6 +47,18 @@ std::string describe_process() {
     rlimit limit;
     CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
     return description + " " + std::to_string(limit.rlim_cur);
+}
+
+// Makes prctl fail in every thread, and so the installation of a further filter. It fails if a thread has a filter that this one lacks.
+void refuse_seccomp() {
+    sock_filter instructions[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_prctl, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    const sock_fprog program{std::size(instructions), instructions};
+    CHECK(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program) == 0);
 }
 
 // Every thread but the calling one is the library's. Each must block every signal that is not a fault.
@@ -105,7 +122,12 @@ void check_forks(ringkv_writer *writer, ringkv_view *view) {
 }  // namespace
 
 int main(int argument_count, char **arguments) {
-    CHECK(argument_count == 3);
+    CHECK(argument_count == 3 || argument_count == 4);
+    const bool is_seccomp_refused = argument_count == 4;
+    if (is_seccomp_refused) {
+        CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+        refuse_seccomp();
+    }
     rlimit limit;
     CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
     limit.rlim_cur = 256;
@@ -119,6 +141,11 @@ int main(int argument_count, char **arguments) {
     ringkv_writer *writer;
     ringkv_view *view;
     ringkv_future *future;
+    if (is_seccomp_refused && *arguments[3] != 0) {
+        CHECK(CALL(ringkv_connect, &config, &client) == RINGKV_INVALID && std::string(CALL(ringkv_get_last_error)).find(arguments[3]) != std::string::npos);
+        CHECK(describe_process() == initial_description);
+        return 0;
+    }
     CHECK(CALL(ringkv_connect, &config, &client) == RINGKV_OK && CALL(ringkv_open_writer, client, "host", nullptr, &writer) == RINGKV_OK);
     CHECK(CALL(ringkv_open_view, client, 0, &view) == RINGKV_OK && CALL(ringkv_watch_prefix, view, {"host/", 5}, &future) == RINGKV_OK);
     CHECK(CALL(ringkv_wait, future, -1) == RINGKV_OK);
@@ -126,5 +153,6 @@ int main(int argument_count, char **arguments) {
     check_thread_masks();
     // glibc signals every thread for this call, and waits for each.
     CHECK(setgid(getgid()) == 0);
+    if (is_seccomp_refused) refuse_seccomp();
     check_forks(writer, view);
 }
