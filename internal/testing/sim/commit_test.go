@@ -169,9 +169,13 @@ func TestForcedAcquisitionWinsAgainstABusyOwner(t *testing.T) {
 
 // Voters purge at different times, and each attempt of phase 1 postpones the purge at those that still hold the tombstone.
 func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
-	for name, listPurged := range map[string]func(s *scenario) []*machine{
-		"origin":       func(s *scenario) []*machine { return []*machine{s.a} },
-		"other voters": func(s *scenario) []*machine { return []*machine{s.b, s.c} },
+	for name, purge := range map[string]func(s *scenario){
+		"origin": func(s *scenario) { s.a.node.GetStore().Purge(s.key) },
+		// A raised floor would make them refuse the first attempt, and the pull of that promise would bring the tombstone back.
+		"other voters": func(s *scenario) {
+			s.b.node.GetStore().Drop(s.key)
+			s.c.node.GetStore().Drop(s.key)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runDirected(t, 3, func(s *scenario) {
@@ -188,9 +192,7 @@ func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
 					held, _ := m.node.GetStore().Get(s.key)
 					require.True(s.t, held.Saved.Deleted && held.Saved.Grouped, "%s has %+v", m.address, held)
 				}
-				for _, m := range listPurged(s) {
-					m.node.GetStore().Purge(s.key)
-				}
+				purge(s)
 				// The floor of a purge can preempt the first attempt.
 				s.repeatPrepare(s.a, secondWriter, 2)
 			})

@@ -13,6 +13,7 @@ var commitMutations = []mutation{
 	newMutation("commit-aborted-without-witness", "replica/paxos/commit_recovery.go", "r.voter.rewriteRecord(r.state, witness, done)", "done(wire.StatusOK)"),
 	newMutation("commit-copy-forgets-original", "record/recovery.go", "return h.Version.GetCopyVersion(generation)", "return Version{Generation: generation, Counter: 1}"),
 	newMutation("commit-phase-one-skips-confirmation", "replica/paxos/confirm.go", "case !newest.Grouped:", "case true:"),
+	newMutation("commit-voter-awaits-purged-tombstone", "replica/paxos/confirm.go", "received.Record.Header, true,", "received.Record.Header, false,"),
 	newMutation("commit-phase-one-returns-intent", "replica/paxos/confirm.go", "!newest.Grouped && (!needsSaved || newest.Version.IsZero())", "!needsSaved || newest.Version.IsZero()"),
 	{"commit-proof-is-purged", []replacement{
 		{"replica/antientropy/purge.go", "limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry", "true"},
