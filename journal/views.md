@@ -106,3 +106,15 @@ would understate the lag after the process had been paused. `Get` remains 1.4 to
 
 [view-failover.md](view-failover.md) replaced the comparison after a failover and the scans of the whole table.
 [delivery.md](delivery.md) replaced the delay after a flush and the choice of sources.
+
+## A scan that omitted a key
+
+`View.Scan` reads the members of a prefix, and a key that `Watch` had loaded became a member when the listing named it. A listing cannot name a purged key. If its delete still waited at the source, `Scan` omitted
+a key that `Get` returned, and omitted it for good if a put replaced that delete in the queue. `TestRandomHistories` met this in 1 of 24,000 seeds, and in 1 of 4,000 once it checked every prefix after every event.
+
+| option | verdict |
+|---|---|
+| `WatchPrefix` looks for such keys in the table | A pass over the view for each prefix |
+| `Scan` examines the whole view until the watermark has passed the listing | Slows the usual scan right after `WatchPrefix` |
+| The listing waits for the queued changes | A tick for each request |
+| **Each page of a listing also sends the queued keys that are purged** | Chosen. The queue is normally empty |

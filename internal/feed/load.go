@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -248,10 +249,36 @@ func (f *Feed) selectPrefixPage(current *load, selected *selection, maxKeyCount 
 		saved, hasValue := f.store.PeekSaved(0, key)
 		f.selectRecord(selected, &saved, hasValue)
 	}
+	cost := page.examinedCount
+	if current.Operation != wire.ListVersions {
+		cost += f.selectUnsentPurges(current.Keys[0].Key, selected)
+	}
 	if current.nextKey = page.nextKey; !page.hasMore {
 		current.Keys = current.Keys[1:]
 	}
-	return page.examinedCount
+	return cost
+}
+
+// selectUnsentPurges sends the absence of the keys under prefix that were purged while their changes wait in the
+// stream. A listing cannot name those, and the view would still hold their values when it completes. It returns the cost in keys.
+func (f *Feed) selectUnsentPurges(prefix string, selected *selection) (cost int) {
+	s, examinedCount := selected.stream, 0
+	selectIfPurged := func(key string) {
+		if examinedCount++; strings.HasPrefix(key, prefix) {
+			if saved, hasValue := f.store.PeekSaved(0, key); saved.Version.IsZero() {
+				f.selectRecord(selected, &saved, hasValue)
+			}
+		}
+	}
+	for index := range s.changes {
+		selectIfPurged(s.changes[index].key)
+	}
+	for _, unsent := range slices.Concat(s.groups.reading, s.groups.waiting) {
+		for _, key := range unsent.keys {
+			selectIfPurged(key)
+		}
+	}
+	return examinedCount / skippedChangesPerKey
 }
 
 // completeLoad removes the first load of s if it has started and sent everything.

@@ -27,6 +27,8 @@ var (
 	isTracing = flag.Bool("trace-messages", false, "log every message of TestRandomHistories")
 )
 
+var watchedPrefixes = []string{"a/", "a/b/", "c/", "c/{t}/"}
+
 // positions maps each key to the number of its writes that a reader is known to have passed.
 type positions map[string]int
 
@@ -107,7 +109,7 @@ func runScenario(t *testing.T, seed uint64) *scenario {
 		}
 	}
 	for index := range pick(random, 2, 6, 12) {
-		s.keys = append(s.keys, fmt.Sprintf("%s%d", pick(random, "a/", "a/b/", "c/", "c/{t}/"), index))
+		s.keys = append(s.keys, fmt.Sprintf("%s%d", pick(random, watchedPrefixes...), index))
 	}
 	for range 1 + random.IntN(2) {
 		added := &checkedView{seen: positions{}, announced: map[string]Item{}}
@@ -141,8 +143,8 @@ func (s *scenario) run(duration time.Duration) {
 
 func (s *scenario) checkViews() {
 	for _, v := range s.views {
-		if keys, isListed := v.ListKeys("a/b/"); isListed && s.random.IntN(16) == 0 {
-			require.Equal(s.t, formatItems(v.Scan("a/b/")), formatItems(v.ScanKeys(keys)))
+		for _, prefix := range watchedPrefixes {
+			s.checkListing(v, prefix)
 		}
 		for _, key := range s.keys {
 			item, ok := v.Get(key)
@@ -151,6 +153,16 @@ func (s *scenario) checkViews() {
 			} else if v.isWatching(key) {
 				s.t.Fatalf("%v: watched key %s is unreadable", s.World.Now(), key)
 			}
+		}
+	}
+}
+
+// checkListing requires that ListKeys, unless it declines, has exactly the keys with a value.
+func (s *scenario) checkListing(v *checkedView, prefix string) {
+	listed, isListed := v.ListKeys(prefix)
+	for _, key := range s.keys {
+		if item, _ := v.Get(key); isListed && slices.Contains(listed, key) != (item.Found && strings.HasPrefix(key, prefix)) {
+			s.t.Fatalf("%v: prefix %s lists %q, and Get returns %+v", s.World.Now(), prefix, listed, item)
 		}
 	}
 }
@@ -271,7 +283,7 @@ func (s *scenario) scan() {
 }
 
 func (s *scenario) watch() {
-	v, name := pick(s.random, s.views...), pick(s.random, pick(s.random, s.keys...), pick(s.random, "a/", "a/b/", "c/", "c/{t}/"))
+	v, name := pick(s.random, s.views...), pick(s.random, pick(s.random, s.keys...), pick(s.random, watchedPrefixes...))
 	if len(v.watched) > 4 {
 		return
 	}
