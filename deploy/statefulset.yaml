@@ -1,4 +1,5 @@
-# Six storage nodes in three or more availability zones, for Kubernetes 1.35 or later.
+# Six storage nodes in three or more availability zones, for Kubernetes 1.35 or later, or 1.34 with the
+# feature gate PodTopologyLabelsAdmission.
 # docs/operations.md has the commands that create the secret and form the cluster.
 apiVersion: v1
 kind: Service
@@ -102,6 +103,7 @@ spec:
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: data, mountPath: /var/lib/ringkv}
             - {name: credentials, mountPath: /etc/ringkv, readOnly: true}
