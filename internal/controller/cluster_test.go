@@ -257,9 +257,11 @@ func startHealthyCluster(t *testing.T, seed uint64, nodeCount int) *testCluster 
 	return c
 }
 
+func formatAddress(index int) string { return fmt.Sprintf("node%04d:1", index) }
+
 // addNode returns a node that joins through the first one, which lists only itself.
 func (c *testCluster) addNode() *testNode {
-	node := &testNode{cluster: c, address: fmt.Sprintf("node%04d:1", len(c.nodes)), joinAddresses: []string{"node0000:1"}}
+	node := &testNode{cluster: c, address: formatAddress(len(c.nodes)), joinAddresses: []string{formatAddress(0)}}
 	node.wipeDisk()
 	c.nodes = append(c.nodes, node)
 	return node

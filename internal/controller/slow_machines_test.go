@@ -2,6 +2,8 @@ package controller
 
 import (
 	"flag"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,9 +26,13 @@ func newSlowCluster(t *testing.T) *testCluster {
 }
 
 func (c *testCluster) startNodes(count int) {
+	var joinAddresses []string
+	for index := range 5 {
+		joinAddresses = append(joinAddresses, formatAddress(index))
+	}
 	for range count {
 		node := c.addNode()
-		node.joinAddresses = []string{"node0000:1", "node0001:1", "node0002:1", "node0003:1", "node0004:1"}
+		node.joinAddresses = joinAddresses
 		node.start()
 	}
 }
@@ -115,4 +121,25 @@ func TestNewLeaderOnSlowMachinesDemotesOnlyTheOldOne(t *testing.T) {
 			require.False(t, version > firstVersion && node.State != ring.NodeUp && node.Address != leader.address, "ring %d demotes %s", version, node.Address)
 		}
 	}
+}
+
+func TestInitNamesTheNodesBehindBrokenLinks(t *testing.T) {
+	c := newTestCluster(t, 1, 0)
+	c.startNodes(3 * maxOpenRequests)
+	cutAddresses := listAddresses(c.nodes[1:4])
+	c.world.Partition([]string{c.nodes[0].address}, cutAddresses)
+	message := c.sendAttempt(c.nodes[0], c.newInitCommand()).Message
+	for _, address := range cutAddresses {
+		require.Contains(t, message, address)
+	}
+	require.Contains(t, message, "2 more")
+
+	// This answer is already collected, and the cluster must not be formed with it.
+	wiped := c.nodes[10]
+	wiped.crash()
+	wiped.wipeDisk()
+	wiped.start()
+	c.world.Heal()
+	c.initCluster(time.Minute)
+	require.NotNil(t, c.rings[slices.Min(slices.Collect(maps.Keys(c.rings)))].FindNodeByDisk(wiped.disk.id))
 }

@@ -16,9 +16,10 @@ import (
 
 const (
 	probeTimeout = time.Second
-	// maxProbedRanges bounds the connections that one node opens for its metrics.
-	maxProbedRanges = 256
-	maxNamedNodes   = 10
+	// Every node probes for its own metrics, and keeps the connections. So in a ring of over
+	// maxFullyProbedNodes, each examines only its own ranges and the next maxProbedRanges.
+	maxFullyProbedNodes, maxProbedRanges = 100, 16
+	maxNamedNodes                        = 10
 )
 
 // probe is the outcome of asking the node at address where it can vote.
@@ -69,12 +70,10 @@ func (c *Client) probeNodes(
 }
 
 // CountUnwritableRanges asks the voters of current, and no controller, and returns the number
-// of ranges that cannot save a write now. In a ring of over maxProbedRanges it examines
-// that many, from the first in which the node self votes.
+// of ranges that cannot save a write now. In a large ring it examines only the ranges in which
+// the node self votes and a few after them, so the result is a lower bound.
 func (c *Client) CountUnwritableRanges(ctx context.Context, current *ring.Ring, self ring.NodeID) int {
-	firstIndex := max(slices.IndexFunc(current.Ranges, func(candidate ring.Range) bool { return candidate.HasVoter(self) }), 0)
-	unproven := slices.Concat(current.Ranges[firstIndex:], current.Ranges[:firstIndex])
-	unproven = unproven[:min(len(unproven), maxProbedRanges)]
+	unproven := listProbedRanges(current, self)
 	addresses := map[ring.NodeID]string{}
 	for index := range unproven {
 		for _, id := range slices.Concat(unproven[index].Voters, unproven[index].Learners) {
@@ -87,6 +86,25 @@ func (c *Client) CountUnwritableRanges(ctx context.Context, current *ring.Ring, 
 	}
 	reports, _ := c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 })
 	return countUnproven(reports)
+}
+
+func listProbedRanges(current *ring.Ring, self ring.NodeID) []ring.Range {
+	if len(current.Nodes) <= maxFullyProbedNodes {
+		return slices.Clone(current.Ranges)
+	}
+	isOwn := func(candidate ring.Range) bool { return candidate.HasVoter(self) }
+	firstIndex := max(slices.IndexFunc(current.Ranges, isOwn), 0)
+	var probed []ring.Range
+	remainingCount := maxProbedRanges
+	for _, candidate := range slices.Concat(current.Ranges[firstIndex:], current.Ranges[:firstIndex]) {
+		if isOwn(candidate) {
+			remainingCount = maxProbedRanges
+		} else if remainingCount--; remainingCount < 0 {
+			continue
+		}
+		probed = append(probed, candidate)
+	}
+	return probed
 }
 
 // completeStatus asks the nodes directly about the ranges that no leader has found

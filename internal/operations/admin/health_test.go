@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -35,4 +38,24 @@ func TestLossIsAdvisedOnlyIfTheNeededNodesAreSilent(t *testing.T) {
 		removeNeedlessAdvice(status, silentNodes)
 		require.Equal(t, testCase.isAdvised, strings.Contains(status.Problems[0], "--"), "%+v", testCase)
 	}
+}
+
+func TestNodesOfLargeRingProbeFewRangesAndTogetherAll(t *testing.T) {
+	nodes := make([]ring.Node, 1000)
+	for index := range nodes {
+		nodes[index] = ring.Node{Address: fmt.Sprintf("host%d:1", index), DiskID: uint64(index + 1)}
+	}
+	current := placement.NewInitial(1, nodes).Ring
+	// A range whose voters have all failed needs a probe from another node.
+	isProbedByOther := map[ring.Slot]bool{}
+	for _, node := range current.Nodes {
+		probed := listProbedRanges(current, node.ID)
+		require.LessOrEqual(t, len(probed), 3*maxProbedRanges)
+		for _, candidate := range probed {
+			if !candidate.HasVoter(node.ID) {
+				isProbedByOther[candidate.First] = true
+			}
+		}
+	}
+	require.Len(t, isProbedByOther, len(current.Ranges))
 }
