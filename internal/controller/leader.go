@@ -191,6 +191,7 @@ func (l *leader) handleTick() {
 	now := l.config.Loop.Now()
 	if !l.hasAnnouncedToAll {
 		l.detector.extendGrace(2 * l.config.DemoteAfter)
+		l.leases.restartAllLeases()
 	}
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
 	for _, node := range l.getRing().Nodes {

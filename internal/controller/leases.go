@@ -34,11 +34,15 @@ type leaseTable struct {
 
 func newLeaseTable(l *leader) *leaseTable {
 	t := &leaseTable{leader: l, deadlines: map[string]time.Duration{}}
-	for name := range l.replica.state.Writers {
-		// The nodes, which forward the renewals, need up to a heartbeat interval to find this leader.
-		t.restartLease(name, l.config.getHeartbeatInterval())
-	}
+	t.restartAllLeases()
 	return t
+}
+
+// restartAllLeases allows for the nodes, which forward the renewals, needing up to a heartbeat interval to follow an announcement.
+func (t *leaseTable) restartAllLeases() {
+	for name := range t.leader.replica.state.Writers {
+		t.restartLease(name, t.leader.config.getHeartbeatInterval())
+	}
 }
 
 // restartLease follows a change of the entry of name, or a renewal.

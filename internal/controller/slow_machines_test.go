@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -112,10 +113,20 @@ func TestNewLeaderOnSlowMachinesDemotesOnlyTheOldOne(t *testing.T) {
 		node.process.Hardware = hardware
 	}
 	leader, term, firstVersion := c.getLeader(), c.getHighestTerm(), c.newest.Version
+	const lease = 3 * time.Second
+	writer := storedWriter{Name: "zone", Epoch: c.repeatUntilDone(wire.Command{Action: wire.ActionOpenWriter, Name: "zone", Lease: lease}).Epoch}
+	// The last node is the last to learn of the new leader.
+	var renewLease func()
+	renewLease = func() {
+		c.startCommand(c.nodes[len(c.nodes)-1], wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer(writer), Lease: lease}, func(wire.CommandReply) {})
+		c.world.After(lease/3, renewLease)
+	}
+	renewLease()
 	leader.process.PowerOff()
 	c.world.RunFor(10 * time.Second)
 	c.waitUntilConnected(time.Minute, *slowNodeCount-1)
 	require.Equal(t, term+1, c.getHighestTerm())
+	require.False(t, c.getLeader().controller.replica.state.hasEnded(writer), "a renewed lease has lapsed")
 	for version, current := range c.rings {
 		for _, node := range current.Nodes {
 			require.False(t, version > firstVersion && node.State != ring.NodeUp && node.Address != leader.address, "ring %d demotes %s", version, node.Address)
