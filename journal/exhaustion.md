@@ -54,7 +54,12 @@ With two of three disks full, the third node still appended clients' values. No 
 | **Two limits, as for the index, and neighbors that say when they are full** | Chosen |
 
 An origin refuses a change unless one other voter has space for it. Two more spare files take what was under way. They are allocated in advance, since another program can fill a disk at once.
-A voter uses them only while its range has no quorum without it, so a range with two healthy voters cannot spend what another range needs. More than 32 MiB under way can still exhaust them.
+A voter uses them only while its range has no quorum without it, so a range with two healthy voters cannot spend what another range needs.
+
+A bulk load can have far more than those 32 MiB under way. With eight times the headroom open, two disks that filled together stopped every barrier in the simulator
+(`TestBarriersCompleteAfterABulkLoadFillsTheDisks`). A headroom for the worst case would be over 200 MiB of each disk, and a permanent limit on open bytes would slow a disk with long
+flushes. So a node also says when it has under 1 GiB free, and an origin whose range has no quorum with more keeps 4 MiB open. What remains: another program fills two disks of a range
+from over 1 GiB at once, while more than 32 MiB are under way. Views of that range then wait until space returns.
 
 ## The index near its limit
 

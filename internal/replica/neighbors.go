@@ -73,7 +73,7 @@ func (r *Replica) getRelation(neighbor *peer.Peer) peer.Relation {
 
 // announceSpace tells the neighbors of a change in what this node refuses.
 func (r *Replica) announceSpace() {
-	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull()}
+	space := wire.Space{IsDiskFull: r.node.Store.IsDiskFull(), IsIndexFull: r.node.Store.IsIndexFull(), IsDiskLow: r.node.Store.IsDiskLow()}
 	for _, neighbor := range r.node.Peers.List() {
 		if link := neighbor.Link; neighbor.IsOpen() && link.SentSpace != space && link.GetFormatVersion() >= wire.FormatVersion3 {
 			link.SentSpace = space

@@ -96,6 +96,12 @@ func (s *Store) IsBacklogged() bool {
 // IsDiskFull reports that a client's values and new keys are refused. A reserve of segment files admits the other mutations.
 func (s *Store) IsDiskFull() bool { return s.space.IsFull() }
 
+// IsDiskLow reports that the values which the replicas may have under way could fill the disk.
+func (s *Store) IsDiskLow() bool { return s.space.IsLow() }
+
+// GetHeadroomShareBytes returns what one origin may have under way, so that the values of all origins fit the disk's headroom.
+func (s *Store) GetHeadroomShareBytes() int { return int(s.config.SegmentBytes / 4) }
+
 // IsIndexFull reports that a client's new keys are refused.
 func (s *Store) IsIndexFull() bool {
 	indexBytes, _ := s.getIndexBytes()

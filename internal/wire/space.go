@@ -5,10 +5,12 @@ import "time"
 // Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes, from format version 3.
 type Space struct {
 	IsDiskFull, IsIndexFull bool
+	// IsDiskLow says that the values under way could fill the disk.
+	IsDiskLow bool
 }
 
 // Transcode implements Message.
-func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull) }
+func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
 
 // NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3.
 type NodeUsage struct {

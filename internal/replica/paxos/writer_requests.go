@@ -34,6 +34,9 @@ func (v *Voter) checkChange(state *rangeState, key string, valueBytes int) wire.
 	if status == wire.StatusOK && !state.CanAdmit(key, valueBytes) {
 		return wire.StatusNoSpace
 	}
+	if status == wire.StatusOK && valueBytes > 0 && state.IsOverHeadroom(v.openProposalBytes) {
+		return wire.StatusOverloaded
+	}
 	return status
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/replica/peer"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 )
 
@@ -34,6 +35,23 @@ func (r *Range) CanAdmit(key string, valueBytes int) bool {
 	return store.CheckSpace(key, valueBytes) == nil && slices.ContainsFunc(r.OtherVoters, func(neighbor *peer.Peer) bool {
 		return neighbor.IsReachable() && hasSpace(store, neighbor, key, valueBytes)
 	})
+}
+
+// IsOverHeadroom reports whether an origin with openBytes under way must wait, because r has no quorum with ample disk space.
+func (r *Range) IsOverHeadroom(openBytes int) bool {
+	if openBytes < r.node.Store.GetHeadroomShareBytes() {
+		return false
+	}
+	ampleCount := 0
+	if !r.node.Store.IsDiskLow() {
+		ampleCount++
+	}
+	for _, neighbor := range r.OtherVoters {
+		if neighbor.IsReachable() && !neighbor.GetSpace().IsDiskLow {
+			ampleCount++
+		}
+	}
+	return ampleCount < ring.QuorumSize
 }
 
 // hasSpace assumes that neighbor holds key if store does.

@@ -132,6 +132,11 @@ func (s *Space) IsFull() bool {
 // HasHeadroom reports whether values may take one more file of the reserve.
 func (s *Space) HasHeadroom() bool { return len(s.pool)-len(s.requests) >= minReserveFileCount }
 
+// IsLow reports that the free space is not ample.
+func (s *Space) IsLow() bool {
+	return s.isFull || s.freeBytes < ampleFileCount*s.table.segmentBytes+s.reservation.GetMissingBytes()
+}
+
 func (s *Space) isSpaceShort() bool {
 	neededBytes := int64(len(s.requests)+reserveFileCount-len(s.pool)) * s.table.segmentBytes
 	return s.freeBytes < neededBytes+ampleFileCount*s.table.segmentBytes && s.freeBytes < neededBytes+s.reservation.GetMissingBytes()
@@ -219,8 +224,7 @@ func (s *Space) StartNextStep() {
 // refillPool allocates spare files beside the steps and each other, while space is ample. In
 // turn with the assignments, a disk with slow flushes would supply files more slowly than the log fills them.
 func (s *Space) refillPool() {
-	for len(s.pool)+s.allocatingCount < reserveFileCount && !s.isFull && !s.isAllocationDelayed &&
-		s.freeBytes >= ampleFileCount*s.table.segmentBytes+s.reservation.GetMissingBytes() {
+	for len(s.pool)+s.allocatingCount < reserveFileCount && !s.isAllocationDelayed && !s.IsLow() {
 		s.allocatingCount++
 		s.allocateFile(func() { s.allocatingCount-- })
 	}

@@ -39,27 +39,40 @@ func (c *cluster) putUntilRefused(owner *writer.Writer, concurrency, valueBytes 
 	c.waitUntil("refused puts", func() bool { return concurrency == 0 })
 }
 
+// requireBarriersAfterDisksFill gives the nodes freeBytes, with segments of 256 KiB, and fills them with concurrency puts of valueBytes.
+func requireBarriersAfterDisksFill(t *testing.T, freeBytes [3]int64, concurrency, valueBytes int) {
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 256<<10
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		owner := c.openCoreWriter("zone", writer.Options{})
+		for index, m := range c.machines {
+			m.disk.SetCapacity(m.disk.GetUsedBytes() + freeBytes[index])
+		}
+		c.putUntilRefused(owner, concurrency, valueBytes)
+		c.advanceTime(5 * time.Second)
+		currentCount := 0
+		for _, m := range c.machines {
+			if start, isServing := m.node.GetReplica().GetBarrierStart(0); isServing && m.process.Now()-start < time.Second {
+				currentCount++
+			}
+		}
+		require.GreaterOrEqual(t, currentCount, 2, "free bytes %v", freeBytes)
+	}).Err)
+}
+
 func TestBarriersCompleteAfterTwoOrThreeDisksFillUnderWrites(t *testing.T) {
 	t.Parallel()
 	for _, freeBytes := range [][3]int64{{1, 1, 1}, {1, 1, 1 << 30}, {1 << 20, 3 << 20, 1 << 30}, {2 << 20, 2 << 20, 2 << 20}} {
-		drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3}
-		drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 256<<10
-		require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
-			c.OnSend, c.OnDeliver = nil, nil
-			owner := c.openCoreWriter("zone", writer.Options{})
-			for index, m := range c.machines {
-				m.disk.SetCapacity(m.disk.GetUsedBytes() + freeBytes[index])
-			}
-			c.putUntilRefused(owner, 16, 2000)
-			c.advanceTime(5 * time.Second)
-			currentCount := 0
-			for _, m := range c.machines {
-				if start, isServing := m.node.GetReplica().GetBarrierStart(0); isServing && m.process.Now()-start < time.Second {
-					currentCount++
-				}
-			}
-			require.GreaterOrEqual(t, currentCount, 2, "free bytes %v", freeBytes)
-		}).Err)
+		requireBarriersAfterDisksFill(t, freeBytes, 16, 2000)
+	}
+}
+
+// The open puts are eight times a disk's headroom.
+func TestBarriersCompleteAfterABulkLoadFillsTheDisks(t *testing.T) {
+	t.Parallel()
+	for _, freeBytes := range [][3]int64{{30 << 20, 30 << 20, 30 << 20}, {30 << 20, 30 << 20, 1 << 30}, {25 << 20, 33 << 20, 40 << 20}} {
+		requireBarriersAfterDisksFill(t, freeBytes, 256, 16_000)
 	}
 }
 
