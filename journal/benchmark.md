@@ -104,3 +104,21 @@ mounted, and its exit then unmounted that volume and waited for the server, whic
 
 `ringkv dev`, its tests, promisecheck and the benchmark start processes and allocate ports through `internal/localcluster`. promisecheck kept its proxies at first, since the
 benchmark's nftables rules need root. It [now uses those rules](one-harness.md).
+
+## The quorum check around a promotion
+
+`saved_without_quorum` must allow a write once a spare has become a voter, so it counts the voters of the samples around each write. Samples began every 200 ms, and
+the check was believed to miss only that interval. It missed up to 1.7 s: `ringkv status` waits for a paused node, so a sample that began at 9.02 s ended at 10.49 s, and showed a promotion of 10.3 s.
+
+Two changes close that. A save whose key has no quorum in the last sample makes the benchmark read the ring from the running nodes at once, which takes 2 to 9 ms and needs no controller.
+And a sample that ends after that one no longer counts for the write. Polling faster was rejected: it loads the nodes in every two-node fault, and still leaves an interval.
+
+With a planted client that acknowledged every write at once, on 8 nodes, both rules judged the same three runs:
+
+| writes reported, and the last one | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| periodic samples | 211, 8.85 s | 341, 10.47 s | 183, 8.86 s |
+| with a read after each save | 595, 10.44 s | 561, 10.56 s | 520, 10.33 s |
+
+Eight runs of the real client, with two or more nodes stopped, had no violation. What remains is the round trip of that read, and up to 3 s while another fault fetches the placement for its
+target. The other stores keep the periodic samples alone.

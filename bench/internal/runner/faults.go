@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,6 +49,9 @@ type fault struct {
 type faultRunner struct {
 	*runner
 	list []*fault
+	// savedKeys receives the key of each saved write while areTwoStopped.
+	savedKeys     chan string
+	areTwoStopped atomic.Bool
 
 	mutex sync.Mutex
 	// placements holds every placement fetched so far, oldest first.
@@ -65,7 +69,7 @@ func newFaultRunner(r *runner) (*faultRunner, error) {
 	if _, hasReadiness := r.cluster.(target.ReadinessChecker); !hasReadiness && r.Workload.HasAction(workload.ActionRestart) {
 		return nil, fmt.Errorf("%w: restart is not implemented for %s", ErrUnsupported, r.TargetName)
 	}
-	f := &faultRunner{runner: r}
+	f := &faultRunner{runner: r, savedKeys: make(chan string, maxQueuedSaves)}
 	for index, description := range r.Workload.Faults {
 		if description.Action == workload.ActionClockJump && (r.Workload.TargetsApplication(index) || !r.servers.GetNodes()[0].CanShiftClock()) {
 			return nil, fmt.Errorf("%w: clock_jump applies only to the storage nodes of a ringkv binary that the benchmark builds", ErrUnsupported)
@@ -152,7 +156,7 @@ func (f *faultRunner) runFault(ctx context.Context, fault *fault) error {
 	f.Logger.Printf("%6.2f s: end of %s", fault.outer.end.Seconds(), fault)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	fault.isActive = false
+	f.setActive(fault, false)
 	return nil
 }
 

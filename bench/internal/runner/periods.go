@@ -40,13 +40,17 @@ func (f *fault) stopsReplication() bool {
 func (f *faultRunner) hasQuorum(voters []int, isInEffect func(*fault) bool) bool {
 	availableCount := 0
 	for _, voter := range voters {
-		if !slices.ContainsFunc(f.list, func(fault *fault) bool {
-			return fault.stopsReplication() && slices.Contains(fault.nodeIndexes, voter) && isInEffect(fault)
-		}) {
+		if !f.isStopped(voter, isInEffect) {
 			availableCount++
 		}
 	}
 	return availableCount >= 2
+}
+
+func (f *faultRunner) isStopped(nodeIndex int, isInEffect func(*fault) bool) bool {
+	return slices.ContainsFunc(f.list, func(fault *fault) bool {
+		return fault.stopsReplication() && slices.Contains(fault.nodeIndexes, nodeIndex) && isInEffect(fault)
+	})
 }
 
 // faultWindow is one second of one fault.

@@ -10,8 +10,12 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
-// placementSampleInterval bounds the time before a new voter's promotion in which checkQuorumRule already counts it.
-const placementSampleInterval = 200 * time.Millisecond
+const (
+	// placementSampleInterval, plus the duration of a request, is the time before a promotion in which
+	// checkQuorumRule already counts the new voter, unless the store is a target.PlacementReader.
+	placementSampleInterval = 200 * time.Millisecond
+	maxQueuedSaves          = 4096
+)
 
 // placementSample is a placement that was in force at some time during request.
 type placementSample struct {
@@ -19,10 +23,24 @@ type placementSample struct {
 	request   interval
 }
 
-func (f *faultRunner) fetchPlacement(ctx context.Context) (placementSample, error) {
+func (s placementSample) findVoters(key string) []int {
+	return s.placement.Shards[s.placement.FindShard(key)].Voters
+}
+
+func (f *faultRunner) fetchPlacement(ctx context.Context, fetch func(context.Context) (*target.Placement, error)) (placementSample, error) {
 	startedAt := f.clock.getTime()
-	placement, err := f.cluster.GetPlacement(ctx)
+	placement, err := fetch(ctx)
 	return placementSample{placement, interval{startedAt, f.clock.getTime()}}, err
+}
+
+func (f *faultRunner) addSample(ctx context.Context, fetch func(context.Context) (*target.Placement, error)) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if sample, err := f.fetchPlacement(ctx, fetch); err == nil {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.placementSamples = append(f.placementSamples, sample)
+	}
 }
 
 // samplePlacements records the placement while 2 nodes are stopped, and once afterwards, because a store
@@ -30,24 +48,60 @@ func (f *faultRunner) fetchPlacement(ctx context.Context) (placementSample, erro
 func (f *faultRunner) samplePlacements(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
+	if reader, isReader := f.cluster.(target.PlacementReader); isReader {
+		ended := make(chan struct{})
+		defer close(ended)
+		requests.Go(func() { f.sampleAfterSaves(ctx, reader, ended) })
+	}
 	for wereTwoStopped, isRunning := false, true; isRunning && f.clock.sleepUntil(ctx, f.clock.getTime()+placementSampleInterval); {
 		isRunning = f.clock.getTime() < f.Workload.GetDuration()
-		f.mutex.Lock()
-		areTwoStopped := f.areTwoNodesStopped(func(fault *fault) bool { return fault.isActive })
-		f.mutex.Unlock()
+		areTwoStopped := f.areTwoStopped.Load()
 		if areTwoStopped || wereTwoStopped {
-			requests.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-				defer cancel()
-				if sample, err := f.fetchPlacement(ctx); err == nil {
-					f.mutex.Lock()
-					defer f.mutex.Unlock()
-					f.placementSamples = append(f.placementSamples, sample)
-				}
-			})
+			requests.Go(func() { f.addSample(ctx, f.cluster.GetPlacement) })
 		}
 		wereTwoStopped = areTwoStopped
 	}
+}
+
+// recordSave follows the record of a write's completion. It never blocks, and f may be nil.
+func (f *faultRunner) recordSave(key string) {
+	if f != nil && f.areTwoStopped.Load() {
+		select {
+		case f.savedKeys <- key:
+		default:
+		}
+	}
+}
+
+// sampleAfterSaves asks the running nodes for the placement as soon as a key is saved that has no quorum in
+// the last sample. So a promotion excuses only the writes of the round trip before it.
+func (f *faultRunner) sampleAfterSaves(ctx context.Context, reader target.PlacementReader, ended <-chan struct{}) {
+	for {
+		select {
+		case <-ended:
+			return
+		case key := <-f.savedKeys:
+			f.mutex.Lock()
+			runningIndexes := slices.DeleteFunc(f.listNodeIndexes(), func(index int) bool { return f.isStopped(index, isActive) })
+			hasQuorum := f.hasQuorum(f.placementSamples[len(f.placementSamples)-1].findVoters(key), isActive)
+			f.mutex.Unlock()
+			if !hasQuorum && len(runningIndexes) > 0 {
+				// The sample also follows the saves that are queued now.
+				for range len(f.savedKeys) {
+					<-f.savedKeys
+				}
+				f.addSample(ctx, func(ctx context.Context) (*target.Placement, error) { return reader.ReadPlacement(ctx, runningIndexes) })
+			}
+		}
+	}
+}
+
+func isActive(fault *fault) bool { return fault.isActive }
+
+// setActive requires mutex.
+func (f *faultRunner) setActive(fault *fault, isNowActive bool) {
+	fault.isActive = isNowActive
+	f.areTwoStopped.Store(f.areTwoNodesStopped(isActive))
 }
 
 func (f *faultRunner) areTwoNodesStopped(isInEffect func(*fault) bool) bool {
@@ -62,19 +116,19 @@ func (f *faultRunner) areTwoNodesStopped(isInEffect func(*fault) bool) bool {
 
 // listPossibleVoters returns the nodes that may have been voters of key at some time of write: those in the
 // samples from the last one that certainly precedes write to the first one that certainly follows it.
+// It omits a slow sample that ends after that one, since it may show a later promotion.
 func (f *faultRunner) listPossibleVoters(key string, write interval) (voters []int) {
-	// earliest and latest are the starts of those two samples.
-	earliest, latest := -check.Never, check.Never
+	earliestStart, latest := -check.Never, interval{check.Never, check.Never}
 	for _, sample := range f.placementSamples {
 		if sample.request.end <= write.start {
-			earliest = max(earliest, sample.request.start)
-		} else if sample.request.start >= write.end {
-			latest = min(latest, sample.request.start)
+			earliestStart = max(earliestStart, sample.request.start)
+		} else if write.end <= sample.request.start && sample.request.start < latest.start {
+			latest = sample.request
 		}
 	}
 	for _, sample := range f.placementSamples {
-		if earliest <= sample.request.start && sample.request.start <= latest {
-			voters = append(voters, sample.placement.Shards[sample.placement.FindShard(key)].Voters...)
+		if earliestStart <= sample.request.start && sample.request.start <= latest.start && sample.request.end <= latest.end {
+			voters = append(voters, sample.findVoters(key)...)
 		}
 	}
 	slices.Sort(voters)

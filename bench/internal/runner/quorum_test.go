@@ -1,12 +1,15 @@
 package runner
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/bench/internal/check"
+	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
 )
@@ -35,4 +38,53 @@ func TestQuorumRuleCountsASpareOnlyOnceItMayBeAVoter(t *testing.T) {
 		counts, _ := r.violations.GetSummary()
 		require.Equal(t, expectedCount, counts[check.SavedWithoutQuorum], "write saved at %v", savedAt)
 	}
+}
+
+// promotingCluster has the voters 1 and 2 until node 3 is promoted.
+type promotingCluster struct {
+	voters []int
+	asked  chan []int
+}
+
+func (c *promotingCluster) getPlacement(context.Context) (*target.Placement, error) {
+	return &target.Placement{FindShard: func(string) int { return 0 }, Shards: []target.Shard{{Voters: c.voters}}}, nil
+}
+
+func (c *promotingCluster) ReadPlacement(ctx context.Context, nodeIndexes []int) (*target.Placement, error) {
+	defer func() { c.asked <- nodeIndexes }()
+	return c.getPlacement(ctx)
+}
+
+// Nodes 0 and 1 are stopped. A slow sample begins before write 1 and shows the promotion that follows it. Write 2 follows the promotion.
+func TestQuorumRuleReportsAWriteJustBeforeAPromotion(t *testing.T) {
+	r := &runner{Config: newTestConfig(t), clock: newClock(), servers: server.NewRemoteGroup(make([][]string, 4))}
+	require.NoError(t, r.prepare())
+	r.clock.scheduleStart(0)
+	f, err := newFaultRunner(r)
+	require.NoError(t, err)
+	f.list = []*fault{{Fault: workload.Fault{Action: workload.ActionKill}, nodeIndexes: []int{0, 1}, inner: interval{0, check.Never}}}
+	f.setActive(f.list[0], true)
+	cluster := &promotingCluster{voters: []int{1, 2}, asked: make(chan []int, 1)}
+	saveWrite := func(number int) {
+		r.classes[0].RecordIssue(number, r.clock.getTime())
+		r.classes[0].RecordCompletion(number, r.clock.getTime(), nil)
+		f.recordSave("key")
+		var sampler sync.WaitGroup
+		ended := make(chan struct{})
+		sampler.Go(func() { f.sampleAfterSaves(t.Context(), cluster, ended) })
+		require.Equal(t, []int{2, 3}, <-cluster.asked)
+		close(ended)
+		sampler.Wait()
+	}
+	f.addSample(t.Context(), cluster.getPlacement)
+	f.addSample(t.Context(), func(ctx context.Context) (*target.Placement, error) {
+		saveWrite(1)
+		cluster.voters = []int{1, 2, 3}
+		saveWrite(2)
+		return cluster.getPlacement(ctx)
+	})
+	f.checkQuorumRule()
+	counts, examples := r.violations.GetSummary()
+	require.Equal(t, 1, counts[check.SavedWithoutQuorum])
+	require.Contains(t, examples[0], "write 1 ")
 }

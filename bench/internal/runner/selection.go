@@ -69,7 +69,7 @@ func (f *faultRunner) trySelection(ctx context.Context, fault *fault) error {
 	if fault.Action == workload.ActionLeave {
 		f.removedIndexes = append(f.removedIndexes, fault.nodeIndexes...)
 	}
-	fault.isActive = true
+	f.setActive(fault, true)
 	return nil
 }
 
@@ -80,7 +80,7 @@ func (f *faultRunner) refreshPlacement(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
 	defer cancel()
-	sample, err := f.fetchPlacement(ctx)
+	sample, err := f.fetchPlacement(ctx, f.cluster.GetPlacement)
 	f.lastFetchedAt = f.clock.getTime()
 	if err == nil {
 		f.placements, f.placementSamples = append(f.placements, sample.placement), append(f.placementSamples, sample)

@@ -81,8 +81,12 @@ func (r *runner) issueWrite(session *session, write scheduledWrite) {
 	class, number := write.class, write.number
 	r.pendingCount.Add(1)
 	class.RecordIssue(number, r.clock.getTime())
-	session.writers[class.index][write.writerIndex].Write(class.getKey(int(class.Writes[number].KeyIndex)), write.value, func(err error) {
+	key := class.getKey(int(class.Writes[number].KeyIndex))
+	session.writers[class.index][write.writerIndex].Write(key, write.value, func(err error) {
 		class.RecordCompletion(number, r.clock.getTime(), err)
+		if err == nil {
+			r.faults.recordSave(key)
+		}
 		r.errors.add("write", err)
 		r.pendingCount.Add(-1)
 	})

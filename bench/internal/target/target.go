@@ -83,6 +83,12 @@ type Resizer interface {
 	RemoveNode(ctx context.Context, nodeIndex int) error
 }
 
+// PlacementReader is a Cluster whose nodes each report their own placement within a round trip.
+type PlacementReader interface {
+	// ReadPlacement returns the voters in the newest placement that one of nodeIndexes knows.
+	ReadPlacement(ctx context.Context, nodeIndexes []int) (*Placement, error)
+}
+
 // ReadinessChecker is a Cluster whose nodes report when the next one may be stopped.
 type ReadinessChecker interface {
 	CheckReady(ctx context.Context, nodeIndex int) error

@@ -22,6 +22,7 @@ import (
 	"github.com/helmsgate/ringkv/bench/internal/server"
 	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/bench/internal/workload"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 )
@@ -66,6 +67,7 @@ type Cluster struct {
 	tickInterval time.Duration
 	// credentialsDirectory is empty without TLS.
 	credentialsDirectory string
+	operatorCredentials  *security.Credentials
 	httpClient           *http.Client
 	httpScheme           string
 	// attachedAddresses and attachedVoters are set by Attach, in place of Servers.
@@ -129,6 +131,7 @@ func (c *Cluster) generateCredentials(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	c.operatorCredentials = credentials
 	c.httpClient, c.httpScheme = &http.Client{Transport: &http.Transport{TLSClientConfig: credentials.GetClientTLS()}}, "https"
 	return nil
 }
@@ -239,6 +242,28 @@ func (c *Cluster) GetPlacement(ctx context.Context) (*target.Placement, error) {
 	placement.FindShard = func(key string) int {
 		slot := int(ring.HashKey(key))
 		return sort.Search(len(current.Ranges), func(index int) bool { return current.Ranges[index].LastSlot >= slot })
+	}
+	return placement, nil
+}
+
+func (c *Cluster) ReadPlacement(ctx context.Context, nodeIndexes []int) (*target.Placement, error) {
+	var addresses []string
+	for _, index := range nodeIndexes {
+		addresses = append(addresses, c.Servers.GetNodes()[index].Addresses[0])
+	}
+	client := admin.NewClient(addresses, c.operatorCredentials)
+	defer client.Close()
+	current, err := client.GetRing(ctx)
+	if err != nil {
+		return nil, err
+	}
+	placement := &target.Placement{ControllerLeader: -1, FindShard: func(key string) int { return current.FindRangeIndex(ring.HashKey(key)) }}
+	for _, span := range current.Ranges {
+		var shard target.Shard
+		for _, id := range span.Voters {
+			shard.Voters = append(shard.Voters, c.findNodeIndex(current.FindNode(id).Address))
+		}
+		placement.Shards = append(placement.Shards, shard)
 	}
 	return placement, nil
 }
