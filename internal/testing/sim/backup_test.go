@@ -126,8 +126,12 @@ func TestExportPausesNoCommitWhileARangeIsStuck(t *testing.T) {
 			return isFetchReply || isExchange && len(exchange.Proposals) > 0
 		})
 		stuck := owner.startBalances(2, -2)
-		s.requireThat("an intent on every voter", func() bool {
-			return !slices.ContainsFunc(s.machines, func(m *machine) bool { return !s.getState(m).GetNewest().IsIntent() })
+		// A voter may still hold the intent of the earlier commit.
+		s.requireThat("the same intent on every voter", func() bool {
+			return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+				newest := s.getState(m).GetNewest()
+				return !newest.IsIntent() || newest.Version != s.getState(s.a).GetNewest().Version
+			})
 		})
 		pauseCount := 0
 		s.onDelivery = func(_, _ string, message wire.Message) {

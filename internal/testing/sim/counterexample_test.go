@@ -316,7 +316,8 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 			case *wire.ComparePagesReply:
 				states = reply.States
 			}
-			hasValue := from == s.b.address && to == s.a.address && len(states) > 0
+			transfer, isTransfer := message.(*wire.TransferReply)
+			hasValue := from == s.b.address && to == s.a.address && (len(states) > 0 || isTransfer && len(transfer.Records) > 0)
 			isHeld = isHeld || hasValue
 			return hasValue
 		})
