@@ -153,6 +153,16 @@ func callLoop[T any](ctx context.Context, client *Client, start func(done func(T
 	}
 }
 
+// runOperation is callLoop with applyTimeout, for an operation that has no result.
+func (c *Client) runOperation(ctx context.Context, start func(done func(error)) (cancel func(cause error))) error {
+	ctx, cancel := c.applyTimeout(ctx)
+	defer cancel()
+	_, err := callLoop(ctx, c, func(done func(struct{}, error)) func(error) {
+		return start(func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}
+
 // Connect returns a client once a node has sent it the ring. It retries while the
 // nodes are unreachable, and then fails with ErrUnavailable. It fails at once if
 // every address rejects the client's credential or format version, or belongs to another cluster than Config.ClusterID.

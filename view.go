@@ -71,7 +71,7 @@ func (c *Client) NewView(config ViewConfig) (*View, error) {
 // ctx ends. Config.Timeout applies if ctx has no deadline.
 func (v *View) Watch(ctx context.Context, keys ...string) error {
 	keys = slices.Clone(keys)
-	if err := v.runWatch(ctx, func(done func(error)) func(error) { return v.core.Watch(keys, done) }); err != nil {
+	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.Watch(keys, done) }); err != nil {
 		return fmt.Errorf("watch %d keys: %w", len(keys), err)
 	}
 	return nil
@@ -79,19 +79,10 @@ func (v *View) Watch(ctx context.Context, keys ...string) error {
 
 // WatchPrefix is Watch for every present and future key under prefix.
 func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
-	if err := v.runWatch(ctx, func(done func(error)) func(error) { return v.core.WatchPrefix(prefix, done) }); err != nil {
+	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchPrefix(prefix, done) }); err != nil {
 		return fmt.Errorf("watch prefix %.64q: %w", prefix, err)
 	}
 	return nil
-}
-
-func (v *View) runWatch(ctx context.Context, start func(done func(error)) (cancel func(cause error))) error {
-	ctx, cancel := v.client.applyTimeout(ctx)
-	defer cancel()
-	_, err := callLoop(ctx, v.client, func(done func(struct{}, error)) func(error) {
-		return start(func(err error) { done(struct{}{}, err) })
-	})
-	return err
 }
 
 // Unwatch removes one reference to each key that has any. A key leaves the view with

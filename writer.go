@@ -280,12 +280,7 @@ func newTooLargeError(field string, byteCount, limit int) error {
 // ErrFenced if so, and ErrUnavailable if that node does not answer. A nil result is no
 // lock: the name can be opened at any time, and a node can learn of that late.
 func (w *Writer) CheckEpoch(ctx context.Context) error {
-	ctx, cancel := w.client.applyTimeout(ctx)
-	defer cancel()
-	_, err := callLoop(ctx, w.client, func(done func(struct{}, error)) func(error) {
-		return w.core.CheckEpoch(func(err error) { done(struct{}{}, err) })
-	})
-	if err != nil {
+	if err := w.client.runOperation(ctx, w.core.CheckEpoch); err != nil {
 		return fmt.Errorf("check the epoch of writer %q: %w", w.Name(), err)
 	}
 	return nil
@@ -465,7 +460,5 @@ func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
 func (w *Writer) confirmClose() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeReportTimeout)
 	defer cancel()
-	_, _ = callLoop(ctx, w.client, func(done func(struct{}, error)) func(error) {
-		return w.core.ConfirmClose(func(err error) { done(struct{}{}, err) })
-	})
+	_ = w.client.runOperation(ctx, w.core.ConfirmClose)
 }

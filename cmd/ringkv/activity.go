@@ -11,17 +11,15 @@ import (
 	"github.com/helmsgate/ringkv/internal/operations/activity"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/printable"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 const rateColumns = "WRITES/S\tWRITTEN/S\tREADS/S\tREAD/S\tDELIVERIES/S\tDELIVERED/S"
 
 // getActivity returns the traffic of all clients, and warns of the nodes that it lacks.
 func getActivity(ctx context.Context, cluster *clusterFlags) (summary activity.Summary, err error) {
-	err = cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
-		current, err := client.GetRing(ctx)
-		if err == nil {
-			summary, err = client.GetActivity(ctx, current, math.MaxInt32)
-		}
+	err = cluster.runWithRing(ctx, func(ctx context.Context, client *admin.Client, current *ring.Ring) (err error) {
+		summary, err = client.GetActivity(ctx, current, math.MaxInt32)
 		return err
 	})
 	if err == nil && len(summary.SilentNodes) > 0 {

@@ -22,17 +22,6 @@ func addResumeFlag(command *cobra.Command) *time.Duration {
 	return command.Flags().Duration("resume-within", defaultMaxResumeAge, "continue a run that was interrupted less than this long ago, and otherwise start over")
 }
 
-// runBackup calls run with an operator client and the current ring.
-func runBackup(ctx context.Context, cluster *clusterFlags, run func(*admin.Client, *ring.Ring) error) error {
-	return cluster.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
-		current, err := client.GetRing(ctx)
-		if err != nil {
-			return err
-		}
-		return run(client, current)
-	})
-}
-
 // requireBackupFile accepts one path. It refuses "-", which by convention names the standard stream streamName.
 func requireBackupFile(streamName string) cobra.PositionalArgs {
 	return cobra.MatchAll(requireArguments(1, 1), func(_ *cobra.Command, arguments []string) error {
@@ -69,7 +58,7 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 	cluster := newClusterFlags(command, defaultPageTimeout, "taking the cut, and for reading one page of keys")
 	maxResumeAge := addResumeFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return runBackup(command.Context(), cluster, func(client *admin.Client, current *ring.Ring) error {
+		return cluster.runWithRing(command.Context(), func(_ context.Context, client *admin.Client, current *ring.Ring) error {
 			bar := newProgressBar("export")
 			summary, err := backup.Export(command.Context(), backup.ExportConfig{
 				Path:         arguments[0],

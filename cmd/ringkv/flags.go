@@ -17,6 +17,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 )
 
@@ -114,6 +115,17 @@ func (f *clusterFlags) runAdmin(ctx context.Context, run func(context.Context, *
 	ctx, cancel := f.withTimeout(ctx)
 	defer cancel()
 	return run(ctx, client)
+}
+
+// runWithRing is runAdmin that also passes the current ring.
+func (f *clusterFlags) runWithRing(ctx context.Context, run func(context.Context, *admin.Client, *ring.Ring) error) error {
+	return f.runAdmin(ctx, func(ctx context.Context, client *admin.Client) error {
+		current, err := client.GetRing(ctx)
+		if err != nil {
+			return err
+		}
+		return run(ctx, client, current)
+	})
 }
 
 func (f *clusterFlags) getClientConfig() (ringkv.Config, error) {

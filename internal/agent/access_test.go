@@ -64,7 +64,7 @@ func testPublicAddressIsRefused(t *testing.T, config agent.Config) {
 func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 	directory, foreignDirectory := t.TempDir(), t.TempDir()
 	for _, path := range []string{directory, foreignDirectory} {
-		_, err := security.GenerateCluster(path, security.ClusterOptions{})
+		_, err := security.GenerateCluster(path, security.IssueOptions{})
 		require.NoError(t, err)
 	}
 	authority, err := security.LoadAuthority(filepath.Join(directory, security.AuthorityFileName))

@@ -69,7 +69,7 @@ func (c *Coordinator) ReadCut(intervals []wire.ScanInterval, onPage func(page Pa
 	for partIndex := range ring.ReplicaCount {
 		for _, source := range c.ranges {
 			getBoundary := func(index int) wire.ScanPosition {
-				return wire.ScanPosition{Slot: uint32(int(source.First) + (int(source.Last)-int(source.First)+1)*index/ring.ReplicaCount)}
+				return wire.ScanPosition{Slot: uint32(int(source.First) + source.CountSlots()*index/ring.ReplicaCount)}
 			}
 			firstVoter := partIndex % len(source.voters)
 			for _, interval := range intervals {

@@ -76,7 +76,7 @@ func (r *round) addResult(responder *link, reply *wire.SnapshotReply, err error)
 		group.voters = append(group.voters, responder)
 		if len(group.voters) == ring.QuorumSize {
 			r.ranges = append(r.ranges, group)
-			r.quorumSlotCount += int(voted.Last) - int(voted.First) + 1
+			r.quorumSlotCount += voted.CountSlots()
 		}
 	}
 }

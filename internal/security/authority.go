@@ -43,9 +43,6 @@ type IssueOptions struct {
 	Validity time.Duration
 }
 
-// ClusterOptions applies to every credential of [GenerateCluster].
-type ClusterOptions = IssueOptions
-
 // Authority is a cluster's certificate authority.
 type Authority struct {
 	key         crypto.Signer
@@ -57,7 +54,7 @@ type Authority struct {
 // GenerateCluster creates directory and writes to it a new authority, its public
 // certificate, and ROLE.pem for each role. The writer credential covers every
 // name and key. It returns the paths, and overwrites no file.
-func GenerateCluster(directory string, options ClusterOptions) ([]string, error) {
+func GenerateCluster(directory string, options IssueOptions) ([]string, error) {
 	paths := []string{filepath.Join(directory, AuthorityFileName), filepath.Join(directory, AuthorityCertificateFileName)}
 	for _, role := range allRoles {
 		paths = append(paths, filepath.Join(directory, string(role)+".pem"))
@@ -79,7 +76,7 @@ func GenerateCluster(directory string, options ClusterOptions) ([]string, error)
 	return paths, nil
 }
 
-func writeClusterFiles(authorityPath, certificatePath string, rolePaths []string, options ClusterOptions) error {
+func writeClusterFiles(authorityPath, certificatePath string, rolePaths []string, options IssueOptions) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err

@@ -25,7 +25,7 @@ type testCluster struct {
 func generateTestCluster(t *testing.T) *testCluster {
 	t.Helper()
 	cluster := &testCluster{t: t, directory: filepath.Join(t.TempDir(), "credentials")}
-	_, err := GenerateCluster(cluster.directory, ClusterOptions{Hosts: []string{"node.example", "192.0.2.1"}})
+	_, err := GenerateCluster(cluster.directory, IssueOptions{Hosts: []string{"node.example", "192.0.2.1"}})
 	require.NoError(t, err)
 	cluster.authority, err = LoadAuthority(cluster.getPath("authority"))
 	require.NoError(t, err)
@@ -64,7 +64,7 @@ func TestGenerateClusterWritesPrivateFilesOnce(t *testing.T) {
 		require.NoError(t, credentials.current.keyPair.Leaf.VerifyHostname("192.0.2.1"))
 		require.WithinDuration(t, time.Now().Add(DefaultValidity), credentials.GetExpiry(), time.Hour)
 	}
-	_, err = GenerateCluster(cluster.directory, ClusterOptions{})
+	_, err = GenerateCluster(cluster.directory, IssueOptions{})
 	require.ErrorIs(t, err, fs.ErrExist)
 	require.ErrorContains(t, cluster.authority.Issue(cluster.getPath("authority"), Identity{Role: RoleNode}, IssueOptions{}), "authority's key")
 }
@@ -169,7 +169,7 @@ func FuzzIdentityURI(f *testing.F) {
 }
 
 func FuzzParseKeyFile(f *testing.F) {
-	paths, err := GenerateCluster(f.TempDir(), ClusterOptions{})
+	paths, err := GenerateCluster(f.TempDir(), IssueOptions{})
 	require.NoError(f, err)
 	content, err := ReadPrivateFile(paths[len(paths)-1])
 	require.NoError(f, err)

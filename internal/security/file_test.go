@@ -18,7 +18,7 @@ func TestGenerateClusterSyncsItsDirectories(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	require.NoError(t, err)
 	directory := filepath.Join(root, "a", "b")
-	_, err = GenerateCluster(directory, ClusterOptions{})
+	_, err = GenerateCluster(directory, IssueOptions{})
 	require.NoError(t, err)
 	require.Subset(t, syncedPaths, []string{root, filepath.Dir(directory), directory})
 }

@@ -14,7 +14,7 @@ import (
 func generateNodeCredentials(t testing.TB) string {
 	t.Helper()
 	directory := t.TempDir()
-	_, err := security.GenerateCluster(directory, security.ClusterOptions{})
+	_, err := security.GenerateCluster(directory, security.IssueOptions{})
 	require.NoError(t, err)
 	return filepath.Join(directory, "node.pem")
 }

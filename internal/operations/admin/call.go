@@ -66,13 +66,9 @@ func (c *Client) newIdentityCheck(address string, request wire.Message) *wire.He
 
 // callNode sends request to the node at address and returns its first message of type Reply.
 func callNode[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
-	var (
-		reply Reply
-		// caller is nil once the call has ended. It belongs to the loop.
-		caller *eventloop.Caller
-	)
-	result := make(chan error, 1)
-	client.loop.Post(func() {
+	// caller is nil unless the call is open. It belongs to the loop.
+	var caller *eventloop.Caller
+	message, err := awaitOnLoop(ctx, client, func(done func(wire.Message, error)) {
 		requests := []wire.Message{request}
 		if check := client.newIdentityCheck(address, request); check != nil {
 			requests = []wire.Message{check, request}
@@ -81,26 +77,51 @@ func callNode[Reply wire.Message](ctx context.Context, client *Client, address s
 		caller.StartCall(0, eventloop.IsType[Reply], func(message wire.Message, err error) {
 			client.releaseCaller(caller, message)
 			caller = nil
-			reply, _ = message.(Reply)
-			result <- err
+			done(message, err)
 		}, requests...)
 	})
-	var err error
-	select {
-	case err = <-result:
-	case <-ctx.Done():
-		err = fmt.Errorf("no reply: %w", ctx.Err())
+	reply, _ := message.(Reply)
+	if err == nil {
+		return reply, nil
+	}
+	if errors.Is(err, ctx.Err()) {
+		err = fmt.Errorf("no reply: %w", err)
 		client.loop.Post(func() {
 			if caller != nil {
 				caller.Disconnect(ctx.Err())
 			}
 		})
 	}
-	if err != nil {
-		var none Reply
-		return none, fmt.Errorf("node %s: %w", address, err)
+	return reply, fmt.Errorf("node %s: %w", address, err)
+}
+
+// callWithTimeout is callNode with requestTimeout.
+func callWithTimeout[Reply wire.Message](ctx context.Context, client *Client, address string, request wire.Message) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return callNode[Reply](ctx, client, address, request)
+}
+
+// awaitOnLoop runs start on the loop, and returns what it passes to done, at most once.
+func awaitOnLoop[T any](ctx context.Context, client *Client, start func(done func(T, error))) (T, error) {
+	var none T
+	if err := ctx.Err(); err != nil {
+		return none, err
 	}
-	return reply, nil
+	var result T
+	errs := make(chan error, 1)
+	client.loop.Post(func() {
+		start(func(value T, err error) {
+			result = value
+			errs <- err
+		})
+	})
+	select {
+	case err := <-errs:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }
 
 // checkStatus returns the error for a node's reply with status, or nil.

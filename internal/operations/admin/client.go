@@ -105,9 +105,7 @@ func (c *Client) GetRing(ctx context.Context) (*ring.Ring, error) {
 }
 
 func (c *Client) getRingFrom(ctx context.Context, address string) (*ring.Ring, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	update, err := callNode[*wire.RingUpdate](ctx, c, address, &wire.Hello{ClusterID: c.pinnedClusterID})
+	update, err := callWithTimeout[*wire.RingUpdate](ctx, c, address, &wire.Hello{ClusterID: c.pinnedClusterID})
 	if errors.Is(err, context.DeadlineExceeded) || err == nil && update.Ring == nil {
 		return nil, fmt.Errorf("node %s sent no ring: it is unresponsive, or has not joined a cluster (see ringkv init)", address)
 	}

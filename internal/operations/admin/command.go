@@ -89,9 +89,7 @@ func (c *Client) sendCommand(ctx context.Context, command wire.Command) (*wire.C
 }
 
 func (c *Client) sendCommandTo(ctx context.Context, address string, command wire.Command) (*wire.CommandReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reply, err := callNode[*wire.CommandReply](ctx, c, address, &command)
+	reply, err := callWithTimeout[*wire.CommandReply](ctx, c, address, &command)
 	switch {
 	case err != nil:
 		return nil, err

@@ -66,16 +66,14 @@ func (c *rangeComparison) compare(ctx context.Context, result *RangeVerification
 }
 
 func (c *rangeComparison) readDigests(ctx context.Context, address string) (*wire.InspectDigestsReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reply, err := callNode[*wire.InspectDigestsReply](ctx, c.client, address, &wire.InspectDigests{RangeEpoch: c.target.Epoch})
+	reply, err := callWithTimeout[*wire.InspectDigestsReply](ctx, c.client, address, &wire.InspectDigests{RangeEpoch: c.target.Epoch})
 	if err != nil {
 		return nil, err
 	}
 	if err := checkStatus(address, reply.Status); err != nil {
 		return nil, err
 	}
-	if slotCount := int(c.target.Last-c.target.First) + 1; len(reply.Digests) != slotCount {
+	if slotCount := c.target.CountSlots(); len(reply.Digests) != slotCount {
 		return nil, fmt.Errorf("node %s returned %d digests for %d slots", address, len(reply.Digests), slotCount)
 	}
 	return reply, nil
@@ -120,7 +118,10 @@ func findStableDifferences(before, after []map[string]liveRecord) []string {
 func (c *rangeComparison) listLiveRecords(ctx context.Context, address string, slot ring.Slot) (map[string]liveRecord, error) {
 	listing := map[string]liveRecord{}
 	for position := (wire.ScanPosition{Slot: uint32(slot)}); position.Slot == uint32(slot); {
-		reply, err := c.client.inspectRecords(ctx, address, &wire.InspectRecords{RangeEpoch: c.target.Epoch, Start: position, LastSlot: slot})
+		reply, err := callWithTimeout[*wire.InspectRecordsReply](ctx, c.client, address, &wire.InspectRecords{RangeEpoch: c.target.Epoch, Start: position, LastSlot: slot})
+		if err == nil {
+			err = checkStatus(address, reply.Status)
+		}
 		if err != nil {
 			return nil, err
 		}

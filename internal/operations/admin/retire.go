@@ -106,25 +106,3 @@ func (c *Client) submitOperation(ctx context.Context, target *writer.Writer, ope
 		target.Submit(operation)
 	})
 }
-
-// awaitOnLoop runs start on the loop, and returns what it passes to done, at most once.
-func awaitOnLoop[T any](ctx context.Context, client *Client, start func(done func(T, error))) (T, error) {
-	var none T
-	if err := ctx.Err(); err != nil {
-		return none, err
-	}
-	var result T
-	errs := make(chan error, 1)
-	client.loop.Post(func() {
-		start(func(value T, err error) {
-			result = value
-			errs <- err
-		})
-	})
-	select {
-	case err := <-errs:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-}

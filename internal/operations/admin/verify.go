@@ -184,10 +184,8 @@ func (c *Client) scrubNode(ctx context.Context, address string) (*wire.ScrubRepl
 }
 
 func (c *Client) startRepair(ctx context.Context, voters []string, span ring.Span) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	_, err := callEach(ctx, voters, func(ctx context.Context, address string) (*wire.StartRepairReply, error) {
-		return callNode[*wire.StartRepairReply](ctx, c, address, &wire.StartRepair{Span: span})
+		return callWithTimeout[*wire.StartRepairReply](ctx, c, address, &wire.StartRepair{Span: span})
 	})
 	return err
 }
