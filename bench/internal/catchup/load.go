@@ -108,8 +108,7 @@ func (l *load) printTimeline(ctx context.Context, receiver *server.Process) {
 		p99 := l.recent.GetQuantileMilliseconds(0.99)
 		l.recent = histogram.Histogram{}
 		l.mutex.Unlock()
-		usage := receiver.GetUsage()
-		fmt.Printf("  %3.0f s p99_ms=%.1f written_MB=%d peak_MB=%d\n", time.Since(l.start).Seconds(), p99, usage.DiskWrittenBytes/1e6, usage.MaxResidentBytes/1e6)
+		fmt.Printf("  %3.0f s p99_ms=%.1f written_MB=%d%s\n", time.Since(l.start).Seconds(), p99, receiver.GetUsage().DiskWrittenBytes/1e6, describeMemory(ctx, receiver))
 	}
 }
 

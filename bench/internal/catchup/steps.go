@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/bench/internal/server"
+	"github.com/helmsgate/ringkv/bench/internal/target"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -56,8 +59,18 @@ func (c *cluster) timeCatchUp(ctx context.Context, receiver *server.Process, sta
 	return time.Since(startTime), err
 }
 
-func describeMemory(receiver *server.Process) string {
-	return fmt.Sprintf(" receiver_peak_MB=%d", receiver.GetUsage().MaxResidentBytes/1e6)
+// describeMemory returns the peak resident memory of receiver, and the present size of its index and its cache if it answers.
+func describeMemory(ctx context.Context, receiver *server.Process) string {
+	text := fmt.Sprintf(" peak_MB=%d", receiver.GetUsage().MaxResidentBytes/1e6)
+	page, _ := target.FetchURL(ctx, &http.Client{Timeout: time.Second}, "http://"+receiver.Addresses[1]+"/metrics")
+	for _, part := range []string{"index", "cache"} {
+		var partBytes float64
+		_, rest, _ := strings.Cut(string(page), "\nringkv_"+part+"_bytes ")
+		if _, err := fmt.Sscan(rest, &partBytes); err == nil {
+			text += fmt.Sprintf(" %s_MB=%.0f", part, partBytes/1e6)
+		}
+	}
+	return text
 }
 
 // measureMissedWrites pauses a node while every key is written. A second run overwrites the keys that it holds.
@@ -71,7 +84,7 @@ func (c *cluster) measureMissedWrites(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.printRates("missed", duration, c.writeLimit, describeMemory(receiver))
+	c.printRates("missed", duration, c.writeLimit, describeMemory(ctx, receiver))
 	return errors.Join(c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
@@ -118,7 +131,7 @@ func (c *cluster) measureEmptyNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	c.printRates("empty", duration, c.writeLimit, describeMemory(receiver))
+	c.printRates("empty", duration, c.writeLimit, describeMemory(ctx, receiver))
 	return errors.Join(c.waitUntilHealthy(ctx), c.checkReplicas(ctx, true))
 }
 
@@ -140,7 +153,7 @@ func (c *cluster) runUnderLoad(ctx context.Context, step string, receiver *serve
 	duration, err := measure()
 	during := l.takeP99()
 	if err = errors.Join(err, l.stop()); err == nil {
-		c.printRates(step, duration, c.writeLimit, fmt.Sprintf(" p99_before_ms=%.1f p99_during_ms=%.1f%s", before, during, describeMemory(receiver)))
+		c.printRates(step, duration, c.writeLimit, fmt.Sprintf(" p99_before_ms=%.1f p99_during_ms=%.1f%s", before, during, describeMemory(ctx, receiver)))
 	}
 	return err
 }
