@@ -159,50 +159,70 @@ func TestTransferOutlastsTheRetainedLog(t *testing.T) {
 	require.Less(t, traffic.valueCount, transferKeyCount*4/3+1000)
 }
 
-// All keys share a few slots, as on a node of a large cluster, so each slot has purged keys and writes in flight.
-func TestReturnAndPromotionComparePagesOfNoSlot(t *testing.T) {
-	const tagCount, keyCount, deletedCount = 20, 4000, 100
-	c := startCluster(t, Config{BatchKeyCount: 16, PurgeDelay: 100 * time.Millisecond})
-	formatKey := func(index int) string { return fmt.Sprintf("{%d}%d", index%tagCount, index) }
-	for index := range keyCount {
+// The keys of a dense cluster share denseSlotCount slots, as those of a node in a large cluster do.
+const denseSlotCount, denseKeyCount = 20, 4000
+
+func formatDenseKey(index int) string { return fmt.Sprintf("{%d}%d", index%denseSlotCount, index) }
+
+// startDenseCluster returns a cluster whose voters hold denseKeyCount keys, and the number of pages compared since.
+func startDenseCluster(t *testing.T) (c *testCluster, pageCount *int) {
+	c, pageCount = startCluster(t, Config{BatchKeyCount: 16, PurgeDelay: 100 * time.Millisecond}), new(int)
+	for index := range denseKeyCount {
 		for _, n := range c.nodes[1:4] {
-			n.store.AppendSaved(c.buildWrite(formatKey(index), 1, 1, []byte("old")).Record)
+			n.store.AppendSaved(c.buildWrite(formatDenseKey(index), 1, 1, []byte("old")).Record)
 		}
 	}
 	c.world.RunFor(3 * time.Second)
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if request, isComparison := message.(*wire.ComparePages); isComparison {
+			*pageCount += len(request.Pages)
+		}
+	}
+	return c, pageCount
+}
+
+func TestCopyGetsUnusedPromisesWithoutPages(t *testing.T) {
+	c, pageCount := startDenseCluster(t)
+	for index := range denseSlotCount {
+		require.Equal(t, wire.StatusOK, c.prepare(1, formatDenseKey(index), testWriter, record.AcquireImplicit).Status)
+	}
+	c.addLearner(2, 1, 2, 3)
+	c.requireCopy(4)
+	held, _ := c.nodes[4].store.Get(formatDenseKey(0))
+	require.Equal(t, uint64(2), held.Promise)
+	require.Zero(t, *pageCount)
+}
+
+func TestReturnAndPromotionFindPurgedKeysWithoutPages(t *testing.T) {
+	const deletedCount = 100
+	c, pageCount := startDenseCluster(t)
 	c.world.Partition([]string{getAddress(3)}, []string{getAddress(1), getAddress(2)})
 	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}})
 	for index := range deletedCount {
-		require.Equal(t, wire.StatusOK, c.write(1, formatKey(index), 1, 2, nil))
-		require.Equal(t, wire.StatusOK, c.write(1, formatKey(deletedCount+index), 1, 2, []byte("new")))
+		require.Equal(t, wire.StatusOK, c.write(1, formatDenseKey(index), 1, 2, nil))
+		require.Equal(t, wire.StatusOK, c.write(1, formatDenseKey(deletedCount+index), 1, 2, []byte("new")))
 	}
 	c.waitUntil("the purges", func() bool {
 		return c.nodes[1].replica.GetStats().Purges == deletedCount && c.nodes[2].replica.GetStats().Purges == deletedCount
 	})
-	pageCount := 0
-	c.world.OnSend = func(_, _ string, message wire.Message) {
-		if request, isComparison := message.(*wire.ComparePages); isComparison {
-			pageCount += len(request.Pages)
-		}
-	}
 	c.world.Heal()
 	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}})
 	c.requireCopy(3)
-	require.Len(t, c.listSaved(3), keyCount-deletedCount)
+	require.Len(t, c.listSaved(3), denseKeyCount-deletedCount)
 
 	// Only the learner's source has purged these, or only the other voter.
-	for index := range tagCount {
-		require.Equal(t, wire.StatusOK, c.write(1, formatKey(keyCount-1-index), 1, 2, nil))
+	for index := range denseSlotCount {
+		require.Equal(t, wire.StatusOK, c.write(1, formatDenseKey(denseKeyCount-1-index), 1, 2, nil))
 	}
 	c.runBarrier(2)
 	c.nodes[3].replica.ConfirmDisk()
 	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}, Joining: 3})
 	c.waitUntilCaughtUp(1, 2, 3)
-	for index := range tagCount {
-		c.nodes[1+index%2].store.Purge(formatKey(keyCount - 1 - index))
+	for index := range denseSlotCount {
+		c.nodes[1+index%2].store.Purge(formatDenseKey(denseKeyCount - 1 - index))
 	}
 	c.changeRange(ring.Range{Epoch: 4, Voters: []ring.NodeID{1, 2, 3}})
 	c.waitUntilCaughtUp(1, 2, 3)
 	require.Equal(t, c.listSaved(1), c.listSaved(3))
-	require.Zero(t, pageCount)
+	require.Zero(t, *pageCount)
 }

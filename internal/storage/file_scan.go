@@ -41,6 +41,8 @@ type ChunkRequest struct {
 type Chunk struct {
 	// Records lack the values that cannot be read. They are valid until ChunkRequest.Done returns.
 	Records []record.Record
+	// PromisedKeys has the keys of Records whose promise is above the generation of their record.
+	PromisedKeys []string
 	// Next is the position at which a new scan would continue.
 	Next  FilePosition
 	IsEnd bool
@@ -96,6 +98,9 @@ func (c *FileScan) serveRequest(request ChunkRequest) {
 			if saved.Value = s.findValue(state.SavedValue, &saved.Header); saved.Value == nil {
 				reads = append(reads, segment.Read{Key: saved.Key, Header: saved.Header, Location: source, RecordIndex: len(chunk.Records)})
 			}
+		}
+		if state.Promise > saved.Version.Generation {
+			chunk.PromisedKeys = append(chunk.PromisedKeys, strings.Clone(saved.Key))
 		}
 		chunk.Records = append(chunk.Records, saved)
 		return len(chunk.Records) < request.MaxKeyCount && valueBytes < request.MaxValueBytes

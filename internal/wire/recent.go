@@ -3,7 +3,7 @@ package wire
 import "github.com/helmsgate/ringkv/internal/ring"
 
 // CompareRecent asks for the states of the source's recent keys in a prefix of Slots, and for the digests of the other keys there.
-// A key is recent if it changed after the entry After, is purgeable, or was purged while its range lacked a voter or had a learner.
+// A key is recent if it changed after the entry After, is purgeable, or has a state that a Transfer did not convey, as after a purge.
 // The source may omit any. It needs format version 3.
 type CompareRecent struct {
 	PeerRequest

@@ -92,7 +92,7 @@ type Engine struct {
 	listedStates []wire.KeyState
 
 	purge       purgeSweep
-	purgedKeys  resync.PurgedKeys
+	unsentKeys  resync.UnsentKeys
 	resumeHints resumeHints
 	pacer       pacer
 	// baseline is the usual latency of the writes that this node originates. writeSlowdown is its last result.
@@ -230,7 +230,7 @@ func (e *Engine) HandleRanges() {
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
 	if !slices.ContainsFunc(e.ranges, (*rangeState).expectsCopy) {
-		e.purgedKeys = resync.PurgedKeys{}
+		e.unsentKeys = resync.UnsentKeys{}
 	}
 	for _, witness := range stored.Witnesses {
 		if neighbor := e.node.Peers.Find(witness.Node); neighbor != nil {
@@ -244,10 +244,10 @@ func (state *rangeState) expectsCopy() bool {
 	return len(state.Voters) < ring.ReplicaCount || len(state.Learners) > 0
 }
 
-// rememberPurge lets such a node drop key without a scan of its slot.
-func (e *Engine) rememberPurge(key string) {
+// rememberUnsentKey lets such a node find the state of key without a scan of its slot.
+func (e *Engine) rememberUnsentKey(key string) {
 	if slot := ring.HashKey(key); role.FindSlot(e.ranges, slot).expectsCopy() {
-		e.purgedKeys.AddKey(key, slot, e.store.GetKeyCount())
+		e.unsentKeys.AddKey(key, slot, e.store.GetKeyCount())
 	}
 }
 

@@ -87,7 +87,7 @@ func (e *Engine) purgeTombstones(now time.Duration) {
 	e.store.PrefetchKeysForChange(len(keys), func(index int) string { return keys[index] })
 	for _, key := range keys {
 		e.store.Purge(key)
-		e.rememberPurge(key)
+		e.rememberUnsentKey(key)
 	}
 	e.stats.Purges += uint64(len(keys))
 	e.node.MarkActive()

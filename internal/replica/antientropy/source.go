@@ -39,7 +39,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	case *wire.CompareSlots:
 		resync.AnswerSlots(e.store, m, reply.(*wire.CompareSlotsReply))
 	case *wire.CompareRecent:
-		resync.AnswerRecent(e.store, &e.purgedKeys, m, reply.(*wire.CompareRecentReply), e.config.BatchKeyCount)
+		resync.AnswerRecent(e.store, &e.unsentKeys, m, reply.(*wire.CompareRecentReply), e.config.BatchKeyCount)
 	case *wire.ComparePages:
 		resync.AnswerPages(e.store, m, reply.(*wire.ComparePagesReply), e.config.BatchKeyCount)
 	case *wire.Fetch:

@@ -56,6 +56,9 @@ func (e *Engine) answerTransfer(neighbor *peer.Peer, state *rangeState, request 
 		Done: func(read storage.Chunk) {
 			scan.pendingCount, scan.lastUse = scan.pendingCount-1, e.loop.Now()
 			e.measureGrowth(state)
+			for _, key := range read.PromisedKeys {
+				e.rememberUnsentKey(key)
+			}
 			reply.Records, reply.Next, reply.IsEnd = read.Records, wire.FilePosition(read.Next), read.IsEnd
 			reply.EntriesPerSecond, reply.BytesPerSecond = state.growth.entriesPerSecond, state.growth.bytesPerSecond
 			link.SendTransferReply(reply)

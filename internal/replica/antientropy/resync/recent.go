@@ -17,28 +17,29 @@ import (
 const (
 	// These times the page size bound the log entries and the purge candidates that one request examines.
 	recentEntryPages, purgeCandidatePages = 8, 64
-	// PurgedKeys may take purgedBytesPerKey for each stored key, and at least minPurgedBytes. More purges cost about as much as the pages.
-	purgedBytesPerKey, minPurgedBytes = 8, 64 << 10
-	purgedKeyOverheadBytes            = 24
+	// UnsentKeys may take unsentBytesPerKey for each stored key, and at least minUnsentBytes. More keys cost about as much as the pages.
+	unsentBytesPerKey, minUnsentBytes = 8, 64 << 10
+	unsentKeyOverheadBytes            = 24
 )
 
-// PurgedKeys remembers the last purged keys that a learner or an absent voter may hold as live. The zero value is empty.
-type PurgedKeys struct {
-	keys       deque.Deque[purgedKey]
+// UnsentKeys remembers the last keys whose state a transfer does not convey: the purged ones, and those with a promise above
+// their saved record. The zero value is empty.
+type UnsentKeys struct {
+	keys       deque.Deque[unsentKey]
 	totalBytes int
 }
 
-type purgedKey struct {
+type unsentKey struct {
 	key  string
 	slot ring.Slot
 }
 
 // AddKey remembers key, and forgets the oldest keys that exceed the limit for a store of storedKeyCount keys.
-func (p *PurgedKeys) AddKey(key string, slot ring.Slot, storedKeyCount int) {
-	p.keys.PushBack(purgedKey{key, slot})
-	p.totalBytes += len(key) + purgedKeyOverheadBytes
-	for p.totalBytes > max(minPurgedBytes, purgedBytesPerKey*storedKeyCount) {
-		p.totalBytes -= len(p.keys.PopFront().key) + purgedKeyOverheadBytes
+func (p *UnsentKeys) AddKey(key string, slot ring.Slot, storedKeyCount int) {
+	p.keys.PushBack(unsentKey{key, slot})
+	p.totalBytes += len(key) + unsentKeyOverheadBytes
+	for p.totalBytes > max(minUnsentBytes, unsentBytesPerKey*storedKeyCount) {
+		p.totalBytes -= len(p.keys.PopFront().key) + unsentKeyOverheadBytes
 	}
 }
 
@@ -62,11 +63,11 @@ func scanPurgeable(store *storage.Store, slots *slotSet, pageKeyCount int, visit
 }
 
 // AnswerRecent fills reply with the source's side of request. It lists at most twice pageKeyCount keys.
-func AnswerRecent(store *storage.Store, purged *PurgedKeys, request *wire.CompareRecent, reply *wire.CompareRecentReply, pageKeyCount int) {
+func AnswerRecent(store *storage.Store, unsent *UnsentKeys, request *wire.CompareRecent, reply *wire.CompareRecentReply, pageKeyCount int) {
 	scanRecent := func(slots []ring.Slot, visit func(key string, slot ring.Slot)) {
 		selected, head := newSlotSet(slots), store.GetHead().Entry
 		scanPurgeable(store, selected, pageKeyCount, visit)
-		for listed := range purged.keys.Iter() {
+		for listed := range unsent.keys.Iter() {
 			if selected.hasSlot(listed.slot) {
 				visit(listed.key, listed.slot)
 			}
