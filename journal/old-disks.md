@@ -66,7 +66,9 @@ Seed 1202538 lost a write whose other holder was being removed. Its fix added a 
 | Runs, while the restarted node is full | A full node skipped every pull |
 
 The node now waits for every voter and outgoing voter that is connected. A restoring pull no longer needs the source's ring to be durable, so a disk that hangs does not prolong that wait.
-Letting a node serve before it trusts its own disk would end the wait sooner, but an old disk could then revive purged keys.
+
+I first left it at that, believing that a node must trust its disk before it serves, or an old one could revive purged keys. Seed 7300832 then stopped a range for as long as one link was down: two voters had restarted, and one of them could not reach
+the leader. But a node stores its neighbors' positions before each purge. So a disk that has the puller's stored position and cursor is newer than the puller's purges, and may serve it at once.
 
 My first version waited for a voter whose removal had ended, because a removal ends within its epoch: 3 of 2,000 seeds stalled.
 

@@ -43,6 +43,7 @@ func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
 				neighbor.ID, witness.Position.Entry, witness.Position.LogEpoch, err))
 			return
 		}
+		neighbor.Link.HasVerifiedPosition = true
 	}
 	neighbor.HasConfirmedDisk = neighbor.IsUsable()
 	r.checkVerification()
@@ -105,7 +106,7 @@ func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
 }
 
 // hasRestoredWrites reports whether the node has fully pulled every connected node with which it may have saved a write of state.
-// One that refuses is still verifying its own disk, and is awaited.
+// One that refuses has yet to get the ring or to verify its own disk, and is awaited.
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	// A removal ends within its epoch.
 	holders := slices.DeleteFunc(r.engine.ListSources(state), func(source *peer.Peer) bool {

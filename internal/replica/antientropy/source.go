@@ -1,6 +1,7 @@
 package antientropy
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -8,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -21,7 +23,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	header := reply.GetPeerReply()
 	header.RequestID, header.HasClientWrites = request.GetPeerRequest().RequestID, e.config.WritePath.HasClientWrites()
 	state := role.FindEpoch(e.ranges, request.GetPeerRequest().RangeEpoch)
-	if state == nil || !state.canServe(request.GetPeerRequest()) || !isWithinSpan(request, state.Span) {
+	if state == nil || !e.canServe(state, link, request) || !isWithinSpan(request, state.Span) {
 		header.IsRefused = true
 		link.Send(reply)
 		return
@@ -60,9 +62,19 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	link.Send(reply)
 }
 
-func (state *rangeState) canServe(request *wire.PeerRequest) bool {
-	// A restoring pull is no barrier, so it does not wait for a disk that hangs.
-	return state.Trust != role.TrustNone && request.IsRestoring || state.IsEpochDurable && (state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull)
+// canServe lets a restoring pull pass a disk that hangs, since it is no barrier.
+func (e *Engine) canServe(state *rangeState, link *peer.Link, request wire.PeerRequestMessage) bool {
+	if request.GetPeerRequest().IsRestoring && (state.Trust != role.TrustNone || (state.IsVoter || state.IsOutgoing) && e.hasPositionsOf(link, request)) {
+		return true
+	}
+	return state.IsEpochDurable && (state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull)
+}
+
+// hasPositionsOf reports whether the log has reached the witness and the cursor of the neighbor of link. Those follow every
+// purge that the neighbor has made or copied, so even a disk that is not trusted yet revives no key there.
+func (e *Engine) hasPositionsOf(link *peer.Link, request wire.PeerRequestMessage) bool {
+	pull, isPull := request.(*wire.Pull)
+	return link.HasVerifiedPosition && (!isPull || pull.After != record.Position{} && !errors.Is(e.store.CheckPosition(pull.After), storage.ErrUnknownPosition))
 }
 
 // isWithinSpan reports whether span has every slot and key that request names.

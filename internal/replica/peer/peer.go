@@ -52,6 +52,8 @@ type Link struct {
 	ShortestRoundTrip time.Duration
 	// Space is the last one that the neighbor sent, and SentSpace the last one sent to it.
 	Space, SentSpace wire.Space
+	// HasVerifiedPosition says that this node's log has the last position that the neighbor remembers in it.
+	HasVerifiedPosition bool
 	// KeptWriters collects the parts of a wire.WriterFloor.
 	KeptWriters []record.Writer
 

@@ -168,8 +168,7 @@ func TestRestoredDirectoryPullsTheVoterThatIsBeingRemoved(t *testing.T) {
 	})
 }
 
-// B refuses the pull for as long as the controller has not confirmed its disk.
-func TestRestoredDirectoryWaitsForAnOutgoingVoterThatRefuses(t *testing.T) {
+func TestRestoredDirectoryPullsAnOutgoingVoterThatTheControllerHasNotConfirmed(t *testing.T) {
 	runDirected(t, 6, func(s *scenario) {
 		saved := s.rollBackDuringRemoval()
 		s.HoldMessages(func(from, _ string, message wire.Message) bool {
@@ -180,6 +179,23 @@ func TestRestoredDirectoryWaitsForAnOutgoingVoterThatRefuses(t *testing.T) {
 		s.startNode(s.a)
 		s.advanceTime(6 * s.settings.node.Replica.RequestTimeout)
 		s.requireFinalContent(saved.Content)
+	})
+}
+
+// B reaches neither C nor the leader, so it cannot trust its disk. A must not wait for that.
+func TestRestartedVoterDoesNotWaitForOneThatIsCutOffFromItsWitnesses(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		s.createKey()
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		s.stopNode(s.a, killProcess)
+		s.stopNode(s.b, killProcess)
+		s.Partition([]string{s.b.address}, slices.DeleteFunc(s.listAddresses(), func(address string) bool { return address == s.a.address }))
+		s.HoldMessages(func(from, _ string, message wire.Message) bool {
+			return from == s.b.address && !isReplicationMessage(message) && !message.Kind().IsClient()
+		})
+		s.startNode(s.a)
+		s.startNode(s.b)
+		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
 	})
 }
 
