@@ -110,6 +110,14 @@ var operationKinds = map[history.Kind]writer.Kind{
 	history.Acquire: writer.KindAcquire, history.Force: writer.KindAcquire, history.Resume: writer.KindResume, history.Disown: writer.KindDisown,
 }
 
+func newOperation(write *history.Write) writer.Operation {
+	operation := writer.Operation{Key: write.Key, Kind: operationKinds[write.Kind], Value: []byte(write.Content.Value)}
+	if write.Kind == history.Force {
+		operation.Mode = record.AcquireForce
+	}
+	return operation
+}
+
 // recordWrite adds a write that starts now to the history, with a new value if it needs one.
 func (c *cluster) recordWrite(address string, identity record.Writer, kind history.Kind, key string) *history.Write {
 	write := &history.Write{Client: address, Writer: identity, Kind: kind, Key: key, Start: c.Now(), End: history.Never}
@@ -130,13 +138,9 @@ func (cl *client) submitWrite(kind history.Kind, key string, timeout time.Durati
 func (cl *client) submitTimedWrite(kind history.Kind, key string, timer writer.Timer, timeout time.Duration) *history.Write {
 	c, owner := cl.cluster, cl.writer
 	write := c.recordWrite(cl.address, owner.GetIdentity(), kind, key)
-	operation := &writer.Operation{
-		Key: key, Kind: operationKinds[kind], Value: []byte(write.Content.Value), Timer: timer, IsAsync: c.random.IntN(2) == 0,
-		Handler: writer.HandlerFunc(func(result writer.Result) { cl.finishWrite(write, result) }),
-	}
-	if kind == history.Force {
-		operation.Mode = record.AcquireForce
-	}
+	operation := new(newOperation(write))
+	operation.Timer, operation.IsAsync = timer, c.random.IntN(2) == 0
+	operation.Handler = writer.HandlerFunc(func(result writer.Result) { cl.finishWrite(write, result) })
 	cl.openCount++
 	if c.options.Log != nil {
 		c.logf("%s starts %s of %s %v", cl.address, kind, key, write.Content)

@@ -11,12 +11,17 @@ import (
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-var errExpiry = errors.New("a key expired early, or after a newer write")
+var (
+	errExpiry    = errors.New("a key expired early, or after a newer write")
+	errLostTimer = errors.New("a value with a timer has become permanent")
+)
 
 // expiryRecord holds the puts with a TTL, and the tombstones that nodes have saved for them.
 type expiryRecord struct {
 	puts       []timedPut
 	tombstones []expiryTombstone
+	// timedValues holds the values that were written with a TTL or as ephemeral.
+	timedValues []string
 	// ephemeralOwners has every opened writer, also those that their clients no longer use, which still renew their leases.
 	ephemeralOwners []ephemeralOwner
 }
@@ -36,13 +41,20 @@ type expiryTombstone struct {
 	firstSeen time.Duration
 }
 
-func putWithTimer(cl *client, key string) {
+// drawTimer returns a TTL that may pass within a fault or, for a put of a leased writer, an ephemeral timer.
+func (cl *client) drawTimer(kind history.Kind) writer.Timer {
+	c := cl.cluster
+	if kind == history.Put && cl.writer.HasLease() && c.random.IntN(2) == 0 {
+		return writer.Timer{IsEphemeral: true}
+	}
+	return writer.Timer{TTL: drawDuration(c.random, millisecond, pickElement(c.random, 10*millisecond, 4*c.settings.faultDuration))}
+}
+
+func writeWithTimer(cl *client, key string) {
 	if c := cl.cluster; cl.writer != nil {
-		timer := writer.Timer{IsEphemeral: cl.writer.HasLease() && c.random.IntN(2) == 0}
-		if !timer.IsEphemeral {
-			timer.TTL = drawDuration(c.random, millisecond, pickElement(c.random, 10*millisecond, 4*c.settings.faultDuration))
-		}
-		cl.submitTimedPut(key, timer)
+		kind := pickElement(c.random, history.Put, history.Put, history.Put, history.Release, history.Disown)
+		timer := cl.drawTimer(kind)
+		c.recordExpiry(cl.submitTimedWrite(kind, key, timer, c.drawTimeout()), timer.TTL)
 	}
 }
 
@@ -55,6 +67,9 @@ func (cl *client) submitTimedPut(key string, timer writer.Timer) *history.Write 
 // recordExpiry records the expiry of put as a delete of unknown outcome, which checkExpiries then restricts. A zero ttl stands for an ephemeral put.
 func (c *cluster) recordExpiry(put *history.Write, ttl time.Duration) {
 	expiry := c.recordWrite("expiry", record.Writer{Name: "expiry", Epoch: 1}, history.Delete, put.Key)
+	if put.Content.Found {
+		c.expiries.timedValues = append(c.expiries.timedValues, put.Content.Value)
+	}
 	if ttl > 0 {
 		expiry.Start += ttl - ttl/100 // A node's clock may be fast.
 		c.expiries.puts = append(c.expiries.puts, timedPut{put, expiry.Start})
@@ -62,6 +77,9 @@ func (c *cluster) recordExpiry(put *history.Write, ttl time.Duration) {
 }
 
 func (c *cluster) observeExpiry(key string, saved record.Header) {
+	if saved.IsLive() && !saved.HasTimer() && slices.Contains(c.expiries.timedValues, c.getContent(saved).Value) {
+		c.fail(fmt.Errorf("%w: key %q at version %v", errLostTimer, key, saved.Version))
+	}
 	seen := expiryTombstone{keyVersion{key, saved.Version}, c.Now()}
 	if saved.Deleted && saved.Expiry.ID != 0 &&
 		!slices.ContainsFunc(c.expiries.tombstones, func(known expiryTombstone) bool { return known.keyVersion == seen.keyVersion }) {
@@ -80,12 +98,18 @@ func (c *cluster) checkExpiries() error {
 			}
 		}
 		if !slices.ContainsFunc(c.expiries.puts, func(put timedPut) bool {
-			return put.Key == tombstone.key && put.earliestExpiry <= tombstone.firstSeen && (put.Write == last || put.Outcome == history.Unknown)
+			return put.Key == tombstone.key && put.earliestExpiry <= tombstone.firstSeen &&
+				(put.Write == last || put.Outcome == history.Unknown || isLaterRelease(put.Write, last))
 		}) {
 			return fmt.Errorf("%w: key %q had the tombstone %v at %v, after the %v", errExpiry, tombstone.key, tombstone.version, tombstone.firstSeen, last)
 		}
 	}
 	return nil
+}
+
+// isLaterRelease reports whether write is a saved release that has kept the value of last, which may be nil.
+func isLaterRelease(write, last *history.Write) bool {
+	return write.Kind == history.Disown && write.Outcome == history.Saved && (last == nil || write.Version.Compare(last.Version) > 0)
 }
 
 // isAwaitingExpiry reports whether saved has a TTL, or is ephemeral and its writer is gone.

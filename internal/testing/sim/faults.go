@@ -27,6 +27,7 @@ var faults = []weighted[fault]{
 	{1, (*injector).holdClientWrites},
 	{1, (*injector).restartOwnerBehindPartition},
 	{2, (*injector).slowDisk},
+	{1, (*injector).slowAllDisks},
 	{1, (*injector).fillDisk},
 	{1, (*injector).failDisk},
 	{1, (*injector).restartClient},
@@ -278,6 +279,16 @@ func (f *injector) slowDisk(target *machine) {
 				f.crashNode(target)
 			}
 		})
+	}
+}
+
+// slowAllDisks makes each sync outlast short TTLs and timeouts.
+func (f *injector) slowAllDisks(*machine) {
+	delay, duration := f.drawFaultDuration()/8, 2*f.drawFaultDuration()
+	for _, target := range f.listMachines((*machine).isRunning) {
+		process := target.process
+		process.ExtraBlockingDelay = delay
+		f.addFault("slow disk of "+target.address, duration, func() { process.ExtraBlockingDelay = 0 })
 	}
 }
 

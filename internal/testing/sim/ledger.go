@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -249,10 +248,7 @@ func (t *teller) submitPostings(postings []posting) {
 	writes, members := make([]*history.Write, len(postings)), make([]writer.Operation, len(postings))
 	for index, next := range postings {
 		writes[index] = c.recordWrite(t.address, owner.GetIdentity(), next.kind, next.key)
-		members[index] = writer.Operation{Key: next.key, Kind: operationKinds[next.kind], Value: []byte(writes[index].Content.Value)}
-		if next.kind == history.Force {
-			members[index].Mode = record.AcquireForce
-		}
+		members[index] = newOperation(writes[index])
 		if writes[index].Content.Found {
 			t.ledger.balances[writes[index].Content.Value] = next.balance
 		}

@@ -132,9 +132,9 @@ func (m *market) sellItem(key string) {
 	})
 }
 
-// saveCall repeats a call until it is saved.
+// saveCall repeats a call, which may time out, until it is saved.
 func (m *market) saveCall(t trader, kind history.Kind, key string, next func()) {
-	m.submitCall(t, kind, []string{key}, 0, 0, func(err error) {
+	m.submitCall(t, kind, []string{key}, 0, m.cluster.drawTimeout(), func(err error) {
 		if err == nil {
 			next()
 		} else {
@@ -154,10 +154,8 @@ func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, tim
 		deadline := c.Now() + ttl - ttl/100 // A node's clock may be fast.
 		for index, key := range keys {
 			writes[index] = c.recordWrite(t.address, t.owner.GetIdentity(), kind, key)
-			members[index] = writer.Operation{Key: key, Kind: operationKinds[kind], Value: []byte(writes[index].Content.Value), Timer: writer.Timer{TTL: ttl}}
-			if kind == history.Force {
-				members[index].Mode = record.AcquireForce
-			}
+			members[index] = newOperation(writes[index])
+			members[index].Timer.TTL = ttl
 			if t.openCount++; ttl > 0 {
 				c.recordExpiry(writes[index], ttl)
 				m.deadlines[key] = min(cmp.Or(m.deadlines[key], deadline), deadline)

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -45,7 +47,45 @@ func newWriteAction(kind history.Kind) clientAction {
 		if chosen != history.Acquire && !cl.ownedKeys[key] && c.random.IntN(3) == 0 {
 			chosen = history.Force
 		}
-		cl.submitWrite(chosen, key, pickElement(c.random, 0, 0, 0, drawDuration(c.random, millisecond, 40*millisecond)))
+		cl.submitWrite(chosen, key, c.drawTimeout())
+	}
+}
+
+// drawTimeout returns no timeout, or one that may end a call in either phase.
+func (c *cluster) drawTimeout() time.Duration {
+	return pickElement(c.random, 0, 0, 0, drawDuration(c.random, microsecond, pickElement(c.random, 4*millisecond, 40*millisecond)))
+}
+
+// commitKeys writes or acquires, in one commit, key and the other keys with its tag.
+func commitKeys(cl *client, key string) {
+	c, owner := cl.cluster, cl.writer
+	keys := slices.DeleteFunc(slices.Clone(c.settings.keys), func(other string) bool {
+		return ring.HashKey(other) != ring.HashKey(key) || other != key && c.random.IntN(4) == 0
+	})
+	if owner == nil || len(keys) < 2 {
+		return
+	}
+	kinds := pickElement(c.random, []history.Kind{history.Force}, []history.Kind{history.Acquire}, []history.Kind{history.Put},
+		[]history.Kind{history.Put, history.Put, history.Delete, history.Release, history.Disown})
+	writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
+	for index, member := range keys {
+		kind := pickElement(c.random, kinds...)
+		writes[index] = c.recordWrite(cl.address, owner.GetIdentity(), kind, member)
+		members[index] = newOperation(writes[index])
+		if (writes[index].Content.Found || kind == history.Disown) && c.random.IntN(2) == 0 {
+			members[index].Timer = cl.drawTimer(kind)
+			c.recordExpiry(writes[index], members[index].Timer.TTL)
+		}
+	}
+	cl.openCount += len(keys)
+	c.logf("%s starts the commit %v", cl.address, writes)
+	operation := c.submitMembers(owner, members, func(results []writer.Result) {
+		for index, write := range writes {
+			cl.finishWrite(write, results[index])
+		}
+	})
+	if timeout := c.drawTimeout(); timeout > 0 {
+		cl.process.After(timeout, func() { owner.Cancel(operation, session.ErrUnavailable) })
 	}
 }
 
@@ -56,7 +96,7 @@ func reopenWriter(cl *client, _ string) {
 // restartOwner opens name and, as a restarted owner does, often scans for its keys.
 func restartOwner(cl *client, name string) {
 	if c := cl.cluster; !cl.isOpening && cl.isActive() {
-		cancel := cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64), Lease: c.drawLease()}, func() {
+		cancel := cl.openWriter(name, writer.Options{MaxCachedKeys: pickElement(c.random, 1, 64, 64), Lease: c.drawLease(), IsTool: c.random.IntN(8) == 0}, func() {
 			if c.random.IntN(2) == 0 {
 				scanOwnedKeys(cl, "")
 			}
@@ -93,7 +133,8 @@ var writeActions = []weighted[clientAction]{
 	{1, scanOwnedKeys},
 	{1, adoptRecentWriter},
 	{1, closeWriter},
-	{3, putWithTimer},
+	{4, writeWithTimer},
+	{3, commitKeys},
 }
 
 var readActions = []weighted[clientAction]{
@@ -161,7 +202,7 @@ func (w *workload) writeHotKey(cl *client, key string, writeCount int) {
 	cl.process.After(drawDuration(c.random, 0, 3*millisecond), func() {
 		if writeCount > 0 && !w.isStopped && cl.writer != nil && cl.openCount < 2*maxOpenCalls && c.Now() >= w.idleUntil[key] {
 			kind := pickElement(c.random, history.Put, history.Put, history.Put, history.Put, history.Put, history.Delete)
-			cl.submitWrite(kind, key, pickElement(c.random, 0, 0, 0, drawDuration(c.random, millisecond, 40*millisecond)))
+			cl.submitWrite(kind, key, c.drawTimeout())
 			w.writeHotKey(cl, key, writeCount-1)
 		}
 	})

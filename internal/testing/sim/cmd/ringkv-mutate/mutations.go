@@ -66,6 +66,7 @@ var mutations = []mutation{
 		{"controller/raft_peers.go", "counter.WriteCount > p.startWriteCount", "false"},
 	}},
 	newMutation("restored-directory-skips-full-pull", "replica/verification.go", "&& r.hasRestoredWrites(state)", ""),
+	newMutation("rewrite-drops-the-timer", "writer/timers.go", "= newest.Expiry, newest.IsEphemeral", "= record.Expiry{}, false"),
 	newMutation("forgotten-name-is-not-fenced", "replica/paxos/writer_epochs.go", "	return t.floor\n", "	return 0\n"),
 	newMutation("full-node-skips-full-pull", "replica/verification.go", "state.IsFull() && slices.ContainsFunc(holders, mayBeFull)", "state.IsFull()"),
 	newMutation("restored-directory-skips-swapped-voter", "replica/antientropy/antientropy.go", "role.TrustFull && outgoing != 0", "role.TrustFull && current.IsRemoving()"),
