@@ -70,7 +70,7 @@ func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 	if p.outgoing.streamWatermark = update.Watermark; len(update.Cursors) > 0 {
 		p.cursors = update.Cursors
 	}
-	if len(v.waiters) > 0 {
+	if v.waiters.all.Len() > 0 {
 		v.sendTask.Defer()
 	}
 }

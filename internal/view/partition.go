@@ -267,7 +267,7 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 	} else {
 		p.applyProgress(&update.StreamProgress)
 	}
-	if len(v.waiters) > 0 && v.isOverLimit() {
+	if v.waiters.all.Len() > 0 && v.isOverLimit() {
 		v.sendTask.Defer()
 	}
 	return nil

@@ -158,15 +158,19 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 		}
 	}
 	watch.referenceCount++
-	return v.addWaiter(&waiter{
-		isReady: func() bool { return watch.listingCount == 0 || watch.referenceCount == 0 },
+	waiting := &waiter{
 		undo: func() {
 			// The next watch must not fail for the memory of this one.
 			v.UnwatchPrefix(prefix)
 			v.releaseMembers(math.MaxInt)
 		},
 		canOverflow: watch.listingCount > 0, done: done,
-	})
+	}
+	waiting.isReady = func() bool {
+		waiting.blocker = &watchTarget{name: prefix, isPrefix: true}
+		return watch.listingCount == 0 || watch.referenceCount == 0
+	}
+	return v.addWaiter(waiting)
 }
 
 // UnwatchPrefix releases one reference to prefix, if it has any. The keys of a large prefix
@@ -180,6 +184,7 @@ func (v *View) UnwatchPrefix(prefix string) {
 		return
 	}
 	delete(v.prefixes.watchesByPrefix, prefix)
+	v.waiters.unblock(watchTarget{name: prefix, isPrefix: true})
 	v.prefixes.lengths.Remove(prefix)
 	if loaded := v.loadedPrefixes.lookUp(prefix); loaded.entry != nil {
 		loaded.shard.remove(loaded.index)
@@ -227,6 +232,7 @@ func (v *View) releaseMembers(limit int) {
 
 // publishPrefix makes the missing keys under the prefix of watch read as absent.
 func (v *View) publishPrefix(watch *prefixWatch) {
+	v.waiters.unblock(watchTarget{name: watch.prefix, isPrefix: true})
 	v.prefixes.loadedLengths.Add(watch.prefix)
 	v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
 	v.loadedPrefixes.insert(computeTag(watch.prefix), newAbsentEntry(watch.prefix, 0), keyState{})

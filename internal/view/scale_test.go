@@ -73,6 +73,27 @@ func TestFailoverSendsOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestNewWatchDoesNotPollThoseThatAreLoading(t *testing.T) {
+	const watchCount = 400
+	c := startDefaultClient(t, feed.Config{})
+	v, pollCount, loadedCount := c.reader.NewView(Options{}), 0, 0
+	for index := range watchCount {
+		done := func(err error) { require.NoError(t, err); loadedCount++ }
+		if key := fmt.Sprintf("player/%05d", index); index%2 == 0 {
+			v.Watch([]string{key}, done)
+		} else {
+			v.WatchPrefix(key, done)
+		}
+		added := v.waiters.all.Back().Value.(*waiter)
+		isReady := added.isReady
+		added.isReady = func() bool { pollCount++; return isReady() }
+		v.sendRequests()
+	}
+	c.waitUntil("every watch is loaded", func() bool { return loadedCount == watchCount })
+	require.LessOrEqual(t, pollCount, 3*watchCount)
+	require.Empty(t, v.waiters.blocked)
+}
+
 func TestSplitNeedsNoComparison(t *testing.T) {
 	c := startDefaultClient(t, feed.Config{})
 	v := c.watchPlayers(10, 5)

@@ -60,7 +60,7 @@ type View struct {
 	// partitions is parallel to reader.routes.
 	partitions []*partition
 	prefixes   prefixSet
-	waiters    []*waiter
+	waiters    waiterSet
 	// tombstones queues the purgeable tombstones of keys that only a prefix covers, oldest first.
 	tombstones    []tombstone
 	lastRequestID uint64
@@ -79,7 +79,7 @@ type View struct {
 // NewView returns a view that watches nothing.
 func (r *Reader) NewView(options Options) *View {
 	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
-	v.sendTask = eventloop.NewTask(r.loop, v.sendRequests)
+	v.sendTask, v.waiters.blocked = eventloop.NewTask(r.loop, v.sendRequests), map[watchTarget][]*waiter{}
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
@@ -132,10 +132,10 @@ func (v *View) stop() {
 	for _, p := range v.partitions {
 		p.closeStreams()
 	}
-	for _, waiting := range v.waiters {
-		v.completeWaiter(waiting, errViewClosed)
+	for v.waiters.all.Len() > 0 {
+		v.completeWaiter(v.waiters.all.Front().Value.(*waiter), errViewClosed)
 	}
-	v.waiters = nil
+	v.waiters.polled = nil
 }
 
 // Get returns the state of key, and reports whether key is watched and loaded. It

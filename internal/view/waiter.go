@@ -1,13 +1,18 @@
 package view
 
 import (
+	"container/list"
 	"fmt"
 	"slices"
 )
 
 // waiter is a call that waits for the view.
 type waiter struct {
+	// isReady may set blocker, if it stays false until that key's entry or that prefix changes.
 	isReady func() bool
+	blocker *watchTarget
+	// element is nil once the waiter is complete.
+	element *list.Element
 	// undo releases the references of a watch that fails.
 	undo func()
 	// canOverflow marks a watch that adds to the view.
@@ -15,20 +20,49 @@ type waiter struct {
 	done        func(error)
 }
 
+// watchTarget is a key or a prefix.
+type watchTarget struct {
+	name     string
+	isPrefix bool
+}
+
+// waiterSet holds the incomplete waiters. Each is either polled or blocked, so that a check costs nothing for the watches that are loading.
+type waiterSet struct {
+	// all has them oldest first.
+	all list.List
+	// polled may also have complete ones.
+	polled  []*waiter
+	blocked map[watchTarget][]*waiter
+}
+
+// unblock follows each change of target.
+func (s *waiterSet) unblock(target watchTarget) {
+	if len(s.blocked) > 0 {
+		s.polled = append(s.polled, s.blocked[target]...)
+		delete(s.blocked, target)
+	}
+}
+
 func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
-	v.waiters = append(v.waiters, added)
+	added.element, v.waiters.polled = v.waiters.all.PushBack(added), append(v.waiters.polled, added)
 	v.sendTask.Defer()
 	return func(cause error) {
-		if index := slices.Index(v.waiters, added); index >= 0 {
-			v.waiters = slices.Delete(v.waiters, index, index+1)
-			added.undo()
+		if added.element != nil {
 			v.completeWaiter(added, cause)
+			added.undo()
 		}
 	}
 }
 
 // completeWaiter defers the callback, which may call the view.
 func (v *View) completeWaiter(completed *waiter, err error) {
+	v.waiters.all.Remove(completed.element)
+	if completed.element = nil; completed.blocker != nil {
+		blocked, target := v.waiters.blocked, *completed.blocker
+		if blocked[target] = slices.DeleteFunc(blocked[target], func(other *waiter) bool { return other == completed }); len(blocked[target]) == 0 {
+			delete(blocked, target)
+		}
+	}
 	v.loop.Defer(func() { completed.done(err) })
 }
 
@@ -59,20 +93,26 @@ func (v *View) discardStagedRecords() {
 // checkWaiters completes the waiters that are ready, and fails the newest watches
 // while the view is too large.
 func (v *View) checkWaiters() {
-	for index, waiting := range slices.Backward(v.waiters) {
-		if waiting.canOverflow && v.isOverLimit() {
+	for element := v.waiters.all.Back(); element != nil && v.isOverLimit(); {
+		waiting := element.Value.(*waiter)
+		if element = element.Prev(); waiting.canOverflow {
 			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, v.getProjectedBytes(), v.options.MaxBytes))
-			v.waiters = slices.Delete(v.waiters, index, index+1)
 			waiting.undo()
 			v.discardStagedRecords()
 		}
 	}
 	v.refusedBytes = 0
-	v.waiters = slices.DeleteFunc(v.waiters, func(waiting *waiter) bool {
-		isReady := waiting.isReady()
-		if isReady {
+	polled := v.waiters.polled
+	v.waiters.polled = nil
+	for _, waiting := range polled {
+		switch waiting.blocker = nil; {
+		case waiting.element == nil:
+		case waiting.isReady():
 			v.completeWaiter(waiting, nil)
+		case waiting.blocker != nil:
+			v.waiters.blocked[*waiting.blocker] = append(v.waiters.blocked[*waiting.blocker], waiting)
+		default:
+			v.waiters.polled = append(v.waiters.polled, waiting)
 		}
-		return isReady
-	})
+	}
 }

@@ -58,6 +58,8 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 		if addedCount < len(keys) {
 			addKeys()
 			v.sendTask.Yield()
+		} else if loadedCount < len(keys) {
+			waiting.blocker = &watchTarget{name: keys[loadedCount]}
 		}
 		return loadedCount == len(keys)
 	}
