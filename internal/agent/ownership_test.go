@@ -56,6 +56,7 @@ func testRestartAfterSuccessor(t *testing.T, config agent.Config) {
 	otherAddress, emptyDirectory := config, config
 	otherAddress.ListenAddress, emptyDirectory.StateDirectory = config.ListenAddress+"2", t.TempDir()
 	for _, moved := range []agent.Config{otherAddress, emptyDirectory} {
+		moved.OnReady = func(string, func() error) { t.Fatal("the superseded agent has started") }
 		require.ErrorContains(t, agent.Run(t.Context(), moved), "a live process holds")
 		requireReply(t, successor, "OK", "SET", "gold", 5000)
 	}

@@ -58,7 +58,12 @@ func (b browser) evaluateText(expression string) string {
 
 func (b browser) waitForFirstLine(prefix string) {
 	b.t.Helper()
-	_, err := chromedp.Run(b.ctx, chromedp.Poll[bool](fmt.Sprintf("document.body.innerText.startsWith(%q)", prefix), chromedp.WithPollingInterval(50*time.Millisecond)))
+	b.waitForCondition(fmt.Sprintf("document.body.innerText.startsWith(%q)", prefix))
+}
+
+func (b browser) waitForCondition(expression string) {
+	b.t.Helper()
+	_, err := chromedp.Run(b.ctx, chromedp.Poll[bool](expression, chromedp.WithPollingInterval(50*time.Millisecond)))
 	require.NoError(b.t, err, "the page starts with %.200q", b.evaluateText("document.body.innerText"))
 }
 
@@ -162,4 +167,37 @@ func TestPageInABrowser(t *testing.T) {
 			b.saveScreenshot(fmt.Sprint("stale-", width))
 		})
 	}
+}
+
+func TestBrowserKeepsAnOutageInTheGraphsAfterNodesRestart(t *testing.T) {
+	t.Parallel()
+	const nodeCount = 4
+	newHistory := func(firstIndex int, rates ...float64) (history []activity.ClusterPoint) {
+		for index, rate := range rates {
+			instant := time.Unix(0, 0).Add(time.Duration(firstIndex+index) * activity.PointInterval)
+			history = append(history, activity.ClusterPoint{Time: instant, Load: activity.Load{SavedWritesPerSecond: rate}, HasAllRanges: rate >= 0})
+		}
+		return history
+	}
+	status, summary := newStatus(nodeCount), newSummary(nodeCount)
+	status.Nodes[0].State, status.Ranges[0].Voters = ring.NodeMaintenance, status.Ranges[0].Voters[1:]
+	var history atomic.Pointer[[]activity.ClusterPoint]
+	history.Store(new(newHistory(0, 800, 800, 0, 0)))
+	server := httptest.NewServer(NewHandler(Config{
+		GetStatus: func(context.Context) (*wire.ClusterStatus, error) { return status, nil },
+		GetActivity: func(context.Context, int) (activity.Summary, error) {
+			current := summary
+			current.History = *history.Load()
+			return current, nil
+		},
+	}))
+	defer server.Close()
+	b := openPage(t, server.URL, 1280)
+	require.Equal(t, "null", b.evaluateText(`document.getElementById("handoff")`), "a node in maintenance receives no copy")
+	require.Equal(t, "4 s", b.evaluateText(`graphs.children[4].querySelector("b").innerText`), "the lag is the slowest reader's own")
+
+	// The nodes have restarted, and lost their histories.
+	history.Store(new(newHistory(1, -1, -1, -1, 400)))
+	b.waitForCondition(`graphs.children[2].querySelector("b").innerText === "400"`)
+	require.Equal(t, "M56 0.0L56 0.0L57 20.0L58 20.0L59 10.0", b.evaluateText(`graphs.children[2].querySelector("path").getAttribute("d")`))
 }
