@@ -115,27 +115,27 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	}
 	c.prepareToBlock()
 	var (
-		keys             []string
-		unavailableError error
+		keys         []string
+		partialError error
 	)
 	for item, err := range writer.Adopt(c.ctx, name, epoch) {
 		switch {
 		case err == nil:
 			keys = append(keys, item.Key)
-		case !errors.Is(err, ringkv.ErrUnavailable):
+		case errors.Is(err, ringkv.ErrFenced) || len(keys) == 0 && !errors.Is(err, ringkv.ErrUnavailable):
 			return err
 		case !allowsPartial:
 			return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, err)
 		default:
-			unavailableError = err
+			partialError = err
 		}
 	}
 	c.outputInvalidations()
 	if allowsPartial {
-		if c.output.writeArray(2); unavailableError == nil {
+		if c.output.writeArray(2); partialError == nil {
 			c.output.writeNull()
 		} else {
-			c.output.writeString(unavailableError.Error())
+			c.output.writeString(partialError.Error())
 		}
 	}
 	c.output.writeArray(len(keys))
