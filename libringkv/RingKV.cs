@@ -146,7 +146,7 @@ namespace RingKV
         readonly IntPtr memory;
         public int Count { get; }
 
-        public KeyList(params string[] keys) : this(Array.ConvertAll(keys, Encoding.UTF8.GetBytes)) { }
+        public KeyList(params string[] keys) : this(Array.ConvertAll(keys, Native.StrictUTF8.GetBytes)) { }
         public KeyList(byte[][] encoded) : this(CopyKeys(encoded), encoded.Length) { }
         KeyList(IntPtr memory, int count) : base(memory) { this.memory = memory; Count = count; }
         internal override void Close(IntPtr closed) => Marshal.FreeHGlobal(closed);
@@ -347,7 +347,7 @@ namespace RingKV
         /// <summary>Returns false if key is not watched. It leaves item.Key empty.</summary>
         public bool TryGet(string key, out Item item)
         {
-            byte[] encoded = Encoding.UTF8.GetBytes(key);
+            byte[] encoded = Native.StrictUTF8.GetBytes(key);
             using (Reference self = AddReference())
             fixed (byte* data = encoded)
             {
@@ -512,7 +512,7 @@ namespace RingKV
 
         Status StartPut(string key, byte[] value, PutOptions options, IntPtr* future)
         {
-            byte[] encoded = Encoding.UTF8.GetBytes(key);
+            byte[] encoded = Native.StrictUTF8.GetBytes(key);
             using (Reference self = AddReference())
             fixed (byte* keyData = encoded, valueData = value)
             {
@@ -523,6 +523,9 @@ namespace RingKV
 
     static unsafe class Native
     {
+        // Encoding.UTF8 would replace every unpaired surrogate by U+FFFD, and so give different strings one key.
+        internal static readonly Encoding StrictUTF8 = new UTF8Encoding(false, true);
+
         const string Library = "ringkv";
 
         [StructLayout(LayoutKind.Sequential)]
@@ -594,7 +597,7 @@ namespace RingKV
         }
 
         public static byte[] EncodeText(string text) =>
-            text.IndexOf('\0') < 0 ? Encoding.UTF8.GetBytes(text + "\0") : throw new ArgumentException("a name, address or path contains U+0000");
+            text.IndexOf('\0') < 0 ? StrictUTF8.GetBytes(text + "\0") : throw new ArgumentException("a name, address or path contains U+0000");
 
         public static string GetLastError()
         {

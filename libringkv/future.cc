@@ -61,6 +61,11 @@ void bridge_add_result(ringkv_future *future, ringkv_item header, const char *ke
     future->items.push_back(header);
 }
 
+void bridge_sort_result(ringkv_future *future) {
+    if (future == nullptr) return;
+    std::sort(future->items.begin(), future->items.end(), [](const ringkv_item &a, const ringkv_item &b) { return to_string_view(a.key) < to_string_view(b.key); });
+}
+
 void bridge_add_writer_event(ringkv_future *future, const char *name, size_t length, uint64_t epoch, int is_alive, int state) {
     future->writer_events.push_back({to_bytes(future->buffers.emplace_back(name, length)), epoch, is_alive, state});
 }

@@ -147,22 +147,26 @@ func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 	if result.native == nil {
 		return
 	}
-	w.completions.Go(func() {
+	completions := w.completions
+	completions.Add(1)
+	acquisition.OnDone(func(ringkv.Version, error) {
 		items, err := acquisition.WaitItems(context.Background(), keys...)
 		w.completeOperation(result, err, items...)
+		completions.Done()
 	})
 }
 
 // collectItems completes result with the items of sequence, and with its error after classify.
 func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result future, classify func(error) error) {
+	var failure error
 	for item, err := range sequence {
-		if err != nil {
-			w.completeOperation(result, classify(err))
-			return
+		if failure = err; err == nil {
+			result.addItem(item)
 		}
-		result.addItem(item)
 	}
-	w.completeOperation(result, nil)
+	// A range that is late yields its keys last.
+	C.bridge_sort_result(result.native)
+	w.completeOperation(result, classify(failure))
 }
 
 // startFlush completes result after the futures of the earlier writes, unless flush gives up on them.

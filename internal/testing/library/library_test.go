@@ -115,7 +115,7 @@ func (f fixture) compileManaged(t *testing.T, source string) string {
 // program is a running command whose output is read by line.
 type program struct {
 	*exec.Cmd
-	input  io.Closer
+	input  io.WriteCloser
 	lines  *bufio.Scanner
 	output strings.Builder
 }
@@ -185,10 +185,19 @@ func (f fixture) testOutage(t *testing.T) {
 	path := f.compileNative(t, "cc", "-std=c99", "testdata/outage.c")
 	addresses, processIDs := f.startCluster(t)
 	zone := f.start(t, path, addresses)
-	zone.waitForLine(t, "saved")
-	for _, processID := range processIDs[:2] {
-		require.NoError(t, syscall.Kill(processID, syscall.SIGKILL))
+	sendSignal := func(signal syscall.Signal) {
+		for _, processID := range processIDs[:2] {
+			require.NoError(t, syscall.Kill(processID, signal))
+		}
 	}
+	zone.waitForLine(t, "saved")
+	sendSignal(syscall.SIGSTOP)
+	_, err := io.WriteString(zone.input, "\n")
+	require.NoError(t, err)
+	time.Sleep(2 * time.Second) // A scan yields a range last if it is over 1 s late.
+	sendSignal(syscall.SIGCONT)
+	zone.waitForLine(t, "loaded")
+	sendSignal(syscall.SIGKILL)
 	zone.finish(t)
 }
 

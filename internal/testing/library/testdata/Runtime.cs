@@ -77,6 +77,12 @@ static class Program
     {
         string value = new string('v', 1000);
         writer.Put(key, System.Text.Encoding.UTF8.GetBytes(value));
+        try
+        {
+            writer.Put(key + "\ud800", new byte[0]);
+            Require(false, "an exception for a key with an unpaired surrogate");
+        }
+        catch (ArgumentException) { }
         Item acquired;
         using (Future future = writer.Acquire(key)) acquired = future.Wait()[0];
         WriterEvent state;
