@@ -177,3 +177,15 @@ and the spike fills a limit of up to 32 MiB. A burst on a disk with slow flushes
 | Only time that a sync's size cannot explain raises the disk's latency | 1.0, 1.9 | The limit stayed as high, so the gain is probably chance; lag rose to 2.8 s in 1276 |
 
 Seed 1196 has one disk with 400 ms flushes and two links of 10 Mbit/s, and saves 63% of its capacity in the spike.
+
+A trace of the limiter then showed another cause. A round lasts at least its mean latency, so on such a disk the first cut came 1.3 s after the first slow reply, and the clients' windows had doubled twice more.
+Now one reply that is later than the target lowers the rate at once, to twice the open cost for each second of its latency. The quiet writer's latency over the first 60 seeds with 4 MiB/s disks and no large values:
+
+| rule | median, s | highest | failing seeds |
+|---|---|---|---|
+| None | 0.75 | 3.45 | 15, 132, 446 |
+| A larger first window only above 100 ms of disk latency | 0.69 | 2.92 | 132, 269 |
+| The immediate cut | 0.50 | 1.17 | none |
+| Both | 0.51 | 0.89 | none |
+| The cut, only while a request waits | 0.62 | 2.01 | none |
+| **The cut, never below twice the usual throughput**, so that one outlier on a jittery network costs nothing | 0.50 | 1.31 | none |

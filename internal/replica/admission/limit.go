@@ -58,8 +58,8 @@ func (l *limiter) getLimit() int {
 	return min(int(l.costPerSecond*float64(l.getTargetLatency())/float64(time.Second))+l.minLimit, maxLimitFactor*l.minLimit)
 }
 
-// addSample records a request of cost that succeeded at now.
-func (l *limiter) addSample(cost int, admittedAt, now time.Duration) {
+// addSample records a request of cost that succeeded at now, when openCost was open.
+func (l *limiter) addSample(cost, openCost int, admittedAt, now time.Duration) {
 	r := &l.round
 	if r.savedCost == 0 {
 		// An idle period must not count against throughput.
@@ -68,6 +68,10 @@ func (l *limiter) addSample(cost int, admittedAt, now time.Duration) {
 	r.savedCost += cost
 	if admittedAt < l.cutTime {
 		return
+	}
+	if latency := now - admittedAt; latency > l.getTargetLatency() {
+		// On a slow disk the round would end only after the windows have doubled twice more. One outlier leaves headroom for the usual load.
+		l.costPerSecond = min(l.costPerSecond, minHeadroom*max(float64(openCost)/latency.Seconds(), l.usualCostPerSecond))
 	}
 	if r.sampleCount++; r.sampleCount == 1 {
 		r.firstSampleTime = now

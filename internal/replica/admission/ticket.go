@@ -52,7 +52,7 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	// An immediate reply has measured no part of the write path.
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
-		c.limiter.addSample(t.cost, t.admittedAt, c.loop.Now())
+		c.limiter.addSample(t.cost, class.openCost, t.admittedAt, c.loop.Now())
 	}
 	class.openCost -= t.cost
 	source.addCost(-t.cost)
