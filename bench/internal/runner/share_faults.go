@@ -33,6 +33,8 @@ type MergedFault struct {
 	VisibleP99        float64 `json:"visible_p99_ms"`
 	HealthyVisibleP99 float64 `json:"healthy_visible_p99_ms"`
 	MaxLag            float64 `json:"max_lag_ms"`
+	// SecondVisibleP99s has the same p99 for each second of the fault.
+	SecondVisibleP99s []float64 `json:"seconds_visible_p99_ms"`
 }
 
 // isHealthySecond reports whether second is after the warmup and outside faults.
@@ -52,6 +54,7 @@ func (s *ShareResult) addFaultResults(result *MergedResult, faults []ExternalFau
 			visibleP99 := row.getNodeVisible(fault.NodeIndex).getP99Milliseconds()
 			if fault.contains(second) {
 				entry.VisibleP99, entry.MaxLag = max(entry.VisibleP99, visibleP99), max(entry.MaxLag, toMilliseconds(row.MaxLag))
+				entry.SecondVisibleP99s = append(entry.SecondVisibleP99s, visibleP99)
 			} else if s.isHealthySecond(second, faults) {
 				entry.HealthyVisibleP99 = max(entry.HealthyVisibleP99, visibleP99)
 			}
