@@ -3,16 +3,22 @@ package sharded
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv/bench/internal/target"
 )
 
-const readBatchSize = 256
+const (
+	readBatchSize = 256
+	// lagCheckInterval is the mean time in which a reader leaves a lagging replica. All at once would overload the other.
+	lagCheckInterval = time.Second
+)
 
 var errDisconnected = errors.New("not connected to a replica of the shard")
 
@@ -67,7 +73,7 @@ func mergeContexts(parent, other context.Context) (context.Context, context.Canc
 	}
 }
 
-// runReader keeps one connection to shard until it fails or its replica stops being readable.
+// runReader keeps one connection to shard until it fails, or its replica lags or stops being readable.
 func (c *client) runReader(shard, selector int) {
 	route, isReadable := c.cluster.selectReadRoute(shard, selector)
 	if !isReadable {
@@ -84,6 +90,13 @@ func (c *client) runReader(shard, selector int) {
 	c.readers[shard].Store(&readerConnection{reader, ctx})
 	defer c.readers[shard].Store(nil)
 	keys, prefixes, foundKeys := c.cache.listWatches(func(key string) bool { return c.cluster.findShard(key) == shard })
+	if c.cluster.IsLagging != nil {
+		go func() {
+			defer cancel()
+			for waitForRetry(ctx, rand.N(2*lagCheckInterval)) && !c.cluster.IsLagging(shard, route.node) {
+			}
+		}()
+	}
 	if c.loadWatches(ctx, reader, keys, prefixes, foundKeys) == nil {
 		select {
 		case <-ctx.Done():

@@ -105,6 +105,8 @@ type Config struct {
 	// GetChangeSignal, unless it is nil, returns a channel that closes when the store next announces a failure
 	// or a new leader in shard. A replica that has a role is then probed on that signal, and once a second.
 	GetChangeSignal func(shard int) <-chan struct{}
+	// IsLagging, unless it is nil, reports whether node delivers the changes of shard clearly later than another replica.
+	IsLagging func(shard int, node *server.Process) bool
 }
 
 // NewOptions returns the options that all stores share. The current fields of c are the defaults.

@@ -43,14 +43,17 @@ func Attach(ctx context.Context, config target.Config, addresses []string) (targ
 	d.ProbeInterval = attachedProbeInterval
 	ctx, cancel := context.WithTimeout(ctx, attachTimeout)
 	defer cancel()
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	d.stopFollowing = stop
 	err := d.attachNodes(ctx, addresses)
 	if err == nil && *sentinelAddresses != "" {
-		err = d.attachSentinels(ctx, strings.Fields(*sentinelAddresses))
+		err = d.attachSentinels(ctx, lifetime, strings.Fields(*sentinelAddresses))
 	}
 	if err != nil {
 		d.Close()
 		return nil, err
 	}
+	d.IsLagging = d.startLagMonitor(lifetime).isLagging
 	return sharded.NewCluster(ctx, d.Config, d)
 }
 
@@ -92,7 +95,7 @@ func (d *driver) attachNodes(ctx context.Context, addresses []string) error {
 }
 
 // attachSentinels follows the Sentinels' events, as their clients do. Polling from every load process would overload them.
-func (d *driver) attachSentinels(ctx context.Context, addresses []string) (err error) {
+func (d *driver) attachSentinels(ctx, lifetime context.Context, addresses []string) (err error) {
 	if d.sentinels, err = dialServers(ctx, addresses); err != nil {
 		return err
 	}
@@ -101,8 +104,6 @@ func (d *driver) attachSentinels(ctx context.Context, addresses []string) (err e
 	}
 	d.announcements = make([]atomic.Pointer[announcement], d.countShards())
 	d.GetChangeSignal = func(shard int) <-chan struct{} { return d.announcements[shard].Load().replaced }
-	lifetime, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	d.stopFollowing = cancel
 	events := map[string]chan struct{}{}
 	for shard := range d.announcements {
 		d.announcements[shard].Store(&announcement{primary: d.getFirstPrimary(shard), replaced: make(chan struct{})})

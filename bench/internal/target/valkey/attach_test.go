@@ -3,6 +3,7 @@ package valkey
 import (
 	"context"
 	"os/exec"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -64,4 +65,44 @@ func TestAttachedClientFollowsAFailoverAndRequiresFsync(t *testing.T) {
 	items, err := client.GetRemote(ctx, "key")
 	require.NoError(t, err)
 	require.Equal(t, "after the failover", string(items[0].Value))
+}
+
+func TestAttachedClientLeavesALaggingReplica(t *testing.T) {
+	if _, err := exec.LookPath("valkey-server"); err != nil {
+		t.Skip("valkey-server is not on PATH")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	servers := server.NewGroup(server.GroupConfig{Directory: t.TempDir()})
+	defer servers.Close()
+	config := target.Config{Servers: servers, Workload: &workload.Workload{StorageNodeCount: 3}}
+	started, err := Start(ctx, config)
+	require.NoError(t, err)
+	defer started.Close()
+	nodes := servers.GetNodes()
+	attached, err := Attach(ctx, target.Config{Workload: config.Workload}, []string{nodes[0].Addresses[0], nodes[1].Addresses[0], nodes[2].Addresses[0]})
+	require.NoError(t, err)
+	defer attached.Close()
+	// The two clients start on different replicas, and a save needs a delivery from the client's own.
+	results := make(chan error, 2)
+	var writers []target.Writer
+	for index := range cap(results) {
+		client, err := attached.Connect(ctx, target.ClientConfig{NodeIndex: index, OnChange: func(target.Item) {}})
+		require.NoError(t, err)
+		defer client.Close()
+		require.NoError(t, client.Watch(ctx, "key"))
+		writer, err := client.OpenWriter(ctx, target.WriterConfig{Name: strconv.Itoa(index)})
+		require.NoError(t, err)
+		writers = append(writers, writer)
+	}
+	require.NoError(t, nodes[1].Pause())
+	for index, writer := range writers {
+		writer.Write(strconv.Itoa(index), []byte("value"), func(err error) { results <- err })
+		select {
+		case err := <-results:
+			require.NoError(t, err)
+		case <-ctx.Done():
+			require.FailNow(t, "write was not saved", "client %d", index)
+		}
+	}
 }

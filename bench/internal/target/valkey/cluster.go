@@ -48,6 +48,7 @@ type driver struct {
 	sentinels []valkey.Client
 	// announcements is indexed by shard. It is nil unless the cluster is attached and has Sentinels.
 	announcements []atomic.Pointer[announcement]
+	// stopFollowing ends the goroutines of an attached driver.
 	stopFollowing context.CancelFunc
 }
 
@@ -124,11 +125,13 @@ func (d *driver) startServers(ctx context.Context, process *server.Process, conf
 	return dialServers(ctx, process.Addresses)
 }
 
+func newMonitorDialer() *net.Dialer { return &net.Dialer{Timeout: time.Second} }
+
 // dialServers waits for each of addresses to accept a connection. With an error, it also returns the connections so far.
 func dialServers(ctx context.Context, addresses []string) (clients []valkey.Client, err error) {
 	for _, address := range addresses {
 		if err := target.RetryUntilSuccess(ctx, 20*time.Millisecond, func() error {
-			client, err := dialServer(address, &net.Dialer{Timeout: time.Second})
+			client, err := dialServer(address, newMonitorDialer())
 			if err == nil {
 				clients = append(clients, client)
 			}
