@@ -13,14 +13,15 @@ import (
 
 const (
 	maxConcurrentRecoveries = 256
-	maxRecoveryBackoffShift = 5
+	maxRecoveryBackoffShift = 3
 )
 
-// recoveryBackoff delays the recovery of a key that other voters keep preempting.
-// Without it they can do so for ever, once an attempt takes about RecoveryDelay.
+// recoveryBackoff delays the recovery of a key whose attempts keep failing. Without it, two voters can
+// preempt each other for ever, and one that always fails after its promise would shut out the others.
 type recoveryBackoff struct {
-	preemptionCount int
-	until           time.Duration
+	failureCount int
+	// yieldedUntil ends the wait for another voter's recovery, and until that after a failure.
+	yieldedUntil, until time.Duration
 }
 
 // recoverRecords settles pending records whose writer or origin has stopped. The
@@ -42,7 +43,7 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	delay += delay * time.Duration(slices.Index(state.Voters, v.node.ID)) / 2
 	delay = eventloop.DrawDuration(v.loop, delay, delay*3/2)
 	state.Barriers.ScanOverdue(now, delay, 4*v.config.BatchKeyCount, func(key string) bool {
-		if v.recoveringKeys[key] || len(v.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[key].until {
+		if v.isRecovering(state, key) || len(v.recoveringKeys) >= maxConcurrentRecoveries || now < state.recoveryBackoffs[key].until {
 			return false
 		}
 		v.recoverKey(state, key)
@@ -50,12 +51,16 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 	})
 }
 
-// yieldRecovery gives the recovery for which this voter has just promised the time to finish. It
-// does not repeat that at once, so that a voter whose attempts keep failing cannot shut out the others.
+// yieldRecovery gives the recovery for which this voter has just promised the time to finish.
 func (state *rangeState) yieldRecovery(key string, now, duration time.Duration) {
-	if backoff := state.recoveryBackoffs[key]; backoff.until == 0 || now >= backoff.until+duration {
-		state.setRecoveryBackoff(key, recoveryBackoff{backoff.preemptionCount, now + duration})
-	}
+	backoff := state.recoveryBackoffs[key]
+	backoff.yieldedUntil = now + duration
+	state.setRecoveryBackoff(key, backoff)
+}
+
+// isRecovering reports whether this voter or another is settling the pending record of key.
+func (v *Voter) isRecovering(state *rangeState, key string) bool {
+	return v.recoveringKeys[key] || v.loop.Now() < state.recoveryBackoffs[key].yieldedUntil
 }
 
 func (state *rangeState) setRecoveryBackoff(key string, backoff recoveryBackoff) {
@@ -109,10 +114,11 @@ func (v *Voter) proposeOwnRecord(state *rangeState, rewritten record.Record, sta
 
 func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {
 	delete(v.recoveringKeys, key)
-	if held, _ := v.store.Get(key); status != wire.StatusPreempted || len(held.Pending) == 0 {
+	if held, _ := v.store.Get(key); status == wire.StatusOK || len(held.Pending) == 0 {
 		return
 	}
-	count := state.recoveryBackoffs[key].preemptionCount
-	delay := eventloop.DrawDuration(v.loop, 0, v.config.RecoveryDelay<<min(count, maxRecoveryBackoffShift))
-	state.setRecoveryBackoff(key, recoveryBackoff{count + 1, max(v.loop.Now()+delay, state.recoveryBackoffs[key].until)})
+	backoff := state.recoveryBackoffs[key]
+	delay := eventloop.DrawDuration(v.loop, 0, v.getRecoveryDelay(v.loop.Now())<<min(backoff.failureCount, maxRecoveryBackoffShift))
+	backoff.failureCount, backoff.until = backoff.failureCount+1, v.loop.Now()+delay
+	state.setRecoveryBackoff(key, backoff)
 }

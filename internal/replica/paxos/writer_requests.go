@@ -178,11 +178,15 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
 			reply.Status = v.checkChange(state, request.Key, 0)
 		}
+		held, _ := v.store.Get(request.Key)
+		if reply.Status == wire.StatusOK && len(held.Pending) > 0 && v.isRecovering(state, request.Key) {
+			// The writer needs longer for both phases than the recovery does to finish, so each would preempt the other.
+			reply.Status = wire.StatusPreempted
+		}
 		if reply.Status != wire.StatusOK {
 			connection.Send(reply)
 			return false
 		}
-		held, _ := v.store.Get(request.Key)
 		if !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true
