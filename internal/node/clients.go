@@ -49,12 +49,6 @@ func (s *clientSet) remove(connection eventloop.Connection) {
 	delete(s.ids, connection)
 }
 
-func (s *clientSet) broadcast(message wire.Message) {
-	for _, connection := range s.connections {
-		connection.Send(message)
-	}
-}
-
 // Clients yields the connection and the ID of each client, but not of operator commands.
 func (n *Node) Clients() iter.Seq2[eventloop.Connection, uint64] { return maps.All(n.clients.ids) }
 
@@ -101,7 +95,9 @@ const announcementDelayPerNode = time.Millisecond
 func (n *Node) announceRing(previous *ring.Ring) {
 	switch {
 	case previous == nil:
-		n.clients.broadcast(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+		for _, connection := range n.clients.connections {
+			connection.Send(&wire.RingUpdate{Version: n.ring.Version, Ring: n.ring})
+		}
 	case n.hasChangedRange(previous):
 		n.broadcastRingVersion()
 	case n.announcementTimer == nil:
@@ -115,7 +111,7 @@ func (n *Node) broadcastRingVersion() {
 		n.announcementTimer = nil
 	}
 	if !n.isStopped {
-		n.clients.broadcast(&wire.RingUpdate{Version: n.ring.Version})
+		n.broadcaster.start(0, &wire.RingUpdate{Version: n.ring.Version})
 	}
 }
 

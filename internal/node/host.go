@@ -84,7 +84,7 @@ func (h host) countSaved(slot ring.Slot) {
 }
 
 func (h host) HandleSuspicion(suspect ring.NodeID) {
-	h.clients.broadcast(&wire.Suspicion{Node: suspect})
+	h.broadcaster.start(suspect, &wire.Suspicion{Node: suspect})
 }
 
 func (h host) ResolveAddress(id ring.NodeID) string { return h.controller.ResolveAddress(id) }

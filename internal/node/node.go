@@ -79,10 +79,11 @@ type Node struct {
 	durableDiskID uint64
 	ring          *ring.Ring
 	// id is the node's ID in ring, or zero.
-	id      ring.NodeID
-	clients clientSet
-	readers map[uint64]Reader
-	writers connectedWriters
+	id          ring.NodeID
+	clients     clientSet
+	broadcaster *broadcaster
+	readers     map[uint64]Reader
+	writers     connectedWriters
 	// announcementTimer is set while the clients have not been told of the newest ring.
 	announcementTimer eventloop.Timer
 	isDraining        bool
@@ -93,6 +94,7 @@ type Node struct {
 func New(config Config) (*Node, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{config: config, readers: map[uint64]Reader{}, writers: newConnectedWriters()}
+	n.broadcaster = newBroadcaster(config.Loop, &n.clients)
 	callbacks := host{n}
 
 	storageConfig := config.Storage

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -92,8 +93,8 @@ func (s *Set) CheckPeers(now, lateness, diskAllowance time.Duration) {
 	}
 }
 
-// ReportSuspects passes each suspected voter to report, once in each RetryInterval. A node that has
-// heard from no other neighbor meanwhile may itself be the one cut off, and reports only itself.
+// ReportSuspects passes each suspected voter to report, once: a client then measures that voter itself. A node that has heard
+// from no other neighbor meanwhile may itself be the one cut off, and reports only itself, once in each RetryInterval.
 func (s *Set) ReportSuspects(now time.Duration, report func(suspect ring.NodeID)) {
 	isIsolated := !slices.ContainsFunc(s.peers, func(other *Peer) bool { return other.relation == RelationVoter && !other.IsSuspected() })
 	for _, neighbor := range s.peers {
@@ -104,13 +105,12 @@ func (s *Set) ReportSuspects(now time.Duration, report func(suspect ring.NodeID)
 		switch {
 		case isIsolated:
 			report(s.self)
+			state.nextHint = now + s.config.RetryInterval
 		case neighbor.Link == nil || slices.ContainsFunc(s.peers, func(other *Peer) bool {
 			return other.liveness.lastHeard > state.waitingSince+s.config.SuspicionTimeout/2
 		}):
 			report(neighbor.ID)
-		default:
-			continue
+			state.nextHint = math.MaxInt64
 		}
-		state.nextHint = now + s.config.RetryInterval
 	}
 }

@@ -315,6 +315,8 @@ func TestDelayedResyncBatchRevivesNoKey(t *testing.T) {
 				states = reply.States
 			case *wire.ComparePagesReply:
 				states = reply.States
+			case *wire.TransferReply:
+				states = make([]wire.KeyState, len(reply.Records))
 			}
 			transfer, isTransfer := message.(*wire.TransferReply)
 			hasValue := from == s.b.address && to == s.a.address && (len(states) > 0 || isTransfer && len(transfer.Records) > 0)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // Every move resends recent changes, so views that keep moving would add to the congestion that moves them.
@@ -63,4 +64,26 @@ func TestViewsLeaveAFailedSourceWithinFortyMilliseconds(t *testing.T) {
 			require.Less(t, worst, 40*millisecond)
 		})
 	}
+}
+
+// A message to a client costs a system call, on the nodes that have to take over the failed one's load.
+func TestNeighborsReportAFailureOnceAndInSlices(t *testing.T) {
+	t.Parallel()
+	const clientCount = 100
+	r := startLatencyRun(t, latencySettings{nodeCount: 3, clientCount: clientCount, watchedClientCount: 1, keysPerClient: 10, valueBytes: 20, writesPerSecond: 1000})
+	hintCounts := map[time.Duration]int{}
+	r.OnSend = func(from, _ string, message wire.Message) {
+		if hint, isHint := message.(*wire.Suspicion); isHint && from == r.machines[0].address && hint.Node != r.machines[0].node.GetID() {
+			hintCounts[r.Now().Truncate(millisecond)]++
+		}
+	}
+	r.machines[1].process.PowerOff()
+	r.advanceTime(2 * time.Second)
+	r.finish()
+	totalCount := 0
+	for _, count := range hintCounts {
+		require.Less(t, count, clientCount/2)
+		totalCount += count
+	}
+	require.InDelta(t, clientCount, totalCount, 1, "the operator may be a client too")
 }
