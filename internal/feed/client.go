@@ -16,8 +16,8 @@ const pullInterval = time.Second
 // that a client may hear from. A node thus sends, and a client receives, at most about
 // 4,000 such heartbeats per second. journal/scale.md has the measurements.
 const (
-	heartbeatDelayPerClient = 250 * time.Microsecond
-	heartbeatDelayPerNode   = 100 * time.Microsecond
+	sendIntervalPerClient = 250 * time.Microsecond
+	heartbeatDelayPerNode = 100 * time.Microsecond
 )
 
 // tickMargin is how long before a client's tick its changes should have been applied.
@@ -37,8 +37,8 @@ type client struct {
 	// readings holds the last two readings of the client's clock, newest first.
 	readings        [2]clockReading
 	pullRequestTime time.Duration
-	// transitTime follows the recent peaks of FeedPull.TransitTime.
-	transitTime time.Duration
+	// transitTime follows the recent peaks of FeedPull.TransitTime, and shortestTransitTime is its minimum.
+	transitTime, shortestTransitTime time.Duration
 
 	heartbeatInterval, heartbeatDeadline time.Duration
 	// progressTime is when a batch last had an update for every stream.
@@ -47,7 +47,7 @@ type client struct {
 	isFlushScheduled bool
 
 	// alignedCount counts the streams that hold their changes for a tick. isPaced says that another waits
-	// for the end of the gap since deliveryTime, when changes were last sent. deliveryTask ends either wait.
+	// for the delivery gap. deliveryTask ends either wait. deliveryTime is when changes were last sent.
 	alignedCount int
 	isPaced      bool
 	deliveryTime time.Duration
@@ -105,7 +105,7 @@ func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
 	sender.largeCredit.confirm(pull.ReceivedLargeBytes)
 	sender.addReading(pull.ClientTime, f.loop.Now())
 	if pull.TransitTime > 0 {
-		f.addRoundTrip(pull.TransitTime)
+		f.addRoundTrip(sender, pull.TransitTime)
 		sender.transitTime = min(max(pull.TransitTime, sender.transitTime*3/4), f.config.MaxHeartbeat)
 	}
 	f.resumeStreams(sender)
@@ -137,8 +137,7 @@ func (f *Feed) setTick(s *stream, tickTime, interval time.Duration) {
 
 // getMinHeartbeat returns the silence allowed after a change to c.
 func (f *Feed) getMinHeartbeat(c *client) time.Duration {
-	// A heartbeat may be a quarter early, and must not precede the next batch of changes.
-	interval := max(f.config.MinHeartbeat, time.Duration(f.streamingCount)*heartbeatDelayPerClient, f.getDeliveryGap(c)*3/2)
+	interval := max(f.config.MinHeartbeat, time.Duration(f.streamingCount)*sendIntervalPerClient, f.getDeliveryGap(c)*3/2)
 	if current := f.replica.GetRing(); current != nil {
 		interval = max(interval, time.Duration(len(current.Nodes))*heartbeatDelayPerNode)
 	}
@@ -157,7 +156,7 @@ func (f *Feed) sendHeartbeats() {
 		if len(c.streams) == 0 {
 			continue
 		}
-		if now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
+		if now >= c.heartbeatDeadline || !c.isPaced && now >= c.heartbeatDeadline-c.heartbeatInterval/4 {
 			c.heartbeatInterval = min(2*c.heartbeatInterval, f.config.MaxHeartbeat)
 			c.heartbeatDeadline = now + c.heartbeatInterval
 			progress := c.connection.GetProgress()

@@ -137,8 +137,8 @@ type Feed struct {
 	// loadYieldTime is when loads yielded the loop with work left, or zero.
 	loadYieldTime time.Duration
 
-	// medianRoundTrip follows the median of FeedPull.TransitTime over all clients.
-	medianRoundTrip time.Duration
+	// medianQueueDelay follows the median of client.computeQueueDelay over all clients.
+	medianQueueDelay time.Duration
 
 	round round
 	// batch is the message under construction, and records holds the Records of its updates.

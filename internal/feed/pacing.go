@@ -1,21 +1,24 @@
 package feed
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 )
 
-// On a slow network, where packets queue, a connection gets changes at most once in each delivery gap, or together with a
-// reply. The gap is deliveryGapFactor times the part of the round trip above fastRoundTrip. See journal/pacing.md.
+// Where packets queue, the changes for a busy connection wait for a delivery gap, or for a reply. The gap is
+// deliveryGapFactor times the queueing delay, and at most sendIntervalPerClient for each client. See journal/pacing.md.
 const (
+	// A round trip counts as queueing delay above both fastRoundTrip and distancePercent of the connection's shortest.
 	fastRoundTrip     = 2 * time.Millisecond
-	deliveryGapFactor = 8
-	maxDeliveryGap    = 20 * time.Millisecond
+	distancePercent   = 125
+	deliveryGapFactor = 16
+	maxDeliveryGap    = 17 * time.Millisecond
 	// batchesPerGap is the ratio of the gap to the node's batch interval, which saves packets between nodes.
-	batchesPerGap = 6
-	// medianStepDivisor is the inverse of the share by which one sample moves Feed.medianRoundTrip.
-	medianStepDivisor = 16
+	batchesPerGap = 5
+	// medianStep is the most by which one sample moves Feed.medianQueueDelay, which stays within maxQueueDelay of zero.
+	medianStep, maxQueueDelay = 100 * time.Microsecond, 4 * time.Millisecond
 )
 
 // Batcher is the part of a node's loop that collects the requests of clients.
@@ -25,24 +28,30 @@ type Batcher interface {
 	SetNetworkInterval(interval time.Duration)
 }
 
-// addRoundTrip moves the median toward sample by a fixed share, so that a few stalled or distant clients do not raise it.
-func (f *Feed) addRoundTrip(sample time.Duration) {
+// computeQueueDelay returns the part of roundTrip that the distance of c does not explain. It is negative on a fast network.
+func (c *client) computeQueueDelay(roundTrip time.Duration) time.Duration {
+	return roundTrip - max(fastRoundTrip, c.shortestTransitTime*distancePercent/100)
+}
+
+// addRoundTrip moves the median by a fixed step, so that a few stalled clients do not raise it.
+func (f *Feed) addRoundTrip(c *client, sample time.Duration) {
+	c.shortestTransitTime = min(cmp.Or(c.shortestTransitTime, sample), sample)
 	if batcher := f.config.Batcher; batcher != nil {
 		// The node's own batching has delayed the client's last message by half an interval, and the batch by a quarter.
 		sample -= batcher.GetBatchInterval() * 3 / 4
-		batcher.SetNetworkInterval(computeDeliveryGap(f.medianRoundTrip) / batchesPerGap)
+		batcher.SetNetworkInterval(f.computeDeliveryGap(f.medianQueueDelay) / batchesPerGap)
 	}
-	step := max(f.medianRoundTrip, fastRoundTrip) / medianStepDivisor
-	f.medianRoundTrip += min(max(sample-f.medianRoundTrip, -step), step)
+	delay := min(max(c.computeQueueDelay(sample), -maxQueueDelay), maxQueueDelay)
+	f.medianQueueDelay += min(max(delay-f.medianQueueDelay, -medianStep), medianStep)
 }
 
-func computeDeliveryGap(roundTrip time.Duration) time.Duration {
-	return min(max(deliveryGapFactor*(roundTrip-fastRoundTrip), 0), maxDeliveryGap)
+func (f *Feed) computeDeliveryGap(queueDelay time.Duration) time.Duration {
+	return min(max(deliveryGapFactor*queueDelay, 0), time.Duration(f.streamingCount)*sendIntervalPerClient, maxDeliveryGap)
 }
 
-// getDeliveryGap is zero if either the node's clients in general or c itself are on a fast network.
+// getDeliveryGap is zero unless both the node's clients in general and c itself have a queueing delay.
 func (f *Feed) getDeliveryGap(c *client) time.Duration {
-	return computeDeliveryGap(min(f.medianRoundTrip, c.transitTime))
+	return f.computeDeliveryGap(min(f.medianQueueDelay, c.computeQueueDelay(c.transitTime)))
 }
 
 // scheduleDelivery has the changes of s sent after its client's delivery gap, or just in time for its next tick.
@@ -59,7 +68,7 @@ func (f *Feed) scheduleDelivery(s *stream) {
 			delay += s.tickInterval
 		}
 		c.deliveryTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
-	} else if due := (c.deliveryTime + gap).Truncate(time.Millisecond); now < due {
+	} else if due := (now + gap).Truncate(time.Millisecond); now < min(due, c.deliveryTime+gap) || c.isPaced {
 		// Whole milliseconds let one timer expiry, and one encoding of a change, serve many clients.
 		c.isPaced = true
 		c.deliveryTask.RunAt(due)
@@ -70,7 +79,7 @@ func (f *Feed) scheduleDelivery(s *stream) {
 
 // HandleReply reports that connection is being sent a reply. Changes that wait for their gap leave in the same packet.
 func (f *Feed) HandleReply(connection eventloop.Connection) {
-	if f.medianRoundTrip <= fastRoundTrip {
+	if f.medianQueueDelay <= 0 {
 		return
 	}
 	if c := f.clientsByConnection[connection]; c != nil && c.isPaced {

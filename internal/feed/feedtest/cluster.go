@@ -187,6 +187,7 @@ func (c *Cluster) GetStats() (total feed.Stats) {
 			total.Barriers += stats.Barriers
 			total.SentBatches += stats.SentBatches
 			total.SentBytes += stats.SentBytes
+			total.SentRecords += stats.SentRecords
 			total.DiskReads += stats.DiskReads
 			total.Overflows += stats.Overflows
 		}
