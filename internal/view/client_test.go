@@ -80,7 +80,7 @@ func startClient(t testing.TB, cluster *feedtest.Cluster, address string, config
 
 // startDefaultClient returns a client of 3 nodes that have completed a barrier.
 func startDefaultClient(t testing.TB, feedConfig feed.Config) *testClient {
-	client := startClient(t, feedtest.NewCluster(1, 3, feedConfig), clientAddress, Config{})
+	client := startClient(t, feedtest.NewCluster(1, 3, feedConfig), clientAddress, Config{StaleAfter: feedConfig.StaleAfter})
 	client.World.RunFor(10 * time.Millisecond)
 	return client
 }

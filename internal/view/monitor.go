@@ -17,12 +17,11 @@ const (
 	monitorInterval = 200 * time.Millisecond
 	// confirmationDelay lets the loop read its connections once more, in case the client was the one that stalled.
 	confirmationDelay = 2 * time.Millisecond
-	// barrierDelayFactor times a node's delay is the time of a barrier there.
-	barrierDelayFactor = 2
-	// Past freeMoveCount, which covers one false alarm, each move for a late source makes the range's timeouts
-	// four times as long. While the range is reconciled, moveCount falls by one in each moveDecayInterval.
-	freeMoveCount, maxMoveCount = 2, 5
-	moveDecayInterval           = 4 * time.Second
+	// A false alarm raises a range's minTimeout to falseAlarmFactor times the source's lateness.
+	// While the range is reconciled, that halves in each timeoutHalfLife.
+	falseAlarmFactor = 4
+	timeoutHalfLife  = 3 * time.Second
+	maxMinTimeout    = 4 * time.Second
 	// A voter that the client prefers gets its range back at returnPercent of the source's delay, plus returnMargin.
 	returnPercent, returnMargin = 120, 500 * time.Microsecond
 )
@@ -66,8 +65,8 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 	case serving == nil || serving.isDown && r.hasHealthyVoter(current, now):
 		r.selectSource(current)
 	default:
-		if current.moveCount > 0 && now-current.moveTime >= moveDecayInterval && r.isFollowing(current) {
-			current.moveCount, current.moveTime = current.moveCount-1, now
+		if now-current.minTimeoutTime >= timeoutHalfLife && r.isFollowing(current) {
+			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
 		if !r.checkHeartbeat(current, serving, streaming, now) {
 			r.checkBarrier(current, serving, streaming, now)
@@ -96,14 +95,13 @@ func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *sourc
 	deadline := streaming.deadline
 	if !r.session.IsSuspected(serving.id) {
 		// Without a neighbor's hint, the node may only have been late to send.
-		deadline += r.config.SilenceMargin << current.getBackoffShift()
+		deadline += r.config.SilenceMargin
 	}
 	if !r.hasPassed(deadline, now) {
 		return false
 	}
 	next, readyTime := r.selectVoter(current, func(id ring.NodeID) bool { return id == serving.id })
-	timeout := r.getTimeout(streaming, next, now)
-	if !r.hasPassed(deadline+timeout<<current.getBackoffShift(), now) {
+	if !r.hasPassed(max(deadline+r.getTimeout(streaming, next, now), streaming.deadline+current.minTimeout), now) {
 		return false
 	}
 	if current.confirmationTime = confirmationTime; confirmationTime == 0 {
@@ -116,16 +114,17 @@ func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *sourc
 	r.markFailed(current, serving.id)
 	serving.isOverdue = true
 	r.stats.Timeouts++
-	current.countMove(now)
+	if !r.isFollowing(current) {
+		current.raiseTimeout(falseAlarmFactor*(now-streaming.deadline), now)
+	}
 	r.moveRoute(current, next)
 	return true
 }
 
-func (t *route) countMove(now time.Duration) {
-	t.moveCount, t.moveTime = min(t.moveCount+1, maxMoveCount), now
+// raiseTimeout follows a move that gained nothing, and that timeout would have avoided.
+func (t *route) raiseTimeout(timeout, now time.Duration) {
+	t.minTimeout, t.minTimeoutTime = min(max(t.minTimeout, timeout), maxMinTimeout), now
 }
-
-func (t *route) getBackoffShift() int { return 2 * max(t.moveCount-freeMoveCount, 0) }
 
 // checkBarrier asks the other voters for a barrier while serving is late with one, or with a batch. It is left only for
 // a voter that is clearly faster, since in an overloaded range all are late, and a move would only restart the reconcile.
@@ -140,27 +139,23 @@ func (r *Reader) checkBarrier(current *route, serving *voter, streaming *source,
 		if candidate == serving || r.computePenalty(candidate, now) >= penaltyFailed {
 			continue
 		}
-		timeout := barrierDelayFactor * r.getTimeout(streaming, candidate.id, now) << (current.getBackoffShift() / 2)
+		timeout := r.getTimeout(streaming, candidate.id, now)
 		if !r.hasPassed(getDueTime()+timeout, now) {
 			continue
 		}
-		r.moveAfterProbe(current, candidate, func() bool {
-			endTime := r.loop.Now()
-			if current.source != serving.id || endTime < getDueTime()+timeout {
-				return false
-			}
-			current.countMove(endTime)
-			return true
+		r.moveAfterProbe(current, candidate, func(lag, probeTime time.Duration) bool {
+			return current.source == serving.id && r.loop.Now()-timeout >= getDueTime() && latency.IsClearlySlower(lag, probeTime)
 		})
 	}
 }
 
-// returnToSource follows a batch on an outgoing stream from id. If that was
+// returnToSource follows a batch on an outgoing stream from sender. If that was
 // left for its silence, it has answered sooner than the new source could take over.
-func (r *Reader) returnToSource(target *route, id ring.NodeID) {
-	if previous := target.findVoter(id); previous != nil && previous.isOverdue {
-		target.countMove(r.loop.Now())
-		r.moveRoute(target, id)
+func (r *Reader) returnToSource(target *route, sender *source) {
+	if previous := target.findVoter(sender.id); previous != nil && previous.isOverdue {
+		now := r.loop.Now()
+		target.raiseTimeout(falseAlarmFactor*(now-sender.deadline), now)
+		r.moveRoute(target, sender.id)
 	}
 }
 
@@ -182,18 +177,19 @@ func (r *Reader) probeSuspect(id ring.NodeID) {
 }
 
 // moveAfterProbe makes candidate the source of current, if it answers a read after a
-// recent barrier and isStillNeeded holds then.
-func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded func() bool) {
+// recent barrier and isStillNeeded holds then, for the lag of current and the time that the read took.
+func (r *Reader) moveAfterProbe(current *route, candidate *voter, isStillNeeded func(lag, probeTime time.Duration) bool) {
 	if candidate.isProbed {
 		return
 	}
 	candidate.isProbed = true
+	start := r.loop.Now()
 	r.startCall(&call{route: current, onlyNode: candidate.id,
 		onError:   func(error) { candidate.isProbed = false },
 		onRestart: func() { candidate.isProbed = false },
 		onReply: func(reply *wire.ReadReply, _ time.Duration) {
 			candidate.isProbed = false
-			if !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded() {
+			if now := r.loop.Now(); !reply.IsStale && current.source != candidate.id && current.findVoter(candidate.id) != nil && isStillNeeded(now-r.getWatermark(current), now-start) {
 				r.moveRoute(current, candidate.id)
 			}
 		},
@@ -209,7 +205,7 @@ func (r *Reader) findBetterVoter(current *route, now time.Duration) (better *vot
 	case next == nil || r.computePenalty(next, now) > 0:
 	case r.session.HasReportedItself(current.source) || latency.IsClearlySlower(servingDelay, r.getDelay(id, now)):
 		return next, false
-	case next == preferred && current.getBackoffShift() == 0 && r.getDelay(id, now) <= servingDelay*returnPercent/100+returnMargin:
+	case next == preferred && current.minTimeout < r.config.SilenceMargin && r.getDelay(id, now) <= servingDelay*returnPercent/100+returnMargin:
 		return next, true
 	}
 	return nil, false
@@ -237,8 +233,22 @@ func (r *Reader) rebalance(now time.Duration) {
 	}
 	if moved != nil {
 		previous := moved.source
-		r.moveAfterProbe(moved, target, func() bool { return moved.source == previous && r.isFollowing(moved) })
+		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
+			return moved.source == previous && r.isFollowing(moved) && (probeTime < lag || r.session.HasReportedItself(previous))
+		})
 	}
+}
+
+// getWatermark returns the oldest watermark of the views of target, or zero if one has yet to get its first.
+func (r *Reader) getWatermark(target *route) time.Duration {
+	index, oldest := r.findRouteIndex(target.span.First), int64(noWatermark)
+	for _, v := range r.views {
+		oldest = min(oldest, v.partitions[index].getWatermark())
+	}
+	if oldest == noWatermark {
+		return 0
+	}
+	return time.Duration(oldest)
 }
 
 // isFollowing reports whether every stream of target has reconciled.

@@ -43,6 +43,8 @@ type Config struct {
 	MinHedgeDelay time.Duration
 	// SilenceMargin (15 ms) is how late a source's heartbeat may be, besides the delay of the next voter, before views leave it.
 	SilenceMargin time.Duration
+	// StaleAfter (400 ms) is the lag of an arriving update past which the other voters are probed.
+	StaleAfter time.Duration
 	// AvoidDuration (1 s) is how long a voter that failed ranks below the others.
 	AvoidDuration time.Duration
 	// RebalanceInterval (200 ms) is the mean time between two moves away from a source that is not overdue.
@@ -121,6 +123,7 @@ func NewReader(config Config) *Reader {
 	config.ReadTimeout = cmp.Or(config.ReadTimeout, 5*time.Second)
 	config.MinHedgeDelay = cmp.Or(config.MinHedgeDelay, 5*time.Millisecond)
 	config.SilenceMargin = cmp.Or(config.SilenceMargin, 15*time.Millisecond)
+	config.StaleAfter = cmp.Or(config.StaleAfter, 400*time.Millisecond)
 	config.AvoidDuration = cmp.Or(config.AvoidDuration, time.Second)
 	config.RebalanceInterval = cmp.Or(config.RebalanceInterval, 200*time.Millisecond)
 	config.TombstoneRetention = cmp.Or(config.TombstoneRetention, 10*time.Second)

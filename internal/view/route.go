@@ -29,9 +29,8 @@ type route struct {
 	source ring.NodeID
 	// confirmationTime is when an overdue source is checked for the last time, or zero.
 	confirmationTime time.Duration
-	// moveCount counts the recent moves that a late source has caused. It last changed at moveTime.
-	moveCount int
-	moveTime  time.Duration
+	// minTimeout is the lateness that recent false alarms have shown to be usual in the range. It last changed at minTimeoutTime.
+	minTimeout, minTimeoutTime time.Duration
 	// failureCount counts the failures since the last success.
 	failureCount int
 	// isReplaced is set when a split or merge has ended the route.

@@ -137,8 +137,9 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		case p.source == sender && p.streamID == update.StreamID:
 			r.handleStreamUpdate(p, update)
 		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:
-			if p.handleOutgoingUpdate(update); p.outgoing.source != nil {
-				r.returnToSource(p.route, id)
+			// If the old source's answer is stale, the new one gets Config.StaleAfter to reconcile.
+			if p.handleOutgoingUpdate(update); p.outgoing.source != nil && (now-update.Watermark <= r.config.StaleAfter || now-p.outgoing.startTime > r.config.StaleAfter) {
+				r.returnToSource(p.route, sender)
 			}
 		}
 	}
@@ -167,7 +168,7 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 		r.markAnswered(p.route, p.source.id, update.IsStale)
 		switch serving := p.route.findVoter(p.source.id); {
 		case serving == nil:
-		case update.IsStale:
+		case update.IsStale || r.batchTime-update.Watermark > r.config.StaleAfter:
 			serving.barrierTime = max(update.Watermark, 1)
 			r.monitorTask.Defer()
 		case update.Watermark > serving.barrierTime:

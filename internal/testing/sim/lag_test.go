@@ -10,9 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/view"
 )
 
-var lagSeedCount = flag.Uint64("lag-seeds", 12, "number of seeds of TestLagStaysUnderOneSecondOnUnevenMachines")
+var lagSeedCount = flag.Uint64("lag-seeds", 12, "number of seeds of each test of lag")
 
 // measureHighestLag runs for duration, and returns the highest lag that any view reported.
 func (r *latencyRun) measureHighestLag(duration time.Duration) (highest time.Duration) {
@@ -31,6 +32,23 @@ func drawUnevenHardware(random *rand.Rand, maxStall time.Duration) simnet.Hardwa
 		StallTime:   simnet.Delay{Maximum: maxStall}, StallInterval: simnet.Delay{Maximum: 100 * millisecond},
 		LinkDelay: simnet.Delay{Maximum: drawDuration(random, 0, 2*millisecond)},
 	}
+}
+
+// interruptOverlaps gives the views the events that end an outgoing stream: large values, absent keys and new watches.
+func (r *latencyRun) interruptOverlaps(random *rand.Rand, large *loadWriter) {
+	for _, reader := range r.readers {
+		added := reader.NewView(view.Options{})
+		// Under jitter, a simulated bulk stream carries only about 10 of these values a second.
+		added.Watch([]string{large.getKey(0), large.getKey(5), large.getKey(10), large.getKey(15)}, func(err error) { require.NoError(r.t, err) })
+		r.views = append(r.views, added)
+	}
+	r.advanceTime(time.Second)
+	var watchAbsentKey func()
+	watchAbsentKey = func() {
+		pickElement(random, r.views...).Watch([]string{fmt.Sprint("absent/", r.Now())}, func(err error) { require.NoError(r.t, err) })
+		r.After(10*millisecond, watchAbsentKey)
+	}
+	watchAbsentKey()
 }
 
 // impairments each affect one machine, until their result is called.
@@ -61,7 +79,14 @@ var impairments = []struct {
 	}},
 }
 
-func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) {
+func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) { checkLag(t, 60*millisecond, false) }
+
+// A simulated large value takes three one-way delays to reach a view, and its watermark waits for it.
+func TestLagStaysUnderOneSecondWhenMovesCannotOverlap(t *testing.T) {
+	checkLag(t, 30*millisecond, true)
+}
+
+func checkLag(t *testing.T, maxJitter time.Duration, interruptsOverlaps bool) {
 	t.Parallel()
 	for seed := range *lagSeedCount {
 		impairment := impairments[seed%uint64(len(impairments))]
@@ -74,10 +99,10 @@ func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) {
 			// Values of this size are staged, and share the bulk stream with fetches.
 			large := &openLoop{cluster: r.cluster, random: random, writers: []*loadWriter{r.startLoadWriter("large", 20, 70_000)}, writesPerSecond: 10}
 			large.runTick()
-			r.Config.LinkJitter = simnet.Delay{Maximum: pickElement(random, 2*millisecond, 20*millisecond, 30*millisecond)}
-			if impairment.name == "no fault" {
-				r.Config.LinkJitter.Maximum *= 2
+			if interruptsOverlaps {
+				r.interruptOverlaps(random, large.writers[0])
 			}
+			r.Config.LinkJitter = simnet.Delay{Maximum: pickElement(random, 2*millisecond, 20*millisecond, maxJitter)}
 			r.Config.JitterInterval = pickElement(random, 20*millisecond, 500*millisecond)
 			for _, m := range r.machines {
 				m.process.Hardware = drawUnevenHardware(random, pickElement(random, 5*millisecond, 5*millisecond, 50*millisecond))
