@@ -8,18 +8,40 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
+
+// fillDisk writes through origin until the disk of node id is full.
+func (c *testCluster) fillDisk(id, origin ring.NodeID) {
+	full := c.nodes[id]
+	c.world.RunFor(time.Second)
+	full.disk.SetCapacity(full.disk.GetUsedBytes())
+	for number := 0; !full.store.IsDiskFull(); number++ {
+		c.put(origin, fmt.Sprint("fill/", id, "/", number), make([]byte, 1000))
+	}
+}
+
+// The full node cannot tell a record that it has missed from one that it had saved before a rollback.
+func TestRestartedFullNodeVotesOnlyIfAnotherIsFullToo(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.fillDisk(1, 2)
+	disk := c.cutPower(1)
+	c.put(2, "missed", testValue)
+	c.startNode(1, disk)
+	c.nodes[1].replica.ConfirmDisk()
+	c.world.RunFor(time.Minute)
+	canVote := c.nodes[1].replica.node.Ranges[0].CanVote
+	require.False(t, canVote())
+	c.fillDisk(3, 2)
+	c.waitUntil("the full node votes", canVote)
+}
 
 func TestFullNodeTakesDeletesButNoNewKey(t *testing.T) {
 	c := startCluster(t, Config{})
 	generation := c.put(1, "held", testValue)
 	full := c.nodes[1]
-	c.world.RunFor(time.Second)
-	full.disk.SetCapacity(full.disk.GetUsedBytes())
-	for number := 0; !full.store.IsDiskFull(); number++ {
-		c.put(2, fmt.Sprint("fill/", number), make([]byte, 1000))
-	}
+	c.fillDisk(1, 2)
 	require.NotEqual(t, wire.StatusOK, c.prepare(1, "refused", testWriter, record.AcquireImplicit).Status)
 	require.Equal(t, wire.StatusOK, c.write(1, "held", generation, 2, nil))
 

@@ -123,5 +123,6 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 
 // mayBeFull counts a node of format version 2, which does not report its space.
 func mayBeFull(neighbor *peer.Peer) bool {
-	return neighbor.IsUsable() && (neighbor.GetSpace() != wire.Space{} || neighbor.Link.GetFormatVersion() < wire.FormatVersion3)
+	space := neighbor.GetSpace()
+	return neighbor.IsUsable() && (space.IsDiskFull || space.IsIndexFull || neighbor.Link.GetFormatVersion() < wire.FormatVersion3)
 }

@@ -199,30 +199,6 @@ func TestRestartedVoterDoesNotWaitForOneThatIsCutOffFromItsWitnesses(t *testing.
 	})
 }
 
-// Only B has the write, and C cannot pull it from there.
-func TestRestoredDirectoryThatIsFullFormsNoQuorumWithAStaleVoter(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
-		_, next := s.createKey()
-		s.advanceTime(s.settings.node.Controller.DemoteAfter)
-		backup := snapshot{contents: s.a.disk.Clone()}
-		s.isolateMachine(s.c)
-		saved := s.saveWrite(s.b, firstWriter, history.Put, next)
-		s.restoreAfterPowerLoss(backup)
-		s.HoldMessages(func(from, to string, message wire.Message) bool {
-			return isReplicationMessage(message) && from == s.b.address && to == s.c.address
-		})
-		s.a.disk.SetCapacity(s.a.disk.GetUsedBytes())
-		s.startNodesExcept(nil)
-		for range 20 {
-			reply := s.startPrepare(s.c, firstWriter)
-			s.advanceTime(s.settings.node.Replica.RequestTimeout / 4)
-			require.False(s.t, reply.RequestID != 0 && reply.Status == wire.StatusOK && reply.Newest.Version.Compare(next) < 0, "phase 1 returned %+v", reply.Newest)
-		}
-		s.a.disk.SetCapacity(0)
-		s.requireFinalContent(saved.Content)
-	})
-}
-
 // A and the outgoing C save a write. The incoming voter may fully pull A and B instead of C.
 func TestRestoredDirectoryPullsTheOutgoingVoterOfASwap(t *testing.T) {
 	runDirected(t, 4, func(s *scenario) {

@@ -97,7 +97,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 
 // findFailingTest runs the directed tests with the overlay of the last build.
 func (r *runner) findFailingTest(ctx context.Context) (string, error) {
-	output, err := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/testing/sim", "./internal/view", "./internal/controller")
+	output, err := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/testing/sim", "./internal/view", "./internal/controller", "./internal/replica")
 	match := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindStringSubmatch(output)
 	if match == nil {
 		if err != nil {
@@ -105,7 +105,7 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 		}
 		return "", fmt.Errorf("%d seeds and the directed tests passed", r.seedCount)
 	}
-	if _, err := runCommand(ctx, "go", "test", "-run=^"+match[1]+"$", "./internal/testing/sim", "./internal/view", "./internal/controller"); err != nil {
+	if _, err := runCommand(ctx, "go", "test", "-run=^"+match[1]+"$", "./internal/testing/sim", "./internal/view", "./internal/controller", "./internal/replica"); err != nil {
 		return "", fmt.Errorf("%s fails without the bug too: %w", match[1], err)
 	}
 	return match[1], nil
