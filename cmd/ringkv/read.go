@@ -45,7 +45,6 @@ func splitByEncoding(data string) (text *string, binary []byte) {
 
 // writeItem writes one line: JSON, or the key, a tab and the value. A deleted key has no tab.
 func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
-	output = printable.NewWriter(output)
 	switch {
 	case isJSON:
 		encoded := itemJSON{Found: item.Found, Version: item.Version.String(), Owner: item.Owner, LagMilliseconds: float64(item.Lag.Microseconds()) / 1000}
@@ -53,7 +52,7 @@ func writeItem(output io.Writer, item ringkv.Item, isJSON bool) (err error) {
 		if item.Found {
 			encoded.Value, encoded.ValueBase64 = splitByEncoding(string(item.Value))
 		}
-		err = json.NewEncoder(output).Encode(encoded)
+		err = json.NewEncoder(printable.NewWriter(output)).Encode(encoded)
 	case item.Found:
 		_, err = fmt.Fprintf(output, "%s\t%s\n", printable.Quote(item.Key), printable.Quote(string(item.Value)))
 	default:

@@ -14,7 +14,8 @@ import (
 // Quote returns text, or its Go string literal if text has an unprintable
 // character or invalid UTF-8, or could be mistaken for such a literal.
 func Quote(text string) string {
-	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+	rest := text[countPrintableASCII(text):]
+	if !utf8.ValidString(rest) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(rest, func(r rune) bool { return !unicode.IsPrint(r) }) {
 		return strconv.Quote(text)
 	}
 	return text
@@ -28,8 +29,9 @@ type writer struct{ output io.Writer }
 func NewWriter(output io.Writer) io.Writer { return writer{output} }
 
 func (w writer) Write(data []byte) (int, error) {
-	escaped := make([]byte, 0, len(data))
-	for remaining := data; len(remaining) > 0; {
+	prefixLength := countPrintableASCII(data)
+	escaped := append(make([]byte, 0, len(data)), data[:prefixLength]...)
+	for remaining := data[prefixLength:]; len(remaining) > 0; {
 		character, length := utf8.DecodeRune(remaining)
 		switch {
 		case character == utf8.RuneError && length == 1:
@@ -41,10 +43,19 @@ func (w writer) Write(data []byte) (int, error) {
 				escaped = fmt.Appendf(escaped, `\u%04x`, unit)
 			}
 		}
-		remaining = remaining[length:]
+		end := length + countPrintableASCII(remaining[length:])
+		escaped, remaining = append(escaped, remaining[length:end]...), remaining[end:]
 	}
 	if _, err := w.output.Write(escaped); err != nil {
 		return 0, err
 	}
 	return len(data), nil
+}
+
+// countPrintableASCII returns the length of the prefix of text that needs no decoding.
+func countPrintableASCII[T string | []byte](text T) (length int) {
+	for length < len(text) && text[length]-' ' <= '~'-' ' {
+		length++
+	}
+	return length
 }
