@@ -155,3 +155,17 @@ Milliseconds in three alternating runs on a busy 32-vCPU machine, with 100,000 k
 
 The remaining 0.3 µs for each key is probably cache misses on records that another core has just written. The same runs show no cost of the seccomp filter above their noise:
 100,000 puts took 1.1 to 1.3 s of CPU, against 1.0 to 1.4. The C# checks add 0.2 to 0.4 µs to a tick, and copying a future's 2,000 items takes 0.4 to 0.6 ms instead of 0.15.
+
+## Each interface against Go
+
+One program for each of Go, C++, C# and the agent ran the same steps on 50,000 keys of 300 bytes and on 24 of 2 MB, and checked the values that it read. On a busy machine, most steps took 0.7 to 1.5 times Go's time.
+
+| finding | cause | outcome |
+|---|---|---|
+| 25,000 concurrent watches of one key each failed with `ErrUnavailable`, in Go, C and C#. 20,000 took 30 s | Each call polled every watch that was loading | A watch is woken by its own key or prefix: 25,000 take 0.5 s |
+| An acquisition from C took twice Go's CPU: 3.8, 4.2 and 4.3 s | A goroutine for each | A callback, as for writes: 2.7, 3.0 and 2.5 s |
+| `ringkv scan` of 90 MB of text took 2.7, 2.7 and 2.6 s | Each character was decoded and tested twice | Runs of ASCII are skipped: 1.1, 0.9 and 1.1 s. Binary values still cost what `strconv.Quote` does, about 50 MB/s of output |
+| `ringkv_load_own_keys` broke its promise of key order | A late range is yielded last | The result is sorted |
+| In C#, two strings with different unpaired surrogates named one key | `Encoding.UTF8` substitutes U+FFFD | They throw |
+
+One watch of 25,000 keys still takes two to three times Go's time from C, probably for the second copy of each entry.
