@@ -89,7 +89,7 @@ func TestDeferredInsertionsRunBesideOtherChanges(t *testing.T) {
 			records[position] = record.Record{Key: fmt.Sprint("key/", number), Header: header}
 			expected = append(expected, records[position].Key)
 		}
-		for _, job := range h.store.index.DeferInsertions(func() { h.store.appendSavedRecords(records, func(int) {}) }) {
+		for _, job := range h.store.index.DeferSetChanges(func() { h.store.appendSavedRecords(records, func(int) {}) }) {
 			group.Go(job)
 		}
 		if h.random.IntN(4) == 0 {

@@ -21,7 +21,7 @@ const (
 	maxIndexSixteenths      = 14
 	// An index that was past those limits at Open may still grow by 1/restartIndexDivisor of the memory, so that the node catches up.
 	restartIndexDivisor = 64
-	// The gaps in the index count toward its limits only past 1/gapMemoryDivisor of the memory, or maxGapBytes.
+	// The gaps in the index count toward its limits only past 1/gapMemoryDivisor of the memory, or maxGapBytes. A sweep then closes them.
 	gapMemoryDivisor, maxGapBytes = 8, 512 << 20
 )
 
@@ -50,9 +50,13 @@ type MemoryUse struct {
 	IndexGapBytes int64
 }
 
+func (s *Store) getUncountedGapBytes() int64 {
+	return min(s.config.MemoryBytes/gapMemoryDivisor, maxGapBytes)
+}
+
 func (s *Store) getIndexBytes() (countedBytes, gapBytes int64) {
 	totalBytes, gapBytes := s.index.GetMemoryBytes()
-	gapBytes = min(gapBytes, s.config.MemoryBytes/gapMemoryDivisor, maxGapBytes)
+	gapBytes = min(gapBytes, s.getUncountedGapBytes())
 	return totalBytes - gapBytes, gapBytes
 }
 

@@ -95,8 +95,7 @@ func (h *harness) fillIndex(keyBytes int) (keys []string) {
 
 func TestKeysOfAnotherLengthReuseTheIndexSpaceOfRemovedOnes(t *testing.T) {
 	config := Config{SegmentBytes: 1 << 20, MemoryBytes: 6 << 20}
-	// Gaps between kept keys take cells, but not the rest of a key's memory, which is a third for a short one.
-	for _, test := range []struct{ oldBytes, newBytes, keptStride, minPercent int }{{1000, 20, 1 << 20, 95}, {20, 100, 50, 90}, {1000, 20, 50, 55}} {
+	for _, test := range []struct{ oldBytes, newBytes, keptStride, minPercent int }{{1000, 20, 1 << 20, 95}, {20, 100, 50, 90}, {1000, 20, 50, 95}} {
 		emptyCount := len(startHarness(t, 1, config).fillIndex(test.newBytes))
 		h := startHarness(t, 1, config)
 		for number, key := range h.fillIndex(test.oldBytes) {
@@ -104,10 +103,45 @@ func TestKeysOfAnotherLengthReuseTheIndexSpaceOfRemovedOnes(t *testing.T) {
 				h.store.Purge(key)
 			}
 		}
+		h.world.RunFor(time.Second)
 		require.Greater(t, len(h.fillIndex(test.newBytes)), emptyCount*test.minPercent/100, "%+v", test)
 		use := h.store.GetStats().MemoryUse
 		require.Less(t, use.IndexBytes+use.IndexGapBytes, config.MemoryBytes*15/16)
 	}
+}
+
+func TestCompactionOfTheIndexKeepsEveryPartOfAKeysState(t *testing.T) {
+	const keyCount, keptStride = 8000, 7
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 16 << 20})
+	formatLongKey := func(number int) string { return fmt.Sprintf("%01000d", number) }
+	for number := range keyCount {
+		written := h.makeRecord(formatLongKey(number), record.Version{Generation: 1, Counter: 1}, 8)
+		written.Owner = record.Writer{Name: fmt.Sprint("writer-", number%37), Epoch: 1}
+		switch number % 4 {
+		case 0:
+			written.Expiry = record.Expiry{ID: 1, TTL: time.Hour}
+			h.store.AppendSaved(written)
+		case 1:
+			h.store.AppendPending(written)
+		case 2:
+			h.store.AppendPromise(written.Key, 1)
+		default:
+			h.store.AppendSaved(written)
+		}
+	}
+	for number := range keyCount {
+		if number%keptStride != 0 {
+			h.store.Purge(formatLongKey(number))
+		}
+	}
+	expected, before := describeIndex(h.store), h.store.GetStats().MemoryUse
+	h.world.RunFor(time.Second)
+	after := h.store.GetStats().MemoryUse
+	require.Less(t, after.IndexBytes+after.IndexGapBytes, before.IndexBytes+before.IndexGapBytes-3<<20)
+	require.Equal(t, expected, describeIndex(h.store))
+	h.checkValues()
+	require.InDelta(t, time.Hour-time.Second, h.store.GetRemainingTTL(formatLongKey(196*keptStride), record.Expiry{ID: 1, TTL: time.Hour}), float64(time.Second/2))
+	require.Len(t, h.store.TakePurgeable(h.store.GetPurgeCandidateCount(), func(ring.Slot) uint64 { return 1 << 62 }), keyCount/keptStride/4+1)
 }
 
 func TestIndexThatExceedsItsLimitAtOpenHasHeadroom(t *testing.T) {

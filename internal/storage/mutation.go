@@ -2,19 +2,13 @@ package storage
 
 import (
 	"fmt"
-	"time"
+	"math"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/storage/wal"
-)
-
-const (
-	// A sweep step frees this many hidden cells, in about 0.3 ms at 10 million keys.
-	sweepStepCells = 64
-	sweepStepDelay = 200 * time.Microsecond
 )
 
 // AppendPromise raises the promise of key to generation, and reports whether it was lower.
@@ -81,7 +75,7 @@ func (s *Store) AppendSavedBatch(records []record.Record, onAppended func(positi
 	if len(records) >= minBulkRecords {
 		s.checkpoints.postponeRoutine()
 	}
-	for _, job := range s.index.DeferInsertions(func() { s.appendSavedRecords(records, onAppended) }) {
+	for _, job := range s.index.DeferSetChanges(func() { s.appendSavedRecords(records, onAppended) }) {
 		s.config.Loop.RunBlocking(job, func() {})
 	}
 }
@@ -134,6 +128,7 @@ func (s *Store) Repair(intact record.Record) {
 func (s *Store) Purge(key string) {
 	if state, isPresent := s.Get(key); isPresent {
 		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key, Number: max(state.Promise, state.Promise+1)})
+		s.startSweep()
 	}
 }
 
@@ -141,6 +136,7 @@ func (s *Store) Purge(key string) {
 func (s *Store) Drop(key string) {
 	if _, isPresent := s.Get(key); isPresent {
 		s.logOperation(&wal.Operation{Kind: wal.OperationRemove, Name: key})
+		s.startSweep()
 	}
 }
 
@@ -241,6 +237,7 @@ func (s *Store) applyOperation(change *wal.Operation, source *segment.Segment) {
 	case wal.OperationDamage:
 		if s.isDamaged = change.Number != 0; s.isDamaged {
 			s.history.ForgetEpochs()
+			s.history.TruncateThrough(math.MaxUint64)
 		}
 	}
 }
@@ -308,21 +305,4 @@ func (s *Store) removeCell(id index.CellID) {
 	s.index.LoadState(id, &state)
 	s.releaseValuesNotIn(&state, &index.State{})
 	s.index.RemoveCell(id, &state)
-}
-
-// startSweep frees the cells that DropSpan hid, in short steps.
-func (s *Store) startSweep() {
-	if s.isSweeping || s.index.FindDroppedCell() == 0 {
-		return
-	}
-	s.isSweeping = true
-	s.executor.RunAfter(sweepStepDelay, func() {
-		for range sweepStepCells {
-			s.removeCell(s.index.FindDroppedCell())
-		}
-		s.isSweeping = false
-		if s.startSweep(); !s.isSweeping {
-			s.scheduleMaintenance()
-		}
-	})
 }

@@ -219,6 +219,8 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 				if change := &changes[position]; change.IsEntry() {
 					r.store.history.AppendEntry(change, ring.HashKey(change.Name))
 					source.LastEntry = change.Number
+				} else if change.Kind == wal.OperationDamage && change.Number != 0 {
+					r.store.history.TruncateThrough(math.MaxUint64)
 				}
 			}
 		})
@@ -317,7 +319,6 @@ func (r *recovery) resumeLog() {
 	s.log.Resume(tail)
 	if r.isDamageFound {
 		s.checkpoints.isRequired = true
-		s.history.ResetEntries(s.history.GetHead())
 		s.logOperation(&wal.Operation{Kind: wal.OperationDamage, Number: 1})
 	}
 }

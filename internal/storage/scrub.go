@@ -40,7 +40,12 @@ type scrubber struct {
 // Scrub reads every durable value of span from the disk, and then runs done with the keys that have an unreadable value.
 // It also passes them to OnCorruptValue. It is paced while the log grows.
 func (s *Store) Scrub(span ring.Span, done func(corruptKeys []string)) {
-	s.newScrubber(span, done).startSteps()
+	s.requestedScrubCount++
+	s.newScrubber(span, func(corruptKeys []string) {
+		s.requestedScrubCount--
+		s.startSweep()
+		done(corruptKeys)
+	}).startSteps()
 }
 
 func (s *Store) newScrubber(span ring.Span, done func(corruptKeys []string)) *scrubber {

@@ -41,6 +41,8 @@ type Store struct {
 	uptime      uptimeClock
 	scrubTimer  eventloop.Timer
 	snapshots   []*Snapshot
+	// requestedScrubCount counts the calls of Scrub that have not ended.
+	requestedScrubCount int
 
 	// maxIndexBytes is the end of the index's headroom.
 	maxIndexBytes int64

@@ -78,6 +78,9 @@ type arena struct {
 	tail           int
 	// hand is where the search for a gap continues. It is never inside a cell.
 	hand CellID
+	// evacuatedChunk, unless zero, takes no cell. It has none before nextEvacuated. See compaction.go.
+	evacuatedChunk int
+	nextEvacuated  CellID
 	// totalBytes is the length of all chunks, and usedBytes that of all cells.
 	totalBytes, usedBytes int64
 }
@@ -155,7 +158,8 @@ func (a *arena) findGap(wordCount CellID) CellID {
 		}
 		start, number := a.hand, int(a.hand>>chunkWordBits)
 		length, end := len(a.chunks[number]), start+wordCount
-		if end > a.getChunkEnd(number) || start == getChunkStart(number) && (length-a.usage[number].usedBytes)*gapShareDivisor < length {
+		if end > a.getChunkEnd(number) || number > 0 && number == a.evacuatedChunk ||
+			start == getChunkStart(number) && (length-a.usage[number].usedBytes)*gapShareDivisor < length {
 			a.hand = getChunkStart(number + 1)
 		} else if a.hand = a.findCell(start, end); a.hand == end {
 			return start
@@ -172,6 +176,7 @@ func (a *arena) getWordCount(id CellID) CellID {
 
 // extend adds size bytes to the tail, and returns their start.
 func (a *arena) extend(size int) CellID {
+	previousTail := a.tail
 	switch last := len(a.releasedChunks) - 1; {
 	case len(a.chunks) == 0:
 		// The first chunk grows on demand, so that a small store is small.
@@ -185,6 +190,7 @@ func (a *arena) extend(size int) CellID {
 	default:
 		a.tail, a.chunks, a.usage = len(a.chunks), append(a.chunks, make([]byte, 0, chunkBytes)), append(a.usage, chunkUsage{})
 	}
+	a.releaseIfEmpty(previousTail)
 	id, usage := a.getChunkEnd(a.tail), &a.usage[a.tail]
 	a.chunks[a.tail] = append(a.chunks[a.tail], make([]byte, size)...)
 	for len(usage.starts)*64*wordBytes < len(a.chunks[a.tail]) {
@@ -200,18 +206,31 @@ func (a *arena) appendChunks(other *arena) {
 	a.tail, a.totalBytes, a.usedBytes = len(a.chunks)-1, a.totalBytes+other.totalBytes, a.usedBytes+other.usedBytes
 }
 
-// freeCell also releases the memory of a chunk that becomes empty, except the first one and the tail.
+func (a *arena) isAloneInChunk(id CellID) bool {
+	return a.usage[id>>chunkWordBits].usedBytes == int(a.getWordCount(id))*wordBytes
+}
+
+// freeCell leaves the cell's bytes as they are.
 func (a *arena) freeCell(id CellID) {
 	number, size := int(id>>chunkWordBits), int(a.getWordCount(id))*wordBytes
 	usage := &a.usage[number]
 	usage.starts[id&chunkWordMask/64] &^= 1 << (id % 64)
 	usage.usedBytes, usage.hasFreedCell = usage.usedBytes-size, true
 	a.usedBytes -= int64(size)
+	a.releaseIfEmpty(number)
+}
+
+// releaseIfEmpty releases the memory of a chunk without cells, except the first one and the tail.
+func (a *arena) releaseIfEmpty(number int) {
+	usage := &a.usage[number]
 	if usage.usedBytes > 0 || number == 0 || number == a.tail {
 		return
 	}
 	a.totalBytes -= int64(len(a.chunks[number]))
 	a.chunks[number], usage.starts, a.releasedChunks = nil, nil, append(a.releasedChunks, number)
+	if a.evacuatedChunk == number {
+		a.evacuatedChunk = 0
+	}
 	if int(a.hand>>chunkWordBits) == number {
 		a.hand = getChunkStart(number)
 	}

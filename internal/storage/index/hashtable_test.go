@@ -47,15 +47,15 @@ func TestHashTableSeparatesCollidingKeys(t *testing.T) {
 
 func TestSortByKeyOrdersKeysWithCommonPrefixes(t *testing.T) {
 	var cells arena
-	var items []sortItem
+	var ids []CellID
 	var expected, actual []string
 	for index := range 3000 {
 		key := strings.Repeat("a", index%20) + strings.Repeat("\x00", index/20%30) + []string{"", "b", "\xff", "ab", "0123456789"}[index/600]
-		items, expected = append(items, sortItem{id: cells.allocateCell(key, 0)}), append(expected, key)
+		ids, expected = append(ids, cells.allocateCell(key, 0)), append(expected, key)
 	}
-	cells.sortByKey(items, 0)
-	for _, item := range items {
-		actual = append(actual, string(cells.getCell(item.id).getKey()))
+	cells.sortByKey(ids, make([]sortItem, len(ids)), 0)
+	for _, id := range ids {
+		actual = append(actual, string(cells.getCell(id).getKey()))
 	}
 	slices.Sort(expected)
 	require.Equal(t, expected, actual)

@@ -26,8 +26,8 @@ type Index struct {
 	slots   slotTable
 	owners  ownerTable
 
-	insertions insertionQueue
-	timers     timerTable
+	queue  setChangeQueue
+	timers timerTable
 	// purgeCandidates holds every purgeable key, and some that no longer are, or that were removed.
 	purgeCandidates deque.Deque[CellID]
 
@@ -99,9 +99,9 @@ func (x *Index) isDropped(id CellID) bool {
 	if len(slot.dropped) == 0 {
 		return false
 	}
-	x.completeInsertions()
-	_, _, isVisible := slot.keys.findCell(&x.cells, id)
-	return !isVisible
+	x.applySetChanges()
+	leaf := slot.keys.findLeaf(x.cells.borrowKey(id))
+	return leaf == nil || !slices.Contains(leaf.ids, id)
 }
 
 // GetKey returns a copy of the key in the cell with id.
@@ -210,9 +210,6 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	target.set32(cellChecksum, saved.Checksum)
 	target.set32(cellLength, length)
 	target.set32(cellLastEntry, uint32(lastEntry))
-	if x.insertions.count >= int(setKindCount)*PrefetchCount && !x.insertions.isDeferring {
-		x.completeInsertions()
-	}
 }
 
 // setOwner gives the cell with id the retained ownerID, and releases its last owner.
@@ -221,11 +218,10 @@ func (x *Index) setOwner(id CellID, ownerID uint32) {
 	previousID := x.getOwnerID(target)
 	if previous, next := x.owners.getKeys(previousID), x.owners.getKeys(ownerID); previous != next && x.phase == phaseServing {
 		if previous != nil {
-			x.completeInsertions()
-			previous.removeCell(&x.cells, id)
+			x.queueSetChange(setOfOwner, previous, id, true)
 		}
 		if next != nil {
-			x.insertions.addInsertion(setOfOwner, next, id)
+			x.queueSetChange(setOfOwner, next, id, false)
 		}
 	}
 	x.owners.releaseOwner(previousID)
@@ -244,6 +240,9 @@ func (x *Index) getOwnerID(source cell) uint32 {
 }
 
 func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
+	if x.queue.hasRemovedCell {
+		x.applySetChanges()
+	}
 	id := x.cells.allocateCell(lookup.Key, lookup.Slot)
 	if x.phase != phaseCheckpoint {
 		x.byHash.insertCell(id, lookup.hash)
@@ -252,8 +251,8 @@ func (x *Index) insertKey(lookup *Lookup, slot *slotState) CellID {
 	case phaseReplay:
 		x.cells.getCell(id).set32(cellLength, cellReplayed)
 	case phaseServing:
-		x.insertions.addInsertion(setOfAllKeys, &x.ordered, id)
-		x.insertions.addInsertion(setOfSlot, &slot.keys, id)
+		x.queueSetChange(setOfAllKeys, &x.ordered, id, false)
+		x.queueSetChange(setOfSlot, &slot.keys, id, false)
 	}
 	x.keyCount++
 	x.encodedBytes += int64(TypicalStateBytes + len(lookup.Key))
@@ -272,11 +271,10 @@ func (x *Index) removeUnsettled(position uint32) {
 func (x *Index) RemoveCell(id CellID, state *State) {
 	target := x.cells.getCell(id)
 	hash, slot := xxh3.Hash(target.getKey()), x.slots.findSlot(target.getSlot())
-	isVisible := true
+	isVisible := !x.isDropped(id)
 	if x.phase == phaseServing {
-		x.completeInsertions()
-		x.ordered.removeCell(&x.cells, id)
-		isVisible = slot.keys.removeCell(&x.cells, id)
+		x.queueSetChange(setOfAllKeys, &x.ordered, id, true)
+		x.queueSetChange(setOfSlot, &slot.keys, id, true)
 		for index := range slot.dropped {
 			slot.dropped[index].removeCell(&x.cells, id)
 		}
@@ -296,12 +294,15 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	if target.hasFlag(cellTimed) {
 		x.removeTimer(target)
 	}
+	if x.queue.hasRemovedCell = true; x.cells.isAloneInChunk(id) {
+		x.applySetChanges()
+	}
 	x.cells.freeCell(id)
 }
 
 // HideSpan makes the keys of span absent, in time proportional to its slots.
 func (x *Index) HideSpan(span ring.Span) {
-	x.completeInsertions()
+	x.applySetChanges()
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount
@@ -318,8 +319,8 @@ func (x *Index) HideSpan(span ring.Span) {
 func (x *Index) FindDroppedCell() CellID {
 	for last := len(x.droppedSlots) - 1; last >= 0; last-- {
 		slot := x.slots.findSlot(x.droppedSlots[last])
-		if id := slot.dropped[0].getLast(); id != 0 {
-			return id
+		if leaf := slot.dropped[0].getLastLeaf(); leaf != nil {
+			return leaf.ids[len(leaf.ids)-1]
 		}
 		slot.dropped, x.droppedSlots = slices.Delete(slot.dropped, 0, 1), x.droppedSlots[:last]
 	}

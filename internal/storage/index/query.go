@@ -77,20 +77,20 @@ func (x *Index) ScanSlotSummaries(span ring.Span, visit func(slot ring.Slot, sum
 // ScanKeys visits the cells from startKey, inclusive, in key order, hidden ones
 // included, and reports whether it reached the end.
 func (x *Index) ScanKeys(startKey string, visit func(CellID) bool) bool {
-	x.completeInsertions()
+	x.applySetChanges()
 	return x.ordered.scanCells(&x.cells, startKey, visit)
 }
 
 // ScanSlot is [Index.ScanKeys] for the visible cells of one slot.
 func (x *Index) ScanSlot(slot ring.Slot, startKey string, visit func(CellID) bool) bool {
-	x.completeInsertions()
+	x.applySetChanges()
 	contents := x.slots.findSlot(slot)
 	return contents == nil || contents.keys.scanCells(&x.cells, startKey, visit)
 }
 
 // ScanOwner is [Index.ScanKeys] for the cells whose saved record has an owner with name.
 func (x *Index) ScanOwner(name, startKey string, visit func(CellID) bool) bool {
-	x.completeInsertions()
+	x.applySetChanges()
 	owner := x.owners.byName[name]
 	return owner == nil || owner.keys.scanCells(&x.cells, startKey, visit)
 }
