@@ -18,7 +18,7 @@ func describeIndex(s *Store) (lines []string) {
 	s.ScanKeys("", func(key string, _ ring.Slot, _ record.State) bool {
 		state, isPresent := s.Get(key)
 		s.ScanKeys(key, func(firstKey string, _ ring.Slot, _ record.State) bool {
-			lines = append(lines, fmt.Sprint(key, firstKey, state, isPresent, s.GetLastEntry(key)))
+			lines = append(lines, fmt.Sprint(key, firstKey, state, isPresent, s.getLastEntry(key)))
 			return false
 		})
 		return true

@@ -161,7 +161,7 @@ func extractModel(store *Store) *model {
 	m := newModel()
 	m.entryKeys = make([]string, store.GetHead().Entry)
 	store.ScanKeys("", func(key string, _ ring.Slot, state record.State) bool {
-		m.states[key], m.lastEntries[key] = state, store.GetLastEntry(key)
+		m.states[key], m.lastEntries[key] = state, store.getLastEntry(key)
 		return true
 	})
 	store.ScanSlotSummaries(index.AllSlots, func(slot ring.Slot, _ SlotSummary, floor uint64) bool {
@@ -175,4 +175,10 @@ func extractModel(store *Store) *model {
 		return true
 	})
 	return m
+}
+
+// getLastEntry returns the number of the entry that last changed key, which must be present.
+func (s *Store) getLastEntry(key string) uint64 {
+	handle, _ := s.Find(key)
+	return s.index.GetLastEntry(handle, s.history.GetHead())
 }

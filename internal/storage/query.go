@@ -33,15 +33,6 @@ func (s *Store) PrefetchKeysForChange(count int, getKey func(position int) strin
 	s.index.PrefetchKeys(count, getKey, true, &s.cache)
 }
 
-// GetLastEntry returns the number of the entry that last changed key, or 0 for an absent key.
-func (s *Store) GetLastEntry(key string) uint64 {
-	var lookup index.Lookup
-	if s.index.FindKey(key, &lookup); lookup.ID == 0 {
-		return 0
-	}
-	return s.index.GetLastEntry(lookup.ID, s.history.GetHead())
-}
-
 // GetPurgeCandidateCount returns the count with which TakePurgeable examines every purgeable key.
 func (s *Store) GetPurgeCandidateCount() int { return s.index.GetPurgeCandidateCount() }
 

@@ -197,8 +197,12 @@ func (f *injector) corruptValue(target *machine) {
 	key := pickElement(f.random, f.settings.keys...)
 	store := target.node.GetStore()
 	state, _ := store.Get(key)
-	voters := f.listVoters(key)
-	if !state.Saved.IsLive() || store.GetLastEntry(key) >= store.GetDurable().Entry || f.losses.count > 0 || !f.canLoseData(target) ||
+	voters, isChangedRecently := f.listVoters(key), false
+	store.ScanEntries(max(1, store.GetDurable().Entry)-1, store.GetHead().Entry, ring.Span{Last: ring.SlotCount - 1}, func(_ uint64, changedKey string) bool {
+		isChangedRecently = changedKey == key
+		return !isChangedRecently
+	})
+	if !state.Saved.IsLive() || isChangedRecently || f.losses.count > 0 || !f.canLoseData(target) ||
 		len(voters) < ring.ReplicaCount || slices.ContainsFunc(voters, func(voter *machine) bool {
 		if !voter.isRunning() {
 			return true
