@@ -26,14 +26,16 @@ type purgeLimit struct {
 	start                   barrier.Timestamp
 }
 
-// purgeSweep is a pass over the store's candidates. It is spread over one PurgeDelay, so it keeps up with any rate of deletes.
+// purgeSweep is a pass over the store's candidates, which starts once in each PurgeDelay.
 type purgeSweep struct {
-	remainingCount    int
-	lastStep, endTime time.Duration
+	// candidateCount is the store's count after the last step.
+	remainingCount, candidateCount int
+	endTime                        time.Duration
 }
 
-// A step of a sweep examines from 1/minPurgeStepDivisor to maxPurgeStepFactor times BatchKeyCount candidates.
-const minPurgeStepDivisor, maxPurgeStepFactor = 8, 4
+// A step examines 1/purgeStepDivisor of BatchKeyCount candidates, and one more for each new one, so that purges
+// keep up with any rate of deletes. It examines maxPurgeStepFactor times BatchKeyCount at most.
+const purgeStepDivisor, maxPurgeStepFactor = 8, 4
 
 // getConfirmedEntry returns the last entry that every other voter holds, and since which it was fully pulled. It is zero while purges are suspended.
 func (state *rangeState) getConfirmedEntry() uint64 {
@@ -67,18 +69,18 @@ func (e *Engine) purgeTombstones(now time.Duration) {
 	if isSweepDue {
 		sweep.remainingCount, sweep.endTime = e.store.GetPurgeCandidateCount(), now+e.config.PurgeDelay
 	}
-	share := float64(now-sweep.lastStep) / float64(sweep.endTime-sweep.lastStep)
-	count := max(1+e.config.BatchKeyCount/minPurgeStepDivisor, int(share*float64(sweep.remainingCount)))
-	count = min(count, maxPurgeStepFactor*e.config.BatchKeyCount, sweep.remainingCount)
-	if sweep.lastStep, sweep.remainingCount = now, sweep.remainingCount-count; count == 0 {
-		return
-	}
+	newCount := e.store.GetPurgeCandidateCount() - sweep.candidateCount
+	count := min(1+e.config.BatchKeyCount/purgeStepDivisor+newCount, maxPurgeStepFactor*e.config.BatchKeyCount, sweep.remainingCount)
 	keys := e.store.TakePurgeable(count, func(slot ring.Slot) uint64 {
 		if state := role.FindSlot(e.ranges, slot); state != nil {
 			return min(state.purge.maxEntry, state.getConfirmedEntry())
 		}
 		return 0
 	})
+	sweep.remainingCount, sweep.candidateCount = sweep.remainingCount-count, e.store.GetPurgeCandidateCount()
+	if sweep.remainingCount > 0 {
+		e.node.MarkActive()
+	}
 	if len(keys) == 0 {
 		return
 	}
