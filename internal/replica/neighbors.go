@@ -34,6 +34,8 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 	case *wire.Exchange:
 		neighbor.Witness = wire.Witness{DiskID: neighbor.Link.Hello.DiskID, Position: m.Durable}
 		h.voter.HandleExchange(neighbor, m)
+	case *wire.ExpiryProposal:
+		h.voter.HandleExpiryProposal(neighbor, m)
 	case *wire.StagedValue:
 		h.voter.HandleStagedValue(neighbor, m)
 	case *wire.BulkVote:

@@ -73,8 +73,13 @@ func (s *Store) GetTimerCount() int { return s.index.GetTimerCount() }
 
 // GetRemainingTTL returns an upper bound, from a nanosecond on, of what remains of expiry, which a record of key has.
 func (s *Store) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
+	return s.GetRemainingTTLAt(0, key, expiry)
+}
+
+// GetRemainingTTLAt is [Store.GetRemainingTTL] with a handle of key.
+func (s *Store) GetRemainingTTLAt(handle Handle, key string, expiry record.Expiry) time.Duration {
 	var lookup index.Lookup
-	s.index.FindKey(key, &lookup)
+	s.index.FindKeyAt(handle, key, &lookup)
 	switch saved := lookup.State.Saved; {
 	case expiry.TTL == 0 || saved.Expiry.ID != expiry.ID:
 		return expiry.TTL
@@ -91,8 +96,8 @@ func (s *Store) GetStartedTimerCount() int { return s.uptime.startedCount }
 type DueKey = index.DueKey
 
 // ScanDueKeys is [index.Index.ScanDueTimers] for deadlines that are at least delay old. claim must not mutate the store.
-func (s *Store) ScanDueKeys(end, maxCount int, delay time.Duration, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
-	return s.index.ScanDueTimers(end, maxCount, max(1, s.getUptime()-delay), isFenced, claim)
+func (s *Store) ScanDueKeys(end, maxCount int, delay time.Duration, needsOnlyEphemeral bool, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
+	return s.index.ScanDueTimers(end, maxCount, max(1, s.getUptime()-delay), needsOnlyEphemeral, isFenced, claim)
 }
 
 // ReleaseClaim ends the claim of ScanDueKeys on a key.

@@ -27,7 +27,7 @@ func (h *harness) runWithUptime(duration time.Duration) {
 }
 
 func (h *harness) listDueKeys() (keys []string) {
-	h.store.ScanDueKeys(h.store.GetTimerCount(), 1<<20, 0, func(owner record.Writer) bool { return owner.Name == "fenced" },
+	h.store.ScanDueKeys(h.store.GetTimerCount(), 1<<20, 0, false, func(owner record.Writer) bool { return owner.Name == "fenced" },
 		func(due DueKey) bool { keys = append(keys, h.store.GetKeyAt(due.Handle)); return false })
 	return keys
 }

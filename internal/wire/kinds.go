@@ -86,6 +86,7 @@ func (*FenceBatchReply) Kind() Kind        { return 71 }
 func (*WriterFloor) Kind() Kind            { return 75 }
 func (*CompareRecent) Kind() Kind          { return 76 }
 func (*CompareRecentReply) Kind() Kind     { return 77 }
+func (*ExpiryProposal) Kind() Kind         { return 78 }
 func (*NodeUsage) Kind() Kind              { return 79 }
 func (*Command) Kind() Kind                { return 80 }
 func (*CommandReply) Kind() Kind           { return 81 }
@@ -174,6 +175,7 @@ var constructors = [256]func() Message{
 	75:  newMessage[WriterFloor],
 	76:  newMessage[CompareRecent],
 	77:  newMessage[CompareRecentReply],
+	78:  newMessage[ExpiryProposal],
 	79:  newMessage[NodeUsage],
 	80:  newMessage[Command],
 	81:  newMessage[CommandReply],

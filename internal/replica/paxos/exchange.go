@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -25,8 +27,8 @@ type channel struct {
 	// to hear that lastSentID is durable.
 	usedCreditBytes           int
 	lastSentID, sentDurableID uint64
-	// unansweredCount counts the proposals sent without a vote in return.
-	unansweredCount int
+	// sentExpiries is in the order of sending, and so of the votes.
+	sentExpiries deque.Deque[sentExpiries]
 
 	stages channelStages
 	// syncTime is the neighbor's longest recent sync.
@@ -97,7 +99,9 @@ func (v *Voter) handleSync() {
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
 	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.getCreditBytes() {
 		p := queue.takeProposal()
-		if p.stage == nil || p.stage.takeHolder(c) {
+		if p.expiries != nil {
+			v.sendExpiries(c, p)
+		} else if p.stage == nil || p.stage.takeHolder(c) {
 			v.sendProposal(c, p)
 		}
 		v.recycleIfUnused(p)
@@ -111,7 +115,7 @@ func (v *Voter) sendProposal(c *channel, p *proposal) {
 		sent.StageID, sent.Record.Value, sent.Members = p.stage.id, nil, omitValues(p.Members)
 	}
 	c.addUsedCredit(getProposalBytes(&p.Proposal))
-	c.lastSentID, c.unansweredCount = max(c.lastSentID, p.ID), c.unansweredCount+1
+	c.lastSentID = max(c.lastSentID, p.ID)
 	c.peer.ExpectAnswer()
 	v.addOutgoingBytes(c, getProposalBytes(sent))
 }

@@ -25,7 +25,7 @@ const (
 	// A step starts from minBacklogStep to maxBacklogStep of those.
 	backlogExpiriesPerSecond, minBacklogStep, maxBacklogStep = 40_000, 16, 256
 	// minBacklogWindow covers the cycles that the two phases spend in busy loops.
-	minBacklogWindow = 640
+	minBacklogWindow = 384
 	// maxClaimedKeys outlasts a pass at the highest rate. Ephemeral keys may take as much again.
 	maxClaimedKeys = 1 << 16
 	// A step examines an eightieth of all timers, or at least minStepTimers.
@@ -41,6 +41,8 @@ type expirer struct {
 	// end is the position at which the pass continues, or zero between passes.
 	end      int
 	nextPass time.Duration
+	// needsOnlyEphemeral marks a pass that began with enough keys claimed. It does not count the overdue ones.
+	needsOnlyEphemeral bool
 	// claimed holds keys that were due when a pass saw them, the ephemeral ones first.
 	claimed   deque.Deque[storage.Handle]
 	openCount int
@@ -72,9 +74,9 @@ func (v *Voter) expireKeys(now time.Duration) {
 			v.rankVoter(state)
 		}
 		// The delay covers the time from a voter's save to the writer's acknowledgement.
-		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, v.isFullyFenced, v.claimKey)
+		x.end = v.store.ScanDueKeys(x.end, max(minStepTimers, timerCount/stepsPerPass), v.config.RecoveryDelay/2, x.needsOnlyEphemeral, v.isFullyFenced, v.claimKey)
 	}
-	if x.end == 0 {
+	if x.end == 0 && !x.needsOnlyEphemeral {
 		v.stats.OverdueKeys = x.overdueCount
 	}
 	startedCount := v.store.GetStartedTimerCount()
@@ -84,13 +86,17 @@ func (v *Voter) expireKeys(now time.Duration) {
 	}
 }
 
-// countBacklogExpiries returns the share of the rate for elapsed. It is less while any voter has more proposals open than
+// countBacklogExpiries returns the share of the rate for elapsed. It is less while any voter has more expiries open than
 // its disk and its link explain, so that expiries form no queue in front of clients' writes.
 func (v *Voter) countBacklogExpiries(elapsed time.Duration) int {
 	openCount, roundTrip := v.expirer.openCount, time.Duration(0)
 	for _, c := range v.channels {
 		if !c.peer.IsSuspected() {
-			openCount, roundTrip = max(openCount, c.unansweredCount), max(roundTrip, c.link.ShortestRoundTrip)
+			sentCount := 0
+			for sent := range c.sentExpiries.Iter() {
+				sentCount += sent.keyCount
+			}
+			openCount, roundTrip = max(openCount, sentCount), max(roundTrip, c.link.ShortestRoundTrip)
 		}
 	}
 	// Each phase waits for the running sync, and for its own.
@@ -111,7 +117,7 @@ func (v *Voter) startPass(now time.Duration) {
 		x.lastLateCount, x.nextTakeover = x.lateCount, now+eventloop.DrawDuration(v.loop, delay/2, 3*delay)
 	}
 	x.end, x.nextPass, x.lateCount, x.overdueCount = v.store.GetTimerCount(), now+v.config.RecoveryDelay, 0, 0
-	x.requestTimeout = v.GetRequestTimeout()
+	x.requestTimeout, x.needsOnlyEphemeral = v.GetRequestTimeout(), x.claimed.Len() > maxClaimedKeys/2
 }
 
 // claimKey counts a due key, and queues it if this voter is to expire it.
@@ -161,8 +167,8 @@ func (v *Voter) isOwnExpiry(state *rangeState, due storage.DueKey) bool {
 }
 
 // hasExpired reports whether newest, a record of key, is past its deadline or has lost its ephemeral owner.
-func (v *Voter) hasExpired(key string, newest record.Header) bool {
-	return newest.IsEphemeral && v.isFullyFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTL(key, newest.Expiry) == 1
+func (v *Voter) hasExpired(handle storage.Handle, key string, newest record.Header) bool {
+	return newest.IsEphemeral && v.isFullyFenced(newest.Owner) || newest.Expiry.TTL > 0 && v.store.GetRemainingTTLAt(handle, key, newest.Expiry) == 1
 }
 
 // startExpiries starts up to maxCount expiries, whose phases then share their syncs and messages.
@@ -170,24 +176,34 @@ func (v *Voter) startExpiries(maxCount int) {
 	x := &v.expirer
 	count := min(maxCount, x.claimed.Len(), maxOpenExpiries-x.openCount)
 	v.store.PrefetchHandles(count, x.claimed.At)
-	keys := make([]string, count)
-	for index := range keys {
-		keys[index] = v.store.GetKeyAt(x.claimed.At(index))
-	}
-	v.store.PrefetchKeys(count, func(index int) string { return keys[index] })
-	for _, key := range keys {
+	for range count {
 		handle := x.claimed.PopFront()
+		key := v.store.GetKeyAt(handle)
 		state := role.FindSlot(v.ranges, ring.HashKey(key))
+		switch _, held := v.store.FindAt(handle, key); {
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
-		if _, held := v.store.FindAt(handle, key); len(held.Pending) == 0 && !v.recoveringKeys[key] && v.hasExpired(key, held.Saved) && v.checkChange(state, key, 0) == wire.StatusOK {
-			v.expireKey(state, key, handle)
-		} else {
+		case len(held.Pending) > 0 || v.recoveringKeys[key] || !v.hasExpired(handle, key, held.Saved) || v.checkChange(state, key, 0) != wire.StatusOK:
 			v.store.ReleaseClaim(handle)
+		case held.Saved.Grouped || !state.supportsExpiryBatches():
+			v.expireKey(state, key, handle)
+		default:
+			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, ExpiryID: held.Saved.Expiry.ID}, handle)
+			if len(state.expiries.keys) == maxExpiryBatchKeys {
+				v.prepareExpiries(state)
+			}
 		}
+	}
+	for _, state := range v.ranges {
+		v.prepareExpiries(state)
 	}
 }
 
-// expireKey leaves a failure to the next pass.
+// newExpiryTombstone has the ID of the expired value, which tells a writer whose put it preempts that the put was not saved.
+func newExpiryTombstone(generation, expiryID uint64) record.Header {
+	return record.Header{Version: record.Version{Generation: generation, Counter: 1}, Deleted: true, Expiry: record.Expiry{ID: expiryID}}
+}
+
+// expireKey runs both phases for one key, and leaves a failure to the next pass.
 func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) {
 	v.expirer.openCount++
 	onEnd := func(status wire.Status) {
@@ -198,15 +214,12 @@ func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) 
 		v.store.ReleaseClaim(handle)
 	}
 	v.acquireGeneration(state, key, record.Writer{}, false, false, func(result prepareResult) {
-		if result.status != wire.StatusOK || !v.hasExpired(key, result.newest.Header) {
+		if result.status != wire.StatusOK || !v.hasExpired(handle, key, result.newest.Header) {
 			onEnd(wire.StatusPreempted)
 			return
 		}
-		// The ID tells a writer whose put this preempts that the put was not saved.
-		tombstone := record.Header{
-			Version: record.Version{Generation: result.generation, Counter: 1}, Deleted: true, Expiry: record.Expiry{ID: result.newest.Expiry.ID},
-			Grouped: result.newest.Grouped,
-		}
+		tombstone := newExpiryTombstone(result.generation, result.newest.Expiry.ID)
+		tombstone.Grouped = result.newest.Grouped
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})
 }

@@ -107,6 +107,8 @@ type rangeState struct {
 	proposed wire.ProposalRun
 	// This node was number rank of reachableCount voters at the last step of expiry.
 	reachableCount, rank uint32
+	// expiries collects the next batch, during one step of expiry.
+	expiries expiryBatch
 	// recoveryBackoffs has only keys that had a pending record at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
 }

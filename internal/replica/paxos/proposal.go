@@ -31,6 +31,8 @@ type proposal struct {
 	pin storage.Pin
 	// stage is set if the other voters got the value before the proposal.
 	stage *stage
+	// expiries, if set, takes the role of Record.
+	expiries []wire.ExpiringKey
 
 	// A record's result goes to client or, in a recovery, to onEnd.
 	client    eventloop.Connection
@@ -75,10 +77,12 @@ type prepareResult struct {
 	newest     record.Record
 }
 
+// proposalHeaderBytes is the credit that a proposal uses for each key, beside that key and its value.
+const proposalHeaderBytes = 128
+
 // getProposalBytes returns the credit that sent uses.
 func getProposalBytes(sent *wire.Proposal) int {
-	const headerBytes = 128
-	return headerBytes + len(sent.Record.Key) + len(sent.Record.Value) + wire.CountRecordBytes(sent.Members)
+	return proposalHeaderBytes + len(sent.Record.Key) + len(sent.Record.Value) + wire.CountRecordBytes(sent.Members)
 }
 
 // proposeRecord runs phase 2. The caller has checked that the record is not superseded. handle is that of its key.
@@ -176,7 +180,8 @@ func (v *Voter) restartProposals() {
 			continue
 		}
 		held, _ := v.store.Get(p.Record.Key)
-		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !p.Record.IsIntent() && !isSuperseded(held, p.Record.Version) {
+		if state := role.FindSlot(v.ranges, p.slot); state.canVote() && p.Promise == 0 && !p.Record.IsIntent() &&
+			(!isSuperseded(held, p.Record.Version) || p.expiries != nil && v.canRestartTombstones(state, p.expiries)) {
 			v.proposals.Set(int(id-v.firstProposalID), nil)
 			v.releaseStage(p.stage) // The first proposal may have taken the value.
 			p.stage = nil
@@ -227,9 +232,11 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 		c.addUsedCredit(-exchange.CreditBytes)
 		v.scheduleFlush()
 	}
-	c.unansweredCount -= len(exchange.Votes)
 	v.store.PrefetchHandles(len(exchange.Votes), func(index int) storage.Handle { return v.getProposalHandle(exchange.Votes[index].ID) })
 	for _, vote := range exchange.Votes {
+		if c.sentExpiries.Len() > 0 && c.sentExpiries.Front().proposalID == vote.ID {
+			c.sentExpiries.PopFront()
+		}
 		p := v.findProposal(vote.ID)
 		switch {
 		case p == nil:
@@ -250,7 +257,7 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 			if isQuorumUnlikely {
 				// The next attempt must pass the voter's promise, which may be a floor
 				// that no log entry would bring here.
-				if vote.PromisedGeneration > 0 && p.state.canVote() {
+				if vote.PromisedGeneration > 0 && p.expiries == nil && p.state.canVote() {
 					v.store.AppendPromise(p.Record.Key, vote.PromisedGeneration)
 				}
 				v.endProposal(p, wire.StatusPreempted)
@@ -297,7 +304,7 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	}
 	if status == wire.StatusOK && p.Promise != 0 {
 		v.stats.Prepares++
-	} else if status == wire.StatusOK {
+	} else if status == wire.StatusOK && p.expiries == nil {
 		v.stats.WritesSaved++
 		v.stats.SaveLatency.Add(now - p.start)
 		v.markSaved(p.state, &p.appended)

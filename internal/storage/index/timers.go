@@ -128,12 +128,13 @@ type DueKey struct {
 
 // ScanDueTimers passes to claim the keys that are due at now, among maxCount timers below position end, and marks those for which
 // it returns true. It returns the end for the next call. A pass from GetTimerCount down to zero misses no timer that exists throughout.
-func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
+// With needsOnlyEphemeral, it may skip the keys that are not ephemeral.
+func (x *Index) ScanDueTimers(end, maxCount int, now time.Duration, needsOnlyEphemeral bool, isFenced func(record.Writer) bool, claim func(DueKey) bool) int {
 	end = min(end, x.timers.count)
 	for start := max(0, end-maxCount); end > start; {
 		first := (end - 1) / timersPerPage * timersPerPage
 		page := &x.timers.pages[first/timersPerPage]
-		if end = first; page.earliest > now {
+		if end = first; page.earliest > now || needsOnlyEphemeral && page.earliest > 0 {
 			continue
 		}
 		page.earliest = neverDue

@@ -90,7 +90,7 @@ func TestPhaseOneOfAnExpiryFindsANewerWrite(t *testing.T) {
 		next, proposer, origin := s.getState(s.a).Saved.Version, "", s.a
 		next.Counter++
 		s.HoldMessages(func(from, _ string, message wire.Message) bool {
-			if exchange, isExchange := message.(*wire.Exchange); isExchange && proposer == "" && len(exchange.Proposals) > 0 && exchange.Proposals[0].Promise != 0 {
+			if _, isExpiry := message.(*wire.ExpiryProposal); isExpiry && proposer == "" {
 				proposer = from
 			}
 			return from == proposer

@@ -108,7 +108,8 @@ var mutations = []mutation{
 	}},
 
 	// Expiry.
-	disableCondition("expiry-ignores-newer-write", "replica/paxos/expiry.go", "!v.hasExpired(key, result.newest.Header)"),
+	disableCondition("expiry-ignores-newer-write", "replica/paxos/expiry.go", "!v.hasExpired(handle, key, result.newest.Header)"),
+	disableCondition("expiry-batch-ignores-newer-write", "replica/paxos/expiry_batch.go", "received.IsPromise && isReplaced"),
 	newMutation("key-expires-early", "storage/expiry.go", "s.getUptime() + next.Saved.Expiry.TTL", "s.getUptime() + next.Saved.Expiry.TTL/4"),
 
 	// Identity.
