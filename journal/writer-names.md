@@ -27,8 +27,14 @@ The changes were not timed one by one.
 | **A floor, with the list of names that stay below it** | Chosen |
 
 Epochs rise across all names. A name without an entry now has the floor as its fence, so dropping an entry at or below the floor never lowers a fence. When its node's table passes 12 MiB, the controller's leader
-takes the median fence of the names that the controller has evicted, which have all ended. It sends that floor with every other name below it, and nodes pass both on as one message, also at the start of a connection.
+takes the fence of the 4,096th oldest name that the controller has evicted. Those have all ended. It sends that floor with every other name below it, and nodes pass both on as one message, also at the start of a connection.
 That needs no commit: an epoch that has ended never opens again.
+
+The first version had two faults, which a review found:
+
+- It dropped the older half at once. With 400,000 names of 16 bytes that occupied the loop for 1.1 s, on every node at about the same time. A step of 4,096 takes 39 ms (one run each, a busy machine).
+- A node ignored the omissions of a floor that was not above its own. So an entry that a power loss left behind, between the floor and the removals, admitted an ended epoch until the next floor.
+  A floor now raises each name's fence to the higher of the two nodes'.
 
 A forgotten name has no entry, so `IfEpoch` of its last epoch fails. `IfEpoch(0)` opens it, like a new name, and fences nobody. The controller evicts names that were opened with a condition last, which keeps a stopped agent's name known.
 

@@ -153,7 +153,7 @@ func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) 
 
 func (*testNode) FenceWriters([]record.Writer) {}
 
-func (n *testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer) {}
+func (*testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer) bool { return false }
 
 func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
 

@@ -58,8 +58,8 @@ type Host interface {
 	ListNeighbors(maxSilence time.Duration) (answering, silent []ring.NodeID)
 	// FenceWriters makes the nodes refuse the epochs below those of fences.
 	FenceWriters(fences []record.Writer)
-	// ForgetWriters lets the nodes drop fences that isForgettable accepts, if they are short of space. listOpen returns the open epochs.
-	ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer)
+	// ForgetWriters reports whether the nodes are short of space, and then lets them drop fences that isForgettable accepts. listOpen returns the open epochs.
+	ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) bool
 	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)

@@ -16,7 +16,7 @@ const (
 	writerEntryOverheadBytes = 52
 	// writerWarningPercent is the share of maxWriterBytes that cannot be evicted at which status warns.
 	writerWarningPercent = 75
-	// epochsPerForgetting separates two passes over the table of the nodes.
+	// epochsPerForgetting separates two passes over the table of the nodes. A pass drops more names than that.
 	epochsPerForgetting = 1024
 )
 
@@ -92,11 +92,8 @@ func (t *fenceTracker) forgetEndedNames() {
 	if applied.FormatVersion < wire.FormatVersion3 || applied.LastWriterEpoch < t.nextForgettingEpoch {
 		return
 	}
-	if l.getNodeFence(""); l.hasAllFences {
-		l.config.Host.ForgetWriters(func(fence record.Writer) bool {
-			t.nextForgettingEpoch = applied.LastWriterEpoch + epochsPerForgetting
-			return applied.isForgettable(fence)
-		}, applied.listOpenWriters)
+	if l.getNodeFence(""); l.hasAllFences && l.config.Host.ForgetWriters(applied.isForgettable, applied.listOpenWriters) {
+		t.nextForgettingEpoch = applied.LastWriterEpoch + epochsPerForgetting
 	}
 }
 

@@ -2,7 +2,9 @@ package paxos
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -23,6 +25,8 @@ const (
 	MaxWriterTableBytes = 16 << 20
 	// ForgettingTableBytes is the size from which ForgetWriters acts.
 	ForgettingTableBytes = MaxWriterTableBytes / 4 * 3
+	// MaxForgottenNames limits one call of ForgetWriters, which occupies the loop of every node.
+	MaxForgottenNames = 4096
 	// writerEntryBytes is what an entry counts beside its name.
 	writerEntryBytes  = 16
 	writersPerMessage = 4096
@@ -64,13 +68,43 @@ func (t *writerTable) setFence(name string, fence uint64) {
 	t.fences[name], t.byteCount, t.digest = fence, t.byteCount+len(name)+writerEntryBytes, t.digest+xxh3.HashStringSeed(name, fence)
 }
 
+// listFences returns the entries up to maxFence, ordered by name.
+func (t *writerTable) listFences(maxFence uint64) (fences []record.Writer) {
+	for name, fence := range t.fences {
+		if fence <= maxFence {
+			fences = append(fences, record.Writer{Name: name, Epoch: fence})
+		}
+	}
+	slices.SortFunc(fences, func(a, b record.Writer) int { return strings.Compare(a.Name, b.Name) })
+	return fences
+}
+
+// findNextFloor returns the highest of the MaxForgottenNames lowest fences that isForgettable accepts, or zero if it accepts none.
+func (t *writerTable) findNextFloor(isForgettable func(fence record.Writer) bool) uint64 {
+	var lowest []uint64
+	limit := uint64(math.MaxUint64)
+	for name, fence := range t.fences {
+		if fence < limit && isForgettable(record.Writer{Name: name, Epoch: fence}) {
+			if lowest = append(lowest, fence); len(lowest) == 2*MaxForgottenNames {
+				slices.Sort(lowest)
+				lowest, limit = lowest[:MaxForgottenNames], lowest[MaxForgottenNames-1]
+			}
+		}
+	}
+	if len(lowest) == 0 {
+		return 0
+	}
+	slices.Sort(lowest)
+	return lowest[min(len(lowest), MaxForgottenNames)-1]
+}
+
 // GetWriterDigest returns the digest of the table of writer epochs, for a wire.PeerHello.
 func (v *Voter) GetWriterDigest() uint64 { return v.writers.digest + v.writers.floor }
 
 // GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry for name.
 func (v *Voter) GetWriterFence(name string) uint64 { return v.writers.fences[name] }
 
-func (v *Voter) listFences() []record.Writer {
+func (v *Voter) listStoredFences() []record.Writer {
 	var fences []record.Writer
 	v.store.ScanMetadata(writerMetadataPrefix, func(name string, value []byte) bool {
 		fences = append(fences, record.Writer{Name: name[len(writerMetadataPrefix):], Epoch: binary.BigEndian.Uint64(value)})
@@ -84,7 +118,7 @@ func (v *Voter) loadWriterEpochs() {
 	if stored := v.store.GetMetadata(writerFloorName); stored != nil {
 		v.writers.floor = binary.BigEndian.Uint64(stored)
 	}
-	for _, fence := range v.listFences() {
+	for _, fence := range v.listStoredFences() {
 		v.writers.setFence(fence.Name, fence.Epoch)
 	}
 }
@@ -96,7 +130,7 @@ func (v *Voter) storeFence(name string, fence uint64) {
 
 func (v *Voter) sendWriterEpochs(neighbor *peer.Peer) {
 	if neighbor.Link.Hello.WriterDigest != v.GetWriterDigest() {
-		for writers := range slices.Chunk(v.sendWriterFloor(neighbor.Link, v.listFences()), writersPerMessage) {
+		for writers := range slices.Chunk(v.sendWriterFloor(neighbor.Link, v.listStoredFences()), writersPerMessage) {
 			neighbor.Link.Send(&wire.WriterEpochs{Writers: writers})
 		}
 	}
@@ -141,62 +175,58 @@ func (v *Voter) HandleWriterFloor(neighbor *peer.Peer, message *wire.WriterFloor
 	if link.KeptWriters = append(link.KeptWriters, message.Kept...); message.Floor != 0 {
 		kept := link.KeptWriters
 		link.KeptWriters = nil
-		v.raiseWriterFloor(message.Floor, kept)
+		v.mergeWriterFloor(message.Floor, kept)
 	} else if len(link.KeptWriters) > 2*MaxWriterTableBytes/writerEntryBytes {
 		v.node.Peers.Disconnect(neighbor)
 	}
 }
 
-// raiseWriterFloor drops every entry up to floor whose name is not in kept, and tells the neighbors.
-func (v *Voter) raiseWriterFloor(floor uint64, kept []record.Writer) {
-	if floor <= v.writers.floor {
-		v.RaiseWriterEpochs(kept...)
-		return
+// mergeWriterFloor raises the fence of each name in kept to its epoch there, and that of every other name to floor. It tells the neighbors.
+func (v *Voter) mergeWriterFloor(floor uint64, kept []record.Writer) {
+	hasChanged := floor > v.writers.floor
+	if hasChanged {
+		// The entries that stay precede the floor in the log, and the floor precedes the removals.
+		for _, fence := range kept {
+			v.storeFence(fence.Name, max(fence.Epoch, v.writers.getFence(fence.Name)))
+		}
+		v.writers.floor = floor
+		v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
 	}
-	// The entries that stay precede the floor in the log, and the floor precedes the removals.
+	v.RaiseWriterEpochs(kept...)
 	isKept := make(map[string]bool, len(kept))
 	for _, fence := range kept {
 		isKept[fence.Name] = true
-		v.storeFence(fence.Name, max(fence.Epoch, v.writers.getFence(fence.Name)))
 	}
-	v.writers.floor = floor
-	v.store.PutMetadata(writerFloorName, binary.BigEndian.AppendUint64(nil, floor))
 	var remaining []record.Writer
-	for _, fence := range v.listFences() {
-		if isKept[fence.Name] {
+	for _, fence := range v.writers.listFences(floor) {
+		switch {
+		case isKept[fence.Name]:
 			remaining = append(remaining, fence)
-		} else if fence.Epoch <= floor {
+		case floor < v.writers.floor:
+			v.RaiseWriterEpochs(record.Writer{Name: fence.Name, Epoch: floor})
+		default:
+			hasChanged = true
 			v.writers.setFence(fence.Name, 0)
 			v.store.DeleteMetadata(writerMetadataPrefix + fence.Name)
 		}
 	}
 	for _, neighbor := range v.node.Peers.List() {
-		if neighbor.IsOpen() {
+		if hasChanged && neighbor.IsOpen() {
 			v.sendWriterFloor(neighbor.Link, remaining)
 		}
 	}
 }
 
-// ForgetWriters makes all nodes drop the older half of the entries that isForgettable accepts, if the table is nearly full.
+// ForgetWriters reports whether the table is nearly full. It then makes all nodes drop the oldest entries that isForgettable accepts.
 // listOpen returns the writers that may be running, of which this node may lack some.
-func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) {
+func (v *Voter) ForgetWriters(isForgettable func(fence record.Writer) bool, listOpen func() []record.Writer) (isNearlyFull bool) {
 	if v.writers.byteCount < ForgettingTableBytes {
-		return
+		return false
 	}
-	var kept []record.Writer
-	var endedFences []uint64
-	for _, fence := range v.listFences() {
-		if isForgettable(fence) {
-			endedFences = append(endedFences, fence.Epoch)
-		} else {
-			kept = append(kept, fence)
-		}
+	if floor := v.writers.findNextFloor(isForgettable); floor != 0 {
+		floor = max(floor, v.writers.floor)
+		unknown := slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return open.Epoch > floor || v.writers.fences[open.Name] != 0 })
+		v.mergeWriterFloor(floor, append(slices.DeleteFunc(v.writers.listFences(floor), isForgettable), unknown...))
 	}
-	if len(endedFences) == 0 {
-		return
-	}
-	slices.Sort(endedFences)
-	floor := endedFences[len(endedFences)/2]
-	kept = append(kept, slices.DeleteFunc(listOpen(), func(open record.Writer) bool { return v.writers.fences[open.Name] != 0 })...)
-	v.raiseWriterFloor(floor, slices.DeleteFunc(kept, func(fence record.Writer) bool { return fence.Epoch > floor }))
+	return true
 }
