@@ -11,8 +11,6 @@ import (
 )
 
 var (
-	// ErrRefused reports a node that refuses the coordinator, as for its credential. A retry does not help.
-	ErrRefused = errors.New("refused")
 	// errNoSnapshot reports a node that will never serve the snapshot.
 	errNoSnapshot = errors.New("no snapshot")
 	errUnreadable = errors.New("a value is unreadable")
@@ -34,7 +32,7 @@ type link struct {
 func newLink(c *Coordinator, node ring.Node) *link {
 	return &link{coordinator: c, node: node.ID, Caller: eventloop.Caller{
 		Loop: c.config.Loop, Dial: c.config.Network.Dial, Address: node.Address, MinProgressBytes: minProgressBytes,
-		ConvertRefusal: func(refusal *wire.Refusal) error { return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason) },
+		ConvertRefusal: (*wire.Refusal).ToError,
 	}}
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -91,6 +92,17 @@ const (
 type Refusal struct {
 	Reason string
 	Cause  RefusalCause
+}
+
+// ErrRefused reports a refusal that a retry does not change, as for a credential.
+var ErrRefused = errors.New("refused")
+
+// ToError returns the failure that m is. It is ErrRefused unless the cause may end.
+func (m *Refusal) ToError() error {
+	if m.Cause == RefusalOther {
+		return fmt.Errorf("%w: %s", ErrRefused, m.Reason)
+	}
+	return errors.New(m.Reason)
 }
 
 // Transcode implements Message.

@@ -13,15 +13,7 @@ const maxIdleCallersPerAddress = 4
 
 // ErrRefused reports that a node refused the connection or the request, for
 // example because of the credential. A retry does not help.
-var ErrRefused = errors.New("refused")
-
-func convertRefusal(refusal *wire.Refusal) error {
-	if refusal.Cause == wire.RefusalOther {
-		return fmt.Errorf("%w: %s", ErrRefused, refusal.Reason)
-	}
-	// A retry resolves the address again.
-	return errors.New(refusal.Reason)
-}
+var ErrRefused = wire.ErrRefused
 
 // takeCaller returns an idle or a new caller. Each has one call at a time, since replies have no ID. It runs on the loop.
 func (c *Client) takeCaller(address string) *eventloop.Caller {
@@ -29,7 +21,7 @@ func (c *Client) takeCaller(address string) *eventloop.Caller {
 		c.idleCallers[address] = idle[:len(idle)-1]
 		return idle[len(idle)-1]
 	}
-	return &eventloop.Caller{Loop: c.loop, Dial: c.network.Dial, Address: address, ConvertRefusal: convertRefusal}
+	return &eventloop.Caller{Loop: c.loop, Dial: c.network.Dial, Address: address, ConvertRefusal: (*wire.Refusal).ToError}
 }
 
 // releaseCaller keeps the connection of a call that got reply, which is nil after a failure. It runs on the loop.

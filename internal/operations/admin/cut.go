@@ -59,8 +59,8 @@ func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordina
 		r.coordinator = cut.NewCoordinator(config)
 		start(r.coordinator, func(err error) { done(r.coordinator.GetID(), err) })
 	})
-	if errors.Is(err, cut.ErrRefused) {
-		return 0, fmt.Errorf("export %w: %w", ErrRefused, err)
+	if errors.Is(err, ErrRefused) {
+		return 0, fmt.Errorf("export refused: %w", err)
 	}
 	return id, err
 }
