@@ -50,7 +50,7 @@ type serverConfig struct {
 	Program, Directory string
 	// Lifetime is the time after which the server closes its writer and exits.
 	Lifetime time.Duration
-	// HasSteadyKeyCount limits the permanent keys that the server creates to its first assets.
+	// HasSteadyKeyCount limits the permanent keys that the server creates to its first assets and one timer key.
 	HasSteadyKeyCount bool
 }
 
@@ -427,10 +427,10 @@ func (s *server) writeTimers(random *rand.Rand) {
 		case 1:
 			w.Key, w.IsEphemeral = s.getOwnKey(presencePrefix, random.IntN(10)), true
 		case 2:
-			if !s.hasSteadyKeyCount {
-				break
+			// A put with no TTL replaces a deadline, and its key may outlast the server.
+			if s.hasSteadyKeyCount {
+				w.Key = s.getOwnKey(timerPrefix, 0)
 			}
-			fallthrough
 		default:
 			w.TTL = pickTTL(random)
 		}

@@ -171,8 +171,12 @@ func TestForcedAcquisitionWinsAgainstABusyOwner(t *testing.T) {
 func TestGroupedKeyIsAcquiredWhileOnlySomeVotersHavePurgedIt(t *testing.T) {
 	for name, purge := range map[string]func(s *scenario){
 		"origin": func(s *scenario) { s.a.node.GetStore().Purge(s.key) },
-		// A raised floor would make them refuse the first attempt, and the pull of that promise would bring the tombstone back.
 		"other voters": func(s *scenario) {
+			s.b.node.GetStore().Purge(s.key)
+			s.c.node.GetStore().Purge(s.key)
+		},
+		// A raised floor makes them refuse the first attempt, and the pull of that promise brings the tombstone back.
+		"other voters, with no floor": func(s *scenario) {
 			s.b.node.GetStore().Drop(s.key)
 			s.c.node.GetStore().Drop(s.key)
 		},
