@@ -189,3 +189,5 @@ Now one reply that is later than the target lowers the rate at once, to twice th
 | Both | 0.51 | 0.89 | none |
 | The cut, only while a request waits | 0.62 | 2.01 | none |
 | **The cut, never below twice the usual throughput**, so that one outlier on a jittery network costs nothing | 0.50 | 1.31 | none |
+
+With it, 2 of seeds 1000 to 1299 fail: 1018 (2.11 s against 2.04) and 1196. Both have that one slow disk beside two slow links.
