@@ -237,3 +237,20 @@ No soak has measured that change.
 | Its `examples/zones` | It passes `Batch.Release` as a function value, so it compiles only after the step in the changelog. It then passes |
 | Its tests of the Go API | They pass, except one that compares a whole `WriterEvent`, which now has `State` |
 | Its flags | Only `--trust-copied-directory` is gone |
+
+## The soak's memory
+
+A soak of 26 minutes at `31cfe1d` had heap profiles every 2 minutes. The log's images stayed at 1 to 5 MB, so `9512ade` had removed that retention. The rest of a node's heap was level,
+but for its index: the servers created permanent keys without end. The checker's own heap rose from 172 to 402 MiB, with those keys in its views and every recorded call.
+The agent's heap grew by its log of failed writes, which holds at most 4,096 and no values.
+
+So the load had no steady state. The calls now go to disk, and after the first third of a soak the servers create almost no permanent keys. The limit of the check is unchanged.
+Seed 4100, 30 minutes at `e9ccd90`, then had no violation in 5.5 million saved writes. The medians of its sixths, in MiB:
+
+| series | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| The checker's live heap | 163 | 182 | 186 | 193 | 189 | 194 |
+| The agent's RSS | 29 | 30 | 31 | 32 | 32 | 33 |
+| The largest node's RSS | 173 | 195 | 216 | 227 | 252 | 260 |
+
+The last row passes, but still rises. The two nodes' live heaps were 79 and 98 MB after 22 minutes, as they were after 12 in the earlier soak. Our guess is that huge pages keep the heap's highest extent resident.
