@@ -90,3 +90,8 @@ Of 16,677 seeds, 3 failed. The first two now have a directed test that failed fi
 | 1202538 | **Saved writes were lost.** A and B saved them while C was cut off, and the controller had begun to remove B. All nodes stopped, and A returned with a disk from just before them, too recent for the stored witnesses. A pulled only C, the removal ended, and B's copy was dropped | The outgoing voter of a removal serves a restarted voter's pull. Like any voter, it is skipped if it is absent. If it refuses, it is skipped after 2 s |
 | 1213009 | A commit never completed. The origin had purged a grouped tombstone that the other voters still held, and waited to have it saved. Each attempt's promise postponed their purge. A pull used to bring the tombstone back, by accident, until pulls left out promises | A tombstone that is saved elsewhere, and that a barrier does not bring, counts as saved. Counting any tombstone below the slot's floor was rejected on paper: it may be a pending intent |
 | 1214709 | The check did not count a voter that was destroyed 0.1 ms after its confirmation | The check counts it |
+
+## A wider workload
+
+The random workload gained commits with TTLs and ephemeral members, releases with a TTL, timeouts in either phase, sales of short TTLs, a restarting seller, and syncs that are slow on every node.
+A new check requires that no value loses its timer. The first 2,000 seeds found one stall, in a rule that was minutes old ([old disks](old-disks.md#one-rule-for-whom-a-restarted-node-pulls)). At `1876b7e`, 14,000 seeds from 8000001 passed.
