@@ -43,7 +43,7 @@ func New(config Config) Core {
 	config.View.Loop, config.View.Session = config.Session.Loop, connections
 	reader := view.NewReader(config.View)
 	config.Writer.Loop, config.Writer.Session, config.Writer.OnSaved = config.Session.Loop, connections, reader.HandleOwnWrite
-	config.Writer.OnCommitted = reader.HandleOwnCommit
+	config.Writer.OnCommitted, config.Writer.GetSource = reader.HandleOwnCommit, reader.GetSource
 	if observe := config.OnSaved; observe != nil {
 		config.Writer.OnCommitted = func(records []record.Record, startTime time.Duration, done func()) {
 			for _, saved := range records {

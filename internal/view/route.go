@@ -119,6 +119,9 @@ func (r *Reader) findRouteIndex(slot ring.Slot) int {
 
 func (r *Reader) findRoute(slot ring.Slot) *route { return r.routes[r.findRouteIndex(slot)] }
 
+// GetSource returns the node that feeds the views of slot, or zero.
+func (r *Reader) GetSource(slot ring.Slot) ring.NodeID { return r.findRoute(slot).source }
+
 // updateRoutes follows current, and reports whether the spans have changed.
 func (r *Reader) updateRoutes(current *ring.Ring) (isRepartitioned bool) {
 	preferred := planSources(current, r.placementSeed)

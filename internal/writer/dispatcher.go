@@ -33,6 +33,8 @@ type Config struct {
 	OnSaved func(saved record.Record, startTime time.Duration, done func())
 	// OnCommitted takes its place for the records of a commit.
 	OnCommitted func(records []record.Record, startTime time.Duration, done func())
+	// GetSource, if set, returns the node that feeds the client's views of slot, or zero.
+	GetSource func(slot ring.Slot) ring.NodeID
 
 	// MinHedgeDelay (2 ms) and MaxHedgeDelay (5 s) bound the wait for an origin, which follows the measured latency.
 	MinHedgeDelay, MaxHedgeDelay time.Duration
@@ -79,6 +81,7 @@ type Dispatcher struct {
 	commands map[uint64]*commandCall
 	schedule schedule
 	latency  clusterLatency
+	rate     requestRate
 	// routes holds the ranges of routeRing that have been written to, and arcs its planned arcs.
 	routes    map[*ring.Range]*route
 	arcs      map[ring.NodeID]ring.Arc
@@ -182,6 +185,7 @@ func (d *Dispatcher) addRequest(target *origin, valueBytes int, now time.Duratio
 	added.id, added.origin, added.sentAt = d.session.NewRequestID(), target, now
 	added.lane, added.valueBytes = chooseLane(valueBytes), valueBytes
 	d.requests[added.id] = added
+	d.rate.addRequest(now)
 	target.getRequestList(added.lane).pushBack(&added.link, added)
 	target.outstandingCosts[added.lane] += wire.GetRequestCost(valueBytes)
 	if added.lane == laneLargeValue {

@@ -53,6 +53,19 @@ func TestOriginsShareTheLoad(t *testing.T) {
 	}
 }
 
+func TestOnlyAModeratelyBusyClientWritesToItsSource(t *testing.T) {
+	for interval, expectedShare := range map[time.Duration]float64{10 * time.Millisecond: 1.0 / 3, time.Millisecond: 1, 100 * time.Microsecond: 1.0 / 3} {
+		c := newScriptedCluster(t, writer.Config{GetSource: func(ring.Slot) ring.NodeID { return 2 }})
+		w := c.openWriter("zone", writer.Options{})
+		c.runLoad(w, 2000, interval)
+		c.writes = nil
+		c.runLoad(w, 2000, interval)
+		require.InDelta(t, expectedShare, float64(c.countWritesByNode()[2])/2000, 0.05, "one write in %v", interval)
+		c.nodes[1].Kill()
+		c.runLoad(w, 500, interval)
+	}
+}
+
 func TestFailedNodeFailsNoWriteAndRetriesKeepTheVersion(t *testing.T) {
 	for name, fail := range map[string]func(*scriptedNode){
 		"kill":      func(node *scriptedNode) { node.Kill() },

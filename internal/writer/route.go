@@ -80,13 +80,13 @@ func (d *Dispatcher) getRoute(slot ring.Slot) *route {
 }
 
 // chooseOrigin returns a connected voter at which queue has no attempt outstanding and whose
-// circuit breaker allows one. The slot gives their order of preference. It passes over those that have
+// circuit breaker allows one. The slot, or the views' source, gives their order of preference. It passes over those that have
 // refused queue more recently than others, have asked to be avoided, are clearly slower than others, or have a full window.
 //
 // Only a node that has answered on its connection is chosen, so a write that
 // reaches no node fails definitely.
 func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duration) (best choice) {
-	d, preference := r.dispatcher, ring.FindCentralArc(r.arcs, queue.key.slot)
+	d, preference := r.dispatcher, r.findPreferredVoter(queue)
 	// The direction alternates, so that both other voters share a failed node's load.
 	step := 1
 	if queue.key.slot%2 == 1 && len(r.voters) == ring.ReplicaCount {
