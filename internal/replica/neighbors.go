@@ -46,6 +46,8 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		h.voter.RaiseWriterEpochs(m.Writers...)
 	case *wire.WriterFloor:
 		h.voter.HandleWriterFloor(neighbor, m)
+	case *wire.AssumedRuns:
+		neighbor.Link.AssumedRuns = m
 	case *wire.Space:
 		neighbor.Link.Space = *m
 	case *wire.Witness:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -86,4 +87,33 @@ func TestPullsListOnlyWhatTheWritePathMissed(t *testing.T) {
 	}
 	c.waitUntil("the rejected record", func() bool { return c.getSaved(3, "rejected").ValueLength > 0 })
 	require.True(t, listedKeys["rejected"])
+}
+
+func TestBusyPullsListNoProposalInFlightAndMissNoneThatIsLost(t *testing.T) {
+	c, keyCount, listedCount := startCluster(t, Config{}), 0, 0
+	for _, delayed := range c.nodes {
+		if delayed != nil {
+			delayed.process.Hardware.LinkDelay = simnet.Delay{Minimum: 3 * time.Millisecond, Maximum: 3 * time.Millisecond}
+		}
+	}
+	c.world.OnSend = func(_, _ string, message wire.Message) {
+		if reply, isPullReply := message.(*wire.PullReply); isPullReply {
+			listedCount += len(reply.States)
+		}
+	}
+	writeKeys := func(count int) {
+		for end := keyCount + count; keyCount < end; keyCount++ {
+			c.client.Dial(getAddress(1), c).Send(c.buildWrite(fmt.Sprint("key", keyCount), 1, 1, testValue))
+			c.world.RunFor(time.Millisecond)
+		}
+	}
+	writeKeys(2000)
+	require.Less(t, listedCount, keyCount/20)
+
+	// Node 2 now omits proposals that never reach node 3.
+	c.world.Block(getAddress(1), getAddress(3))
+	writeKeys(100)
+	c.world.RunFor(100 * time.Millisecond)
+	require.True(t, c.runBarrier(3))
+	require.Equal(t, keyCount, len(c.listSaved(3)))
 }

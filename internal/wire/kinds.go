@@ -14,7 +14,7 @@ func (k Kind) IsClient() bool { return k <= 39 }
 func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
 
 // IsReplication reports whether k is exchanged between the replicas of a range.
-func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 || 75 <= k && k <= 78 }
+func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 || 74 <= k && k <= 78 }
 
 // IsOperator reports whether k is in the block of operators.
 func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
@@ -83,6 +83,7 @@ func (*Locate) Kind() Kind                 { return 68 }
 func (*LocateReply) Kind() Kind            { return 69 }
 func (*FenceBatch) Kind() Kind             { return 70 }
 func (*FenceBatchReply) Kind() Kind        { return 71 }
+func (*AssumedRuns) Kind() Kind            { return 74 }
 func (*WriterFloor) Kind() Kind            { return 75 }
 func (*CompareRecent) Kind() Kind          { return 76 }
 func (*CompareRecentReply) Kind() Kind     { return 77 }
@@ -172,6 +173,7 @@ var constructors = [256]func() Message{
 	69:  newMessage[LocateReply],
 	70:  newMessage[FenceBatch],
 	71:  newMessage[FenceBatchReply],
+	74:  newMessage[AssumedRuns],
 	75:  newMessage[WriterFloor],
 	76:  newMessage[CompareRecent],
 	77:  newMessage[CompareRecentReply],

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"math"
 )
 
 // PeerRequest is the common part of the requests that a follower sends to its source.
@@ -39,6 +40,7 @@ type Pull struct {
 	// Held is the position up to which the puller holds every change durably. From format version 3, none of them is still pending there.
 	Held record.Position
 	// HeldRuns are the proposals whose records the puller has, and which the reply need not list.
+	// From format version 3, a run may end at OpenRunEnd.
 	HeldRuns []ProposalRun
 }
 
@@ -51,6 +53,22 @@ func (m *Pull) Transcode(c *Codec) {
 	c.Position(&m.After)
 	c.Position(&m.Held)
 	List(c, &m.HeldRuns, transcodeProposalRun)
+}
+
+// OpenRunEnd, as the LastID of a held run, says that the puller expects to have the origin's later proposals when the reply arrives.
+const OpenRunEnd = math.MaxUint64
+
+// AssumedRuns precedes the PullReply to a Pull with open runs. The reply is complete only if the puller has Runs by then.
+type AssumedRuns struct {
+	RequestID uint64
+	// Runs are the open runs, each up to the last proposal that the reply omits.
+	Runs []ProposalRun
+}
+
+// Transcode implements Message.
+func (m *AssumedRuns) Transcode(c *Codec) {
+	Integer(c, &m.RequestID)
+	List(c, &m.Runs, transcodeProposalRun)
 }
 
 // HeldKey names a key and the versions whose values the sender has.

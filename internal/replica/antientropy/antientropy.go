@@ -27,7 +27,7 @@ import (
 type WritePath interface {
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
 	ListHeldRuns(current *role.Range) []wire.ProposalRun
-	IsCoveredBy(entry uint64, runs []wire.ProposalRun, coversTombstones bool) bool
+	FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTombstones bool) (runIndex int, proposalID uint64)
 	ListDurableRuns(current *role.Range) []wire.ProposalRun
 	HandleDurableRuns(current *role.Range, runs []wire.ProposalRun)
 	HasClientWrites() bool

@@ -132,8 +132,16 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	listedKeys := e.listedKeys
 	clear(listedKeys)
 	reply.States = e.listedStates[:0]
+	omittedRuns := slices.Clone(pull.HeldRuns)
+	for index := range omittedRuns {
+		omittedRuns[index].LastID = omittedRuns[index].FirstID
+	}
 	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
-		if e.config.WritePath.IsCoveredBy(entry, pull.HeldRuns, isHeldSettled) || listedKeys[key] {
+		if runIndex, id := e.config.WritePath.FindCoveringRun(entry, pull.HeldRuns, isHeldSettled); runIndex >= 0 {
+			omittedRuns[runIndex].LastID = max(omittedRuns[runIndex].LastID, id)
+			return true
+		}
+		if listedKeys[key] {
 			return true
 		}
 		if len(reply.States) == keyLimit {
@@ -145,6 +153,9 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		return true
 	})
 	e.listedStates = reply.States
+	if hasOpenRuns(pull) {
+		neighbor.Link.Send(&wire.AssumedRuns{RequestID: pull.RequestID, Runs: omittedRuns})
+	}
 	if reply.IsAtEnd && state.CanVote() {
 		reply.DurableRuns = e.config.WritePath.ListDurableRuns(state.Range)
 	}

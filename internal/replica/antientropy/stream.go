@@ -57,6 +57,8 @@ type stream struct {
 	timers      timerSync
 
 	isPullDue bool
+	// isOvertaken says that the last reply covered proposals which this node got only after it sent the pull. See open_runs.go.
+	isOvertaken bool
 	// isRefused pauses the stream until the next pull is due.
 	isRefused bool
 	// batch is the work in progress, or nil.
@@ -182,7 +184,8 @@ func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
 	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
-	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: e.config.WritePath.ListHeldRuns(s.state.Range)}
+	heldRuns := e.config.WritePath.ListHeldRuns(s.state.Range)
+	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: s.openRuns(heldRuns)}
 	startBatch(e, s, []wire.PeerRequestMessage{pull}, func(_ wire.PeerRequestMessage, reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsAtEnd || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
@@ -192,6 +195,10 @@ func (e *Engine) sendPull(s *stream) {
 			return
 		}
 		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
+		if s.isOvertaken = len(reply.States) > 0; hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns) {
+			s.isOvertaken, current.onComplete = false, func() { s.isPullDue = true }
+			return
+		}
 		current.states = reply.States
 		if len(reply.States) > 0 && s.state.IsVoter && reply.IsAtEnd {
 			// A missing value is probably on its way from its origin.

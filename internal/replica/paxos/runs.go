@@ -40,19 +40,20 @@ func (t *sourceTable) setSource(entry uint64, source proposalSource) {
 	t.elements[index] = entrySource{entry, source}
 }
 
-// IsCoveredBy reports whether a voter with runs holds the record or the promise of one of this node's log entries.
-func (v *Voter) IsCoveredBy(entry uint64, runs []wire.ProposalRun, coversTombstones bool) bool {
+// FindCoveringRun returns the index of the one of runs that has the record or the promise of one of this node's log entries,
+// and the ID of that proposal. The index is -1 if a voter with runs may lack it.
+func (v *Voter) FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTombstones bool) (runIndex int, proposalID uint64) {
 	index := int(entry % sourceTableLength)
 	if index >= len(v.sources.elements) || v.sources.elements[index].entry != entry {
-		return false
+		return -1, 0
 	}
-	source := v.sources.elements[index].proposalSource
-	for _, run := range runs {
-		if run.Contains(source.logEpoch, source.id) {
-			return coversTombstones || !source.isTombstone
+	source := &v.sources.elements[index].proposalSource
+	for runIndex, run := range runs {
+		if run.Contains(source.logEpoch, source.id) && (coversTombstones || !source.isTombstone) {
+			return runIndex, source.id
 		}
 	}
-	return false
+	return -1, 0
 }
 
 // ListHeldRuns returns the runs of a range that this node has appended, as origin or as acceptor.

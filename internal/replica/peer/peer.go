@@ -54,6 +54,8 @@ type Link struct {
 	Space, SentSpace wire.Space
 	// HasVerifiedPosition says that this node's log has the last position that the neighbor remembers in it.
 	HasVerifiedPosition bool
+	// AssumedRuns is the last such message, or nil.
+	AssumedRuns *wire.AssumedRuns
 	// KeptWriters collects the parts of a wire.WriterFloor.
 	KeptWriters []record.Writer
 
