@@ -249,8 +249,7 @@ func BenchmarkVoterWrites(b *testing.B) {
 	appendBatch := runTimed(func() {
 		store.PrefetchKeysForChange(len(batch), func(index int) string { return batch[index].Key })
 		for index := range batch {
-			handle, _ := store.Find(batch[index].Key)
-			handles[index], _ = store.AppendPendingAt(handle, batch[index])
+			handles[index], _, _ = appendPending(store, batch[index])
 		}
 	})
 	markBatch := runTimed(func() {

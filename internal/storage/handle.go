@@ -10,6 +10,14 @@ import (
 // come from the same [Store].
 type Handle = index.CellID
 
+// Lookup is the handle (ID), the slot and the state of a key. It is valid until the next change of a key.
+type Lookup = index.Lookup
+
+// LookUp sets lookup to the state of key, so that a caller can check that and change it with one search.
+func (s *Store) LookUp(handle Handle, key string, lookup *Lookup) {
+	s.index.FindKeyAt(handle, key, lookup)
+}
+
 // Find returns the handle and the state of key. The handle of an absent key is zero, and its
 // promise is its slot's floor. Find does not allocate.
 func (s *Store) Find(key string) (Handle, record.State) { return s.FindAt(0, key) }
@@ -37,6 +45,9 @@ func (s *Store) PeekSaved(handle Handle, key string) (saved record.Record, hasVa
 	saved = record.Record{Key: key, Header: lookup.State.Saved, Value: s.borrowValue(lookup.State.SavedValue, &lookup.State.Saved)}
 	return saved, saved.Value != nil || saved.ValueLength == 0
 }
+
+// PrefetchCount is the number of keys to prefetch at a time. More would evict each other before their use.
+const PrefetchCount = index.PrefetchCount
 
 // PrefetchHandles is [Store.PrefetchKeysForChange] for keys whose handles are known.
 func (s *Store) PrefetchHandles(count int, getHandle func(position int) Handle) {

@@ -150,7 +150,7 @@ func (h *harness) mutateRandomly() {
 	switch choice := h.random.IntN(100); {
 	case choice < 25:
 		pending := h.drawRecord(key, state)
-		handle, isAppended := store.AppendPendingAt(h.handles[key], pending)
+		handle, _, isAppended := appendPending(store, pending)
 		h.handles[key] = handle
 		require.Equal(h.t, m.appendPending(key, pending.Header), isAppended)
 	case choice < 35:
@@ -343,4 +343,11 @@ func (h *harness) closeStore() {
 	h.snapshots = h.snapshots[len(h.snapshots)-1:]
 	h.world.RunFor(time.Millisecond)
 	h.process.Kill()
+}
+
+func appendPending(store *Store, pending record.Record) (Handle, Location, bool) {
+	var lookup Lookup
+	store.LookUp(0, pending.Key, &lookup)
+	location, isAppended := store.AppendPendingAt(&lookup, &pending)
+	return lookup.ID, location, isAppended
 }

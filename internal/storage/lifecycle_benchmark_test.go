@@ -41,8 +41,7 @@ func BenchmarkKeyLifecycle(b *testing.B) {
 	saveRecords := func() {
 		prefetchKeys()
 		for index := range records {
-			handle, _ := store.Find(records[index].Key)
-			handles[index], _ = store.AppendPendingAt(handle, records[index])
+			handles[index], _, _ = appendPending(store, records[index])
 		}
 		for index := range records {
 			store.MarkSavedAt(handles[index], records[index].Key, records[index].Version)

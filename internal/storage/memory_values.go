@@ -6,6 +6,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/storage/wal"
 )
 
@@ -19,6 +20,9 @@ const (
 	// minImageBytes keeps a small cache from splitting frames.
 	minImageBytes = 1 << 20
 )
+
+// Location is the position of a value in the files.
+type Location = segment.Location
 
 // Pin holds a value of [Store.PinValue].
 type Pin = wal.Pin
@@ -50,14 +54,11 @@ func (s *Store) findValue(value index.ValueReference, header *record.Header) []b
 	return bytes.Clone(s.log.BorrowValue(value.Location, header.ValueLength))
 }
 
-// PinValue returns the store's copy of the value of a version of key that the running callback has appended.
+// PinValue returns the store's copy of a value of length bytes, which the running callback has appended at location.
 // It is valid until the release of the Pin.
-func (s *Store) PinValue(handle Handle, key string, version record.Version) ([]byte, Pin) {
-	var lookup index.Lookup
-	s.index.FindKeyAt(handle, key, &lookup)
-	recordIndex := lookup.State.FindVersion(version)
-	if length := lookup.State.GetHeader(recordIndex).ValueLength; length > 0 {
-		return s.log.PinValue(lookup.State.GetLocation(recordIndex), length)
+func (s *Store) PinValue(location Location, length uint32) ([]byte, Pin) {
+	if length == 0 {
+		return nil, Pin{}
 	}
-	return nil, Pin{}
+	return s.log.PinValue(location, length)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage/index"
@@ -33,21 +34,26 @@ func (s *Store) AppendPromiseAt(handle Handle, key string, generation uint64) (H
 // AppendPending adds a pending record, unless it is held or not newer than the
 // saved one, and reports whether it did.
 func (s *Store) AppendPending(pending record.Record) bool {
-	_, isAppended := s.AppendPendingAt(0, pending)
+	var lookup Lookup
+	s.LookUp(0, pending.Key, &lookup)
+	_, isAppended := s.AppendPendingAt(&lookup, &pending)
 	return isAppended
 }
 
-// AppendPendingAt is [Store.AppendPending] with a handle of the key. It returns the current handle.
-func (s *Store) AppendPendingAt(handle Handle, pending record.Record) (Handle, bool) {
-	var lookup index.Lookup
-	s.index.FindKeyAt(handle, pending.Key, &lookup)
-	if pending.Version.Compare(lookup.State.Saved.Version) <= 0 || lookup.State.FindVersion(pending.Version) >= 0 {
-		return lookup.ID, false
+// AppendPendingAt is [Store.AppendPending] with a lookup of the key, whose ID it keeps current. It returns where the value is.
+func (s *Store) AppendPendingAt(lookup *Lookup, pending *record.Record) (Location, bool) {
+	if invariant.IsEnabled {
+		_, held := s.Find(pending.Key)
+		invariant.Check(HashState(pending.Key, held) == HashState(lookup.Key, lookup.State.State), "a key has changed since its lookup")
 	}
-	checkRecord(&pending)
-	next, recordIndex := s.pending.AddPending(&lookup.State, &pending.Header)
-	s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: next}, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
-	return lookup.ID, true
+	if pending.Version.Compare(lookup.State.Saved.Version) <= 0 || lookup.State.FindVersion(pending.Version) >= 0 {
+		return 0, false
+	}
+	checkRecord(pending)
+	change := wal.Operation{Kind: wal.OperationEntry, State: lookup.State}
+	recordIndex := s.pending.AddPending(&change.State, &pending.Header)
+	s.changeKey(lookup, &change, appendedValue{bytes: pending.Value, recordIndex: recordIndex})
+	return change.State.GetLocation(recordIndex), true
 }
 
 // AppendSaved sets the saved record if it is newer, drops the pending records
@@ -65,6 +71,7 @@ func (s *Store) AppendSaved(saved record.Record) bool {
 			lookup.State.Promise = 0
 		}
 		s.changeKey(&lookup, &wal.Operation{Kind: wal.OperationEntry, State: lookup.State.WithSaved(saved.Header, index.ValueReference{})}, appendedValue{bytes: saved.Value})
+		s.log.CountCopiedBytes(len(saved.Value))
 	}
 	return true
 }

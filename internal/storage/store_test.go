@@ -110,11 +110,15 @@ func TestPinnedValueOutlivesItsImage(t *testing.T) {
 			h.waitUntilDurable()
 		}
 	}
-	first := h.putValue("first", 1000)
-	pinned, _ := h.store.PinValue(0, "first", first.Version)
+	pinValue := func(key string) (record.Record, []byte, Pin) {
+		pending := h.makeRecord(key, record.Version{Generation: 1, Counter: 1}, 1000)
+		_, location, _ := appendPending(h.store, pending)
+		value, pin := h.store.PinValue(location, pending.ValueLength)
+		return pending, value, pin
+	}
+	first, pinned, _ := pinValue("first")
 	fillLog()
-	second := h.putValue("second", 1000)
-	released, pin := h.store.PinValue(0, "second", second.Version)
+	second, released, pin := pinValue("second")
 	pin.Release()
 	fillLog()
 	require.Equal(t, first.Value, pinned)
@@ -207,8 +211,7 @@ func TestWriteDoesNotAllocate(t *testing.T) {
 	// The result is rounded down, so slabs and growing buffers do not count.
 	require.Zero(t, testing.AllocsPerRun(1000, func() {
 		pending.Version.Counter++
-		handle, _ := h.store.Find(pending.Key)
-		handle, _ = h.store.AppendPendingAt(handle, pending)
+		handle, _, _ := appendPending(h.store, pending)
 		h.store.MarkSavedAt(handle, pending.Key, pending.Version)
 		h.store.PeekSaved(handle, pending.Key)
 	}))
@@ -218,7 +221,7 @@ func TestHandleOfRemovedPendingKeyIsHarmless(t *testing.T) {
 	h := startHarness(t, 1, getSmallConfig(1))
 	var handle Handle
 	for _, key := range []string{"first", "second", "third"} {
-		handle, _ = h.store.AppendPendingAt(0, h.makeRecord(key, record.Version{Generation: 1, Counter: 1}, 0))
+		handle, _, _ = appendPending(h.store, h.makeRecord(key, record.Version{Generation: 1, Counter: 1}, 0))
 	}
 	h.store.Drop("third")
 	h.store.PrefetchHandles(1, func(int) Handle { return handle })

@@ -20,6 +20,7 @@ type bulkStream struct {
 	bulkWindow
 
 	parser              frameParser
+	receivedBytes       uint64
 	unacknowledgedBytes int
 }
 
@@ -35,7 +36,7 @@ func (c *Connection) SendBulk(message wire.Message) {
 	if c.isClosed {
 		return
 	}
-	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.takeBuffer(), message)
+	bulk, frame := c.getBulkStream(), c.network.appendMessage(c.loop.buffers.TakeBuffer(smallFrameBytes), message)
 	bulk.unsent.PushBack(frame)
 	bulk.queuedBytes += uint64(len(frame))
 	c.checkQueue(message, len(frame))
@@ -57,6 +58,13 @@ func (b *bulkStream) getUnsentBytes() int {
 	return int(b.queuedBytes - b.sentBytes)
 }
 
+func (b *bulkStream) getReceivedBytes() uint64 {
+	if b == nil {
+		return 0
+	}
+	return b.receivedBytes
+}
+
 // isActive reports whether a bulk message is partly sent or partly received.
 func (b *bulkStream) isActive() bool {
 	return b.getUnsentBytes() > 0 || b != nil && b.parser.partialFrame != nil
@@ -72,11 +80,11 @@ func (c *Connection) queueFragments() {
 	for now := readClock(); bulk.getUnsentBytes() > 0 && (c.isClosed || bulk.isOpen()); {
 		frame := bulk.unsent.Front()
 		fragment := frame[bulk.unsentOffset:][:bulk.addFragment(len(frame)-bulk.unsentOffset, now)]
-		c.lastChunk = appendDoubling(appendFrameHeader(c.getOpenChunk(), frameFragment, len(fragment)), fragment)
+		c.lastChunk = c.loop.buffers.AppendBytes(appendFrameHeader(c.getOpenChunk(), frameFragment, len(fragment)), fragment)
 		c.queuedBytes += frameHeaderBytes + len(fragment)
 		bulk.unsentOffset += len(fragment)
 		if bulk.unsentOffset == len(frame) {
-			c.loop.buffers.returnBuffer(bulk.unsent.PopFront())
+			c.loop.buffers.ReturnBuffer(bulk.unsent.PopFront())
 			bulk.unsentOffset = 0
 		}
 	}
@@ -98,6 +106,7 @@ func (c *Connection) handleAcknowledgement(byteCount int) {
 
 func (c *Connection) handleFragment(data []byte) {
 	bulk := c.getBulkStream()
+	bulk.receivedBytes += uint64(len(data))
 	bulk.unacknowledgedBytes += len(data)
 	c.parseFrames(&bulk.parser, data)
 }

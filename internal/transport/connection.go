@@ -12,8 +12,15 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// lingerTimeout is how long a closed connection may take to send its queue.
-const lingerTimeout = 5 * time.Second
+const (
+	// lingerTimeout is how long a closed connection may take to send its queue.
+	lingerTimeout = 5 * time.Second
+	// chunkBytes is the size at which a send queue starts another buffer, so that
+	// a long queue is never copied to grow it.
+	chunkBytes = 256 << 10
+	// smallFrameBytes holds most frames without their values, and cipherOverheadDivisor is the inverse of the share that TLS adds to more.
+	smallFrameBytes, cipherOverheadDivisor = 256, 256
+)
 
 // Connection implements [eventloop.Connection] with frames on a TCP stream. Its
 // methods may be called only on the loop.
@@ -49,6 +56,8 @@ type Connection struct {
 	fullChunks  [][]byte
 	lastChunk   []byte
 	queuedBytes int
+	// usualChunkBytes follows the recent peak, so that a chunk is rarely copied to grow it.
+	usualChunkBytes int
 
 	parser        frameParser
 	receivedBytes uint64
@@ -91,8 +100,9 @@ func (c *Connection) getOpenChunk() []byte {
 		c.fullChunks, c.lastChunk = append(c.fullChunks, c.lastChunk), nil
 	}
 	if c.lastChunk == nil {
-		c.lastChunk = c.loop.buffers.takeBuffer()
+		c.lastChunk = c.loop.buffers.TakeBuffer(c.usualChunkBytes)
 	}
+	c.lastChunk = c.loop.buffers.GrowBuffer(c.lastChunk, smallFrameBytes)
 	return c.lastChunk
 }
 
@@ -275,7 +285,7 @@ func (c *Connection) flush() {
 		if c.writeOffset += length; c.writeOffset < len(c.writeBuffer) {
 			return
 		}
-		c.loop.buffers.returnBuffer(c.writeBuffer)
+		c.loop.buffers.ReturnBuffer(c.writeBuffer)
 		c.writeBuffer, c.writeOffset = nil, 0
 	}
 	if c.socket != nil && c.isClosed && !c.isWriteClosed {
@@ -292,14 +302,15 @@ func (c *Connection) fillWriteBuffer() error {
 	} else {
 		c.writeBuffer, c.lastChunk = c.lastChunk, nil
 	}
+	c.usualChunkBytes = min(max(len(c.writeBuffer), c.usualChunkBytes/4*3), 2*chunkBytes)
 	if c.cipher == nil {
 		return nil
 	}
 	plaintext := c.writeBuffer
 	var err error
-	c.writeBuffer, err = c.cipher.encrypt(c.loop.buffers.takeBuffer(), plaintext)
+	c.writeBuffer, err = c.cipher.encrypt(c.loop.buffers.TakeBuffer(len(plaintext)+len(plaintext)/cipherOverheadDivisor+smallFrameBytes), plaintext)
 	c.queuedBytes += len(c.writeBuffer) - len(plaintext)
-	c.loop.buffers.returnBuffer(plaintext)
+	c.loop.buffers.ReturnBuffer(plaintext)
 	if c.cipher.encryptedBytes > maxEncryptedBytes && !c.isClosed {
 		// A flush must not schedule another.
 		c.loop.Defer(func() {

@@ -61,25 +61,17 @@ func (c *Connection) parseFrames(parser *frameParser, data []byte) {
 				data = data[size:]
 				continue
 			}
-			parser.partialFrame = c.loop.buffers.takeBuffer()
+			parser.partialFrame = c.loop.buffers.TakeBuffer(len(data))
 		}
 		length := min(c.getFrameSize(parser, parser.partialFrame)-len(parser.partialFrame), len(data))
-		parser.partialFrame, data = appendDoubling(parser.partialFrame, data[:length]), data[length:]
+		parser.partialFrame, data = c.loop.buffers.AppendBytes(parser.partialFrame, data[:length]), data[length:]
 		c.network.countBufferedBytes(length)
 		if frame := parser.partialFrame; c.getFrameSize(parser, frame) == len(frame) && !c.isClosed {
 			parser.partialFrame = nil
 			c.handleFrame(parser, frame)
-			c.loop.buffers.returnBuffer(frame)
+			c.loop.buffers.ReturnBuffer(frame)
 		}
 	}
-}
-
-// appendDoubling is append, which by itself grows a large slice by a quarter and so copies it many times.
-func appendDoubling(buffer, data []byte) []byte {
-	if len(data) > cap(buffer)-len(buffer) {
-		buffer = append(make([]byte, 0, 2*len(buffer)+len(data)), buffer...)
-	}
-	return append(buffer, data...)
 }
 
 // getFrameSize returns how many bytes handleFrame needs of the frame that starts with prefix,

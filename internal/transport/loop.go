@@ -9,9 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/bufferpool"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
+
+// maxPooledBytes bounds the idle buffers that the connections of a loop share. An idle connection holds none.
+const maxPooledBytes = 16 << 20
 
 // Loop runs callbacks one at a time. It is a lock, not a goroutine: the
 // goroutine that observes an event takes the lock and runs one batch, which is
@@ -43,7 +47,7 @@ type Loop struct {
 	workers     workerPool
 	random      *rand.Rand
 	codec       wire.Codec
-	buffers     bufferPool
+	buffers     bufferpool.Pool
 	connections map[*Connection]struct{}
 	unflushed   []*Connection
 	pacer       pacer
@@ -64,6 +68,7 @@ func newLoop(newPoller func(*Loop) poller) *Loop {
 		random:      rand.New(rand.NewChaCha8(seed)),
 		connections: map[*Connection]struct{}{},
 	}
+	loop.buffers.MaxBytes, loop.codec.Buffers = maxPooledBytes, &loop.buffers
 	loop.poller = newPoller(loop)
 	loop.goroutines.Go(loop.poller.run)
 	return loop

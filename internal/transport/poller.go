@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// readBufferBytes is the most that one connection delivers in one batch. The rest
+// readBufferBytes is the most that a client's connection delivers in one batch. The rest
 // stays in the kernel, where TCP flow control slows the sender.
 const readBufferBytes = 256 << 10
 

@@ -60,6 +60,8 @@ const (
 	// for up to 10 ms, which cost an idle node 1% of a core.
 	activityWindow = 50 * time.Millisecond
 	busyWaitCount  = 50
+	// maxNeighborReadCount reads take half of a neighbor's default credit.
+	maxNeighborReadCount = 16
 )
 
 var blockingPollerCount atomic.Int64
@@ -270,6 +272,23 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 	if events&^unix.EPOLLOUT == 0 {
 		return true
 	}
+	// A node finishes the writes that are under way before it takes new ones. If it read a neighbor no faster
+	// than each client, a saturated node would queue proposals, votes and pulls in that socket.
+	c, readCount := s.connection, 1
+	if s.poller.loop.pacer.isEnabled && !c.isClient {
+		readCount = maxNeighborReadCount
+	}
+	fragmentLimit := c.bulk.getReceivedBytes() + readBufferBytes/2
+	isFull := s.receiveBytes()
+	for ; isFull && readCount > 1 && !c.isClosed && c.bulk.getReceivedBytes() < fragmentLimit; readCount-- {
+		isFull = s.receiveBytes()
+	}
+	s.poller.hasBacklog = s.poller.hasBacklog || isFull
+	return isFull || c.bulk.isActive()
+}
+
+// receiveBytes reads once, and reports whether that filled the buffer.
+func (s *epollSocket) receiveBytes() (isFull bool) {
 	buffer := s.poller.readBuffer
 	length, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(s.descriptor),
 		uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
@@ -281,8 +300,7 @@ func (s *epollSocket) handleEvent(events uint32) (hasBacklog bool) {
 		s.connection.handleSocketError(io.EOF)
 	default:
 		s.connection.handleBytes(buffer[:length])
-		s.poller.hasBacklog = s.poller.hasBacklog || int(length) == len(buffer)
-		return int(length) == len(buffer) || s.connection.bulk.isActive()
+		return int(length) == len(buffer)
 	}
 	return false
 }
@@ -303,14 +321,14 @@ func (s *epollSocket) control(operation int) error {
 	return controlEpoll(s.epollDescriptor, operation, s.descriptor, s.getEvents(), s.id)
 }
 
-// write takes about one chunk in a batch, so that a range copy on a fast network
+// write takes about one chunk in a batch while bulk messages wait, so that a range copy on a fast network
 // does not hold the loop.
 func (s *epollSocket) write(data []byte) (int, error) {
 	if s.isAwaitingOutput {
 		return 0, nil
 	}
 	length, err := s.sendBytes(data[:min(len(data), 2*chunkBytes)])
-	if err == nil && (length < len(data) || length >= chunkBytes) {
+	if err == nil && (length < len(data) || length >= chunkBytes && s.connection.bulk.getUnsentBytes() > 0) {
 		s.poller.hasBacklog = s.poller.hasBacklog || length >= chunkBytes
 		err = s.setAwaitingOutput(true)
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// A [Write], an [Exchange] and a [TransferReply] carry nearly all of a node's bytes, so their handlers only borrow them.
-// The message itself, its Proposals, Votes or Records, and the Value of each Record are reused when the handler
+// A [Write], an [Exchange], a [StagedValue] and a [TransferReply] carry nearly all of a node's bytes, so their handlers only borrow them.
+// The message itself, its Proposals, Votes or Records, and each Value are reused when the handler
 // returns. Strings, Members and whatever a pointer in the message refers to are never reused.
 
 // keySlabBytes is small, because one key that is kept keeps its whole slab.
@@ -19,6 +19,7 @@ const keySlabBytes = 512
 type borrowedMessages struct {
 	write    Write
 	exchange Exchange
+	staged   StagedValue
 	transfer TransferReply
 	// valueLengths has an element for each of the Records of transfer.
 	valueLengths []uint32
@@ -39,6 +40,8 @@ func (c *Codec) DecodeBorrowed(data []byte) (Message, error) {
 		clear(b.exchange.Proposals)
 		clear(b.exchange.Votes)
 		b.exchange, message = Exchange{Proposals: b.exchange.Proposals[:0], Votes: b.exchange.Votes[:0]}, &b.exchange
+	case len(data) > 0 && Kind(data[0]) == b.staged.Kind():
+		b.staged, message = StagedValue{}, &b.staged
 	case len(data) > 0 && Kind(data[0]) == b.transfer.Kind():
 		clear(b.transfer.Records)
 		b.transfer, message = TransferReply{Records: b.transfer.Records[:0]}, &b.transfer
@@ -61,6 +64,8 @@ func Retain[M Message](message M) M {
 		for index := range clone.Proposals {
 			clone.Proposals[index].Record.Value = bytes.Clone(clone.Proposals[index].Record.Value)
 		}
+	case *StagedValue:
+		retained = &StagedValue{StageID: borrowed.StageID, Value: bytes.Clone(borrowed.Value)}
 	case *TransferReply:
 		clone := *borrowed
 		clone.Records, retained = slices.Clone(clone.Records), &clone
@@ -84,7 +89,13 @@ func (c *Codec) transcodeBorrowedRecord(value *record.Record) {
 	value.Key, b.keySlab = unsafe.String(unsafe.SliceData(b.keySlab), copy(b.keySlab, key)), b.keySlab[len(key):]
 	c.checkKey(value.Key)
 	c.Header(&value.Header)
-	if data := c.takeBytes(c.takeVarint()); len(data) > 0 {
-		value.Value = slices.Clip(data)
+	c.transcodeBorrowedBytes(&value.Value)
+}
+
+func (c *Codec) transcodeBorrowedBytes(value *[]byte) {
+	if !c.isDecoding || !c.isBorrowing {
+		c.Bytes(value)
+	} else if data := c.takeBytes(c.takeVarint()); len(data) > 0 {
+		*value = slices.Clip(data)
 	}
 }

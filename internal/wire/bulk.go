@@ -12,7 +12,7 @@ type StagedValue struct {
 // Transcode implements Message.
 func (m *StagedValue) Transcode(c *Codec) {
 	Integer(c, &m.StageID)
-	c.Bytes(&m.Value)
+	c.transcodeBorrowedBytes(&m.Value)
 }
 
 // BulkVote is a Vote whose NewestRecord is too large for an Exchange.

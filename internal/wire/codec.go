@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
+	"github.com/helmsgate/ringkv/internal/bufferpool"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -38,6 +40,9 @@ type Message interface {
 // Codec encodes or decodes messages, so that each lists its fields only once.
 // The zero Codec is ready to use. It is not safe for concurrent use.
 type Codec struct {
+	// Buffers, unless nil, replaces the buffer of Encode when that is too small.
+	Buffers *bufferpool.Pool
+
 	buffer                  []byte
 	isDecoding, isBorrowing bool
 	err                     error
@@ -100,6 +105,21 @@ func (c *Codec) takeBytes(length uint64) []byte {
 }
 
 func (c *Codec) takeVarint() uint64 {
+	if len(c.buffer) >= 8 {
+		if first := c.buffer[0]; first < 0x80 {
+			c.buffer = c.buffer[1:]
+			return uint64(first)
+		}
+		// Up to 8 bytes are decoded without a branch on the length, which is unpredictable.
+		word := binary.LittleEndian.Uint64(c.buffer)
+		if ends := ^word & 0x8080808080808080; ends != 0 {
+			c.buffer = c.buffer[bits.TrailingZeros64(ends)/8+1:]
+			word &= ends ^ (ends - 1)
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
+	}
 	value, length := binary.Uvarint(c.buffer)
 	if length <= 0 {
 		c.Fail("truncated or overlong varint")
@@ -131,13 +151,13 @@ func (c *Codec) Flags(values ...*bool) {
 		}
 		return
 	}
-	var bits byte
+	var flags byte
 	for index, value := range values {
 		if *value {
-			bits |= 1 << index
+			flags |= 1 << index
 		}
 	}
-	c.buffer = append(c.buffer, bits)
+	c.buffer = append(c.buffer, flags)
 }
 
 // String transcodes a length-prefixed string.
@@ -149,13 +169,18 @@ func (c *Codec) String(value *string) {
 	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
 }
 
+// followingFieldBytes usually holds the fields up to the next byte slice, so that append does not leave the pool.
+const followingFieldBytes = 256
+
 // Bytes transcodes a length-prefixed byte slice. An empty one decodes as nil.
 func (c *Codec) Bytes(value *[]byte) {
 	if c.isDecoding {
 		*value = append([]byte(nil), c.takeBytes(c.takeVarint())...)
 		return
 	}
-	if len(*value) > cap(c.buffer)-len(c.buffer) {
+	if c.Buffers != nil {
+		c.buffer = c.Buffers.GrowBuffer(c.buffer, len(*value)+followingFieldBytes)
+	} else if len(*value) > cap(c.buffer)-len(c.buffer) {
 		// append grows a large slice by a quarter, and would copy a long message many times.
 		c.buffer = slices.Grow(c.buffer, len(c.buffer)+len(*value))
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -107,5 +108,15 @@ func TestDecodeEnforcesLimits(t *testing.T) {
 		_, err := codec.Decode(codec.Encode(nil, message))
 		require.ErrorIs(t, err, ErrMalformed)
 		require.ErrorContains(t, err, name)
+	}
+}
+
+func TestVarintsOfEveryLengthMatchTheStandardLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 10000 {
+		expected, suffix := random.Uint64()>>random.IntN(65), binary.LittleEndian.AppendUint64(nil, random.Uint64())[:random.IntN(9)]
+		c := Codec{buffer: append(binary.AppendUvarint(nil, expected), suffix...)}
+		require.Equal(t, expected, c.takeVarint())
+		require.Equal(t, suffix, c.buffer)
 	}
 }

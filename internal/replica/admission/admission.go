@@ -9,6 +9,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/bufferpool"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -20,6 +21,8 @@ const (
 	// A flow's peak cost is forgotten after peakLifetimeFactor target latencies, and no sooner than minPeakLifetime.
 	peakLifetimeFactor = 8
 	minPeakLifetime    = time.Second
+	// idleValueDivisor is the inverse of the share of Limits.MaxQueuedCost that stays allocated after an overload.
+	idleValueDivisor = 16
 )
 
 // Proposer runs admitted requests. It must send exactly one reply to each, on the given connection.
@@ -63,6 +66,9 @@ type Controller struct {
 	small, large class
 	admitTask    *eventloop.Task
 	freeTickets  []*ticket
+	// freeWrites and values hold the memory of queued writes. Garbage would make each write dearer when the node is overloaded.
+	freeWrites []*wire.Write
+	values     bufferpool.Pool
 	// dispatched is the ticket that the proposer is being called with.
 	dispatched *ticket
 	stats      Stats
@@ -102,6 +108,7 @@ func New(loop eventloop.Loop, proposer Proposer, limits Limits) *Controller {
 	limits.MaxQueuedCost = cmp.Or(limits.MaxQueuedCost, 64<<20)
 	c := &Controller{loop: loop, proposer: proposer, limits: limits, limiter: newLimiter(limits.MinOpenCost, proposer.GetDiskLatency)}
 	c.small.flows, c.large.flows = map[eventloop.Connection]*flow{}, map[eventloop.Connection]*flow{}
+	c.values.MaxBytes = limits.MaxQueuedCost / idleValueDivisor
 	c.admitTask = eventloop.NewTask(loop, c.admitWaiting)
 	return c
 }
@@ -148,7 +155,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		source = &flow{connection: connection, class: class}
 		class.flows[connection] = source
 	}
-	now := c.loop.Now()
+	now := c.loop.GetTimeUpperBound()
 	if source.cost+cost >= source.peakCost || now-source.peakTime > max(peakLifetimeFactor*c.limiter.getTargetLatency(), minPeakLifetime) {
 		source.peakCost, source.peakTime = source.cost+cost, now
 	}
@@ -160,7 +167,7 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 		c.stats.RequestsQueued++
 		source.addCost(cost)
 		class.queuedCost += cost
-		if source.queue.PushBack(queuedRequest{wire.Retain(message), cost, now}); source.queue.Len() == 1 {
+		if source.queue.PushBack(queuedRequest{c.retainRequest(message), cost, now}); source.queue.Len() == 1 {
 			class.waitingFlows.PushBack(source)
 		}
 	default:
@@ -223,12 +230,32 @@ func (c *Controller) admitQueued(class *class) {
 		if next.queue.Len() > 0 {
 			class.waitingFlows.PushBack(next)
 		}
-		if now := c.loop.Now(); now-request.arrivalTime > queueTimeout {
+		if now := c.loop.GetTimeUpperBound(); now-request.arrivalTime > queueTimeout {
 			c.refuseRequest(next, request.message)
 			next.addCost(-request.cost)
 		} else {
 			c.dispatchRequest(next, request.message, request.cost, now)
 		}
+		c.releaseRequest(request.message)
+	}
+}
+
+// retainRequest is wire.Retain until releaseRequest.
+func (c *Controller) retainRequest(message wire.Message) wire.Message {
+	borrowed, isWrite := message.(*wire.Write)
+	if !isWrite {
+		return message
+	}
+	retained := takeFree(&c.freeWrites)
+	*retained = *borrowed
+	retained.Record.Value = c.values.AppendBytes(nil, borrowed.Record.Value)
+	return retained
+}
+
+func (c *Controller) releaseRequest(message wire.Message) {
+	if retained, isWrite := message.(*wire.Write); isWrite {
+		c.values.ReturnBuffer(retained.Record.Value)
+		putFree(&c.freeWrites, retained)
 	}
 }
 

@@ -35,10 +35,10 @@ func newWritePath(serviceTime, latency time.Duration) *writePath {
 func (p *writePath) HandleWrite(connection eventloop.Connection, request *wire.Write) {
 	p.requestCount++
 	p.idleAt = max(p.idleAt, p.loop.Now()) + p.serviceTime
-	diskLatency := p.latency - p.networkLatency
+	diskLatency, requestID := p.latency-p.networkLatency, request.RequestID
 	p.loop.After(p.idleAt+p.latency-p.loop.Now(), func() {
 		p.diskLatency = diskLatency
-		connection.Send(&wire.WriteReply{RequestID: request.RequestID})
+		connection.Send(&wire.WriteReply{RequestID: requestID})
 	})
 }
 

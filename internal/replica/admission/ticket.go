@@ -8,8 +8,25 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxFreeTickets bounds Controller.freeTickets.
-const maxFreeTickets = 8192
+// maxFreeCount bounds a list of takeFree.
+const maxFreeCount = 8192
+
+// takeFree returns a zero T, from list if that has one.
+func takeFree[T any](list *[]*T) *T {
+	last := len(*list) - 1
+	if last < 0 {
+		return new(T)
+	}
+	taken := (*list)[last]
+	*list = (*list)[:last]
+	return taken
+}
+
+func putFree[T any](list *[]*T, unused *T) {
+	if *unused = *new(T); len(*list) < maxFreeCount {
+		*list = append(*list, unused)
+	}
+}
 
 // ticket is the connection of one open request, as the proposer sees it. The reply ends it.
 type ticket struct {
@@ -21,12 +38,7 @@ type ticket struct {
 }
 
 func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticket {
-	var taken *ticket
-	if last := len(c.freeTickets) - 1; last >= 0 {
-		taken, c.freeTickets = c.freeTickets[last], c.freeTickets[:last]
-	} else {
-		taken = new(ticket)
-	}
+	taken := takeFree(&c.freeTickets)
 	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
 	return taken
 }
@@ -52,16 +64,14 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	// An immediate reply has measured no part of the write path.
 	if class == &c.small && status == wire.StatusOK && t != c.dispatched {
 		c.limiter.round.isLimited = c.limiter.round.isLimited || class.queuedCost > 0
-		c.limiter.addSample(t.cost, class.openCost, t.admittedAt, c.loop.Now())
+		c.limiter.addSample(t.cost, class.openCost, t.admittedAt, c.loop.GetTimeUpperBound())
 	}
 	class.openCost -= t.cost
 	source.addCost(-t.cost)
 	if class.waitingFlows.Len() > 0 {
 		c.admitTask.Defer()
 	}
-	if *t = (ticket{}); len(c.freeTickets) < maxFreeTickets {
-		c.freeTickets = append(c.freeTickets, t)
-	}
+	putFree(&c.freeTickets, t)
 	if c.OnReply != nil {
 		c.OnReply(source.connection)
 	}

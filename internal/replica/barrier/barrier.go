@@ -18,9 +18,9 @@ import (
 const (
 	// maxOpenBarriers covers 10 s of pulls from two voters. Past it, the newest barrier replaces the one before.
 	maxOpenBarriers = 1024
-	// minUnsettledCapacity keeps the queue from shrinking and growing again between two barriers.
-	minUnsettledCapacity = 1024
-	maxWaiters           = 1 << 16
+	// Up to maxKeptCapacity, the queue does not shrink and grow again between two barriers.
+	maxKeptCapacity = 8192
+	maxWaiters      = 1 << 16
 )
 
 // Timestamp is a loop time with a logical clock that breaks ties. The zero Timestamp means never.
@@ -64,6 +64,8 @@ type Tracker struct {
 	store *storage.Store
 	// unsettled holds the pending records in order of arrival. It may also hold settled ones.
 	unsettled deque.Deque[unsettledRecord]
+	// isSaved, where it is set, spares the index lookup for that element of unsettled. It is apart, so that setting it misses no cache.
+	isSaved deque.Deque[bool]
 	// trackedCount counts the records ever added to unsettled.
 	trackedCount int
 	open         deque.Deque[openBarrier]
@@ -75,9 +77,7 @@ type Tracker struct {
 
 // NewTracker returns a Tracker that has completed no barrier.
 func NewTracker(clock *Clock, store *storage.Store) *Tracker {
-	t := &Tracker{clock: clock, store: store}
-	t.unsettled.SetBaseCap(minUnsettledCapacity)
-	return t
+	return &Tracker{clock: clock, store: store}
 }
 
 // GetStart returns the start of the last completed barrier.

@@ -12,8 +12,6 @@ type unsettledRecord struct {
 	version record.Version
 	// arrival is the time of the append, or of the last recovery attempt.
 	arrival time.Duration
-	// isSaved, if set, says that the record is settled, which spares an index lookup.
-	isSaved bool
 	// isRetried says that arrival is that of a recovery attempt, and so out of order.
 	isRetried bool
 }
@@ -21,6 +19,7 @@ type unsettledRecord struct {
 // TrackPending makes later barriers wait for a pending record, and returns its number, which is positive.
 func (t *Tracker) TrackPending(key string, version record.Version) int {
 	t.unsettled.PushBack(unsettledRecord{key: key, version: version, arrival: t.clock.Loop.GetTimeUpperBound()})
+	t.isSaved.PushBack(false)
 	t.trackedCount++
 	return t.trackedCount
 }
@@ -28,9 +27,7 @@ func (t *Tracker) TrackPending(key string, version record.Version) int {
 // MarkSaved records that the record with a number from TrackPending is saved.
 func (t *Tracker) MarkSaved(number int) {
 	if index := t.unsettled.Len() - 1 - (t.trackedCount - number); index >= 0 {
-		tracked := t.unsettled.At(index)
-		tracked.isSaved = true
-		t.unsettled.Set(index, tracked)
+		t.isSaved.Set(index, true)
 	}
 }
 
@@ -44,17 +41,21 @@ func (t *Tracker) HandleSaved(key string) {
 // HasUnsettled reports whether a tracked record may be unsettled.
 func (t *Tracker) HasUnsettled() bool { return t.unsettled.Len() > 0 }
 
-func (t *Tracker) isSettled(pending unsettledRecord) bool {
-	if pending.isSaved {
+func (t *Tracker) isSettled(index int) bool {
+	if t.isSaved.At(index) {
 		return true
 	}
+	pending := t.unsettled.At(index)
 	held, _ := t.store.Get(pending.key)
 	return len(held.Pending) == 0 || held.Saved.Version.Compare(pending.version) >= 0
 }
 
 // trimSettled removes the settled records at the front, and returns how many were ever removed.
 func (t *Tracker) trimSettled() int {
-	for t.unsettled.Len() > 0 && t.isSettled(t.unsettled.Front()) {
+	t.unsettled.SetBaseCap(min(t.unsettled.Cap(), maxKeptCapacity))
+	t.isSaved.SetBaseCap(min(t.isSaved.Cap(), maxKeptCapacity))
+	for t.unsettled.Len() > 0 && t.isSettled(0) {
+		t.isSaved.PopFront()
 		t.unsettled.PopFront()
 	}
 	return t.trackedCount - t.unsettled.Len()
@@ -69,7 +70,7 @@ func (t *Tracker) ScanOverdue(now, delay time.Duration, limit int, tryRecovery f
 		if pending.arrival+delay > now && !pending.isRetried {
 			return
 		}
-		if pending.arrival+delay <= now && pending.arrival+delay/2 <= t.lastFullPull && !t.isSettled(pending) && tryRecovery(pending.key) {
+		if pending.arrival+delay <= now && pending.arrival+delay/2 <= t.lastFullPull && !t.isSettled(index) && tryRecovery(pending.key) {
 			pending.arrival, pending.isRetried = now, true
 			t.unsettled.Set(index, pending)
 		}

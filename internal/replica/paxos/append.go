@@ -10,30 +10,29 @@ import (
 type appendedRecord struct {
 	key     string
 	version record.Version
-	slot    ring.Slot
 	handle  storage.Handle
+	slot    ring.Slot
+	// isGrouped marks a result of appendGrouped, which has only a key, a version and a slot.
+	isGrouped bool
 	// state is the range in which the record is number trackedNumber of Barriers. It is nil if the store held the record already.
 	state         *rangeState
 	trackedNumber int
 	source        proposalSource
-	// isGrouped marks a result of appendGrouped, which has only a key, a version and a slot.
-	isGrouped bool
 }
 
-// appendPending stores the record that source proposed. handle is that of its key.
-func (v *Voter) appendPending(state *rangeState, handle storage.Handle, slot ring.Slot, pending *record.Record, source proposalSource) appendedRecord {
+// appendPending stores the record that source proposed, and returns the location of its value if that is new. lookup is that of its key.
+func (v *Voter) appendPending(state *rangeState, lookup *storage.Lookup, pending *record.Record, source proposalSource) (appendedRecord, storage.Location) {
 	if pending.Grouped {
-		return v.appendGrouped(state, slot, pending)
+		return v.appendGrouped(state, lookup.Slot, pending), 0
 	}
-	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: slot, source: source}
-	appended.source.isTombstone = pending.Deleted
-	var isNew bool
-	appended.handle, isNew = v.store.AppendPendingAt(handle, *pending)
+	location, isNew := v.store.AppendPendingAt(lookup, pending)
+	source.isTombstone = pending.Deleted
+	appended := appendedRecord{key: pending.Key, version: pending.Version, slot: lookup.Slot, handle: lookup.ID, source: source}
 	if isNew {
 		appended.state, appended.trackedNumber = state, state.Barriers.TrackPending(pending.Key, pending.Version)
-		v.sources.setSource(v.store.GetHead().Entry, appended.source)
+		v.sources.setSource(v.store.GetHead().Entry, source)
 	}
-	return appended
+	return appended, location
 }
 
 // markSaved exposes a record in state, the present range of its slot.

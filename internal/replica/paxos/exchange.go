@@ -61,6 +61,8 @@ func (v *Voter) scheduleFlush() {
 // proposals and votes, and sends each neighbor one Exchange.
 func (v *Voter) flushBatch() {
 	v.isFlushScheduled = false
+	keepCapacity(&v.proposals)
+	keepCapacity(&v.unsyncedVotes)
 	if lastID := v.firstProposalID + uint64(v.proposals.Len()) - 1; lastID > v.syncingID || v.newVoteCount > 0 {
 		v.syncs.PushBack(syncPoint{start: v.loop.Now(), lastProposalID: lastID, voteCount: v.newVoteCount})
 		v.syncingID, v.newVoteCount = lastID, 0
@@ -97,6 +99,7 @@ func (v *Voter) handleSync() {
 // sendProposals empties a subscribed outbox, as far as the neighbor's credit goes. A
 // proposal leaves before its own fsync, so that all three overlap; see journal/write-path.md.
 func (v *Voter) sendProposals(c *channel, queue *outbox) {
+	keepCapacity(&queue.proposals)
 	for queue.isSubscribed && queue.proposals.Len() > 0 && c.usedCreditBytes < v.getCreditBytes() {
 		p := queue.takeProposal()
 		if p.expiries != nil {

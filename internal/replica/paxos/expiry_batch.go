@@ -109,7 +109,10 @@ func (v *Voter) proposeTombstones(state *rangeState, batch expiryBatch) {
 func (v *Voter) appendTombstone(state *rangeState, batch *expiryBatch, index int, source proposalSource) appendedRecord {
 	expiring := &batch.keys[index]
 	tombstone := record.Record{Key: expiring.Key, Header: newExpiryTombstone(expiring.Generation, expiring.ExpiryID)}
-	return v.appendPending(state, batch.handles[index], ring.HashKey(expiring.Key), &tombstone, source)
+	var lookup storage.Lookup
+	v.store.LookUp(batch.handles[index], expiring.Key, &lookup)
+	appended, _ := v.appendPending(state, &lookup, &tombstone, source)
+	return appended
 }
 
 // canRestartTombstones reports whether the tombstones of keys may be proposed again in state.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/prefetch"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -45,7 +46,6 @@ func (v *Voter) findOrCreateInbox(state *rangeState, originID ring.NodeID, logEp
 		}
 	}
 	created := &inbox{state: state, originID: originID, accepted: wire.ProposalRun{LogEpoch: logEpoch}}
-	created.records.SetBaseCap(minQueueCapacity)
 	v.inboxes = append(v.inboxes, created)
 	return created
 }
@@ -88,8 +88,14 @@ func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
 	if start == end {
 		return
 	}
-	v.store.PrefetchHandles(end-start, func(index int) storage.Handle { return records.At(start + index).handle })
 	for index := start; index < end; index++ {
+		if (index-start)%storage.PrefetchCount == 0 {
+			v.store.PrefetchHandles(min(end-index, storage.PrefetchCount), func(offset int) storage.Handle {
+				next := records.At(index + offset)
+				prefetch.LoadString(next.key)
+				return next.handle
+			})
+		}
 		accepted, state := records.At(index), received.state
 		if state.IsClosed {
 			state = role.FindSlot(v.ranges, accepted.slot)
@@ -98,6 +104,7 @@ func (v *Voter) markRunSaved(received *inbox, firstID, lastID uint64) {
 			v.markSaved(state, &accepted.appendedRecord)
 		}
 	}
+	keepCapacity(records)
 	// The records before start stay only while there are some; marking a record twice is harmless.
 	for ; start == 0 && end > 0; end-- {
 		records.PopFront()

@@ -21,8 +21,11 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// minQueueCapacity keeps a queue of records from shrinking and growing again in each batch.
-const minQueueCapacity = 512
+// maxKeptCapacity covers the records in flight at a saturated node.
+const maxKeptCapacity = 8192
+
+// keepCapacity keeps queue from shrinking now and growing again in the next batch.
+func keepCapacity[T any](queue *deque.Deque[T]) { queue.SetBaseCap(min(queue.Cap(), maxKeptCapacity)) }
 
 // Config holds a Voter's environment and tuning. See replica.Config.
 type Config struct {
@@ -127,10 +130,8 @@ func New(config Config) *Voter {
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
 	}
-	v.proposalTime.Window = config.RequestTimeout
+	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
-	v.proposals.SetBaseCap(minQueueCapacity)
-	v.unsyncedVotes.SetBaseCap(minQueueCapacity)
 	v.loadWriterEpochs()
 	return v
 }

@@ -2,10 +2,12 @@ package paxos
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/invariant"
+	"github.com/helmsgate/ringkv/internal/prefetch"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
@@ -54,6 +56,7 @@ func (v *Voter) newProposal() *proposal {
 		return new(proposal)
 	}
 	p := v.spareProposals[lastIndex]
+	prefetch.LoadValue(v.spareProposals[max(lastIndex-1, 0)])
 	// A proposal that is never recycled must not stay reachable, with the log's image that it pins.
 	v.spareProposals[lastIndex], v.spareProposals = nil, v.spareProposals[:lastIndex]
 	return p
@@ -85,14 +88,15 @@ func getProposalBytes(sent *wire.Proposal) int {
 	return proposalHeaderBytes + len(sent.Record.Key) + len(sent.Record.Value) + wire.CountRecordBytes(sent.Members)
 }
 
-// proposeRecord runs phase 2. The caller has checked that the record is not superseded. handle is that of its key.
-func (v *Voter) proposeRecord(state *rangeState, handle storage.Handle, p *proposal) {
+// proposeRecord runs phase 2. The caller has checked that the record is not superseded. lookup is that of its key.
+func (v *Voter) proposeRecord(state *rangeState, lookup *storage.Lookup, p *proposal) {
 	v.startProposal(state, p)
-	p.appended = v.appendPending(state, handle, p.slot, &p.Record, proposalSource{logEpoch: state.proposed.LogEpoch, id: p.ID})
+	var location storage.Location
+	p.appended, location = v.appendPending(state, lookup, &p.Record, proposalSource{logEpoch: state.proposed.LogEpoch, id: p.ID})
 	// The proposal outlives the buffer in which its value arrived.
 	if p.appended.state != nil {
-		p.Record.Value, p.pin = v.store.PinValue(p.appended.handle, p.Record.Key, p.Record.Version)
-	} else if !p.Record.Grouped {
+		p.Record.Value, p.pin = v.store.PinValue(location, p.Record.ValueLength)
+	} else {
 		p.Record.Value = bytes.Clone(p.Record.Value)
 	}
 }
@@ -144,7 +148,7 @@ func (v *Voter) readRecord(held record.Record, done func(record.Record, error)) 
 }
 
 func (v *Voter) startProposal(state *rangeState, p *proposal) {
-	p.start = v.loop.Now()
+	p.start = v.loop.GetTimeUpperBound()
 	v.stats.OpenProposals++
 	v.openProposalBytes += getProposalBytes(&p.Proposal)
 	v.enqueueProposal(state, p)
@@ -199,12 +203,20 @@ func (v *Voter) findProposal(id uint64) *proposal {
 	return v.proposals.At(int(id - v.firstProposalID))
 }
 
-// getProposalHandle returns the key handle of an open proposal, or zero.
-func (v *Voter) getProposalHandle(id uint64) storage.Handle {
-	if p := v.findProposal(id); p != nil {
-		return p.appended.handle
+// prefetchProposals loads into the CPU cache what ending count proposals will read. count is at most storage.PrefetchCount.
+func (v *Voter) prefetchProposals(count int, getID func(index int) uint64) {
+	var buffer [storage.PrefetchCount]*proposal
+	open := buffer[:0]
+	for index := range count {
+		if p := v.findProposal(getID(index)); p != nil {
+			prefetch.LoadValue(p)
+			open = append(open, p)
+		}
 	}
-	return 0
+	v.store.PrefetchHandles(len(open), func(index int) storage.Handle {
+		prefetch.LoadString(open[index].appended.key)
+		return open[index].appended.handle
+	})
 }
 
 // isSuccessful reports whether p has its quorum.
@@ -232,8 +244,14 @@ func (v *Voter) handleVotes(c *channel, exchange *wire.Exchange) {
 		c.addUsedCredit(-exchange.CreditBytes)
 		v.scheduleFlush()
 	}
-	v.store.PrefetchHandles(len(exchange.Votes), func(index int) storage.Handle { return v.getProposalHandle(exchange.Votes[index].ID) })
-	for _, vote := range exchange.Votes {
+	for votes := range slices.Chunk(exchange.Votes, storage.PrefetchCount) {
+		v.prefetchProposals(len(votes), func(index int) uint64 { return votes[index].ID })
+		v.countVotes(c, votes)
+	}
+}
+
+func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
+	for _, vote := range votes {
 		if c.sentExpiries.Len() > 0 && c.sentExpiries.Front().proposalID == vote.ID {
 			c.sentExpiries.PopFront()
 		}
@@ -298,7 +316,7 @@ func (v *Voter) endProposal(p *proposal, status wire.Status) {
 	v.stats.OpenProposals--
 	v.openProposalBytes -= getProposalBytes(&p.Proposal)
 	v.releaseStage(p.stage)
-	now := v.loop.Now()
+	now := v.loop.GetTimeUpperBound()
 	if status == wire.StatusOK {
 		v.proposalTime.Add(now, v.node.Disk.LimitSample(now-p.start))
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -101,15 +101,15 @@ func (v *Voter) rewriteRecord(state *rangeState, rewritten record.Record, onEnd 
 
 // proposeOwnRecord runs phase 2 for a record of no writer.
 func (v *Voter) proposeOwnRecord(state *rangeState, rewritten record.Record, staged *stage, onEnd func(wire.Status)) {
-	handle, held := v.store.Find(rewritten.Key)
-	if !state.canVote() || isSuperseded(held, rewritten.Version) {
+	var lookup storage.Lookup
+	if v.store.LookUp(0, rewritten.Key, &lookup); !state.canVote() || isSuperseded(lookup.State.State, rewritten.Version) {
 		v.releaseStage(staged)
 		onEnd(wire.StatusUnavailable)
 		return
 	}
 	p := v.newProposal()
-	p.Record, p.slot, p.stage, p.onEnd = rewritten, ring.HashKey(rewritten.Key), staged, onEnd
-	v.proposeRecord(state, handle, p)
+	p.Record, p.slot, p.stage, p.onEnd = rewritten, lookup.Slot, staged, onEnd
+	v.proposeRecord(state, &lookup, p)
 }
 
 func (v *Voter) endRecovery(state *rangeState, key string, status wire.Status) {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/gammazero/deque"
 
+	"github.com/helmsgate/ringkv/internal/bufferpool"
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -18,6 +20,7 @@ const (
 	maxWaitingStageBytes = 32 << 20
 	// maxHeldStageBytes is more than a correct origin ever leaves with one voter.
 	maxHeldStageBytes = 2 * maxOpenProposalBytes
+	maxIdleStageBytes = 4 << 20
 	// stragglerFactor times the first voter's transfer is how long the origin waits for the others.
 	stragglerFactor = 4
 )
@@ -41,6 +44,8 @@ type stageQueue struct {
 	active                    []*stage
 	waitingBytes, activeBytes int
 	lastID                    uint64
+	// buffers holds the memory of staged values, in both roles.
+	buffers bufferpool.Pool
 }
 
 // channelStages is the staging state of one link.
@@ -66,6 +71,15 @@ func (v *Voter) stageValue(state *rangeState, value []byte, done func(*stage)) b
 	v.node.MarkActive()
 	v.loop.Defer(v.advanceStages)
 	return true
+}
+
+// stageWrite is stageValue for a borrowed request, which it then proposes.
+func (v *Voter) stageWrite(state *rangeState, connection eventloop.Connection, request wire.Write) bool {
+	request.Record.Value = v.stages.buffers.AppendBytes(nil, request.Record.Value)
+	return v.stageValue(state, request.Record.Value, func(finished *stage) {
+		v.proposeWrite(connection, &request, finished)
+		v.stages.buffers.ReturnBuffer(request.Record.Value)
+	})
 }
 
 // advanceStages ends the stages that wait for nobody, and starts further ones.
@@ -120,7 +134,7 @@ func (v *Voter) isStageFinished(active *stage) bool {
 // handleStageUpdates applies the confirmations and releases in an Exchange from the neighbor of c.
 func (v *Voter) handleStageUpdates(c *channel, exchange *wire.Exchange) {
 	for _, id := range exchange.ReleasedStageIDs {
-		c.stages.takeValue(id)
+		v.stages.buffers.ReturnBuffer(c.stages.takeValue(id))
 	}
 	for _, id := range exchange.HeldStageIDs {
 		delete(c.stages.unconfirmedBytes, id)
@@ -173,7 +187,7 @@ func (v *Voter) sendRelease(c *channel, stageID uint64) {
 // HandleStagedValue keeps a neighbor's value until its proposal or its release arrives.
 func (v *Voter) HandleStagedValue(neighbor *peer.Peer, staged *wire.StagedValue) {
 	c := v.findChannel(neighbor)
-	c.stages.heldValues[staged.StageID] = staged.Value
+	c.stages.heldValues[staged.StageID] = v.stages.buffers.AppendBytes(nil, staged.Value)
 	c.stages.heldBytes += len(staged.Value)
 	if c.stages.heldBytes > maxHeldStageBytes {
 		v.node.Peers.Disconnect(neighbor)

@@ -4,6 +4,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -15,6 +16,17 @@ type unsyncedVote struct {
 	// inbox is set for an accepted record, which belongs to the run that starts at runFirstID.
 	inbox      *inbox
 	runFirstID uint64
+	// earlierCount accepted records with the IDs directly before ID share the vote.
+	earlierCount uint64
+}
+
+// absorb makes vote include previous, and reports whether it could.
+func (vote *unsyncedVote) absorb(previous *unsyncedVote) bool {
+	if vote.inbox == nil || vote.inbox != previous.inbox || vote.ID != previous.ID+1 {
+		return false
+	}
+	vote.creditBytes, vote.earlierCount = vote.creditBytes+previous.creditBytes, previous.earlierCount+1
+	return true
 }
 
 // handleProposals votes on the proposals of the origin at the other end of c.
@@ -23,11 +35,21 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		return
 	}
 	isUsable := c.peer.IsUsable()
-	v.store.PrefetchKeysForChange(len(exchange.Proposals), func(index int) string { return exchange.Proposals[index].Record.Key })
+	var unqueued unsyncedVote
+	var takenValues [][]byte
 	for index := range exchange.Proposals {
+		if next := exchange.Proposals[index:]; index%storage.PrefetchCount == 0 {
+			v.store.PrefetchKeysForChange(min(len(next), storage.PrefetchCount), func(offset int) string { return next[offset].Record.Key })
+		}
 		received := &exchange.Proposals[index]
 		if received.StageID != 0 {
-			splitValues(received, c.stages.takeValue(received.StageID))
+			staged := c.stages.takeValue(received.StageID)
+			splitValues(received, staged)
+			takenValues = append(takenValues, staged)
+		}
+		if received.Promise != 0 || received.Query != wire.QueryNone {
+			v.queueVote(unqueued)
+			unqueued = unsyncedVote{}
 		}
 		vote := unsyncedVote{Vote: wire.Vote{ID: received.ID}, channel: c, creditBytes: getProposalBytes(received)}
 		switch state := role.FindEpoch(v.ranges, received.RangeEpoch); {
@@ -45,12 +67,23 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		default:
 			v.voteOnRecord(&vote, state, received, exchange.Durable.LogEpoch)
 		}
-		v.queueVote(vote)
+		if !vote.absorb(&unqueued) {
+			v.queueVote(unqueued)
+		}
+		unqueued = vote
+	}
+	v.queueVote(unqueued)
+	for _, staged := range takenValues {
+		v.stages.buffers.ReturnBuffer(staged)
 	}
 	v.node.MarkActive()
 }
 
+// queueVote ignores the zero vote.
 func (v *Voter) queueVote(vote unsyncedVote) {
+	if vote.channel == nil {
+		return
+	}
 	v.unsyncedVotes.PushBack(vote)
 	v.newVoteCount++
 	v.scheduleFlush()
@@ -60,15 +93,15 @@ func (v *Voter) queueVote(vote unsyncedVote) {
 // pull if it is still pending at its origin.
 func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64) {
 	proposed := &received.Record
-	handle, held := v.store.Find(proposed.Key)
-	if proposed.Version.Generation < held.Promise {
-		vote.PromisedGeneration = held.Promise
+	var lookup storage.Lookup
+	if v.store.LookUp(0, proposed.Key, &lookup); proposed.Version.Generation < lookup.State.Promise {
+		vote.PromisedGeneration = lookup.State.Promise
 		return
 	}
 	if !proposed.Describes(proposed.Value) {
 		return
 	}
-	appended := v.appendPending(state, handle, ring.HashKey(proposed.Key), proposed, proposalSource{logEpoch: originLogEpoch, id: received.ID})
+	appended, _ := v.appendPending(state, &lookup, proposed, proposalSource{logEpoch: originLogEpoch, id: received.ID})
 	v.acceptRecord(vote, state, received, originLogEpoch, appended)
 }
 
@@ -128,6 +161,9 @@ func (v *Voter) sendVotes(voteCount int) {
 		if vote.NewestRecord != nil && v.needsStaging(vote.NewestRecord.Value) {
 			c.link.SendBulk(&wire.BulkVote{Vote: vote.Vote})
 			continue
+		}
+		for id := vote.ID - vote.earlierCount; id < vote.ID; id++ {
+			c.outgoing.Votes = append(c.outgoing.Votes, wire.Vote{ID: id, IsAccepted: true})
 		}
 		c.outgoing.Votes = append(c.outgoing.Votes, vote.Vote)
 		if vote.NewestRecord != nil {

@@ -5,6 +5,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -64,11 +65,8 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 		v.answerWrite(connection, request, wire.StatusInvalid)
 		return
 	}
-	if request.Record.Grouped || v.needsStaging(request.Record.Value) {
-		request = wire.Retain(request)
-	}
 	if request.Record.Grouped {
-		v.handleGroupedWrite(connection, request)
+		v.handleGroupedWrite(connection, wire.Retain(request))
 		return
 	}
 	v.proposeWrite(connection, request, nil)
@@ -76,9 +74,10 @@ func (v *Voter) HandleWrite(connection eventloop.Connection, request *wire.Write
 
 // proposeWrite appends and proposes a valid write. A large one passes twice: with a nil staged, and with its finished stage.
 func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Write, staged *stage) {
-	written, slot := &request.Record, ring.HashKey(request.Record.Key)
+	var lookup storage.Lookup
+	v.store.LookUp(0, request.Record.Key, &lookup)
+	written, slot, held := &request.Record, lookup.Slot, lookup.State.State
 	state := v.findWriterRange(slot, request.Incarnation)
-	handle, held := v.store.Find(written.Key)
 	status := wire.StatusOK
 	if isSaved := state.canVote() && held.Saved.Version == written.Version; !isSaved {
 		switch status = v.checkWrite(state, request, held); {
@@ -89,9 +88,9 @@ func (v *Voter) proposeWrite(connection eventloop.Connection, request *wire.Writ
 			p := v.newProposal()
 			p.Proposer, p.Record, p.slot, p.stage = request.Writer, *written, slot, staged
 			p.client, p.requestID = connection, request.RequestID
-			v.proposeRecord(state, handle, p)
+			v.proposeRecord(state, &lookup, p)
 			return
-		case v.stageValue(state, written.Value, func(finished *stage) { v.proposeWrite(connection, request, finished) }):
+		case v.stageWrite(state, connection, *request):
 			return
 		default:
 			status = wire.StatusOverloaded

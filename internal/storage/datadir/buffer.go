@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/helmsgate/ringkv/internal/vfs"
@@ -16,12 +17,12 @@ func (d *Directory) GrowBuffer(buffer []byte, size int64) []byte {
 
 // WithBuffer calls use with a pooled buffer of size bytes and unspecified contents.
 func (d *Directory) WithBuffer(size int64, use func([]byte) error) error {
-	buffer := d.GrowBuffer(d.buffers.popBuffer(), size)
+	buffer := d.GrowBuffer(d.buffers.popBuffer(size), size)
 	defer d.buffers.pushBuffer(buffer)
 	return use(buffer)
 }
 
-// bufferStack reuses the most recently used buffer, which is likely in the CPU cache.
+// bufferStack reuses the smallest buffer that fits, and among equals the most recently used one, which is likely in the CPU cache.
 // A [sync.Pool] would grow a buffer for each processor that a worker runs on.
 type bufferStack struct {
 	mutex                sync.Mutex
@@ -29,13 +30,21 @@ type bufferStack struct {
 	totalBytes, maxBytes int
 }
 
-func (s *bufferStack) popBuffer() (buffer []byte) {
+// popBuffer returns a buffer that is too small for size only if no other is idle.
+func (s *bufferStack) popBuffer(size int64) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if last := len(s.buffers) - 1; last >= 0 {
-		buffer, s.buffers[last], s.buffers = s.buffers[last], nil, s.buffers[:last]
-		s.totalBytes -= cap(buffer)
+	best := len(s.buffers) - 1
+	if best < 0 {
+		return nil
 	}
+	for index, candidate := range slices.Backward(s.buffers) {
+		if int64(cap(candidate)) >= size && (cap(candidate) < cap(s.buffers[best]) || int64(cap(s.buffers[best])) < size) {
+			best = index
+		}
+	}
+	buffer := s.buffers[best]
+	s.buffers, s.totalBytes = slices.Delete(s.buffers, best, best+1), s.totalBytes-cap(buffer)
 	return buffer
 }
 

@@ -47,7 +47,7 @@ func (r *Request) StartRead(file *File, offset, size int64) bool {
 		return false
 	}
 	d := r.executor.Directory
-	buffer := d.GrowBuffer(d.buffers.popBuffer(), size)
+	buffer := d.GrowBuffer(d.buffers.popBuffer(size), size)
 	if !r.startIO(file, eventloop.FileRequest{Buffer: buffer, Offset: offset}, &d.readBytes) {
 		d.buffers.pushBuffer(buffer)
 		return false

@@ -12,22 +12,22 @@ type PendingAllocator struct {
 	values  []ValueReference
 }
 
-// AddPending returns state with header added, and the record index of header.
-func (a *PendingAllocator) AddPending(state *State, header *record.Header) (State, int) {
-	next, count, olderCount := *state, len(state.Pending)+1, state.countPendingThrough(header.Version)
+// AddPending adds header to state, in new slices, and returns its record index.
+func (a *PendingAllocator) AddPending(state *State, header *record.Header) int {
+	count, olderCount := len(state.Pending)+1, state.countPendingThrough(header.Version)
 	if len(a.headers) < count {
 		a.headers, a.values = make([]record.Header, max(count, slabRecordCount)), make([]ValueReference, max(count, slabRecordCount))
 	}
-	next.Promise = max(state.Promise, header.Version.Generation)
-	next.Pending, a.headers = a.headers[:count:count], a.headers[count:]
-	next.PendingValues, a.values = a.values[:count:count], a.values[count:]
-	next.Pending[olderCount] = *header
+	headers, values := a.headers[:count:count], a.values[:count:count]
+	a.headers, a.values = a.headers[count:], a.values[count:]
+	headers[olderCount] = *header
 	for from := range state.Pending {
 		to := from
 		if from >= olderCount {
 			to++
 		}
-		next.Pending[to], next.PendingValues[to] = state.Pending[from], state.PendingValues[from]
+		headers[to], values[to] = state.Pending[from], state.PendingValues[from]
 	}
-	return next, olderCount + 1
+	state.Promise, state.Pending, state.PendingValues = max(state.Promise, header.Version.Generation), headers, values
+	return olderCount + 1
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/helmsgate/ringkv/internal/prefetch"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -14,6 +15,7 @@ const (
 	// prefetchDistance is the number of cells by which a loop prefetches ahead.
 	prefetchDistance = 8
 	cacheLineBytes   = 64
+	typicalKeyBytes  = 24
 )
 
 // PrefetchKeys loads into the CPU cache what looking up count keys will read, and with
@@ -89,15 +91,16 @@ func (x *Index) prefetchLinkedState(source cell, cache *Cache) {
 	link := source.get32(cellLink)
 	if source.hasFlag(cellUnsettled) {
 		pending := &x.unsettled[link]
-		prefetchLine(unsafe.Pointer(&pending.headers[0]))
+		prefetch.LoadValue(&pending.headers[0])
 		prefetchLine(unsafe.Pointer(&pending.values[0]))
 		link = uint32(pending.savedCacheIndex)
 	}
 	if link != 0 {
-		prefetchLine(unsafe.Pointer(&cache.items[link]))
-		prefetchLine(unsafe.Add(unsafe.Pointer(&cache.items[link]), unsafe.Sizeof(cacheItem{})-1))
+		prefetch.LoadValue(&cache.items[link])
 	}
 }
+
+func prefetchLine(address unsafe.Pointer) { prefetch.LoadBytes(address, 1) }
 
 func (t *hashTable) prefetchBucket(hash uint64) {
 	if shard := t.getShard(hash); shard.buckets != nil {
@@ -109,15 +112,12 @@ func (t *hashTable) prefetchBucket(hash uint64) {
 func (t *slotTable) prefetchSlot(slot ring.Slot) {
 	// A conversion, unlike the address of a field, does not read the state to check it for nil.
 	if state := t.findSlot(slot); state != nil {
-		prefetchLine(unsafe.Pointer(state))
-		prefetchLine(unsafe.Add(unsafe.Pointer(state), unsafe.Offsetof(state.floor)))
+		prefetch.LoadBytes(unsafe.Pointer(state), unsafe.Offsetof(state.keys))
 	}
 }
 
 func (a *arena) prefetchCell(id CellID) {
-	target := a.getCell(id)
-	prefetchLine(unsafe.Pointer(&target[0]))
-	prefetchLine(unsafe.Pointer(&target[min(cacheLineBytes, len(target)-1)]))
+	prefetch.LoadBytes(unsafe.Pointer(&a.getCell(id)[0]), cellKey+typicalKeyBytes)
 }
 
 // prefetchKey loads the length and the first 24 bytes of the key of the cell with id.

@@ -37,6 +37,7 @@ type frame struct {
 	operationStart int
 	operations     []byte
 	lastEntry      uint64
+	copiedBytes    int
 	// startTime is when the frame was opened, and later when its write began.
 	startTime time.Duration
 	// dueTime is when a Sync first asked for the frame, or when it was closed.
@@ -99,12 +100,16 @@ func (w *Writer) newFrame() *frame {
 	return created
 }
 
-// maxLoopFrameBytes is below a full frame. Those come from copies, whose checksums a worker takes off the loop.
-const maxLoopFrameBytes = targetFrameBytes / 4 * 3
+// Past maxLoopCopiedBytes in a frame, a worker takes its checksum off the loop. Writes that a client waits for
+// never take that way, because on a busy core the worker starts milliseconds later.
+const maxLoopCopiedBytes = targetFrameBytes / 2
+
+// CountCopiedBytes says that the last value, of byteCount, came from a copy and not from the write path.
+func (w *Writer) CountCopiedBytes(byteCount int) { w.open.copiedBytes += byteCount }
 
 // startSync starts the write of a frame that has a file.
 func (w *Writer) startSync(logFrame *frame) {
-	if len(logFrame.buffer) > maxLoopFrameBytes || !logFrame.request.StartWrite(logFrame.segment.File, logFrame.header.Offset, w.getSealedBytes(logFrame)) {
+	if logFrame.copiedBytes > maxLoopCopiedBytes || !logFrame.request.StartWrite(logFrame.segment.File, logFrame.header.Offset, w.getSealedBytes(logFrame)) {
 		w.executor.Loop.RunBlocking(logFrame.work, logFrame.done)
 	}
 	w.config.Space.CountFrame(int64(len(logFrame.buffer)))

@@ -194,7 +194,7 @@ func (w *Writer) openFrame(minBytes int64) {
 	w.open.header = FrameHeader{Kind: FrameLog, FileID: uint32(w.active.ID), Offset: w.offset, Sequence: w.lastSequence}
 	w.open.segment, w.open.operationStart, w.open.startTime = w.active, len(w.operations), w.executor.Loop.Now()
 	w.open.phase, w.open.isSealed, w.open.isWritten, w.open.image = frameOpen, false, false, w.tail.getLast()
-	w.open.image.lastSequence, w.open.dueTime = w.lastSequence, 0
+	w.open.image.lastSequence, w.open.dueTime, w.open.copiedBytes = w.lastSequence, 0, 0
 	w.setFlushTimer(w.config.FlushDelay)
 }
 

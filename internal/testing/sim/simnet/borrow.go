@@ -18,6 +18,8 @@ func overwriteBorrowed(message wire.Message) {
 		clear(handled.Proposals)
 		clear(handled.Votes)
 		*handled = wire.Exchange{}
+	case *wire.StagedValue:
+		invariant.Overwrite(handled.Value)
 	case *wire.TransferReply:
 		for index := range handled.Records {
 			invariant.Overwrite(handled.Records[index].Value)

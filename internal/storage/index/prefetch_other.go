@@ -1,7 +1,0 @@
-//go:build !amd64 && !arm64
-
-package index
-
-import "unsafe"
-
-func prefetchLine(unsafe.Pointer) {}
