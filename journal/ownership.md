@@ -103,7 +103,10 @@ and ends the claim while the tombstone of the expiry exists. That also frees its
 
 On three real nodes, a seller put 4,000 listings with a TTL of 8 s, eight to a slot, and a buyer took and deleted every other one. After 45 s all were purged. No sold key was created again, and no expired one was refused.
 
-One case is undecidable in bounded memory: the writer reaches no voter for the whole life of that tombstone, and another key of the same slot was taken by force, deleted and purged since its last write.
+A review found that the gap also outlives an expiry of the key itself: another writer creates the key again, and a third takes it by force, all before the first one's read. The first is then refused, as
+if it had sold the key. Retries of a forced phase 1 take generations too, so the distance cannot tell the two apart.
+
+A second case is undecidable in bounded memory: the writer reaches no voter for the whole life of that tombstone, and another key of the same slot was taken by force, deleted and purged since its last write.
 Deciding it needs a record for each expiry or sale for as long as the writer stays away. The writer then takes the safe side, and `Put` asks for an `Acquire`. A node of the last release leaves no gap, so a mixed cluster can behave as that release does.
 
 ## A refused group acquisition
