@@ -37,26 +37,26 @@ type budget struct {
 	readAhead, pipelines pool
 	// writes has the incomplete writes of all writers, and keySets the keys of trackers and subscriptions.
 	writes, keySets pool
-	// overdraftHolder is the connection, if any, whose command may exceed its pool. It keeps partial commands from deadlocking.
-	overdraftHolder atomic.Pointer[connection]
+	// overLimitConnection is the connection, if any, whose command may exceed its pool. It keeps partial commands from deadlocking.
+	overLimitConnection atomic.Pointer[connection]
 }
 
-// pool may always hold minBytes, and up to maxBytes while the budget has room.
+// pool may always hold minBytes, and up to maxBytes while the budget has capacity.
 type pool struct {
 	budget             *budget
 	minBytes, maxBytes int64
 	usedBytes          atomic.Int64
-	// turn is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
-	turn chan struct{}
+	// waiterLock is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
+	waiterLock chan struct{}
 }
 
 func newBudget(view *ringkv.View, maxBytes int64) *budget {
 	b := &budget{view: view, maxBytes: maxBytes}
-	for _, each := range b.listPools() {
-		each.budget, each.minBytes, each.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
+	for _, current := range b.listPools() {
+		current.budget, current.minBytes, current.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
 	}
 	b.replies.minBytes, b.replies.maxBytes = minReplyBytes, max(maxBytes/2, minReplyBytes)
-	b.commands.turn, b.writes.turn = make(chan struct{}, 1), make(chan struct{}, 1)
+	b.commands.waiterLock, b.writes.waiterLock = make(chan struct{}, 1), make(chan struct{}, 1)
 	return b
 }
 
@@ -65,8 +65,8 @@ func (b *budget) listPools() [6]*pool {
 }
 
 func (b *budget) getBufferBytes() (byteCount int64) {
-	for _, each := range b.listPools() {
-		byteCount += each.usedBytes.Load()
+	for _, current := range b.listPools() {
+		byteCount += current.usedBytes.Load()
 	}
 	return byteCount
 }
@@ -91,7 +91,7 @@ func (b *budget) limitWriter(options *client.WriterOptions) {
 	options.MaxCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys))
 }
 
-func (p *pool) hasRoom(byteCount int64) bool {
+func (p *pool) hasCapacity(byteCount int64) bool {
 	total := p.usedBytes.Load() + byteCount
 	return total <= p.minBytes || total <= p.maxBytes && byteCount <= p.budget.getFreeBytes()
 }
@@ -99,23 +99,23 @@ func (p *pool) hasRoom(byteCount int64) bool {
 func (p *pool) tryReserve(byteCount int64) bool {
 	p.budget.mutex.Lock()
 	defer p.budget.mutex.Unlock()
-	hasRoom := p.hasRoom(byteCount)
-	if hasRoom {
+	hasCapacity := p.hasCapacity(byteCount)
+	if hasCapacity {
 		p.usedBytes.Add(byteCount)
 	}
-	return hasRoom
+	return hasCapacity
 }
 
-// waitForMemory evicts from the cache to make room for byteCount in target, until tryProceed succeeds.
+// waitForMemory evicts from the cache to free byteCount in target, until tryProceed succeeds.
 // It returns false after Config.WriteTimeout, or when the connection ends.
 func (c *connection) waitForMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	if target.turn != nil {
+	if target.waiterLock != nil {
 		select {
-		case target.turn <- struct{}{}:
-			defer func() { <-target.turn }()
+		case target.waiterLock <- struct{}{}:
+			defer func() { <-target.waiterLock }()
 		case <-ctx.Done():
 			return false
 		}
@@ -148,11 +148,11 @@ func (c *connection) reserveReply(byteCount int64) error {
 		}
 		if byteCount > minReplyBytes {
 			if _, prefixBytes := c.server.changes.findLargestPrefix(nil); prefixBytes+byteCount > budget.maxBytes {
-				return fmt.Errorf("%w: watched prefixes leave no room in --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
+				return fmt.Errorf("%w: watched prefixes leave too little memory within --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
 			}
 		}
 		if !c.waitForMemory(&budget.replies, byteCount, func() bool { return budget.replies.tryReserve(byteCount) }) {
-			return fmt.Errorf("%w: the buffers of other clients leave no room in --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
+			return fmt.Errorf("%w: the buffers of other clients leave too little memory within --max-bytes for a reply of %d bytes", ringkv.ErrOverloaded, byteCount)
 		}
 	}
 	c.replyBytes = byteCount
@@ -177,15 +177,15 @@ func (c *connection) reserveCommand(byteCount int) error {
 		if budget.commands.tryReserve(growth) {
 			return true
 		}
-		if budget.overdraftHolder.CompareAndSwap(nil, c); budget.overdraftHolder.Load() != c {
+		if budget.overLimitConnection.CompareAndSwap(nil, c); budget.overLimitConnection.Load() != c {
 			return false
 		}
 		budget.commands.usedBytes.Add(growth)
 		return true
 	}
-	if isQueued := len(budget.commands.turn) > 0 && budget.overdraftHolder.Load() != c; isQueued || !tryReserve() {
+	if isQueued := len(budget.commands.waiterLock) > 0 && budget.overLimitConnection.Load() != c; isQueued || !tryReserve() {
 		if c.finishPendingReplies(); !c.waitForMemory(&budget.commands, growth, tryReserve) {
-			return fmt.Errorf("%w: the commands and open transactions of other clients leave no room in --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
+			return fmt.Errorf("%w: the commands and open transactions of other clients leave too little memory within --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
 		}
 	}
 	c.commandBytes += growth
@@ -202,7 +202,7 @@ func (c *connection) releaseCommand() {
 	if keptBytes := c.countCommandBytes(0); keptBytes < c.commandBytes {
 		budget.commands.usedBytes.Add(keptBytes - c.commandBytes)
 		if c.commandBytes = keptBytes; keptBytes == 0 {
-			budget.overdraftHolder.CompareAndSwap(c, nil)
+			budget.overLimitConnection.CompareAndSwap(c, nil)
 		}
 	}
 }
@@ -210,10 +210,10 @@ func (c *connection) releaseCommand() {
 // waitForWriteMemory precedes a write, whose command has bounded the amount by which it can exceed the pool.
 func (c *connection) waitForWriteMemory() error {
 	writes := &c.server.budget.writes
-	hasRoom := func() bool { return writes.hasRoom(0) }
+	hasCapacity := func() bool { return writes.hasCapacity(0) }
 	// The connection's own writes are cancelled at their deadline only while it waits for their replies.
-	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 && !hasRoom() })
-	if (len(writes.turn) > 0 || !hasRoom()) && !c.waitForMemory(writes, 0, hasRoom) {
+	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 && !hasCapacity() })
+	if (len(writes.waiterLock) > 0 || !hasCapacity()) && !c.waitForMemory(writes, 0, hasCapacity) {
 		return fmt.Errorf("%w: incomplete writes hold %d bytes, their share of --max-bytes", ringkv.ErrOverloaded, writes.usedBytes.Load())
 	}
 	return c.ctx.Err()

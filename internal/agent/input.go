@@ -116,11 +116,11 @@ func (i *input) shouldReadAhead() bool {
 	if !i.isWaiting || i.err != nil || i.bufferedBytes >= i.maxBytes {
 		return false
 	}
-	hasRoom := i.bufferedBytes < readBufferBytes || i.pool.hasRoom(readBufferBytes)
-	if !hasRoom {
+	hasCapacity := i.bufferedBytes < readBufferBytes || i.pool.hasCapacity(readBufferBytes)
+	if !hasCapacity {
 		i.armTimer()
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 func (i *input) startReading() {

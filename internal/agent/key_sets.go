@@ -30,7 +30,7 @@ func (t *keySetTable) recordGrowth(keyCount int) {
 }
 
 // enforceLimit discards the largest sets until the others fit in the pool. One set may take twice
-// the pool, which has room for the keys of any prefix that fits in the view.
+// the pool, which has capacity for the keys of any prefix that fits in the view.
 func (t *keySetTable) enforceLimit() {
 	var usedBytes int64
 	for _, set := range slices.SortedFunc(maps.Keys(t.sets), func(a, b keySet) int { return a.countKeys() - b.countKeys() }) {

@@ -140,7 +140,7 @@ func (c *connection) pushPendingReply(pending *pendingReply) {
 
 func (p *pipeline) isFull() bool {
 	return len(p.replies) >= maxPendingReplies || p.byteCount >= maxPendingBytes || p.encodedBytes > maxEncodedBytes ||
-		len(p.replies) > 0 && !p.pool.hasRoom(0)
+		len(p.replies) > 0 && !p.pool.hasCapacity(0)
 }
 
 // queueReply moves the reply to the current command, if it has one yet, behind the earlier ones.

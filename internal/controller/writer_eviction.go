@@ -92,7 +92,7 @@ func (t *fenceTracker) forgetEndedNames() {
 	if applied.FormatVersion < wire.FormatVersion3 || applied.LastWriterEpoch < t.nextForgettingEpoch {
 		return
 	}
-	if l.getNodeFence(""); l.hasAllFences && l.config.Host.ForgetWriters(applied.isForgettable, applied.listOpenWriters) {
+	if l.checkNodeFences() && l.config.Host.ForgetWriters(applied.isForgettable, applied.listOpenWriters) {
 		t.nextForgettingEpoch = applied.LastWriterEpoch + epochsPerForgetting
 	}
 }

@@ -34,12 +34,12 @@ func roundUpToMilliseconds(lease time.Duration) int64 {
 	return (lease + time.Millisecond - 1).Milliseconds()
 }
 
-// getNodeFence returns the entry of name in the table of this node, or zero. It also updates hasAllFences.
-func (l *leader) getNodeFence(name string) uint64 {
-	fence, completeAt := l.config.Host.GetWriterFence(name)
+// checkNodeFences reports whether the table of this node has every confirmed fence.
+func (l *leader) checkNodeFences() bool {
+	_, completeAt := l.config.Host.GetWriterFence("")
 	// This leader passes every later fence to its node itself.
 	l.hasAllFences = l.hasAllFences || completeAt > l.startedAt
-	return fence
+	return l.hasAllFences
 }
 
 // openWriter runs wire.ActionOpenWriter or wire.ActionRetireWriter.
@@ -50,8 +50,9 @@ func (l *leader) openWriter(command wire.Command, done replyFunc) {
 		LeaseMilliseconds: roundUpToMilliseconds(command.Lease),
 	}
 	if applied.FormatVersion >= wire.FormatVersion3 {
-		change.Guard, change.NodeFence = command.Guard, l.getNodeFence(command.Name)
-		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !l.hasAllFences {
+		change.Guard = command.Guard
+		change.NodeFence, _ = l.config.Host.GetWriterFence(command.Name)
+		if _, exists := applied.Writers[command.Name]; !exists && command.ExpectedEpoch != nil && !l.checkNodeFences() {
 			done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
 			return
 		}

@@ -41,7 +41,7 @@ func (v *View) ListWatermarks() iter.Seq2[ring.Span, time.Duration] {
 }
 
 func (v *View) reportEntry(key string) {
-	v.waiters.unblock(watchTarget{name: key})
+	v.waiters.unblockWaiters(watchTarget{name: key})
 	for _, observer := range v.observers {
 		observer.HandleEntry(key)
 	}

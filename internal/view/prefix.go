@@ -184,7 +184,7 @@ func (v *View) UnwatchPrefix(prefix string) {
 		return
 	}
 	delete(v.prefixes.watchesByPrefix, prefix)
-	v.waiters.unblock(watchTarget{name: prefix, isPrefix: true})
+	v.waiters.unblockWaiters(watchTarget{name: prefix, isPrefix: true})
 	v.prefixes.lengths.Remove(prefix)
 	if loaded := v.loadedPrefixes.lookUp(prefix); loaded.entry != nil {
 		loaded.shard.remove(loaded.index)
@@ -232,7 +232,7 @@ func (v *View) releaseMembers(limit int) {
 
 // publishPrefix makes the missing keys under the prefix of watch read as absent.
 func (v *View) publishPrefix(watch *prefixWatch) {
-	v.waiters.unblock(watchTarget{name: watch.prefix, isPrefix: true})
+	v.waiters.unblockWaiters(watchTarget{name: watch.prefix, isPrefix: true})
 	v.prefixes.loadedLengths.Add(watch.prefix)
 	v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
 	v.loadedPrefixes.insert(computeTag(watch.prefix), newAbsentEntry(watch.prefix, 0), keyState{})

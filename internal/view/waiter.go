@@ -35,8 +35,8 @@ type waiterSet struct {
 	blocked map[watchTarget][]*waiter
 }
 
-// unblock follows each change of target.
-func (s *waiterSet) unblock(target watchTarget) {
+// unblockWaiters follows each change of target.
+func (s *waiterSet) unblockWaiters(target watchTarget) {
 	if len(s.blocked) > 0 {
 		s.polled = append(s.polled, s.blocked[target]...)
 		delete(s.blocked, target)

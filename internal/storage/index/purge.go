@@ -1,5 +1,7 @@
 package index
 
+import "github.com/helmsgate/ringkv/internal/ring"
+
 // GetPurgeCandidateCount returns the count with which TakePurgeable examines every purgeable key.
 func (x *Index) GetPurgeCandidateCount() int { return x.purgeCandidates.Len() }
 
@@ -20,6 +22,21 @@ func (x *Index) TakePurgeable(count int, take func(CellID) bool) {
 		} else {
 			target := x.cells.getCell(id)
 			target.set32(cellLength, target.get32(cellLength)&^cellCandidate)
+		}
+	}
+}
+
+// ScanPurgeable visits the purgeable keys of the slots that isSelected accepts. It may visit a key twice.
+func (x *Index) ScanPurgeable(isSelected func(ring.Slot) bool, visit func(CellID)) {
+	var state State
+	for position := range x.purgeCandidates.Len() {
+		if position+prefetchDistance < x.purgeCandidates.Len() {
+			x.PrefetchCell(x.purgeCandidates.At(position + prefetchDistance))
+		}
+		if id := x.purgeCandidates.At(position); x.IsVisible(id) && isSelected(x.GetSlot(id)) {
+			if x.LoadState(id, &state); isPurgeable(&state.State) {
+				visit(id)
+			}
 		}
 	}
 }
