@@ -82,12 +82,7 @@ func TestEphemeralKeyOvertakesOverdueKeysWhichTheStatusShows(t *testing.T) {
 		zone.Submit(&writer.Operation{Key: "presence", Timer: writer.Timer{IsEphemeral: true}, Handler: c.countSaves(&savedCount)})
 		c.waitUntil("the ephemeral key", func() bool { return savedCount == 1 })
 		// All keys are in one slot, so one voter is responsible for them, and for the ephemeral key.
-		for _, m := range c.machines {
-			for number := range keyCount {
-				header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Expiry: record.Expiry{ID: 1, TTL: time.Second}}
-				m.node.GetStore().AppendSaved(record.Record{Key: fmt.Sprint("{presence}", number), Header: header})
-			}
-		}
+		c.storeExpiringKeys("presence", keyCount)
 		c.advanceTime(1200 * millisecond)
 		zone.Close()
 		c.waitUntil("the end of the ephemeral key", func() bool {
@@ -120,6 +115,114 @@ func TestTombstonesOfCommitsArePurgedWhileOthersExpire(t *testing.T) {
 		}
 		for _, m := range c.machines {
 			require.Greater(t, m.node.GetReplica().GetStats().Purges, uint64(2*8*time.Second/step))
+		}
+	})
+}
+
+// storeExpiringKeys gives every running node keyCount keys of one slot, with a TTL of a second.
+func (c *cluster) storeExpiringKeys(tag string, keyCount int) {
+	for _, m := range c.machines {
+		for number := 0; number < keyCount && m.isRunning(); number++ {
+			header := record.Header{Version: record.Version{Generation: 1, Counter: 1}, Expiry: record.Expiry{ID: 1, TTL: time.Second}}
+			m.node.GetStore().AppendSaved(record.Record{Key: fmt.Sprintf("{%s}%d", tag, number), Header: header})
+		}
+	}
+}
+
+func TestReplacedKeySurvivesItsBatchAndTheOthersExpire(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		c.storeExpiringKeys("tag", 50)
+		proposer, replaced := "", record.Record{Header: record.Header{Version: record.Version{Generation: 1, Counter: 2}}}
+		c.HoldMessages(func(from, _ string, message wire.Message) bool {
+			if batch, isExpiry := message.(*wire.ExpiryProposal); isExpiry && proposer == "" {
+				proposer, replaced.Key = from, batch.Keys[len(batch.Keys)/2].Key
+			}
+			return from == proposer
+		})
+		c.waitUntil("phase 1", func() bool { return proposer != "" })
+		for _, m := range c.machines {
+			if m.address != proposer {
+				m.node.GetStore().AppendSaved(replaced)
+			}
+		}
+		c.Heal()
+		c.advanceTime(80 * millisecond)
+		for _, m := range c.machines {
+			held, _ := m.node.GetStore().Get(replaced.Key)
+			require.Equal(t, replaced.Header, held.GetNewest())
+			require.Equal(t, 1, m.countLiveKeys())
+		}
+	})
+}
+
+func TestKeysExpireBesideAVoterOfFormatVersion2(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		c.machines[0].process.FormatVersion = wire.MinFormatVersion
+		c.HoldMessages(func(_, _ string, message wire.Message) bool {
+			_, isBatch := message.(*wire.ExpiryProposal)
+			require.False(t, isBatch)
+			return false
+		})
+		for tag := range 20 {
+			c.storeExpiringKeys(fmt.Sprint(tag), 50)
+		}
+		c.advanceTime(1400 * millisecond)
+		for _, m := range c.machines {
+			require.Zero(t, m.countLiveKeys())
+		}
+	})
+}
+
+// The other two voters promise a generation to a writer while one phase of a batch is on its way to them.
+func TestBatchSavesNoTombstoneAgainstALaterPromise(t *testing.T) {
+	t.Parallel()
+	for _, isPromise := range []bool{true, false} {
+		runSlowDiskScenario(t, 3, func(c *cluster) {
+			c.storeExpiringKeys("tag", 50)
+			var proposer string
+			var taken wire.ExpiringKey
+			c.HoldMessages(func(from, _ string, message wire.Message) bool {
+				if batch, isExpiry := message.(*wire.ExpiryProposal); isExpiry && batch.IsPromise == isPromise && proposer == "" {
+					proposer, taken = from, batch.Keys[len(batch.Keys)/2]
+				}
+				return from == proposer
+			})
+			c.waitUntil("the batch", func() bool { return proposer != "" })
+			if !isPromise {
+				taken.Generation++
+			}
+			for _, m := range c.machines {
+				if m.address != proposer {
+					m.node.GetStore().AppendPromise(taken.Key, taken.Generation)
+				}
+			}
+			c.Heal()
+			c.advanceTime(time.Second)
+			for _, m := range c.machines {
+				held, _ := m.node.GetStore().Get(taken.Key)
+				require.Greater(t, held.Saved.Version.Generation, taken.Generation)
+				require.Zero(t, m.countLiveKeys())
+			}
+		})
+	}
+}
+
+func TestChangeOfVotersLeavesNoTombstoneOfABatchToARecovery(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		c.setSyncTime(150 * millisecond)
+		c.stopNode(c.machines[2], losePower)
+		for tag := range 500 {
+			c.storeExpiringKeys(fmt.Sprint(tag), 5)
+			c.advanceTime(10 * millisecond)
+		}
+		require.Len(t, c.getStatus().Ranges[0].Voters, 2)
+		c.advanceTime(2 * time.Second)
+		for _, m := range c.machines[:2] {
+			require.Zero(t, m.countLiveKeys())
+			require.Zero(t, m.node.GetReplica().GetStats().Recoveries)
 		}
 	})
 }

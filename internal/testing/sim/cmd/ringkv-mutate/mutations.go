@@ -110,6 +110,7 @@ var mutations = []mutation{
 	// Expiry.
 	disableCondition("expiry-ignores-newer-write", "replica/paxos/expiry.go", "!v.hasExpired(handle, key, result.newest.Header)"),
 	disableCondition("expiry-batch-ignores-newer-write", "replica/paxos/expiry_batch.go", "received.IsPromise && isReplaced"),
+	disableCondition("expiry-batch-ignores-promise", "replica/paxos/expiry_batch.go", "expiring.Generation < held.Promise || received.IsPromise && expiring.Generation == held.Promise"),
 	newMutation("key-expires-early", "storage/expiry.go", "s.getUptime() + next.Saved.Expiry.TTL", "s.getUptime() + next.Saved.Expiry.TTL/4"),
 
 	// Identity.
