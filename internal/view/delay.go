@@ -32,11 +32,12 @@ func (r *Reader) getDelay(id ring.NodeID, now time.Duration) time.Duration {
 
 // getTimeout returns the delay past which serving is clearly slower than node id, and than the client's other sources.
 func (r *Reader) getTimeout(serving *source, id ring.NodeID, now time.Duration) time.Duration {
-	var total, count time.Duration
-	for _, other := range r.sources {
-		if other != serving && other.streamCount > 0 {
-			total, count = total+max(other.delay.Get(now, r.typicalDelay), min(now-other.deadline, maxCommonSilence)), count+1
-		}
+	if r.delaySum.sourceCount == 0 {
+		r.sumDelays(now)
+	}
+	total, count := r.delaySum.total, time.Duration(r.delaySum.sourceCount)
+	if serving.isSummed {
+		total, count = total-serving.summedDelay, count-1
 	}
 	return latency.GetClearlySlower(max(r.getDelay(id, now), total/max(count, 1)))
 }
@@ -60,5 +61,21 @@ func (r *Reader) sampleDelays(now time.Duration) {
 	}
 	if count > 0 {
 		r.typicalDelay += (total/count - r.typicalDelay) / typicalSampleCount
+	}
+}
+
+// delaySum is computed once in a run of the monitor. When a rack fails, hundreds of routes need it.
+type delaySum struct {
+	total       time.Duration
+	sourceCount int
+}
+
+func (r *Reader) sumDelays(now time.Duration) {
+	for _, summed := range r.sources {
+		if summed.isSummed = summed.streamCount > 0; summed.isSummed {
+			summed.summedDelay = max(summed.delay.Get(now, r.typicalDelay), min(now-summed.deadline, maxCommonSilence))
+			r.delaySum.total += summed.summedDelay
+			r.delaySum.sourceCount++
+		}
 	}
 }

@@ -3,6 +3,7 @@ package view
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/latency"
@@ -30,6 +31,7 @@ const (
 func (r *Reader) monitorSources() {
 	now, hasStreams := r.loop.Now(), false
 	r.sampleDelays(now)
+	r.delaySum = delaySum{}
 	for index, current := range r.routes {
 		if r.checkRoute(current, index, now) {
 			hasStreams = true
@@ -42,6 +44,22 @@ func (r *Reader) monitorSources() {
 		r.rebalance(now)
 		r.monitorTask.RunAt(now + monitorInterval)
 	}
+}
+
+// checkDeadlines skips the routes of punctual sources. In a large ring, some deadline is always near.
+func (r *Reader) checkDeadlines() {
+	now := r.loop.Now()
+	r.sampleDelays(now)
+	r.delaySum = delaySum{}
+	for _, current := range r.sources {
+		if len(current.partitions) > 0 && (current.isSuspected || r.hasPassed(current.deadline+r.config.SilenceMargin, now)) {
+			current.isSuspected = false
+			for _, p := range slices.Clone(current.partitions) {
+				r.checkRoute(p.route, r.findRouteIndex(p.route.span.First), now)
+			}
+		}
+	}
+	r.rebalance(now)
 }
 
 // checkRoute reports whether any view watches current.
@@ -57,10 +75,11 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 			v.sendTask.Defer()
 		}
 	}
-	serving := current.findVoter(current.source)
-	switch {
-	case !isWatched:
+	if !isWatched {
 		current.source = 0
+		return false
+	}
+	switch serving := current.findVoter(current.source); {
 	case streaming == nil:
 	case serving == nil || serving.isDown && r.hasHealthyVoter(current, now):
 		r.selectSource(current)
@@ -68,11 +87,12 @@ func (r *Reader) checkRoute(current *route, index int, now time.Duration) (isWat
 		if now-current.minTimeoutTime >= timeoutHalfLife && r.isFollowing(current) {
 			current.minTimeout, current.minTimeoutTime = current.minTimeout/2, now
 		}
+		streaming.isSuspected = streaming.isSuspected || serving.barrierTime != 0 || r.session.IsSuspected(serving.id)
 		if !r.checkHeartbeat(current, serving, streaming, now) {
 			r.checkBarrier(current, serving, streaming, now)
 		}
 	}
-	return isWatched
+	return true
 }
 
 func (r *Reader) hasHealthyVoter(target *route, now time.Duration) bool {
@@ -80,10 +100,10 @@ func (r *Reader) hasHealthyVoter(target *route, now time.Duration) bool {
 	return r.computePenalty(target.findVoter(id), now) == 0
 }
 
-// hasPassed reports whether deadline has passed, and otherwise has the monitor run then.
+// hasPassed reports whether deadline has passed, and otherwise has checkDeadlines run then.
 func (r *Reader) hasPassed(deadline, now time.Duration) bool {
 	if now < deadline {
-		r.monitorTask.RunAt(deadline)
+		r.deadlineTask.RunAt(deadline)
 	}
 	return now >= deadline
 }

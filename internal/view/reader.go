@@ -101,9 +101,11 @@ type Reader struct {
 	partitionsByStream map[uint64]*partition
 	sources            []*source
 	sourcesByID        map[ring.NodeID]*source
-	monitorTask        *eventloop.Task
-	lagReporter        *lagReporter
-	rebalanceTime      time.Duration
+	// monitorTask checks all routes, and deadlineTask only those whose source may be overdue.
+	monitorTask, deadlineTask *eventloop.Task
+	delaySum                  delaySum
+	lagReporter               *lagReporter
+	rebalanceTime             time.Duration
 	// typicalDelay is a long moving average over all sources, as of sampleTime.
 	typicalDelay, sampleTime time.Duration
 	// backgroundValueCount counts the values that are being decoded off the loop.
@@ -137,7 +139,7 @@ func NewReader(config Config) *Reader {
 		sourcesByID:        map[ring.NodeID]*source{},
 		calls:              map[uint64]*call{}, attempts: map[uint64]*attempt{},
 	}
-	r.monitorTask = eventloop.NewTask(r.loop, r.monitorSources)
+	r.monitorTask, r.deadlineTask = eventloop.NewTask(r.loop, r.monitorSources), eventloop.NewTask(r.loop, r.checkDeadlines)
 	r.lagReporter = newLagReporter(r)
 	r.session.AddListener(r)
 	if current := r.session.GetRing(); current != nil {
@@ -169,6 +171,7 @@ func (r *Reader) Close() {
 		open.fail(errReaderClosed)
 	}
 	r.monitorTask.Stop()
+	r.deadlineTask.Stop()
 	r.lagReporter.task.Stop()
 }
 

@@ -25,6 +25,11 @@ type source struct {
 	// peakDelay is the highest since the last sample.
 	peakDelay      time.Duration
 	isDisconnected bool
+	// summedDelay is its part of Reader.delaySum, if isSummed.
+	summedDelay time.Duration
+	isSummed    bool
+	// isSuspected means that one of its routes may need a move before its deadline has passed.
+	isSuspected bool
 }
 
 func (s *source) removePartition(p *partition) {
@@ -152,7 +157,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		r.session.Send(id, &wire.FeedPull{ReceivedBytes: batch.SentBytes, ClientTime: now, TransitTime: max(now-batch.SentTime, 1)})
 	}
 	if sender.deadline = now + batch.NextBatchDelay; len(sender.partitions) > 0 {
-		r.monitorTask.RunAt(sender.deadline + r.config.SilenceMargin)
+		r.deadlineTask.RunAt(sender.deadline + r.config.SilenceMargin)
 	}
 }
 
