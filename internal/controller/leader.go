@@ -150,7 +150,8 @@ func (l *leader) handleRingChange(previous *ring.Ring, delta *ring.Delta) {
 		l.ensureRecord(nodeKey{id: node.ID})
 		concerned = append(concerned, node.ID)
 		if old := previous.FindNode(node.ID); old == nil || *old != node {
-			l.config.Logger.Info("node changed", "id", node.ID, "address", node.Address, "state", node.State, "has_new_disk", old == nil || old.DiskID != node.DiskID)
+			l.config.Logger.Info("node changed", "id", node.ID, "address", node.Address, "state", node.State,
+				"is_impaired", l.getPlacement().Members[node.ID].IsImpaired, "has_new_disk", old == nil || old.DiskID != node.DiskID)
 		}
 	}
 	for _, id := range delta.RemovedNodes {

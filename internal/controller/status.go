@@ -32,7 +32,8 @@ func (l *leader) startStatusRound() {
 	}
 	rounds.lastProbe++
 	rounds.active, rounds.waiting, rounds.awaitedNodes, rounds.commitIndex = rounds.waiting, nil, map[ring.NodeID]bool{}, 0
-	rounds.timer = l.config.Loop.After(l.config.getHeartbeatInterval()*3/4, l.finishStatusRound)
+	// A large cluster needs longer, and the node that forwarded the command waits for two heartbeat intervals.
+	rounds.timer = l.config.Loop.After(min(l.replica.getLeaderTimeout(), 2*l.config.getHeartbeatInterval())*3/4, l.finishStatusRound)
 	for _, member := range l.getRing().Nodes {
 		if node := l.getRecord(member.ID); l.detector.isReporting(node) {
 			rounds.awaitedNodes[node.id] = true
@@ -202,7 +203,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
-	case node.State == ring.NodeDown && record.liveness.isExpired:
+	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getSilence(record) > l.config.ReplaceAfter+l.config.DemoteAfter:
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
 			"or a disk would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
