@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	heapCheckInterval = 5 * time.Second
+	heapCheckInterval = time.Second
 	// heapHeadroomBytes is the garbage that a heap of intermediate size may accumulate.
-	heapHeadroomBytes          = 256 << 20
-	minGCPercent, maxGCPercent = 25, 100
+	heapHeadroomBytes          = 64 << 20
+	minGCPercent, maxGCPercent = 10, 100
+	recoveryGCPercent          = 25
 
 	minProcessorCount   = 4
 	agentProcessorCount = 4
@@ -42,7 +43,7 @@ func collectEagerly() (restore func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	previousPercent := debug.SetGCPercent(minGCPercent)
+	previousPercent := debug.SetGCPercent(recoveryGCPercent)
 	return func() { debug.SetGCPercent(previousPercent) }
 }
 
