@@ -27,13 +27,15 @@ func skipStatement(name, file, statement string) mutation {
 
 var mutations = []mutation{
 	// The lifetimes of buffers.
-	newMutation("queue-keeps-borrowed-request", "replica/admission/admission.go", "wire.Retain(message)", "message"),
-	skipStatement("origin-keeps-borrowed-request", "replica/paxos/writer_requests.go", "request = wire.Retain(request)"),
+	newMutation("queue-keeps-borrowed-request", "replica/admission/admission.go", "c.values.AppendBytes(nil, borrowed.Record.Value)", "borrowed.Record.Value"),
+	newMutation("origin-keeps-borrowed-commit", "replica/paxos/writer_requests.go", "wire.Retain(request)", "request"),
+	skipStatement("origin-stages-borrowed-value", "replica/paxos/staging.go", "request.Record.Value = v.stages.buffers.AppendBytes(nil, request.Record.Value)"),
+	newMutation("voter-keeps-borrowed-staged-value", "replica/paxos/staging.go", "v.stages.buffers.AppendBytes(nil, staged.Value)", "staged.Value"),
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
 	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
 	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
-	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "proposed.Version.Generation < held.Promise"),
+	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "proposed.Version.Generation < lookup.State.Promise"),
 	newMutation("generation-is-granted-twice", "replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
 	disableCondition("phase-one-ignores-voter-record", "replica/paxos/proposal.go", "p.acceptorRecord != nil"),
 	newMutation("phase-one-ignores-pending-record", "replica/paxos/vote.go", "Header: held.GetNewest()}", "Header: held.Saved}"),
@@ -58,7 +60,9 @@ var mutations = []mutation{
 	disableCondition("purge-runs-during-voter-change", "replica/antientropy/purge.go", "state.IsChanging()"),
 	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),
 	newMutation("transfer-skips-resync", "replica/antientropy/transfer.go",
-		"s.phase, s.resync = phaseResyncing, resync.NewFollower(e.store, s.state.Span, !s.state.IsVoter, e.config.BatchKeyCount)", "s.phase = phaseFollowing"),
+		"s.phase, s.resync = phaseResyncing, e.createFollower(s)", "s.phase = phaseFollowing"),
+	newMutation("puller-assumes-open-runs", "replica/antientropy/open_runs.go", "return held.Contains(", "return true || held.Contains("),
+	newMutation("recent-keys-hide-a-difference", "replica/antientropy/resync/recent.go", "digest == reply.Digests[index]", "true || digest == reply.Digests[index]"),
 	skipStatement("copy-omits-promises", "replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
 	{"rollback-is-not-detected", []replacement{
 		{"replica/verification.go", "errors.Is(err, storage.ErrUnknownPosition)", "false && errors.Is(err, storage.ErrUnknownPosition)"},
