@@ -91,6 +91,12 @@ type Connection interface {
 	Close()
 }
 
+// RoundTripMeter is implemented by a Connection that knows the distance of its peer.
+type RoundTripMeter interface {
+	// GetShortestRoundTrip returns the network's round trip without queues, or zero if that is unknown. It may cost a system call.
+	GetShortestRoundTrip() time.Duration
+}
+
 // Progress counts bytes since the start of a connection. A counter that moves tells a slow link from a dead one.
 type Progress struct {
 	// ReceivedBytes includes parts of messages, and acknowledgements of bulk bytes.

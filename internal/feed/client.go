@@ -37,8 +37,8 @@ type client struct {
 	// readings holds the last two readings of the client's clock, newest first.
 	readings        [2]clockReading
 	pullRequestTime time.Duration
-	// transitTime follows the recent peaks of FeedPull.TransitTime, and shortestTransitTime is its minimum.
-	transitTime, shortestTransitTime time.Duration
+	// transitTime follows the recent peaks of FeedPull.TransitTime. shortestRoundTrip is that of the connection, or zero.
+	transitTime, shortestRoundTrip time.Duration
 
 	heartbeatInterval, heartbeatDeadline time.Duration
 	// progressTime is when a batch last had an update for every stream.

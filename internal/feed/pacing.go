@@ -1,9 +1,9 @@
 package feed
 
 import (
-	"cmp"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/clock"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 )
 
@@ -11,10 +11,13 @@ import (
 // deliveryGapFactor times the queueing delay, and at most sendIntervalPerClient for each client. See journal/pacing.md.
 const (
 	// A round trip counts as queueing delay above both fastRoundTrip and distancePercent of the connection's shortest.
-	fastRoundTrip     = 2 * time.Millisecond
-	distancePercent   = 125
-	deliveryGapFactor = 16
+	fastRoundTrip   = 1500 * time.Microsecond
+	distancePercent = 125
+	// deliveryGapFactor is high so that all nodes have the longest gap. Otherwise only the slowest do, and they make the tail.
+	deliveryGapFactor = 32
 	maxDeliveryGap    = 17 * time.Millisecond
+	// A change after idleGapCount gaps without one leaves at once.
+	idleGapCount = 2
 	// batchesPerGap is the ratio of the gap to the node's batch interval, which saves packets between nodes.
 	batchesPerGap = 5
 	// medianStep is the most by which one sample moves Feed.medianQueueDelay, which stays within maxQueueDelay of zero.
@@ -30,12 +33,15 @@ type Batcher interface {
 
 // computeQueueDelay returns the part of roundTrip that the distance of c does not explain. It is negative on a fast network.
 func (c *client) computeQueueDelay(roundTrip time.Duration) time.Duration {
-	return roundTrip - max(fastRoundTrip, c.shortestTransitTime*distancePercent/100)
+	// convertTime has allowed for the drift of a reading that is about pullInterval old.
+	return roundTrip - clock.GetDurationError(pullInterval) - max(fastRoundTrip, c.shortestRoundTrip*distancePercent/100)
 }
 
 // addRoundTrip moves the median by a fixed step, so that a few stalled clients do not raise it.
 func (f *Feed) addRoundTrip(c *client, sample time.Duration) {
-	c.shortestTransitTime = min(cmp.Or(c.shortestTransitTime, sample), sample)
+	if meter, isMeter := c.connection.(eventloop.RoundTripMeter); isMeter {
+		c.shortestRoundTrip = meter.GetShortestRoundTrip()
+	}
 	if batcher := f.config.Batcher; batcher != nil {
 		// The node's own batching has delayed the client's last message by half an interval, and the batch by a quarter.
 		sample -= batcher.GetBatchInterval() * 3 / 4
@@ -68,7 +74,7 @@ func (f *Feed) scheduleDelivery(s *stream) {
 			delay += s.tickInterval
 		}
 		c.deliveryTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
-	} else if due := (now + gap).Truncate(time.Millisecond); now < min(due, c.deliveryTime+gap) || c.isPaced {
+	} else if due := (now + gap).Truncate(time.Millisecond); now < min(due, c.deliveryTime+idleGapCount*gap) || c.isPaced {
 		// Whole milliseconds let one timer expiry, and one encoding of a change, serve many clients.
 		c.isPaced = true
 		c.deliveryTask.RunAt(due)

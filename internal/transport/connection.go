@@ -79,6 +79,14 @@ func (c *Connection) GetPeerCertificate() *x509.Certificate {
 // GetFormatVersion implements eventloop.Connection.
 func (c *Connection) GetFormatVersion() uint8 { return max(c.formatVersion, wire.MinFormatVersion) }
 
+// GetShortestRoundTrip implements [eventloop.RoundTripMeter].
+func (c *Connection) GetShortestRoundTrip() time.Duration {
+	if c.socket == nil {
+		return 0
+	}
+	return c.socket.getShortestRoundTrip()
+}
+
 // GetQueuedBytes implements [eventloop.Connection].
 func (c *Connection) GetQueuedBytes() int { return c.queuedBytes + c.bulk.getUnsentBytes() }
 

@@ -29,6 +29,8 @@ type socket interface {
 	write(data []byte) (int, error)
 	// pace makes the socket's events wait for the loop's batch interval, where the platform can.
 	pace()
+	// getShortestRoundTrip returns zero where the platform does not report it.
+	getShortestRoundTrip() time.Duration
 	// closeWrite ends the stream after the bytes taken so far.
 	closeWrite()
 	close()

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"runtime"
@@ -346,6 +347,14 @@ func (s *epollSocket) sendBytes(data []byte) (int, error) {
 		return 0, nil
 	}
 	return 0, os.NewSyscallError("write", errno)
+}
+
+func (s *epollSocket) getShortestRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(s.descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Min_rtt == math.MaxUint32 {
+		return 0
+	}
+	return time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 func (s *epollSocket) closeWrite() {

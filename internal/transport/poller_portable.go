@@ -128,4 +128,6 @@ func (s *portableSocket) closeWrite() {
 
 func (*portableSocket) pace() {}
 
+func (*portableSocket) getShortestRoundTrip() time.Duration { return 0 }
+
 func (s *portableSocket) close() { _ = s.stream.Close() }

@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -60,6 +61,8 @@ type endpoint struct {
 	unreachableSince time.Duration
 	// jitter is the sample of Config.LinkJitter that holds until jitterEnd.
 	jitter, jitterEnd time.Duration
+	// shortestDelay is the least one-way delay so far.
+	shortestDelay time.Duration
 }
 
 // DialBulk implements eventloop.Network.
@@ -197,7 +200,13 @@ func (e *endpoint) drawDelay() time.Duration {
 			delay += end.Hardware.LinkDelay.Draw(world.random)
 		}
 	}
+	e.shortestDelay = min(cmp.Or(e.shortestDelay, delay), delay)
 	return delay
+}
+
+// GetShortestRoundTrip implements eventloop.RoundTripMeter.
+func (e *endpoint) GetShortestRoundTrip() time.Duration {
+	return e.shortestDelay + e.peer.shortestDelay
 }
 
 func (e *endpoint) scheduleDelivery() {
