@@ -103,7 +103,16 @@ func TestMassJoinOnSlowMachinesCausesNoSeriesOfElections(t *testing.T) {
 
 func TestNewLeaderOnSlowMachinesDemotesOnlyTheOldOne(t *testing.T) {
 	c := newSlowCluster(t)
-	hardware, firstDialDelay := c.hardware, c.world.Config.FirstDialDelay
+	checkChangeOfLeader(t, c, c.hardware, c.world.Config.FirstDialDelay)
+}
+
+// A leader with a busy CPU extends the leases anyway, because its checks are late.
+func TestNewLeaderOnSlowLinksEndsNoLease(t *testing.T) {
+	checkChangeOfLeader(t, newSlowCluster(t), simnet.Hardware{}, simnet.Delay{Minimum: 200 * time.Millisecond})
+}
+
+// checkChangeOfLeader forms c without limits, and then powers off its leader under hardware and firstDialDelay.
+func checkChangeOfLeader(t *testing.T, c *testCluster, hardware simnet.Hardware, firstDialDelay simnet.Delay) {
 	c.hardware, c.world.Config.FirstDialDelay = simnet.Hardware{}, simnet.Delay{}
 	c.startNodes(*slowNodeCount)
 	c.initCluster(time.Minute)
