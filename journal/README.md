@@ -70,6 +70,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [catch-up.md](catch-up.md) | Transfers and their pacing | |
 | [secondary-paths.md](secondary-paths.md) | Restart, cleaning and the first range copy | Its range copy and pacing, by [catch-up.md](catch-up.md) |
 | [scale.md](scale.md) | What 60 and 1,000 nodes broke | |
+| [thousand-machines.md](thousand-machines.md) | Formation, mass joins and a change of leader on 1,000 small machines | |
 
 ## Operations and other languages
 

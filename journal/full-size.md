@@ -49,7 +49,7 @@ The final read of 200 million keys took 6 minutes, at about 10,000 disk reads a 
 
 ## 1,000 machines
 
-**The run failed before any load, and was not repeated.** Commit `a54adda` ran on 914 machines with 1 vCPU each, beside 50 for later joins and 36 for the load. At this size a tunnel's
+**The run failed before any load.** [thousand-machines.md](thousand-machines.md) has the causes, and the next run. Commit `a54adda` ran on 914 machines with 1 vCPU each, beside 50 for later joins and 36 for the load. At this size a tunnel's
 first packet to a peer can take seconds, and one machine was cut off from about half of the others.
 
 | attempt | outcome | cause |

@@ -57,8 +57,6 @@ type leaderCandidate struct {
 	// isAuthoritative means that a join address or an announcement led here. Other
 	// addresses come from the stored ring, and another cluster may have taken them.
 	isAuthoritative bool
-	// isNamed means that another node, or an earlier session, has named this one as the leader.
-	isNamed bool
 	// duplicateSince is when this leader first said that the node also runs at another address, or zero.
 	duplicateSince time.Duration
 }
@@ -113,7 +111,7 @@ func (l *leaderClient) connect(candidate leaderCandidate) {
 		OnMessage: l.handleMessage,
 		OnClose: func(cause error) {
 			if link.session != 0 {
-				l.retryLater(leaderCandidate{address: link.address, isNamed: true}, cause)
+				l.retryLater(leaderCandidate{address: link.address}, cause)
 			} else {
 				l.retryLater(leaderCandidate{}, cause)
 			}
@@ -162,8 +160,7 @@ func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
 func (l *leaderClient) handleTimer() {
 	interval := l.config.getHeartbeatInterval()
 	timeout := interval * 3 / 2
-	// A further connection would only add to the work of a busy leader.
-	if l.link.session != 0 || l.link.isNamed {
+	if l.link.session != 0 {
 		timeout += heartbeatsPerReply * interval
 	}
 	if silence := l.config.Loop.Now() - l.link.heardAt; silence > timeout {
@@ -249,7 +246,7 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 		return
 	}
 	l.failureCount = 0
-	l.connect(leaderCandidate{address: announcement.LeaderAddress, isAuthoritative: true, isNamed: true})
+	l.connect(leaderCandidate{address: announcement.LeaderAddress, isAuthoritative: true})
 }
 
 func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
@@ -264,7 +261,7 @@ func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	case redirect.LeaderAddress == l.link.address:
 		l.retryLater(leaderCandidate{}, nil)
 	default:
-		l.retryLater(leaderCandidate{address: redirect.LeaderAddress, isAuthoritative: l.link.isAuthoritative, isNamed: true}, nil)
+		l.retryLater(leaderCandidate{address: redirect.LeaderAddress, isAuthoritative: l.link.isAuthoritative}, nil)
 	}
 }
 

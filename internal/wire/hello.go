@@ -41,6 +41,7 @@ type RingUpdate struct {
 }
 
 // NewRingUpdate returns the update that brings a receiver from knownVersion to current.
+// It carries the whole ring if the deltas have more entries.
 func NewRingUpdate(current *ring.Ring, knownVersion uint64) *RingUpdate {
 	update := &RingUpdate{Version: current.Version}
 	if knownVersion < current.Version {
