@@ -14,7 +14,7 @@ A first dial takes up to 200 ms, and 3% take up to 3 s more. These costs are gue
 | The leader loses power | 1 node has a leader after 70 s, in the fifth election | All after about 17 s, with one election and no other node demoted |
 
 Real processes agreed. 280 nodes joined 20 on one busy machine, with the replicas and join addresses held to 5% of a core. Before, no leader answered any of six status commands in 55 s, and the ring
-stood at version 11. After, a leader answered seven of eight, and the ring advanced. It still changed twice in the first 23 s.
+stood at version 11. After, a leader answered seven of eight, and the ring advanced. The leader still changed twice in the first 23 s.
 
 ## Causes
 
@@ -85,7 +85,7 @@ The hot key is probably bound by its three voters, each with 667 clients: the tw
 | Joins | 15 nodes: 70, 315; 4 s | 50 nodes started after the checks; not observed |
 | The leader destroyed | 72, 359; 11 s | Not reached |
 
-**The large run missed its schedule.** Its faults were ordered 30 s late, and destroying a machine took 26 to 42 s there, where it had taken 2 to 4 s among 271. So the rack fell 3 to 13 s after the last write.
+**The large run missed its schedule.** Its faults were ordered 30 s late, and destroying a machine took 26 to 42 s there, where it had taken 2 to 4 s among 271. So the rack fell silent 6 to 13 s after the last write.
 `verify --quick` had passed 1.5 s after that write. The full `verify` then met a changing ring in all three of its attempts, and the benchmark reported `replica_mismatch`. The part of its output that
 was kept names only outdated epochs. The final read of every key, after the rack's loss, found nothing lost or revived. Next time, stop the processes from a timer on each machine.
 
@@ -112,7 +112,7 @@ A client's cost grows with the ring, because a third of the nodes send it five h
 | A view's monitor took 22% of a load process's CPU. Each deadline checked all routes, and each late route summed the delays of all sources | Below |
 | `status` took 0.6 s at 910 nodes, and waited 0.75 s for their answers | It waits up to 1.5 s |
 | `status` called a node "not replaced" in the second before its replacement | It says so only after `DemoteAfter` |
-| During the rack's loss, 18 running nodes counted as down for under 1 s | None. Probably the rack's links were cut before its machines stopped, and the first report of a cut link cannot say which end is at fault. The log now says whether a node is impaired |
+| During the rack's loss, 19 running nodes counted as down for about 1 s | None. Probably the rack's links were cut before its machines stopped, and the first report of a cut link cannot say which end is at fault. The log now says whether a node is impaired |
 
 | CPU time of one client's monitor with 910 **simulated** nodes, 3 runs | 60 idle seconds | ten losses of a tenth of the nodes |
 |---|---|---|
@@ -121,4 +121,4 @@ A client's cost grows with the ring, because a third of the nodes send it five h
 | Also one sum for each run | 0.16 to 0.22 s | 0.55 to 0.62 s |
 
 False timeouts did not change: 488 to 574 in 8 seeds, against 503 to 593. The cost of a rack's loss may explain why all keys stalled for 2 s at 250 nodes, when the load machines
-had little CPU to spare. Neither run had these changes but the first.
+had little CPU to spare. Only the change to the probes has run on separate machines.
