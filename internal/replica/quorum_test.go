@@ -87,6 +87,7 @@ func TestPullsListOnlyWhatTheWritePathMissed(t *testing.T) {
 	}
 	c.waitUntil("the rejected record", func() bool { return c.getSaved(3, "rejected").ValueLength > 0 })
 	require.True(t, listedKeys["rejected"])
+	require.False(t, listedKeys["before"])
 }
 
 func TestBusyPullsListNoProposalInFlightAndMissNoneThatIsLost(t *testing.T) {

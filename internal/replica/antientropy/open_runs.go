@@ -11,13 +11,15 @@ import (
 // and the puller checks that it has them by now. If not, it pulls again with closed runs. See journal/saturation.md.
 
 // openRuns returns the runs for the next pull of s. They stay closed if a second round trip is likely, or would delay a failover.
-func (s *stream) openRuns(heldRuns []wire.ProposalRun) []wire.ProposalRun {
-	if !s.isOvertaken || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 || s.state.HasSuspectedVoter() {
+func (e *Engine) openRuns(s *stream, heldRuns []wire.ProposalRun) []wire.ProposalRun {
+	if s.lacksAssumedRuns || !e.config.WritePath.HasClientWrites() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 || s.state.HasSuspectedVoter() {
 		return heldRuns
 	}
 	opened := slices.Clone(heldRuns)
-	for index := range opened {
-		opened[index].LastID = wire.OpenRunEnd
+	for index, run := range heldRuns {
+		if isLastOfOrigin := !slices.ContainsFunc(heldRuns[:index], func(other wire.ProposalRun) bool { return other.LogEpoch == run.LogEpoch }); isLastOfOrigin {
+			opened[index].LastID = wire.OpenRunEnd
+		}
 	}
 	return opened
 }
@@ -34,11 +36,7 @@ func (e *Engine) checkAssumedRuns(s *stream, reply *wire.PullReply, sentRuns []w
 	}
 	heldRuns := e.config.WritePath.ListHeldRuns(s.state.Range)
 	for index, run := range assumed.Runs {
-		if run.LastID <= sentRuns[index].LastID {
-			continue
-		}
-		s.isOvertaken = true
-		if !slices.ContainsFunc(heldRuns, func(held wire.ProposalRun) bool {
+		if run.LastID > sentRuns[index].LastID && !slices.ContainsFunc(heldRuns, func(held wire.ProposalRun) bool {
 			return held.Contains(run.LogEpoch, run.FirstID) && held.Contains(run.LogEpoch, run.LastID)
 		}) {
 			return false

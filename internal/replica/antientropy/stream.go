@@ -57,8 +57,8 @@ type stream struct {
 	timers      timerSync
 
 	isPullDue bool
-	// isOvertaken says that the last reply covered proposals which this node got only after it sent the pull. See open_runs.go.
-	isOvertaken bool
+	// lacksAssumedRuns says that the last reply omitted proposals which had not arrived. See open_runs.go.
+	lacksAssumedRuns bool
 	// isRefused pauses the stream until the next pull is due.
 	isRefused bool
 	// batch is the work in progress, or nil.
@@ -185,7 +185,7 @@ func (e *Engine) sendPull(s *stream) {
 	isRestoring := s.state.Trust == role.TrustWitnessed
 	s.isPullDue = false
 	heldRuns := e.config.WritePath.ListHeldRuns(s.state.Range)
-	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: s.openRuns(heldRuns)}
+	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: e.openRuns(s, heldRuns)}
 	startBatch(e, s, []wire.PeerRequestMessage{pull}, func(_ wire.PeerRequestMessage, reply *wire.PullReply, current *batch) {
 		if s.peer.Witness.DiskID != s.peer.Link.Hello.DiskID || reply.IsAtEnd || reply.IsCursorLost {
 			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
@@ -195,8 +195,8 @@ func (e *Engine) sendPull(s *stream) {
 			return
 		}
 		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
-		if s.isOvertaken = len(reply.States) > 0; hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns) {
-			s.isOvertaken, current.onComplete = false, func() { s.isPullDue = true }
+		if s.lacksAssumedRuns = hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns); s.lacksAssumedRuns {
+			current.onComplete = func() { s.isPullDue = true }
 			return
 		}
 		current.states = reply.States

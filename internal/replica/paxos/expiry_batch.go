@@ -167,7 +167,7 @@ func (v *Voter) voteOnExpiries(vote *unsyncedVote, state *rangeState, received *
 		}
 	}
 	accepting, source := v.findOrCreateInbox(state, vote.channel.peer.ID, received.LogEpoch), proposalSource{logEpoch: received.LogEpoch, id: received.ID}
-	accepting.accepted.Extend(received.PreviousID, received.ID)
+	accepting.extendRun(received.PreviousID, received.ID, v.lastTick)
 	vote.IsAccepted, vote.inbox, vote.runFirstID = true, accepting, accepting.accepted.FirstID
 	for index, expiring := range batch.keys {
 		if received.IsPromise {

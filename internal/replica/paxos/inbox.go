@@ -20,12 +20,30 @@ type inbox struct {
 	originID ring.NodeID
 	// accepted is the last run that this node appended, and durable the last that it has synced.
 	accepted, durable wire.ProposalRun
+	// endedRuns holds the recent runs before accepted, oldest first. Without them, one missed proposal would have pulls list all that precede it.
+	endedRuns []endedRun
 	// originDurableID is the last Exchange.DurableID of the origin.
 	originDurableID uint64
 	// records is in the order of proposal IDs.
 	records deque.Deque[acceptedRecord]
 	// retirementTime is set once the range has closed or the origin has restarted.
 	retirementTime time.Duration
+}
+
+// maxEndedRunCount bounds inbox.endedRuns, and so the size of a pull.
+const maxEndedRunCount = 16
+
+type endedRun struct {
+	wire.ProposalRun
+	endTime time.Duration
+}
+
+// extendRun adds the proposal with id, whose PreviousID is previousID, to the runs of received.
+func (received *inbox) extendRun(previousID, id uint64, now time.Duration) {
+	last := received.accepted
+	if received.accepted.Extend(previousID, id); last.LastID != 0 && received.accepted.FirstID != last.FirstID {
+		received.endedRuns = append(received.endedRuns[max(0, len(received.endedRuns)+1-maxEndedRunCount):], endedRun{last, now})
+	}
 }
 
 type acceptedRecord struct {
@@ -53,6 +71,7 @@ func (v *Voter) findOrCreateInbox(state *rangeState, originID ring.NodeID, logEp
 // expireInboxes leaves what remains in a retired inbox to recovery.
 func (v *Voter) expireInboxes(now time.Duration) {
 	for _, received := range v.inboxes {
+		received.endedRuns = slices.DeleteFunc(received.endedRuns, func(ended endedRun) bool { return now-ended.endTime > v.config.RequestTimeout })
 		if received.state.IsClosed && received.retirementTime == 0 {
 			received.retirementTime = now
 		}

@@ -5,7 +5,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A voter describes what the write path gave it by runs: one wire.ProposalRun for each origin of a
+// A voter describes what the write path gave it by runs: usually one wire.ProposalRun for each origin of a
 // range. A Pull carries the puller's runs, and its reply leaves out the log entries that they cover.
 // So while all voters get every proposal, a pull lists next to nothing.
 //
@@ -56,7 +56,7 @@ func (v *Voter) FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTom
 	return -1, 0
 }
 
-// ListHeldRuns returns the runs of a range that this node has appended, as origin or as acceptor.
+// ListHeldRuns returns the runs of a range that this node has appended, as origin or as acceptor. The last run of each origin precedes its others.
 func (v *Voter) ListHeldRuns(current *role.Range) []wire.ProposalRun {
 	state := role.FindEpoch(v.ranges, current.Epoch)
 	var runs []wire.ProposalRun
@@ -66,6 +66,13 @@ func (v *Voter) ListHeldRuns(current *role.Range) []wire.ProposalRun {
 	for _, received := range v.inboxes {
 		if received.state == state {
 			runs = append(runs, received.accepted)
+		}
+	}
+	for _, received := range v.inboxes {
+		for _, ended := range received.endedRuns {
+			if received.state == state {
+				runs = append(runs, ended.ProposalRun)
+			}
 		}
 	}
 	return runs

@@ -108,7 +108,7 @@ func (v *Voter) voteOnRecord(vote *unsyncedVote, state *rangeState, received *wi
 // acceptRecord makes vote an acceptance of received, which this node has appended.
 func (v *Voter) acceptRecord(vote *unsyncedVote, state *rangeState, received *wire.Proposal, originLogEpoch uint64, appended appendedRecord) {
 	accepting := v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch)
-	accepting.accepted.Extend(received.PreviousID, received.ID)
+	accepting.extendRun(received.PreviousID, received.ID, v.lastTick)
 	accepting.records.PushBack(acceptedRecord{received.ID, appended})
 	vote.IsAccepted, vote.inbox, vote.runFirstID = true, accepting, accepting.accepted.FirstID
 }
@@ -123,7 +123,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		return
 	}
 	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
-		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).accepted.Extend(received.PreviousID, received.ID)
+		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)
 		v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: originLogEpoch, id: received.ID})
 	}
 	if now := v.loop.Now(); received.Proposer.Name == "" && len(held.Pending) > 0 {

@@ -27,6 +27,8 @@ func skipStatement(name, file, statement string) mutation {
 
 var mutations = []mutation{
 	// The lifetimes of buffers.
+	newMutation("stage-keeps-borrowed-value", "replica/paxos/staging.go", "v.stages.buffers.AppendBytes(nil, staged.Value)", "staged.Value"),
+	newMutation("puller-trusts-assumed-runs", "replica/antientropy/open_runs.go", "held.Contains(run.LogEpoch, run.LastID)", "true"),
 	newMutation("queue-keeps-borrowed-request", "replica/admission/admission.go", "c.values.AppendBytes(nil, borrowed.Record.Value)", "borrowed.Record.Value"),
 	newMutation("origin-keeps-borrowed-commit", "replica/paxos/writer_requests.go", "wire.Retain(request)", "request"),
 	skipStatement("origin-stages-borrowed-value", "replica/paxos/staging.go", "request.Record.Value = v.stages.buffers.AppendBytes(nil, request.Record.Value)"),
