@@ -112,7 +112,7 @@ type rangeState struct {
 	reachableCount, rank uint32
 	// expiries collects the next batch, during one step of expiry.
 	expiries expiryBatch
-	// recoveryBackoffs has only keys that had a pending record at the last tick.
+	// recoveryBackoffs has only keys that had a pending record, or another voter's recovery, at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
 }
 

@@ -27,9 +27,9 @@ type recoveryBackoff struct {
 // recoverRecords settles pending records whose writer or origin has stopped. The
 // delay is drawn anew at each tick, so that two voters rarely preempt each other.
 func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
-	maps.DeleteFunc(state.recoveryBackoffs, func(key string, _ recoveryBackoff) bool {
+	maps.DeleteFunc(state.recoveryBackoffs, func(key string, backoff recoveryBackoff) bool {
 		held, _ := v.store.Get(key)
-		return len(held.Pending) == 0
+		return len(held.Pending) == 0 && now >= backoff.yieldedUntil
 	})
 	if !state.Barriers.HasUnsettled() || v.checkOrigin(state) != wire.StatusOK {
 		return

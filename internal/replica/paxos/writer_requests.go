@@ -178,7 +178,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			reply.Status = v.checkChange(state, request.Key, 0)
 		}
 		held, _ := v.store.Get(request.Key)
-		if reply.Status == wire.StatusOK && len(held.Pending) > 0 && v.isRecovering(state, request.Key) {
+		if reply.Status == wire.StatusOK && held.Saved.Version.Generation < held.Promise && v.isRecovering(state, request.Key) {
 			// The writer needs longer for both phases than the recovery does to finish, so each would preempt the other.
 			reply.Status = wire.StatusPreempted
 		}

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 var lagSeedCount = flag.Uint64("lag-seeds", 12, "number of seeds of each test of lag")
@@ -119,5 +121,36 @@ func checkLag(t *testing.T, maxJitter time.Duration, interruptsOverlaps bool) {
 			r.finish()
 			require.Less(t, max(healthy, impaired, returning), time.Second)
 		})
+	}
+}
+
+// The recovery of a large value takes about as long as the recovery delay, and its writer's retry longer.
+func TestRecoveriesOfALargeValueAndItsWriterDoNotPreemptEachOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		r := startLatencyRun(t, latencySettings{seed: seed, nodeCount: 3, clientCount: 1, keysPerClient: 20, valueBytes: 20, writesPerSecond: 100})
+		large := r.startLoadWriter("large", 1, 70_000)
+		r.Config.NetworkDelay = simnet.Delay{Minimum: 35 * millisecond, Maximum: 50 * millisecond}
+		r.advanceTime(2 * time.Second)
+		// The origin stops once one voter has its proposal.
+		var origin *machine
+		r.OnDeliver = func(from, _ string, message wire.Message) {
+			if exchange, isExchange := message.(*wire.Exchange); isExchange && origin == nil &&
+				slices.ContainsFunc(exchange.Proposals, func(sent wire.Proposal) bool { return sent.StageID != 0 }) {
+				origin = r.machines[slices.IndexFunc(r.machines, func(m *machine) bool { return m.address == from })]
+				r.Partition([]string{from}, slices.DeleteFunc(r.listAddresses(), func(address string) bool { return address == from }))
+				origin.process.Pause()
+			}
+		}
+		large.submitPut()
+		r.waitUntil("the proposal", func() bool { return origin != nil })
+		for end := r.Now() + 2500*millisecond; r.Now() < end; r.advanceTime(10 * millisecond) {
+			for _, m := range r.machines {
+				if m != origin {
+					require.Less(t, m.node.GetReplica().GetRangeStatuses()[0].Lag, time.Second, "seed %d", seed)
+				}
+			}
+		}
+		require.Zero(t, large.pendingCount, "seed %d", seed)
 	}
 }
