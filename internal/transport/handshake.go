@@ -98,7 +98,6 @@ func (n *Network) configureStream(stream *net.TCPConn) error {
 	timeout := n.config.PeerTimeout
 	// Old systems lack some keepalive options and keep their defaults.
 	_ = stream.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: timeout / 2, Interval: timeout / 10, Count: 5})
-	replacePacedCongestionControl(raw)
 	return setUserTimeout(raw, timeout)
 }
 

@@ -23,5 +23,3 @@ func setUserTimeout(raw syscall.RawConn, timeout time.Duration) error {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(timeout.Seconds()))
 	})
 }
-
-func replacePacedCongestionControl(syscall.RawConn) {}

@@ -15,5 +15,3 @@ func readUnslewedClock() time.Duration { return readMonotonicClock() }
 
 // setUserTimeout keeps the system's retransmission limit.
 func setUserTimeout(syscall.RawConn, time.Duration) error { return nil }
-
-func replacePacedCongestionControl(syscall.RawConn) {}
