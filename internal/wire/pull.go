@@ -1,9 +1,10 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"math"
 )
 
 // PeerRequest is the common part of the requests that a follower sends to its source.

@@ -66,7 +66,7 @@ type Controller struct {
 	small, large class
 	admitTask    *eventloop.Task
 	freeTickets  []*ticket
-	// freeWrites and values hold the memory of queued writes. Garbage would make each write dearer when the node is overloaded.
+	// freeWrites and values hold the memory of queued writes. Garbage would make each write more expensive when the node is overloaded.
 	freeWrites []*wire.Write
 	values     bufferpool.Pool
 	// dispatched is the ticket that the proposer is being called with.

@@ -20,8 +20,8 @@ type unsyncedVote struct {
 	earlierCount uint64
 }
 
-// absorb makes vote include previous, and reports whether it could.
-func (vote *unsyncedVote) absorb(previous *unsyncedVote) bool {
+// mergeVote makes vote include previous, and reports whether it could.
+func (vote *unsyncedVote) mergeVote(previous *unsyncedVote) bool {
 	if vote.inbox == nil || vote.inbox != previous.inbox || vote.ID != previous.ID+1 {
 		return false
 	}
@@ -67,7 +67,7 @@ func (v *Voter) handleProposals(c *channel, exchange *wire.Exchange) {
 		default:
 			v.voteOnRecord(&vote, state, received, exchange.Durable.LogEpoch)
 		}
-		if !vote.absorb(&unqueued) {
+		if !vote.mergeVote(&unqueued) {
 			v.queueVote(unqueued)
 		}
 		unqueued = vote

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"unsafe"
+
+	"github.com/helmsgate/ringkv/internal/prefetch"
 )
 
 // maxSetChanges covers PrefetchCount new keys.
@@ -130,7 +132,7 @@ func (a *arena) findLeaves(changes []setChange) {
 	for index := range changes {
 		if change := &changes[index]; change.set.root != nil {
 			change.node, searches = change.set.root, append(searches, change)
-			prefetchBytes(change.node, unsafe.Sizeof(treeNode{}))
+			prefetch.LoadValue(change.node)
 		}
 	}
 	for len(searches) > 0 {
@@ -140,25 +142,17 @@ func (a *arena) findLeaves(changes []setChange) {
 			case node.children != nil:
 				remaining = append(remaining, change)
 				prefetchLine(unsafe.Pointer(unsafe.StringData(node.prefix)))
-				prefetchBytes(&node.children[0], uintptr(len(node.children))*unsafe.Sizeof(treeChild{}))
+				prefetch.LoadBytes(unsafe.Pointer(&node.children[0]), uintptr(len(node.children))*unsafe.Sizeof(treeChild{}))
 			case change.isRemoval:
-				prefetchBytes(&node.ids[0], uintptr(len(node.ids))*wordBytes)
+				prefetch.LoadBytes(unsafe.Pointer(&node.ids[0]), uintptr(len(node.ids))*wordBytes)
 			default:
 				prefetchLine(unsafe.Pointer(&node.ids[len(node.ids)-1]))
 			}
 		}
 		for _, change := range remaining {
 			change.node = change.node.children[change.node.findChild(a.borrowKey(change.id))].node
-			prefetchBytes(change.node, unsafe.Sizeof(treeNode{}))
+			prefetch.LoadValue(change.node)
 		}
 		searches = remaining
 	}
-}
-
-// prefetchBytes starts loading byteCount bytes, which is positive, from start.
-func prefetchBytes[Element any](start *Element, byteCount uintptr) {
-	for offset := uintptr(0); offset < byteCount-1; offset += cacheLineBytes {
-		prefetchLine(unsafe.Add(unsafe.Pointer(start), offset))
-	}
-	prefetchLine(unsafe.Add(unsafe.Pointer(start), byteCount-1))
 }
