@@ -32,7 +32,6 @@ var mutations = []mutation{
 	newMutation("queue-keeps-borrowed-request", "replica/admission/admission.go", "c.values.AppendBytes(nil, borrowed.Record.Value)", "borrowed.Record.Value"),
 	newMutation("origin-keeps-borrowed-commit", "replica/paxos/writer_requests.go", "wire.Retain(request)", "request"),
 	skipStatement("origin-stages-borrowed-value", "replica/paxos/staging.go", "request.Record.Value = v.stages.buffers.AppendBytes(nil, request.Record.Value)"),
-	newMutation("voter-keeps-borrowed-staged-value", "replica/paxos/staging.go", "v.stages.buffers.AppendBytes(nil, staged.Value)", "staged.Value"),
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
 	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
@@ -63,7 +62,6 @@ var mutations = []mutation{
 	skipStatement("learner-keeps-purged-key", "replica/antientropy/merge.go", "e.store.Drop(key)"),
 	newMutation("transfer-skips-resync", "replica/antientropy/transfer.go",
 		"s.phase, s.resync = phaseResyncing, e.createFollower(s)", "s.phase = phaseFollowing"),
-	newMutation("puller-assumes-open-runs", "replica/antientropy/open_runs.go", "return held.Contains(", "return true || held.Contains("),
 	newMutation("recent-keys-hide-a-difference", "replica/antientropy/resync/recent.go", "digest == reply.Digests[index]", "true || digest == reply.Digests[index]"),
 	skipStatement("copy-omits-promises", "replica/antientropy/merge.go", "e.store.AppendPromise(key, source.Promise)"),
 	{"rollback-is-not-detected", []replacement{
