@@ -98,3 +98,44 @@ and rose from 0.2 to 0.79 GB as the 3.5 million keys arrived. The replicas were 
 
 The pacer's preferred rate fell from 400 to 288 MiB/s in the same step, so the gain in p99 is not that of the connection alone. In both 3 KB runs the rate
 fell by half or more near the end. In the second the disk's time for a write rose from 0.3 to 2.5 ms then.
+
+## Recent keys
+
+The pipelined comparison still scanned every slot that differed, and under load nearly all do. At Helmsgate's size a slot has 3,050 keys. It differs in a write in flight, in a tombstone that only one voter has
+purged yet, or in the dozen keys that were purged during a pause. A return paid for this as a learner, again while joining, and again when the voters first compared with it. So did the periodic comparison.
+
+| option | outcome |
+|---|---|
+| Keep tombstones while a replica is away | Rejected on paper. Voters purge up to 10 s apart, so at the pause a third of the slots already differ. It would also keep deletes from freeing a full index |
+| Send purged keys in the transfer | Rejected on paper. It covers the learner, but not two voters, nor writes in flight |
+| An invertible sketch of each slot, kept on every write | Rejected on paper: a cache miss more on the write path, and 4 KB for each slot |
+| Scan faster | It would stay proportional to the keys held |
+| **List the keys that are likely to differ, and compare the digests without them** | Chosen. It adds no work to a write |
+
+The source lists its purgeable keys, those that changed after the follower's cursor, and those that it purged while the range lacked a voter or had a learner. The follower also leaves out its own purgeable keys.
+A slot whose other keys have equal digests is done. The lists are only hints: a slot that still differs is scanned as before, as after a restart of the source, which forgets what it purged.
+The decision for a transfer now follows this step, so that tombstones alone start none.
+
+| case | before | after |
+|---|---|---|
+| 3 million keys, 131,000 purged, `catchup --steps purged`; one run each, at the same time on a busy machine | 3.5 s | 1.4 s |
+| `TestReturnAndPromotionFindPurgedKeysWithoutPages` | 531 pages; 269 with all but the list of purged keys | 0 |
+
+We had assumed that a fresh copy equals its source. But a transfer carries no promises, and a hedged prepare leaves one above the saved record of a few keys in a thousand. With 1,000 keys in a slot,
+a handoff scanned nine tenths of them again. The source now adds such keys to its list as it sends them. In the run with [200 million keys](full-size.md), the four receivers that we looked at sent
+0 to 81 requests for pages, where a scan takes 1,600. Carrying the promise in the transfer would have needed another message.
+
+## Memory, and the results with the new index
+
+A receiver's peak was its index, the cache of 126 MB, and about 250 MB of garbage that the collector was allowed to leave. A transfer makes about 100 bytes of garbage for each key.
+
+| limit on garbage | peak after 4.5 million keys, of which 532 MB are the index | visible p99 of `helmsgate-small`, ms; at 5 times the load |
+|---|---|---|
+| 256 MiB, and at least 25% of the heap | 893 MB, one run | 7.6, 7.8; 18.9, 19.1 |
+| 16 times the heap that a collection scans | Dropped: the runtime's figure for that includes the garbage itself | |
+| **64 MiB, and at least 10%** | 797 to 802 MB | 6.9, 7.0; 18.2, 19.6 |
+
+The CPU time for a write was the same. A third pair of latency runs lost 70% of its CPU time to the host, and is left out.
+
+At `bb8893b`, 4.5 million keys of 300 B took 5.9, 6.2 and 7.1 s, against a target of 10. The gain is probably that of the index whose leaves sort on demand.
+With 3 KB they took 19.0, 19.9 and 21.8 s, so one run missed the target of 20. That is slower than the one run of `1fe789a`, and the two were not run side by side.
