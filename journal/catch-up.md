@@ -131,11 +131,11 @@ A receiver's peak was its index, the cache of 126 MB, and about 250 MB of garbag
 
 | limit on garbage | peak after 4.5 million keys, of which 532 MB are the index | visible p99 of `helmsgate-small`, ms; at 5 times the load |
 |---|---|---|
-| 256 MiB, and at least 25% of the heap | 893 MB, one run | 7.6, 7.8; 18.9, 19.1 |
+| 256 MiB, and at least 25% of the heap | 893 MB, one run of a draft of the new index on a busy machine | 7.6, 7.8; 18.9, 19.1 |
 | 16 times the heap that a collection scans | Dropped: the runtime's figure for that includes the garbage itself | |
 | **64 MiB, and at least 10%** | 797 to 802 MB | 6.9, 7.0; 18.2, 19.6 |
 
 The CPU time for a write was the same. A third pair of latency runs lost 70% of its CPU time to the host, and is left out.
 
-At `bb8893b`, 4.5 million keys of 300 B took 5.9, 6.2 and 7.1 s, against a target of 10. The gain is probably that of the index whose leaves sort on demand.
+At `37e713a` with that limit, 4.5 million keys of 300 B took 5.9, 6.2 and 7.1 s, against a target of 10. The gain is probably that of the index whose leaves sort on demand.
 With 3 KB they took 19.0, 19.9 and 21.8 s, so one run missed the target of 20. That is slower than the one run of `1fe789a`, and the two were not run side by side.

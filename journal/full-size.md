@@ -48,7 +48,7 @@ Every round of a transfer still plans by a scan of the source's whole index, one
 
 ### The rehearsal
 
-Nine storage machines with 10 million keys each ran the same steps at `753b138`, with a pause of 150 s. The node voted after 6 s, the handoff took 54 s, and the keys were loaded in 212 s.
+Nine storage machines with 10 million keys each ran the same steps at `f3e7625`, with a pause of 150 s. The node voted after 6 s, the handoff took 54 s, and the keys were loaded in 212 s.
 It cost a twentieth of the full run. But a slot held 457 keys instead of 3,050, which hides the cost of scanning one. A local build that used only every 32nd slot showed that instead.
 This kernel has no netem, so the tunnels' delay was not emulated on one machine.
 
