@@ -10,9 +10,13 @@ import (
 // pulls wait longest. So a busy puller leaves its runs open. The source omits their later proposals too and names the last of each,
 // and the puller checks that it has them by now. If not, it pulls again with closed runs. See journal/saturation.md.
 
+// After a reply that assumed too much, runs stay closed for closedRoundTripCount times that pull's round trip.
+// Under jitter many replies do, and each doubles the time of a barrier.
+const closedRoundTripCount = 8
+
 // openRuns returns the runs for the next pull of s. They stay closed if a second round trip is likely, or would delay a failover.
 func (e *Engine) openRuns(s *stream, heldRuns []wire.ProposalRun) []wire.ProposalRun {
-	if s.lacksAssumedRuns || !e.config.WritePath.HasClientWrites() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 || s.state.HasSuspectedVoter() {
+	if e.loop.Now() < s.closedUntil || !e.config.WritePath.HasClientWrites() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 || s.state.HasSuspectedVoter() {
 		return heldRuns
 	}
 	opened := slices.Clone(heldRuns)

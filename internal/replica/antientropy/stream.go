@@ -57,8 +57,8 @@ type stream struct {
 	timers      timerSync
 
 	isPullDue bool
-	// lacksAssumedRuns says that the last reply omitted proposals which had not arrived. See open_runs.go.
-	lacksAssumedRuns bool
+	// closedUntil is the time before which pulls have no open runs. See open_runs.go.
+	closedUntil time.Duration
 	// isRefused pauses the stream until the next pull is due.
 	isRefused bool
 	// batch is the work in progress, or nil.
@@ -195,7 +195,9 @@ func (e *Engine) sendPull(s *stream) {
 			return
 		}
 		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
-		if s.lacksAssumedRuns = hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns); s.lacksAssumedRuns {
+		if hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns) {
+			now := e.loop.Now()
+			s.closedUntil = now + closedRoundTripCount*min(now-start.Time, e.config.IdlePullInterval)
 			current.onComplete = func() { s.isPullDue = true }
 			return
 		}
