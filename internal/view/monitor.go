@@ -164,7 +164,9 @@ func (r *Reader) checkBarrier(current *route, serving *voter, streaming *source,
 			continue
 		}
 		r.moveAfterProbe(current, candidate, func(lag, probeTime time.Duration) bool {
-			return current.source == serving.id && r.loop.Now()-timeout >= getDueTime() && latency.IsClearlySlower(lag, probeTime)
+			isBetter := latency.IsClearlySlower(lag, probeTime) ||
+				r.session.HasReportedItself(serving.id) && !latency.IsClearlySlower(probeTime, r.config.StaleAfter)
+			return isBetter && current.source == serving.id && r.loop.Now()-timeout >= getDueTime()
 		})
 	}
 }
