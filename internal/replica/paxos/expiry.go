@@ -25,7 +25,7 @@ const (
 	// A step starts from minBacklogStep to maxBacklogStep of those.
 	backlogExpiriesPerSecond, minBacklogStep, maxBacklogStep = 40_000, 16, 256
 	// minBacklogWindow covers the cycles that the two phases spend in busy loops.
-	minBacklogWindow = 384
+	minBacklogWindow = 512
 	// maxClaimedKeys outlasts a pass at the highest rate. Ephemeral keys may take as much again.
 	maxClaimedKeys = 1 << 16
 	// A step examines an eightieth of all timers, or at least minStepTimers.
