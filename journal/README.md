@@ -51,6 +51,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [storage-engine.md](storage-engine.md) | A log with an index in memory | Its removal of prewriting, by [commit-path.md](commit-path.md) |
 | [commit-path.md](commit-path.md) | Prewritten files and io_uring | Its overlapping commits, by its own "Later" |
 | [log-tail.md](log-tail.md) | The end of the log in memory | |
+| [ordered-sets.md](ordered-sets.md) | B-trees with leaves that are sorted on demand | |
 | [exhaustion.md](exhaustion.md) | A full disk, a full index and too few file descriptors | |
 | [memory-limit.md](memory-limit.md) | One memory limit for a node | |
 | [format-conversion.md](format-conversion.md) | When a data directory is converted | |

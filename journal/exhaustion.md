@@ -76,5 +76,11 @@ from over 1 GiB at once, while more than 32 MiB are under way. Views of that ran
 | Compaction | Rejected on paper. The cleaner, transfers and `verify` scan cells in memory order, and would miss a moved one |
 | **A bitmap of cell starts, next-fit allocation in the gaps, and release of empty chunks** | Chosen. The bitmap also validates old handles, which may now point into another key |
 
-After long keys are deleted, an index takes at least 95% of the short keys that a new one does. If 2% of the long keys stay, spread evenly, it takes 62% until a restart: the gaps hold
+After long keys are deleted, an index takes at least 95% of the short keys that a new one does. If 2% of the long keys stay, spread evenly, it took only 62%: the gaps hold
 cells, but not the hash table and the ordered sets.
+
+So compaction was built after all, as a removal and a new insertion, and only while gaps are a quarter of the arena and count toward the limit. That case now takes over 95% too. The cleaner and
+transfers tolerate a missed key, and `verify` suspends it. Smaller chunks would have helped only with few survivors, at a cache miss for each lookup.
+
+A write to a nearly full index seemed to cost 1.5 times the CPU. That was the 5 s after the fill, in which the garbage collector and other background work caught up: three
+consecutive windows took 101, 62 and 60 µs, against 65 before the fill (one run, busy machine). Nothing needed a fix.

@@ -119,3 +119,31 @@ not only pending, so a puller reports a held position only after a later barrier
 The target of 10 s is missed, and the last variant has no idle run. Pulls have left the profile. What remains is three changes of the index for each key on each node, about 13 µs on the busy
 machine. Merging both phases into one conditional accept is unsafe: a tombstone that only a minority accepted would outrank a newer write of the owner's generation.
 Clients also pay more than under the old 16 in flight, where the p99 was 11 to 13 ms for 70 s.
+
+## One proposal for many keys
+
+"The cost is in the index" was half wrong. Of 12 µs for each key on each node, 4 were the two proposals with their votes, closures and copies, 2 the owner's
+[ordered set](ordered-sets.md), and 1 the pass over the timers. And the pacer counted expiries as writes, so every loop ran in its longest cycle.
+
+| option | result |
+|---|---|
+| The origin promises durably, and the others then promise and accept in one step | Safe with three voters, and not built. It saves two of nine changes, but a durable origin would no longer mean a saved record, on which inboxes and runs rely |
+| **`ExpiryProposal`: each phase for up to 128 keys, accepted for all or none** | Chosen. It is the same Paxos for each key. A refused batch falls back to one proposal for each key, which grouped keys and voters of format version 2 need anyway |
+
+A million keys under 7,500 writes/s, on an idle 32-vCPU machine. The window is the part of the open expiries that does not follow the disk.
+
+| variant | seconds | visible p99 before, ms | during, ms |
+|---|---|---|---|
+| Batches, window 640 | 9.2, 8.9, 8.6 | 4.0, 4.6, 5.6 | 26.6, 16.2, 9.6 |
+| Window 192, alternating with that | 11.2, 11.6, 11.2 | 5.0, 5.2, 4.8 | 10.6, 11.1, 11.4 |
+FINAL
+
+The pass over the timers was then a tenth of the loop's time, as it saw each waiting key again every 0.4 s. While enough keys are claimed, a pass now reads only the pages with ephemeral keys.
+That was not timed by itself. The loops are still about 80% busy during such an expiry, so a lower p99 needs either more than 10 s or fewer changes for each key.
+
+No random seed caught a batch that ignored promises, so a directed test does. Without the restart of open tombstones in a new range epoch, a demotion left 70 of them to recoveries.
+
+## Purges without feedback
+
+The step of a purge followed the number of candidates, so a million tombstones went in steps of 500. It is now 129, plus one for each new candidate. That still exceeds any
+rate of deletes, and a million take about 40 s (computed). A fixed step alone would have had to be as large as the old one.

@@ -6,7 +6,7 @@ A review of `64074c6` counted sixteen loops that steer traffic, and did not list
 Not counted: backoff after a failure, fixed windows and timeouts, and work that is no traffic (cache sizes, cleaning, prewriting, checkpoints, sampling, placement).
 That is finer than the review's count, so only the two columns compare.
 
-**Result: 29 at `64074c6`, 33 today:** 4 were removed and 8 added. Several that stayed have simpler rules, but the total has grown.
+**Result: 29 at `64074c6`, 32 today:** 4 were removed and 7 added. Several that stayed have simpler rules, but the total has grown.
 
 | adapted quantity | at `64074c6`, from | today, from | code, under `internal` |
 |---|---|---|---|
@@ -21,7 +21,6 @@ That is finer than the review's count, so only the two columns compare.
 | Report of the node's own disk | The neighbors' sync time | The same | `replica/disk` |
 | Rate of expiries | - | Open proposals, disk latency, round trip | `replica/paxos/expiry.go` |
 | Expiry of other voters' keys | Their backlog | The same | `replica/paxos/expiry.go` |
-| Step of a purge | - | The number of candidates | `replica/antientropy/purge.go` |
 | Rate of transfers | Clients' write latency | The same | `replica/antientropy/pacer.go` |
 | Whether a transfer omits values | The share that was needed | The same | `replica/antientropy/transfer.go` |
 | Whether a transfer has its own connection | - | Its rate | `replica/antientropy/transfer.go` |
