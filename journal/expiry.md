@@ -136,7 +136,8 @@ A million keys under 7,500 writes/s, on an idle 32-vCPU machine. The window is t
 |---|---|---|---|
 | Batches, window 640 | 9.2, 8.9, 8.6 | 4.0, 4.6, 5.6 | 26.6, 16.2, 9.6 |
 | Window 192, alternating with that | 11.2, 11.6, 11.2 | 5.0, 5.2, 4.8 | 10.6, 11.1, 11.4 |
-FINAL
+| **Window 512**, the cheaper pass below, and a cheaper write path. The host was starved in the first run | 10.4, 9.2, 8.7 | 15.0, 5.1, 4.2 | 28.7, 13.7, 10.0 |
+| `64074c6`, alternating with that. Its first run failed | 60.8, 58.2 | 6.5, 7.4 | 9.7, 9.5 |
 
 The pass over the timers was then a tenth of the loop's time, as it saw each waiting key again every 0.4 s. While enough keys are claimed, a pass now reads only the pages with ephemeral keys.
 That was not timed by itself. The loops are still about 80% busy during such an expiry, so a lower p99 needs either more than 10 s or fewer changes for each key.
