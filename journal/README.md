@@ -37,7 +37,8 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 |---|---|---|
 | [write-path.md](write-path.md) | Latency against CPU in the first release | Its batching, by [batching.md](batching.md) and [cycles.md](cycles.md) |
 | [batching.md](batching.md) | The first batch interval | Its rules for the interval and its sender threads, by [cycles.md](cycles.md) |
-| [cycles.md](cycles.md) | A busy loop in cycles, and what a write still costs | |
+| [cycles.md](cycles.md) | A busy loop in cycles, and what a write still costs | Its figures, by [saturation.md](saturation.md) |
+| [saturation.md](saturation.md) | The work for a write on a saturated core | |
 | [transport.md](transport.md) | Sockets and the event loop | |
 | [client-wake-ups.md](client-wake-ups.md) | The client's CPU time | |
 | [compression.md](compression.md) | Compressing values in the client | |
