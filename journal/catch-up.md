@@ -139,3 +139,14 @@ The CPU time for a write was the same. A third pair of latency runs lost 70% of 
 
 At `37e713a` with that limit, 4.5 million keys of 300 B took 5.9, 6.2 and 7.1 s, against a target of 10. The gain is probably that of the index whose leaves sort on demand.
 With 3 KB they took 19.0, 19.9 and 21.8 s, so one run missed the target of 20. That is slower than the one run of `1fe789a`, and the two were not run side by side.
+
+| 35 GB handoff at `847b391`, source killed | seconds | visible p99 before, during, and in the worst second, ms | peak, MB |
+|---|---|---|---|
+| Run 1 | 50.2 | 2.5, 6.9, 18 | 645 |
+| Run 2 | 63.9 | 2.4, 7.7, 19 | 645 |
+| Run 3 | 50.0 | 2.2, 4.1, 12 | 643 |
+
+The index is 418 MB of that peak and the cache 126. The rest was about 80 MB after a fifth of the copy, and 100 MB at its end.
+
+**Two of the three runs missed the target of twice the healthy p99**, with 2.8 and 3.2 times. Most seconds had 3 to 4 ms, and a few had 15 to 19. We suspected the more frequent collections,
+but in alternating runs with 10 GB, `GOGC=100` gave 6.6 and 4.0 ms, and the new limit 3.8 and 3.8. The cause is unknown. The copy reaches 1 GB/s and has two minutes to spare, so a lower rate is the next thing to try.
