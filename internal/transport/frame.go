@@ -51,6 +51,7 @@ func (c *Connection) parseFrames(parser *frameParser, data []byte) {
 			data = data[length:]
 			continue
 		}
+		countedBytes := cap(parser.partialFrame)
 		if parser.partialFrame == nil {
 			size := c.getFrameSize(parser, data)
 			if c.isClosed {
@@ -65,7 +66,7 @@ func (c *Connection) parseFrames(parser *frameParser, data []byte) {
 		}
 		length := min(c.getFrameSize(parser, parser.partialFrame)-len(parser.partialFrame), len(data))
 		parser.partialFrame, data = c.loop.buffers.AppendBytes(parser.partialFrame, data[:length]), data[length:]
-		c.network.countBufferedBytes(length)
+		c.network.countBufferedBytes(cap(parser.partialFrame) - countedBytes)
 		if frame := parser.partialFrame; c.getFrameSize(parser, frame) == len(frame) && !c.isClosed {
 			parser.partialFrame = nil
 			c.handleFrame(parser, frame)

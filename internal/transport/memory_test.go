@@ -20,7 +20,6 @@ func TestSendQueuesAndPartialFramesShareOneLimit(t *testing.T) {
 					totalBytes += connection.getBufferedBytes()
 				}
 			})
-			// The capacity of a partial frame doubles without new bytes being counted.
 			require.Less(t, totalBytes, 2*limitBytes)
 		}
 		client := newRecordingHandler()
