@@ -24,7 +24,8 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 |---|---|---|
 | [views.md](views.md) | Ordering, failover and the read table | Its failover, by [view-failover.md](view-failover.md). Its batching and choice of sources, by [delivery.md](delivery.md) |
 | [view-failover.md](view-failover.md) | A failover whose cost follows the changed keys | When to leave a source, by [sources.md](sources.md) |
-| [sources.md](sources.md) | Sources by measured delay, and overlapping streams | |
+| [sources.md](sources.md) | Sources by measured delay, and overlapping streams | Its backoff, by [failover.md](failover.md) |
+| [failover.md](failover.md) | Broadcasts, timeouts and recoveries after a failure | |
 | [delivery.md](delivery.md) | The work and the messages for each delivery | Its choice of sources, by [sources.md](sources.md) |
 | [pacing.md](pacing.md) | Fewer packets on a slow network | |
 | [lag.md](lag.md) | What a barrier waits for, and the bulk window | |

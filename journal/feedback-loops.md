@@ -35,7 +35,7 @@ That is finer than the review's count, so only the two columns compare.
 | Bulk window | Round trip | Round trip and the path's rate | `transport/bulk_window.go` |
 | Size of a load's slice | The time since the last | The same | `feed/load.go` |
 | Lead of a delivery before a tick | Transit time | The same | `feed/pacing.go` |
-| Delivery gap | - | Median round trip | `feed/pacing.go` |
+| Delivery gap | - | Median queueing delay | `feed/pacing.go` |
 | A write's origin | Health levels | Each node's latency | `writer/route.go` |
 | A write's hedge delay | The 90th percentile | The same | `writer/hedge.go` |
 | Whether to hedge a write | A budget, and false failovers | Each node's latency | `writer/hedge.go` |
@@ -44,5 +44,5 @@ That is finer than the review's count, so only the two columns compare.
 | A read's hedge delay | Mean and deviation of reads | The same | `view/call.go` |
 | Timeout of a silent source | Late batches | Each source's delay | `view/delay.go` |
 | Timeout of a suspected or stale source | Mean age of watermarks | Each source's delay | `view/monitor.go` |
-| Damping of a view's moves | The widened silence margin | The range's recent moves | `view/monitor.go` |
+| Damping of a view's moves | The widened silence margin | The lateness of its last false alarm | `view/monitor.go` |
 | Choice among sources that answer | - | Each source's delay | `view/monitor.go` |

@@ -53,3 +53,6 @@ through a token bucket on a busy machine, one run of 5 s each; the rate on those
 
 On 60 loaded machines, a node then copied 320 MB from up to three sources in 5 s. Transfers had also got a connection of their own by then, so this rule's share of the gain is unknown.
 By reasoning, over four connections that fill one link can now queue up to 20 ms each. That was not measured.
+
+On an idle machine, the burst of 4 MiB values showed no such cost. Other writers' p99 in three alternating runs was 120, 27 and 24 ms at `64074c6`, and 36, 30 and 50 with this rule.
+With a fixed 2 ms it was 62, 27 and 44, and with the first release's rule in today's code 58, 24 and 47. So the rule stays.

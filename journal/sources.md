@@ -1,6 +1,6 @@
 # Sources by measured delay
 
-This replaces "When to leave a source" in [view-failover.md](view-failover.md).
+This replaces "When to leave a source" in [view-failover.md](view-failover.md). [failover.md](failover.md#the-views-backoff) replaces its backoff, and explains the peaks below.
 
 ## Problem
 
