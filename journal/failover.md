@@ -52,6 +52,7 @@ Simulated: `TestLagStaysUnderOneSecondOnUnevenMachines` with 60 ms of jitter in 
 
 Later changes to pulls made it 5 of 400, with up to 1.8 s: a pull that [assumed proposals in flight](saturation.md) was wrong every other time under jitter, and was repeated.
 Its runs now stay closed for 8 round trips after that (1 of 400). The last seed waited for a second probe although its source had reported its own disk, and such a source is now left at the first.
+Those 400 seeds, on which I tuned, then passed. **2 of 600 new seeds did not**, with 1.05 and 1.07 s around a pause.
 
 A move after a probe pays for two barriers, of up to 300 ms each under that jitter. The probe could be the new stream's own first barrier,
 with the subscriptions sent after it. That changes the argument for absent keys, and was not built.
@@ -71,3 +72,9 @@ Two seeds had 1.9 and 4.4 s of lag on the nodes themselves. The dead origin had 
 | and it also yields to the owner's phase 1 | 2.1 s: the writer needs longer than the yield, to send the value and to stage it |
 | A writer's phase 1 is refused while a recovery of the key runs | No such seed in 400, but 1.2 s in a directed test: the voter that lacked the record did not yield |
 | **and that voter yields too** | Under 1 s in `TestRecoveriesOfALargeValueAndItsWriterDoNotPreemptEachOther` |
+
+## On 60 machines
+
+[many-machines.md](many-machines.md#the-second-comparison) has the runs. The second in which the controller removes a voter no longer stands out, and a return with an empty disk cost 49 ms.
+The peaks of 332 and 861 ms did not occur in the trace, so broadcasts and the backoff are their probable causes, not proven ones.
+One of five kills cost 332 ms in its first second. A traced run of four kills did not repeat that, and its cause is unknown; the refusal of phase 1 during a recovery is a candidate.

@@ -51,6 +51,8 @@ become a voter after 2.3 s. Until then the range's writes waited, as they must.
 
 ## 60 machines
 
+[The second comparison](#the-second-comparison) replaces these figures.
+
 `steady.json --data-share 0.001` on 60 storage and 67 load machines, in this order, with 4 s of warmup and 15 s measured. "New" is `2c93b41`, and "old" `64074c6`; both used the new benchmark.
 No write failed and no run had a violation. The clock error was at most 16 ms. Packets are those that all machines sent. Pairs are p50 / p99 in ms.
 
@@ -96,3 +98,52 @@ in 5 s under the load, from up to three sources, and the cluster was healthy 8 s
 
 An idle node used 1.5% of a core and 35 MB. Its machine sent 220 packets a second, and it sent 2.6 KB/s. With 67 idle clients it used 2% and 43 MB.
 Such a client, with a writer and 2,000 watched keys, used 4% of a core and 54 MB, the benchmark included, and sent 211 packets a second. Each was measured over 4 s. The figures at 1,000 nodes are [missing](full-size.md#1000-machines).
+
+## The second comparison
+
+After [failover.md](failover.md) and [the second pacing rule](pacing.md#the-second-rule), on 60 storage and 67 load machines, in this order, with 4 s of warmup and 10 to 12 healthy seconds.
+"New" is `5243b34` and "old" `64074c6`. Packets are those of the storage machines' connections, in both directions. The clock error was 8 to 21 ms. No write failed. Pairs are p50 / p99 in ms.
+
+| store | visible | p99 of the median second | save | highest healthy lag | packets for each write | server CPU, µs | plain TCP round trip |
+|---|---|---|---|---|---|---|---|
+| New | 22 / 46 | 44 | 10 / 37 | 159 | 8.16 | 209 | 5.2 / 28 |
+| Old | 23 / 82 | 79 | 21 / 83 | 1,813 | 13.2 | 224 | 18 / 83 |
+| New, then faults | 25 / 70 | 62 | 13 / 56 | 325 | 8.14 | 216 | 5.6 / 30 |
+| Valkey, 3 primaries | 46 / 4,358 | 4,850 | 41 / 4,358 | | 15.5 | 307 | 14 / 58 |
+| New with a trace, 5 s, then four kills | 27 / 58 | 52 | 14 / 51 | 230 | 8.20 | 223 | 4.8 / 27 |
+| Old, then faults | 28 / 134 | 107 | 24 / 106 | 1,135 | 12.8 | 234 | 7.8 / 47 |
+| Valkey, 3 primaries, then faults | 44 / 277 | 251 | 38 / 248 | | 15.4 | 343 | 15 / 61 |
+| New | 22 / 46 | 42 | 10 / 35 | 186 | 8.06 | 214 | 6.8 / 27 |
+| Old | 19 / 63 | 61 | 17 / 61 | 965 | 13.6 | 220 | 13 / 38 |
+| Valkey, 2 primaries | 34 / 108 | 106 | 29 / 101 | | 15.0 | 266 | 9.4 / 34 |
+| New, another seed and shape | 21 / 40 | 39 | 10 / 29 | 215 | 8.49 | 222 | 13 / 37 |
+| Valkey, 2 primaries | 29 / 123 | 106 | 29 / 129 | | 15.1 | 256 | 15 / 45 |
+| Old, that seed and shape | 25 / 81 | 79 | 20 / 71 | 496 | 15.8 | 237 | 25 / 68 |
+
+The other shape has a 5 Hz tick and 140,000 writes/s, with larger and more skewed player values, and more and hotter writes of prices and guilds. A node returned there with an empty disk after 1 s, and its keys had 49 ms against 45.
+
+Each fault hit another node for about 6 s, and was followed by 4 s of recovery. Figures are the visible p99 of that node's keys in their worst second: during the fault / after it (and before all faults).
+The power loss dropped the machine's packets and its unsynced writes.
+
+| | pause | kill | 10% loss | 80 ms of delay | disk at 50 operations/s | power loss | highest lag |
+|---|---|---|---|---|---|---|---|
+| New | 128 / 91 (108) | **332** / 76 (117) | 76 / 54 (117) | 152 / 70 (108) | 91 / 54 (128) | 108 / 108 (108) | 518 |
+| Old | 939 / 91 (99) | 235 / 128 (215) | 332 / 83 (117) | 279 / 70 (108) | 431 / 91 (91) | 3,756 / 939 (152) | 4,877 |
+| Valkey, Sentinels with 500 ms | 27,554 / 25,268 (4,871) | 2,048 / 181 (99) | 431 / 128 (140) | 332 / 166 (128) | 5,312 / 512 (91) | 5,312 / 2,435 (235) | |
+
+The traced run's kills, of 2 s each, gave 59 / 64 (54), 108 / 117 (99), 70 / 117 (99) and 140 / 91 (108).
+
+**Valkey's driver** now times heartbeats through every replica, and a client leaves one that lags. That did not prevent the slow run: one group fell 6 s behind from the first second, while one of its machines lost
+a core to its host, probably under a primary. **Two primaries were the better layout**, against what 18 nodes had suggested, but there was no budget left to run them with faults. In the run with faults, the paused node's
+group was already seconds behind, so 27,554 ms overstates a pause. That run also had 684 lost writes, 7,743 missing keys and 20 revived ones, counted once for each process that saw them; I did not find which fault caused them.
+A first attempt never started, since the heartbeats kept the replication offsets from being equal.
+
+| target | result |
+|---|---|
+| Half of the old p99 | **Missed narrowly:** 0.56, 0.52 and 0.72 for the three pairs, and 0.50 with the other shape |
+| Half of Valkey's | Met by the median, 46 against its best 108. The run with 70 was not |
+| A failed node's keys within 2 times their worst healthy second | Met in 10 of 11 faults; one kill had 2.8 times. The healthy seconds of that run were noisy: against a quiet run's 46 ms, its pause, delay and power loss had 2.3 to 3.3 times |
+| Lag under 1 s | Met: at most 518 ms |
+| 8 packets for each write | **Missed:** 8.1 to 8.2 |
+
+In the trace, the last stage, from the source to the view, took 14 of the median's 24 ms and 29 ms at its p99, of which the gap is up to 17. So the two missed targets pull against each other on this network.

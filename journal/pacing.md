@@ -90,3 +90,6 @@ A delivery costs 1.65 packets with its acknowledgement, so only fewer deliveries
 | `peak-slow-link` (10 Mbit/s) at 5,000 writes/s: the node's keys in their worst second, one run | 43 | 36 |
 
 The second row looks like a cost, but follows the steal time, and a trace at that rate showed a gap of zero throughout. The simulator's 32 overload seeds pass.
+
+On 60 machines, every node had the full gap, and a write cost 8.06 to 8.20 packets in four runs, so **the target of 8 is still missed by 1 to 3%**. TCP's shortest round trip was 1.3 ms in the median.
+Clients had 24 sources where 20 would cover the ring, since they leave slow ones. The first rule did not run beside it at that size, so "no loss in p99" rests on the calculation above.
