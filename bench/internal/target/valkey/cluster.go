@@ -259,20 +259,23 @@ func (d *driver) GetStatus(ctx context.Context, shard int, node *server.Process)
 		info["aof_rewrite_in_progress"] == "0" && info["aof_rewrite_scheduled"] == "0"}, err
 }
 
+// CheckShard accepts a replica that has passed the offset which its primary had before, since heartbeats never stop.
 func (d *driver) CheckShard(ctx context.Context, shard int, nodes []*server.Process) error {
-	var positions []string
-	for _, node := range nodes {
-		info, err := d.getInfo(ctx, d.getAddress(shard, node), "replication")
-		if err != nil {
+	var primaryID string
+	var primaryOffset int64
+	for index, node := range nodes {
+		info, infoError := d.getInfo(ctx, d.getAddress(shard, node), "replication")
+		offset, parseError := strconv.ParseInt(info["master_repl_offset"], 10, 64)
+		switch err := cmp.Or(infoError, parseError); {
+		case err != nil:
 			return err
-		}
-		if node != nodes[0] && info["master_link_status"] != "up" {
+		case index == 0:
+			primaryID, primaryOffset = info["master_replid"], offset
+		case info["master_link_status"] != "up":
 			return fmt.Errorf("node %d is not replicating shard %d", node.Index, shard)
+		case info["master_replid"] != primaryID || offset < primaryOffset:
+			return fmt.Errorf("node %d is at %s@%d in shard %d, expected %s@%d", node.Index, info["master_replid"], offset, shard, primaryID, primaryOffset)
 		}
-		positions = append(positions, info["master_replid"]+"@"+info["master_repl_offset"])
-	}
-	if len(slices.Compact(slices.Clone(positions))) > 1 {
-		return fmt.Errorf("replication offsets of shard %d differ: %v", shard, positions)
 	}
 	return nil
 }
