@@ -95,7 +95,7 @@ func TestMergeSeparatesTheSecondsOfFaults(t *testing.T) {
 	faults := []ExternalFault{fault}
 	result := total.summarizeRun(faults)
 	require.NoError(t, total.addFaultResults(result, faults))
-	require.Equal(t, []MergedFault{{ExternalFault: fault, VisibleP99: 512, HealthyVisibleP99: 32, MaxLag: 1024}}, result.Faults)
+	require.Equal(t, []MergedFault{{ExternalFault: fault, VisibleP99: 512, HealthyVisibleP99: 32, MaxLag: 1024, SecondVisibleP99s: []float64{512}}}, result.Faults)
 	require.InDelta(t, 64, result.MaxHealthyLag, 0)
 	require.InEpsilon(t, 32, result.VisibleP99, 0.01)
 
