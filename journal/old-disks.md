@@ -70,6 +70,10 @@ The node now waits for every voter and outgoing voter that is connected. A resto
 I first left it at that, believing that a node must trust its disk before it serves, or an old one could revive purged keys. Seed 7300832 then stopped a range for as long as one link was down: two voters had restarted, and one of them could not reach
 the leader. But a node stores its neighbors' positions before each purge. So a disk that has the puller's stored position and cursor is newer than the puller's purges, and may serve it at once.
 
+That stall is not gone. In seed 20018511 of `7f205ca`, all three nodes of a cluster crash, and the link between node 3 and the leader then stays down. Node 3 cannot have its disk confirmed, and is removed.
+Node 2 has no cursor in its log, so node 3 refuses the restoring pull, and node 2 awaits it. The range saves nothing while the link is down. No write is lost. It is open: node 2 could relay
+node 3's confirmation, or node 3 could serve a resync that only adds records.
+
 My first version waited for a voter whose removal had ended, because a removal ends within its epoch: 3 of 2,000 seeds stalled.
 
 Two cases remain. An unreachable holder looks exactly like a dead one beside an intact disk, so waiting for it would stop a range after every restart with one node dead.
