@@ -86,5 +86,55 @@ A probe made a durable 4 KiB write every 0.5 ms on an otherwise idle ext4 disk w
 | 64 files of 16 MiB, 10 ms apart, as a node deletes them; 256 such files | 1.7 / 2.5; 2.3 / 29 |
 | 16 such files, 100 ms apart; 8, each truncated in steps of 1 MiB | 0.4 / 3.9; 0.5 / 5.2 |
 
-So a deletion does stall every writer of the disk, for tens of milliseconds once it reaches gigabytes. I did not reach 54 ms. A node reuses its segments, and deletes only spare ones: 18 at most after a load,
-or those of a range that it gave away. The first costs about 2 ms. Slower deletion or truncation did not shorten the longest write, so nothing was changed.
+A second series had a longest write of 4.1 and 4.7 ms beside 256 deletions 10 ms apart, 4.7 and 2.5 beside none, and **52 ms beside the deletion of one file of 8 GiB**.
+So a large deletion by another job explains the stall. A node's own deletions raise the disk's p99 to 2 ms while they last, and one of three runs had an outlier of 29 ms.
+Slower deletion or truncation did not shorten the longest write, so nothing was changed.
+
+## Against `64074c6` and Valkey
+
+Commit `3d70e11`, `helmsgate-small --data-share 0.01 --duration 5 --warmup 1 --no-faults`, three alternating rounds on an idle 32-vCPU machine. Latencies are in ms.
+A star marks over 3% of steal time. No run had a wrong answer or a failed write.
+
+| run | figure | ringkv | `64074c6` | Valkey (primaries on each 3 nodes) |
+|---|---|---|---|---|
+| 15,300 writes/s, shared CPUs | p99 | 8.3*, 5.2, 6.1 | 11.0*, 6.6, 5.1 | (1) 9.3, 6.3, 7.4 |
+| The same, 2 CPUs each | p99 | 4.3, 3.3, 4.2 | 4.4, 5.0, 3.7 | (1) 7.2, 10.2*, 6.4 |
+| | price p99 | 3.6, 3.3, 3.4 | 4.2, 3.9, 3.3 | 6.9, 9.9*, 5.8 |
+| 76,600 writes/s, shared CPUs | p99 | 14.5, 13.9, 14.3 | 492*, 24, 27 | (2) 31*, 17, 23*; (3) 32*, 13.2, 15.1 |
+| | CPU, µs | 53, 53, 51 | 69*, 63, 67 | (2) 96*, 80, 78*; (3) 88*, 88, 89 |
+| The same, 2 CPUs each | p99 | 15*, 17, 13 | 21, 20, 30* | (2) 36, 17, 32*; (3) 48*, 30*, 33 |
+| | CPU, µs | 50*, 49, 49 | 60, 57, 64* | (2) 73, 72, 71*; (3) 76*, 82*, 85 |
+| The same, `--batch-interval 4ms` | p99; CPU | 16; 44 | | |
+| 3 nodes of one core, 46,000 offered | p99 | | | (1) 41, 39, 36; (2) 22, 79, 26 |
+| 54,000 | p99 | | 137, 326, 840 | (2) 156, 214, 260 |
+| 61,000 | p99 | | 635, 75, 56 | |
+| 100,000 | p99 | 56; 3,703; 1,155 | | |
+| | CPU, µs | 27, 27, 27 | | |
+| 107,000 | p99 | 2,392*; 2,834; 1,868 | | |
+| 115,000 | p99 | 5,177; 1,475; 2,621* | | |
+| 138,000 | saved; CPU | 127,000; 21 | | |
+| 76,600 writes/s with TLS | p99; CPU | 24*; 67* | 99*; 85* | |
+| `incompressible.json`, 3 nodes, 15,300 writes/s | p99; CPU | 6.8; 178 | 10.4; 220 | |
+| `peak-kill.json`, 50,000 writes/s | p99 in the fault; CPU | 13*; 94* | 28*; 90* | |
+| Largest node at 76,600 | MiB | 275 to 284 | 453 to 543 | 437 to 468 |
+| Idle for 3 s after a load | % of a core | 0.7 | 0.3 | |
+
+On two earlier machines, prototypes of this code held 107,000 writes/s with a p99 of 32 to 40 ms in 3 runs of 4, and 115,000 with 45 to 49 ms in 3 of 4. Most of those had cubic, or the longer heartbeats, or both.
+The final code did not, and I have not separated those differences from that of the machines, on which `64074c6` was also slower than before.
+The knee is a cliff: one stall starts the waste of [an overloaded node](#past-saturation), which then keeps it overloaded.
+
+At 15,300 writes/s the earlier regression on shared CPUs did not appear. The slowest writes there wait for a CPU: the nodes' threads spend 18 to 21% of their running time in a run queue and the clients' 60 to 74%,
+against 7% and 38 to 40% with CPUs of their own. From append to saved then takes 2.8 instead of 2.0 ms at p99, and the generator is 1 ms late in both. These are distributions; I did not trace single writes.
+
+### Two nodes on a machine
+
+Six cores and 40 clients, one run for each cell:
+
+| offered writes/s | 3 nodes with 2 cores each: p99 | 6 nodes with one core each: p99 |
+|---|---|---|
+| 107,000 | 2,638* | |
+| 138,000 | 5,341, saving 124,000; 5,243* | 35*; 238* |
+| 168,000 | | 136 |
+| 184,000 | | 2,040* |
+
+A second core gives one node no more capacity. A second node gives about 1.5 times as much, for 32 µs a write.
