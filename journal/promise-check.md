@@ -254,3 +254,35 @@ Seed 4100, 30 minutes at `e9ccd90`, then had no violation in 5.5 million saved w
 | The largest node's RSS | 173 | 195 | 216 | 227 | 252 | 260 |
 
 The last row passes, but still rises. The two nodes' live heaps were 79 and 98 MB after 22 minutes, as they were after 12 in the earlier soak. Our guess is that huge pages keep the heap's highest extent resident.
+
+## Fifth check
+
+A model that wrote none of the system ran the unchanged checker, always with `-library-host`. The machine had 32 shared cores, and a load average of 35 to 134.
+Runs had 6 nodes and 60 s of faults unless their flags say otherwise. No seed was repeated.
+
+| commit | seed | flags | saved writes | unknown outcomes | reads checked | adoptions | violations |
+|---|---|---|---|---|---|---|---|
+| `7f205ca` | 95101 | `-soak -network -duration 15m` | 3,024,684 | 128,481 | 16,205,793 | 318 | **10 `healthy-lag`** |
+| `7f205ca` | 95102 | `-network -slow-disk` | 122,030 | 8,241 | 991,438 | 25 | none |
+| `7f205ca` | 95103 | `-profile deletes -corruption -tls`, which drew no corruption | 388,820 | 8,850 | 2,058,102 | 28 | none |
+| `7f205ca` | 95104 | `-profile hot -slow-link -nodes 3` | 258,104 | 11,097 | 1,421,148 | 26 | none |
+| `7f205ca` | 95105 | `-profile large -overload -full-disk -duration 45s` | 552,261 | 6,996 | 1,090,860 | 19 | none |
+| `eb9da11` | 95106 | `-profile deletes -corruption -tls -fault-gap 1s -duration 90s`, with 6 corruptions | 706,005 | 13,426 | 2,865,853 | 41 | none |
+| `eb9da11` | 95107 | `-profile large -overload -slow-disk -corruption -nodes 5` | 562,102 | 7,899 | 1,137,923 | 34 | none |
+
+No run lost a saved write, returned a wrong value or showed part of a commit. At `7f205ca`, `upgrade/run.sh 64074c6` had no failed call, its slowest step took 340 ms,
+and the compatibility tests passed. The soak passed `resource-growth`, although one node's RSS still rose: 120, 145, 157, 165, 165 and 183 MiB.
+
+**The soak missed P5's bound of 1 s (open).** A partition healed at 79.9 s, after four nodes had exchanged addresses, and `status` was healthy at 80.4 s. From 80.9 to 81.9 s one view
+received new versions of a key, but reported a lag of 0.94 to 1.06 s, and then 16 ms. Three reads of 1.014 to 1.019 s fell in the healthy interval. The load average was 85.
+No lag was understated. The cause was not traced, and the steady value suggests that load alone does not explain it. The checker printed only those three violations
+and kept only that key's history, so the size and time of the other seven are unknown.
+
+These promises have no check here, in addition to the README's [list](../bench/cmd/promisecheck/README.md#not-covered):
+
+- A key that another writer took and deleted stays lost past its deadline. `ErrNotOwner` is checked only for keys with no rival, so the 4 s and 10 s exceptions are unchecked too.
+- `WriterLeaseLapsed` outlasts a later tool or a failed `OpenWriter`: no fault aims at that order.
+- The limits of 60,000 open writers and 10,000 adoptions, and fencing and `IfEpoch` after 330,000 names.
+- A million keys that expire at once delay no ephemeral key, and time does not count toward a TTL while all replicas are down.
+- P6 after a ten-minute pause or with 10 million keys on a node, and a handoff of 35 GB with a second failure.
+- A `GetMany` of more than 256 keys or 4 MiB, a slow view's effect on other processes, and the refusal of writes after two lost disks.
