@@ -119,8 +119,18 @@ A star marks over 3% of steal time. No run had a wrong answer or a failed write.
 | Largest node at 76,600 | MiB | 275 to 284 | 453 to 543 | 437 to 468 |
 | Idle for 3 s after a load | % of a core | 0.7 | 0.3 | |
 
-On two earlier machines, prototypes of this code held 107,000 writes/s with a p99 of 32 to 40 ms in 3 runs of 4, and 115,000 with 45 to 49 ms in 3 of 4. Most of those had cubic, or the longer heartbeats, or both.
-The final code did not, and I have not separated those differences from that of the machines, on which `64074c6` was also slower than before.
+Every rate that I chose for ringkv was too high, so a second series, on another machine, went lower:
+
+| writes/s on 3 nodes of one core | p99 | CPU, µs |
+|---|---|---|
+| ringkv, 84,000 | 43, 44, 32 | 29, 29, 28 |
+| ringkv, 92,000 | 141, 123, 40 | 28, 28, 28 |
+| `64074c6`, 46,000 | 299, 309, 56 | 55, 53, 49 |
+| `64074c6`, 54,000 | 586, 75, 238 | 58, 47, 53 |
+
+So 84,000 is the rate of [cycles.md](cycles.md) again, on machines where `64074c6` failed at 46,000 and not at 65,000. The machines differ by more than the gain, which only the paired runs show: about a tenth of the CPU time.
+On one faster machine, prototypes with cubic or the longer heartbeats held 107,000 writes/s in 3 runs of 3, and 115,000 in 2 of 3. The one run there with neither had a p99 of 301 ms.
+I removed both because they showed little or nothing in pairs and far past saturation. They may matter at the knee, which I did not measure in pairs.
 The knee is a cliff: one stall starts the waste of [an overloaded node](#past-saturation), which then keeps it overloaded.
 
 At 15,300 writes/s the earlier regression on shared CPUs did not appear. The slowest writes there wait for a CPU: the nodes' threads spend 18 to 21% of their running time in a run queue and the clients' 60 to 74%,
