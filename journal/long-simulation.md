@@ -95,3 +95,6 @@ Of 16,677 seeds, 3 failed. The first two now have a directed test that failed fi
 
 The random workload gained commits with TTLs and ephemeral members, releases with a TTL, timeouts in either phase, sales of short TTLs, a restarting seller, and syncs that are slow on every node.
 A new check requires that no value loses its timer. The first 2,000 seeds found one stall, in a rule that was minutes old ([old disks](old-disks.md#one-rule-for-whom-a-restarted-node-pulls)). At `1876b7e`, 14,000 seeds from 8000001 passed.
+
+At `7f205ca`, 2 of 100,000 seeds from 20000000 failed, and none gave a wrong answer. In both, a range saves nothing while one link stays down, because a voter
+[refuses pulls during a removal](old-disks.md#one-rule-for-whom-a-restarted-node-pulls). Seed 20018511 was traced; 20088279 has the same symptoms. Neither is fixed or has a directed test.
