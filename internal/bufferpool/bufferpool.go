@@ -1,4 +1,4 @@
-// Package bufferpool reuses the byte buffers of an event loop, so that values in transit make no garbage.
+// Package bufferpool reuses the byte buffers and objects of an event loop, so that values in transit make no garbage.
 package bufferpool
 
 import (

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/bufferpool"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/latency"
 	"github.com/helmsgate/ringkv/internal/record"
@@ -98,8 +99,8 @@ type Dispatcher struct {
 	isClosed         bool
 
 	// These save allocations on the write path.
-	freeRequests        []*request
-	freeQueues          []*keyQueue
+	freeRequests        bufferpool.FreeList[request]
+	freeQueues          bufferpool.FreeList[keyQueue]
 	freeAcknowledgement *acknowledgement
 	write               wire.Write
 }
@@ -181,7 +182,7 @@ func (d *Dispatcher) Close() {
 
 // addRequest registers a request with a value of valueBytes to target. The caller sends it.
 func (d *Dispatcher) addRequest(target *origin, valueBytes int, now time.Duration) *request {
-	added := takeFreeObject(&d.freeRequests)
+	added := d.freeRequests.TakeObject()
 	added.id, added.origin, added.sentAt = d.session.NewRequestID(), target, now
 	added.lane, added.valueBytes = chooseLane(valueBytes), valueBytes
 	d.requests[added.id] = added
@@ -219,7 +220,7 @@ func (d *Dispatcher) finishRequest(finished *request, reply wire.Message) {
 	} else if queue := finished.key.queue; queue != nil {
 		queue.handleReply(finished, reply)
 	}
-	putFreeObject(&d.freeRequests, finished)
+	d.freeRequests.ReturnObject(finished, maxFreeObjects)
 }
 
 // applyFlowControl takes the window, the state of the circuit breaker and a latency sample from reply.
@@ -352,21 +353,4 @@ func (d *Dispatcher) checkOrigins() {
 // getTimeout returns the age at which outstanding counts as lost.
 func (d *Dispatcher) getTimeout(outstanding *request) time.Duration {
 	return max(d.config.RequestTimeout, timeoutFactor*d.latency.getUsualLimit()) + time.Duration(outstanding.transferBytes)*maxTransferTimePerByte
-}
-
-func takeFreeObject[T any](free *[]*T) *T {
-	if len(*free) == 0 {
-		return new(T)
-	}
-	object := (*free)[len(*free)-1]
-	*free = (*free)[:len(*free)-1]
-	return object
-}
-
-func putFreeObject[T any](free *[]*T, object *T) {
-	var zero T
-	*object = zero
-	if len(*free) < maxFreeObjects {
-		*free = append(*free, object)
-	}
 }

@@ -96,7 +96,7 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	invariant.Check(queue.head == nil && queue.uncertainCount == 0, "the queue of key %q is released with an open operation", key.name)
 	key.queue = nil
 	queue.activeLink.unlink()
-	putFreeObject(&w.dispatcher.freeQueues, queue)
+	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
 	if key.version.IsZero() && !key.claim.isSet() {
 		w.removeKey(key)
 		return

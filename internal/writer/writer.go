@@ -129,7 +129,7 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 		return nil
 	}
 	key.link.unlink()
-	queue := takeFreeObject(&w.dispatcher.freeQueues)
+	queue := w.dispatcher.freeQueues.TakeObject()
 	queue.writer, queue.key, key.queue = w, key, queue
 	w.activeQueues.pushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)

@@ -65,9 +65,9 @@ type Controller struct {
 	// small and large keep requests apart by the size of their value, so that neither waits for the other.
 	small, large class
 	admitTask    *eventloop.Task
-	freeTickets  []*ticket
+	freeTickets  bufferpool.FreeList[ticket]
 	// freeWrites and values hold the memory of queued writes. Garbage would make each write more expensive when the node is overloaded.
-	freeWrites []*wire.Write
+	freeWrites bufferpool.FreeList[wire.Write]
 	values     bufferpool.Pool
 	// dispatched is the ticket that the proposer is being called with.
 	dispatched *ticket
@@ -246,7 +246,7 @@ func (c *Controller) retainRequest(message wire.Message) wire.Message {
 	if !isWrite {
 		return message
 	}
-	retained := takeFree(&c.freeWrites)
+	retained := c.freeWrites.TakeObject()
 	*retained = *borrowed
 	retained.Record.Value = c.values.AppendBytes(nil, borrowed.Record.Value)
 	return retained
@@ -255,7 +255,7 @@ func (c *Controller) retainRequest(message wire.Message) wire.Message {
 func (c *Controller) releaseRequest(message wire.Message) {
 	if retained, isWrite := message.(*wire.Write); isWrite {
 		c.values.ReturnBuffer(retained.Record.Value)
-		putFree(&c.freeWrites, retained)
+		c.freeWrites.ReturnObject(retained, maxFreeCount)
 	}
 }
 

@@ -8,25 +8,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxFreeCount bounds a list of takeFree.
+// maxFreeCount bounds each free list.
 const maxFreeCount = 8192
-
-// takeFree returns a zero T, from list if that has one.
-func takeFree[T any](list *[]*T) *T {
-	last := len(*list) - 1
-	if last < 0 {
-		return new(T)
-	}
-	taken := (*list)[last]
-	*list = (*list)[:last]
-	return taken
-}
-
-func putFree[T any](list *[]*T, unused *T) {
-	if *unused = *new(T); len(*list) < maxFreeCount {
-		*list = append(*list, unused)
-	}
-}
 
 // ticket is the connection of one open request, as the proposer sees it. The reply ends it.
 type ticket struct {
@@ -38,7 +21,7 @@ type ticket struct {
 }
 
 func (c *Controller) newTicket(source *flow, cost int, now time.Duration) *ticket {
-	taken := takeFree(&c.freeTickets)
+	taken := c.freeTickets.TakeObject()
 	*taken = ticket{Connection: source.connection, controller: c, flow: source, cost: cost, admittedAt: now}
 	return taken
 }
@@ -71,7 +54,7 @@ func (t *ticket) finishRequest(reply wire.Message) eventloop.Connection {
 	if class.waitingFlows.Len() > 0 {
 		c.admitTask.Defer()
 	}
-	putFree(&c.freeTickets, t)
+	c.freeTickets.ReturnObject(t, maxFreeCount)
 	if c.OnReply != nil {
 		c.OnReply(source.connection)
 	}
