@@ -28,7 +28,12 @@ func (l *leader) raiseFormatVersion() {
 
 // applyFormatVersion makes the replicas' tables equal. A snapshot of format version 2 drops UnfencedEpoch, on which eviction depends from here on.
 func (s *state) applyFormatVersion(version uint8) {
-	s.FormatVersion, s.LastUntrackedEpoch = version, s.LastWriterEpoch
+	previous := s.FormatVersion
+	s.FormatVersion = version
+	if previous >= wire.FormatVersion3 {
+		return
+	}
+	s.LastUntrackedEpoch = s.LastWriterEpoch
 	for name, current := range s.Writers {
 		current.UnfencedEpoch = 0
 		s.Writers[name] = current

@@ -161,6 +161,7 @@ func TestOnlyEvictedNamesAreForgottenAndNeverCountAsUnchanged(t *testing.T) {
 	table := newTestTable()
 	untracked := table.startWriter("untracked")
 	delete(table.Writers, untracked.Name) // Format version 2 evicts open names.
+	table.FormatVersion = wire.MinFormatVersion
 	table.applyFormatVersion(wire.FormatVersion)
 	closed := table.startWriter("closed")
 	table.closeWriter(closed)

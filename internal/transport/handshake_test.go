@@ -30,10 +30,10 @@ func TestPreambleOfAnotherRelease(t *testing.T) {
 	defer loop.Close()
 	client := newRecordingHandler()
 	dialAndSend(NewNetwork(loop, Config{}), startRawServer(t, []byte("ringkv\x01\x00")), client)
-	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 3; upgrade the peer")
+	expectCause(t, client, ErrIncompatible, "the peer uses wire format 1, this process uses 2 to 4; upgrade the peer")
 
-	// The previous release, and a later one that speaks versions 2 to 4.
-	for preamble, expected := range map[string]uint8{"ringkv\x02\x00": 2, "ringkv\x04\x20": 3} {
+	// The two previous releases, and a later one that speaks versions 3 to 5.
+	for preamble, expected := range map[string]uint8{"ringkv\x02\x00": 2, "ringkv\x03\x10": 3, "ringkv\x05\x20": 4} {
 		network := NewNetwork(loop, Config{})
 		connection := dialAndSend(network, startRawServer(t, []byte(preamble)), newRecordingHandler())
 		require.Eventually(t, func() bool { return getStats(network).ConnectionCount == 1 }, testTimeout, testTimeout/10000)

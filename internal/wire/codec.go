@@ -16,7 +16,9 @@ import (
 
 const (
 	// FormatVersion is the newest version of the wire format that this build speaks.
-	FormatVersion = FormatVersion3
+	FormatVersion = FormatVersion4
+	// FormatVersion4 is what a connection needs for the kinds and rules that are marked "format version 4".
+	FormatVersion4 = 4
 	// FormatVersion3 is what a connection needs for the kinds and rules that are marked "format version 3".
 	FormatVersion3 = 3
 	// MinFormatVersion is the oldest. A connection uses the newest that both ends speak.

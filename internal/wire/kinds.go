@@ -1,7 +1,7 @@
 package wire
 
 // Kind is the first byte of a message. Its block says who may send it:
-// 1-39 clients and replies to them, 40-79 nodes, 80-119 operators and replies to them.
+// 1-39 clients and replies to them, 40-79 and 120-159 nodes, 80-119 operators and replies to them.
 type Kind uint8
 
 // IsRead reports whether k belongs to plain reads and view streams.
@@ -11,10 +11,12 @@ func (k Kind) IsRead() bool { return 13 <= k && k <= 29 }
 func (k Kind) IsClient() bool { return k <= 39 }
 
 // IsPeer reports whether k is in the block of nodes.
-func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 }
+func (k Kind) IsPeer() bool { return 40 <= k && k <= 79 || 120 <= k && k <= 159 }
 
 // IsReplication reports whether k is exchanged between the replicas of a range.
-func (k Kind) IsReplication() bool { return 40 <= k && k <= 59 || 74 <= k && k <= 78 }
+func (k Kind) IsReplication() bool {
+	return 40 <= k && k <= 59 || 74 <= k && k <= 78 || 120 <= k && k <= 139
+}
 
 // IsOperator reports whether k is in the block of operators.
 func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
