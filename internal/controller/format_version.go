@@ -1,43 +1,92 @@
 package controller
 
 import (
-	"slices"
+	"fmt"
+	"strings"
 
-	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// raiseFormatVersion commits wire.FormatVersion once every replica, and every other node that may be running, speaks it.
-// It waits for a log position at which every fence is confirmed, which applyFormatVersion assumes.
-func (l *leader) raiseFormatVersion() {
-	if l.replica.state.FormatVersion >= wire.FormatVersion || l.membership == membershipPending || len(l.proposals)+len(l.fences.pending) > 0 {
-		return
+// getFormatVersion returns the version of the wire format whose rules s follows.
+func (s *state) getFormatVersion() uint8 { return max(s.FormatVersion, wire.MinFormatVersion) }
+
+// getReportedFormatVersion returns the newest format version that this leader and node id share. It returns
+// zero for a node that does not report, which may return on any release.
+func (l *leader) getReportedFormatVersion(id ring.NodeID) uint8 {
+	if node := l.getRecord(id); l.detector.isReporting(node) {
+		return node.session.connection.GetFormatVersion()
 	}
-	isOutdated := func(node ring.Node) bool {
-		if open := l.getRecord(node.ID).session; open != nil {
-			return open.connection.GetFormatVersion() < wire.FormatVersion
-		}
-		return node.State.IsRunning() || slices.ContainsFunc(l.replica.state.Replicas, func(replica placement.Replica) bool { return replica.Node == node.ID })
-	}
-	if !slices.ContainsFunc(l.getRing().Nodes, isOutdated) {
-		l.propose(entry{FormatVersion: wire.FormatVersion}, func(wire.CommandReply) {})
-	}
+	return 0
 }
 
-// applyFormatVersion makes the replicas' tables equal. A snapshot of format version 2 drops UnfencedEpoch, on which eviction depends from here on.
-func (s *state) applyFormatVersion(version uint8) {
-	previous := s.FormatVersion
-	s.FormatVersion = version
-	if previous >= wire.FormatVersion3 {
+// raiseFormatVersion commits the newest format version that every member reports, whatever the member's state.
+func (l *leader) raiseFormatVersion() {
+	applied := l.replica.state
+	if applied.FormatVersion >= wire.FormatVersion || l.isRaisingFormatVersion || l.membership == membershipPending {
 		return
 	}
-	s.LastUntrackedEpoch = s.LastWriterEpoch
-	for name, current := range s.Writers {
-		current.UnfencedEpoch = 0
-		s.Writers[name] = current
+	// applyFormatVersion leaves version 2 at a log position at which every fence is confirmed.
+	if applied.FormatVersion < wire.FormatVersion3 && len(l.proposals)+len(l.fences.pending) > 0 {
+		return
 	}
+	version := uint8(wire.FormatVersion)
+	for _, node := range l.getRing().Nodes {
+		if version = min(version, l.getReportedFormatVersion(node.ID)); version <= applied.getFormatVersion() {
+			return
+		}
+	}
+	l.isRaisingFormatVersion = true
+	l.propose(entry{FormatVersion: version}, func(reply wire.CommandReply) {
+		if l.isRaisingFormatVersion = false; reply.Status == wire.StatusOK {
+			l.config.Logger.Info("raised the controller's format version", "version", version)
+		}
+	})
+}
+
+// applyFormatVersion makes the replicas' tables equal when they leave format version 2. A snapshot of that
+// version drops UnfencedEpoch, on which eviction depends from version 3 on.
+func (s *state) applyFormatVersion(version uint8) {
+	if s.FormatVersion < wire.FormatVersion3 {
+		s.LastUntrackedEpoch = s.LastWriterEpoch
+		for name, current := range s.Writers {
+			current.UnfencedEpoch = 0
+			s.Writers[name] = current
+		}
+	}
+	s.FormatVersion = version
+}
+
+// listFormatWarnings names the members that keep the format version from rising, and those that run an older one.
+func (l *leader) listFormatWarnings() (warnings []string) {
+	current := l.replica.state.getFormatVersion()
+	var awaited, downgraded []string
+	for _, node := range l.getRing().Nodes {
+		switch version := l.getReportedFormatVersion(node.ID); {
+		case version != 0 && version < current:
+			downgraded = append(downgraded, node.Address)
+		case version < wire.FormatVersion && current < wire.FormatVersion:
+			awaited = append(awaited, node.Address)
+		}
+	}
+	if len(awaited) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the upgrade is unfinished, and the controller keeps the rules of wire format %d until every member runs format %d: "+
+			"start the new release on %s; ringkv leave removes a node that is lost", current, wire.FormatVersion, formatAddresses(awaited)))
+	}
+	if len(downgraded) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the controller uses wire format %d, and accepts no replica on an older release: upgrade %s",
+			current, formatAddresses(downgraded)))
+	}
+	return warnings
+}
+
+// formatAddresses lists at most maxNamedNodes of addresses, and counts the others.
+func formatAddresses(addresses []string) string {
+	if len(addresses) > maxNamedNodes {
+		return fmt.Sprintf("%s and %d more", strings.Join(addresses[:maxNamedNodes], ", "), len(addresses)-maxNamedNodes)
+	}
+	return strings.Join(addresses, ", ")
 }
 
 // isDowngraded reports whether the peer of connection lacks the rules by which this replica applies entries.

@@ -44,9 +44,9 @@ type leader struct {
 	removalStartedAt map[uint64]time.Duration
 	membership       membershipPhase
 
-	isSavingPositions bool
-	status            statusRounds
-	isStopped         bool
+	isSavingPositions, isRaisingFormatVersion bool
+	status                                    statusRounds
+	isStopped                                 bool
 }
 
 // membershipPhase is the progress of the last change to the Raft group.

@@ -14,8 +14,8 @@ import (
 
 // state is what Raft replicates.
 type state struct {
-	// FormatVersion is zero until every replica speaks version 3 of the wire format. Older replicas ignore
-	// the fields that they do not know, so until then no new rule may decide which epochs are issued.
+	// FormatVersion is the newest wire format that every member has spoken at one time, or zero for version 2.
+	// Older replicas ignore the fields that they do not know, so no rule of a later version may decide the state.
 	FormatVersion uint8                `json:"FormatVersion,omitempty"`
 	Placement     *placement.Placement `json:"Placement"`
 	Replicas      []placement.Replica  `json:"Replicas"`

@@ -88,7 +88,8 @@ func (l *leader) finishStatusRound() {
 		return
 	}
 	cluster := describeRing(l.getRing())
-	cluster.Leader, cluster.Warnings = l.config.Address, l.replica.state.listWriterWarnings()
+	cluster.Leader, cluster.FormatVersion = l.config.Address, l.replica.state.getFormatVersion()
+	cluster.Warnings = append(l.replica.state.listWriterWarnings(), l.listFormatWarnings()...)
 	cluster.Problems = slices.Concat(l.describeNodes(cluster, l.markWritableRanges(cluster)), l.describeRanges(cluster), l.listReplicaProblems())
 	if cluster.IsHealthy = len(cluster.Problems) == 0; cluster.IsHealthy {
 		cluster.Problems = []string{}

@@ -208,9 +208,11 @@ type ClusterStatus struct {
 	RingVersion uint64   `json:"ring_version"`
 	Incarnation uint64   `json:"incarnation"`
 	// Leader is empty if no controller leader answered. The rest then comes from one node's ring.
-	Leader string        `json:"controller_leader"`
-	Nodes  []NodeStatus  `json:"nodes"`
-	Ranges []RangeStatus `json:"ranges"`
+	Leader string `json:"controller_leader"`
+	// FormatVersion is the wire format whose rules the controller follows, or zero if no leader reported one.
+	FormatVersion uint8         `json:"format_version"`
+	Nodes         []NodeStatus  `json:"nodes"`
+	Ranges        []RangeStatus `json:"ranges"`
 }
 
 // NodeStatus describes one node in a ClusterStatus.
