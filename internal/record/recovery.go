@@ -4,20 +4,20 @@ package record
 const recoveredCounterBase = 1_000_000_000_000_000_000
 
 // GetRecoveredVersion returns the version under which a recovery in generation rewrites h.
-// A tombstone names no writer, so the counter of its copy records the original's
+// A tombstone or a released value names no writer, so the counter of its copy records the original's
 // generation. See journal/ownership.md.
 func (h Header) GetRecoveredVersion(generation uint64) Version {
 	if h.Grouped {
 		return h.Version.GetCopyVersion(generation)
 	}
-	if !h.Deleted {
+	if !h.Deleted && h.Owner.Name != "" {
 		return Version{Generation: generation, Counter: 1}
 	}
 	return Version{Generation: generation, Counter: recoveredCounterBase + h.GetOriginalGeneration()}
 }
 
-// GetOriginalGeneration returns the generation of the delete that a recovered tombstone
-// is a copy of, or that of the original of a grouped record. For any other record it returns that of h.Version.
+// GetOriginalGeneration returns the generation of the delete, release or grouped record that a recovered
+// record is a copy of. For any other record it returns that of h.Version.
 func (h Header) GetOriginalGeneration() uint64 {
 	if h.Grouped {
 		return h.Version.GetOriginal().Generation

@@ -50,6 +50,9 @@ func (q *keyQueue) advance() {
 		d.schedule.setDeadline(q, q.sentAt+d.config.FenceTimeout)
 		return
 	}
+	if q.batchTail != nil && q.batchTail.isDone && q.uncertainCount == 0 && q.batchTail.commit == nil {
+		q.dissolveBatch()
+	}
 	for w.stopCause != nil && q.head != nil {
 		q.failBatch(w.stopCause)
 	}

@@ -117,6 +117,10 @@ func (w *Writer) submitCommit(c *commit) {
 
 func (c *commit) getQueue(w *Writer, index int) *keyQueue { return w.keys[c.members[index].Key].queue }
 
+func (c *commit) findMember(key string) int {
+	return slices.IndexFunc(c.proposals[0].records, func(proposed record.Record) bool { return proposed.Key == key })
+}
+
 func (c *commit) isUncertain() bool { return c.sender != nil && c.sender.uncertainCount > 0 }
 
 // advanceCommit is the start of advance for a queue that a commit or a member leads. It reports whether q has nothing to send.
@@ -171,10 +175,13 @@ func (d *Dispatcher) drawYieldDeadline() time.Duration {
 
 // propose gives the members their versions and links, and has the sender run phase 2.
 func (c *commit) propose(w *Writer) {
-	// Repeating an acquisition changes no value.
-	if !c.isUncertain() || c.members[0].Kind == KindAcquire {
+	switch isAcquisition := c.members[0].Kind == KindAcquire; {
+	case !c.isUncertain() || isAcquisition && c.isUnapplied:
 		c.proposals = nil
-	} else if !c.isUnapplied || len(c.proposals) == maxUncertainProposals {
+	case isAcquisition:
+		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
+		c.proposals = c.proposals[:1]
+	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
 		c.fail(w, errOutcomeHidden)
 		return
 	}
@@ -215,11 +222,14 @@ func (c *commit) propose(w *Writer) {
 // inspectNewest learns from phase 1 of the member that leads q what became of uncertain
 // proposals. It reports true if one was committed, which completes the commit.
 func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplete bool) {
-	if !c.isUncertain() || c.members[0].Kind == KindAcquire {
+	if !c.isUncertain() {
 		return false
 	}
-	newest := reply.Newest
-	index := slices.IndexFunc(c.proposals[0].records, func(proposed record.Record) bool { return proposed.Key == q.key.name })
+	newest, index := reply.Newest, c.findMember(q.key.name)
+	if c.members[0].Kind == KindAcquire {
+		c.isUnapplied = c.isUnapplied || newest.Owner != q.writer.identity
+		return false
+	}
 	for _, proposed := range c.proposals {
 		if newest.ProvesCommit(proposed.records[index].Version) {
 			c.complete(q.writer, proposed, false)

@@ -87,6 +87,8 @@ type Dispatcher struct {
 	routes    map[*ring.Range]*route
 	arcs      map[ring.NodeID]ring.Arc
 	routeRing *ring.Ring
+	// supersededBytes is the size of the values that superseded operations keep.
+	supersededBytes int64
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
 	// hasEpochCheckTimer is set while checkEpochs is scheduled.

@@ -77,16 +77,15 @@ type Operation struct {
 	IsCompressed bool
 	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
 	IsInherited bool
-	// IsAsync lets a put or delete free the value of the unsent one before it, and
-	// take on the duty to write in its stead.
+	// IsAsync lets a put or delete supersede the unsent one before it, whose value then no longer counts as pending.
 	IsAsync bool
 
 	// commit is set in an operation with members, and in each of them.
 	commit *commit
 	// buffer holds Value after CopyValue.
 	buffer *valueBuffer
-	// isSuperseded marks an operation whose Value was freed for a later one.
-	isSuperseded bool
+	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
+	isSuperseded, isValueFreed bool
 	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.
 	isSaved bool
 	isDone  bool

@@ -1,8 +1,8 @@
 package writer
 
 import (
-	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
@@ -26,7 +26,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
-		prepare.Mode, prepare.NeedsValue = record.AcquireExplicit, true
+		prepare.Mode = record.AcquireExplicit
 	}
 	if q.head.IsInherited {
 		prepare.Mode = record.AcquireForce
@@ -93,6 +93,10 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		// Once a record is saved, phase 1 finds it or a rewrite of it. Any other newest
 		// record precedes it, and so must precede its coalesced operations.
 		q.assignVersions(q.findCopiedTail(newest), q.writer.dispatcher.loop.Now())
+		if q.head.Kind == KindAcquire && newest.Owner != q.writer.identity {
+			// No earlier attempt holds, and each forced phase 1 skips generations itself.
+			q.firstVersion = q.record.Version
+		}
 	}
 	q.startRound()
 	return false
@@ -113,14 +117,17 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 	isOwnName := newest.Owner.Name == identity.Name
 	switch {
 	case kind == KindAcquire:
-		// Repeating an acquisition changes no value.
+		// Repeating an acquisition changes no value, but must not take the key from a later owner.
+		if q.mayHaveLostAcquisition(newest) {
+			return identity.CanAcquire(newest, record.AcquireExplicit)
+		}
 		return identity.CanAcquire(newest, q.head.getMode())
 	case kind == KindResume:
 		return isOwnName && !q.writer.isOrphan(reply.Newest)
 	case q.uncertainCount > 0 && !q.isBatchUnsaved(reply):
 		// The batch may have been saved and replaced by another owner since. Repeating
 		// it then would apply it twice, and could revive a deleted key.
-		return newest.Owner == identity || q.isRecordRewritten(newest, reply.Value)
+		return q.isOwnRecord(newest) || q.isDeleteRedundant(newest)
 	default:
 		return isOwnName || !q.isDisplaced(reply) && identity.CanAcquire(newest, record.AcquireImplicit)
 	}
@@ -146,14 +153,27 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 	return reply.Floor <= q.firstVersion.Generation+1
 }
 
-// isRecordRewritten reports whether newest equals the batch's delete or release, under
-// any version. Recovery rewrites those with no owner; writing one again changes nothing.
-func (q *keyQueue) isRecordRewritten(newest record.Header, value []byte) bool {
-	if !q.batchTail.Kind.clearsOwner() || newest.Owner != (record.Writer{}) {
-		return false
+// isOwnRecord reports whether newest is a record of the writer, or of the batch's release, or a recovery's copy of one.
+// A release names no writer. It is the last record of its generation, which no other writer has.
+func (q *keyQueue) isOwnRecord(newest record.Header) bool {
+	return newest.Owner == q.writer.identity ||
+		newest.IsLive() && newest.Owner.Name == "" && slices.Contains(q.releaseGenerations, newest.GetOriginalGeneration())
+}
+
+// isDeleteRedundant reports whether the batch's record and newest are both tombstones with no owner, so that a repetition changes nothing.
+func (q *keyQueue) isDeleteRedundant(newest record.Header) bool {
+	return q.record.Deleted && q.batchTail.Kind.clearsOwner() && !newest.IsLive() && newest.Owner.Name == ""
+}
+
+// wasTakenSince reports whether another writer may have taken by force a record of the writer in generation or a later one.
+func (w *Writer) wasTakenSince(generation uint64, newest record.Header) bool {
+	return newest.Owner != w.identity && newest.GetOriginalGeneration() >= generation+record.DisplacementGap
+}
+
+// mayHaveLostAcquisition reports whether the leading acquisition may have been saved, and another writer has taken the key since.
+func (q *keyQueue) mayHaveLostAcquisition(newest record.Header) bool {
+	if c := q.head.commit; c != nil {
+		return c.isUncertain() && q.writer.wasTakenSince(c.proposals[0].records[c.findMember(q.key.name)].Version.Generation, newest)
 	}
-	if q.record.Deleted {
-		return !newest.IsLive()
-	}
-	return newest.IsLive() && newest.Compressed == q.record.Compressed && bytes.Equal(value, q.record.Value)
+	return q.uncertainCount > 0 && q.writer.wasTakenSince(q.firstVersion.Generation, newest)
 }

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -34,6 +33,8 @@ type keyQueue struct {
 	// firstVersion is the version under which the batch was first sent.
 	firstVersion      record.Version
 	versionAssignedAt time.Duration
+	// releaseGenerations holds each generation under which a release was sent.
+	releaseGenerations []uint64
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
 	uncertainCount int
@@ -73,9 +74,7 @@ func (q *keyQueue) pushOperation(operation *Operation) {
 	}
 	last.next = operation
 	if operation.IsAsync && operation.isCoalescible() && last.isCoalescible() && !q.isInBatch(last) {
-		q.writer.releaseBytes(last, int32(len(last.Value)))
-		last.freeValue()
-		last.isSuperseded = true
+		q.writer.supersedeOperation(last)
 	}
 }
 
@@ -91,6 +90,9 @@ func (q *keyQueue) removeOperation(operation *Operation) {
 		operation.next.previous = operation.previous
 	}
 	q.writer.releaseBytes(operation, operation.reservedBytes)
+	if operation.isSuperseded {
+		q.writer.dispatcher.supersededBytes -= int64(len(operation.Value))
+	}
 	operation.previous, operation.next, operation.Value, operation.buffer = nil, nil, nil, nil
 }
 
@@ -144,12 +146,15 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 	q.record.Version, q.versionAssignedAt = q.key.version, now
 	if !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
+	} else if !q.record.Deleted {
+		// A generation that was dropped here makes the outcome unknown if its record is found.
+		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
 	}
 }
 
 func (q *keyQueue) clearBatch() {
 	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
-	q.prefixes = nil
+	q.prefixes, q.releaseGenerations = nil, nil
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
@@ -185,6 +190,9 @@ func (q *keyQueue) acknowledgeThrough(last *Operation, saved *record.Record, ass
 	defer last.buffer.free()
 	for !last.isSaved {
 		operation := q.head
+		if operation.isSuperseded && operation != last {
+			operation.buffer.free()
+		}
 		q.removeOperation(operation)
 		operation.isSaved = true
 		acknowledged.operations = append(acknowledged.operations, operation)
@@ -217,43 +225,4 @@ func (q *keyQueue) failBatch(cause error) {
 		q.writer.completeOperation(operation, Result{Err: cause})
 	}
 	q.startNextBatch(false)
-}
-
-func (q *keyQueue) canWithdraw(operation *Operation) bool {
-	if q.isInBatch(operation) && q.uncertainCount > 0 {
-		return false
-	}
-	carriesEarlierWrite := !operation.isSuperseded && operation.previous != nil && operation.previous.isSuperseded
-	return !carriesEarlierWrite
-}
-
-func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
-	if q.fullNode != 0 {
-		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, q.fullNode)
-	}
-	if !q.canWithdraw(operation) {
-		q.writer.completeOperation(operation, Result{Err: newUnknownError(cause)})
-		if q.isInBatch(operation) && !q.hasIncompleteBatchOperation() {
-			q.failBatch(cause)
-			q.advance()
-		}
-		return
-	}
-	isLeading := operation == q.head || q.isInBatch(operation)
-	q.removeOperation(operation)
-	q.writer.completeOperation(operation, Result{Err: cause})
-	if isLeading {
-		q.startNextBatch(false)
-		q.advance()
-	}
-}
-
-// hasIncompleteBatchOperation searches from the tail, since cancellations come oldest first.
-func (q *keyQueue) hasIncompleteBatchOperation() bool {
-	for operation := q.batchTail; operation != nil; operation = operation.previous {
-		if !operation.isDone {
-			return true
-		}
-	}
-	return false
 }

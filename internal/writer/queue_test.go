@@ -61,19 +61,6 @@ func TestWriteThatReachesNoNodeIsWithdrawn(t *testing.T) {
 	requireOnly(t, put.Err, session.ErrUnavailable)
 }
 
-func TestCancelKeepsTheValueThatEarlierWritesNeed(t *testing.T) {
-	c, w := startWriter(t)
-	require.NoError(t, c.run(w, "put k 0").Err)
-	sent, withdrawn, superseded, carrier := c.submit(w, "put k 1"), c.submit(w, "put k 2"), c.submit(w, "put k 3"), c.submit(w, "put k 4")
-	w.Cancel(&withdrawn.operation, session.ErrUnavailable)
-	w.Cancel(&carrier.operation, session.ErrUnavailable)
-	c.waitFor(sent, superseded)
-	requireOnly(t, withdrawn.Err, session.ErrUnavailable)
-	requireOnly(t, carrier.Err, writer.ErrOutcomeUnknown)
-	require.NoError(t, superseded.Err)
-	require.Equal(t, "4", c.getValue("k"))
-}
-
 func TestCancelledBlockingWriteLeavesTheEarlierValue(t *testing.T) {
 	c, w := startWriter(t)
 	earlier := c.submit(w, "put k earlier")

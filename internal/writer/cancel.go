@@ -1,0 +1,89 @@
+package writer
+
+import (
+	"fmt"
+
+	"github.com/helmsgate/ringkv/internal/session"
+)
+
+// supersededBytesDivisor gives the part of MaxPendingBytes that the superseded values of a client may take beside it.
+const supersededBytesDivisor = 16
+
+var errSuccessorCancelled = fmt.Errorf("%w: a later write of the key replaced its value in a full queue, and was then cancelled", session.ErrUnavailable)
+
+// supersedeOperation stops counting the value of operation as pending. The value stays if it fits, because the later operation may be cancelled.
+func (w *Writer) supersedeOperation(operation *Operation) {
+	d, byteCount := w.dispatcher, int64(len(operation.Value))
+	if operation.isSuperseded || byteCount == 0 {
+		return
+	}
+	w.releaseBytes(operation, int32(byteCount))
+	if operation.isSuperseded = true; d.supersededBytes+byteCount <= w.options.MaxPendingBytes/supersededBytesDivisor {
+		d.supersededBytes += byteCount
+		return
+	}
+	operation.freeValue()
+	operation.isValueFreed = true
+}
+
+func (q *keyQueue) canWithdraw(operation *Operation) bool {
+	return !q.isInBatch(operation) || q.uncertainCount == 0
+}
+
+func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
+	if q.fullNode != 0 {
+		cause = fmt.Errorf("%w: node %d has a full disk or a full index", cause, q.fullNode)
+	}
+	if !q.canWithdraw(operation) {
+		q.writer.completeOperation(operation, Result{Err: newUnknownError(cause)})
+		if !q.hasIncompleteBatchOperation() {
+			q.failBatch(cause)
+			q.advance()
+		}
+		return
+	}
+	q.writer.releaseBytes(operation, operation.reservedBytes)
+	q.writer.completeOperation(operation, Result{Err: cause})
+	head := q.head
+	if q.isInBatch(operation) {
+		q.dissolveBatch()
+	} else if q.withdrawOperation(operation); q.head != head {
+		q.startNextBatch(false)
+	} else {
+		return
+	}
+	q.advance()
+}
+
+// withdrawOperation removes a complete operation, and fails the earlier ones that have no value to send without it.
+func (q *keyQueue) withdrawOperation(operation *Operation) {
+	previous, isReplaced := operation.previous, operation.next != nil && operation.next.isCoalescible()
+	q.removeOperation(operation)
+	for !isReplaced && previous != nil && previous.isValueFreed {
+		operation, previous = previous, previous.previous
+		q.removeOperation(operation)
+		q.writer.completeOperation(operation, Result{Err: errSuccessorCancelled})
+	}
+}
+
+// dissolveBatch withdraws the cancelled operations of a batch that no node has appended. The others form the next batch.
+func (q *keyQueue) dissolveBatch() {
+	for operation := q.head; operation != nil && q.isInBatch(operation); {
+		next := operation.next
+		if operation.isDone {
+			q.withdrawOperation(operation)
+		}
+		operation = next
+	}
+	q.startNextBatch(false)
+}
+
+// hasIncompleteBatchOperation searches from the tail, since cancellations come oldest first.
+func (q *keyQueue) hasIncompleteBatchOperation() bool {
+	for operation := q.batchTail; operation != nil; operation = operation.previous {
+		if !operation.isDone {
+			return true
+		}
+	}
+	return false
+}
