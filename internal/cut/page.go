@@ -52,7 +52,7 @@ func (p *Participant) handleRead(connection eventloop.Connection, request *wire.
 	reply.Records, reply.Next = listPage(source.snapshot, request)
 	for index := range reply.Records {
 		if listed := &reply.Records[index]; listed.Expiry.TTL > 0 {
-			listed.Expiry.TTL = p.host.GetRemainingTTL(listed.Key, listed.Expiry)
+			listed.Expiry.TTL = source.snapshot.GetRemainingTTL(listed.Key, listed.Expiry)
 		}
 	}
 	p.openReadCount++

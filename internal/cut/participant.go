@@ -26,6 +26,8 @@ type Snapshot interface {
 	Check(span ring.Span) error
 	// ScanSlot visits the keys of slot from startKey, in order, until visit returns false.
 	ScanSlot(slot ring.Slot, startKey string, visit func(key string, header record.Header) bool)
+	// GetRemainingTTL returns an upper bound on what remained of expiry, which the record of key has, when the snapshot was taken.
+	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 	// BorrowValues fills in the values of records, which are valid until done returns.
 	BorrowValues(records []record.Record, done func(errors []error))
 	// EnforceLimits makes the snapshot fail, and frees it, if the store needs its space.
@@ -48,8 +50,6 @@ type Host interface {
 	ListIntents() []wire.KeyVersion
 	// OpenSnapshot takes a snapshot now, and calls onReadable later.
 	OpenSnapshot(onReadable func()) Snapshot
-	// GetRemainingTTL returns an upper bound on what remains of expiry, which a record of key has.
-	GetRemainingTTL(key string, expiry record.Expiry) time.Duration
 }
 
 // capture is a node's part of one cut.

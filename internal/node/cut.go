@@ -1,10 +1,7 @@
 package node
 
 import (
-	"time"
-
 	"github.com/helmsgate/ringkv/internal/cut"
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -27,7 +24,3 @@ func (h cutHost) OpenSnapshot(onReadable func()) cut.Snapshot {
 
 // GetCutParticipant returns the node's side of backups.
 func (n *Node) GetCutParticipant() *cut.Participant { return n.cut }
-
-func (h cutHost) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
-	return h.store.GetRemainingTTL(key, expiry)
-}

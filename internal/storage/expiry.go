@@ -80,13 +80,18 @@ func (s *Store) GetRemainingTTL(key string, expiry record.Expiry) time.Duration 
 func (s *Store) GetRemainingTTLAt(handle Handle, key string, expiry record.Expiry) time.Duration {
 	var lookup index.Lookup
 	s.index.FindKeyAt(handle, key, &lookup)
-	switch saved := lookup.State.Saved; {
+	return computeRemainingTTL(&lookup.State, expiry, s.getUptime())
+}
+
+// computeRemainingTTL returns what remained of expiry at uptime, for a key in state.
+func computeRemainingTTL(state *index.State, expiry record.Expiry, uptime time.Duration) time.Duration {
+	switch saved := state.Saved; {
 	case expiry.TTL == 0 || saved.Expiry.ID != expiry.ID:
 		return expiry.TTL
 	case saved.Deleted:
 		return 1
 	}
-	return min(max(1, lookup.State.Deadline-s.getUptime()), expiry.TTL)
+	return min(max(1, state.Deadline-uptime), expiry.TTL)
 }
 
 // GetStartedTimerCount returns the number of TTLs that have begun here since [Open].

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -18,7 +19,7 @@ const (
 	// larger store may keep as many as the store had.
 	minPreimageLimit = 1 << 20
 	// preimageBytes is the size of a preimage beside its key.
-	preimageBytes = 120
+	preimageBytes = 128
 	// A snapshot that keeps segments from reuse fails once the free space is below this many segments.
 	snapshotFreeSegmentCount = 8
 )
@@ -31,6 +32,8 @@ type preimage struct {
 	key      string
 	header   record.Header
 	location segment.Location
+	// remainingTTL is what remained of the TTL of header when the snapshot was opened.
+	remainingTTL time.Duration
 }
 
 func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b.slot && a.key < b.key }
@@ -39,7 +42,9 @@ func isPreimageLess(a, b *preimage) bool { return a.slot < b.slot || a.slot == b
 // It copies a key's header before its first change, and keeps the segment with the value
 // from reuse. It lives in memory, and fails rather than fill the disk.
 type Snapshot struct {
-	store         *Store
+	store *Store
+	// uptime is that of the store at OpenSnapshot.
+	uptime        time.Duration
 	preimages     *btree.BTreeG[*preimage]
 	preimageLimit int
 	// memoryBytes estimates the size of preimages.
@@ -58,7 +63,7 @@ type Snapshot struct {
 // the call, once all its values are on the disk. The caller must close the snapshot.
 func (s *Store) OpenSnapshot(onReadable func()) *Snapshot {
 	opened := &Snapshot{
-		store: s, preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
+		store: s, uptime: s.getUptime(), preimages: btree.NewBTreeGOptions(isPreimageLess, btree.Options{NoLocks: true}),
 		preimageLimit: max(minPreimageLimit, s.index.GetKeyCount()), isPinned: map[segment.ID]bool{},
 	}
 	s.snapshots = append(s.snapshots, opened)
@@ -71,7 +76,8 @@ func (s *Store) preserveKey(key string, slot ring.Slot, current *index.State) {
 	// A snapshot that fails removes itself from the list.
 	for _, snapshot := range slices.Backward(s.snapshots) {
 		if snapshot.findPreimage(slot, key) == nil && !snapshot.hasDropped(ring.Span{First: slot, Last: slot}) {
-			snapshot.addPreimage(&preimage{slot, key, current.GetNewest(), current.GetLocation(len(current.Pending))})
+			newest := current.GetNewest()
+			snapshot.addPreimage(&preimage{slot, key, newest, current.GetLocation(len(current.Pending)), computeRemainingTTL(current, newest.Expiry, snapshot.uptime)})
 		}
 	}
 }
@@ -168,6 +174,16 @@ func (p *Snapshot) ScanSlot(slot ring.Slot, startKey string, visit func(key stri
 	for isPreimageNext() {
 		visitPreimage()
 	}
+}
+
+// GetRemainingTTL is [Store.GetRemainingTTL] as of the snapshot, for a record that [Snapshot.ScanSlot] has listed.
+func (p *Snapshot) GetRemainingTTL(key string, expiry record.Expiry) time.Duration {
+	if preserved := p.findPreimage(ring.HashKey(key), key); preserved != nil {
+		return preserved.remainingTTL
+	}
+	var lookup index.Lookup
+	p.store.index.FindKey(key, &lookup)
+	return computeRemainingTTL(&lookup.State, expiry, p.uptime)
 }
 
 // BorrowValues is [Store.BorrowValues] for records that [Snapshot.ScanSlot] has listed.

@@ -100,3 +100,17 @@ func TestSnapshotFailsBeforeTheDiskIsFull(t *testing.T) {
 	writeAllKeys()
 	require.ErrorContains(t, snapshot.Check(ring.Span{}), "too full")
 }
+
+func TestSnapshotKeepsTheRemainingTTLOfItsInstant(t *testing.T) {
+	h, expiry := startHarness(t, 1, Config{}), record.Expiry{ID: 7, TTL: time.Minute}
+	h.saveExpiring("unchanged", 1, expiry)
+	h.saveExpiring("overwritten", 1, expiry)
+	h.runWithUptime(50 * time.Second)
+	snapshot := h.store.OpenSnapshot(func() {})
+	defer snapshot.Close()
+	h.runWithUptime(5 * time.Second)
+	h.saveExpiring("overwritten", 2, record.Expiry{})
+	for _, key := range []string{"unchanged", "overwritten"} {
+		require.InDelta(t, 10, snapshot.GetRemainingTTL(key, expiry).Seconds(), 0.5, key)
+	}
+}
