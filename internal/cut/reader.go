@@ -15,7 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// ErrLost reports that fewer than two voters of a range still have their snapshots. Only a new cut helps.
+// ErrLost reports that fewer than two voters of a range can still serve their snapshots. Only a new cut helps.
 var ErrLost = errors.New("the cut was lost")
 
 // AllKeys is the interval of the whole ring.
@@ -57,7 +57,9 @@ type reader struct {
 	// idleCursors take turns, so that all ranges advance together.
 	idleCursors   deque.Deque[*cursor]
 	openPageCount int
-	isEnded       bool
+	// isProbing limits the rate of probeForNewCut.
+	isProbing bool
+	isEnded   bool
 }
 
 // ReadCut passes the pages that cover intervals to onPage, from all ranges in parallel and
@@ -177,6 +179,25 @@ func (r *reader) handleFailure(source *cursor, voter *link, cause error) {
 	case r.config.StallTimeout > 0 && now-source.stallStart >= r.config.StallTimeout:
 		r.endRead(fmt.Errorf("read slot %d: %w for %v: %w", source.Start.Slot, ErrNoQuorum, r.config.StallTimeout, cause))
 	default:
+		if now-source.stallStart >= min(r.config.RequestTimeout, cmp.Or(r.config.StallTimeout/2, r.config.RequestTimeout)) {
+			r.probeForNewCut(source, cause)
+		}
 		r.runAfter(r.config.RequestTimeout/100, func() { r.readPage(source) })
 	}
+}
+
+// probeForNewCut ends the read with ErrLost if the range of stalled has a quorum only with a voter that is not in the cut.
+func (r *reader) probeForNewCut(stalled *cursor, cause error) {
+	if r.isProbing {
+		return
+	}
+	r.isProbing = true
+	probe := r.newRound(wire.SnapshotProbe, func(probed *round, err error) {
+		r.runAfter(r.config.RequestTimeout/5, func() { r.isProbing = false })
+		if err == nil && len(stalled.voters)-len(excludeLinks(stalled.voters, probed.responders)) < ring.QuorumSize {
+			r.endRead(fmt.Errorf("%w in slot %d: %w", ErrLost, stalled.Start.Slot, cause))
+		}
+	})
+	probe.duration = 0
+	r.startRound(r.links, probe)
 }

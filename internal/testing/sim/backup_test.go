@@ -148,3 +148,24 @@ func TestExportPausesNoCommitWhileARangeIsStuck(t *testing.T) {
 		l.checkCuts(backups.cuts)
 	})
 }
+
+// TestExportStartsOverIfTheRemainingQuorumIsNotInItsCut kills one of the two voters that answered in time for the cut.
+func TestExportStartsOverIfTheRemainingQuorumIsNotInItsCut(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		process := s.StartProcess("exporter")
+		coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 100 * millisecond, StallTimeout: 5000 * millisecond})
+		defer coordinator.Close()
+		var results []error
+		addResult := func(err error) { results = append(results, err) }
+		s.Partition([]string{"exporter"}, []string{s.c.address})
+		coordinator.TakeCut(addResult)
+		s.requireThat("the cut", func() bool { return len(results) == 1 })
+		require.NoError(s.t, results[0])
+
+		s.Heal()
+		s.stopNode(s.b, killProcess)
+		coordinator.ReadCut([]wire.ScanInterval{cut.AllKeys}, func(_ cut.Page, done func()) { done() }, addResult)
+		s.requireThat("the end of the read", func() bool { return len(results) == 2 })
+		require.ErrorIs(s.t, results[1], cut.ErrLost)
+	})
+}
