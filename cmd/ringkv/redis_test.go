@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,16 +17,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
 )
 
 const valkeyPassword = "secret"
 
 func startValkey(t *testing.T, arguments ...string) *redis.Client {
+	return startValkeyAt(t, allocateAddresses(1)[0], arguments...)
+}
+
+func startValkeyAt(t *testing.T, address string, arguments ...string) *redis.Client {
 	path, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("the test needs valkey-server, which .ci/run installs")
 	}
-	address := allocateAddresses(1)[0]
 	host, port, _ := net.SplitHostPort(address)
 	server := exec.CommandContext(t.Context(), path,
 		append([]string{"--bind", host, "--port", port, "--save", "", "--dir", t.TempDir(), "--requirepass", valkeyPassword}, arguments...)...)
@@ -147,4 +153,67 @@ func TestImportRefusesKeysThatTheIndexCannotHold(t *testing.T) {
 	cluster.run(arguments...).requireFailure("node " + cluster.nodes[0].address + " needs")
 	require.Empty(t, cluster.readAll())
 	require.Contains(t, cluster.run(append(arguments, "--prefix", "player/07/")...).requireSuccess(), "imported 1000 keys")
+}
+
+// interferingDestination calls interfere before its first write, and stores nothing.
+type interferingDestination struct {
+	backup.Destination
+	interfere func()
+}
+
+func (interferingDestination) CheckEntries(context.Context, []backup.Entry) error { return nil }
+func (interferingDestination) CheckCluster(context.Context) error                 { return nil }
+
+func (d interferingDestination) WriteEntries(context.Context, []backup.Entry) error {
+	d.interfere()
+	return nil
+}
+
+func importWithInterference(t *testing.T, source *redis.Client, interfere func()) error {
+	_, err := backup.ImportRedis(t.Context(), backup.RedisConfig{
+		Source:      &redis.Options{Addr: source.Options().Addr, Password: valkeyPassword},
+		Destination: interferingDestination{interfere: sync.OnceFunc(interfere)}, PageTimeout: waitTimeout,
+	})
+	return err
+}
+
+func TestImportFailsIfItsSourceRestarts(t *testing.T) {
+	t.Parallel()
+	ctx, directory := t.Context(), t.TempDir()
+	source, values := startValkey(t, "--dir", directory), map[string]string{}
+	for index := range 5000 {
+		values[strconv.Itoa(index)] = "value"
+	}
+	require.NoError(t, source.MSet(ctx, values).Err())
+	require.NoError(t, importWithInterference(t, source, func() { require.NoError(t, source.ClientKillByFilter(ctx, "type", "normal").Err()) }))
+	require.ErrorContains(t, importWithInterference(t, source, func() {
+		_ = source.ShutdownSave(ctx) // Its only reply is the end of the connection.
+		waitUntil(t, "Valkey has stopped", func() bool { return source.Ping(ctx).Err() != nil })
+		startValkeyAt(t, source.Options().Addr, "--dir", directory)
+	}), "has restarted")
+}
+
+func TestImportFailsIfASlotOfItsSourceMoves(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	_, busPort, _ := net.SplitHostPort(allocateAddresses(1)[0])
+	source := startValkey(t, "--cluster-enabled", "yes", "--cluster-port", busPort, "--cluster-require-full-coverage", "no")
+	require.NoError(t, source.ClusterAddSlotsRange(ctx, 0, 16383).Err())
+	waitUntil(t, "the source takes writes", func() bool { return source.Set(ctx, "key", "value", 0).Err() == nil })
+	require.ErrorContains(t, importWithInterference(t, source, func() { require.NoError(t, source.ClusterDelSlots(ctx, 5).Err()) }), "its slots")
+	require.NoError(t, importWithInterference(t, source, func() {}))
+}
+
+func TestImportReadsAReplicaOnlyIfItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	ctx, primary := t.Context(), startValkey(t, "--repl-diskless-sync-delay", "0")
+	host, port, _ := net.SplitHostPort(primary.Options().Addr)
+	replica := startValkey(t, "--replicaof", host, port, "--masterauth", valkeyPassword)
+	require.NoError(t, primary.Set(ctx, "key", "value", 0).Err())
+	waitUntil(t, "the replica has the key", func() bool { return replica.Exists(ctx, "key").Val() == 1 })
+	require.NoError(t, importWithInterference(t, replica, func() {}))
+
+	require.NoError(t, replica.ConfigSet(ctx, "masterauth", "outdated").Err())
+	require.NoError(t, replica.ClientKillByFilter(ctx, "type", "master").Err())
+	require.ErrorContains(t, importWithInterference(t, replica, func() {}), "name its primary "+primary.Options().Addr)
 }

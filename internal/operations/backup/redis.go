@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -39,16 +37,15 @@ type RedisSummary struct {
 // ImportRedis checks every string key of the source, and then reads them again and writes
 // them. It only reads the source, and takes no snapshot of it.
 func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) {
-	var shards []*redis.Client
-	var closeShards func() error
+	var source *redisSource
 	err := runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) (err error) {
-		shards, closeShards, err = connectRedis(ctx, config.Source)
+		source, err = connectRedis(ctx, config.Source)
 		return err
 	})
-	defer func() { _ = closeShards() }() // The source is only read.
+	defer func() { _ = source.close() }() // The source is only read.
 	var checked RedisSummary
 	if err == nil {
-		checked, err = visitRedisPages(ctx, config, shards, config.Destination.CheckEntries)
+		checked, err = visitRedisPages(ctx, config, source, config.Destination.CheckEntries)
 	}
 	if err == nil {
 		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, checked.KeyCount)
@@ -56,46 +53,20 @@ func ImportRedis(ctx context.Context, config RedisConfig) (RedisSummary, error) 
 	if err != nil {
 		return RedisSummary{}, fmt.Errorf("%s: %w; nothing was imported", config.Source.Addr, err)
 	}
-	summary, err := visitRedisPages(ctx, config, shards, config.Destination.WriteEntries)
+	summary, err := visitRedisPages(ctx, config, source, config.Destination.WriteEntries)
 	if err != nil {
 		return RedisSummary{}, fmt.Errorf("%s: %w; the import is incomplete, and can be repeated", config.Source.Addr, err)
 	}
 	return summary, nil
 }
 
-// connectRedis returns a client of each primary. The caller must call closeShards, also after an error.
-func connectRedis(ctx context.Context, options *redis.Options) (shards []*redis.Client, closeShards func() error, err error) {
-	options.ContextTimeoutEnabled = true
-	server := redis.NewClient(options)
-	info, err := server.Info(ctx, "cluster").Result()
-	if err != nil || !strings.Contains(info, "cluster_enabled:1") {
-		return []*redis.Client{server}, server.Close, err
-	}
-	cluster := redis.NewClusterClient(&redis.ClusterOptions{
-		Addrs: []string{options.Addr}, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig, ContextTimeoutEnabled: true,
-		// ClusterOptions has no database number.
-		NewClient: func(shardOptions *redis.Options) *redis.Client {
-			shardOptions.DB = options.DB
-			return redis.NewClient(shardOptions)
-		},
-	})
-	var mutex sync.Mutex
-	err = cluster.ForEachMaster(ctx, func(_ context.Context, shard *redis.Client) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		shards = append(shards, shard)
-		return nil
-	})
-	return shards, func() error { return errors.Join(cluster.Close(), server.Close()) }, err
-}
-
 var globCharacter = regexp.MustCompile(`[\\*?\[\]]`)
 
 // visitRedisPages passes the selected string keys of all shards to visit, in pages of bounded size.
-func visitRedisPages(ctx context.Context, config RedisConfig, shards []*redis.Client, visit func(context.Context, []Entry) error) (RedisSummary, error) {
+func visitRedisPages(ctx context.Context, config RedisConfig, source *redisSource, visit func(context.Context, []Entry) error) (RedisSummary, error) {
 	reader := redisReader{config: config, visit: visit, summary: RedisSummary{SkippedCounts: map[string]int{}}}
 	pattern := globCharacter.ReplaceAllString(config.Prefix, `\$0`) + "*"
-	for _, reader.shard = range shards {
+	for _, reader.shard = range source.shards {
 		for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
 			err := runWithTimeout(ctx, config.PageTimeout, func(ctx context.Context) error {
 				keys, nextCursor, err := reader.shard.Scan(ctx, cursor, pattern, redisScanCount).Result()
@@ -109,7 +80,7 @@ func visitRedisPages(ctx context.Context, config RedisConfig, shards []*redis.Cl
 			}
 		}
 	}
-	return reader.summary, nil
+	return reader.summary, runWithTimeout(ctx, config.PageTimeout, source.checkLayout)
 }
 
 type redisReader struct {
