@@ -57,13 +57,16 @@ An existing FILE is replaced only if it is empty or a backup of the same cluster
 	}
 	cluster := newClusterFlags(command, defaultPageTimeout, "taking the cut, and for reading one page of keys")
 	maxResumeAge := addResumeFlag(command)
+	ignoresAdoptions := command.Flags().Bool("ignore-adoptions", false,
+		"export without a controller leader; a key that its adopter has not yet acquired keeps its old owner")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return cluster.runWithRing(command.Context(), func(_ context.Context, client *admin.Client, current *ring.Ring) error {
-			bar := newProgressBar("export")
+			bar, source := newProgressBar("export"), client.NewCutReader(current, *maxResumeAge, cluster.timeout)
+			source.IgnoresAdoptions = *ignoresAdoptions
 			summary, err := backup.Export(command.Context(), backup.ExportConfig{
 				Path:         arguments[0],
 				Header:       getBackupHeader(current),
-				Source:       client.NewCutReader(current, *maxResumeAge, cluster.timeout, newWarningLogger()),
+				Source:       source,
 				MaxResumeAge: *maxResumeAge,
 				Logger:       newWarningLogger(),
 				OnProgress:   func(slotCount int64) { bar.update(slotCount, ring.SlotCount) },

@@ -67,7 +67,7 @@ func (c *testCluster) exportWithFault(ctx context.Context, path string, injectFa
 	require.NoError(c.t, err)
 	injectOnce := sync.OnceFunc(injectFault)
 	return backup.Export(ctx, backup.ExportConfig{
-		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout, slog.Default()),
+		Path: path, Header: getBackupHeader(current), Source: client.NewCutReader(current, time.Hour, waitTimeout),
 		MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler), OnProgress: func(int64) { injectOnce() },
 	})
 }
@@ -259,4 +259,27 @@ func TestToolsReplaceAnEphemeralKeyOnlyWhenForced(t *testing.T) {
 	delete(expected, "data/3")
 	cluster.requireConvergence()
 	require.Equal(t, expected, cluster.readAll())
+}
+
+func TestExportWithoutControllerLeaderFailsUnlessItMayIgnoreAdoptions(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	cluster.writeKeys("zone", 10)
+	// Only the adoptions are asked of the client's own addresses.
+	client := admin.NewClient(cluster.addresses, nil)
+	defer client.Close()
+	current, err := client.GetRing(t.Context())
+	require.NoError(t, err)
+	leaderless := admin.NewClient(allocateAddresses(1), nil)
+	defer leaderless.Close()
+	source := leaderless.NewCutReader(current, time.Hour, 10*time.Second)
+	config := backup.ExportConfig{Path: path, Header: getBackupHeader(current), Source: source, Logger: slog.Default(), OnProgress: func(int64) {}}
+	_, err = backup.Export(t.Context(), config)
+	require.ErrorIs(t, err, admin.ErrAdoptionsUnknown)
+	require.NoFileExists(t, path)
+
+	source.IgnoresAdoptions = true
+	summary, err := backup.Export(t.Context(), config)
+	require.NoError(t, err)
+	require.EqualValues(t, 10, summary.KeyCount)
 }

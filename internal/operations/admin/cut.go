@@ -1,10 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,12 +19,13 @@ import (
 // ErrClusterChanged reports that the cluster ID or the incarnation changed during an operation.
 var ErrClusterChanged = errors.New("the cluster was replaced or recovered")
 
+// ErrAdoptionsUnknown reports that a backup could not name the owners of adopted keys.
+var ErrAdoptionsUnknown = errors.New("no controller leader listed the adoptions")
+
 const (
 	// firstHoldMargin doubles after every attemptsPerHoldMargin failed attempts, for a cluster or network with long pauses.
 	firstHoldMargin       = 40 * time.Millisecond
 	attemptsPerHoldMargin = 2
-	// leaderTimeout outlasts several elections.
-	leaderTimeout = 10 * time.Second
 )
 
 // CutReader takes and reads consistent cuts of one cluster and incarnation. It is not safe for concurrent use.
@@ -32,9 +33,11 @@ const (
 // A key of an adopted epoch names its old owner until the adopter has acquired it. The reader gives it the adopter's
 // name, by the adoptions that the controller has after the cut. All pages need the same ones, so a cut's ID depends on them.
 type CutReader struct {
+	// IgnoresAdoptions leaves each key with the owner that its record names, and needs no controller leader.
+	IgnoresAdoptions bool
+
 	client *Client
 	config cut.Config
-	logger *slog.Logger
 	// adoptions holds those of the selected cut, by adopted name.
 	adoptions map[string]record.Adoptions
 	// coordinator is that of the last attempt, or nil. It belongs to the loop.
@@ -42,9 +45,9 @@ type CutReader struct {
 }
 
 // NewCutReader returns a reader of the cluster of currentRing. Nodes keep a cut for retention after its last
-// use. timeout, unless it is zero, bounds taking a cut, and reading each page. The reader ends with the client.
-func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Duration, logger *slog.Logger) *CutReader {
-	return &CutReader{client: c, logger: logger, config: cut.Config{
+// use. timeout, unless it is zero, bounds taking a cut, listing the adoptions, and reading each page. The reader ends with the client.
+func (c *Client) NewCutReader(currentRing *ring.Ring, retention, timeout time.Duration) *CutReader {
+	return &CutReader{client: c, config: cut.Config{
 		Loop: c.loop, Network: c.network, Ring: currentRing, Retention: retention, StallTimeout: timeout,
 	}}
 }
@@ -65,18 +68,24 @@ func (r *CutReader) runCoordinator(ctx context.Context, start func(*cut.Coordina
 	return id, err
 }
 
+func (r *CutReader) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.config.StallTimeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, r.config.StallTimeout)
+}
+
 // loadAdoptions returns a digest of the adoptions, which is zero if there are none.
 func (r *CutReader) loadAdoptions(ctx context.Context) (digest uint64, err error) {
-	leaderContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	leaderContext, cancel := r.applyTimeout(ctx)
 	defer cancel()
 	r.adoptions = map[string]record.Adoptions{}
+	if r.IgnoresAdoptions {
+		return 0, nil
+	}
 	reply, err := r.client.RunCommand(leaderContext, wire.Command{Action: wire.ActionListAdoptions}, nil)
 	if err != nil {
-		if ctx.Err() == nil {
-			// A cluster that has lost its controller, or is about to be upgraded, needs a backup most.
-			r.logger.Warn("no controller leader listed the adoptions, so a key that its adopter has not acquired keeps its old owner", "error", err)
-		}
-		return 0, ctx.Err()
+		return 0, cmp.Or(ctx.Err(), fmt.Errorf("%w, so the backup could split a player between two owners; --ignore-adoptions accepts that: %w", ErrAdoptionsUnknown, err))
 	}
 	for _, adoption := range reply.Adoptions {
 		r.adoptions[adoption.Name] = append(r.adoptions[adoption.Name], adoption)
@@ -96,11 +105,8 @@ func (r *CutReader) TakeCut(ctx context.Context) (uint64, error) {
 }
 
 func (r *CutReader) takeSnapshots(ctx context.Context) (id uint64, err error) {
-	if r.config.StallTimeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, r.config.StallTimeout)
-		defer cancel()
-	}
+	ctx, cancel := r.applyTimeout(ctx)
+	defer cancel()
 	attemptCount := 0
 	err = retryUntilDone(ctx, func() (err error) {
 		r.config.HoldMargin = firstHoldMargin << min(attemptCount/attemptsPerHoldMargin, 4)

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,7 +35,7 @@ func TestExportRetriesUntilARefusalIsPermanent(t *testing.T) {
 	client := NewClient([]string{listener.GetAddress()}, nil)
 	defer client.Close()
 	current := &ring.Ring{ClusterID: 1, Nodes: []ring.Node{{ID: 1, Address: listener.GetAddress()}}}
-	_, err = client.NewCutReader(current, time.Minute, time.Minute, slog.New(slog.DiscardHandler)).TakeCut(t.Context())
+	_, err = client.NewCutReader(current, time.Minute, time.Minute).TakeCut(t.Context())
 	require.ErrorIs(t, err, ErrRefused)
 	require.ErrorContains(t, err, "the credential is read-only")
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -107,7 +108,9 @@ func resumeExport(ctx context.Context, config ExportConfig, file *os.File) (stat
 	if err == nil {
 		isRecentEnough := isRecent(file.Name(), config.MaxResumeAge)
 		// Selecting the cut first keeps it from expiring while a large file is read.
-		if resumeErr := config.Source.ResumeCut(ctx, input.cutID); resumeErr != nil || !isRecentEnough {
+		if resumeErr := config.Source.ResumeCut(ctx, input.cutID); errors.Is(resumeErr, admin.ErrAdoptionsUnknown) {
+			return exportState{}, resumeErr
+		} else if resumeErr != nil || !isRecentEnough {
 			config.Logger.Warn("starting over: the interrupted export is too old, or the nodes no longer have its cut")
 			config.Source.DiscardCut(ctx)
 			return exportState{}, ctx.Err()

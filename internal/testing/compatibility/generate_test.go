@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -125,7 +124,7 @@ func TestGenerateFixture(t *testing.T) {
 	require.NoError(t, err)
 	_, err = backup.Export(ctx, backup.ExportConfig{
 		Path: filepath.Join(directory, backupName), Header: backup.Header{ClusterID: current.ClusterID, Incarnation: current.Incarnation},
-		Source: adminClient.NewCutReader(current, 0, waitTimeout, slog.Default()), OnProgress: func(int64) {},
+		Source: adminClient.NewCutReader(current, 0, waitTimeout), OnProgress: func(int64) {},
 	})
 	require.NoError(t, err)
 	// The third replica of each key marks it as saved, and logs that.
