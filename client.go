@@ -65,6 +65,8 @@ type clientAccess struct {
 	ScanKeys func(ctx context.Context, prefix string, bufferBytes int) iter.Seq2[Item, error]
 	// Probe is view.Reader.Probe.
 	Probe func(ctx context.Context) error
+	// GetManyWithTTL is Client.GetMany with the result of Client.GetTTL for each key.
+	GetManyWithTTL func(ctx context.Context, keys []string) ([]Item, []time.Duration, error)
 }
 
 // Client is a connection to a cluster.
@@ -178,7 +180,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange, c.getManyWithTTL})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {
@@ -296,11 +298,15 @@ func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Item, error) {
 	if err != nil {
 		return nil, fmt.Errorf("get %d keys: %w", len(keys), err)
 	}
+	return convertItemSlice(items), nil
+}
+
+func convertItemSlice(items []view.Item) []Item {
 	converted := make([]Item, len(items))
 	for index, item := range items {
 		converted[index] = convertItem(item)
 	}
-	return converted, nil
+	return converted
 }
 
 func (c *Client) getItems(ctx context.Context, keys []string) ([]view.Item, error) {

@@ -101,10 +101,15 @@ func (w *Writer) checkTimer(kind writer.Kind, timer writer.Timer) error {
 // GetTTL reads key as Get does, and also returns how long it has left to live. That is zero
 // if the key is absent or has no TTL, and at least a nanosecond otherwise.
 func (c *Client) GetTTL(ctx context.Context, key string) (Item, time.Duration, error) {
-	var ttl time.Duration
-	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.GetWithTTL(key, &ttl, done) })
+	items, ttls, err := c.getManyWithTTL(ctx, []string{key})
 	if err != nil {
 		return Item{}, 0, fmt.Errorf("get the TTL of %.64q: %w", key, err)
 	}
-	return convertItem(items[0]), ttl, nil
+	return items[0], ttls[0], nil
+}
+
+func (c *Client) getManyWithTTL(ctx context.Context, keys []string) ([]Item, []time.Duration, error) {
+	ttls := make([]time.Duration, len(keys))
+	items, err := callLoop(ctx, c, func(done func([]view.Item, error)) func(error) { return c.reader.GetWithTTL(keys, ttls, done) })
+	return convertItemSlice(items), ttls, err
 }

@@ -102,9 +102,9 @@ func (r *Reader) Get(keys []string, done func([]Item, error)) (cancel func(cause
 	return r.startKeyRead(&keyRead{keys: keys}, done)
 }
 
-// GetWithTTL is Get for one key. Before done, it sets *ttl to the key's remaining time to live, or zero.
-func (r *Reader) GetWithTTL(key string, ttl *time.Duration, done func([]Item, error)) (cancel func(cause error)) {
-	return r.startKeyRead(&keyRead{keys: []string{key}, ttl: ttl}, done)
+// GetWithTTL is Get. Before done, it sets each element of ttls to its key's remaining time to live, or zero.
+func (r *Reader) GetWithTTL(keys []string, ttls []time.Duration, done func([]Item, error)) (cancel func(cause error)) {
+	return r.startKeyRead(&keyRead{keys: keys, ttls: ttls}, done)
 }
 
 // Probe is Get of no key in the range of a random slot. No node counts it as a read.
@@ -148,8 +148,8 @@ type keyRead struct {
 	groupRead
 	keys  []string
 	items []Item
-	// ttl, if set, receives the remaining time to live of the only key.
-	ttl *time.Duration
+	// ttls, if set, receives the remaining time to live of each key.
+	ttls []time.Duration
 }
 
 // distribute reads the keys at indexes, all ranges in parallel.
@@ -180,8 +180,8 @@ func (k *keyRead) readPage(target *route, indexes []int) {
 				return fmt.Errorf("asked for key %q and got key %q", request.Keys[position], saved.Key)
 			} else if k.items[indexes[position]], err = k.acceptRecord(saved, watermark); err != nil {
 				return err
-			} else if k.ttl != nil {
-				*k.ttl = saved.Expiry.TTL
+			} else if k.ttls != nil {
+				k.ttls[indexes[position]] = saved.Expiry.TTL
 			}
 		}
 		if remaining := indexes[len(reply.Records):]; len(remaining) > 0 {

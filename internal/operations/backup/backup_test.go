@@ -103,6 +103,10 @@ type memoryDestination struct {
 func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
 func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
 
+func (*memoryDestination) FilterUnsavedEntries(context.Context, []Entry) ([]Entry, error) {
+	return nil, nil
+}
+
 func (d *memoryDestination) WriteEntries(_ context.Context, entries []Entry) error {
 	if d.remainingPageCount--; d.remainingPageCount == -1 {
 		return errInterrupted

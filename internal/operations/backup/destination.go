@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +19,7 @@ import (
 )
 
 const (
-	// releasingWriterName writes the keys that have no owner.
+	// releasingWriterName starts the name that writes the keys that have no owner.
 	releasingWriterName = "ringkv-import"
 	maxConcurrentWrites = 512
 	// maxOpenWriters and maxCachedKeys bound the memory for a backup with many owners.
@@ -25,8 +28,6 @@ const (
 	// maxEntriesBeforeReopen bounds the evicted keys that the writers remember.
 	maxEntriesBeforeReopen = 1 << 22
 )
-
-func (e Entry) getWriterName() string { return cmp.Or(e.Owner, releasingWriterName) }
 
 // DestinationConfig configures NewClusterDestination.
 type DestinationConfig struct {
@@ -45,6 +46,9 @@ type DestinationConfig struct {
 // clusterDestination writes entries with ordinary writers, so that versions never go back.
 type clusterDestination struct {
 	DestinationConfig
+	// releasingName is unique to this import, unless the credential covers only releasingWriterName itself.
+	releasingName string
+	startTime     time.Time
 	// checkedNames holds the writer names of the checked entries, and retiredNames those of them that are retired.
 	checkedNames, retiredNames map[string]bool
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
@@ -60,10 +64,35 @@ type clusterDestination struct {
 // NewClusterDestination returns a Destination that writes to a cluster.
 func NewClusterDestination(config DestinationConfig) Destination {
 	config.Identity.Role = cmp.Or(config.Identity.Role, security.RoleOperator)
+	releasingName := fmt.Sprintf("%s-%016x", releasingWriterName, rand.Uint64())
+	if !config.Identity.CanUseWriter(releasingName) {
+		releasingName = releasingWriterName
+	}
 	return &clusterDestination{
+		releasingName: releasingName, startTime: time.Now(),
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
+}
+
+func (d *clusterDestination) getWriterName(entry Entry) string {
+	return cmp.Or(entry.Owner, d.releasingName)
+}
+
+// FilterUnsavedEntries implements Destination. It returns each entry with a TTL, whose start it cannot tell.
+func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries []Entry) (unsaved []Entry, err error) {
+	var mutex sync.Mutex
+	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, ttl time.Duration) error {
+		isSaved := existing.Lag < time.Since(d.startTime) && ttl == 0 && entry.TTL == 0 &&
+			existing.Found != entry.IsAbsent && existing.Owner == entry.Owner && bytes.Equal(existing.Value, entry.Value)
+		if !isSaved {
+			mutex.Lock()
+			defer mutex.Unlock()
+			unsaved = append(unsaved, entry)
+		}
+		return nil
+	})
+	return unsaved, err
 }
 
 // WriteEntries implements Destination.
@@ -80,7 +109,7 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		if d.retiredNames[entry.Owner] {
 			entry.Owner = ""
 		}
-		name := entry.getWriterName()
+		name := d.getWriterName(entry)
 		if d.writers[name] == nil {
 			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
 		}

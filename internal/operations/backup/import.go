@@ -25,6 +25,8 @@ type Destination interface {
 	CheckEntries(ctx context.Context, entries []Entry) error
 	// CheckCluster returns an error if the cluster cannot take all the checked entries.
 	CheckCluster(ctx context.Context) error
+	// FilterUnsavedEntries returns those of entries that it cannot show to be stored as they are.
+	FilterUnsavedEntries(ctx context.Context, entries []Entry) ([]Entry, error)
 	// WriteEntries returns once all entries are saved. Repeating it is harmless.
 	WriteEntries(ctx context.Context, entries []Entry) error
 }
@@ -58,7 +60,7 @@ type importProgress struct {
 }
 
 // Import checks the whole file at config.Path, and all its entries against the destination, and only then writes its entries.
-// It records its progress beside the file, and continues from there if it is run again soon.
+// It records its progress beside the file. If it is run again soon, it writes the entries before that point only where the destination differs.
 func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err := checkRegularFile(config.Path); err != nil {
 		return Summary{}, err
@@ -93,8 +95,16 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	}
 	_, err = visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(info.Size()+state.offset, 2*info.Size())
-		if state.offset <= progress.Offset || len(entries) == 0 {
-			summary.ResumedKeyCount += uint64(len(entries))
+		if state.offset <= progress.Offset {
+			// The keys may have been written since the interruption.
+			unsaved, err := config.Destination.FilterUnsavedEntries(ctx, entries)
+			if err != nil {
+				return err
+			}
+			summary.ResumedKeyCount += uint64(len(entries) - len(unsaved))
+			entries = unsaved
+		}
+		if len(entries) == 0 {
 			return nil
 		}
 		if err := config.Destination.WriteEntries(ctx, entries); err != nil {
@@ -176,7 +186,7 @@ func (p *progressFile) save(offset int64) error {
 	if p.isDisabled {
 		return nil
 	}
-	p.Offset = offset
+	p.Offset = max(p.Offset, offset)
 	data, err := json.Marshal(p.importProgress)
 	if err != nil {
 		return err

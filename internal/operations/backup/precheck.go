@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
@@ -37,13 +40,35 @@ func (g *growth) add(other growth) {
 // CheckEntries implements Destination.
 func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) error {
 	for _, entry := range entries {
-		name := entry.getWriterName()
+		name := d.getWriterName(entry)
 		if !d.Identity.CanUseWriter(name) || !d.Identity.CanWriteKey(entry.Key) {
 			return fmt.Errorf("%w: credential %q may not write key %q as writer %q", ringkv.ErrDenied, d.Identity.Name, entry.Key, name)
 		}
 		d.checkedNames[name] = true
 	}
 	var mutex sync.Mutex
+	return d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
+		isDisplacing := existing.Owner != "" && existing.Owner != d.getWriterName(entry)
+		// An interrupted import may not have released the key.
+		if isDisplacing && !d.IsForced && !d.IsReleased && !strings.HasPrefix(existing.Owner, releasingWriterName) {
+			return fmt.Errorf("key %q now belongs to writer %q: --force takes it", entry.Key, existing.Owner)
+		}
+		added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
+		if !existing.Found && existing.Owner == "" {
+			added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		d.slotGrowths[ring.HashKey(entry.Key)].add(added)
+		if isDisplacing {
+			d.displacedOwners[existing.Owner] = entry.Key
+		}
+		return nil
+	})
+}
+
+// readEntries calls visit, concurrently, with each entry and with the item and the remaining TTL of its key.
+func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, visit func(Entry, ringkv.Item, time.Duration) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
 	for batch := range slices.Chunk(entries, checkBatchLength) {
@@ -52,23 +77,9 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 			for index, entry := range batch {
 				keys[index] = entry.Key
 			}
-			items, err := d.Client.GetMany(ctx, keys...)
-			for index, existing := range items {
-				entry := batch[index]
-				isDisplacing := existing.Owner != "" && existing.Owner != entry.getWriterName()
-				if isDisplacing && !d.IsForced && !d.IsReleased {
-					return fmt.Errorf("key %q now belongs to writer %q: --force takes it", entry.Key, existing.Owner)
-				}
-				added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
-				if !existing.Found && existing.Owner == "" {
-					added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
-				}
-				mutex.Lock()
-				d.slotGrowths[ring.HashKey(entry.Key)].add(added)
-				if isDisplacing {
-					d.displacedOwners[existing.Owner] = entry.Key
-				}
-				mutex.Unlock()
+			items, ttls, err := client.GetTarget(d.Client).GetManyWithTTL(ctx, keys)
+			for index := 0; err == nil && index < len(items); index++ {
+				err = visit(batch[index], items[index], ttls[index])
 			}
 			return err
 		})
@@ -111,7 +122,7 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context) error {
 	liveNames, err := d.Admin.FilterConnectedWriters(ctx, names)
 	for _, name := range liveNames {
 		switch {
-		case name == releasingWriterName && d.checkedNames[name]:
+		case name == d.releasingName && d.checkedNames[name]:
 			return fmt.Errorf("another import is writing as %q: wait until it has ended", name)
 		case d.IsForced:
 		case d.checkedNames[name]:
@@ -172,7 +183,7 @@ func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 			return err
 		}
 		for _, listed := range reply.Writers {
-			if listed.IsRetired && (d.checkedNames[listed.Name] || listed.Name == releasingWriterName) {
+			if listed.IsRetired && (d.checkedNames[listed.Name] || listed.Name == d.releasingName) {
 				d.retiredNames[listed.Name] = true
 			}
 		}
@@ -197,13 +208,13 @@ func (d *clusterDestination) checkRetiredNames() error {
 	for _, name := range slices.Sorted(maps.Keys(d.retiredNames)) {
 		switch {
 		case !d.checkedNames[name]:
-		case d.retiredNames[releasingWriterName]:
-			return fmt.Errorf("writer %q, which writes released keys, is retired", releasingWriterName)
+		case d.retiredNames[d.releasingName]:
+			return fmt.Errorf("writer %q, which writes released keys, is retired", d.releasingName)
 		case !d.IsForced:
 			return fmt.Errorf("writer %q is retired: --force restores its keys as released", name)
-		case !d.Identity.CanUseWriter(releasingWriterName):
+		case !d.Identity.CanUseWriter(d.releasingName):
 			return fmt.Errorf("%w: writer %q is retired, and credential %q may not release its keys as writer %q",
-				ringkv.ErrDenied, name, d.Identity.Name, releasingWriterName)
+				ringkv.ErrDenied, name, d.Identity.Name, d.releasingName)
 		}
 	}
 	return nil

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/operations/backup"
+)
+
+// newImportConfig returns the configuration of an import of path in this process, and the client that it uses.
+func (c *testCluster) newImportConfig(path string, isReleased bool) (backup.ImportConfig, *ringkv.Client) {
+	adminClient, client := admin.NewClient(c.addresses, nil), c.connect()
+	c.t.Cleanup(adminClient.Close)
+	current, err := adminClient.GetRing(c.t.Context())
+	require.NoError(c.t, err)
+	return backup.ImportConfig{
+		Path: path, Cluster: getBackupHeader(current), IsReleased: isReleased, MaxResumeAge: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		Destination: backup.NewClusterDestination(backup.DestinationConfig{Client: client, Admin: adminClient, IsReleased: isReleased}),
+		OnProgress:  func(int64, int64) {},
+	}, client
+}
+
+func TestResumedImportRestoresKeysThatChangedSinceItsInterruption(t *testing.T) {
+	t.Parallel()
+	const keyCount = 200
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	cluster.writeKeys("zone", keyCount)
+	cluster.run("export", path).requireSuccess()
+	cluster.requireConvergence()
+	expected := cluster.readAll()
+
+	config, client := cluster.newImportConfig(path, false)
+	ctx, interrupt := context.WithCancel(t.Context())
+	config.OnProgress = func(readBytes, totalBytes int64) {
+		if readBytes > totalBytes*3/4 {
+			interrupt()
+		}
+	}
+	_, err := backup.Import(ctx, config)
+	require.ErrorIs(t, err, context.Canceled)
+	require.FileExists(t, path+backup.ProgressSuffix)
+	require.NoError(t, client.Close())
+
+	writer := cluster.openWriter("zone")
+	for index := range keyCount {
+		if key := "data/" + strconv.Itoa(index); index%2 == 0 {
+			writer.PutAsync(key, []byte("another value"))
+		} else {
+			writer.PutAsync(key, []byte(expected[key][1]), ringkv.TTL(time.Hour))
+		}
+	}
+	require.NoError(t, writer.Close())
+	cluster.run("import", "--force", path).requireSuccess()
+	cluster.requireConvergence()
+	require.Equal(t, expected, cluster.readAll())
+	client = cluster.connect()
+	for key := range expected {
+		_, ttl, err := client.GetTTL(t.Context(), key)
+		require.NoError(t, err)
+		require.Zero(t, ttl, key)
+	}
+}
+
+func TestReleasedImportsDoNotFenceEachOther(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	var destinations [2]backup.Destination
+	getEntries := func(index, page int) []backup.Entry {
+		return []backup.Entry{{Key: strconv.Itoa(index) + "/" + strconv.Itoa(page), Value: []byte("value")}}
+	}
+	for index := range destinations {
+		config, _ := cluster.newImportConfig("", true)
+		destinations[index] = config.Destination
+		require.NoError(t, config.Destination.CheckEntries(ctx, getEntries(index, 0)))
+		require.NoError(t, config.Destination.CheckCluster(ctx))
+	}
+	for page := range 2 {
+		for index, destination := range destinations {
+			require.NoError(t, destination.WriteEntries(ctx, getEntries(index, page)))
+		}
+	}
+}
