@@ -159,6 +159,7 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 	}
 	client.GetTarget(s.client).Call(func() {
 		client.GetTarget(view).SetExpansionLimit(s.config.MaxBytes+max(s.config.MaxBytes/8, minOverflowBytes), s.handleRefusal)
+		client.GetTarget(view).OrderPlainReads()
 	})
 	s.budget = newBudget(view, s.config.MaxBytes)
 	s.changes = newChangeFeed(view, &s.budget.keySets)

@@ -92,12 +92,14 @@ func (c *cache) appendCachedItems(items []ringkv.Item, keys []string) (_ []ringk
 	return items, isComplete
 }
 
+func (c *cache) isWatched(key string) bool {
+	_, isWatched := c.view.Get(key)
+	return isWatched
+}
+
 // loadKeys watches keys, unless they do not fit in the view.
 func (c *cache) loadKeys(ctx context.Context, keys []string) error {
-	missing := slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		_, isWatched := c.view.Get(key)
-		return isWatched
-	})
+	missing := slices.DeleteFunc(slices.Clone(keys), c.isWatched)
 	slices.Sort(missing)
 	missing = slices.Compact(missing)
 	c.missCount.Add(int64(len(missing)))

@@ -36,9 +36,8 @@ func (c *connection) runWatch(arguments [][]byte) error {
 		} else if len(c.subscription.prefixes) == maxPrefixes {
 			release()
 			return fmt.Errorf("%w: the connection has its limit of %d prefixes", ringkv.ErrOverloaded, maxPrefixes)
-		} else {
-			c.server.changes.addPrefix(c.subscription, held)
 		}
+		c.server.changes.addPrefix(c.subscription, held)
 		return c.outputOK()
 	}
 	c.startCall(&pendingReply{output: subscribe, undo: release}, func(ctx context.Context) (err error) {

@@ -43,6 +43,8 @@ const (
 	flagRead
 	// flagImmediate runs a command inside a transaction, instead of queueing it.
 	flagImmediate
+	// flagTTL marks a read that needs the remaining TTL of its key.
+	flagTTL
 )
 
 // commands is set by init, because EXEC refers to it.
@@ -58,8 +60,8 @@ func listCommands() map[string]*command {
 		"RKV.GET":   {1, 2, 1, flagRead, (*connection).runGetItem},
 		"RKV.MGET":  {1, unlimited, unlimited, flagRead, newReadCommand(formatItems)},
 		"RKV.ITEMS": {1, unlimited, unlimited, flagRead, newReadCommand(formatOwnedItems)},
-		"TTL":       {1, 1, 1, flagRead, newTTLCommand(time.Second)},
-		"PTTL":      {1, 1, 1, flagRead, newTTLCommand(time.Millisecond)},
+		"TTL":       {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Second)},
+		"PTTL":      {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Millisecond)},
 		"SCAN":      {1, unlimited, 0, flagBarrier, (*connection).runScan},
 		"RKV.OWNED": {1, unlimited, 0, flagBarrier, (*connection).runScanOwned},
 

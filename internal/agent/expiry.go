@@ -51,6 +51,9 @@ func convertToSet(option string, arguments [][]byte) [][]byte {
 // newTTLCommand returns TTL or PTTL. They read the cluster, since a view has no deadlines.
 func newTTLCommand(unit time.Duration) func(*connection, [][]byte) error {
 	return func(c *connection, _ [][]byte) error {
+		if c.transaction.state == transactionExecuting {
+			return c.outputTTLFromSnapshot(unit)
+		}
 		keys, isTracked := []string{strings.Clone(c.keys[0])}, c.tracker != nil
 		result, valueBytes, version := int64(ttlAbsent), 0, ringkv.Version{}
 		output := func() error {
@@ -68,13 +71,21 @@ func newTTLCommand(unit time.Duration) func(*connection, [][]byte) error {
 				}
 			}
 			item, ttl, err := c.server.client.GetTTL(ctx, keys[0])
-			if valueBytes, version = len(item.Value), item.Version; ttl > 0 {
-				result = int64(ttl.Round(unit) / unit)
-			} else if item.Found {
-				result = ttlPersistent
-			}
+			result, valueBytes, version = convertTTL(item, ttl, unit), len(item.Value), item.Version
 			return err
 		})
 		return nil
+	}
+}
+
+// convertTTL returns the reply of TTL or PTTL for item, which has ttl left.
+func convertTTL(item ringkv.Item, ttl, unit time.Duration) int64 {
+	switch {
+	case !item.Found:
+		return ttlAbsent
+	case ttl == 0:
+		return ttlPersistent
+	default:
+		return int64(ttl.Round(unit) / unit)
 	}
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
 
@@ -91,7 +93,7 @@ func (c *connection) recycleItems(items []ringkv.Item) {
 // outputRead sends the present items of keys.
 func (c *connection) outputRead(keys []string, format readFormat) error {
 	defer c.releaseReply()
-	items, err := c.readItems(c.items[:0], keys, format)
+	items, err := c.readItems(c.items[:0], keys, format, nil)
 	defer c.recycleItems(items)
 	if err != nil {
 		return err
@@ -100,11 +102,17 @@ func (c *connection) outputRead(keys []string, format readFormat) error {
 	return c.outputItems(items, format)
 }
 
-// readItems fills the empty buffer from the view, or else from the cluster. The caller must call releaseReply.
-func (c *connection) readItems(buffer []ringkv.Item, keys []string, format readFormat) ([]ringkv.Item, error) {
+// readItems fills the empty buffer from the view, or else from the cluster. The keys of ttls come from the cluster,
+// with their remaining TTL. The caller must call releaseReply.
+func (c *connection) readItems(buffer []ringkv.Item, keys []string, format readFormat, ttls map[string]time.Duration) ([]ringkv.Item, error) {
 	c.trackKeys(keys)
 	items := c.server.cache.view.AppendItems(buffer, keys...)
-	if err := c.fetchUnwatchedItems(items, format); err != nil {
+	for index := 0; index < len(items) && len(ttls) > 0; index++ {
+		if _, needsTTL := ttls[items[index].Key]; needsTTL {
+			items[index].Lag = ringkv.UnwatchedLag
+		}
+	}
+	if err := c.fetchUnwatchedItems(items, format, ttls); err != nil {
 		return items, err
 	}
 	for index := range items {
@@ -134,8 +142,8 @@ func listFetchedIndexes(items []ringkv.Item) (indexes []int) {
 
 // fetchUnwatchedItems reads the items that the view lacks from the cluster. Their sizes are
 // unknown, so each request covers about one maximal value, going by the earlier ones.
-func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat) error {
-	heldBytes := countReplyBytes(items, format)
+func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat, ttls map[string]time.Duration) error {
+	heldBytes, fetchedTags := countReplyBytes(items, format), map[string]bool{}
 	for indexes := listFetchedIndexes(items); len(indexes) > 0; {
 		var keys []string
 		keyLimit, lastTag := min(ringkv.MaxValueBytes/c.pipeline.expectedValueBytes, maxFetchKeys), ""
@@ -146,7 +154,7 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat)
 			}
 			keys, lastTag = append(keys, items[index].Key), tag
 		}
-		fetched, err := c.fetchItems(keys, heldBytes+int64(min(len(keys), keyLimit)*c.pipeline.expectedValueBytes))
+		fetched, fetchedTTLs, err := c.fetchItems(keys, heldBytes+int64(min(len(keys), keyLimit)*c.pipeline.expectedValueBytes))
 		if err != nil {
 			return err
 		}
@@ -155,22 +163,30 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat)
 				item.Value = nil
 			}
 			items[indexes[position]], heldBytes = item, heldBytes+int64(len(item.Value))
+			if _, needsTTL := ttls[item.Key]; needsTTL {
+				ttls[item.Key] = fetchedTTLs[position]
+			}
+			if tag := ring.GetTag(item.Key); tag != "" && !c.server.cache.isWatched(item.Key) {
+				fetchedTags[tag] = true
+			}
 		}
 		indexes = indexes[len(keys):]
 		// No change of these keys may be announced, so the client must not cache them.
 		c.invalidateKeys(keys)
 	}
+	// The reply may show a commit whose other keys the view has yet to change.
+	c.invalidateTags(fetchedTags)
 	return nil
 }
 
-func (c *connection) fetchItems(keys []string, reservedBytes int64) ([]ringkv.Item, error) {
+func (c *connection) fetchItems(keys []string, reservedBytes int64) ([]ringkv.Item, []time.Duration, error) {
 	if err := c.reserveReply(reservedBytes); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	return c.server.client.GetMany(ctx, keys...)
+	return client.GetTarget(c.server.client).GetManyWithTTL(ctx, keys)
 }
 
 // outputItems sends items as it encodes them. Every earlier reply must have been output.

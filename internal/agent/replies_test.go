@@ -255,7 +255,7 @@ func testManyPrefixes(t *testing.T, config agent.Config) {
 	requireReply(t, first, 1, "DEL", "many/{8}/gold")
 	requireChangeCount(second, 1)
 	runForEachPlayer(second, "RKV.WATCH", "")
-	requireChangeCount(second, 0)
+	requireChangeCount(second, playerCount-1)
 	runForEachPlayer(second, "RKV.UNWATCH", "")
 	runForEachPlayer(first, "RKV.UNWATCH", "")
 	requireChangeCount(first, 0)

@@ -172,11 +172,14 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}
-	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
 	defer context.AfterFunc(ctx, scan.cancel)()
-	keys, hasMore, err := scan.readKeys(options)
+	var (
+		keys    []string
+		hasMore bool
+	)
+	c.runBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
 	var nextID uint64
 	if hasMore {
 		nextID = c.server.cursors.putCursor(scan, c.server.config.MaxBytes/2)

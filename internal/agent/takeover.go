@@ -32,15 +32,15 @@ func (c *connection) runWriters(arguments [][]byte) (err error) {
 			return err
 		}
 	}
-	c.prepareToBlock()
 	var events []ringkv.WriterEvent
 	if prefix := string(arguments[0]); timeout != 0 && c.writerWatch != nil && c.writerPrefix == prefix {
-		events, err = c.waitForWriterEvents(timeout, hasState)
+		c.runBlockingCall(func() { events, err = c.waitForWriterEvents(timeout, hasState) })
 	} else {
 		ctx, cancel := c.newCallContext()
 		defer cancel()
 		watch := c.server.client.NewWriterWatch(prefix)
-		if events, err = watch.Poll(ctx); err == nil && timeout != 0 {
+		c.runBlockingCall(func() { events, err = watch.Poll(ctx) })
+		if err == nil && timeout != 0 {
 			c.writerWatch, c.writerPrefix, c.sentWriterEvents = watch, prefix, map[string]ringkv.WriterEvent{}
 			events = c.selectNewEvents(events, hasState)
 		}
@@ -113,22 +113,23 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	c.prepareToBlock()
 	var (
 		keys         []string
 		partialError error
 	)
-	for item, err := range writer.Adopt(c.ctx, name, epoch) {
-		switch {
-		case err == nil:
-			keys = append(keys, item.Key)
-		case errors.Is(err, ringkv.ErrFenced) || len(keys) == 0 && !errors.Is(err, ringkv.ErrUnavailable):
-			return err
-		case !allowsPartial:
-			return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, err)
-		default:
-			partialError = err
+	c.runBlockingCall(func() {
+		for item, itemError := range writer.Adopt(c.ctx, name, epoch) {
+			if partialError = itemError; itemError == nil {
+				keys = append(keys, item.Key)
+			}
 		}
+	})
+	switch {
+	case partialError == nil:
+	case errors.Is(partialError, ringkv.ErrFenced) || len(keys) == 0 && !errors.Is(partialError, ringkv.ErrUnavailable):
+		return partialError
+	case !allowsPartial:
+		return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, partialError)
 	}
 	c.outputInvalidations()
 	if allowsPartial {

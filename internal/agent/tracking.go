@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // maxTrackedKeys bounds the keys of one tracker. At the limit its client drops its whole cache.
@@ -123,6 +124,9 @@ func (c *connection) trackClusterRead(key string, version ringkv.Version) {
 	if !isWatched || items[0].Version != version {
 		c.invalidateKeys(keys)
 	}
+	if tag := ring.GetTag(key); !isWatched && tag != "" {
+		c.invalidateTags(map[string]bool{tag: true})
+	}
 	c.outputInvalidations(key)
 }
 
@@ -132,6 +136,42 @@ func (c *connection) invalidateKeys(keys []string) {
 		defer c.server.changes.mutex.Unlock()
 		for _, key := range keys {
 			c.tracker.invalidateKey(key)
+		}
+	}
+}
+
+// invalidateTags invalidates each tracked key that has one of tags.
+func (c *connection) invalidateTags(tags map[string]bool) {
+	if c.tracker == nil || len(tags) == 0 {
+		return
+	}
+	c.server.changes.mutex.Lock()
+	defer c.server.changes.mutex.Unlock()
+	for key := range c.tracker.keys {
+		if tags[ring.GetTag(key)] {
+			c.tracker.invalidateKey(key)
+		}
+	}
+}
+
+// runBlockingCall runs call, which may wait for long and must not use the connection's output, and sends invalidations meanwhile.
+func (c *connection) runBlockingCall(call func()) {
+	if c.prepareToBlock(); c.tracker == nil {
+		call()
+		return
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		call()
+	}()
+	for {
+		c.outputInvalidations()
+		c.flushOutput()
+		select {
+		case <-done:
+			return
+		case <-c.input.ready:
 		}
 	}
 }

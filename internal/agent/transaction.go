@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -23,8 +24,10 @@ type transaction struct {
 
 // snapshot is the outcome of one read of the view, for a run of reads.
 type snapshot struct {
-	keys      []string
-	items     map[string]ringkv.Item
+	keys  []string
+	items map[string]ringkv.Item
+	// ttls has the remaining TTL of each key of a TTL or PTTL.
+	ttls      map[string]time.Duration
 	byteCount int64
 	err       error
 }
@@ -155,10 +158,14 @@ func (c *connection) executeReads(reads []request, source snapshot) {
 // takeSnapshot reads the keys of reads, and keeps a reservation for their values. The caller must call releaseReply.
 func (c *connection) takeSnapshot(reads []request) snapshot {
 	var keys []string
+	ttls := map[string]time.Duration{}
 	for _, read := range reads {
 		arguments := read.arguments[1:]
 		for _, key := range arguments[:min(commands[string(read.arguments[0])].keyCount, len(arguments))] {
 			keys = append(keys, string(key))
+			if commands[string(read.arguments[0])].flags&flagTTL != 0 {
+				ttls[string(key)] = 0
+			}
 		}
 	}
 	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
@@ -169,14 +176,14 @@ func (c *connection) takeSnapshot(reads []request) snapshot {
 			return snapshot{err: err}
 		}
 	}
-	items, err := c.readItems(nil, keys, formatValues)
+	items, err := c.readItems(nil, keys, formatValues, ttls)
 	if err == nil {
 		err = c.reserveReply(countReplyBytes(items, formatValues))
 	}
 	if err != nil {
 		return snapshot{err: err}
 	}
-	taken := snapshot{keys: keys, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues)}
+	taken := snapshot{keys: keys, ttls: ttls, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues)}
 	for _, item := range items {
 		taken.items[item.Key] = item
 	}
@@ -195,4 +202,14 @@ func (c *connection) outputFromSnapshot(format readFormat) error {
 	}
 	writeItems(&c.output, items, format, c.flushFullOutput)
 	return nil
+}
+
+// outputTTLFromSnapshot answers TTL or PTTL in a transaction.
+func (c *connection) outputTTLFromSnapshot(unit time.Duration) error {
+	source := &c.transaction.snapshot
+	if source.err == nil {
+		c.finishPendingReplies()
+		c.output.writeInteger(convertTTL(source.items[c.keys[0]], source.ttls[c.keys[0]], unit))
+	}
+	return source.err
 }

@@ -21,6 +21,9 @@ type operation struct {
 	// onEnd runs after the last call, or at the first error.
 	onEnd   func(error)
 	isEnded bool
+	// observedReplies holds those that the ordered view has yet to reach, and cancelWait is set while o waits for that.
+	observedReplies []observedReply
+	cancelWait      func(cause error)
 }
 
 func (r *Reader) newOperation(onEnd func(error)) *operation {
@@ -38,8 +41,10 @@ func (o *operation) startCall(
 	}
 	started.onReply = func(reply *wire.ReadReply, watermark time.Duration) {
 		delete(o.calls, started)
-		if err := onReply(reply, watermark); err != nil || len(o.calls) == 0 {
+		if err := onReply(reply, watermark); err != nil {
 			o.end(err)
+		} else if o.observeReply(started, reply, watermark); len(o.calls) == 0 {
+			o.succeed()
 		}
 	}
 	o.calls[started] = struct{}{}
@@ -53,6 +58,9 @@ func (o *operation) end(err error) {
 	o.isEnded = true
 	for open := range o.calls {
 		open.stop()
+	}
+	if o.cancelWait != nil {
+		o.cancelWait(err)
 	}
 	o.reader.loop.Defer(func() { o.onEnd(err) })
 }

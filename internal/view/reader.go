@@ -97,7 +97,9 @@ type Reader struct {
 	// ownWriteClocks holds the clock of the last own write to each bucket of slots.
 	ownWriteClocks []uint64
 
-	views              []*View
+	views []*View
+	// orderedView is set by View.OrderPlainReads.
+	orderedView        *View
 	partitionsByStream map[uint64]*partition
 	sources            []*source
 	sourcesByID        map[ring.NodeID]*source

@@ -1,0 +1,77 @@
+package agent_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+func TestReadsOfOneConnection(t *testing.T) {
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	for name, test := range map[string]func(*testing.T, agent.Config){
+		"GET after TTL":              testGetFollowsTTL,
+		"TTL in a transaction":       testTTLInTransaction,
+		"invalidation while blocked": testInvalidationWhileBlocked,
+		"second watch of one prefix": testSecondWatchListsEveryKey,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, agent.Config{Client: cluster, WriterName: "agent"}) })
+	}
+}
+
+// testGetFollowsTTL deletes a key in a commit with a large value, which reaches the view after a plain read can show it.
+func testGetFollowsTTL(t *testing.T, config agent.Config) {
+	client, writer := connectRedis(t, redis.Options{Addr: startAgent(t, config)}), openWriter(t, config.Client, "seller")
+	requireReply(t, client, "OK", "RKV.WATCH", "{sale}")
+	largeValue := make([]byte, 2<<20)
+	_, _ = rand.Read(largeValue)
+	for range 20 {
+		commitValue(t, writer, "listed", "{sale}offer", "{sale}inventory")
+		waitForValue(t, client, "{sale}offer", "listed")
+		var batch ringkv.Batch
+		batch.Delete("{sale}offer")
+		batch.Put("{sale}inventory", largeValue)
+		commit := writer.CommitAsync(&batch)
+		for ttl := int64(-1); ttl != -2; {
+			var err error
+			ttl, err = client.Do(t.Context(), "TTL", "{sale}offer").Int64()
+			require.NoError(t, err)
+		}
+		requireReply(t, client, nil, "GET", "{sale}offer")
+		_, err := commit.Wait(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func testTTLInTransaction(t *testing.T, config agent.Config) {
+	connection := connectRaw(t, startAgent(t, config))
+	connection.send("SET session 1 EX 950\r\nMULTI\r\nTTL session\r\nSET session 2\r\nTTL session\r\nEXEC\r\n")
+	connection.requireLines("+OK", "+OK", "+QUEUED", "+QUEUED", "+QUEUED", "*3", ":9", "+OK", ":-1")
+	connection.send("MULTI\r\nGET session\r\nPTTL session\r\nDEL session\r\nPTTL session\r\nEXEC\r\n")
+	connection.requireLines("+OK", "+QUEUED", "+QUEUED", "+QUEUED", "+QUEUED", "*4", "$1", "2", ":-1", ":1", ":-2")
+}
+
+func testInvalidationWhileBlocked(t *testing.T, config agent.Config) {
+	connection, writer := connectTracking(t, startAgent(t, config)), openWriter(t, config.Client, "price")
+	connection.send("RKV.WRITERS nobody BLOCK 0\r\nGET price\r\nRKV.WRITERS nobody BLOCK 0\r\n")
+	connection.requireLines("*0", "_")
+	putValue(t, writer, "price", "1")
+	connection.requireInvalidation("price")
+}
+
+func testSecondWatchListsEveryKey(t *testing.T, config agent.Config) {
+	connection := connectRedis(t, redis.Options{Addr: startAgent(t, config)}).Conn()
+	requireReply(t, connection, "OK", "SET", "pooled/1", "value")
+	for range 2 {
+		requireReply(t, connection, "OK", "RKV.WATCH", "pooled/")
+		changes, err := connection.Do(t.Context(), "RKV.CHANGES").Slice()
+		require.NoError(t, err)
+		assert.Len(t, changes, 1)
+	}
+}
