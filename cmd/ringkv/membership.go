@@ -85,38 +85,49 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Restart the ranges that lost a quorum permanently",
 		Long: `Restart each range that lost a quorum from the best replica that is left. Saved
 writes may be lost, and deleted keys may return. Use it only if the missing nodes
-cannot come back. Without --accept-data-loss it lists the ranges and changes nothing.`,
+cannot come back: it gives them up, and they can then return only with an empty
+directory. Without --accept-data-loss it lists what it would do, and changes nothing.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")
 	isAccepted := command.Flags().Bool("accept-data-loss", false, "accept that saved writes may be lost")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			reply, err := client.RunCommand(ctx, wire.Command{Action: wire.ActionRecover, IsDryRun: !*isAccepted}, newCommandProgress("recover").report)
-			if err != nil {
-				return err
+			results, err := client.Recover(ctx, !*isAccepted, newCommandProgress("recover").report)
+			hasEffect := false
+			for _, result := range results {
+				hasEffect = printRecovery(result, *isAccepted) || hasEffect
 			}
-			printRecovery(reply, *isAccepted)
-			if !*isAccepted && (len(reply.Recovered) > 0 || reply.Message != "") {
-				return errors.New("nothing was changed: recovery requires --accept-data-loss")
+			switch {
+			case err != nil:
+			case !hasEffect:
+				fmt.Fprintln(stdout, "no range needs recovery")
+			case !*isAccepted:
+				err = errors.New("nothing was changed: recovery requires --accept-data-loss")
 			}
-			return nil
+			return err
 		})
 	}
 	return command
 }
 
-func printRecovery(reply *wire.CommandReply, isApplied bool) {
-	verb := "would restart"
+// printRecovery reports whether reply has anything to print.
+func printRecovery(reply *wire.CommandReply, isApplied bool) bool {
+	restart, abandon := "would restart", "would be given up"
 	if isApplied {
-		verb = "restarted"
+		restart, abandon = "restarted", "was given up"
+	}
+	if reply.RestartAddress != "" {
+		fmt.Fprintf(stdout, "controller: %s from %s: the last leave, maintenance and writer retire commands may be lost\n", restart, reply.RestartAddress)
 	}
 	for _, recovered := range reply.Recovered {
-		fmt.Fprintf(stdout, "slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, verb, recovered.Source, recovered.Loss)
+		fmt.Fprintf(stdout, "slots %d-%d: %s from %s: %s\n", recovered.FirstSlot, recovered.LastSlot, restart, recovered.Source, recovered.Loss)
 	}
-	if reply.Message != "" {
+	for _, address := range reply.AbandonedAddresses {
+		fmt.Fprintf(stdout, "node %s %s: it can return only with an empty data directory\n", address, abandon)
+	}
+	if reply.IsDone && reply.Message != "" {
 		fmt.Fprintln(stdout, reply.Message)
-	} else if len(reply.Recovered) == 0 {
-		fmt.Fprintln(stdout, "no range needs recovery")
 	}
+	return reply.RestartAddress != "" || len(reply.Recovered) > 0 || reply.Message != ""
 }

@@ -121,7 +121,7 @@ func (n *testNode) appendEntries(logEpoch, count uint64) {
 func (n *testNode) GetRing() *ring.Ring { return n.disk.ring }
 
 func (n *testNode) AdoptRing(next *ring.Ring) {
-	if n.disk.ring != nil && next.Version <= n.disk.ring.Version {
+	if n.disk.ring != nil && next.Version <= n.disk.ring.Version || !n.controller.CheckRing(next) {
 		return
 	}
 	n.cluster.observeRing(next)

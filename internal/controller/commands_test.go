@@ -98,6 +98,8 @@ func TestDelayedRecoverDiscardsNoDataInLaterOutage(t *testing.T) {
 				node.start()
 			}
 			c.world.RunFor(10 * time.Second)
+			c.replaceSeparatedDisks()
+			c.world.RunFor(10 * time.Second)
 			incarnation := c.waitUntilHealthy(20 * time.Second).Incarnation
 
 			stopNodes()

@@ -25,6 +25,8 @@ var (
 	// ErrRefused means that the cluster does not accept the node, for example
 	// because its data directory belongs to another cluster.
 	ErrRefused = errors.New("cluster refused the node")
+	// ErrSeparated means that a recovery has split the cluster, and that this node's side must stop.
+	ErrSeparated = errors.New("node is separated from the cluster")
 )
 
 // Report is the state of a node's disk and ranges.
@@ -48,7 +50,7 @@ type Store interface {
 type Host interface {
 	// GetRing returns the newest adopted ring, or nil before the node has joined.
 	GetRing() *ring.Ring
-	// AdoptRing persists a ring and passes it on. It ignores old versions.
+	// AdoptRing persists a ring and passes it on. It ignores old versions, and what [Controller.CheckRing] refuses.
 	AdoptRing(next *ring.Ring)
 	// GetReport returns the current report.
 	GetReport() Report

@@ -3,6 +3,7 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -40,10 +41,12 @@ type Controller struct {
 	addresses    addressBook
 	impairments  impairmentDetector
 	// initSurvey is the last one that is incomplete, or nil.
-	initSurvey *initSurvey
+	initSurvey   *initSurvey
+	restartToken restartToken
 	// referralCount counts the redirects since the last call of handleTimer.
 	referralCount int
 
+	startedAt           time.Duration
 	isStarted, isClosed bool
 }
 
@@ -56,7 +59,7 @@ type Stats struct {
 // New returns a Controller that starts in a later callback of the loop.
 func New(config Config) *Controller {
 	config.setDefaults()
-	c := &Controller{config: config}
+	c := &Controller{config: config, startedAt: config.Loop.Now()}
 	c.client = leaderClient{controller: c, config: &c.config}
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
@@ -96,6 +99,12 @@ func (c *Controller) handleTimer() {
 func (c *Controller) loadState() error {
 	if c.identityError != nil {
 		return fmt.Errorf("decode %s: %w", identityName, c.identityError)
+	}
+	if c.config.IsDiskTrusted {
+		c.config.Store.DeleteMetadata(conflictName)
+	}
+	if err := c.loadConflict(); err != nil {
+		return err
 	}
 	c.diskID = c.config.Host.GetReport().DiskID
 	stored, snapshot, err := loadRaftStorage(c.config.Store)
@@ -309,9 +318,11 @@ func (c *Controller) sendRedirect(connection eventloop.Connection) {
 }
 
 func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
+	report := c.getReport()
 	reply := &wire.InspectReply{
-		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: c.getReport().DiskID, Node: c.identity.Node,
-		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
+		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.Node,
+		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(), LeaderRingVersion: c.client.getLeaderRingVersion(),
+		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
 	}
@@ -321,11 +332,16 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	if c.replica != nil {
 		reply.Wait = c.replica.witnesses.describeWait()
 	}
-	if request.NeedsRing && c.getRingVersion() > request.RingVersion {
-		reply.Ring = c.config.Host.GetRing()
+	if request.NeedsRing {
+		reply.StoredBytes, reply.Ranges = report.StoredBytes, report.Ranges
+		if c.getRingVersion() > request.RingVersion {
+			reply.Ring = c.config.Host.GetRing()
+		}
 	}
 	connection.Send(reply)
-	if request.LeaderAddress != "" {
+	if request.Conflict != "" {
+		c.handleStopRequest(request)
+	} else if request.LeaderAddress != "" {
 		c.client.handleAnnouncement(request)
 	}
 }

@@ -513,10 +513,14 @@ func TestRecoverRestartsLostController(t *testing.T) {
 		for _, current := range c.newest.Ranges {
 			require.False(t, placement.HasLostQuorum(&current, func(id ring.NodeID) bool { return c.newest.FindNode(id).State == ring.NodeUp }))
 		}
-		// Even with their old Raft state, the lost nodes end up in the new group.
+		// Even if they elect a leader with their old Raft state, the lost nodes stop, and return only with empty disks.
 		for _, node := range lost {
 			node.start()
 		}
+		c.world.RunFor(10 * time.Second)
+		c.requireSeparated(lost, 0)
+		require.Len(t, c.listNodes((*testNode).isRunning), len(c.nodes)-len(lost))
+		c.replaceSeparatedDisks()
 		c.world.RunFor(10 * time.Second)
 		require.Greater(t, c.waitUntilHealthy(10*time.Second).Incarnation, incarnation)
 	})

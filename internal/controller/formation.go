@@ -132,7 +132,7 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 			return
 		}
 		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
-		token.DiskIDSum += result.reply.DiskID
+		token.Nonce += result.reply.DiskID
 	}
 	slices.SortFunc(nodes, func(a, b ring.Node) int { return cmp.Compare(a.Address, b.Address) })
 	switch {
@@ -182,71 +182,4 @@ func (c *Controller) formGroup(initial *state) {
 	checkInvariant(stored.SetHardState(&raftpb.HardState{Term: new(stored.header.Term), Commit: new(stored.header.Commit)}))
 	checkInvariant(c.startReplica(stored, snapshot, false))
 	c.config.Logger.Info("formed the controller", "cluster_id", first.ClusterID, "ring_version", first.Version, "node_count", len(first.Nodes))
-}
-
-// recoverGroup forms the Raft group again, if no reachable node has had a leader for a while.
-func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done replyFunc) {
-	current := c.config.Host.GetRing()
-	if current == nil || !c.hasLostLeader() {
-		done(wire.NewFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
-		return
-	}
-	addresses := append(slices.Clone(c.config.JoinAddresses), c.config.Address)
-	for _, node := range current.Nodes {
-		addresses = append(addresses, c.ResolveAddress(node.ID))
-	}
-	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	c.inspectNodes(addresses, &wire.Inspect{RingVersion: current.Version, NeedsRing: true}, func(results []inspection) {
-		results = slices.DeleteFunc(results, func(result inspection) bool { return result.err != nil || result.reply.ClusterID != current.ClusterID })
-		newest := c.config.Host.GetRing()
-		for _, result := range results {
-			if other := result.reply.Ring; other.Validate() == nil && other.Version > newest.Version {
-				newest = other
-			}
-		}
-		if len(results) == 0 || !c.hasLostLeader() || slices.ContainsFunc(results, func(result inspection) bool { return result.reply.HasLeader }) {
-			done(wire.NewFailure(wire.StatusUnavailable, "node %s is waiting for a controller leader", c.config.Address))
-			return
-		}
-		best := slices.MaxFunc(results, func(a, b inspection) int {
-			return cmp.Or(cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex), cmp.Compare(b.reply.Node, a.reply.Node))
-		})
-		// A recovery that completed has raised the ring version, which invalidates its duplicates.
-		switch token := (wire.CommandToken{RingVersion: newest.Version, IsLeaderless: true}); {
-		case command.IsDryRun:
-			done(wire.CommandReply{IsDone: true, Message: "the controller has no majority, and would restart from node " + best.reply.Address +
-				"; the ranges to recover are known only then"})
-		case command.Token != token:
-			done(wire.CommandReply{Token: token})
-		case best.reply.Address != c.config.Address && !isDelegated:
-			c.delegateFormation(best.reply.Address, command, done)
-		default:
-			done(c.restartGroup(newest))
-		}
-	})
-}
-
-// hasNewGroup reports whether this node has restarted the Raft group, and adopted no ring of it yet.
-func (c *Controller) hasNewGroup() bool {
-	return c.replica != nil && c.replica.storage.header.Group > placement.GetGroup(c.getRingVersion())
-}
-
-func (c *Controller) hasLostLeader() bool {
-	return !c.hasNewGroup() && c.config.Loop.Now()-c.client.leaderHeardAt > 2*c.config.DemoteAfter
-}
-
-// restartGroup forms a group from this node's replica, if it has one, and the newest
-// ring. Every counter moves past all that the lost group could have issued.
-func (c *Controller) restartGroup(newest *ring.Ring) wire.CommandReply {
-	recovered := newState(&placement.Placement{Ring: newest})
-	if c.replica != nil && c.replica.state != nil {
-		recovered = c.replica.state
-	}
-	next := recovered.Placement.RestartGroup(newest)
-	if c.FindSelf(next.Ring, c.diskID) == 0 {
-		return wire.NewFailure(wire.StatusUnavailable, "node %s is not in the newest ring: stop it, and run the command again", c.config.Address)
-	}
-	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
-	c.formGroup(recovered)
-	return wire.NewFailure(wire.StatusUnavailable, "the controller has restarted from node %s", c.config.Address)
 }

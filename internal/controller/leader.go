@@ -40,6 +40,8 @@ type leader struct {
 	decidedAt                 time.Duration
 	// commands wait for the next decision.
 	commands []queuedCommand
+	// recoveryTokenTimes has the time at which each valid token of a recover command was issued.
+	recoveryTokenTimes map[uint64]time.Duration
 	// removalStartedAt is keyed by range epoch.
 	removalStartedAt map[uint64]time.Duration
 	membership       membershipPhase
@@ -73,6 +75,7 @@ func newLeader(replica *raftReplica) *leader {
 	l := &leader{
 		replica: replica, config: replica.config, startedAt: replica.config.Loop.Now(),
 		nodes: map[nodeKey]*nodeRecord{}, sessions: map[eventloop.Connection]*session{}, proposals: map[uint64]replyFunc{},
+		recoveryTokenTimes: map[uint64]time.Duration{},
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
@@ -267,7 +270,9 @@ func (l *leader) finishDecision(commands []queuedCommand, replies []wire.Command
 			replies[index] = result
 		} else if replies[index].IsDone {
 			l.addProgress(&queued.command, &replies[index])
-			l.logRecovery(&queued.command, &replies[index])
+		}
+		if queued.command.Action == wire.ActionRecover {
+			l.finishRecovery(&replies[index])
 		}
 		queued.done(replies[index])
 	}
@@ -284,8 +289,11 @@ func (l *leader) collectInputs() *placement.Inputs {
 	}
 	isRecovering := false
 	for _, queued := range l.commands {
+		if queued.command.Action == wire.ActionRecover {
+			isRecovering = true
+			l.expireRecoveryToken(&queued.command)
+		}
 		inputs.Commands = append(inputs.Commands, queued.command)
-		isRecovering = isRecovering || queued.command.Action == wire.ActionRecover
 	}
 	for key, record := range l.nodes {
 		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {

@@ -47,7 +47,9 @@ type leaderLink struct {
 	connection eventloop.Connection
 	heardAt    time.Duration
 	// session is zero until a leader has answered.
-	session, probe  uint64
+	session, probe uint64
+	// ringVersion is that of the leader's last reply.
+	ringVersion     uint64
 	checkedPosition record.Position
 	lastSent        *wire.Heartbeat
 }
@@ -157,13 +159,18 @@ func (l *leaderClient) scheduleHeartbeat(at time.Duration) {
 	l.timer = l.config.Loop.After(at-l.config.Loop.Now(), l.handleTimer)
 }
 
+// getLinkTimeout returns the silence after which the node gives up its link.
+func (l *leaderClient) getLinkTimeout() time.Duration {
+	interval := l.config.getHeartbeatInterval()
+	if l.link.session != 0 {
+		return interval*3/2 + heartbeatsPerReply*interval
+	}
+	return interval * 3 / 2
+}
+
 func (l *leaderClient) handleTimer() {
 	interval := l.config.getHeartbeatInterval()
-	timeout := interval * 3 / 2
-	if l.link.session != 0 {
-		timeout += heartbeatsPerReply * interval
-	}
-	if silence := l.config.Loop.Now() - l.link.heardAt; silence > timeout {
+	if silence := l.config.Loop.Now() - l.link.heardAt; silence > l.getLinkTimeout() {
 		l.retryLater(leaderCandidate{}, fmt.Errorf("no reply for %v", silence))
 		return
 	}
@@ -241,7 +248,7 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 	clusterID := l.controller.getClusterID()
 	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.controller.listOtherJoinAddresses()) > 0
 	if clusterID != announcement.ClusterID && knowsCluster ||
-		clusterID == announcement.ClusterID && announcement.RingVersion < l.controller.getRingVersion() ||
+		clusterID == announcement.ClusterID && (announcement.RingVersion < l.controller.getRingVersion() || l.followsOtherGroup(announcement.RingVersion)) ||
 		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
 		return
 	}
@@ -251,6 +258,8 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 
 func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
 	switch {
+	case redirect.Conflict != "":
+		l.handleConflict(redirect)
 	case redirect.IsRemoved && redirect.RingVersion >= l.controller.getRingVersion():
 		l.controller.fail(fmt.Errorf("%w: %s left in ring version %d or before; it can join again with an empty data directory",
 			ErrRemoved, l.config.Address, redirect.RingVersion))
@@ -289,7 +298,11 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		c.invalidateDisk(err)
 		return
 	}
-	link.session, link.probe, link.checkedPosition = reply.Session, reply.Probe, reply.Position
+	if c.hasNewGroup() && placement.GetGroup(reply.RingVersion) < c.replica.storage.header.Group {
+		l.config.Logger.Warn("canceled the restart of the controller, because the earlier one has a leader", "leader", link.address)
+		c.discardReplica()
+	}
+	link.session, link.probe, link.checkedPosition, link.ringVersion = reply.Session, reply.Probe, reply.Position, reply.RingVersion
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
 	if reply.HeartbeatDelay > 0 {
 		l.timer.Stop()

@@ -77,17 +77,6 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	reply.IsDone = reply.Message == ""
 }
 
-// logRecovery keeps a record of what may be lost, since the reply may not arrive.
-func (l *leader) logRecovery(command *wire.Command, reply *wire.CommandReply) {
-	if command.IsDryRun {
-		return
-	}
-	for _, recovered := range reply.Recovered {
-		l.config.Logger.Warn("restarted a range from one node", "first_slot", recovered.FirstSlot, "last_slot", recovered.LastSlot,
-			"source", recovered.Source, "possible_loss", recovered.Loss)
-	}
-}
-
 // findInitBlocker returns what a new cluster still lacks, or "".
 func (l *leader) findInitBlocker() string {
 	for _, node := range l.getRing().Nodes {

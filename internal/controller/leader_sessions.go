@@ -42,7 +42,9 @@ type nodeRecord struct {
 	// reportingSince is the time of the first heartbeat after a silence or a new session.
 	reportingSince time.Duration
 	// impairedSince is the first tick at which this leader saw the node as impaired, or zero.
-	impairedSince      time.Duration
+	impairedSince time.Duration
+	// conflictSince is the first of the consecutive announcements at which it followed an earlier Raft group, or zero.
+	conflictSince      time.Duration
 	liveness           liveness
 	position           diskPosition
 	nextAnnouncementAt time.Duration
@@ -117,7 +119,8 @@ func (l *leader) announceTo(node *nodeRecord) {
 		}
 		c := l.replica.controller
 		announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
-		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(_ *wire.InspectReply, err error) {
+		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			l.checkForEarlierGroup(node, reply)
 			delay := l.config.getHeartbeatInterval()
 			if err == nil || node.liveness.isExpired {
 				delay = l.config.DemoteAfter
@@ -134,6 +137,8 @@ func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	switch {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
+	case l.findConflict(heartbeat) != "":
+		return &wire.Redirect{Conflict: l.findConflict(heartbeat), RingVersion: current.Version}
 	case heartbeat.RingVersion > current.Version:
 		return &wire.Redirect{}
 	case heartbeat.Node != 0 && current.FindNode(heartbeat.Node) == nil:

@@ -202,6 +202,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "is leaving"
 	case node.State == ring.NodeMaintenance:
 		return "is in maintenance: when it runs again, run ringkv maintenance stop " + node.Address
+	case l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID):
+		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
 	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getSilence(record) > l.config.ReplaceAfter+l.config.DemoteAfter:

@@ -14,7 +14,7 @@ import (
 type host struct{ *Node }
 
 func (h host) AdoptRing(next *ring.Ring) {
-	if h.isStopped || h.ring != nil && (next.ClusterID != h.ring.ClusterID || next.Version <= h.ring.Version) {
+	if h.isStopped || h.ring != nil && (next.ClusterID != h.ring.ClusterID || next.Version <= h.ring.Version || !h.controller.CheckRing(next)) {
 		return
 	}
 	if err := next.Validate(); err != nil {

@@ -147,8 +147,10 @@ type Command struct {
 	// Writer is the sender of a takeover action.
 	Writer record.Writer `json:",omitzero"`
 	Cursor WriterCursor  `json:",omitzero"`
-	// IsDryRun makes ActionRecover list the ranges and change nothing.
+	// IsDryRun makes ActionRecover list the ranges and change nothing. With a Token that was used, it gets the result of that.
 	IsDryRun bool `json:",omitempty"`
+	// RunningNodes lists the members that answer the sender of ActionRecover with their data. It is refused if it would abandon one.
+	RunningNodes []ring.NodeID `json:",omitempty"`
 	// Token repeats the last CommandReply.Token that was not zero.
 	Token CommandToken `json:",omitzero"`
 }
@@ -157,12 +159,11 @@ type Command struct {
 // recover. An attempt without a valid token changes nothing and gets one. A command takes
 // effect at most once for its token, and never after a conflicting one with a later token.
 type CommandToken struct {
-	// DiskIDSum identifies the empty disks on which ActionInit may form a cluster.
-	DiskIDSum uint64 `json:",omitempty"`
+	// Nonce is the sum of the IDs of the empty disks on which ActionInit may form a cluster. In a leaderless token it is random.
+	Nonce uint64 `json:"DiskIDSum,omitempty"`
 	// RingVersion is the version that the leader created to issue the token.
 	RingVersion uint64
-	// IsLeaderless marks a token that only allows ActionRecover to restart the controller,
-	// and only while RingVersion is the newest that any reachable node has.
+	// IsLeaderless marks a token that only allows ActionRecover to restart the controller.
 	IsLeaderless bool `json:",omitempty"`
 }
 
@@ -178,6 +179,13 @@ type CommandReply struct {
 	IsDone  bool
 	// Token, unless zero, asks the caller to repeat the command with it at once.
 	Token CommandToken `json:",omitzero"`
+	// TokenLifetime, unless zero, is the time after which an unused Token is invalid.
+	TokenLifetime time.Duration `json:",omitempty"`
+	// IsApplied means that the result of ActionRecover has taken effect. RestartAddress is the node from
+	// which the controller restarts, if it does. AbandonedAddresses lists the nodes that may return only with an empty disk.
+	IsApplied          bool     `json:",omitempty"`
+	RestartAddress     string   `json:",omitempty"`
+	AbandonedAddresses []string `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int              `json:",omitempty"`
 	Epoch          uint64           `json:",omitempty"`
@@ -275,7 +283,7 @@ type WriterStatus struct {
 	NeedsClose bool `json:"needs_close"`
 }
 
-// RecoveredRange is a range that ActionRecover restarted from one node.
+// RecoveredRange is a range that ActionRecover restarted without its quorum.
 type RecoveredRange struct {
 	FirstSlot ring.Slot `json:"first_slot"`
 	LastSlot  ring.Slot `json:"last_slot"`

@@ -138,6 +138,10 @@ type Redirect struct {
 	Refusal string
 	// OriginalAddress, unless empty, is where another process runs with the receiver's node ID and disk ID.
 	OriginalAddress string
+	// Conflict, unless empty, says how a recovery has separated the receiver from the sender, which has RingVersion.
+	// IsGroupStopping means that the sender is the receiver's own leader, and stops its side in favor of an earlier Raft group.
+	Conflict        string `json:",omitempty"`
+	IsGroupStopping bool   `json:",omitempty"`
 	// IsRemoved means that the receiver left the cluster in or before RingVersion.
 	IsRemoved   bool
 	RingVersion uint64
@@ -151,8 +155,10 @@ type Inspect struct {
 	// LeaderAddress is set only by a leader.
 	LeaderAddress          string
 	ClusterID, RingVersion uint64
-	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion.
+	// NeedsRing asks for the receiver's ring, if it is newer than RingVersion, and for the sizes of its ranges.
 	NeedsRing bool
+	// Conflict, unless empty, is why a receiver that follows an earlier Raft group than that of RingVersion must stop.
+	Conflict string `json:",omitempty"`
 }
 
 // Transcode implements Message.
@@ -170,6 +176,15 @@ type InspectReply struct {
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
 	Ring         *ring.Ring
+	// LeaderRingVersion is the ring version of the leader that the sender has heard recently, or zero.
+	LeaderRingVersion uint64 `json:",omitempty"`
+	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the next three fields.
+	FormatVersion uint8 `json:",omitempty"`
+	// IsNewDisk means that no ring has admitted DiskID, as far as the sender knows.
+	IsNewDisk bool `json:",omitempty"`
+	// StoredBytes and Ranges are those of a NodeReport.
+	StoredBytes int64         `json:",omitempty"`
+	Ranges      []RangeReport `json:",omitempty"`
 	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
 	Wait string
 }

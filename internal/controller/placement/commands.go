@@ -11,31 +11,19 @@ import (
 // Any attempt may be a delayed duplicate, which [wire.CommandToken] detects.
 func (d *draft) applyCommand(command *wire.Command) wire.CommandReply {
 	switch token := command.Token; {
+	case command.Action == wire.ActionRecover && d.LastRecovery.HasUsedToken(token):
+		return d.LastRecovery.BuildReply()
 	case command.Action == wire.ActionRecover && command.IsDryRun:
-		return d.recoverRanges(true)
+		return d.applyRecovery(command)
 	// A restart of the Raft group may lose the record of the tokens that were used.
 	case token.IsLeaderless || token.RingVersion == 0 || GetGroup(token.RingVersion) != GetGroup(d.Ring.Version):
 		d.hasIssuedToken = true
 		return wire.CommandReply{Token: wire.CommandToken{RingVersion: d.Ring.Version}}
 	case command.Action == wire.ActionRecover:
-		return d.applyRecovery(token.RingVersion)
+		return d.applyRecovery(command)
 	default:
 		return d.applyNodeCommand(command)
 	}
-}
-
-func (d *draft) applyRecovery(tokenVersion uint64) wire.CommandReply {
-	if tokenVersion < d.LastRecovery.TokenVersion {
-		return wire.NewFailure(wire.StatusInvalid, "a later recover command has superseded this one; see ringkv status")
-	}
-	if tokenVersion > d.LastRecovery.TokenVersion {
-		reply := d.recoverRanges(false)
-		if reply.Status != wire.StatusOK {
-			return reply
-		}
-		d.LastRecovery = Recovery{TokenVersion: tokenVersion, Ranges: reply.Recovered}
-	}
-	return wire.CommandReply{IsDone: true, Recovered: d.LastRecovery.Ranges}
 }
 
 func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {

@@ -9,14 +9,13 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
 	// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
 	maxRemovedAddresses = 256
-	// groupShift splits every counter in two. The high bits count the times that
-	// the Raft group was lost and formed again, so that no value repeats.
+	// groupShift splits every counter in two. The high bits rise whenever
+	// the Raft group is lost and formed again, so that no value repeats.
 	groupShift = 32
 )
 
@@ -29,12 +28,8 @@ type Placement struct {
 	LastRangeEpoch   uint64                 `json:"LastRangeEpoch"`
 	RemovedAddresses []string               `json:"RemovedAddresses"`
 	LastRecovery     Recovery               `json:"LastRecovery"`
-}
-
-// Recovery is a recover command that took effect. A duplicate gets the same Ranges.
-type Recovery struct {
-	TokenVersion uint64                `json:"TokenVersion"`
-	Ranges       []wire.RecoveredRange `json:"Ranges"`
+	// IncarnationVersion is the first ring version of the present incarnation, or zero before any recovery.
+	IncarnationVersion uint64 `json:"IncarnationVersion,omitempty"`
 }
 
 // Member holds the independent flags that ring.NodeState summarizes.
@@ -79,7 +74,7 @@ func NewInitial(clusterID uint64, nodes []ring.Node) *Placement {
 	return initial
 }
 
-// GetGroup returns how many times the Raft group had been formed again at ringVersion.
+// GetGroup returns the number of the Raft group that issued ringVersion. It is zero before any restart of the group.
 func GetGroup(ringVersion uint64) uint64 { return ringVersion >> groupShift }
 
 // ApplyChange returns the placement that follows p, or an error if its ring is invalid.
@@ -91,7 +86,10 @@ func (p *Placement) ApplyChange(change *Change) (*Placement, error) {
 	next := &Placement{
 		Ring: nextRing, Members: map[ring.NodeID]Member{}, RemovedAddresses: slices.Clone(p.RemovedAddresses),
 		LastNodeID: change.LastNodeID, LastRangeEpoch: change.LastRangeEpoch,
-		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery),
+		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery), IncarnationVersion: p.IncarnationVersion,
+	}
+	if nextRing.Incarnation != p.Ring.Incarnation {
+		next.IncarnationVersion = nextRing.Version
 	}
 	maps.Copy(next.Members, p.Members)
 	maps.Copy(next.Members, change.Members)
@@ -144,16 +142,16 @@ func (p *Placement) CountPlannedNodes() (count int) {
 	return count
 }
 
-// RestartGroup returns the first placement of a new Raft group, from p and the newest ring that any node has.
-// Every counter moves past all that the lost group could have issued.
-func (p *Placement) RestartGroup(newest *ring.Ring) *Placement {
+// restartGroup returns p with the newest ring that any node has, and the counters of a new Raft group on node first.
+// They are past all that the lost group could have issued, and differ from those of a group that starts on another node.
+func (p *Placement) restartGroup(newest *ring.Ring, first ring.NodeID) *Placement {
 	next := *p
 	if newest.Version >= next.Ring.Version {
 		next.Ring, next.Members = newest, deriveMembers(newest, next.Members)
 	}
 	restarted := *next.Ring
-	counterBase := (GetGroup(restarted.Version) + 1) << groupShift
-	restarted.Version, restarted.Incarnation = counterBase, counterBase
+	counterBase := (GetGroup(restarted.Version) + uint64(first)) << groupShift
+	restarted.Version, restarted.Incarnation, next.IncarnationVersion = counterBase, counterBase, counterBase
 	next.Ring, next.LastRangeEpoch, next.LastNodeID = &restarted, counterBase, max(next.LastNodeID, restarted.Nodes[len(restarted.Nodes)-1].ID)
 	return &next
 }

@@ -1,11 +1,40 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
+
+// Recovery is a recover command that took effect. A duplicate gets the same reply.
+type Recovery struct {
+	TokenVersion uint64 `json:"TokenVersion"`
+	// TokenNonce is that of the leaderless token with which the Raft group was restarted from the node at RestartAddress, or zero.
+	TokenNonce         uint64                `json:"TokenNonce,omitempty"`
+	RestartAddress     string                `json:"RestartAddress,omitempty"`
+	Ranges             []wire.RecoveredRange `json:"Ranges"`
+	AbandonedAddresses []string              `json:"AbandonedAddresses,omitempty"`
+}
+
+// HasUsedToken reports whether r is the result of the command with token.
+func (r *Recovery) HasUsedToken(token wire.CommandToken) bool {
+	if token.IsLeaderless {
+		return token.Nonce != 0 && token.Nonce == r.TokenNonce
+	}
+	return token.RingVersion != 0 && token.RingVersion == r.TokenVersion
+}
+
+// BuildReply returns the reply that reports r.
+func (r *Recovery) BuildReply() wire.CommandReply {
+	return wire.CommandReply{
+		IsDone: true, IsApplied: r.TokenVersion != 0, Recovered: r.Ranges, RestartAddress: r.RestartAddress, AbandonedAddresses: r.AbandonedAddresses,
+	}
+}
+
+// AbandonedDiskID is what the ring has for a node whose disk a recovery has abandoned. The ID of a disk is odd.
+const AbandonedDiskID uint64 = 2
 
 // HasLostQuorum reports whether current cannot regain a quorum with the nodes that isUsable accepts.
 func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
@@ -21,17 +50,67 @@ func HasLostQuorum(current *ring.Range, isUsable func(ring.NodeID) bool) bool {
 	}
 }
 
-// recoverRanges restarts each range without a quorum from one live node, and replaces the down
-// nodes of every range that has no quorum. A dry run works on a copy of d.
-func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
-	for _, node := range d.Ring.Nodes {
-		if d.getHealth(node.ID) == healthUnknown {
-			return wire.NewFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address)
+// DecideRestart returns the first placement of a new Raft group on node first, and the reply to command. The placement
+// is nil after a failure. newest is the newest ring that any node has, and observations holds the members that answer.
+// It abandons the disks of all others, since they may have gone on under a leader of their own.
+func DecideRestart(current *Placement, newest *ring.Ring, first ring.NodeID, observations map[ring.NodeID]Observation, command *wire.Command) (*Placement, wire.CommandReply) {
+	restarted := current.restartGroup(newest, first)
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}}
+	var silentNodes []ring.NodeID
+	for _, node := range restarted.Ring.Nodes {
+		if inputs.Nodes[node.ID] = observations[node.ID]; !observations[node.ID].IsReporting {
+			inputs.Nodes[node.ID], silentNodes = Observation{IsSilent: true}, append(silentNodes, node.ID)
 		}
 	}
-	if isDryRun {
-		d = newDraft(&d.Placement, d.inputs)
+	if !inputs.Nodes[first].IsReporting {
+		return nil, wire.NewFailure(wire.StatusUnavailable, "node %d, which has the newest controller replica, is not in the newest ring: stop it, and run the command again", first)
 	}
+	d := newDraft(restarted, inputs)
+	for index := range d.Ring.Nodes {
+		d.updateNode(&d.Ring.Nodes[index])
+	}
+	recovery, failure := d.recoverRanges(silentNodes, command.RunningNodes)
+	if failure != nil {
+		return nil, *failure
+	}
+	if recovery.RestartAddress = d.Ring.FindNode(first).Address; command.IsDryRun {
+		return nil, recovery.BuildReply()
+	}
+	recovery.TokenVersion, recovery.TokenNonce = restarted.Ring.Version, command.Token.Nonce
+	d.LastRecovery = recovery
+	next, err := restarted.ApplyChange(d.computeChange())
+	if err != nil {
+		return nil, wire.NewFailure(wire.StatusUnavailable, "invalid ring change: %v", err)
+	}
+	return next, recovery.BuildReply()
+}
+
+// applyRecovery tries the recovery on a copy of d first, so that a refusal changes nothing.
+func (d *draft) applyRecovery(command *wire.Command) wire.CommandReply {
+	if !command.IsDryRun && command.Token.RingVersion < d.LastRecovery.TokenVersion {
+		return wire.NewFailure(wire.StatusInvalid, "a later recover command has superseded this one; see ringkv status")
+	}
+	recovery, failure := newDraft(&d.Placement, d.inputs).recoverRanges(nil, command.RunningNodes)
+	if failure != nil {
+		return *failure
+	}
+	if !command.IsDryRun {
+		recovery, _ = d.recoverRanges(nil, command.RunningNodes)
+		recovery.TokenVersion = command.Token.RingVersion
+		d.LastRecovery = recovery
+	}
+	return recovery.BuildReply()
+}
+
+// recoverRanges restarts each range without a quorum from its live nodes, and replaces the down nodes of every range that has no quorum.
+// It abandons the disks of abandoned, and of the down nodes that hold a restarted range. It fails, with d undefined, if one is in runningNodes.
+func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery Recovery, failure *wire.CommandReply) {
+	for _, node := range d.Ring.Nodes {
+		if d.getHealth(node.ID) == healthUnknown {
+			return recovery, new(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether node %s is down", node.Address))
+		}
+	}
+	before := &ring.Ring{Nodes: slices.Clone(d.Ring.Nodes), Ranges: slices.Clone(d.Ring.Ranges)}
 	d.admitDisks(true)
 	var liveNodes []ring.NodeID
 	for _, node := range d.Ring.Nodes {
@@ -40,20 +119,20 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 		}
 	}
 	if len(liveNodes) == 0 {
-		return wire.NewFailure(wire.StatusUnavailable, "no node reports to the controller")
+		return recovery, new(wire.NewFailure(wire.StatusUnavailable, "no node reports to the controller"))
 	}
-	reply := wire.CommandReply{IsDone: true}
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
-		current := d.Ring.Ranges[index]
-		if HasLostQuorum(&current, func(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }) {
-			source, loss := d.chooseRecoverySource(&current, liveNodes)
-			reply.Recovered = append(reply.Recovered, wire.RecoveredRange{
-				FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(source).Address, Loss: loss,
-			})
-			current.Voters, current.Previous, current.Learners, current.Joining = []ring.NodeID{source}, nil, removeID(current.Learners, source), 0
-			d.renewEpoch(&current)
-			d.Ring.Ranges[index] = current
+		current := &d.Ring.Ranges[index]
+		if old := &before.Ranges[index]; HasLostQuorum(current, d.mayBeRunning) {
+			recovered, hasIntactSource := d.restartRange(current, old, before, liveNodes)
+			recovery.Ranges = append(recovery.Ranges, recovered)
+			for _, node := range d.Ring.Nodes {
+				// Without an intact source, a node that gave up the range long ago may have its best copy.
+				if !d.mayBeRunning(node.ID) && (!hasIntactSource || slices.Contains(ListInvolvedNodes(old), node.ID)) {
+					abandoned = addID(abandoned, node.ID)
+				}
+			}
 		}
 		for _, id := range current.Target {
 			if len(d.listLiveNodes(slices.Concat(current.Voters, current.Previous))) < ring.QuorumSize &&
@@ -62,27 +141,67 @@ func (d *draft) recoverRanges(isDryRun bool) wire.CommandReply {
 			}
 		}
 	}
+	for _, id := range abandoned {
+		node := d.Ring.FindNode(id)
+		if slices.Contains(runningNodes, id) {
+			return recovery, new(wire.NewFailure(wire.StatusInvalid, "node %s is not lost: it runs with its data directory and answers this command, "+
+				"but not the node that would recover without it; repair the network between the nodes", node.Address))
+		}
+		node.DiskID, recovery.AbandonedAddresses = AbandonedDiskID, append(recovery.AbandonedAddresses, node.Address)
+	}
 	d.replaceNodes(lostNodes)
-	if len(reply.Recovered) > 0 {
+	if len(recovery.Ranges) > 0 {
 		d.Ring.Incarnation++
 	}
-	return reply
+	return recovery, nil
 }
 
-// chooseRecoverySource returns the live node with the best copy of current, and what it may lack.
-func (d *draft) chooseRecoverySource(current *ring.Range, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
-	incoming, _ := current.FindSwap()
-	if voters := d.listLiveNodes(slices.Concat(removeID(current.Voters, incoming), current.Previous, current.Voters)); len(voters) > 0 {
-		return voters[0], "the last writes, if only the lost voters had saved them"
-	}
-	sourceBytes := int64(-1)
-	for _, id := range d.listLiveNodes(current.Learners) {
-		if report, _ := d.findRangeReport(id, current.Epoch); report.StoredBytes > sourceBytes {
-			source, sourceBytes = id, report.StoredBytes
+func (d *draft) mayBeRunning(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }
+
+// restartRange gives current to the running nodes with the best copies. It was old, in the ring before, until the recovery admitted new disks.
+func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNodes []ring.NodeID) (recovered wire.RecoveredRange, hasIntactSource bool) {
+	incoming, _ := old.FindSwap()
+	var voters []ring.NodeID
+	for _, id := range slices.Concat(removeID(old.Voters, incoming), old.Previous, old.Voters) {
+		if d.mayBeRunning(id) && before.IsAdmitted(id, d.Ring.FindNode(id).DiskID) && len(voters) < ring.QuorumSize {
+			voters = addID(voters, id)
 		}
 	}
-	if source != 0 {
-		return source, "every write that this learner had not copied; deleted keys may reappear"
+	loss := "the last writes, if only the lost voters had saved them"
+	if hasIntactSource = len(voters) > 0; !hasIntactSource {
+		var source ring.NodeID
+		source, loss = d.chooseIncompleteCopy(old, liveNodes)
+		voters = []ring.NodeID{source}
 	}
-	return slices.Concat(d.listLiveNodes(current.Target), liveNodes)[0], "every key: no live node holds the range"
+	current.Voters, current.Previous, current.Joining = voters, nil, 0
+	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool { return !current.HasVoter(id) })
+	recovered = wire.RecoveredRange{FirstSlot: current.First, LastSlot: current.Last, Source: d.Ring.FindNode(voters[0]).Address, Loss: loss}
+	if len(voters) == ring.QuorumSize {
+		// Each may hold a write that the other lacks, so they pull each other as after a removal.
+		current.Previous = voters
+		recovered.Source += " and " + d.Ring.FindNode(voters[1]).Address
+	}
+	d.renewEpoch(current)
+	return recovered, hasIntactSource
+}
+
+// chooseIncompleteCopy returns the live node with the best copy of a range that has no intact voter, and what it may lack.
+func (d *draft) chooseIncompleteCopy(old *ring.Range, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
+	// A node with a disk that the ring did not admit reports no range, so its whole store stands in for the range.
+	getCopyBytes := func(id ring.NodeID) int64 {
+		observed := d.getObservation(id)
+		if report, exists := FindRangeReport(&observed.Report, old.Epoch); exists {
+			return report.StoredBytes
+		}
+		return observed.Report.StoredBytes
+	}
+	candidates := d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target))
+	if len(candidates) == 0 {
+		return liveNodes[0], "every key: no live node holds the range"
+	}
+	source = slices.MaxFunc(candidates, func(a, b ring.NodeID) int { return cmp.Compare(getCopyBytes(a), getCopyBytes(b)) })
+	if getCopyBytes(source) == 0 {
+		return source, "every key: no live node holds the range"
+	}
+	return source, "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
 }

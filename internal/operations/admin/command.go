@@ -23,7 +23,7 @@ const (
 type ProgressFunc func(remainingSlots int, message string)
 
 // RunCommand repeats command until the controller reports that it is done, and
-// returns the last reply. onProgress may be nil.
+// returns the last reply. onProgress may be nil. A recovery needs [Client.Recover] instead.
 func (c *Client) RunCommand(ctx context.Context, command wire.Command, onProgress ProgressFunc) (*wire.CommandReply, error) {
 	var reply *wire.CommandReply
 	err := retryUntilDone(ctx, func() (err error) {
@@ -70,10 +70,7 @@ func (c *Client) sendCommand(ctx context.Context, command wire.Command) (*wire.C
 				attempts <- attempt{index, reply, err}
 			}()
 			startedCount++
-			// A second recovery beside a slow one could discard more data.
-			if command.Action != wire.ActionRecover {
-				hedge = time.After(commandHedgeDelay)
-			}
+			hedge = time.After(commandHedgeDelay)
 		}
 		select {
 		case <-hedge:

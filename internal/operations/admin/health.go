@@ -49,24 +49,34 @@ func (c *Client) startProbes(ctx context.Context, addresses []string) <-chan pro
 	return probes
 }
 
-// probeNodes returns the reports of the nodes at addresses, early if isSufficient accepts them. refusals
-// has the error of each node that runs, but does not talk to this process, for example in its wire format.
-func (c *Client) probeNodes(
-	ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool,
-) (reports health.Reports, refusals map[string]error) {
-	reports, refusals = health.Reports{}, map[string]error{}
+// probeAnswers is what the probed nodes answered.
+type probeAnswers struct {
+	reports health.Reports
+	// refusals has the error of each node that runs, but does not talk to this process, for example in its wire format.
+	refusals map[string]error
+	// otherDiskAddresses lists the nodes that run with a data directory that is no member's.
+	otherDiskAddresses []string
+}
+
+// probeNodes asks the nodes at addresses. It returns early if isSufficient, which may be nil, accepts the reports.
+func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool) probeAnswers {
+	answers := probeAnswers{reports: health.Reports{}, refusals: map[string]error{}}
 	probes := c.startProbes(ctx, slices.Collect(maps.Values(addresses)))
 	for probe := range probes {
-		if isPermanent(probe.err) {
-			refusals[probe.address] = probe.err
-		} else if probe.err == nil && probe.reply.ClusterID == clusterID {
-			reports[probe.reply.Node] = probe.reply.Accepting
-			if len(probes) == 0 && isSufficient(reports) {
-				break
+		switch {
+		case isPermanent(probe.err):
+			answers.refusals[probe.address] = probe.err
+		case probe.err != nil:
+		case probe.reply.ClusterID != clusterID || probe.reply.Node == 0:
+			answers.otherDiskAddresses = append(answers.otherDiskAddresses, probe.address)
+		default:
+			answers.reports[probe.reply.Node] = probe.reply.Accepting
+			if len(probes) == 0 && isSufficient != nil && isSufficient(answers.reports) {
+				return answers
 			}
 		}
 	}
-	return reports, refusals
+	return answers
 }
 
 // CountUnwritableRanges asks the voters of current, and no controller, and returns the number
@@ -84,8 +94,8 @@ func (c *Client) CountUnwritableRanges(ctx context.Context, current *ring.Ring, 
 		unproven = slices.DeleteFunc(unproven, func(candidate ring.Range) bool { return reports.IsWritable(candidate.Span, candidate.Voters) })
 		return len(unproven)
 	}
-	reports, _ := c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 })
-	return countUnproven(reports)
+	answers := c.probeNodes(ctx, current.ClusterID, addresses, func(reports health.Reports) bool { return countUnproven(reports) == 0 })
+	return countUnproven(answers.reports)
 }
 
 func listProbedRanges(current *ring.Ring, self ring.NodeID) []ring.Range {
@@ -128,7 +138,8 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 			}
 		}
 	}
-	reports, refusals := c.probeNodes(ctx, status.ClusterID, addresses, func(health.Reports) bool { return false })
+	answers := c.probeNodes(ctx, status.ClusterID, addresses, nil)
+	reports, refusals := answers.reports, answers.refusals
 	if status.Leader == "" {
 		for _, member := range nodesByAddress {
 			_, member.HasAnswered = reports[member.ID]

@@ -42,8 +42,11 @@ type cluster struct {
 	err error
 	// isFaultFree is set in a random run until its first fault.
 	isFaultFree bool
-	// hasAcceptedLoss voids the history: the operator has recovered with data loss.
+	// hasAcceptedLoss means that a recovery has restarted the controller or recoveredSpans.
 	hasAcceptedLoss bool
+	recoveredSpans  []ring.Span
+	// ignoredMachine, unless nil, is one whose rings and replies the checks do not follow.
+	ignoredMachine *machine
 
 	// valueWrites holds the write of each value ID, and valuesByChecksum its value.
 	valueWrites      []*history.Write
@@ -260,6 +263,8 @@ func (c *cluster) handleNodeFailure(m *machine, err error) {
 	switch {
 	case errors.Is(err, controller.ErrRemoved):
 		m.isRetired = true
+	case errors.Is(err, controller.ErrSeparated) && (c.hasAcceptedLoss || m == c.ignoredMachine):
+		c.replaceSeparatedDisk(m)
 	case !m.isRunning() && m.disk.hasExhaustedReserve(err, c.settings.node.Storage.SegmentBytes):
 		// A start needs one commit, so the node waits for space.
 		c.counts[DelayedStarts]++

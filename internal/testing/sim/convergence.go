@@ -27,9 +27,7 @@ func (c *cluster) checkConvergence(haveFaultsEnded func() bool) {
 		c.recordFinalState()
 	}
 	// A broken promise is usually the cause of any other failure, so it goes first.
-	if err := c.history.Check(); err != nil && !c.hasAcceptedLoss {
-		c.err = err
-	} else if err := c.checkExpiries(); err != nil && !c.hasAcceptedLoss {
+	if err := c.checkHistory(); err != nil {
 		c.err = err
 	} else if problem != "" {
 		c.fail(fmt.Errorf("%w: %s", history.ErrNotConverged, problem))

@@ -67,7 +67,9 @@ func (f *injector) loseQuorum() {
 		return
 	}
 	f.counts[AcceptedLosses]++
-	f.hasAcceptedLoss = true
+	if err := f.checkHistory(); err != nil {
+		f.fail(err)
+	}
 	for _, target := range machines[:2+f.random.IntN(len(machines)-2)] {
 		f.replaceDisk(target, vfs.NewMemory())
 		f.startNode(target)

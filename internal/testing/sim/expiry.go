@@ -97,7 +97,7 @@ func (c *cluster) checkExpiries() error {
 				last = write
 			}
 		}
-		if !slices.ContainsFunc(c.expiries.puts, func(put timedPut) bool {
+		if !c.isRecovered(tombstone.key) && !slices.ContainsFunc(c.expiries.puts, func(put timedPut) bool {
 			return put.Key == tombstone.key && put.earliestExpiry <= tombstone.firstSeen &&
 				(put.Write == last || put.Outcome == history.Unknown || isLaterRelease(put.Write, last))
 		}) {

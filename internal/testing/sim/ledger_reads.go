@@ -102,7 +102,7 @@ func (l *ledger) checkConvergence(haveFaultsEnded func() bool) {
 	c := l.cluster
 	c.settings.keys, c.ledger = slices.Concat(c.settings.keys, l.keys), l
 	c.checkConvergence(haveFaultsEnded)
-	if l.checkReplicas(); l.violation != nil && !c.hasAcceptedLoss {
+	if l.checkReplicas(); l.violation != nil && !slices.ContainsFunc(l.keys, c.isRecovered) {
 		c.err = l.violation
 	}
 }

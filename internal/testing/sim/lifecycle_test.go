@@ -174,7 +174,6 @@ func TestLeasesSurviveTheLossOfTheController(t *testing.T) {
 		}
 		s.advanceTime(50 * millisecond)
 		dead.stop(losePower)
-		s.hasAcceptedLoss = true
 		for _, id := range s.ring.Controllers {
 			s.replaceDisk(s.findMachineByID(id), vfs.NewMemory())
 			s.startNode(s.findMachineByID(id))

@@ -93,7 +93,7 @@ func (m *market) listItems() {
 		switch {
 		case isRefused && m.hasHiddenExpiry(cmp.Or(refusal.Key, keys[0])):
 			m.saveCall(m.seller, history.Acquire, cmp.Or(refusal.Key, keys[0]), m.listItems)
-		case errors.Is(err, writer.ErrNotOwner) && !c.hasAcceptedLoss:
+		case errors.Is(err, writer.ErrNotOwner) && !slices.ContainsFunc(keys, c.isRecovered):
 			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
 		default:
 			m.continueWith(pickElement(c.random, keys...))
@@ -122,7 +122,7 @@ func (m *market) sellItem(key string) {
 		m.saveCall(m.buyer, history.Delete, key, func() {
 			mayHaveExpired := m.mayHaveExpired(key)
 			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
-				if err == nil && !mayHaveExpired && !c.hasAcceptedLoss {
+				if err == nil && !mayHaveExpired && !c.isRecovered(key) {
 					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
 				}
 				c.counts[Sales]++

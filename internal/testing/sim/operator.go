@@ -14,6 +14,8 @@ const commandRetryDelay = 25 * millisecond
 type operator struct {
 	cluster *cluster
 	process *simnet.Process
+	// receiver, unless nil, gets every command.
+	receiver *machine
 	// lastProblem is the reason for the last repetition of a command.
 	lastProblem string
 }
@@ -28,16 +30,23 @@ func (o *operator) sendRequest(address string, request wire.Message, done func(r
 	eventloop.Call(o.process, o.process.Dial, address, request, timeout, func(reply wire.Message, _ error) { done(reply) })
 }
 
+func (o *operator) chooseReceiver() string {
+	if o.receiver != nil {
+		return o.receiver.advertisedAddress
+	}
+	return pickElement(o.cluster.random, o.cluster.listAdvertisedAddresses()...)
+}
+
 // repeatCommand sends command to random nodes until isFinal accepts a reply.
 func (o *operator) repeatCommand(command wire.Command, isFinal func(*wire.CommandReply) bool) {
 	c := o.cluster
 	if command.Action != wire.ActionStatus && c.random.IntN(4) == 0 {
 		// A paused node, or a hedged attempt, delivers a duplicate whose reply nobody reads.
 		o.process.After(drawDuration(c.random, 0, 8*c.settings.faultDuration), func() {
-			o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(wire.Message) {})
+			o.sendRequest(o.chooseReceiver(), &command, func(wire.Message) {})
 		})
 	}
-	o.sendRequest(pickElement(c.random, c.listAdvertisedAddresses()...), &command, func(message wire.Message) {
+	o.sendRequest(o.chooseReceiver(), &command, func(message wire.Message) {
 		if reply, isReply := message.(*wire.CommandReply); isReply && reply.Token != (wire.CommandToken{}) {
 			repeated := command
 			repeated.Token = reply.Token

@@ -57,6 +57,9 @@ func Run(seed uint64, options Options) Result {
 		case choice < 4:
 			faults.checkAvailability()
 		case choice == 4 && c.settings.allowsVoterChanges():
+			if accounts != nil && accounts.violation != nil {
+				c.fail(accounts.violation)
+			}
 			faults.loseQuorum()
 		case choice >= 24 && c.settings.nodeCount > ring.ReplicaCount:
 			faults.checkPlannedMove()
