@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,5 +87,30 @@ func TestReleasedImportsDoNotFenceEachOther(t *testing.T) {
 		for index, destination := range destinations {
 			require.NoError(t, destination.WriteEntries(ctx, getEntries(index, page)))
 		}
+	}
+}
+
+func TestImportSparesAWriterThatStartsAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	for _, owner := range []string{"", "zone"} {
+		cluster.writeKeys("zone", 1)
+		waitUntil(t, "the zone has stopped", func() bool { return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`) })
+		cluster.requireConvergence()
+		config, _ := cluster.newImportConfig("", owner == "")
+		entries := []backup.Entry{{Key: "data/0", Owner: owner, Value: []byte("restored")}}
+		require.NoError(t, config.Destination.CheckEntries(ctx, entries))
+		require.NoError(t, config.Destination.CheckCluster(ctx))
+
+		client := cluster.connect()
+		zone, err := client.OpenWriter(ctx, "zone")
+		require.NoError(t, err)
+		_, err = zone.Put(ctx, "data/0", []byte("saved"))
+		require.NoError(t, err)
+		require.Error(t, config.Destination.WriteEntries(ctx, entries), "owner %q", owner)
+		item, err := zone.Acquire(ctx, "data/0")
+		require.NoError(t, err)
+		require.Equal(t, "saved", string(item.Value))
+		require.NoError(t, client.Close())
 	}
 }

@@ -24,6 +24,10 @@ const (
 // RetireWriter fences name permanently, releases its keys with their newest values,
 // and returns their number. Repeating it finishes an interrupted call.
 func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
+	current, err := c.GetRing(ctx)
+	if err != nil {
+		return 0, err
+	}
 	listed, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
 	if err != nil {
 		return 0, err
@@ -37,7 +41,7 @@ func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 	}
 	var connections *session.Session
 	c.loop.Call(func() {
-		connections = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: c.addresses})
+		connections = session.New(session.Config{Loop: c.loop, Network: c.network, Addresses: c.addresses, ClusterID: current.ClusterID})
 	})
 	defer c.loop.Call(connections.Close)
 	retired, err := c.openRetiredWriter(ctx, connections, name, reply)

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -53,6 +55,8 @@ type clusterDestination struct {
 	checkedNames, retiredNames map[string]bool
 	// displacedOwners maps each name that the import takes keys from to one of those keys.
 	displacedOwners map[string]string
+	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.
+	epochs map[string]uint64
 	// slotGrowths is indexed by slot.
 	slotGrowths []growth
 
@@ -69,7 +73,7 @@ func NewClusterDestination(config DestinationConfig) Destination {
 		releasingName = releasingWriterName
 	}
 	return &clusterDestination{
-		releasingName: releasingName, startTime: time.Now(),
+		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{},
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
@@ -103,21 +107,87 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		}
 	}
 	d.entryCount += len(entries)
+	entries, unopenedNames := slices.Clone(entries), map[string]bool{}
+	for index := range entries {
+		if d.retiredNames[entries[index].Owner] {
+			entries[index].Owner = ""
+		}
+		if name := d.getWriterName(entries[index]); d.writers[name] == nil {
+			unopenedNames[name] = true
+			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
+		}
+	}
+	// A process may have started since CheckCluster.
+	maps.DeleteFunc(unopenedNames, func(name string, _ bool) bool { _, isGuarded := d.epochs[name]; return isGuarded || d.IsForced })
+	if err := d.checkLiveWriters(ctx, unopenedNames); err != nil {
+		return err
+	}
+	var (
+		mutex   sync.Mutex
+		refused []Entry
+		owners  = map[string]bool{}
+	)
+	err := d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+		// An existing key needs an explicit acquisition, and a new one is spared that write.
+		err := writeOwnedEntry(ctx, writer, entry)
+		refusal, isRefused := errors.AsType[*ringkv.NotOwnerError](err)
+		if !isRefused {
+			return err
+		}
+		mutex.Lock()
+		_, isDisplaced := d.displacedOwners[refusal.Owner]
+		if isDisplaced && !d.IsForced {
+			refused, owners[refusal.Owner] = append(refused, entry), true
+		}
+		mutex.Unlock()
+		switch {
+		case d.IsForced:
+			return acquireAndWrite(ctx, writer, entry, ringkv.Force())
+		case isDisplaced:
+			return nil
+		default:
+			return acquireAndWrite(ctx, writer, entry)
+		}
+	})
+	if err != nil || len(refused) == 0 {
+		return err
+	}
+	return d.displaceOwners(ctx, refused, owners)
+}
+
+// displaceOwners writes entries, whose keys belong to owners, unless a process holds one of those names.
+// The second check sees each process that can have written a key, and precedes any change of a value.
+func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry, owners map[string]bool) error {
+	if err := d.checkLiveWriters(ctx, owners); err != nil {
+		return err
+	}
+	err := d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+		_, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := d.checkLiveWriters(ctx, owners); err != nil {
+		return errors.Join(fmt.Errorf("%w; it started during the import, and must acquire its keys again", err),
+			d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+				_, err := writer.Release(ctx, entry.Key, nil)
+				return err
+			}))
+	}
+	return d.visitEntries(ctx, entries, writeOwnedEntry)
+}
+
+// visitEntries calls visit, concurrently, with each entry and its writer.
+func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, visit func(context.Context, *ringkv.Writer, Entry) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWrites)
 	for _, entry := range entries {
-		if d.retiredNames[entry.Owner] {
-			entry.Owner = ""
-		}
-		name := d.getWriterName(entry)
-		if d.writers[name] == nil {
-			d.writers[name] = sync.OnceValues(func() (*ringkv.Writer, error) { return d.openWriter(ctx, name) })
-		}
-		getWriter := d.writers[name]
+		getWriter := d.writers[d.getWriterName(entry)]
 		group.Go(func() error {
 			writer, err := getWriter()
 			if err == nil {
-				err = d.writeEntry(ctx, writer, entry)
+				err = visit(ctx, writer, entry)
 			}
 			if err != nil {
 				return fmt.Errorf("import key %q: %w", entry.Key, err)
@@ -133,15 +203,18 @@ func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ring
 	if len(d.displacedOwners) > 0 {
 		options = append(options, ringkv.WithLease(admin.ToolLease))
 	}
+	if epoch, isKnown := d.epochs[name]; isKnown && !d.IsForced {
+		options = append(options, ringkv.IfEpoch(epoch))
+	}
 	return d.Client.OpenWriter(ctx, name, options...)
 }
 
 func (d *clusterDestination) closeWriters() error {
 	var errs []error
-	for _, getWriter := range d.writers {
+	for name, getWriter := range d.writers {
 		writer, err := getWriter()
 		if err == nil {
-			err = writer.Close()
+			d.epochs[name], err = writer.Epoch(), writer.Close()
 		}
 		errs = append(errs, err)
 	}
@@ -150,17 +223,7 @@ func (d *clusterDestination) closeWriters() error {
 	return errors.Join(errs...)
 }
 
-// writeEntry acquires explicitly only an existing key, which saves a write for each new one.
-func (d *clusterDestination) writeEntry(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-	err := writeOwnedEntry(ctx, writer, entry)
-	refusal, isRefused := errors.AsType[*ringkv.NotOwnerError](err)
-	if !isRefused {
-		return err
-	}
-	var options []ringkv.AcquireOption
-	if _, isDisplaced := d.displacedOwners[refusal.Owner]; isDisplaced || d.IsForced {
-		options = append(options, ringkv.Force())
-	}
+func acquireAndWrite(ctx context.Context, writer *ringkv.Writer, entry Entry, options ...ringkv.AcquireOption) error {
 	if _, err := writer.Acquire(ctx, entry.Key, options...); err != nil {
 		return err
 	}

@@ -104,7 +104,14 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	if err := d.checkCapacity(status); err != nil {
 		return err
 	}
-	if err := d.checkLiveWriters(ctx); err != nil {
+	if err := d.recordEpochs(ctx); err != nil {
+		return err
+	}
+	names := maps.Clone(d.checkedNames)
+	for name := range d.displacedOwners {
+		names[name] = true
+	}
+	if err := d.checkLiveWriters(ctx, names); err != nil {
 		return err
 	}
 	if err := d.findRetiredNames(ctx); err != nil {
@@ -113,11 +120,24 @@ func (d *clusterDestination) CheckCluster(ctx context.Context) error {
 	return d.checkRetiredNames()
 }
 
-// checkLiveWriters returns an error if the import would fence a live process or take its keys, and may not.
-func (d *clusterDestination) checkLiveWriters(ctx context.Context) error {
-	names := maps.Clone(d.checkedNames)
-	for name := range d.displacedOwners {
-		names[name] = true
+// recordEpochs sets d.epochs. It precedes checkLiveWriters, so that a process which that misses has a later epoch.
+func (d *clusterDestination) recordEpochs(ctx context.Context) error {
+	if d.IsForced {
+		return nil
+	}
+	events, err := d.Client.NewWriterWatch("").Poll(ctx)
+	for _, event := range events {
+		if d.checkedNames[event.Name] && event.State != ringkv.WriterAdopted {
+			d.epochs[event.Name] = event.Epoch
+		}
+	}
+	return err
+}
+
+// checkLiveWriters returns an error if a live process holds one of names, and the import may not fence it or take its keys.
+func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[string]bool) error {
+	if len(names) == 0 {
+		return nil
 	}
 	liveNames, err := d.Admin.FilterConnectedWriters(ctx, names)
 	for _, name := range liveNames {
@@ -193,7 +213,7 @@ func (d *clusterDestination) findRetiredNames(ctx context.Context) error {
 	for name := range d.checkedNames {
 		writer, err := d.openWriter(ctx, name)
 		if err == nil {
-			err = writer.Close()
+			d.epochs[name], err = writer.Epoch(), writer.Close()
 		}
 		if errors.Is(err, ringkv.ErrFenced) {
 			d.retiredNames[name] = true
