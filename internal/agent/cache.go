@@ -105,8 +105,12 @@ func (c *cache) loadKeys(ctx context.Context, keys []string) error {
 	c.missCount.Add(int64(len(missing)))
 	if err := c.view.Watch(ctx, missing...); err == nil {
 		c.addKeys(missing)
-	} else if !errors.Is(err, ringkv.ErrViewFull) {
-		return err
+	} else {
+		// Other connections may have read the keys that had loaded.
+		c.feed.handleUnwatch(missing, nil)
+		if !errors.Is(err, ringkv.ErrViewFull) {
+			return err
+		}
 	}
 	c.evictEntries(c.getTargetBytes())
 	return nil
@@ -126,15 +130,15 @@ func (c *cache) addKeys(keys []string) {
 	}
 	c.mutex.Unlock()
 	if len(duplicates) > 0 {
-		c.view.Unwatch(duplicates...)
+		c.unwatchEntries(duplicates, nil)
 	}
 }
 
 // holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
 func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, error) {
-	err := c.view.WatchPrefix(ctx, prefix)
+	err := c.watchPrefix(ctx, prefix)
 	for errors.Is(err, ringkv.ErrViewFull) && c.evictEntries(c.view.GetBytes()/2) {
-		err = c.view.WatchPrefix(ctx, prefix)
+		err = c.watchPrefix(ctx, prefix)
 	}
 	if err != nil {
 		return nil, err
@@ -154,6 +158,15 @@ func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, err
 		c.view.UnwatchPrefix(prefix)
 	}
 	return entry, nil
+}
+
+// watchPrefix is View.WatchPrefix. After a failure it invalidates the keys that were readable meanwhile.
+func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
+	err := c.view.WatchPrefix(ctx, prefix)
+	if err != nil {
+		c.feed.handleUnwatch(nil, []string{prefix})
+	}
+	return err
 }
 
 // releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted

@@ -63,9 +63,14 @@ func (f *changeFeed) isSubscribed(target *subscription, key string) bool {
 }
 
 // distributeChanges moves the view's changes into the subscriptions and trackers. The caller holds the mutex.
-func (f *changeFeed) distributeChanges() {
+func (f *changeFeed) distributeChanges() { f.distributeAndVisitChanges(func(ringkv.Item) {}) }
+
+// distributeAndVisitChanges is distributeChanges with a call of visit for each item. Together those show no part of a commit.
+func (f *changeFeed) distributeAndVisitChanges(visit func(ringkv.Item)) {
 	f.isCollecting = true
+	var keys []string
 	for item := range f.view.Changes() {
+		visit(item)
 		growth := f.index.applyChange(&item)
 		for subscribed := range f.listPrefixes(item.Key) {
 			subscribed.byteCount += growth
@@ -73,10 +78,11 @@ func (f *changeFeed) distributeChanges() {
 				f.addChangedKey(target, item.Key)
 			}
 		}
-		for target := range f.trackers {
-			target.invalidateKey(item.Key)
+		if len(f.trackers) > 0 {
+			keys = append(keys, item.Key)
 		}
 	}
+	f.invalidateForAll(keys)
 }
 
 // collectChanges is distributeChanges under the mutex. Unlike the view's set of changes, those that it fills are bounded.

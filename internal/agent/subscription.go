@@ -74,25 +74,29 @@ func (f *changeFeed) takeChanges(target *subscription, maxBytes int64) ([]ringkv
 		return nil, errChangesLost
 	}
 	taken := changeList{maxBytes: maxBytes}
-	var tags []string
+	takenTags := map[string]bool{}
 	for tag := range target.changedKeys {
 		if taken.isFull() {
 			break
 		}
 		if f.takeGroup(target, tag, &taken); tag != "" {
-			tags = append(tags, tag)
+			takenTags[tag] = true
 		}
 	}
-	// An item may show a commit that arrived during these reads. Its other keys are then among the new changes.
-	for len(tags) > 0 {
-		f.distributeChanges()
+	// An item may show a commit that arrived during these reads. One more pass has all of its keys, as of one instant.
+	if len(takenTags) > 0 {
+		f.distributeAndVisitChanges(func(item ringkv.Item) {
+			if takenTags[ring.GetTag(item.Key)] && f.isSubscribed(target, item.Key) {
+				taken.items = append(taken.items, item)
+			}
+		})
 		if target.hasOverflowed {
 			target.hasOverflowed = false
 			return nil, errChangesLost
 		}
-		tags = slices.DeleteFunc(tags, func(tag string) bool { return target.changedKeys[tag] == nil })
-		for _, tag := range tags {
-			f.takeGroup(target, tag, &taken)
+		for tag := range takenTags {
+			target.changedCount -= len(target.changedKeys[tag])
+			delete(target.changedKeys, tag)
 		}
 	}
 	return keepNewestItems(taken.items), nil

@@ -42,15 +42,37 @@ func (t *tracker) invalidateKey(key string) {
 func (f *changeFeed) handleUnwatch(keys, prefixes []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.invalidateForAll(keys)
+	if len(prefixes) == 0 {
+		return
+	}
 	for target := range f.trackers {
-		for _, key := range keys {
-			target.invalidateKey(key)
-		}
-		if len(prefixes) == 0 {
-			continue
-		}
 		for key := range target.keys {
 			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+				target.invalidateKey(key)
+			}
+		}
+	}
+}
+
+// invalidateForAll invalidates keys in every tracker, at a cost for each that is at most its own number of keys. The caller holds the mutex.
+func (f *changeFeed) invalidateForAll(keys []string) {
+	var isListed map[string]bool
+	for target := range f.trackers {
+		if len(keys) <= len(target.keys) {
+			for _, key := range keys {
+				target.invalidateKey(key)
+			}
+			continue
+		}
+		if isListed == nil {
+			isListed = make(map[string]bool, len(keys))
+			for _, key := range keys {
+				isListed[key] = true
+			}
+		}
+		for key := range target.keys {
+			if isListed[key] {
 				target.invalidateKey(key)
 			}
 		}
