@@ -95,7 +95,9 @@ func TestImportSparesAWriterThatStartsAfterItsCheck(t *testing.T) {
 	cluster, ctx := startCluster(t, 3, ""), t.Context()
 	for _, owner := range []string{"", "zone"} {
 		cluster.writeKeys("zone", 1)
-		waitUntil(t, "the zone has stopped", func() bool { return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`) })
+		waitUntil(t, "the zone has stopped", func() bool {
+			return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`)
+		})
 		cluster.requireConvergence()
 		config, _ := cluster.newImportConfig("", owner == "")
 		entries := []backup.Entry{{Key: "data/0", Owner: owner, Value: []byte("restored")}}
