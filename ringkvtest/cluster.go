@@ -107,7 +107,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	}
 	client := admin.NewClient(c.addresses, c.credentials)
 	defer client.Close()
-	if err := client.InitCluster(ctx, nil); err != nil {
+	if err := client.InitCluster(ctx, 0, nil); err != nil {
 		return err
 	}
 	_, err := client.GetHealthyStatus(ctx)

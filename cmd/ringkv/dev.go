@@ -121,7 +121,7 @@ func formCluster(ctx context.Context, addresses []string) error {
 	client := admin.NewClient(addresses, nil)
 	defer client.Close()
 	// The nodes refuse if the data directory is from an earlier run.
-	if err := client.InitCluster(ctx, nil); err != nil && !errors.Is(err, admin.ErrRefused) {
+	if err := client.InitCluster(ctx, 0, nil); err != nil && !errors.Is(err, admin.ErrRefused) {
 		return err
 	}
 	_, err := client.GetHealthyStatus(ctx)

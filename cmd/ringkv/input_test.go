@@ -62,7 +62,8 @@ func TestMisconfiguredNodeIsRefusedAndNothingIsLost(t *testing.T) {
 	expected, otherExpected := cluster.readAll(), other.readAll()
 	first, foreign, join := cluster.nodes[0], other.nodes[0], strings.Join(cluster.addresses, ",")
 
-	cluster.run("init").requireFailure("already")
+	require.Contains(t, cluster.run("init").requireSuccess(), "already formed")
+	cluster.run("init", "--cluster", join+","+foreign.address).requireFailure("already belongs")
 	cluster.run("node", "--data-dir", t.TempDir(), "--listen", first.address, "--join", join).requireFailure("address already in use")
 	cluster.run("node", "--data-dir", first.directory, "--listen", allocateAddresses(1)[0], "--join", join).requireFailure("locked")
 	foreign.kill()

@@ -12,26 +12,33 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// initMinUptime covers two of the requests with which a member without a leader looks for the others.
+const initMinUptime = time.Second
+
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Form a cluster, once, from the nodes in --cluster",
 		Long: `Form a cluster from the nodes in --cluster, which are their advertised addresses.
 It waits for them to listen, and returns when the cluster is healthy. Later nodes
-join by starting.`,
+join by starting. If the nodes are one cluster already, it changes nothing.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster := newClusterFlags(command, 2*time.Minute, "the command")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return cluster.runAdmin(command.Context(), func(ctx context.Context, client *admin.Client) error {
-			if err := client.InitCluster(ctx, newCommandProgress("init").report); err != nil {
+			outcome := "formed cluster %d with %d nodes\n"
+			// A repetition succeeds, so that no retry loop is left running until the volumes are unmounted.
+			if err := client.InitCluster(ctx, initMinUptime, newCommandProgress("init").report); errors.Is(err, admin.ErrRefused) && client.IsFormed(ctx) {
+				outcome = "cluster %d is already formed, with %d nodes\n"
+			} else if err != nil {
 				return err
 			}
 			status, err := client.GetHealthyStatus(ctx)
 			if err != nil {
 				return fmt.Errorf("the cluster is formed: %w", err)
 			}
-			_, err = fmt.Fprintf(stdout, "formed cluster %d with %d nodes\n", status.ClusterID, len(status.Nodes))
+			_, err = fmt.Fprintf(stdout, outcome, status.ClusterID, len(status.Nodes))
 			return err
 		})
 	}

@@ -47,6 +47,7 @@ node and stop it.`,
 	flags.StringVar(&config.ListenAddress, "listen", defaultClusterAddress, "`HOST:PORT` for clients and other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that identifies this node and that others connect to (default --listen)")
 	flags.StringArrayVar(&config.JoinAddresses, "join", nil, "`HOST:PORT,...` of nodes of the cluster")
+	flags.Uint64Var(&config.ClusterID, "cluster-id", 0, "`ID` of the existing cluster; the node joins no other, and init refuses it even if --data-dir is empty")
 	flags.StringVar(&config.Rack, "rack", "", "`NAME` of the failure domain; a range's replicas go to different racks")
 	flags.StringVar(&config.HTTPAddress, "http", "", "`HOST:PORT` for the status page, /metrics, /health, /ready and /debug/pprof/")
 	flags.DurationVar(&config.ReplaceAfter, "replace-after", 5*time.Minute, "time after which the neighbors of an unreachable node take over its arc")

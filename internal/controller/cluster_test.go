@@ -51,6 +51,7 @@ type testNode struct {
 	// advertisedAddress is empty if it is address.
 	advertisedAddress string
 	joinAddresses     []string
+	expectedClusterID uint64
 	process           *simnet.Process
 	controller        *Controller
 	router            eventloop.Router
@@ -196,6 +197,7 @@ func (n *testNode) start() {
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
 		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8, IsDiskTrusted: n.isDiskTrusted,
+		ClusterID: n.expectedClusterID,
 	}
 	if os.Getenv("RINGKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))

@@ -88,6 +88,8 @@ type Config struct {
 	// Rack is the failure domain. A node without one is a domain of its own.
 	Rack          string
 	JoinAddresses []string
+	// ClusterID, unless zero, is the existing cluster that the node must be in. It then takes part in no init.
+	ClusterID uint64
 	// IsDiskTrusted lets a restarted Raft replica take part although witnesses of its disk are absent.
 	IsDiskTrusted bool
 

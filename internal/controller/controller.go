@@ -41,8 +41,12 @@ type Controller struct {
 	addresses    addressBook
 	impairments  impairmentDetector
 	// initSurvey is the last one that is incomplete, or nil.
-	initSurvey   *initSurvey
-	restartToken restartToken
+	initSurvey *initSurvey
+	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete one.
+	hasWaitedForInit bool
+	surveyedToken    wire.CommandToken
+	sighting         clusterSighting
+	restartToken     restartToken
 	// referralCount counts the redirects since the last call of handleTimer.
 	referralCount int
 
@@ -99,6 +103,9 @@ func (c *Controller) handleTimer() {
 func (c *Controller) loadState() error {
 	if c.identityError != nil {
 		return fmt.Errorf("decode %s: %w", identityName, c.identityError)
+	}
+	if expected, actual := c.config.ClusterID, c.getClusterID(); expected != 0 && actual != 0 && actual != expected {
+		return fmt.Errorf("%w: the data directory belongs to cluster %d, but --cluster-id is %d", ErrRefused, actual, expected)
 	}
 	if c.config.IsDiskTrusted {
 		c.config.Store.DeleteMetadata(conflictName)
@@ -185,6 +192,7 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	}
 	switch message := message.(type) {
 	case *wire.Heartbeat:
+		c.recordSighting(message.ClusterID)
 		if current := c.getLeader(); current != nil {
 			current.handleHeartbeat(connection, message)
 		} else {
@@ -199,8 +207,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 			current.sessions[connection].usage = *message
 		}
 	case *wire.RaftEnvelope:
+		c.recordSighting(message.ClusterID)
 		c.handleEnvelope(connection, message)
 	case *wire.Locate:
+		c.recordSighting(message.ClusterID)
 		c.addresses.handleLocate(connection, message)
 	case *wire.Inspect:
 		c.handleInspect(connection, message)
@@ -325,6 +335,9 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
+	}
+	if reply.ClusterID == 0 {
+		reply.ExpectedClusterID, reply.Uptime = c.getExpectedClusterID(), c.config.Loop.Now()-c.startedAt
 	}
 	if c.replica != nil && c.replica.isVoter() {
 		reply.AppliedIndex = c.replica.appliedIndex

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,8 +25,11 @@ type inspection struct {
 	err     error
 }
 
-// inspectNodes asks all of addresses, which must not be empty, at once.
+// inspectNodes asks all of addresses at once.
 func (c *Controller) inspectNodes(addresses []string, request *wire.Inspect, done func([]inspection)) {
+	if len(addresses) == 0 {
+		done(nil)
+	}
 	results, remainingCount := make([]inspection, len(addresses)), len(addresses)
 	for index, address := range addresses {
 		callNode(c, address, request, 2*c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
@@ -103,32 +107,72 @@ func (c *Controller) runInit(command wire.Command, isDelegated bool, done replyF
 	case len(command.Addresses) < ring.ReplicaCount || len(command.Addresses) > ring.MaxNodeCount:
 		done(wire.NewFailure(wire.StatusInvalid, "init needs %d to %d nodes, and got %d", ring.ReplicaCount, ring.MaxNodeCount, len(command.Addresses)))
 	default:
-		c.surveyNodes(command.Addresses, func(results []inspection) {
-			if c.getClusterID() != 0 {
-				c.runInit(command, isDelegated, done)
-			} else {
-				c.finishInit(command, isDelegated, results, done)
-			}
+		others := slices.DeleteFunc(c.listOtherJoinAddresses(), func(address string) bool { return slices.Contains(command.Addresses, address) })
+		c.inspectNodes(others, &wire.Inspect{}, func(otherResults []inspection) {
+			c.surveyNodes(command.Addresses, func(results []inspection) {
+				if c.getClusterID() != 0 {
+					c.runInit(command, isDelegated, done)
+				} else if refusal := findExistingCluster(slices.Concat(results, otherResults), command.ClusterID); refusal != nil {
+					done(*refusal)
+				} else {
+					c.finishInit(command, isDelegated, results, done)
+				}
+			})
 		})
 	}
+}
+
+// clusterSighting is the last message in which a member of a cluster addressed this node, which had none.
+type clusterSighting struct {
+	clusterID uint64
+	seenAt    time.Duration
+}
+
+// recordSighting notes the cluster of a member that looks for its leader or its peers here.
+func (c *Controller) recordSighting(clusterID uint64) {
+	if clusterID != 0 {
+		c.sighting = clusterSighting{clusterID: clusterID, seenAt: c.config.Loop.Now()}
+	}
+}
+
+// getExpectedClusterID returns the existing cluster that a node without one is meant for, or zero.
+func (c *Controller) getExpectedClusterID() uint64 {
+	if c.config.ClusterID == 0 && c.config.Loop.Now()-c.sighting.seenAt < 2*c.config.DemoteAfter {
+		return c.sighting.clusterID
+	}
+	return c.config.ClusterID
+}
+
+// findExistingCluster returns the refusal of an init of clusterID if one of results shows another cluster, or nil.
+func findExistingCluster(results []inspection, clusterID uint64) *wire.CommandReply {
+	for _, result := range results {
+		switch reply := result.reply; {
+		case result.err != nil || reply.ClusterID == clusterID:
+		case reply.ClusterID != 0:
+			return new(newAlreadyFormedFailure(result.address, reply.ClusterID))
+		case reply.ExpectedClusterID != 0 && reply.ExpectedClusterID != clusterID:
+			return new(wire.NewFailure(wire.StatusInvalid, "node %s has an empty data directory, but its --cluster-id or a running node expects it in cluster %d: "+
+				"if its volume is not mounted, mount it and restart the node", result.address, reply.ExpectedClusterID))
+		}
+	}
+	return nil
 }
 
 func (c *Controller) finishInit(command wire.Command, isDelegated bool, results []inspection, done replyFunc) {
 	var nodes []ring.Node
 	var token wire.CommandToken
-	for _, result := range results {
-		if result.err == nil && result.reply.ClusterID != 0 && result.reply.ClusterID != command.ClusterID {
-			done(newAlreadyFormedFailure(result.address, result.reply.ClusterID))
-			return
-		}
-	}
 	if missing := slices.DeleteFunc(slices.Clone(results), inspection.isComplete); len(missing) > 0 {
+		c.hasWaitedForInit = true
 		done(wire.NewFailure(wire.StatusUnavailable, "%s", describeMissingNodes(missing)))
 		return
 	}
 	for _, result := range results {
 		if result.reply.Address == "" || slices.ContainsFunc(nodes, func(node ring.Node) bool { return node.Address == result.reply.Address }) {
 			done(wire.NewFailure(wire.StatusInvalid, "node %s advertises %q, which is empty or listed twice", result.address, result.reply.Address))
+			return
+		}
+		if result.reply.FormatVersion >= wire.FormatVersion4 && result.reply.Uptime < command.MinUptime {
+			done(wire.NewFailure(wire.StatusUnavailable, "waiting to see whether an existing cluster looks for node %s", result.address))
 			return
 		}
 		nodes = append(nodes, ring.Node{Address: result.reply.Address, Rack: result.reply.Rack, DiskID: result.reply.DiskID})
@@ -141,9 +185,15 @@ func (c *Controller) finishInit(command wire.Command, isDelegated bool, results 
 	case nodes[0].Address != c.config.Address,
 		slices.ContainsFunc(results, func(result inspection) bool { return result.reply.ClusterID != 0 }):
 		done(wire.NewFailure(wire.StatusUnavailable, "waiting for node %s to join cluster %d", c.config.Address, command.ClusterID))
-	case command.Token != token:
-		// A delayed duplicate must not form the cluster again, on nodes whose volumes are unmounted.
+	case command.Token == wire.CommandToken{} && c.hasWaitedForInit && c.surveyedToken != token:
+		// The first answers may be old, and a command gets only one token.
+		c.surveyedToken = token
+		done(wire.NewFailure(wire.StatusUnavailable, "waiting for the nodes to answer a second time"))
+	case command.Token == wire.CommandToken{}:
 		done(wire.CommandReply{Token: token})
+	case command.Token != token:
+		done(wire.NewFailure(wire.StatusInvalid, "the nodes have other data directories than when this init began, so it may have formed "+
+			"the cluster on volumes that are not mounted now: mount them and restart the nodes, or else run init again"))
 	default:
 		c.formGroup(newState(placement.NewInitial(command.ClusterID, nodes)))
 		c.commands.forwardCommand(command, done)

@@ -12,8 +12,7 @@ import (
 var errNoReplyYet = errors.New("no reply yet")
 
 // initSurvey collects an answer from each node of an init, over as many attempts of the command as that takes.
-// The answers serve one attempt. So the token of the first survey is checked against a second one, which
-// begins once all nodes are known to run.
+// The answers serve one attempt. So a token is checked against a later survey, which begins once all nodes are known to run.
 type initSurvey struct {
 	controller *Controller
 	window     *requestWindow
@@ -79,7 +78,9 @@ func (s *initSurvey) finishAttempts() {
 		return
 	}
 	// An answer that names a cluster ends the command, and may be outdated for the next one.
-	isRefused := slices.ContainsFunc(s.results, func(result inspection) bool { return result.err == nil && result.reply.ClusterID != 0 })
+	isRefused := slices.ContainsFunc(s.results, func(result inspection) bool {
+		return result.err == nil && (result.reply.ClusterID != 0 || result.reply.ExpectedClusterID != 0)
+	})
 	if c.initSurvey == s && (isRefused || !slices.ContainsFunc(s.results, func(result inspection) bool { return !result.isComplete() })) {
 		c.initSurvey = nil
 	}

@@ -212,7 +212,7 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 	}
 	report.Ranges = slices.Clone(report.Ranges)
 	heartbeat := &wire.Heartbeat{
-		ClusterID: c.getClusterID(), Node: c.identity.Node, AdmittedDiskID: c.identity.DiskID, Address: l.config.Address, Rack: l.config.Rack,
+		ClusterID: cmp.Or(c.getClusterID(), l.config.ClusterID), Node: c.identity.Node, AdmittedDiskID: c.identity.DiskID, Address: l.config.Address, Rack: l.config.Rack,
 		RingVersion: c.getRingVersion(), ReplicaID: c.replicaID,
 		Session: link.session, CheckedPosition: link.checkedPosition, Probe: link.probe,
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,

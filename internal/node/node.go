@@ -37,6 +37,8 @@ type Config struct {
 	Address       string
 	Rack          string
 	JoinAddresses []string
+	// ClusterID, unless zero, is the existing cluster that the node must be in.
+	ClusterID uint64
 	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
 	IsDiskTrusted bool
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
@@ -134,7 +136,7 @@ func New(config Config) (*Node, error) {
 	controllerConfig.Loop, controllerConfig.Network, controllerConfig.Logger = config.Loop, config.Network, config.Logger
 	controllerConfig.Store, controllerConfig.Host = n.store, callbacks
 	controllerConfig.Address, controllerConfig.Rack, controllerConfig.JoinAddresses = config.Address, config.Rack, config.JoinAddresses
-	controllerConfig.IsDiskTrusted = config.IsDiskTrusted
+	controllerConfig.ClusterID, controllerConfig.IsDiskTrusted = config.ClusterID, config.IsDiskTrusted
 	n.controller = controller.New(controllerConfig)
 	n.addRoutes()
 	n.applyRing()

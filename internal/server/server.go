@@ -41,6 +41,8 @@ type Config struct {
 	HTTPAddress   string
 	JoinAddresses []string
 	Rack          string
+	// ClusterID, unless zero, is the existing cluster that the node must be in.
+	ClusterID uint64
 	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
 	IsDiskTrusted bool
 
@@ -124,6 +126,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		Address:             s.config.AdvertiseAddress,
 		Rack:                s.config.Rack,
 		JoinAddresses:       s.config.JoinAddresses,
+		ClusterID:           s.config.ClusterID,
 		IsDiskTrusted:       s.config.IsDiskTrusted,
 		Logger:              s.config.Logger,
 		MaxClients:          s.descriptors.clientCount,

@@ -130,6 +130,8 @@ type Command struct {
 	// ClusterID is the random, non-zero ID of a new cluster. It tells a repeated
 	// ActionInit, which succeeds, from a second one, which gets StatusInvalid.
 	ClusterID uint64 `json:",omitempty"`
+	// MinUptime is how long each node of ActionInit must have run, so that the members of an existing cluster have found it.
+	MinUptime time.Duration `json:",omitempty"`
 	// Name is the writer name to act on.
 	Name string `json:",omitempty"`
 	// OpenID and ExpectedEpoch are those of OpenWriter. ExpectedEpoch is nil unless IsConditional.

@@ -178,8 +178,11 @@ type InspectReply struct {
 	Ring         *ring.Ring
 	// LeaderRingVersion is the ring version of the leader that the sender has heard recently, or zero.
 	LeaderRingVersion uint64 `json:",omitempty"`
-	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the next three fields.
+	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the fields up to Ranges.
 	FormatVersion uint8 `json:",omitempty"`
+	// A sender without a cluster sets its Uptime, and the cluster that its configuration or a running member expects it in, if any.
+	Uptime            time.Duration `json:",omitempty"`
+	ExpectedClusterID uint64        `json:",omitempty"`
 	// IsNewDisk means that no ring has admitted DiskID, as far as the sender knows.
 	IsNewDisk bool `json:",omitempty"`
 	// StoredBytes and Ranges are those of a NodeReport.

@@ -102,11 +102,20 @@ func (c *Client) sendCommandTo(ctx context.Context, address string, command wire
 }
 
 // InitCluster forms a cluster from the client's addresses, and waits for them to
-// listen. It fails with ErrRefused if one of them is in a cluster already. onProgress may be nil.
-func (c *Client) InitCluster(ctx context.Context, onProgress ProgressFunc) error {
-	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1}
+// listen. It fails with ErrRefused if one of them is in a cluster already, or if a cluster looks for
+// one during the first minUptime of its process. onProgress may be nil.
+func (c *Client) InitCluster(ctx context.Context, minUptime time.Duration, onProgress ProgressFunc) error {
+	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1, MinUptime: minUptime}
 	_, err := c.RunCommand(ctx, command, onProgress)
 	return err
+}
+
+// IsFormed reports whether all of the client's addresses are those of members of one cluster.
+func (c *Client) IsFormed(ctx context.Context) bool {
+	_, status, _ := c.findNewestStatus(ctx, c.addresses)
+	return status != nil && !slices.ContainsFunc(c.addresses, func(address string) bool {
+		return !slices.ContainsFunc(status.Nodes, func(member wire.NodeStatus) bool { return member.Address == address })
+	})
 }
 
 // GetStatus returns the state of the cluster. It works without a controller leader.

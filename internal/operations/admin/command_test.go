@@ -41,7 +41,7 @@ func TestInitAsksOnlyTheNodeThatFormsTheCluster(t *testing.T) {
 	}
 	client := NewClient(addresses, nil)
 	defer client.Close()
-	require.NoError(t, client.InitCluster(t.Context(), nil))
+	require.NoError(t, client.InitCluster(t.Context(), 0, nil))
 	loop.Call(func() {})
 	require.Equal(t, slices.Repeat([]string{slices.Min(addresses)}, 3), receivers)
 }

@@ -112,7 +112,7 @@ func TestGenerateFixture(t *testing.T) {
 	require.NoDirExists(t, directory, "a released fixture never changes")
 	require.NoError(t, os.MkdirAll(directory, 0o750))
 	adminClient, stopNodes := startNodes(t, parent, server.Config{SegmentBytes: 32 << 10, LogRetentionBytes: 4 << 10})
-	require.NoError(t, adminClient.InitCluster(ctx, nil))
+	require.NoError(t, adminClient.InitCluster(ctx, 0, nil))
 	client := connectClient(t, nodeAddresses)
 	require.NoError(t, openWriter(t, client, "retired").Close())
 	_, err := adminClient.RetireWriter(ctx, "retired")
