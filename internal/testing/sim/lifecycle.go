@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -43,7 +44,7 @@ func (cl *client) watchWriters() {
 	var handleEvents func([]wire.WriterEvent, error)
 	handleEvents = func(events []wire.WriterEvent, _ error) {
 		for _, event := range events {
-			if err := cl.cluster.checkWriterEvent(event); err != nil && !cl.cluster.hasAcceptedLoss {
+			if err := cl.cluster.checkWriterEvent(event); err != nil {
 				cl.cluster.fail(err)
 			}
 		}
@@ -88,7 +89,7 @@ func (c *cluster) findAcceptingRange(identity record.Writer) *ring.Range {
 				acceptingCount++
 			}
 		}
-		if acceptingCount >= ring.QuorumSize {
+		if acceptingCount >= ring.QuorumSize && !slices.ContainsFunc(c.recoveredSpans, current.Overlaps) {
 			return current
 		}
 	}
