@@ -96,12 +96,12 @@ func buildSnapshot(applied *state, index, term uint64) *raftpb.Snapshot {
 			members.Voters = append(members.Voters, replica.ID)
 		}
 	}
-	return &raftpb.Snapshot{Data: encodeJSON(applied), Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: &index, Term: &term}}
+	return &raftpb.Snapshot{Data: encodeState(applied), Metadata: &raftpb.SnapshotMetadata{ConfState: members, Index: &index, Term: &term}}
 }
 
 func (r *raftReplica) restoreState(snapshot *raftpb.Snapshot) error {
 	restored := newState(&placement.Placement{})
-	if err := json.Unmarshal(snapshot.GetData(), restored); err != nil {
+	if err := decodeState(snapshot.GetData(), restored); err != nil {
 		return fmt.Errorf("decode controller snapshot %d: %w", snapshot.GetMetadata().GetIndex(), err)
 	}
 	if err := restored.Placement.Ring.Validate(); err != nil {
