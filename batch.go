@@ -155,6 +155,7 @@ func (w *Writer) submitGroup(members []writer.Operation, isAsync bool) *Future {
 		clear(members)
 		future.complete(writer.Result{Err: err})
 	}
+	w.trackWrite(future, isAsync)
 	return future
 }
 

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -20,13 +20,13 @@ type Future struct {
 	// result is immutable once isDone is set.
 	result writer.Result
 	isDone atomic.Bool
-	// isReported is set once Wait has returned the result.
-	isReported atomic.Bool
 
 	mutex sync.Mutex
 	// done is created on demand, since most futures are never waited for.
 	done     chan struct{}
 	callback func(Version, error)
+	// position is zero unless a flush reports the write's failure.
+	position client.LogPosition
 }
 
 var (
@@ -61,7 +61,9 @@ func (f *Future) Wait(ctx context.Context) (Version, error) {
 			return Version{}, f.describeError(newContextError(ctx))
 		}
 	}
-	f.isReported.Store(true)
+	if f.result.Err != nil {
+		f.untrackFailure()
+	}
 	return Version(f.result.Version), f.result.Err
 }
 
@@ -150,9 +152,12 @@ func (f *Future) complete(result writer.Result) {
 	}
 	f.result = result
 	if result.Err != nil && f.operation.IsAsync {
-		f.writer.failures.add(f)
+		f.writer.errorQueue.addFailure(f)
 	}
 	f.mutex.Lock()
+	if result.Err != nil {
+		f.position.AddFailure(result.Err)
+	}
 	f.isDone.Store(true)
 	done, callback := f.done, f.callback
 	f.mutex.Unlock()
@@ -176,69 +181,37 @@ func (h *futureHandler) run() {
 	h.callback(Version(h.result.Version), h.result.Err)
 }
 
-const (
-	// maxTrackedFailures bounds the failed futures that Flush checks for having been reported.
-	maxTrackedFailures = 4096
-	// maxQueuedCallbacks bounds the failures that await a slow error handler.
-	maxQueuedCallbacks = 1 << 16
-)
+// maxQueuedCallbacks bounds the failures that await a slow error handler.
+const maxQueuedCallbacks = 1 << 16
 
-// failureLog passes the failures of a Writer's asynchronous writes to Flush and to the
-// error handler.
-type failureLog struct {
+// errorQueue passes the failures of a Writer's asynchronous writes to its error handler.
+type errorQueue struct {
 	handler func(key string, err error)
 
-	mutex   sync.Mutex
-	tracked []*Future
-	// untrackedError is the first failure that did not fit in tracked.
-	untrackedError error
+	mutex sync.Mutex
 	// queued is non-empty while a goroutine calls handler.
 	queued []*Future
 }
 
-func (l *failureLog) add(failed *Future) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.tracked) == maxTrackedFailures && l.untrackedError == nil {
-		l.removeReported()
-	}
-	if len(l.tracked) < maxTrackedFailures {
-		l.tracked = append(l.tracked, failed)
-	} else {
-		l.untrackedError = cmp.Or(l.untrackedError, failed.result.Err)
-	}
-	if l.handler != nil && len(l.queued) < maxQueuedCallbacks {
-		if l.queued = append(l.queued, failed); len(l.queued) == 1 {
-			go l.callHandler()
+func (q *errorQueue) addFailure(failed *Future) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.handler != nil && len(q.queued) < maxQueuedCallbacks {
+		if q.queued = append(q.queued, failed); len(q.queued) == 1 {
+			go q.callHandler()
 		}
 	}
 }
 
-func (l *failureLog) removeReported() {
-	l.tracked = slices.DeleteFunc(l.tracked, func(failed *Future) bool { return failed.isReported.Load() })
-}
-
-// takeError returns the first failure since the last call that Future.Wait has not returned.
-func (l *failureLog) takeError() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	err := l.untrackedError
-	if l.removeReported(); len(l.tracked) > 0 {
-		err = l.tracked[0].result.Err
+func (q *errorQueue) callHandler() {
+	q.mutex.Lock()
+	for len(q.queued) > 0 {
+		failed := q.queued[0]
+		q.mutex.Unlock()
+		q.handler(failed.operation.Key, failed.result.Err)
+		q.mutex.Lock()
+		q.queued = q.queued[1:]
 	}
-	l.tracked, l.untrackedError = nil, nil
-	return err
-}
-
-func (l *failureLog) callHandler() {
-	l.mutex.Lock()
-	for len(l.queued) > 0 {
-		failed := l.queued[0]
-		l.mutex.Unlock()
-		l.handler(failed.operation.Key, failed.result.Err)
-		l.mutex.Lock()
-		l.queued = l.queued[1:]
-	}
-	l.queued = nil
-	l.mutex.Unlock()
+	q.queued = nil
+	q.mutex.Unlock()
 }

@@ -19,10 +19,15 @@ var errWriterClosed = fmt.Errorf("the writer is %w", ErrClosed)
 
 // Writer writes the keys that its name owns. Writes to one key apply in call order.
 type Writer struct {
-	client    *Client
-	core      *writer.Writer
-	failures  failureLog
-	closeOnce sync.Once
+	writerHandle
+	client *Client
+	core   *writer.Writer
+	// failures has those of the asynchronous writes, unless isUntracked is set.
+	failures    client.FailureLog
+	isUntracked bool
+	errorQueue  errorQueue
+	closeOnce   sync.Once
+	closeError  error
 
 	mutex    sync.Mutex
 	isClosed bool
@@ -127,53 +132,15 @@ func (w *Writer) DeleteAsync(key string) *Future {
 	return w.submit(writer.Operation{Kind: writer.KindDelete, Key: key, IsAsync: true})
 }
 
-// Flush waits until every earlier write is complete. It returns the first error of an
-// asynchronous write that neither an earlier Flush nor [Future.Wait] has returned.
-//
-// If ctx ends first, or has no deadline and none of the writes completes within
-// Config.Timeout, Flush returns ErrOutcomeUnknown and the writes go on.
-func (w *Writer) Flush(ctx context.Context) error {
-	var (
-		flush        *writer.Flush
-		pendingCount int
-	)
-	flushed, loop := make(chan struct{}), w.client.loop
-	loop.Call(func() {
-		flush = w.core.StartFlush(func() { close(flushed) })
-		pendingCount = flush.GetPendingCount()
-	})
-	if pendingCount > 0 {
-		defer loop.Post(flush.Cancel)
-	}
-	_, hasDeadline := ctx.Deadline()
-	ticker := time.NewTicker(w.client.config.Timeout)
-	defer ticker.Stop()
-	for pendingCount > 0 {
-		select {
-		case <-flushed:
-			pendingCount = 0
-		case <-ctx.Done():
-			return fmt.Errorf("flush writer %q: %w", w.Name(), newContextError(ctx))
-		case <-ticker.C:
-			previousCount := pendingCount
-			loop.Call(func() { pendingCount = flush.GetPendingCount() })
-			if !hasDeadline && pendingCount == previousCount {
-				return fmt.Errorf("flush writer %q: %w: none of %d writes completed within %v", w.Name(), ErrOutcomeUnknown, pendingCount, w.client.config.Timeout)
-			}
-		}
-	}
-	return w.failures.takeError()
-}
-
 // Close refuses new writes, flushes as Flush does with no deadline, and fails the writes
-// that remain. It returns the error of the flush. The name keeps its keys.
+// that remain. Every call returns the error of that flush, for which a fence alone is none.
+// The name keeps its keys.
 func (w *Writer) Close() error {
-	var err error
 	w.closeOnce.Do(func() {
 		w.mutex.Lock()
 		w.isClosed = true
 		w.mutex.Unlock()
-		err = w.Flush(context.Background())
+		w.closeError = w.startCursorFlush(w.failures.NewCursor(callerSource))(context.Background())
 		w.client.loop.Call(w.core.Close)
 		if w.core.HasLease() {
 			w.confirmClose()
@@ -182,7 +149,7 @@ func (w *Writer) Close() error {
 		delete(w.client.writers, w)
 		w.client.mutex.Unlock()
 	})
-	return err
+	return w.closeError
 }
 
 // write runs operation as a blocking call.
@@ -205,6 +172,7 @@ func (w *Writer) submit(operation writer.Operation) *Future {
 		future.operation.Value = nil
 		future.complete(writer.Result{Err: err})
 	}
+	w.trackWrite(future, operation.IsAsync)
 	return future
 }
 
@@ -352,7 +320,8 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	if err != nil {
 		return nil, err
 	}
-	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, failures: failureLog{handler: settings.ErrorHandler}}
+	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, isUntracked: settings.IsUntracked}
+	opened.writerHandle, opened.errorQueue.handler = client.NewHandle(writerAccess{opened}), settings.ErrorHandler
 	opened.onSubmitted = opened.takeSubmitted
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

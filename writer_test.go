@@ -40,17 +40,19 @@ func requirePut(t testing.TB, writer *ringkv.Writer, key, value string) ringkv.V
 func TestWriter(t *testing.T) {
 	config := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
 	for name, test := range map[string]func(*testing.T, ringkv.Config){
-		"values round trip":        testValuesRoundTrip,
-		"limits":                   testWriteLimits,
-		"release and acquire":      testReleaseAndAcquire,
-		"restarted owner":          testRestartedOwner,
-		"release without a value":  testReleaseWithoutValue,
-		"conditional open":         testConditionalOpen,
-		"asynchronous order":       testAsynchronousOrder,
-		"asynchronous errors":      testAsynchronousErrors,
-		"close":                    testCloseFlushes,
-		"contended key":            testContendedKey,
-		"context that has expired": testExpiredContext,
+		"values round trip":         testValuesRoundTrip,
+		"limits":                    testWriteLimits,
+		"release and acquire":       testReleaseAndAcquire,
+		"restarted owner":           testRestartedOwner,
+		"release without a value":   testReleaseWithoutValue,
+		"conditional open":          testConditionalOpen,
+		"asynchronous order":        testAsynchronousOrder,
+		"asynchronous errors":       testAsynchronousErrors,
+		"concurrent flushes":        testConcurrentFlushes,
+		"flush of a stopped writer": testFlushOfStoppedWriter,
+		"close":                     testCloseFlushes,
+		"contended key":             testContendedKey,
+		"context that has expired":  testExpiredContext,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, config) })
 	}
@@ -191,7 +193,7 @@ func testCloseFlushes(t *testing.T, config ringkv.Config) {
 	require.NotErrorIs(t, err, ringkv.ErrUnavailable)
 	_, err = client.OpenWriter(t.Context(), "closing")
 	require.ErrorIs(t, err, ringkv.ErrClosed)
-	require.NoError(t, writer.Flush(t.Context()))
+	require.ErrorIs(t, writer.Flush(t.Context()), ringkv.ErrClosed)
 }
 
 // testContendedKey has writers take one key from each other, and append to its value.

@@ -298,7 +298,7 @@ namespace RingKV
         internal WriterWatch(IntPtr pointer) : base(pointer) { }
         internal override void Close(IntPtr closed) => Native.ringkv_close_writer_watch(closed);
 
-        /// <summary>Future.WaitForWriterEvents returns its result.</summary>
+        /// <summary>Future.WaitForWriterEvents returns its result. A future that is disposed before it was seen complete loses no event.</summary>
         public Future Poll() => Start((handle, list, future) => Native.ringkv_poll_writers(handle, future));
     }
 
@@ -421,7 +421,7 @@ namespace RingKV
         public bool IsEphemeral { get => isEphemeral != 0; set => isEphemeral = value ? 1 : 0; }
     }
 
-    /// <summary>Writes to keys with one {tag}, for Writer.Commit, which copies their values.</summary>
+    /// <summary>Writes to keys with one {tag}, for Writer.Commit. It copies their values.</summary>
     public sealed class Batch
     {
         internal readonly List<string> Keys = new List<string>();
@@ -437,7 +437,7 @@ namespace RingKV
 
         Batch Add(Native.WriteKind kind, string key, byte[] value, PutOptions options = default(PutOptions))
         {
-            Values.Add(value ?? throw new ArgumentNullException(nameof(value)));
+            Values.Add((byte[])(value ?? throw new ArgumentNullException(nameof(value))).Clone());
             Keys.Add(key);
             Writes.Add(new Native.Write { Kind = kind, Options = options });
             return this;

@@ -19,6 +19,11 @@ struct ringkv_writer {
 
 struct ringkv_writer_watch {
     uintptr_t handle;
+    std::mutex mutex{};
+    // The next poll shares this future unless its outcome was observed, since its events come only once.
+    ringkv_future *last_poll = nullptr;
+
+    ~ringkv_writer_watch() { ringkv_free_future(last_poll); }
 };
 
 // A symbol of the Go runtime. The reference below makes a linker take the runtime, which nothing calls, from an archive.
@@ -195,7 +200,17 @@ void ringkv_close_writer_watch(ringkv_writer_watch *watch) { close_handle(BRIDGE
 
 ringkv_status ringkv_poll_writers(ringkv_writer_watch *watch, ringkv_future **future) {
     if (future == nullptr) return report_error(RINGKV_INVALID, "future is NULL, so the events would be lost");
-    return submit_request(make_request(BRIDGE_POLL_WRITERS, watch), future);
+    *future = nullptr;
+    if (watch == nullptr) return report_error(RINGKV_INVALID, "watch is NULL");
+    if (is_forked_process()) return report_fork();
+    std::lock_guard lock(watch->mutex);
+    if (watch->last_poll == nullptr || watch->last_poll->is_observed) {
+        ringkv_free_future(watch->last_poll);
+        ringkv_status status = submit_request(make_request(BRIDGE_POLL_WRITERS, watch), &watch->last_poll);
+        if (status != RINGKV_OK) return status;
+    }
+    (*future = watch->last_poll)->reference_count++;
+    return RINGKV_OK;
 }
 
 ringkv_status ringkv_adopt(ringkv_writer *writer, ringkv_bytes name, uint64_t epoch, ringkv_future **future) {

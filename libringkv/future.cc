@@ -32,6 +32,7 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
         future->completed.wait_for(lock, std::chrono::milliseconds(timeout), is_complete);
     }
     ringkv_status status = future->status;
+    if (status != RINGKV_PENDING) future->is_observed = true;
     if (status == RINGKV_OK) return status;
     return report_error(status, status == RINGKV_PENDING ? std::string_view("the operation is not complete") : future->message);
 }
@@ -43,6 +44,7 @@ const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
 
 const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_t *count) {
     *count = future != nullptr && future->status == RINGKV_OK ? future->writer_events.size() : 0;
+    if (*count > 0) future->is_observed = true;
     return *count == 0 ? nullptr : future->writer_events.data();
 }
 

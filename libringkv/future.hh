@@ -14,6 +14,8 @@ struct ringkv_future {
     std::atomic<int> reference_count{2};
     std::mutex mutex;
     std::condition_variable completed;
+    // Set once a caller has seen the outcome.
+    std::atomic<bool> is_observed{false};
     // The Go half writes the fields below status before it sets status, and never afterwards.
     std::atomic<ringkv_status> status{RINGKV_PENDING};
     std::string message;

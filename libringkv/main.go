@@ -14,7 +14,6 @@ package main
 import "C"
 
 import (
-	"math"
 	"os"
 	"runtime"
 	"runtime/cgo"
@@ -68,7 +67,8 @@ func (r request) getDuration(index int) time.Duration {
 }
 
 func convertMilliseconds(count C.int64_t) time.Duration {
-	const limit = math.MaxInt64 / int64(time.Millisecond) / 4
+	// The limit exceeds every valid TTL and lease, so the client refuses those that reach it.
+	const limit = int64(ringkv.MaxTTL/time.Millisecond) + 1
 	return time.Duration(min(max(int64(count), -limit), limit)) * time.Millisecond
 }
 

@@ -186,7 +186,9 @@ ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes ke
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
 /* Acquires the keys under prefix that this name owns. The result has their items, in key order. */
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
-/* Completes after every earlier write, with the first error among those since the last flush. */
+/* Completes after every earlier write, with the first error among those that no completed flush had covered at
+ * this call. So flushes that overlap each report a failure, and none reports a later write's. An acquisition that
+ * has a future reports its error only there. With no such error, it fails if the writer was closed or fenced. */
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
 
 /* Commits. Their keys must share one {tag}. One ringkv_get_many, ringkv_take_changes or
@@ -233,7 +235,8 @@ ringkv_status ringkv_open_writer_watch(ringkv_client *client, ringkv_bytes prefi
 /* Fails an incomplete poll. */
 void ringkv_close_writer_watch(ringkv_writer_watch *watch);
 /* The first poll gets the present state of each writer name under the prefix. A later one completes
- * when some have changed. Start one after another has completed. future must not be NULL. */
+ * when some have changed. Until a call has returned the outcome of a poll, later polls share it, so a poll that
+ * is freed after a timeout loses no event. future must not be NULL. */
 ringkv_status ringkv_poll_writers(ringkv_writer_watch *watch, ringkv_future **future);
 /* Is ringkv_get_result for a poll. */
 const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_t *count);

@@ -15,6 +15,7 @@ import (
 	"unsafe"
 
 	"github.com/helmsgate/ringkv"
+	internalclient "github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/invariant"
 )
 
@@ -82,10 +83,15 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_ADOPT:
 		go w.collectItems(w.Adopt(context.Background(), key, uint64(next.numbers[0])), next.future, classifyAdoptionError)
 	case C.BRIDGE_FLUSH:
-		w.startFlush(next.future, func() error { return w.Flush(context.Background()) })
+		// The errors that a flush without a future would cover remain for the next one.
+		if next.future.native != nil {
+			w.completeFlush(next.future, internalclient.GetTarget(w.Writer).StartFlush())
+		}
 	case C.BRIDGE_CLOSE_WRITER:
 		// The flush reports the writes that were refused because the client had closed the writer.
-		w.startFlush(next.future, func() error { return cmp.Or(w.Close(), w.Flush(context.Background())) })
+		access := internalclient.GetTarget(w.Writer)
+		cursor := access.NewCursor()
+		w.completeFlush(next.future, func(ctx context.Context) error { return cmp.Or(w.Close(), access.FlushCursor(ctx, cursor)) })
 	default:
 		invariant.Check(false, "operation %d is not a writer's", operation)
 	}
@@ -147,6 +153,8 @@ func (w *writer) startAcquire(keys []string, isForced bool, result future) {
 	if result.native == nil {
 		return
 	}
+	// A refused acquisition loses no write, and the caller must look at result to use its keys.
+	internalclient.GetTarget(w.Writer).UntrackWrite(acquisition)
 	completions := w.completions
 	completions.Add(1)
 	acquisition.OnDone(func(ringkv.Version, error) {
@@ -169,17 +177,13 @@ func (w *writer) collectItems(sequence iter.Seq2[ringkv.Item, error], result fut
 	w.completeOperation(result, classify(failure))
 }
 
-// startFlush completes result after the futures of the earlier writes, unless flush gives up on them.
-func (w *writer) startFlush(result future, flush func() error) {
-	if result.native == nil {
-		// The errors that this flush would take remain for the next one.
-		return
-	}
+// completeFlush completes result after the futures of the earlier writes, unless flush gives up on them.
+func (w *writer) completeFlush(result future, flush func(context.Context) error) {
 	earlier := w.completions
 	w.completions = &sync.WaitGroup{}
 	w.completions.Go(earlier.Wait)
 	go func() {
-		err := flush()
+		err := flush(context.Background())
 		if !errors.Is(err, ringkv.ErrOutcomeUnknown) {
 			earlier.Wait()
 		}

@@ -76,12 +76,16 @@ type server struct {
 	config Config
 	client *ringkv.Client
 	// writer is nil without Config.WriterName, and if the agent started fenced.
-	writer     *ringkv.Writer
-	writeOrder writeOrder
-	cache      *cache
-	budget     *budget
-	changes    *changeFeed
-	cursors    cursorTable
+	writer *ringkv.Writer
+	// failures is the log of writer, and epochFile its file.
+	failures    client.FailureLog
+	epochFile   *epochFile
+	writerNames writerNames
+	writeOrder  writeOrder
+	cache       *cache
+	budget      *budget
+	changes     *changeFeed
+	cursors     cursorTable
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
 	// refusedRecords gives it the sizes, by key, of unpublished records that did not fit.
@@ -94,9 +98,8 @@ type server struct {
 	// cutOffCause is nil while the probes reach the cluster.
 	cutOffCause atomic.Pointer[error]
 
-	startedAt        time.Time
-	connectionCount  atomic.Int64
-	lastConnectionID atomic.Int64
+	startedAt       time.Time
+	connectionCount atomic.Int64
 }
 
 // Run serves until ctx ends, and then flushes the writers. It returns an error if the
@@ -131,6 +134,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	closeListener := sync.OnceFunc(func() { _ = listener.Close() })
 	defer closeListener()
+	if s.writeOrder.hangups, err = newHangupPoller(listener.file); err != nil {
+		return err
+	}
+	defer s.writeOrder.hangups.close()
+	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
 	if listener.Addr().Network() == "tcp" {
 		s.tlsConfig = credentials.GetServerTLS()
 	}
@@ -149,7 +157,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	context.AfterFunc(ctx, closeListener)
 	s.acceptConnections(ctx, listener)
-	return nil
+	return s.closeSharedWriter()
 }
 
 func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Credentials) error {
@@ -217,12 +225,16 @@ func (s *server) runMaintenance(ctx context.Context) {
 }
 
 // acceptConnections returns when ctx has ended and so has every connection.
-func (s *server) acceptConnections(ctx context.Context, listener net.Listener) {
+func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 	var group sync.WaitGroup
 	group.Go(func() { s.runMaintenance(ctx) })
 	group.Go(func() { s.runProbes(ctx) })
-	for ctx.Err() == nil {
-		socket, err := listener.Accept()
+	for id := int64(backlogID + 1); ctx.Err() == nil; id++ {
+		var socket net.Conn
+		err := listener.waitForConnection()
+		if err == nil {
+			socket, err = s.writeOrder.acceptConnection(id, listener.acceptWaiting)
+		}
 		if err != nil {
 			if ctx.Err() == nil {
 				s.config.Logger.Warn("accept failed", "error", err)
@@ -234,12 +246,14 @@ func (s *server) acceptConnections(ctx context.Context, listener net.Listener) {
 			_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
 			_, _ = socket.Write(redcon.AppendError(nil, fmt.Sprintf("OVERLOADED the agent has its limit of %d connections", s.config.MaxConnections)))
 			_ = socket.Close()
+			s.writeOrder.removeConnection(id)
 			continue
 		}
 		s.connectionCount.Add(1)
 		group.Go(func() {
 			defer s.connectionCount.Add(-1)
-			s.serveConnection(ctx, socket)
+			defer s.writeOrder.removeConnection(id)
+			s.serveConnection(ctx, socket, id)
 		})
 	}
 	group.Wait()

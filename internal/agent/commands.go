@@ -45,6 +45,8 @@ const (
 	flagImmediate
 	// flagTTL marks a read that needs the remaining TTL of its key.
 	flagTTL
+	// flagScan marks a command that may read any key.
+	flagScan
 )
 
 // commands is set by init, because EXEC refers to it.
@@ -62,8 +64,8 @@ func listCommands() map[string]*command {
 		"RKV.ITEMS": {1, unlimited, unlimited, flagRead, newReadCommand(formatOwnedItems)},
 		"TTL":       {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Second)},
 		"PTTL":      {1, 1, 1, flagRead | flagTTL, newTTLCommand(time.Millisecond)},
-		"SCAN":      {1, unlimited, 0, flagBarrier, (*connection).runScan},
-		"RKV.OWNED": {1, unlimited, 0, flagBarrier, (*connection).runScanOwned},
+		"SCAN":      {1, unlimited, 0, flagBarrier | flagScan, (*connection).runScan},
+		"RKV.OWNED": {1, unlimited, 0, flagBarrier | flagScan, (*connection).runScanOwned},
 
 		"MULTI":   {0, 0, 0, 0, (*connection).runMulti},
 		"EXEC":    {0, 0, 0, flagImmediate, (*connection).runExec},
@@ -117,7 +119,11 @@ func (c *connection) dispatchCommand(next request) error {
 		return fmt.Errorf("unknown command %.64q: the ringkv agent does not support it", name)
 	case len(arguments) < found.minArguments || len(arguments) > found.maxArguments:
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
-	case c.transaction.isOpen() && found.flags&flagImmediate == 0:
+	}
+	if err := c.waitForAsyncWrites(found, arguments); err != nil {
+		return err
+	}
+	if c.transaction.isOpen() && found.flags&flagImmediate == 0 {
 		return c.queueRequest(next, found.flags)
 	}
 	clear(c.keys)

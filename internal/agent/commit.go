@@ -186,7 +186,5 @@ func (c *connection) runAcquireGroup(arguments [][]byte) error {
 	if last := len(arguments) - 1; last > 0 && parseKeyword(arguments[last]) == "FORCE" {
 		c.keys, options = c.keys[:last], append(options, ringkv.Force())
 	}
-	return c.startAcquire(formatItems, func(ctx context.Context, writer *ringkv.Writer, keys []string) ([]ringkv.Item, error) {
-		return writer.AcquireGroup(ctx, keys, options...)
-	})
+	return c.startAcquire(formatItems, options)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -28,6 +29,8 @@ type connection struct {
 	socket       net.Conn
 	input        *input
 	directWriter *directWriter
+	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
+	hasNewInput bool
 	// identity is nil without TLS.
 	identity        *security.Identity
 	isAuthenticated bool
@@ -37,6 +40,10 @@ type connection struct {
 	transaction transaction
 	// writer is the server's, until RKV.OPEN.
 	writer *ringkv.Writer
+	// writerName is nil until RKV.OPEN, and lease is that of its writer.
+	writerName *writerName
+	lease      time.Duration
+	async      asyncWrites
 	// subscription is nil until RKV.WATCH.
 	subscription *subscription
 	// writerWatch is nil until RKV.WRITERS with BLOCK, and writerPrefix is its prefix.
@@ -62,8 +69,8 @@ type connection struct {
 	items []ringkv.Item
 }
 
-func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
-	ctx, cancel := context.WithCancel(ctx)
+func (s *server) serveConnection(serverContext context.Context, socket net.Conn, id int64) {
+	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	secured, identity, err := s.secureSocket(ctx, socket)
@@ -73,11 +80,12 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: s.lastConnectionID.Add(1), writer: s.writer}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: id}
+	c.setWriter(s.writer, &s.failures)
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
-	c.input = newInput(secured, &s.budget.readAhead, func() { s.writeOrder.addDraining(c.id) })
+	c.input = newInput(secured, &s.budget.readAhead, func() { s.writeOrder.collectHangups(id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
 	}
@@ -88,10 +96,11 @@ func (s *server) serveConnection(ctx context.Context, socket net.Conn) {
 	c.input.close()
 	c.transaction = transaction{}
 	c.releaseCommand()
-	s.writeOrder.removeDraining(c.id)
+	s.writeOrder.removeConnection(id)
 	c.stopTracking()
 	c.closeSubscription()
 	c.hasEndedWithoutQuit.Store(!c.hasQuit)
+	c.drainWriter(serverContext)
 	c.closeWriter()
 }
 
@@ -108,6 +117,10 @@ func (c *connection) executeRequests() {
 			c.executeRequest(request{err: err})
 		}
 		if err != nil {
+			if errors.Is(err, syscall.ECONNRESET) {
+				// A client that closes with unread replies resets the connection.
+				c.async.cursor.RevokeReport()
+			}
 			c.finishPendingReplies()
 			return
 		}
@@ -121,6 +134,7 @@ func (c *connection) executeRequests() {
 // Read implements io.Reader. It sends replies while it waits for input, so the replies
 // to a pipeline leave together.
 func (c *connection) Read(buffer []byte) (int, error) {
+	c.hasNewInput = true
 	for c.ctx.Err() == nil {
 		c.outputInvalidations()
 		byteCount, isReadingAhead, err := c.input.takeBuffered(buffer)

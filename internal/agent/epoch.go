@@ -24,6 +24,8 @@ type epochFile struct {
 	Epoch         uint64 `json:"epoch"`
 	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
 	RetryID uint64 `json:"retry_id,omitempty"`
+	// MayHaveLostWrites is set from the start of an agent until it stops with every RKV.SETASYNC saved or reported.
+	MayHaveLostWrites bool `json:"may_have_lost_writes,omitempty"`
 
 	path string
 }
@@ -58,11 +60,11 @@ func (f *epochFile) loadEpoch() error {
 	if err := json.Unmarshal(contents, &stored); err != nil || stored.Epoch == 0 && stored.RetryID == 0 {
 		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
-	f.Epoch, f.RetryID = stored.Epoch, stored.RetryID
+	f.Epoch, f.RetryID, f.MayHaveLostWrites = stored.Epoch, stored.RetryID, stored.MayHaveLostWrites
 	return nil
 }
 
-// storeEpoch returns once epoch and retryID are durable.
+// storeEpoch returns once epoch, retryID and MayHaveLostWrites are durable.
 func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
 	f.Epoch, f.RetryID = epoch, retryID
 	contents, err := json.Marshal(f)

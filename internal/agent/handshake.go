@@ -87,14 +87,6 @@ func (c *connection) writeHelloReply() {
 	c.reply.writeArray(0)
 }
 
-func (c *connection) runQuit([][]byte) error {
-	c.output.writeOK()
-	c.flushOutput()
-	c.hasQuit = true
-	c.cancel()
-	return nil
-}
-
 func (c *connection) runPing(arguments [][]byte) error {
 	switch {
 	case len(arguments) == 0:

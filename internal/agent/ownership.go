@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"math"
 	"strconv"
@@ -10,8 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
-// runOpen implements RKV.OPEN name [IFEPOCH epoch] [LEASE milliseconds]. It flushes the connection's previous
-// writer first, since the name may be the same.
+// runOpen implements RKV.OPEN name [IFEPOCH epoch] [LEASE milliseconds]. It first waits for the writes of the
+// connection's previous writer, and of the name's in this agent. The next flush reports any that are not saved.
 func (c *connection) runOpen(arguments [][]byte) error {
 	if shared := c.server.config.WriterName; shared != "" {
 		return fmt.Errorf("RKV.OPEN is not allowed under --writer %q, because a reconnected client would silently write under that name", shared)
@@ -26,24 +28,62 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	}
 	c.prepareToBlock()
 	if c.writer != nil {
-		if err := c.flushWriter(c.writer); err != nil {
-			return err
+		if err := c.waitForWriter(c.writer); err != nil && c.writer.Err() == nil {
+			return fmt.Errorf("%w: the connection keeps its writer: %s", ringkv.ErrUnavailable, err.Error())
 		}
 	}
-	if err := c.orderWrite(targetWriterName, []string{name}, func() {}); err != nil {
-		return err
+	names := &c.server.writerNames
+	entry := names.addReference(name)
+	if predecessor, _ := names.getWriter(entry); predecessor != nil {
+		// A write to an unavailable range must not keep a restarted zone from its other keys.
+		_ = c.waitForWriter(predecessor)
 	}
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	options = append(options, c.server.budget.limitWriter, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
-	opened, err := c.server.client.OpenWriter(ctx, name, options...)
+	opened, failures, err := c.openWriter(entry, options)
 	if err != nil {
+		names.removeReference(entry)
 		return err
 	}
 	c.closeWriter()
-	c.writer = opened
+	c.setWriter(opened, failures)
+	var settings client.WriterOptions
+	for _, option := range options {
+		option(&settings)
+	}
+	c.writerName, c.lease = entry, settings.Lease
 	c.reply.writeOK()
 	return nil
+}
+
+func (c *connection) waitForWriter(writer *ringkv.Writer) error {
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	return waitForWrites(ctx, writer)
+}
+
+// openWriter opens the name of entry, after the agent's earlier opens of it. It returns the writer and its log.
+func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption) (*ringkv.Writer, *client.FailureLog, error) {
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	select {
+	case entry.turn <- struct{}{}:
+		defer func() { <-entry.turn }()
+	case <-ctx.Done():
+		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
+	}
+	if err := c.orderWrite(targetWriterName, []string{entry.name}, func() {}); err != nil {
+		return nil, nil, err
+	}
+	options = append(options, c.server.budget.limitWriter, disableTracking, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
+	opened, err := c.server.client.OpenWriter(ctx, entry.name, options...)
+	if err != nil {
+		return nil, nil, err
+	}
+	failures := &client.FailureLog{}
+	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), findUnsettledFailure(c.server.writerNames.getWriter(entry))); err != nil {
+		failures.AddWrite(client.Source(c.id), newPredecessorError(err))
+	}
+	c.server.writerNames.setWriter(entry, opened, failures)
+	return opened, failures, nil
 }
 
 func parseOpenOptions(arguments [][]byte) (options []ringkv.WriterOption, err error) {
@@ -88,12 +128,29 @@ func (c *connection) runWriter([][]byte) error {
 	return nil
 }
 
+// drainWriter waits for the writes of the writer that RKV.OPEN opened, if any, after the connection has ended.
+// If its client may have crashed, the wait ends with its lease, so that another zone can adopt the keys.
+func (c *connection) drainWriter(ctx context.Context) {
+	if c.writerName == nil {
+		return
+	}
+	timeout := maxDuration
+	if c.lease != 0 && !c.hasQuit {
+		timeout = c.lease
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = waitForWrites(ctx, c.writer) // closeWriter reports the writes that remain.
+}
+
 // closeWriter closes the writer that RKV.OPEN opened, if any.
 func (c *connection) closeWriter() {
-	if c.writer != c.server.writer {
-		if err := c.writer.Close(); err != nil {
-			c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
-		}
-		c.writer = c.server.writer
+	if c.writerName == nil {
+		return
 	}
+	closeError := c.writer.Close()
+	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), closeError); err != nil {
+		c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
+	}
+	c.server.writerNames.removeReference(c.writerName)
 }

@@ -282,8 +282,7 @@ func (c *connection) outputOK() error {
 	return nil
 }
 
-// cancelPendingReplies withdraws the writes that no node has, and collects their errors
-// so that no later RKV.FLUSH reports them. It returns once every call has ended.
+// cancelPendingReplies withdraws the writes that no node has. It returns once every write and call has ended.
 func (c *connection) cancelPendingReplies() {
 	for _, pending := range c.pipeline.replies {
 		pending.cancelWrites()

@@ -13,6 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/security"
 )
 
+var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYNC before that may not be saved", ringkv.ErrOutcomeUnknown)
+
 // openSharedWriter opens Config.WriterName, and stores its epoch before any write uses it.
 // If the name has moved past the stored epoch, it leaves server.writer nil.
 func (s *server) openSharedWriter(ctx context.Context, credentials *security.Credentials) error {
@@ -21,13 +23,14 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	if err != nil {
 		return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
 	}
-	if !s.config.ShouldTakeOver {
-		if err = file.loadEpoch(); err == nil && file.Epoch == 0 {
-			err = s.checkNameFree(ctx, credentials)
-		}
-		if err != nil {
-			return err
-		}
+	switch err = file.loadEpoch(); {
+	case s.config.ShouldTakeOver:
+		file.Epoch, file.RetryID, file.MayHaveLostWrites, err = 0, 0, file.MayHaveLostWrites || err != nil, nil
+	case err == nil && file.Epoch == 0:
+		err = s.checkNameFree(ctx, credentials)
+	}
+	if err != nil {
+		return err
 	}
 	// With the stored ID, a later start can tell the epoch of this open from that of a successor.
 	if err := file.storeEpoch(file.Epoch, cmp.Or(file.RetryID, rand.Uint64()|1)); err != nil {
@@ -40,10 +43,35 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	} else if err != nil {
 		return err
 	}
+	if file.MayHaveLostWrites {
+		s.config.Logger.Warn("the previous run may have lost writes, so the first RKV.FLUSH of each connection fails", "period", client.ForeignFailureRetention)
+		s.failures.AddWrite(client.NoSource, errPreviousRun)
+	}
+	s.epochFile, file.MayHaveLostWrites = file, true
 	if err := file.storeEpoch(s.writer.Epoch(), 0); err != nil {
 		return fmt.Errorf("store the epoch of writer %q: %w", s.config.WriterName, err)
 	}
 	return nil
+}
+
+// closeSharedWriter follows the end of all connections. It returns the first failure of this run that no client was given.
+func (s *server) closeSharedWriter() error {
+	if s.writer == nil {
+		return nil
+	}
+	err := s.writer.Close()
+	for _, unreported := range s.failures.ListUnreported() {
+		if !errors.Is(unreported, errPreviousRun) {
+			err = cmp.Or(err, unreported)
+		}
+	}
+	if findUnsettledFailure(s.writer, &s.failures) == nil {
+		s.epochFile.MayHaveLostWrites = false
+		if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, 0); storeError != nil {
+			s.config.Logger.Warn("the next start cannot tell that every write was saved", "error", storeError)
+		}
+	}
+	return err
 }
 
 // checkNameFree returns an error if a live process holds Config.WriterName.
@@ -65,7 +93,7 @@ func (s *server) checkNameFree(ctx context.Context, credentials *security.Creden
 
 // openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
 func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.Writer, error) {
-	options := []ringkv.WriterOption{s.budget.limitWriter}
+	options := []ringkv.WriterOption{s.budget.limitWriter, disableTracking}
 	if s.config.Lease != 0 {
 		options = append(options, ringkv.WithLease(s.config.Lease))
 	}

@@ -75,25 +75,6 @@ func joinWriteErrors(futures []*ringkv.Future) error {
 	return firstError
 }
 
-// runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
-func (c *connection) runSetAsync(arguments [][]byte) error {
-	options, err := parsePutOptions(arguments[2:])
-	if err != nil {
-		return err
-	}
-	var future *ringkv.Future
-	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1], options...) }); err != nil {
-		return err
-	}
-	if isClosed(future.Done()) {
-		if _, err := future.Wait(c.ctx); err != nil {
-			return err
-		}
-	}
-	c.reply.writeOK()
-	return nil
-}
-
 func (c *connection) runAcquire(arguments [][]byte) error {
 	var options []ringkv.AcquireOption
 	if len(arguments) == 2 {
@@ -102,14 +83,11 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 		}
 		options = append(options, ringkv.Force())
 	}
-	return c.startAcquire(formatItem, func(ctx context.Context, writer *ringkv.Writer, keys []string) ([]ringkv.Item, error) {
-		item, err := writer.Acquire(ctx, keys[0], options...)
-		return []ringkv.Item{item}, err
-	})
+	return c.startAcquire(formatItem, options)
 }
 
-// startAcquire makes the current command's reply wait for acquire, which gets its keys.
-func (c *connection) startAcquire(format readFormat, acquire func(context.Context, *ringkv.Writer, []string) ([]ringkv.Item, error)) error {
+// startAcquire makes the current command's reply wait for the acquisition of its keys.
+func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOption) error {
 	var items []ringkv.Item
 	keys := slices.Clone(c.keys)
 	output := func() error {
@@ -120,8 +98,10 @@ func (c *connection) startAcquire(format readFormat, acquire func(context.Contex
 		return nil
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
+		future := writer.AcquireGroupAsync(keys, options...)
 		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, holdsValues: true, output: output}, func(ctx context.Context) (err error) {
-			items, err = acquire(ctx, writer, keys)
+			defer context.AfterFunc(ctx, future.Cancel)()
+			items, err = future.WaitItems(context.Background(), keys...)
 			return err
 		})
 	})
@@ -141,33 +121,11 @@ func parseRelease(arguments [][]byte) (value []byte, options []ringkv.PutOption,
 
 // runRelease implements RKV.RELEASE. Without a value, the key keeps its own, and its deadline unless there is a new one.
 func (c *connection) runRelease(arguments [][]byte) error {
-	key := c.keys[0]
 	value, options, err := parseRelease(arguments)
 	if err != nil {
 		return err
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) {
-		c.startCall(&pendingReply{keys: []string{key}, byteCount: len(value), output: c.outputOK}, func(ctx context.Context) error {
-			_, err := writer.Release(ctx, key, value, options...)
-			return err
-		})
+		c.startWrites(len(value), []*ringkv.Future{writer.ReleaseAsync(c.keys[0], value, options...)}, c.outputOK)
 	})
-}
-
-func (c *connection) runFlush([][]byte) error {
-	writer, err := c.getWriter()
-	if err == nil {
-		c.prepareToBlock()
-		err = c.flushWriter(writer)
-	}
-	if err == nil {
-		c.reply.writeOK()
-	}
-	return err
-}
-
-func (c *connection) flushWriter(writer *ringkv.Writer) error {
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	return writer.Flush(ctx)
 }

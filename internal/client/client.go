@@ -27,6 +27,8 @@ type WriterOptions struct {
 	ErrorHandler func(key string, err error)
 	// HasLease tells an invalid Lease of zero from none.
 	HasLease bool
+	// IsUntracked keeps the failures of asynchronous writes from Flush and Close. The caller has a FailureLog of its own.
+	IsUntracked bool
 }
 
 // Core is the protocol state of one client. Use it only on the loop.

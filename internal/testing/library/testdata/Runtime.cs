@@ -67,6 +67,18 @@ static class Program
         using (Future group = rescuer.AcquireGroup(new[] { listing, gold })) Require(!group.Wait()[0].IsFound && group.Wait()[1].Value.ToArray()[0] == 7, "the commit");
     }
 
+    static void CheckReusedBuffer(Client client, Writer writer, string name)
+    {
+        string[] keys = { "{" + name + "}first", "{" + name + "}second" };
+        var buffer = new byte[] { 1 };
+        Batch batch = new Batch().Put(keys[0], buffer);
+        buffer[0] = 2;
+        batch.Release(keys[1], buffer);
+        buffer[0] = 3;
+        writer.Commit(batch).WaitAndDispose();
+        using (Future items = client.Fetch(keys)) Require(items.Wait().Select(item => item.Value.ToArray()[0]).SequenceEqual(new byte[] { 1, 2 }), "the values at the time of each call");
+    }
+
     static void RequireDisposed(Func<object> access, string description)
     {
         try { access(); } catch (ObjectDisposedException) { return; }
@@ -133,6 +145,7 @@ static class Program
         using (View view = client.OpenView())
         {
             CheckTakeover(client, writer, name + " leased");
+            CheckReusedBuffer(client, writer, name + " batch");
             view.WatchPrefix(name).WaitAndDispose();
             CheckLifetimes(client, writer, view, name + "/lifetime");
             List<Thread> threads = Enumerable.Range(0, 3).Select(index => new Thread(() => RunTicks(view, writer, name + index))).ToList();

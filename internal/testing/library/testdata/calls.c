@@ -135,6 +135,50 @@ static void test_ownership(void) {
     CHECK(ringkv_put(other, to_bytes("c/fenced"), empty, NULL) == RINGKV_OK && ringkv_close_writer(other) == RINGKV_FENCED);
 }
 
+static void test_flush(void) {
+    const ringkv_bytes foreign_key = to_bytes("flush/foreign"), value = to_bytes("1");
+    ringkv_writer *flushed, *successor;
+    ringkv_future *flushes[2], *acquisition;
+    CHECK(ringkv_open_writer(client, "flushed", NULL, &flushed) == RINGKV_OK && RUN(ringkv_put, writer, foreign_key, value) == RINGKV_OK);
+    for (int round = 0; round < 100; round++) {
+        const int failing_tick = round % 2;
+        for (int tick = 0; tick < 2; tick++) {
+            CHECK(ringkv_put(flushed, tick == failing_tick ? foreign_key : to_bytes("flush/own"), value, NULL) == RINGKV_OK);
+            CHECK(ringkv_flush(flushed, &flushes[tick]) == RINGKV_OK);
+        }
+        const ringkv_status first = finish_operation(RINGKV_OK, &flushes[0]), second = finish_operation(RINGKV_OK, &flushes[1]);
+        CHECK(failing_tick == 0 ? first == RINGKV_NOT_OWNER : first == RINGKV_OK && second == RINGKV_NOT_OWNER);
+        CHECK(ringkv_acquire(flushed, foreign_key, 0, &acquisition) == RINGKV_OK && RUN(ringkv_flush, flushed) == RINGKV_OK);
+        CHECK(finish_operation(RINGKV_OK, &acquisition) == RINGKV_NOT_OWNER);
+    }
+    CHECK(ringkv_acquire(flushed, foreign_key, 0, NULL) == RINGKV_OK && RUN(ringkv_flush, flushed) == RINGKV_NOT_OWNER);
+    CHECK(ringkv_open_writer(client, "flushed", NULL, &successor) == RINGKV_OK && RUN(ringkv_get_done_future, flushed) == RINGKV_FENCED);
+    CHECK(RUN(ringkv_flush, flushed) == RINGKV_FENCED && ringkv_close_writer(flushed) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK);
+}
+
+static void test_abandoned_poll(void) {
+    ringkv_writer_watch *watch;
+    ringkv_writer *opened;
+    size_t count;
+    CHECK(ringkv_open_writer_watch(client, to_bytes("polled"), &watch) == RINGKV_OK && RUN(ringkv_poll_writers, watch) == RINGKV_OK);
+    CHECK(ringkv_poll_writers(watch, &future) == RINGKV_OK && ringkv_wait(future, 10) == RINGKV_PENDING);
+    ringkv_free_future(future);
+    CHECK(ringkv_open_writer(client, "polled", NULL, &opened) == RINGKV_OK && ringkv_poll_writers(watch, &future) == RINGKV_OK);
+    CHECK(ringkv_wait(future, 30000) == RINGKV_OK && ringkv_get_writer_events(future, &count)->is_alive && count == 1);
+    ringkv_free_future(future);
+    ringkv_close_writer_watch(watch);
+    CHECK(ringkv_close_writer(opened) == RINGKV_OK);
+}
+
+static void test_longest_ttl(void) {
+    const int64_t max_milliseconds = INT64_C(876000) * 3600000;
+    const ringkv_bytes key = to_bytes("longest");
+    CHECK(RUN(ringkv_put_with_options, writer, key, key, (ringkv_put_options){INT64_MAX, 0}) == RINGKV_INVALID && RUN(ringkv_flush, writer) == RINGKV_INVALID);
+    CHECK(RUN(ringkv_put_with_options, writer, key, key, (ringkv_put_options){max_milliseconds, 0}) == RINGKV_OK);
+    CHECK(ringkv_fetch_ttl(client, key, &future) == RINGKV_OK && ringkv_wait(future, -1) == RINGKV_OK && ringkv_get_ttl(future) / 1000000 > max_milliseconds - 3600000);
+    ringkv_free_future(future);
+}
+
 /* Returns the next event of watch, which must be the only one. */
 static ringkv_writer_event wait_for_event(ringkv_writer_watch *watch) {
     size_t count;
@@ -303,6 +347,9 @@ int main(int argument_count, char **arguments) {
     test_prefixes();
     test_tick(arguments[1]);
     test_ownership();
+    test_flush();
+    test_abandoned_poll();
+    test_longest_ttl();
     test_takeover();
     test_expiry();
     test_release_deadline();

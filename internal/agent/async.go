@@ -1,0 +1,176 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+)
+
+// asyncWrites follows the writes of a connection's RKV.SETASYNC, which outlive their replies.
+type asyncWrites struct {
+	// failures belongs to the connection's writer, and so has those of every connection under --writer.
+	failures *client.FailureLog
+	cursor   *client.FlushCursor
+	// isUnconfirmed is set from a write until a flush succeeds.
+	isUnconfirmed bool
+
+	mutex sync.Mutex
+	// incomplete has the last write of each key, until its callback has run.
+	incomplete map[string]*ringkv.Future
+}
+
+// disableTracking is a ringkv.WriterOption of every writer of the agent. Only RKV.SETASYNC leaves a failure to a flush.
+func disableTracking(options *client.WriterOptions) { options.IsUntracked = true }
+
+// setWriter makes the connection write with writer, whose RKV.SETASYNC failures are in failures.
+func (c *connection) setWriter(writer *ringkv.Writer, failures *client.FailureLog) {
+	c.writer, c.async.failures, c.async.cursor = writer, failures, failures.NewCursor(client.Source(c.id))
+}
+
+// runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
+func (c *connection) runSetAsync(arguments [][]byte) error {
+	options, err := parsePutOptions(arguments[2:])
+	if err != nil {
+		return err
+	}
+	var future *ringkv.Future
+	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1], options...) }); err != nil {
+		return err
+	}
+	if !isClosed(future.Done()) {
+		client.GetTarget(c.writer).TrackWrite(future, c.async.failures, client.Source(c.id))
+		c.async.addWrite(c.keys[0], future)
+	} else if _, err := future.Wait(c.ctx); err != nil {
+		return err
+	}
+	c.reply.writeOK()
+	return nil
+}
+
+func (a *asyncWrites) addWrite(key string, future *ringkv.Future) {
+	a.isUnconfirmed = true
+	a.mutex.Lock()
+	if a.incomplete == nil {
+		a.incomplete = map[string]*ringkv.Future{}
+	}
+	a.incomplete[key] = future
+	a.mutex.Unlock()
+	future.OnDone(func(ringkv.Version, error) {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.incomplete[key] == future {
+			if delete(a.incomplete, key); len(a.incomplete) == 0 {
+				// A map never shrinks.
+				a.incomplete = nil
+			}
+		}
+	})
+}
+
+// listWritesReadBy returns the incomplete writes that a command with these arguments could read.
+func (a *asyncWrites) listWritesReadBy(reader *command, arguments [][]byte) (futures []*ringkv.Future) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if reader.flags&flagScan != 0 {
+		return slices.Collect(maps.Values(a.incomplete))
+	}
+	for _, key := range arguments[:min(reader.keyCount, len(arguments))] {
+		if future := a.incomplete[string(key)]; future != nil {
+			futures = append(futures, future)
+		}
+	}
+	return futures
+}
+
+// waitForAsyncWrites makes a read reflect the connection's earlier RKV.SETASYNC commands.
+func (c *connection) waitForAsyncWrites(next *command, arguments [][]byte) error {
+	// The reads of a transaction have waited before they were queued.
+	if !c.async.isUnconfirmed || next.flags&(flagRead|flagScan) == 0 || c.transaction.state == transactionExecuting {
+		return nil
+	}
+	futures := c.async.listWritesReadBy(next, arguments)
+	if len(futures) == 0 {
+		return nil
+	}
+	c.finishPendingReplies()
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	for _, future := range futures {
+		select {
+		case <-future.Done():
+		case <-ctx.Done():
+			return fmt.Errorf("%w: the read follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
+		}
+	}
+	return nil
+}
+
+func (c *connection) runFlush([][]byte) error {
+	writer, err := c.getWriter()
+	if err != nil {
+		return err
+	}
+	stopCause := writer.Err()
+	if err := cmp.Or(c.flushAsyncWrites(), stopCause); err != nil {
+		if c.ctx.Err() != nil || c.server.writeOrder.hasHungUp(c.id) {
+			c.async.cursor.RevokeReport()
+		}
+		return err
+	}
+	c.reply.writeOK()
+	return nil
+}
+
+// flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the connection has not been given.
+func (c *connection) flushAsyncWrites() error {
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	err := client.GetTarget(c.writer).FlushCursor(ctx, c.async.cursor)
+	c.async.isUnconfirmed = c.async.isUnconfirmed && err != nil
+	return err
+}
+
+// runQuit closes the connection. Its reply is that of a flush, if an RKV.SETASYNC awaits one.
+func (c *connection) runQuit([][]byte) error {
+	var err error
+	if c.async.isUnconfirmed {
+		err = c.flushAsyncWrites()
+		// Many clients discard this reply.
+		c.async.cursor.RevokeReport()
+	}
+	if err != nil {
+		c.output.writeError(err)
+	} else {
+		c.output.writeOK()
+	}
+	c.flushOutput()
+	c.hasQuit = true
+	c.cancel()
+	return nil
+}
+
+// waitForWrites returns nil once the earlier writes of writer are saved or have failed.
+func waitForWrites(ctx context.Context, writer *ringkv.Writer) error {
+	access := client.GetTarget(writer)
+	return access.FlushCursor(ctx, access.NewCursor())
+}
+
+// findUnsettledFailure returns, without waiting, what a new connection's flush would report of failures.
+// writer is nil, or the writer of those writes, and then an incomplete write counts as a failure too.
+func findUnsettledFailure(writer *ringkv.Writer, failures *client.FailureLog) error {
+	cursor := failures.NewCursor(client.NoSource)
+	if writer == nil {
+		return cursor.ReportFailures(cursor.GetLastSequence())
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 0)
+	defer cancel()
+	return client.GetTarget(writer).FlushCursor(ctx, cursor)
+}

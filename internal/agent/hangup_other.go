@@ -1,0 +1,14 @@
+//go:build !linux
+
+package agent
+
+import "syscall"
+
+// hangupPoller reports nothing without epoll. A close is then noticed only when reading ahead meets it.
+type hangupPoller struct{}
+
+func newHangupPoller(syscall.Conn) (*hangupPoller, error) { return &hangupPoller{}, nil }
+func (*hangupPoller) close()                              {}
+func (*hangupPoller) addSocket(syscall.Conn, int64) error { return nil }
+func (*hangupPoller) hasEvents() bool                     { return false }
+func (*hangupPoller) takeEvents() []int64                 { return nil }

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func reportAll(cursor *FlushCursor) error { return cursor.ReportFailures(cursor.GetLastSequence()) }
+
+func TestFailureIsSettledByItsSourceOrByRetention(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log FailureLog
+		first, second := log.NewCursor(1), log.NewCursor(2)
+		firstError, secondError := errors.New("first"), errors.New("second")
+		log.AddWrite(1, firstError)
+		log.AddWrite(2, nil).AddFailure(secondError)
+		time.Sleep(2 * ForeignFailureRetention)
+		require.Equal(t, secondError, reportAll(second))
+		require.NoError(t, reportAll(second))
+		time.Sleep(ForeignFailureRetention - time.Second)
+		require.Equal(t, firstError, reportAll(log.NewCursor(3)))
+		time.Sleep(time.Second)
+		require.NoError(t, reportAll(log.NewCursor(4)))
+		require.Equal(t, firstError, reportAll(first))
+	})
+}
+
+func TestFullFailureLogForgetsNoFailure(t *testing.T) {
+	var log FailureLog
+	early := log.NewCursor(1)
+	slow, failure := log.AddWrite(1, nil), errors.New("early")
+	log.AddWrite(1, failure)
+	earlySequence := early.GetLastSequence()
+	for index := range 3 * maxFailures {
+		log.AddWrite(2, fmt.Errorf("write %d", index))
+	}
+	slow.RemoveFailure()
+	require.Len(t, log.failures, maxFailures)
+	require.Equal(t, failure, early.ReportFailures(earlySequence))
+	require.Error(t, reportAll(early))
+	require.NoError(t, reportAll(early))
+}

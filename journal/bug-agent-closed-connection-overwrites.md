@@ -1,0 +1,16 @@
+# A write of a closed connection overwrote a later one
+
+**Found by** the connectors' tester and the tester of known issues, both models.
+
+**How it showed.** A client's `SET key old` timed out. It closed the connection, and got `OK` for `SET key new` on another. The key then held `old`. One trigger was a pause of the agent, the other packet loss on one TCP connection.
+
+**Cause.** The agent noticed a close only when it had read up to it, which is after the commands before it.
+
+**Fix.** One epoll set reports `EPOLLRDHUP` for all connections, and whether the listener has a backlog. The first write after each read polls it. So the agent knows of every close that the kernel had before that write, and refuses the closed connection's later writes of those keys.
+`RKV.RELEASE` and `RKV.ACQUIRE` are now submitted in that step too, where a goroutine did so later.
+
+**Cost.** One `poll` system call for each read that contains a write.
+
+**Open.** Over TCP, the command can arrive before the close. The agent then receives the same bytes at the same times as from a client that sent the command last and expects it to win, and RESP has no field that tells them apart.
+
+**Tests.** `TestWriteOfClosedConnectionIsRefused`. `TestDelayedWriteOfClosedConnection` is expected to fail.

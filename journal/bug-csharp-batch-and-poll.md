@@ -1,0 +1,9 @@
+# C# saved a reused buffer, and a poll lost an event
+
+**Found by** the studio tester, a model.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| `Batch.Put` saved the buffer's later contents | It kept the array until `Commit` | It copies the array | `CheckReusedBuffer` in `Runtime.cs` |
+| A poll of writers missed a lapse | An earlier poll, freed after a timeout, still took the event | Polls share one future until a caller has seen its outcome | `test_abandoned_poll` in `calls.c` |
+| A TTL of `long.MaxValue` ms was accepted | The conversion clamped it below the maximum | It clamps just above, so the client refuses it | `test_longest_ttl` in `calls.c` |
