@@ -274,8 +274,8 @@ func WithMaxPendingBytes(byteCount int64) WriterOption {
 // WithMaxCachedKeys limits the keys whose version the writer caches, at about 150 bytes
 // each beyond the key. The default is 1,048,576. The next write to an evicted key takes
 // an extra round trip. An evicted key still costs up to 40 bytes while the name owns it, so
-// that Put never creates a key again that another owner has taken and deleted. Such a key is
-// forgotten only after keyCount further evictions.
+// that Put never creates a key again that another owner has taken and deleted. A released
+// or lost key is forgotten only after keyCount further ones, and at least 65,536.
 func WithMaxCachedKeys(keyCount int) WriterOption {
 	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
 }

@@ -78,6 +78,8 @@ name's keys through the owner index, and forgets the rest one sweep later. After
 
 ## Own expiry, or another owner's delete
 
+[A later rule](bug-sold-key-returns.md) keeps the gap, and replaces the rest of this section.
+
 Both leave a key absent, and after 10 s a purge leaves no record of which it was. The writer had one flag, "was owned", which a TTL cleared. So a seller
 created a listing again that a buyer had taken and deleted. And a put of unknown outcome left the flag set although it had a TTL, so the only writer was refused for good.
 

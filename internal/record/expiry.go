@@ -24,3 +24,37 @@ func (h *Header) HasValidTimer() bool {
 	}
 	return !h.HasTimer() || !h.Deleted && (!h.IsEphemeral || h.Owner.Name != "")
 }
+
+// GetExpiryID returns the Expiry.ID of the tombstone with which h would expire, or zero. That of an ephemeral value
+// without a TTL stands for its owner's epoch, and is even, while a writer draws odd ones.
+func (h *Header) GetExpiryID() uint64 {
+	if h.Expiry.ID == 0 && h.IsEphemeral {
+		return h.Owner.Epoch << 1
+	}
+	return h.Expiry.ID
+}
+
+// IsExpiry reports whether h is the tombstone with which a value expired.
+func (h Header) IsExpiry() bool { return h.Deleted && h.Expiry.ID != 0 }
+
+// NewExpiryTombstone returns the record that ends, in generation, the value with expiryID that was written in
+// endedGeneration. Its counter is the distance between the two.
+func NewExpiryTombstone(generation, endedGeneration, expiryID uint64) Header {
+	version := Version{Generation: generation, Counter: min(generation-endedGeneration, MaxGroupedCounter)}
+	return Header{Version: version, Deleted: true, Expiry: Expiry{ID: expiryID}}
+}
+
+// GetOwnedGeneration returns a generation above which no writer's record precedes h or is h.
+func (h Header) GetOwnedGeneration() uint64 {
+	generation := h.GetOriginalGeneration()
+	switch {
+	case !h.IsExpiry():
+		return generation
+	case h.Grouped:
+		return generation - h.Version.GetOriginal().Counter
+	case h.Version.Counter > recoveredCounterBase:
+		return generation - 1
+	default:
+		return generation - h.Version.Counter
+	}
+}

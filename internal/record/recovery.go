@@ -3,6 +3,11 @@ package record
 // recoveredCounterBase is above every counter that a writer assigns.
 const recoveredCounterBase = 1_000_000_000_000_000_000
 
+// IsValidForWriter reports whether a writer may assign v. A higher counter would be read as that of a recovery's copy.
+func (v Version) IsValidForWriter() bool {
+	return v.Generation > 0 && v.Counter > 0 && v.Counter < recoveredCounterBase
+}
+
 // GetRecoveredVersion returns the version under which a recovery in generation rewrites h.
 // A tombstone or a released value names no writer, so the counter of its copy records the original's
 // generation. See journal/ownership.md.

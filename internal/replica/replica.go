@@ -187,6 +187,7 @@ func (r *Replica) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, r.voter.HandleListOwned)
 	eventloop.AddRoute(router, r.voter.HandleExtendedListOwned)
 	eventloop.AddRoute(router, r.voter.HandleReadHeaders)
+	eventloop.AddRoute(router, r.voter.HandleReadExpiries)
 	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
 	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))
 }

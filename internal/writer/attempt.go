@@ -183,9 +183,13 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	case status == wire.StatusOK && isWriteReply:
 		q.completeBatch()
 	case (status == wire.StatusOK || status == wire.StatusNotOwner) && isPrepareReply:
-		if q.handlePrepared(prepareReply) {
+		switch q.handlePrepared(answered.origin.id, prepareReply) {
+		case outcomeRetry:
 			q.retry(answered.origin, wire.StatusUnknown)
 			return
+		case outcomeWait:
+			return
+		case outcomeAdvance:
 		}
 	default:
 		q.handleRefusal(answered, status)

@@ -2,87 +2,113 @@ package writer
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// claim is a writer's memory of owning a key. It lasts until the writer deletes or releases the key, or its value
-// expires. While it lasts, only another owner can have made the key absent, so the key is not acquired
-// implicitly. The zero claim is none. journal/ownership.md has the reasons.
+// claim is a writer's memory of the records that it has sent for a key. It lasts until the writer deletes the key, or
+// learns that its value has expired. The writer creates an absent key only if no other owner can have followed those
+// records. The zero claim is none. journal/bug-sold-key-returns.md has the argument.
 type claim struct {
-	// generation is that of the oldest record of the writer that may be the newest of the key.
+	// generation is that of the writer's last record.
 	generation uint64
-	// check is set if any of those records has a TTL.
-	check *expiryCheck
+	// foreignGeneration is the least generation in which a following owner can have written. It is zero
+	// if the writer has saved a value that only another owner can remove.
+	foreignGeneration uint64
+}
+
+// newClaim returns the claim of a record that was first sent in firstGeneration, and may be gone without another owner.
+func newClaim(sent record.Header, firstGeneration uint64) claim {
+	if sent.Owner.Name == "" {
+		return claim{sent.Version.Generation, firstGeneration + 1}
+	}
+	return claim{sent.Version.Generation, firstGeneration + record.DisplacementGap}
 }
 
 func (c claim) isSet() bool { return c.generation != 0 }
 
-// isExpiry reports whether newest is the tombstone of a value whose TTL had passed.
-func isExpiry(newest record.Header) bool { return newest.Deleted && newest.Expiry.ID != 0 }
+func (c claim) isReleased() bool { return c.foreignGeneration == c.generation+1 }
 
-// isDisplaced reports whether another writer may have taken the key, given that newest has replaced the claim's record.
-// If newest is no record, nextGeneration is one that phase 1 has granted.
-func (c claim) isDisplaced(newest record.Header, nextGeneration uint64) bool {
-	if c.check == nil {
-		return c.isSet()
+// isDisplaced reports whether another owner may have followed the claim, given that its record is gone
+// and that no writer has had the key in a generation above ownedGeneration.
+func (c claim) isDisplaced(ownedGeneration uint64) bool {
+	return c.isSet() && ownedGeneration >= c.foreignGeneration
+}
+
+// getOwnedGeneration returns a generation above which no writer has saved a record of the key of reply.
+func getOwnedGeneration(reply *wire.PrepareReply) uint64 {
+	if reply.Newest.Version.IsZero() {
+		return max(reply.Floor, 1) - 1
 	}
-	// A forced acquisition that failed after its phase 1 leaves the gap too.
-	isOwnExpiry := isExpiry(newest) && slices.Contains(c.check.expiryIDs[:], newest.Expiry.ID)
-	return !isOwnExpiry && cmp.Or(newest.Version.Generation, nextGeneration) >= c.generation+record.DisplacementGap
+	return reply.Newest.GetOwnedGeneration()
 }
 
 // isDisplaced is claim.isDisplaced for the result of a phase 1.
 func (q *keyQueue) isDisplaced(reply *wire.PrepareReply) bool {
-	return q.key.claim.isDisplaced(reply.Newest, reply.Generation)
+	return q.key.claim.isDisplaced(getOwnedGeneration(reply))
 }
 
-// setClaim replaces the claim on key by one that cannot expire, or by none if generation is zero.
-func (w *Writer) setClaim(key *keyState, generation uint64) {
-	w.stopCheck(key.claim.check)
-	key.claim = claim{generation: generation}
+// clearClaim makes key new to the writer.
+func (w *Writer) clearClaim(key *keyState) {
+	key.claim = claim{}
+	w.stopCheck(key.name)
 }
 
 // claimSaved replaces the claim on key by that of saved, whose TTL has not passed before ttl from now.
 func (w *Writer) claimSaved(key *keyState, saved record.Header, ttl time.Duration) {
-	if saved.Expiry.ID == 0 {
-		w.setClaim(key, saved.Version.Generation)
-		return
+	switch {
+	case saved.Owner.Name != "" && saved.Expiry.TTL == 0:
+		key.claim = claim{generation: saved.Version.Generation}
+	case saved.Owner.Name == "" && saved.Deleted:
+		key.claim = claim{}
+	default:
+		key.claim = newClaim(saved, saved.Version.Generation)
 	}
-	check := w.startCheck(key, ttl)
-	key.claim.generation, check.version, check.expiryIDs = saved.Version.Generation, saved.Version, [2]uint64{saved.Expiry.ID}
+	if saved.Expiry.TTL > 0 {
+		w.startCheck(key.name, saved.Version, ttl)
+	} else {
+		w.stopCheck(key.name)
+	}
 }
 
-// applyUncertain follows a record that may have been saved.
-func (w *Writer) applyUncertain(key *keyState, sent *record.Record) {
+// applyUncertain follows a record that may have been saved, in firstGeneration or later.
+func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGeneration uint64) {
+	held, added := key.claim, newClaim(sent, firstGeneration)
 	switch {
 	case sent.Deleted && sent.Owner.Name == "":
-		w.setClaim(key, 0)
-	case key.claim.isSet() && sent.Expiry.ID != 0:
+		w.clearClaim(key)
+		return
+	case !held.isSet():
+	case held.foreignGeneration == 0 && sent.Owner.Name != "" && sent.Expiry.TTL == 0:
+		return
+	default:
+		added.foreignGeneration = min(added.foreignGeneration, cmp.Or(held.foreignGeneration, held.generation+record.DisplacementGap))
+	}
+	if key.claim = added; sent.Expiry.TTL > 0 || w.checks.find(key.name) != nil {
 		// The first answer tells which record is the newest, and its deadline.
-		w.startCheck(key, 0).expiryIDs[1] = sent.Expiry.ID
+		w.startCheck(key.name, sent.Version, 0)
 	}
 }
 
-// applyRefusal follows a phase 1 whose newest record, which belongs to ownerName, the leading operations may not replace.
-func (q *keyQueue) applyRefusal(reply *wire.PrepareReply, ownerName string) {
-	w, newest := q.writer, reply.Newest
-	if newest.Version.IsZero() {
-		return
+// findClaim returns the claim on the key name, which may be evicted.
+func (w *Writer) findClaim(name string) claim {
+	if key := w.keys[name]; key != nil {
+		return key.claim
 	}
-	if q.uncertainCount > 0 {
-		if !q.key.claim.isSet() && !isExpiry(newest) {
-			// The batch may have made the writer an owner that has now lost the key.
-			w.setClaim(q.key, q.firstVersion.Generation)
-		}
-		w.applyUncertain(q.key, &q.record)
-	}
-	// A key that is known to be lost stays so past its deadline. A released value may be the writer's own, and expire.
-	isReleased := newest.IsLive() && ownerName == ""
-	if !isReleased && ownerName != w.identity.Name && q.isDisplaced(reply) {
-		w.setClaim(q.key, q.key.claim.generation)
+	return w.evictedKeys.findClaim(name)
+}
+
+// endClaim forgets a key whose value has expired.
+func (w *Writer) endClaim(name string) {
+	w.stopCheck(name)
+	switch key := w.keys[name]; {
+	case key == nil:
+		w.evictedKeys.take(name)
+	case key.queue == nil:
+		w.removeKey(key)
+	default:
+		key.claim = claim{}
 	}
 }

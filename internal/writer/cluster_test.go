@@ -129,8 +129,11 @@ func (c *scriptedCluster) recoverRecord(key string) {
 	state.newest.Version = state.newest.GetRecoveredVersion(state.promise)
 }
 
-// deleteAndPurge has another writer delete key, and the nodes purge its tombstone.
+// deleteAndPurge has another writer delete key, after taking it by force if it has an owner, and the nodes purge its tombstone.
 func (c *scriptedCluster) deleteAndPurge(key string) {
+	if c.getRegister(key).newest.Owner.Name != "" {
+		c.takeByForce(key)
+	}
 	c.overwrite(key, "", record.Writer{})
 	*c.getRegister(key) = register{promise: c.getRegister(key).promise + 1, floor: c.getRegister(key).promise + 1}
 }

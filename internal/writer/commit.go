@@ -155,9 +155,6 @@ func (c *commit) areMembersReady(w *Writer) bool {
 // restart follows a preempted proposal. Every member runs phase 1 again, after the preempting writer has had its turn.
 func (c *commit) restart(w *Writer) {
 	c.isSending, c.isUnapplied = false, false
-	if c.isUncertain() {
-		c.applyUncertain(w)
-	}
 	deadline := w.dispatcher.drawYieldDeadline()
 	for index := range c.members {
 		queue := c.getQueue(w, index)
@@ -242,6 +239,9 @@ func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplet
 	case reply.Status != wire.StatusOK:
 	case isExpiryOf(newest, c.proposals[0].replacedExpiryIDs[index]):
 		c.isUnapplied = true
+	case newest.Owner != q.writer.identity && q.isRemovableOnlyByForce(&c.proposals[0].records[index], c.members[0].submittedAt) &&
+		getOwnedGeneration(reply) < first.Generation+record.DisplacementGap:
+		c.isUnapplied = true
 	case newest.Version.IsZero():
 		// A purge of the member, or of a successor, raises the floor above its generation.
 		c.isUnapplied = c.isUnapplied || reply.Floor <= first.Generation
@@ -320,7 +320,8 @@ func (c *commit) fail(w *Writer, cause error) {
 func (c *commit) applyUncertain(w *Writer) {
 	for _, proposed := range c.proposals {
 		for index := range c.members {
-			w.applyUncertain(w.keys[c.members[index].Key], &proposed.records[index])
+			sent := proposed.records[index].Header
+			w.applyUncertain(w.keys[c.members[index].Key], sent, sent.Version.Generation)
 		}
 	}
 }

@@ -272,6 +272,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		requestID = message.RequestID
 	case *wire.ReadHeadersReply:
 		requestID = message.RequestID
+	case *wire.ReadExpiriesReply:
+		requestID = message.RequestID
 	case *wire.ListOwnedReply:
 		requestID = message.RequestID
 	case *wire.ExtendedListOwnedReply:
@@ -314,6 +316,7 @@ func redirectWaitingKeys(target *origin) {
 
 // HandleRing implements session.Listener.
 func (d *Dispatcher) HandleRing(previous, current *ring.Ring) {
+	d.pruneOrigins(current)
 	for _, writer := range d.writers {
 		if previous != nil && previous.Incarnation != current.Incarnation {
 			writer.forgetGenerations()

@@ -37,7 +37,7 @@ func (e *NotOwnerError) Error() string {
 	case e.IsLive:
 		return fmt.Sprintf("%v: it was released, and must be acquired first", ErrNotOwner)
 	default:
-		return fmt.Sprintf("%v: another owner may have deleted it, so it must be acquired first", ErrNotOwner)
+		return fmt.Sprintf("%v: another owner may have had it and deleted it; to create it again, acquire it first", ErrNotOwner)
 	}
 }
 

@@ -1,15 +1,19 @@
 package writer
 
 import (
-	"cmp"
+	"maps"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/record"
 )
 
-// minSweepGrowth is the least number of evictions between two sweeps.
-const minSweepGrowth = 1024
+const (
+	// minSweepGrowth is the least number of evictions between two sweeps.
+	minSweepGrowth = 1024
+	// MinLostKeys is the least number of released or lost keys that a writer remembers. MaxCachedKeys can raise it.
+	MinLostKeys = 1 << 16
+)
 
 // claimSet holds claims by the hash of their key.
 type claimSet map[uint64]claim
@@ -17,25 +21,41 @@ type claimSet map[uint64]claim
 // evictedKeys holds the claims of the keys that left Writer.keys.
 //
 // Other writers take some of them by force, unnoticed. A sweep lists the keys that the name still
-// owns, and the next sweep forgets the others. So memory follows the owned keys, and a lost key is
-// remembered for at least MaxCachedKeys further evictions.
+// owns, and counts the others as lost. Only the number of lost keys has a limit.
 type evictedKeys struct {
-	// owned holds the keys that were evicted or listed since the last sweep began.
-	owned claimSet
-	// unlisted holds the keys that the running sweep has not found, and lost those that the last one did not.
-	unlisted, lost claimSet
+	// owned holds the keys that were evicted or listed since the last sweep began, and unlisted those that the running sweep has not found.
+	owned, unlisted claimSet
+	// lost holds released and lost keys. When it is full, it replaces olderLost.
+	lost, olderLost claimSet
 	// listedCount is the size of owned after the last sweep.
 	listedCount int
 	isSweeping  bool
 }
 
+func (e *evictedKeys) listSets() [4]claimSet {
+	return [...]claimSet{e.owned, e.unlisted, e.lost, e.olderLost}
+}
+
+// findSet returns the hash of key and the set that holds it, or nil.
+func (e *evictedKeys) findSet(key string) (claimSet, uint64) {
+	hash := xxh3.HashString(key)
+	for _, set := range e.listSets() {
+		if set[hash].isSet() {
+			return set, hash
+		}
+	}
+	return nil, hash
+}
+
+func (e *evictedKeys) findClaim(key string) claim {
+	set, hash := e.findSet(key)
+	return set[hash]
+}
+
 // take removes key, and returns its claim or the zero claim.
 func (e *evictedKeys) take(key string) claim {
-	if len(e.owned)+len(e.unlisted)+len(e.lost) == 0 {
-		return claim{}
-	}
-	hash := xxh3.HashString(key)
-	return cmp.Or(e.owned.take(hash), e.unlisted.take(hash), e.lost.take(hash))
+	set, hash := e.findSet(key)
+	return set.take(hash)
 }
 
 func (s claimSet) take(hash uint64) claim {
@@ -44,9 +64,14 @@ func (s claimSet) take(hash uint64) claim {
 	return held
 }
 
-// rememberEvictedKey adds key, and starts a sweep once the set has doubled.
+// rememberEvictedKey adds key, and starts a sweep once the owned keys have doubled.
 func (w *Writer) rememberEvictedKey(key string, held claim) {
 	e := w.evictedKeys
+	if held.isReleased() {
+		e.lost[xxh3.HashString(key)] = held
+		w.limitLostKeys()
+		return
+	}
 	e.owned[xxh3.HashString(key)] = held
 	if e.isSweeping || len(e.owned)-e.listedCount < max(e.listedCount, w.options.MaxCachedKeys, minSweepGrowth) {
 		return
@@ -57,12 +82,20 @@ func (w *Writer) rememberEvictedKey(key string, held claim) {
 	}
 	w.startListing(keySelection{owners: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
 		if e.isSweeping, e.listedCount = false, len(e.owned); err == nil {
-			for _, forgotten := range e.lost {
-				w.stopCheck(forgotten.check)
-			}
-			e.lost, e.unlisted = e.unlisted, nil
+			maps.Copy(e.lost, e.unlisted)
+			e.unlisted = nil
+			w.limitLostKeys()
 		}
 	})
+}
+
+func (w *Writer) limitLostKeys() {
+	if e := w.evictedKeys; len(e.lost) >= max(w.options.MaxCachedKeys, MinLostKeys) {
+		for hash := range e.olderLost {
+			w.checks.remove(hash)
+		}
+		e.olderLost, e.lost = e.lost, claimSet{}
+	}
 }
 
 func (e *evictedKeys) confirmKeys(keys []string) {
@@ -74,4 +107,4 @@ func (e *evictedKeys) confirmKeys(keys []string) {
 	}
 }
 
-func newEvictedKeys() *evictedKeys { return &evictedKeys{owned: claimSet{}} }
+func newEvictedKeys() *evictedKeys { return &evictedKeys{owned: claimSet{}, lost: claimSet{}} }

@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
-func TestSweepForgetsOnlyKeysThatWereLostLongAgo(t *testing.T) {
+func TestSweepKeepsLostKeys(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
 	c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
@@ -33,5 +34,22 @@ func TestSweepForgetsOnlyKeysThatWereLostLongAgo(t *testing.T) {
 	c.deleteAndPurge("kept")
 	requireOnly(t, c.run(w, "put kept b").Err, writer.ErrNotOwner)
 	requireOnly(t, c.run(w, fmt.Sprintf("put lost%d b", keyCount-1000)).Err, writer.ErrNotOwner)
-	require.NoError(t, c.run(w, "put lost0 b").Err)
+	requireOnly(t, c.run(w, "put lost0 b").Err, writer.ErrNotOwner)
+}
+
+func TestLostKeyIsRefusedAfterManyLaterOnes(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{MaxCachedKeys: 1})
+	for index := range 2 * writer.MinLostKeys {
+		require.NoError(t, c.run(w, fmt.Sprintf("release lost%d a", index)).Err)
+		c.writes = nil
+	}
+	lastRemembered := fmt.Sprint("lost", writer.MinLostKeys)
+	c.deleteAndPurge(lastRemembered)
+	c.deleteAndPurge("lost0")
+	requireOnly(t, c.run(w, "put "+lastRemembered+" b").Err, writer.ErrNotOwner)
+	err := c.run(w, "put lost0 b").Err
+	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
+		require.Error(t, err, "the put created the key")
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
@@ -21,61 +22,71 @@ const (
 	idleStepsPerCheckDelay = 16
 )
 
-// expiryCheck is the part of a claim that a TTL adds. It outlasts the eviction of its key.
+// expiryCheck is the next read of a key with a TTL. It outlasts the eviction of its key.
 type expiryCheck struct {
 	key string
-	// version is that of the last record that the writer knows to be saved.
+	// version is that of the last record that the writer has sent.
 	version record.Version
-	// expiryIDs are those of that record, and of the last one whose outcome is unknown.
-	expiryIDs [2]uint64
-	// queuedAt orders expiryChecks.queue, and is zero outside it. dueAt is never earlier.
+	// queuedAt orders expiryChecks.queue. dueAt is never earlier.
 	queuedAt, dueAt time.Duration
 }
 
 // expiryChecks holds the checks of one Writer that have not seen the end of their value.
 type expiryChecks struct {
 	queue *btree.BTreeG[*expiryCheck]
+	// byHash has the index of a claimSet, so that a forgotten claim finds its check.
+	byHash map[uint64]*expiryCheck
 	// timer is set while queue is not empty.
 	timer eventloop.Timer
 }
 
-func newCheckQueue() *btree.BTreeG[*expiryCheck] {
-	return btree.NewBTreeGOptions(func(a, b *expiryCheck) bool {
+func newExpiryChecks() expiryChecks {
+	return expiryChecks{byHash: map[uint64]*expiryCheck{}, queue: btree.NewBTreeGOptions(func(a, b *expiryCheck) bool {
 		return a.queuedAt < b.queuedAt || a.queuedAt == b.queuedAt && a.key < b.key
-	}, btree.Options{NoLocks: true})
+	}, btree.Options{NoLocks: true})}
 }
 
-// startCheck gives the claim on key a check, or postpones the one that it has, for a value that expires after ttl.
-func (w *Writer) startCheck(key *keyState, ttl time.Duration) *expiryCheck {
-	if key.claim.check == nil {
-		key.claim.check = &expiryCheck{key: key.name, version: record.Version{Generation: key.claim.generation}}
+func (c *expiryChecks) clear() {
+	c.queue.Clear()
+	clear(c.byHash)
+}
+
+func (c *expiryChecks) find(key string) *expiryCheck { return c.byHash[xxh3.HashString(key)] }
+
+func (c *expiryChecks) remove(hash uint64) {
+	if check := c.byHash[hash]; check != nil {
+		c.queue.Delete(check)
+		delete(c.byHash, hash)
 	}
-	w.scheduleCheck(key.claim.check, ttl)
-	return key.claim.check
 }
 
-// scheduleCheck leaves a check that is queued too early in place, which keeps the renewal of a TTL cheap.
-func (w *Writer) scheduleCheck(check *expiryCheck, ttl time.Duration) {
-	d := w.dispatcher
-	if check.dueAt = d.loop.Now() + ttl + d.config.ExpiryCheckDelay; check.queuedAt == 0 || check.dueAt < check.queuedAt {
-		w.stopCheck(check)
-		w.queueCheck(check)
+// requeue moves check to its dueAt.
+func (c *expiryChecks) requeue(check *expiryCheck) {
+	c.queue.Delete(check)
+	check.queuedAt = check.dueAt
+	c.queue.Set(check)
+}
+
+// startCheck gives key a check, or postpones the one that it has, for the record with version, which expires after ttl.
+// A check that is queued too early stays in place, which keeps the renewal of a TTL cheap.
+func (w *Writer) startCheck(key string, version record.Version, ttl time.Duration) {
+	d, check := w.dispatcher, w.checks.find(key)
+	if check == nil {
+		check = &expiryCheck{key: key}
+		w.checks.byHash[xxh3.HashString(key)] = check
+	}
+	if check.version, check.dueAt = version, d.loop.Now()+ttl+d.config.ExpiryCheckDelay; check.queuedAt == 0 || check.dueAt < check.queuedAt {
+		w.checks.requeue(check)
 	}
 	if w.checks.timer == nil {
 		w.checks.timer = d.loop.After(d.config.ExpiryCheckDelay/idleStepsPerCheckDelay, w.runChecks)
 	}
 }
 
-func (w *Writer) queueCheck(check *expiryCheck) {
-	check.queuedAt = check.dueAt
-	w.checks.queue.Set(check)
-}
-
-// stopCheck takes check, which may be nil, out of the queue.
-func (w *Writer) stopCheck(check *expiryCheck) {
-	if check != nil && check.queuedAt != 0 {
-		w.checks.queue.Delete(check)
-		check.queuedAt = 0
+// stopCheck removes the check of key, if it has one.
+func (w *Writer) stopCheck(key string) {
+	if len(w.checks.byHash) > 0 {
+		w.checks.remove(xxh3.HashString(key))
 	}
 }
 
@@ -83,7 +94,8 @@ func (w *Writer) stopCheck(check *expiryCheck) {
 func (w *Writer) runChecks() {
 	d := w.dispatcher
 	if w.stopCause != nil {
-		w.checks.queue.Clear()
+		w.checks.timer = nil
+		return
 	}
 	now, delay := d.loop.Now(), d.config.ExpiryCheckDelay/stepsPerCheckDelay
 	var due []*expiryCheck
@@ -93,10 +105,10 @@ func (w *Writer) runChecks() {
 			delay = d.config.ExpiryCheckDelay / idleStepsPerCheckDelay
 			break
 		}
-		if w.stopCheck(check); check.dueAt <= now {
+		if check.dueAt <= now {
 			due, check.dueAt = append(due, check), now+d.config.ExpiryCheckDelay
 		}
-		w.queueCheck(check)
+		w.checks.requeue(check)
 	}
 	slices.SortFunc(due, func(a, b *expiryCheck) int { return cmp.Compare(ring.HashKey(a.key), ring.HashKey(b.key)) })
 	for len(due) > 0 {
@@ -124,25 +136,34 @@ func (w *Writer) sendChecks(placement *ring.Range, checks []*expiryCheck) {
 		keys[index] = check.key
 	}
 	d.readHeaders(voters[d.loop.Random().IntN(len(voters))], keys, func(headers []record.Header) {
+		var undecidedKeys []string
 		for index, check := range checks {
-			if check.queuedAt != 0 && w.stopCause == nil {
-				w.finishCheck(check, headers[index])
+			if w.checks.find(check.key) == check && w.stopCause == nil && w.finishCheck(check, headers[index]) {
+				undecidedKeys = append(undecidedKeys, check.key)
 			}
+		}
+		if len(undecidedKeys) > 0 {
+			w.queryExpiries(placement, undecidedKeys, func() {})
 		}
 	})
 }
 
 // finishCheck applies saved, a voter's record of the key of check with what remains of its TTL.
-func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) {
-	isOwn := saved.Owner == w.identity
+// It reports true if that no longer shows how the writer's value ended.
+func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecided bool) {
+	held := w.findClaim(check.key)
+	isOwn := saved.Owner == w.identity || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
 	switch {
 	case !saved.Version.IsZero() && saved.Version.Compare(check.version) < 0: // The voter is behind.
 	case isOwn && saved.Expiry.TTL > 0:
-		w.scheduleCheck(check, saved.Expiry.TTL)
-	case isOwn || saved.Version.IsZero() || (claim{check.version.Generation, check}).isDisplaced(saved, 0):
-		w.stopCheck(check)
+		w.startCheck(check.key, check.version, saved.Expiry.TTL)
+	case isOwn || !held.isSet():
+		w.stopCheck(check.key)
+	case saved.Version.IsZero() || held.isDisplaced(saved.GetOwnedGeneration()):
+		w.stopCheck(check.key)
+		return true
 	default:
-		w.stopCheck(check)
 		w.endClaim(check.key)
 	}
+	return false
 }

@@ -31,26 +31,10 @@ type keyState struct {
 func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Operation) (keepsKey bool) {
 	invariant.Check((saved.Owner == w.identity) != operation.Kind.clearsOwner(), "the %v of key %q saved the owner %v", operation.Kind, key.name, saved.Owner)
 	invariant.Check(!saved.IsEphemeral || saved.Owner == w.identity && w.HasLease(), "ephemeral key %q was saved without a leased owner", key.name)
-	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.Expiry.ID
-	if operation.Kind.clearsOwner() {
-		w.setClaim(key, 0)
-		return false
-	}
+	key.isLive, key.isEphemeral, key.expiryID = !saved.Deleted, saved.IsEphemeral, saved.GetExpiryID()
 	// A rewrite has no Timer: it keeps a deadline that only the voters know.
 	w.claimSaved(key, saved.Header, operation.Timer.TTL)
-	return true
-}
-
-// endClaim forgets a key whose value has expired.
-func (w *Writer) endClaim(name string) {
-	switch key := w.keys[name]; {
-	case key == nil:
-		w.evictedKeys.take(name)
-	case key.queue == nil:
-		w.removeKey(key)
-	default:
-		w.setClaim(key, 0)
-	}
+	return !operation.Kind.clearsOwner()
 }
 
 // forgetGenerations makes every key run phase 1 again, after versions may have gone back.
@@ -59,11 +43,9 @@ func (w *Writer) forgetGenerations() {
 		w.removeKey(w.idleKeys.getFirst())
 	}
 	w.evictedKeys = newEvictedKeys()
-	for _, check := range w.checks.queue.Items() {
-		w.stopCheck(check)
-	}
+	w.checks.clear()
 	for _, queue := range w.activeQueues.listElements() {
-		queue.key.version, queue.key.claim = record.Version{}, claim{}
+		queue.key.version, queue.key.claim, queue.expiredGeneration = record.Version{}, claim{}, 0
 		queue.startRound()
 	}
 }
@@ -97,8 +79,8 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	key.queue = nil
 	queue.activeLink.unlink()
 	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
-	if key.version.IsZero() && !key.claim.isSet() {
-		w.removeKey(key)
+	if key.version.IsZero() && (!key.claim.isSet() || key.claim.isReleased()) {
+		w.evictKey(key)
 		return
 	}
 	w.idleKeys.pushBack(&key.link, key)

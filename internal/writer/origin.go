@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"maps"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/latency"
@@ -59,6 +60,13 @@ func (d *Dispatcher) getOrigin(id ring.NodeID) *origin {
 		d.origins[id] = target
 	}
 	return target
+}
+
+// pruneOrigins forgets the nodes that have left current. One with an outstanding request goes at a later change.
+func (d *Dispatcher) pruneOrigins(current *ring.Ring) {
+	maps.DeleteFunc(d.origins, func(id ring.NodeID, target *origin) bool {
+		return current.FindNode(id) == nil && target.requests.length+target.largeRequests.length == 0
+	})
 }
 
 func (o *origin) isFull(requestLane lane) bool {

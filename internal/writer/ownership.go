@@ -3,16 +3,14 @@ package writer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
-
-// maxAbsenceCount bounds the repetitions of phase 1 that find no record of an uncertain
-// write. With the default backoff they take over a second, which outlasts a recovery.
-const maxAbsenceCount = 20
 
 func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 	prepare := &wire.Prepare{
@@ -22,7 +20,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		Writer:      q.writer.identity,
 		Mode:        q.head.getMode(),
 		NeedsValue:  q.head.Kind.rewritesNewest(),
-		NeedsSaved:  q.head.commit != nil,
+		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
@@ -39,45 +37,39 @@ func (q *keyQueue) needsNewest() bool {
 	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral
 }
 
-// handlePrepared starts phase 2 under the generation of reply, or fails the batch.
-// It reports true if phase 1 must be repeated instead.
-func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
+// handlePrepared starts phase 2 under the generation of reply, which node id sent, or fails the batch.
+func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prepareOutcome {
 	newest := reply.Newest
 	if c := q.head.commit; c != nil && c.inspectNewest(q, reply) {
-		return false
+		return outcomeAdvance
 	}
 	if q.writer.identity.IsFencedBy(newest.Owner) {
 		q.writer.markFenced()
-		return false
+		return outcomeAdvance
 	}
 	ownerName := q.writer.resolveOwner(newest).Owner.Name
 	if reply.Status == wire.StatusNotOwner && ownerName == q.writer.identity.Name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
 		q.head.IsInherited = true
 		q.startRound()
-		return true
+		return outcomeRetry
 	}
 	if reply.Status != wire.StatusOK || !q.canWriteOver(reply) {
-		if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < maxAbsenceCount {
-			// The record may be in flight to, or pending at, a voter that was not in this quorum.
-			q.absenceCount++
-			q.startRound()
-			return true
-		}
-		q.applyRefusal(reply, ownerName)
-		q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
-		return false
+		return q.refuseBatch(reply, ownerName)
+	}
+	if outcome, isUnusable := q.checkDisplacementGap(id, reply, ownerName); isUnusable {
+		return outcome
 	}
 	if err := q.checkEphemeralOwner(newest); err != nil {
 		q.failBatch(err)
-		return false
+		return outcomeAdvance
 	}
-	if newest.Version.IsZero() && !q.isDisplaced(reply) {
+	if q.isConfirmingRefusal = false; newest.Version.IsZero() && !q.isDisplaced(reply) {
 		// Any record that has replaced the writer's own may be pending, and may yet be lost.
-		q.writer.setClaim(q.key, 0)
+		q.writer.clearClaim(q.key)
 	}
 	if q.uncertainCount == 0 {
-		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.Expiry.ID
+		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.GetExpiryID()
 	}
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	q.key.version = record.Version{Generation: reply.Generation}
@@ -85,7 +77,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 	if q.head.Kind.rewritesNewest() {
 		if newest.IsLive() && record.ComputeChecksum(reply.Value) != newest.Checksum {
 			q.failBatch(fmt.Errorf("%w: version %v arrived with a wrong checksum", session.ErrUnavailable, newest.Version))
-			return false
+			return outcomeAdvance
 		}
 		q.setRewrittenRecord(newest, reply.Value)
 	}
@@ -99,7 +91,7 @@ func (q *keyQueue) handlePrepared(reply *wire.PrepareReply) (needsRetry bool) {
 		}
 	}
 	q.startRound()
-	return false
+	return outcomeAdvance
 }
 
 // isCopyOf reports whether newest has the contents of sent, and no other contents lie between the two.
@@ -135,12 +127,18 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 
 // isExpiryOf reports whether newest ended the value with expiryID. An expiry deletes only the newest record of a quorum, so no write lies between.
 func isExpiryOf(newest record.Header, expiryID uint64) bool {
-	return isExpiry(newest) && newest.Expiry.ID == expiryID
+	return newest.IsExpiry() && newest.Expiry.ID == expiryID
 }
 
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.
 func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
-	if isExpiryOf(reply.Newest, q.key.expiryID) {
+	// A release that keeps the deadline passes its ID on to the next owner.
+	if isExpiryOf(reply.Newest, q.key.expiryID) && (q.record.Expiry.ID != q.key.expiryID || getOwnedGeneration(reply) <= q.firstVersion.Generation) {
+		return true
+	}
+	// A put that was cancelled must not follow another writer's later write.
+	if !q.batchTail.isDone && q.isRemovableOnlyByForce(&q.record, q.batchTail.submittedAt) && reply.Newest.Owner != q.writer.identity &&
+		(getOwnedGeneration(reply) < q.firstVersion.Generation+record.DisplacementGap || q.expiredGeneration == q.record.Version.Generation) {
 		return true
 	}
 	if !reply.Newest.Version.IsZero() {
@@ -151,6 +149,17 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 	// An absent key may have been written, deleted and purged. That takes a generation
 	// for the other owner, and raises the floor above it.
 	return reply.Floor <= q.firstVersion.Generation+1
+}
+
+// isRemovableOnlyByForce reports whether sent, if it was saved after sentAt, is the writer's until another takes it with a record.DisplacementGap.
+func (q *keyQueue) isRemovableOnlyByForce(sent *record.Record, sentAt time.Duration) bool {
+	if sent.Owner.Name == "" {
+		return false
+	}
+	d := q.writer.dispatcher
+	outdatedCount, _ := d.countOutdatedVoters(q.key.slot)
+	// Half of the TTL leaves room for any difference between the clocks' rates.
+	return outdatedCount == 0 && (sent.Expiry.TTL == 0 || d.loop.Now()-sentAt < sent.Expiry.TTL/2)
 }
 
 // isOwnRecord reports whether newest is a record of the writer, or of the batch's release, or a recovery's copy of one.

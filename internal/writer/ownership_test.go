@@ -232,10 +232,18 @@ func TestCreateIsRepeatedIfItsOriginDiedWithTheOnlyCopy(t *testing.T) {
 	require.NoError(t, put.Err)
 }
 
+func TestCreateIsRepeatedIfItsOnlyCopyWasLostBeforeAPurge(t *testing.T) {
+	c, w := startWriter(t)
+	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 6, floor: 6} })
+	require.NoError(t, c.run(w, "put k a").Err)
+	require.Equal(t, "a", c.getValue("k"))
+}
+
 func TestCreateWaitsForItsRecordPendingOutsideTheQuorum(t *testing.T) {
 	c, w := startWriter(t)
-	// Purges of other keys have raised the slot's floor, so the key's absence proves nothing.
-	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: 6, floor: 6} })
+	// The purge of another key's forced acquisition has raised the slot's floor, so the key's absence proves nothing.
+	const floor = record.DisplacementGap + 6
+	c.loseNextReply(false, func() { *c.getRegister("k") = register{promise: floor, floor: floor} })
 	put := c.submit(w, "put k a")
 	c.world.RunFor(300 * time.Millisecond)
 	require.False(t, put.isDone, "the put ended with %v before a recovery could save its record", put.Err)
@@ -250,6 +258,7 @@ func TestCreateIsRepeatedOverARecoveredEarlierTombstoneOnly(t *testing.T) {
 		require.NoError(t, c.run(w, "delete k").Err)
 		c.loseNextReply(isDeletedByAnother, func() {
 			if isDeletedByAnother {
+				c.takeByForce("k")
 				c.overwrite("k", "", record.Writer{})
 				c.getRegister("k").newest.Deleted = true
 			}

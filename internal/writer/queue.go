@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -40,6 +41,10 @@ type keyQueue struct {
 	uncertainCount int
 	// absenceCount is the number of times that phase 1 has then found the key absent.
 	absenceCount int
+	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
+	isConfirmingRefusal bool
+	// expiredGeneration is a generation of the writer whose last record is known to have expired, or zero.
+	expiredGeneration uint64
 
 	// round identifies the current run of phase 1 or 2, whose attempts are identical.
 	round uint64
@@ -154,7 +159,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
-	q.prefixes, q.releaseGenerations = nil, nil
+	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal = nil, nil, false
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
@@ -216,8 +221,11 @@ func (q *keyQueue) failBatch(cause error) {
 	}
 	last := q.findBatchTail()
 	if q.uncertainCount > 0 {
-		cause = newUnknownError(cause)
-		q.writer.applyUncertain(q.key, &q.record)
+		q.writer.applyUncertain(q.key, q.record.Header, q.firstVersion.Generation)
+		// A resumption changes neither value nor name, so it does not matter whether it preceded the loss.
+		if _, isLost := errors.AsType[*NotOwnerError](cause); !isLost || last.Kind != KindResume {
+			cause = newUnknownError(cause)
+		}
 	}
 	for q.head != nil && q.head.sequence <= last.sequence {
 		operation := q.head

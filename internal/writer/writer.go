@@ -74,7 +74,7 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
-	writer.stopped, writer.checks.queue = make(chan struct{}), newCheckQueue()
+	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer

@@ -58,6 +58,7 @@ type expirer struct {
 	nextTakeover  time.Duration
 	// requestTimeout is that of the start of the pass.
 	requestTimeout time.Duration
+	history        expiryHistory
 }
 
 // expireKeys takes one step of a pass, and starts a batch of expiries.
@@ -184,10 +185,10 @@ func (v *Voter) startExpiries(maxCount int) {
 		// A pending record may replace the expired one, and phase 1 would preempt its writer.
 		case len(held.Pending) > 0 || v.recoveringKeys[key] || !v.hasExpired(handle, key, held.Saved) || v.checkChange(state, key, 0) != wire.StatusOK:
 			v.store.ReleaseClaim(handle)
-		case held.Saved.Grouped || !state.supportsExpiryBatches():
+		case held.Saved.Grouped || held.Promise != held.Saved.GetOriginalGeneration() || !state.supportsExpiryBatches():
 			v.expireKey(state, key, handle)
 		default:
-			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, ExpiryID: held.Saved.Expiry.ID}, handle)
+			state.expiries.addKey(wire.ExpiringKey{Key: key, Generation: held.Promise + 1, Version: held.Saved.Version, ExpiryID: held.Saved.GetExpiryID()}, handle)
 			if len(state.expiries.keys) == maxExpiryBatchKeys {
 				v.prepareExpiries(state)
 			}
@@ -198,17 +199,13 @@ func (v *Voter) startExpiries(maxCount int) {
 	}
 }
 
-// newExpiryTombstone has the ID of the expired value, which tells a writer whose put it preempts that the put was not saved.
-func newExpiryTombstone(generation, expiryID uint64) record.Header {
-	return record.Header{Version: record.Version{Generation: generation, Counter: 1}, Deleted: true, Expiry: record.Expiry{ID: expiryID}}
-}
-
 // expireKey runs both phases for one key, and leaves a failure to the next pass.
 func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) {
 	v.expirer.openCount++
+	var tombstone record.Header
 	onEnd := func(status wire.Status) {
 		if status == wire.StatusOK {
-			v.stats.Expiries++
+			v.rememberExpiry(key, tombstone)
 		}
 		v.expirer.openCount--
 		v.store.ReleaseClaim(handle)
@@ -218,7 +215,7 @@ func (v *Voter) expireKey(state *rangeState, key string, handle storage.Handle) 
 			onEnd(wire.StatusPreempted)
 			return
 		}
-		tombstone := newExpiryTombstone(result.generation, result.newest.Expiry.ID)
+		tombstone = record.NewExpiryTombstone(result.generation, result.newest.GetOriginalGeneration(), result.newest.GetExpiryID())
 		tombstone.Grouped = result.newest.Grouped
 		v.proposeOwnRecord(state, record.Record{Key: key, Header: tombstone}, nil, onEnd)
 	})

@@ -33,6 +33,11 @@ func (b *expiryBatch) addKey(expiring wire.ExpiringKey, handle storage.Handle) {
 	b.keys, b.handles = append(b.keys, expiring), append(b.handles, handle)
 }
 
+// newBatchTombstone returns the record that every voter derives from expiring. A batch holds only keys whose value has the preceding generation.
+func newBatchTombstone(expiring *wire.ExpiringKey) record.Header {
+	return record.NewExpiryTombstone(expiring.Generation, expiring.Generation-1, expiring.ExpiryID)
+}
+
 func getExpiryBytes(keys []wire.ExpiringKey) (byteCount int) {
 	for index := range keys {
 		byteCount += proposalHeaderBytes + len(keys[index].Key)
@@ -95,7 +100,7 @@ func (v *Voter) proposeTombstones(state *rangeState, batch expiryBatch) {
 			if v.store.ReleaseClaim(handle); status == wire.StatusOK {
 				v.markSaved(p.state, &appended[index])
 				v.stats.WritesSaved++
-				v.stats.Expiries++
+				v.rememberExpiry(batch.keys[index].Key, newBatchTombstone(&batch.keys[index]))
 			}
 		}
 	}
@@ -108,7 +113,7 @@ func (v *Voter) proposeTombstones(state *rangeState, batch expiryBatch) {
 
 func (v *Voter) appendTombstone(state *rangeState, batch *expiryBatch, index int, source proposalSource) appendedRecord {
 	expiring := &batch.keys[index]
-	tombstone := record.Record{Key: expiring.Key, Header: newExpiryTombstone(expiring.Generation, expiring.ExpiryID)}
+	tombstone := record.Record{Key: expiring.Key, Header: newBatchTombstone(expiring)}
 	var lookup storage.Lookup
 	v.store.LookUp(batch.handles[index], expiring.Key, &lookup)
 	appended, _ := v.appendPending(state, &lookup, &tombstone, source)
@@ -119,7 +124,7 @@ func (v *Voter) appendTombstone(state *rangeState, batch *expiryBatch, index int
 func (v *Voter) canRestartTombstones(state *rangeState, keys []wire.ExpiringKey) bool {
 	return !slices.ContainsFunc(keys, func(expiring wire.ExpiringKey) bool {
 		held, _ := v.store.Get(expiring.Key)
-		return !state.Contains(ring.HashKey(expiring.Key)) || isSuperseded(held, newExpiryTombstone(expiring.Generation, 0).Version)
+		return !state.Contains(ring.HashKey(expiring.Key)) || isSuperseded(held, newBatchTombstone(&expiring).Version)
 	})
 }
 

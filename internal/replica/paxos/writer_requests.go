@@ -15,6 +15,10 @@ const (
 	maxOpenProposalBytes = 64 << 20
 )
 
+// maxGenerationLead bounds how far the generation of a write may be above the origin's promise. No write can so exhaust the generations
+// of its slot. An origin that is behind by more sends the writer back to phase 1, which brings the promise.
+const maxGenerationLead = 1 << 20
+
 // checkOrigin returns StatusOK if this node may originate a proposal in state, which may be nil.
 func (v *Voter) checkOrigin(state *rangeState) wire.Status {
 	switch {
@@ -51,7 +55,7 @@ func (v *Voter) findWriterRange(slot ring.Slot, incarnation uint64) *rangeState 
 
 func isValidWrite(request *wire.Write) bool {
 	written := &request.Record
-	return written.Version.Generation > 0 && written.Version.Counter > 0 && written.HasValidTimer() &&
+	return written.Version.IsValidForWriter() && written.HasValidTimer() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
 		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
 		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value)
@@ -108,7 +112,7 @@ func (v *Voter) checkWrite(state *rangeState, request *wire.Write, held record.S
 	if status := v.checkChange(state, request.Record.Key, len(request.Record.Value)); status != wire.StatusOK {
 		return status
 	}
-	if isSuperseded(held, request.Record.Version) {
+	if version := request.Record.Version; isSuperseded(held, version) || version.Generation-held.Promise > maxGenerationLead {
 		return wire.StatusPreempted
 	}
 	return wire.StatusOK
@@ -137,9 +141,9 @@ func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) b
 }
 
 // getLeastGeneration returns the generation that request needs to replace newest, or zero if any will do.
-func (v *Voter) getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
+func getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
 	owner := newest.Owner
-	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name || owner.Epoch < v.writers.getFence(owner.Name) {
+	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name {
 		return 0
 	}
 	return newest.Version.Generation + record.DisplacementGap
@@ -147,7 +151,7 @@ func (v *Voter) getLeastGeneration(request *wire.Prepare, newest record.Header) 
 
 // skipGenerations makes the next generation of the key high enough for request to replace newest.
 func (v *Voter) skipGenerations(request *wire.Prepare, newest record.Header) {
-	if least := v.getLeastGeneration(request, newest); least != 0 && v.findVotingRange(ring.HashKey(request.Key)) != nil {
+	if least := getLeastGeneration(request, newest); least != 0 && v.findVotingRange(ring.HashKey(request.Key)) != nil {
 		v.store.AppendPromise(request.Key, least-1)
 	}
 }
@@ -192,7 +196,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 		}
 		v.skipGenerations(request, held.GetNewest())
 		v.acquireGeneration(state, request.Key, request.Writer, request.NeedsValue, request.NeedsSaved, func(result prepareResult) {
-			if result.status == wire.StatusOK && result.generation < v.getLeastGeneration(request, result.newest.Header) {
+			if result.status == wire.StatusOK && result.generation < getLeastGeneration(request, result.newest.Header) {
 				// Only the other voter had the record.
 				v.skipGenerations(request, result.newest.Header)
 				result = prepareResult{status: wire.StatusPreempted}

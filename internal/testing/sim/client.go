@@ -150,13 +150,7 @@ func (cl *client) submitTimedWrite(kind history.Kind, key string, timer writer.T
 	}
 	owner.Submit(operation)
 	if timeout > 0 {
-		cl.process.After(timeout, func() {
-			wasOpen := write.End == history.Never
-			if owner.Cancel(operation, session.ErrUnavailable); wasOpen && write.Outcome == history.Unknown {
-				// The writer may go on sending it, for the sake of a write that it was coalesced with.
-				write.End = history.Never
-			}
-		})
+		cl.process.After(timeout, func() { owner.Cancel(operation, session.ErrUnavailable) })
 	}
 	return write
 }

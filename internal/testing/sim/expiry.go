@@ -20,6 +20,8 @@ var (
 type expiryRecord struct {
 	puts       []timedPut
 	tombstones []expiryTombstone
+	// lastValues holds the newest saved record with a value of each key.
+	lastValues map[string]record.Header
 	// timedValues holds the values that were written with a TTL or as ephemeral.
 	timedValues []string
 	// ephemeralOwners has every opened writer, also those that their clients no longer use, which still renew their leases.
@@ -80,8 +82,15 @@ func (c *cluster) observeExpiry(key string, saved record.Header) {
 	if saved.IsLive() && !saved.HasTimer() && slices.Contains(c.expiries.timedValues, c.getContent(saved).Value) {
 		c.fail(fmt.Errorf("%w: key %q at version %v", errLostTimer, key, saved.Version))
 	}
+	if saved.IsLive() && saved.Version.Compare(c.expiries.lastValues[key].Version) > 0 {
+		if c.expiries.lastValues == nil {
+			c.expiries.lastValues = map[string]record.Header{}
+		}
+		c.expiries.lastValues[key] = saved
+	}
 	seen := expiryTombstone{keyVersion{key, saved.Version}, c.Now()}
-	if saved.Deleted && saved.Expiry.ID != 0 &&
+	// The even ID of an ephemeral value has no deadline.
+	if saved.IsExpiry() && saved.Expiry.ID%2 == 1 &&
 		!slices.ContainsFunc(c.expiries.tombstones, func(known expiryTombstone) bool { return known.keyVersion == seen.keyVersion }) {
 		c.expiries.tombstones = append(c.expiries.tombstones, seen)
 	}

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -23,17 +20,15 @@ var (
 const lastingTTL = time.Hour
 
 // market runs beside the workload, on two keys of its own. A seller writes them with TTLs, in puts and commits
-// that may time out. It must be refused exactly after a sale, in which a buyer takes a key by force and deletes it.
+// that may time out. It must be refused exactly after a sale, in which a buyer takes a key, by force or after its release, and deletes it.
 // Each step follows the last, until a client stops.
 type market struct {
 	cluster       *cluster
 	load          *workload
 	keys          []string
 	seller, buyer trader
-	// claims holds the version of the last write of each key that the seller's present writer has saved.
-	claims map[string]record.Version
-	// deadlines holds the earliest time at which a value that a key may have can expire.
-	deadlines map[string]time.Duration
+	// isPermanent holds the keys that the seller's present writer owns, and that cannot expire.
+	isPermanent map[string]bool
 }
 
 type trader struct {
@@ -44,26 +39,12 @@ type trader struct {
 func startMarket(c *cluster, load *workload) {
 	tag := c.random.IntN(1000)
 	m := &market{cluster: c, load: load, keys: []string{fmt.Sprintf("m/{m%d}0", tag), fmt.Sprintf("m/{m%d}1", tag)}}
-	m.deadlines = map[string]time.Duration{}
 	m.openSeller(func() { m.openTrader(&m.buyer, "buyer", m.listItems) })
 }
 
 func (m *market) openSeller(next func()) {
-	m.claims = map[string]record.Version{}
+	m.isPermanent = map[string]bool{}
 	m.openTrader(&m.seller, "seller", next)
-}
-
-func (m *market) mayHaveExpired(key string) bool {
-	deadline, hasDeadline := m.deadlines[key]
-	return hasDeadline && m.cluster.Now() >= deadline
-}
-
-// hasHiddenExpiry reports whether key may have expired, and the gap of another key can have reached the floor of its slot.
-// The seller cannot tell that from a sale if it has missed the tombstone, which is purged within milliseconds here.
-func (m *market) hasHiddenExpiry(key string) bool {
-	return m.mayHaveExpired(key) && slices.ContainsFunc(m.cluster.history.Writes, func(other *history.Write) bool {
-		return other.Key != key && ring.HashKey(other.Key) == ring.HashKey(key) && other.Version.Generation > m.claims[key].Generation+record.DisplacementGap/2
-	})
 }
 
 func (m *market) openTrader(t *trader, name string, next func()) {
@@ -89,15 +70,11 @@ func (m *market) listItems() {
 	ttl, keys := pickElement(c.random, 0, lastingTTL, shortTTL, shortTTL, shortTTL), m.keys[:1+c.random.IntN(2)]
 	timeout := pickElement(c.random, 0, drawDuration(c.random, 0, 4*millisecond))
 	m.submitCall(m.seller, history.Put, keys, ttl, timeout, func(err error) {
-		refusal, isRefused := errors.AsType[*writer.NotOwnerError](err)
-		switch {
-		case isRefused && m.hasHiddenExpiry(cmp.Or(refusal.Key, keys[0])):
-			m.saveCall(m.seller, history.Acquire, cmp.Or(refusal.Key, keys[0]), m.listItems)
-		case errors.Is(err, writer.ErrNotOwner) && !slices.ContainsFunc(keys, c.isRecovered):
+		if errors.Is(err, writer.ErrNotOwner) && !slices.ContainsFunc(keys, c.isRecovered) {
 			c.fail(fmt.Errorf("%w: keys %q: %w", errOwnKeyRefused, keys, err))
-		default:
-			m.continueWith(pickElement(c.random, keys...))
+			return
 		}
+		m.continueWith(pickElement(c.random, keys...))
 	})
 }
 
@@ -105,8 +82,16 @@ func (m *market) listItems() {
 func (m *market) continueWith(key string) {
 	reacquire := func() { m.saveCall(m.seller, history.Acquire, key, func() { m.continueWith(key) }) }
 	switch choice := m.cluster.random.IntN(8); {
-	case choice < 3 && !m.claims[key].IsZero():
-		m.sellItem(key)
+	case choice < 3 && (m.isPermanent[key] || m.cluster.expiries.lastValues[key].Owner == m.seller.owner.GetIdentity()):
+		m.sellItem(key, history.Force)
+	case choice == 5:
+		m.submitCall(m.seller, history.Disown, []string{key}, 0, 0, func(err error) {
+			if err == nil && m.cluster.expiries.lastValues[key].Owner.Name == "" {
+				m.sellItem(key, history.Acquire)
+			} else {
+				reacquire()
+			}
+		})
 	case choice == 3:
 		reacquire()
 	case choice == 4:
@@ -116,13 +101,16 @@ func (m *market) continueWith(key string) {
 	}
 }
 
-func (m *market) sellItem(key string) {
+// sellItem has the buyer take key with an acquisition of kind. If the value expires first, the buyer takes nothing from the seller.
+func (m *market) sellItem(key string, kind history.Kind) {
 	c := m.cluster
-	m.saveCall(m.buyer, history.Force, key, func() {
+	listed := c.expiries.lastValues[key].Version
+	m.saveCall(m.buyer, kind, key, func() {
 		m.saveCall(m.buyer, history.Delete, key, func() {
-			mayHaveExpired := m.mayHaveExpired(key)
+			last := c.expiries.lastValues[key]
+			isSold := m.isPermanent[key] || last.Owner.Name == "buyer" && last.Version != listed
 			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
-				if err == nil && !mayHaveExpired && !c.isRecovered(key) {
+				if err == nil && isSold && !c.isRecovered(key) {
 					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
 				}
 				c.counts[Sales]++
@@ -151,25 +139,22 @@ func (m *market) submitCall(t trader, kind history.Kind, keys []string, ttl, tim
 			return
 		}
 		writes, members := make([]*history.Write, len(keys)), make([]writer.Operation, len(keys))
-		deadline := c.Now() + ttl - ttl/100 // A node's clock may be fast.
 		for index, key := range keys {
 			writes[index] = c.recordWrite(t.address, t.owner.GetIdentity(), kind, key)
 			members[index] = newOperation(writes[index])
 			members[index].Timer.TTL = ttl
 			if t.openCount++; ttl > 0 {
 				c.recordExpiry(writes[index], ttl)
-				m.deadlines[key] = min(cmp.Or(m.deadlines[key], deadline), deadline)
+			}
+			if ttl > 0 || kind == history.Disown {
+				delete(m.isPermanent, key)
 			}
 		}
 		operation := c.submitMembers(t.owner, members, func(results []writer.Result) {
 			for index, write := range writes {
-				if t.finishWrite(write, results[index]); t == m.seller && results[index].Err == nil {
-					m.claims[write.Key] = results[index].Version
-				}
-				if kind == history.Put && results[index].Err == nil {
-					if m.deadlines[write.Key] = deadline; ttl == 0 {
-						delete(m.deadlines, write.Key)
-					}
+				t.finishWrite(write, results[index])
+				if acquired := results[index].Acquired; t == m.seller && results[index].Err == nil {
+					m.isPermanent[write.Key] = kind == history.Put && ttl == 0 || kind == history.Acquire && !acquired.HasTimer()
 				}
 			}
 			done(results[0].Err)

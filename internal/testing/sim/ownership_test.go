@@ -114,9 +114,6 @@ func TestForcedAcquisitionLeavesTheGapAtAnOriginThatIsBehind(t *testing.T) {
 func TestSaleAndExpiryOfKeysInOneSlotAreToldApart(t *testing.T) {
 	for _, maxCachedKeys := range []int{1, 64} {
 		t.Run(fmt.Sprint("cached keys: ", maxCachedKeys), func(t *testing.T) {
-			useLongPurgeDelay := func(drawn *settings) {
-				drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 500*millisecond, 200*millisecond
-			}
 			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
 				seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
 				s.openWith(seller, "seller", writer.Options{MaxCachedKeys: maxCachedKeys})

@@ -124,9 +124,12 @@ var mutations = []mutation{
 
 	// Clients.
 	newMutation("forced-acquisition-leaves-no-gap", "replica/paxos/writer_requests.go", "newest.Version.Generation + record.DisplacementGap", "0"),
-	disableCondition("origin-that-is-behind-leaves-no-gap", "replica/paxos/writer_requests.go", "result.generation < v.getLeastGeneration(request, result.newest.Header)"),
-	disableCondition("unknown-write-adds-no-ttl-to-its-claim", "writer/claim.go", "key.claim.isSet() && sent.Expiry.ID != 0"),
-	newMutation("failed-acquisition-displaces-the-owner", "writer/claim.go", "return !isOwnExpiry &&", "return (true || isOwnExpiry) &&"),
+	disableCondition("origin-that-is-behind-leaves-no-gap", "replica/paxos/writer_requests.go", "result.generation < getLeastGeneration(request, result.newest.Header)"),
+	newMutation("unknown-write-adds-no-ttl-to-its-claim", "writer/claim.go", `sent.Owner.Name != "" && sent.Expiry.TTL == 0`, `sent.Owner.Name != ""`),
+	newMutation("unknown-create-leaves-no-claim", "writer/claim.go", "case !held.isSet():", "case !held.isSet(): return"),
+	newMutation("release-ends-the-claim", "writer/claim.go", `saved.Owner.Name == "" && saved.Deleted`, `saved.Owner.Name == ""`),
+	skipStatement("purged-expiry-is-forgotten", "writer/expiry_query.go", "w.applyExpiry(ended)"),
+	newMutation("failed-acquisition-displaces-the-owner", "writer/claim.go", "return reply.Newest.GetOwnedGeneration()", "return reply.Newest.GetOriginalGeneration()"),
 	skipStatement("expiry-is-not-checked", "writer/expiry_check.go", "w.endClaim(check.key)"),
 	skipStatement("refused-group-preempts-its-owner", "writer/commit.go", "c.checkOwners(w)"),
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+func useLongPurgeDelay(drawn *settings) {
+	drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 500*millisecond, 200*millisecond
+}
+
+func (s *scenario) forceAndDelete(buyer *client, key string) {
+	s.t.Helper()
+	s.saveThroughClient(buyer, history.Force, key)
+	s.saveThroughClient(buyer, history.Delete, key)
+}
+
+func (s *scenario) awaitExpiry() {
+	s.t.Helper()
+	s.requireThat("the expiry", func() bool { return s.countLiveCopies() == 0 })
+}
+
+// requireLostKey requires that no put of former creates the key, before or after the purge, until former acquires it.
+func (s *scenario) requireLostKey(former *client) {
+	s.t.Helper()
+	require.NotEqual(s.t, history.Saved, s.awaitOutcome(former.submitWrite(history.Put, s.key, 0)))
+	s.awaitPurge(s.a, s.b, s.c)
+	require.Equal(s.t, history.Refused, s.awaitOutcome(former.submitWrite(history.Put, s.key, 0)))
+	s.saveThroughClient(former, history.Acquire, s.key)
+	s.saveThroughClient(former, history.Put, s.key)
+}
+
+func TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+		s.holdReplies(seller)
+		operation, write := s.startExpiringWrite(seller, s.settings.keys[:1], lastingTTL)
+		s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
+		seller.writer.Cancel(operation, session.ErrUnavailable)
+		require.Equal(s.t, history.Unknown, write.Outcome)
+		s.loseReplies(seller)
+		s.forceAndDelete(buyer, s.key)
+		s.requireLostKey(seller)
+	})
+}
+
+func TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		first, second := s.startWriter("first"), s.startWriter("second")
+		s.saveThroughClient(first, history.Release, s.key)
+		s.saveThroughClient(second, history.Acquire, s.key)
+		s.saveThroughClient(second, history.Delete, s.key)
+		s.requireLostKey(first)
+	})
+}
+
+func TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+		s.putExpiring(seller, 300*millisecond)
+		require.True(s.t, s.saveThroughClient(buyer, history.Force, s.key).Content.Found)
+		s.awaitExpiry()
+		s.requireLostKey(seller)
+	})
+}
+
+func TestReleasedKeyIsFreeAfterItsValueExpired(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner := s.startWriter("first")
+		s.putExpiring(owner, 300*millisecond)
+		s.saveThroughClient(owner, history.Disown, s.key)
+		s.awaitPurge(s.a, s.b, s.c)
+		s.saveThroughClient(owner, history.Put, s.key)
+	})
+}
+
+// The seller misses the tombstone of its expiry, and the sale of another key raises the floor of the slot.
+func TestPausedWriterKeepsAnExpiredKeyBesideASoldOne(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
+		s.saveThroughClient(seller, history.Put, soldKey)
+		s.putExpiring(seller, 300*millisecond)
+		seller.process.Pause()
+		s.forceAndDelete(buyer, soldKey)
+		s.awaitPurge(s.a, s.b, s.c)
+		s.advanceTime(time.Second)
+		seller.process.Resume()
+		s.saveThroughClient(seller, history.Put, s.key)
+		require.Equal(s.t, history.Refused, s.awaitOutcome(seller.submitWrite(history.Put, soldKey, 0)))
+	})
+}
+
+func TestWriterKeepsAnExpiredKeyThatLaterOwnersTookByForce(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		first, second, third := s.startWriter("first"), s.startWriter("second"), s.startWriter("third")
+		s.putExpiring(first, 100*millisecond)
+		first.process.Pause()
+		s.awaitExpiry()
+		s.saveThroughClient(second, history.Put, s.key)
+		s.forceAndDelete(third, s.key)
+		first.process.Resume()
+		s.saveThroughClient(first, history.Put, s.key)
+	})
+}
+
+// holdWrites keeps every phase 2 of cl from the nodes.
+func (s *scenario) holdWrites(cl *client) {
+	s.HoldMessages(func(from, _ string, message wire.Message) bool {
+		_, isWrite := message.(*wire.Write)
+		return from == cl.address && isWrite
+	})
+}
+
+func TestPutIsRepeatedAfterThePrecedingValueExpiredAndWasPurged(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner := s.startWriter("first")
+		s.putExpiring(owner, 100*millisecond)
+		s.holdWrites(owner)
+		put := owner.submitWrite(history.Put, s.key, 0)
+		s.advanceTime(millisecond)
+		owner.process.Pause()
+		s.awaitPurge(s.a, s.b, s.c)
+		owner.process.Resume()
+		s.loseReplies(owner)
+		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
+	})
+}
+
+func TestPutIsRepeatedAfterItsPredecessorsEphemeralValueWasDeleted(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		ephemeral := writer.Timer{IsEphemeral: true}
+		require.Equal(s.t, history.Saved, s.awaitOutcome(s.startLeasedWriter("zone").submitTimedPut(s.key, ephemeral)))
+		successor := s.startLeasedWriter("zone")
+		s.holdWrites(successor)
+		put := successor.submitTimedPut(s.key, ephemeral)
+		s.awaitExpiry()
+		s.loseReplies(successor)
+		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
+	})
+}
+
+func TestNodeRefusesAVersionThatNoPhaseOneGranted(t *testing.T) {
+	for _, version := range []record.Version{{Generation: 1<<64 - 1, Counter: 1}, {Generation: 1, Counter: 1<<64 - 1}} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			runDirected(t, 3, func(s *scenario) {
+				require.NotEqual(s.t, history.Saved, s.awaitOutcome(s.startWrite(s.a, firstWriter, history.Delete, version).Write))
+				require.Zero(s.t, s.getState(s.a).GetNewest().Version)
+			})
+		})
+	}
+}

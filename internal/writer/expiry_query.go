@@ -1,0 +1,59 @@
+package writer
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// queryExpiries ends the claims on those of keys, which share placement, whose last record a voter remembers having expired.
+// It calls done, never before it returns, once all voters have answered or a single key is decided, or after FenceTimeout.
+func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()) {
+	d := w.dispatcher
+	queried := make([]wire.KeyGeneration, len(keys))
+	for index, key := range keys {
+		queried[index] = wire.KeyGeneration{Key: key, Generation: w.findClaim(key).generation}
+	}
+	finish := func() {
+		if callback := done; callback != nil {
+			done = nil
+			callback()
+		}
+	}
+	voters := slices.DeleteFunc(d.listHeaderSources(placement), func(id ring.NodeID) bool { return d.session.GetFormatVersion(id) < wire.FormatVersion4 })
+	remainingCount := len(voters)
+	if remainingCount == 0 {
+		d.loop.Defer(finish)
+		return
+	}
+	timer := d.loop.After(d.config.FenceTimeout, finish)
+	for _, id := range voters {
+		d.sendRequest(id, func(requestID uint64) wire.Message {
+			return &wire.ReadExpiries{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: queried}
+		}, func(message wire.Message) {
+			var expired []wire.KeyGeneration
+			if reply, isReply := message.(*wire.ReadExpiriesReply); isReply {
+				expired = reply.Expired
+			}
+			for _, ended := range expired {
+				w.applyExpiry(ended)
+			}
+			if remainingCount--; remainingCount == 0 || len(expired) == len(keys) {
+				timer.Stop()
+				finish()
+			}
+		})
+	}
+}
+
+// applyExpiry follows the proof that the last record of a generation of the writer has expired.
+func (w *Writer) applyExpiry(ended wire.KeyGeneration) {
+	if w.findClaim(ended.Key).generation != ended.Generation {
+		return
+	}
+	if key := w.keys[ended.Key]; key != nil && key.queue != nil {
+		key.queue.expiredGeneration = ended.Generation
+	}
+	w.endClaim(ended.Key)
+}

@@ -1,0 +1,93 @@
+package writer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// maxAbsenceCount bounds the repetitions of phase 1 that find no record of an uncertain
+// write. With the default backoff they take over a second, which outlasts a recovery.
+const maxAbsenceCount = 20
+
+// prepareOutcome says how a queue continues after a reply to its phase 1.
+type prepareOutcome uint8
+
+const (
+	outcomeAdvance prepareOutcome = iota
+	outcomeRetry
+	// outcomeWait leaves the queue to a callback.
+	outcomeWait
+)
+
+// refuseBatch fails the leading operations, which may not replace the newest record of reply, unless more evidence may yet allow them.
+func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepareOutcome {
+	newest := reply.Newest
+	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal {
+		if !newest.IsLive() && ownerName == "" && q.key.claim.foreignGeneration != 0 && q.isDisplaced(reply) {
+			q.awaitExpiryQuery()
+			return outcomeWait
+		}
+		if !newest.Version.IsZero() && !newest.Grouped && q.head.commit == nil {
+			// The record may be pending at one voter, and be lost with it.
+			q.isConfirmingRefusal = true
+			q.startRound()
+			return outcomeRetry
+		}
+	}
+	if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < maxAbsenceCount {
+		// The record may be in flight to, or pending at, a voter that was not in this quorum.
+		q.absenceCount++
+		q.startRound()
+		return outcomeRetry
+	}
+	q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
+	return outcomeAdvance
+}
+
+// awaitExpiryQuery asks the voters whether the key's value expired before any other owner followed, and then repeats phase 1.
+func (q *keyQueue) awaitExpiryQuery() {
+	w, key := q.writer, q.key
+	q.startRound()
+	round := q.round
+	w.dispatcher.schedule.clearDeadline(q)
+	w.queryExpiries(w.dispatcher.session.GetRing().FindRange(key.slot), []string{key.name}, func() {
+		if key.queue == q && q.round == round {
+			q.isConfirmingRefusal = true
+			q.startRound()
+			q.advance()
+		}
+	})
+}
+
+// countOutdatedVoters returns the voters of slot, and how many of them are known to leave no record.DisplacementGap.
+func (d *Dispatcher) countOutdatedVoters(slot ring.Slot) (outdatedCount, voterCount int) {
+	voters := d.session.GetRing().FindRange(slot).Voters
+	return len(slices.DeleteFunc(slices.Clone(voters), func(id ring.NodeID) bool { return !d.isOutdated(id) })), len(voters)
+}
+
+func (d *Dispatcher) isOutdated(id ring.NodeID) bool {
+	return d.session.IsConnected(id) && d.session.GetFormatVersion(id) < wire.FormatVersion3
+}
+
+// checkDisplacementGap handles a forced phase 1 at an origin that leaves no gap, after which the key's owner would take
+// the loss for an expiry. It reports true with the outcome if the generation must not be used.
+func (q *keyQueue) checkDisplacementGap(id ring.NodeID, reply *wire.PrepareReply, ownerName string) (prepareOutcome, bool) {
+	d := q.writer.dispatcher
+	if ownerName == "" || ownerName == q.writer.identity.Name || !d.isOutdated(id) || reply.Generation >= reply.Newest.Version.Generation+record.DisplacementGap {
+		return outcomeAdvance, false
+	}
+	if outdatedCount, voterCount := d.countOutdatedVoters(q.key.slot); outdatedCount < voterCount {
+		q.startRound()
+		return outcomeRetry, true
+	}
+	if reply.Newest.Expiry.TTL == 0 {
+		return outcomeAdvance, false
+	}
+	q.failBatch(fmt.Errorf("%w: a key with a TTL cannot be taken by force until one of its replicas, such as node %d, has format version %d", session.ErrUnavailable, id, wire.FormatVersion3))
+	return outcomeAdvance, true
+}

@@ -1,0 +1,16 @@
+# The only writer of a key was refused
+
+Found by the writer tester and the tester of known wrong answers, both models.
+
+| how it showed | cause | test |
+|---|---|---|
+| After a quick restart, a put of an ephemeral key ended as unknown, and later ones with `ErrNotOwner` | The delete of the predecessor's value looked like another owner's | `TestPutIsRepeatedAfterItsPredecessorsEphemeralValueWasDeleted` |
+| After a partition, `PutAsync` over an expired value was dropped | Any rise of the slot's floor counted as another owner | `TestPutIsRepeatedAfterThePrecedingValueExpiredAndWasPurged` |
+| A create ended as unknown if its only copy was lost before a purge in its slot | The same | `TestCreateIsRepeatedIfItsOnlyCopyWasLostBeforeAPurge` |
+| An expired key was refused after the sale of another key of its slot | The floor has the gap of every key | `TestPausedWriterKeepsAnExpiredKeyBesideASoldOne` |
+| An expired key was refused after two later owners | Their gap looked like a sale | `TestWriterKeepsAnExpiredKeyThatLaterOwnersTookByForce` |
+
+**Fix.** [One rule](bug-sold-key-returns.md) decides all five, and lists the cost. A saved put can only be removed by force, or by its TTL. So a put whose key shows no gap was not saved,
+and is sent again. With a TTL that holds until half of it has passed. The tombstone of an ephemeral value now counts as an expiry.
+
+**What stays.** A put ends with `ErrOutcomeUnknown` if its reply is lost and it may itself have expired, or if the gap of another key hides its fate. Repeating it could undo a later owner's delete.
