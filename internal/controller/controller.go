@@ -181,7 +181,7 @@ func (c *Controller) getRingVersion() uint64 {
 
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
-	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
+	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
 }
 
@@ -205,6 +205,10 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.NodeUsage:
 		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
 			current.sessions[connection].usage = *message
+		}
+	case *wire.DiskWaits:
+		if current := c.getLeader(); current != nil && current.sessions[connection] != nil {
+			current.sessions[connection].nextDiskWaits = message.Ranges
 		}
 	case *wire.RaftEnvelope:
 		c.recordSighting(message.ClusterID)

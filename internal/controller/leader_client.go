@@ -197,6 +197,7 @@ func (l *leaderClient) scheduleReport() {
 // isSameProgress reports whether two heartbeats lead to the same decisions.
 func isSameProgress(a, b *wire.Heartbeat) bool {
 	return a.IsConfirmed == b.IsConfirmed && a.ReplicaID == b.ReplicaID && a.Report.IsFull() == b.Report.IsFull() &&
+		len(a.Report.DiskWaits) == len(b.Report.DiskWaits) &&
 		a.Report.IsDiskStalled == b.Report.IsDiskStalled && slices.Equal(a.Report.UnreachableNodes, b.Report.UnreachableNodes) &&
 		slices.EqualFunc(a.Report.Ranges, b.Report.Ranges, func(x, y RangeReport) bool {
 			return x.Epoch == y.Epoch && x.IsCaughtUp == y.IsCaughtUp && (x.Lag > placement.MaxHealthyLag) == (y.Lag > placement.MaxHealthyLag)
@@ -220,6 +221,9 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
 		if link.lastSent != nil && link.lastSent.Probe != link.probe && link.connection.GetFormatVersion() >= wire.FormatVersion3 {
 			link.connection.Send(&report.Usage)
+		}
+		if len(report.DiskWaits) > 0 && link.session != 0 && link.connection.GetFormatVersion() >= wire.FormatVersion4 {
+			link.connection.Send(&wire.DiskWaits{Ranges: report.DiskWaits})
 		}
 		link.lastSent = heartbeat
 		link.connection.Send(heartbeat)

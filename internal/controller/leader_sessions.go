@@ -63,6 +63,8 @@ type session struct {
 	// heartbeat is the last one received. It is immutable.
 	heartbeat *wire.Heartbeat
 	usage     wire.NodeUsage
+	// nextDiskWaits belongs to the next heartbeat.
+	nextDiskWaits []wire.DiskWait
 	// record is nil until the session is established.
 	record *nodeRecord
 	// ringVersion is what the node has once all sent replies arrive.
@@ -165,6 +167,7 @@ func (l *leader) handleHeartbeat(connection eventloop.Connection, heartbeat *wir
 		open = &session{connection: connection, number: l.lastSession, heartbeat: heartbeat}
 		l.sessions[connection] = open
 	}
+	heartbeat.Report.DiskWaits, open.nextDiskWaits = open.nextDiskWaits, nil
 	previous := open.heartbeat
 	open.heartbeat, open.ringVersion = heartbeat, max(open.ringVersion, heartbeat.RingVersion)
 	if finish := open.finishTransfer; finish != nil && heartbeat.RingVersion == open.ringVersion {

@@ -163,6 +163,9 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 			node.CredentialExpiry = usage.CredentialExpiry
 			node.HasAnswered, node.IsDiskFull, node.IsIndexFull = true, answer.Report.IsDiskFull, answer.Report.IsIndexFull || usage.IndexBytes > usage.IndexLimitBytes
 			node.StoredBytes, node.FreeBytes = answer.Report.StoredBytes, answer.Report.FreeBytes
+			if problem := l.describeDiskWaits(node.Address, answer.Report.DiskWaits); problem != "" {
+				problems = append(problems, problem)
+			}
 			for _, report := range answer.Report.Ranges {
 				if current := rangesByEpoch[report.Epoch]; current != nil && current.HasVoter(node.ID) {
 					node.Lag = max(node.Lag, report.Lag)

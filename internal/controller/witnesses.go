@@ -264,9 +264,8 @@ func (w *witnesses) describeWait() string {
 	if missingCount := w.countMissingWitnesses(); missingCount < len(addresses) {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))
 	}
-	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; "+
-		"if that is impossible and the disk of %[1]s was not restored from a copy or snapshot, restart %[1]s once with --skip-disk-verification",
-		r.config.Address, awaited)
+	return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to confirm that its disk is not outdated: start %[2]s; %[3]s",
+		r.config.Address, awaited, describeOverride(r.config.Address))
 }
 
 // collectWaits passes report the wait of each controller replica that has one, as its answer arrives.

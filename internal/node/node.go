@@ -39,7 +39,7 @@ type Config struct {
 	JoinAddresses []string
 	// ClusterID, unless zero, is the existing cluster that the node must be in.
 	ClusterID uint64
-	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
+	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk, or absent holders of its writes.
 	IsDiskTrusted bool
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
 	MaxClients int
@@ -116,7 +116,7 @@ func New(config Config) (*Node, error) {
 	replicaConfig := config.Replica
 	replicaConfig.Loop, replicaConfig.Network, replicaConfig.Logger = config.Loop, n.cut.WrapNetwork(config.Network), config.Logger
 	replicaConfig.Store, replicaConfig.Host = n.store, callbacks
-	replicaConfig.Address = config.Address
+	replicaConfig.Address, replicaConfig.IsDiskTrusted = config.Address, config.IsDiskTrusted
 	replicaConfig.OnReply = func(connection eventloop.Connection) { n.feed.HandleReply(connection) }
 	n.replica = replica.New(replicaConfig)
 
@@ -291,7 +291,7 @@ func (n *Node) GetReport() controller.Report {
 	stats := n.store.GetStats()
 	report := controller.Report{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
-		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(),
+		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
 		Usage: wire.NodeUsage{IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, OverdueKeyCount: n.replica.GetStats().OverdueKeys},
 	}
 	if n.config.GetCredentialExpiry != nil {

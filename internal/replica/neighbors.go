@@ -52,6 +52,10 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		neighbor.Link.Space = *m
 	case *wire.Witness:
 		h.handleWitness(neighbor, m)
+	case *wire.RelayRequest:
+		h.handleRelayRequest(neighbor, m)
+	case *wire.RelayReply:
+		h.handleRelayReply(neighbor, m)
 	case *wire.RingUpdate:
 		h.handleRingUpdate(neighbor, m)
 	}

@@ -83,6 +83,7 @@ func (r *Replica) handleTick() {
 	r.checkDisk(now)
 	r.announceSpace()
 	r.checkVerification()
+	r.requestRelays(now)
 	r.engine.HandleTick(now, pullInterval)
 	for _, state := range node.Ranges {
 		state.Barriers.CompleteBarriers()

@@ -17,50 +17,77 @@ import (
 // A restored backup looks like an intact disk, so a node distrusts its disk at every start. Each range in which it votes
 // goes through the values of role.Trust:
 //
-//  1. Witnesses compare the last position that they saw in this node's log. That exposes any rollback but the shortest.
-//  2. The node fully pulls the other voters, and one that a removal or swap takes out. That returns the writes whose positions they had not stored before their own crash.
+//  1. Witnesses compare the last position that they saw in this node's log. That exposes a disk that could revive purged keys.
+//  2. The node fully pulls every holder: each node with which it may have saved a write that the others lack. A holder that
+//     it cannot reach is pulled through a third voter (relay.go), or else awaited.
 //
-// With all three voters present, this is exact. Otherwise the controller stands in for the absent ones.
-// journal/old-disks.md has the reasons.
+// No position stands in for a holder, since others learn of a position only after the write is acknowledged.
+// journal/bug-old-disk-votes.md has the reasons.
 
-// verification is the controller's part in that decision.
+// verification is the part of that decision that belongs to no range.
 type verification struct {
 	isConfirmedByController bool
 	confirmedAt             time.Duration
+	nextRelay               time.Duration
+	isWaitLogged            bool
 }
 
 // ConfirmDisk records that the adopted ring is current, and that the controller knows no position that the log lacks.
 func (r *Replica) ConfirmDisk() {
-	r.verification = verification{isConfirmedByController: true, confirmedAt: r.node.Loop.Now()}
+	r.verification.isConfirmedByController, r.verification.confirmedAt = true, r.node.Loop.Now()
 	r.markActive()
 	r.checkVerification()
 }
 
 func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
+	if !r.checkWitness(neighbor, witness) {
+		return
+	}
 	if witness.DiskID == r.diskID && witness.Position != (record.Position{}) {
-		if err := r.node.Store.CheckPosition(witness.Position); errors.Is(err, storage.ErrUnknownPosition) {
-			r.config.Host.InvalidateDisk(fmt.Errorf("node %d saw entry %d of log epoch %x: %w",
-				neighbor.ID, witness.Position.Entry, witness.Position.LogEpoch, err))
-			return
-		}
 		neighbor.Link.HasVerifiedPosition = true
 	}
 	neighbor.HasConfirmedDisk = neighbor.IsUsable()
 	r.checkVerification()
 }
 
+// checkWitness reports whether the log has the position that neighbor saw in it. Otherwise it invalidates the disk.
+func (r *Replica) checkWitness(neighbor *peer.Peer, witness *wire.Witness) bool {
+	err := r.node.Store.CheckPosition(witness.Position)
+	if witness.DiskID == r.diskID && errors.Is(err, storage.ErrUnknownPosition) {
+		r.config.Host.InvalidateDisk(fmt.Errorf("node %d saw entry %d of log epoch %x: %w",
+			neighbor.ID, witness.Position.Entry, witness.Position.LogEpoch, err))
+		return false
+	}
+	return true
+}
+
 // inheritTrust trusts a new voter range if this process has voted in, or copied, each of its slots.
+// Otherwise it keeps the holders that the process has pulled for each of them.
 func (r *Replica) inheritTrust(state *role.Range, previousRanges []*role.Range) {
-	slotCount := 0
-	for _, previous := range previousRanges {
+	isTrusted := func(previous *role.Range) bool {
 		// Under an outdated ring, a copy may come from an outdated source.
 		hasCopied := !previous.IsVoter && r.verification.isConfirmedByController && r.engine.GetProgress(previous).IsCaughtUp
-		if previous.Trust == role.TrustFull || hasCopied {
-			slotCount += previous.CountSharedSlots(state.Span)
-		}
+		return previous.Trust == role.TrustFull || hasCopied
 	}
-	if slotCount == state.CountSlots() {
+	isCovered := func(isIncluded func(*role.Range) bool) bool {
+		slotCount := 0
+		for _, previous := range previousRanges {
+			if isIncluded(previous) {
+				slotCount += previous.CountSharedSlots(state.Span)
+			}
+		}
+		return slotCount == state.CountSlots()
+	}
+	if isCovered(isTrusted) {
 		state.Trust = role.TrustFull
+		return
+	}
+	for _, id := range state.ListHolders() {
+		if isCovered(func(previous *role.Range) bool {
+			return isTrusted(previous) || slices.Contains(previous.PulledHolders, id)
+		}) {
+			state.PulledHolders = append(state.PulledHolders, id)
+		}
 	}
 }
 
@@ -68,19 +95,17 @@ func (r *Replica) inheritTrust(state *role.Range, previousRanges []*role.Range) 
 func (r *Replica) checkVerification() {
 	hasChanged := false
 	for _, state := range r.node.Ranges {
-		if state.IsVoter && state.Trust == role.TrustNone && r.hasEnoughWitnesses(state) {
+		if (state.IsVoter || state.IsOutgoing) && state.Trust == role.TrustNone && r.hasEnoughWitnesses(state) {
 			state.Trust, hasChanged = role.TrustWitnessed, true
 		}
-		if state.IsVoter && state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) {
+		if state.IsVoter && state.Trust == role.TrustWitnessed && r.hasRestoredWrites(state) && r.isEpochCurrent(state) {
 			state.Trust, hasChanged = role.TrustFull, true
 			r.engine.EndRestoration(state)
 			r.engine.RequestPulls(state)
 		}
-		if state.IsOutgoing && state.Trust == role.TrustNone && r.maySkipAbsentVoters() {
-			// A removal may be undone, and its outgoing voter must then restore its own writes.
-			if state.Trust, hasChanged = role.TrustFull, true; state.IsRemoving() {
-				state.Trust = role.TrustWitnessed
-			}
+		// An outgoing voter pulls nothing, so only the operator can make it count for the incoming one.
+		if state.IsOutgoing && state.IsSwapping() && state.Trust == role.TrustWitnessed && r.isWaitOverridden() {
+			state.Trust, hasChanged = role.TrustFull, true
 		}
 		if state.IsIncoming && r.engine.HasPulledPrevious(state) {
 			state.IsIncoming, hasChanged = false, true
@@ -93,36 +118,80 @@ func (r *Replica) checkVerification() {
 	}
 }
 
-// maySkipAbsentVoters reports whether the controller has confirmed the disk, and every running neighbor has had time to object.
-func (r *Replica) maySkipAbsentVoters() bool {
+// maySkipAbsentWitnesses reports whether the controller has confirmed the disk, and every running neighbor has had time to object.
+func (r *Replica) maySkipAbsentWitnesses() bool {
 	return r.verification.isConfirmedByController && r.node.Loop.Now() >= r.verification.confirmedAt+r.config.RequestTimeout/2
 }
 
+func (r *Replica) isWaitOverridden() bool {
+	return r.config.IsDiskTrusted && r.maySkipAbsentWitnesses()
+}
+
 func (r *Replica) hasEnoughWitnesses(state *role.Range) bool {
-	hasAllVoters := !slices.ContainsFunc(state.OtherVoters, func(neighbor *peer.Peer) bool { return !neighbor.HasConfirmedDisk })
-	// With two voters, this node alone could have been the source of later ones, and the other voter would not know.
-	isRingCurrent := len(state.Previous) == 0 && (len(state.Voters) == ring.ReplicaCount || r.verification.isConfirmedByController)
-	return hasAllVoters && isRingCurrent || r.maySkipAbsentVoters()
+	holders := state.ListHolders()
+	hasAllHolders := !slices.ContainsFunc(holders, func(id ring.NodeID) bool { return !r.node.Peers.FindOrCreate(id).HasConfirmedDisk })
+	return hasAllHolders && (len(holders) >= ring.QuorumSize || r.verification.isConfirmedByController) || r.maySkipAbsentWitnesses()
 }
 
-// hasRestoredWrites reports whether the node has fully pulled every connected node with which it may have saved a write of state.
-// One that refuses has yet to get the ring or to verify its own disk, and is awaited.
+// isEpochCurrent reports whether no earlier process of this node can have voted in a later epoch than that of state.
+// With two voters, this node alone could have been the source of later ones, and the other voter would not know.
+func (r *Replica) isEpochCurrent(state *role.Range) bool {
+	return r.verification.isConfirmedByController || len(state.Previous) == 0 && len(state.Voters) == ring.ReplicaCount
+}
+
+// hasRestoredWrites updates state.PulledHolders, and reports whether the node awaits no further holder.
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
-	// A removal ends within its epoch.
-	holders := slices.DeleteFunc(r.engine.ListSources(state), func(source *peer.Peer) bool {
-		return !state.HasVoter(source.ID) && source.ID != state.FindOutgoing()
-	})
-	// A full node cannot finish a full pull. If another is full too, only their votes for deletes can free space.
-	isVoteNeeded := state.IsFull() && slices.ContainsFunc(holders, mayBeFull)
-	return !slices.ContainsFunc(holders, func(holder *peer.Peer) bool {
-		// A node of format version 2 has no role in a range from which it is being removed.
-		canServe := holder.IsUsable() && (!state.IsRemoving() || state.HasVoter(holder.ID) || holder.Link.GetFormatVersion() >= wire.FormatVersion3)
-		return !r.engine.IsRestored(state, holder) && (!r.maySkipAbsentVoters() || canServe && !isVoteNeeded)
-	})
+	isRestored := true
+	for _, holder := range r.listAwaitedHolders(state) {
+		// A holder that has a ring and another disk ID has found its own directory corrupt or outdated. It has nothing to return.
+		hasLostDisk := holder.IsOpen() && !holder.IsUsable() && r.maySkipAbsentWitnesses()
+		if hasLostDisk || r.engine.IsRestored(state, holder) {
+			state.PulledHolders = append(state.PulledHolders, holder.ID)
+		} else if !r.isWaitOverridden() || holder.IsReachable() && !state.IsFull() {
+			isRestored = false
+		}
+	}
+	return isRestored
 }
 
-// mayBeFull counts a node of format version 2, which does not report its space.
-func mayBeFull(neighbor *peer.Peer) bool {
-	space := neighbor.GetSpace()
-	return neighbor.IsUsable() && (space.IsDiskFull || space.IsIndexFull || neighbor.Link.GetFormatVersion() < wire.FormatVersion3)
+// listAwaitedHolders returns the holders of state that this process has yet to pull.
+func (r *Replica) listAwaitedHolders(state *role.Range) (awaited []*peer.Peer) {
+	for _, id := range state.ListHolders() {
+		if !slices.Contains(state.PulledHolders, id) {
+			awaited = append(awaited, r.node.Peers.FindOrCreate(id))
+		}
+	}
+	return awaited
+}
+
+// ListDiskWaits returns the ranges in which the node counts toward no quorum, because it does not trust its disk.
+func (r *Replica) ListDiskWaits() (waits []wire.DiskWait) {
+	for _, state := range r.node.Ranges {
+		if state.Trust == role.TrustFull || !state.IsVoter && (!state.IsOutgoing || !state.IsSwapping()) {
+			continue
+		}
+		wait := wire.DiskWait{Epoch: state.Epoch}
+		// Until then, a running holder may still be connecting.
+		if r.maySkipAbsentWitnesses() {
+			wait.NeedsSpace = state.IsVoter && state.IsFull()
+			for _, holder := range r.listAwaitedHolders(state) {
+				if !holder.IsReachable() && (state.IsVoter || slices.Contains(state.Previous, holder.ID)) {
+					wait.AbsentNodes = append(wait.AbsentNodes, holder.ID)
+				}
+			}
+		}
+		waits = append(waits, wait)
+	}
+	return waits
+}
+
+// logDiskWait logs, once, the first wait for an absent holder or for space.
+func (r *Replica) logDiskWait() {
+	for _, wait := range r.ListDiskWaits() {
+		if !r.verification.isWaitLogged && (len(wait.AbsentNodes) > 0 || wait.NeedsSpace) {
+			r.verification.isWaitLogged = true
+			r.config.Logger.Warn("waiting to fetch the writes that the data directory may lack; ringkv status has the remedy",
+				"absent_nodes", wait.AbsentNodes, "needs_space", wait.NeedsSpace)
+		}
+	}
 }

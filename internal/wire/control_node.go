@@ -28,6 +28,8 @@ type NodeReport struct {
 	Accepting []AcceptingRange
 	// Usage is no part of a Heartbeat.
 	Usage NodeUsage
+	// DiskWaits travels in a message of its own, before the Heartbeat.
+	DiskWaits []DiskWait
 }
 
 // IsFull reports whether the node lacks disk space or memory for further keys.

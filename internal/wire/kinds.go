@@ -112,6 +112,9 @@ func (*InspectActivity) Kind() Kind        { return 113 }
 func (*InspectActivityReply) Kind() Kind   { return 114 }
 func (*InspectHealth) Kind() Kind          { return 118 }
 func (*InspectHealthReply) Kind() Kind     { return 119 }
+func (*RelayRequest) Kind() Kind           { return 130 }
+func (*RelayReply) Kind() Kind             { return 131 }
+func (*DiskWaits) Kind() Kind              { return 155 }
 
 // constructors holds, by kind, a function that returns an empty message.
 var constructors = [256]func() Message{
@@ -204,6 +207,9 @@ var constructors = [256]func() Message{
 	114: newMessage[InspectActivityReply],
 	118: newMessage[InspectHealth],
 	119: newMessage[InspectHealthReply],
+	130: newMessage[RelayRequest],
+	131: newMessage[RelayReply],
+	155: newMessage[DiskWaits],
 }
 
 func newMessage[T any, P interface {

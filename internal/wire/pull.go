@@ -11,7 +11,7 @@ import (
 type PeerRequest struct {
 	RequestID  uint64
 	RangeEpoch uint64
-	// IsRestoring says that the sender has just started, and relies on the reply for no barrier.
+	// IsRestoring says that the sender or a neighbor of it has just started, and that the sender relies on the reply for no barrier.
 	IsRestoring bool
 }
 

@@ -53,7 +53,7 @@ type PullReply struct {
 	// IsAtEnd says that Cursor was the durable end of the log.
 	IsAtEnd bool
 	Cursor  record.Position
-	// SourceCursors holds the source's cursors in the other voters' logs, for a learner.
+	// SourceCursors holds the source's cursors in the other voters' logs, for a learner or a restoring pull.
 	SourceCursors []Cursor
 	// DurableRuns are the proposals that the source has accepted durably.
 	DurableRuns []ProposalRun

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // A node that reports another disk ID may have lost its disk, or may only have started before its volume was mounted.
@@ -20,8 +21,15 @@ func (d *draft) needsDisk(current *ring.Range, id ring.NodeID) bool {
 	if len(current.Previous) > 0 {
 		return slices.Contains(current.Previous, id) || current.HasVoter(id)
 	}
-	// In a committed set of two, each voter holds every saved write.
-	return current.HasVoter(id) && (len(current.Voters) == ring.ReplicaCount || len(d.listLiveNodes(removeID(current.Voters, id))) == 0)
+	// In a committed set of two, each voter that trusts its disk holds every saved write.
+	return current.HasVoter(id) && (len(current.Voters) == ring.ReplicaCount ||
+		!slices.ContainsFunc(d.listLiveNodes(removeID(current.Voters, id)), func(other ring.NodeID) bool { return d.trustsDisk(other, current) }))
+}
+
+// trustsDisk reports whether the voter id has fetched, since its start, every write of current that its disk may have lost.
+func (d *draft) trustsDisk(id ring.NodeID, current *ring.Range) bool {
+	_, hasEpoch := d.findRangeReport(id, current.Epoch)
+	return hasEpoch && !slices.ContainsFunc(d.getObservation(id).Report.DiskWaits, func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch })
 }
 
 // admitDisks gives the ring the new disk IDs whose predecessors no range needs or, with isForced, all of them.

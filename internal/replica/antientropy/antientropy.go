@@ -104,7 +104,7 @@ type Engine struct {
 type rangeState struct {
 	*role.Range
 	// streams has one element for each other voter or, on a learner, for its source.
-	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration.
+	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration, or after StartRelay.
 	streams []*stream
 	// isCaughtUp says that every stream, or two of three, was fully pulled in this epoch, durably.
 	isCaughtUp  bool
@@ -162,26 +162,6 @@ func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	return result
 }
 
-// ListSources returns the other voters of current and, until EndRestoration, its outgoing voter.
-func (e *Engine) ListSources(current *role.Range) (sources []*peer.Peer) {
-	for _, s := range role.FindEpoch(e.ranges, current.Epoch).streams {
-		sources = append(sources, s.peer)
-	}
-	return sources
-}
-
-// IsRestored reports whether a full pull of source, one of ListSources, was begun under role.TrustWitnessed and is durable.
-func (e *Engine) IsRestored(current *role.Range, source *peer.Peer) bool {
-	return role.FindEpoch(e.ranges, current.Epoch).findStream(source).isRestored
-}
-
-// EndRestoration stops following the outgoing voter, once the node trusts its disk in current.
-func (e *Engine) EndRestoration(current *role.Range) {
-	if state := role.FindEpoch(e.ranges, current.Epoch); !state.IsIncoming {
-		state.streams = slices.DeleteFunc(slices.Clone(state.streams), func(s *stream) bool { return !state.HasVoter(s.peer.ID) })
-	}
-}
-
 // HasPulledPrevious reports whether the incoming voter of a swap has fully pulled a quorum of the previous voters in this epoch.
 func (e *Engine) HasPulledPrevious(current *role.Range) bool {
 	return role.FindEpoch(e.ranges, current.Epoch).countPulledStreams() >= ring.QuorumSize
@@ -229,6 +209,12 @@ func (e *Engine) HandleRanges() {
 	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
+	for _, state := range e.ranges {
+		// A removal ends within its epoch.
+		if state.FindOutgoing() == 0 {
+			e.EndRestoration(state.Range)
+		}
+	}
 	if !slices.ContainsFunc(e.ranges, (*rangeState).expectsCopy) {
 		e.unsentKeys = resync.UnsentKeys{}
 	}

@@ -113,7 +113,7 @@ func (p pullPage) grow(backlogEntries uint64) pullPage {
 
 func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.Pull, reply *wire.PullReply) {
 	reverse := state.findStream(neighbor)
-	if reverse != nil && neighbor.IsUsable() && !pull.IsRestoring {
+	if reverse != nil && state.HasVoter(neighbor.ID) && neighbor.IsUsable() && !pull.IsRestoring {
 		e.config.WritePath.Subscribe(state.Range, neighbor)
 		if pull.Held != (record.Position{}) && e.store.CheckPosition(pull.Held) == nil {
 			reverse.peerHeldEntry = pull.Held.Entry
@@ -136,7 +136,12 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 	for index := range omittedRuns {
 		omittedRuns[index].LastID = omittedRuns[index].FirstID
 	}
-	e.store.ScanEntries(pull.After.Entry, reply.Cursor.Entry, state.Span, func(entry uint64, key string) bool {
+	lastEntry := reply.Cursor.Entry
+	if pull.IsRestoring {
+		// The sync under way may still save a record for which the puller's earlier process has voted.
+		lastEntry = e.store.GetHead().Entry
+	}
+	e.store.ScanEntries(pull.After.Entry, lastEntry, state.Span, func(entry uint64, key string) bool {
 		if runIndex, id := e.config.WritePath.FindCoveringRun(entry, pull.HeldRuns, isHeldSettled); runIndex >= 0 {
 			omittedRuns[runIndex].LastID = max(omittedRuns[runIndex].LastID, id)
 			return true
@@ -145,7 +150,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 			return true
 		}
 		if len(reply.States) == keyLimit {
-			reply.IsAtEnd, reply.Cursor.Entry = false, entry-1
+			reply.IsAtEnd, reply.Cursor.Entry = false, min(reply.Cursor.Entry, entry-1)
 			return false
 		}
 		listedKeys[key] = true
@@ -169,7 +174,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 		held, exists := e.store.Get(key)
 		reply.States[index] = wire.NewKeyState(key, held, exists)
 	}
-	if reverse == nil && reply.IsAtEnd {
+	if (reverse == nil || pull.IsRestoring) && reply.IsAtEnd {
 		for _, s := range state.streams {
 			if s.heldCursor != (record.Position{}) {
 				reply.SourceCursors = append(reply.SourceCursors, wire.Cursor{Node: s.peer.ID, Position: s.heldCursor})

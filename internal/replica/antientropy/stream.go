@@ -70,6 +70,10 @@ type stream struct {
 	// isRestored says that a full pull begun under role.TrustWitnessed is durable. Its source may have had no
 	// more trust, so it does not count as fully pulled.
 	isRestored bool
+	// relayedCursors holds the source's cursors in other logs, as of the last such pull.
+	relayedCursors []wire.Cursor
+	// isRelaying makes the next full pull a restoring one, for a neighbor that cannot reach the source.
+	isRelaying bool
 	// unfetched holds the values taken from resync whose fetches a lost connection ended.
 	unfetched []resync.MissingValue
 	// isResyncPaced says that, at the last reply, either end served client writes and the range had a quorum.
@@ -102,7 +106,7 @@ func (s *stream) isComplete() bool { return s.phase == phaseFollowing || s.phase
 // sendRequest sends request for the range of s, and passes the reply to handle
 // unless the connection or the range epoch ends first.
 func sendRequest[Reply wire.PeerReplyMessage](s *stream, request wire.PeerRequestMessage, handle func(Reply)) {
-	request.GetPeerRequest().IsRestoring = s.state.Trust == role.TrustWitnessed
+	request.GetPeerRequest().IsRestoring = s.isRestoring()
 	peer.SendRequest(s.peer, s.state.Epoch, request, func(reply Reply) {
 		if s.isCurrent() {
 			handle(reply)
@@ -182,7 +186,7 @@ func startBatch[Reply wire.PeerReplyMessage](e *Engine, s *stream, requests []wi
 
 func (e *Engine) sendPull(s *stream) {
 	start, peerHeldEntry := e.node.Clock.TakeTimestamp(), s.peerHeldEntry
-	isRestoring := s.state.Trust == role.TrustWitnessed
+	isRestoring := s.isRestoring()
 	s.isPullDue = false
 	heldRuns := e.config.WritePath.ListHeldRuns(s.state.Range)
 	pull := &wire.Pull{After: s.cursor, Held: s.settledCursor, HeldRuns: e.openRuns(s, heldRuns)}
@@ -212,10 +216,7 @@ func (e *Engine) sendPull(s *stream) {
 			switch {
 			case !reply.IsAtEnd || !s.isComplete():
 			case isRestoring:
-				e.store.Sync(func() {
-					s.isRestored = true
-					e.config.OnRestored()
-				})
+				e.endRestoringPull(s, reply.SourceCursors)
 			default:
 				s.fullPull, s.confirmedEntry = start, peerHeldEntry
 				s.state.translatedCursors = reply.SourceCursors
@@ -306,6 +307,8 @@ func (e *Engine) handleFullPull(pulledStream *stream) {
 	}
 	if !state.isCaughtUp && state.isFullyPulled(e.node.ID) {
 		resyncCount := state.resyncCount // A resync begun meanwhile may not be durable yet.
+		// After a restart, the stored cursors let a neighbor serve this node before it trusts its own disk.
+		e.SaveProgress()
 		e.store.Sync(func() {
 			if !state.isCaughtUp && state.isFullyPulled(e.node.ID) && pulledStream.isCurrent() && state.resyncCount == resyncCount {
 				state.isCaughtUp = true
@@ -317,8 +320,10 @@ func (e *Engine) handleFullPull(pulledStream *stream) {
 
 // isFullyPulled reports whether the sources that RangeProgress.IsCaughtUp names were fully pulled in this epoch.
 func (state *rangeState) isFullyPulled(self ring.NodeID) bool {
-	if incoming, _ := state.FindSwap(); incoming != 0 && incoming != self && state.IsVoter {
-		return !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.peer.ID != incoming && s.fullPull.Time == 0 })
+	if incoming, _ := state.FindSwap(); incoming != self && state.IsVoter {
+		return !slices.ContainsFunc(state.streams, func(s *stream) bool {
+			return s.peer.ID != incoming && state.HasVoter(s.peer.ID) && s.fullPull.Time == 0
+		})
 	}
 	return state.countPulledStreams() >= min(len(state.streams), ring.QuorumSize)
 }

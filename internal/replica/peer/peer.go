@@ -34,6 +34,8 @@ type Peer struct {
 	Witness wire.Witness
 	// HasConfirmedDisk says that the neighbor knows no position that this node's log lacks.
 	HasConfirmedDisk bool
+	// RelayedWitness and RelayedEnd come from the neighbor's wire.RelayReply, and are otherwise zero.
+	RelayedWitness, RelayedEnd record.Position
 
 	set      *Set
 	relation Relation

@@ -43,7 +43,7 @@ type Trust uint8
 const (
 	// TrustNone neither pulls nor answers.
 	TrustNone Trust = iota
-	// TrustWitnessed has found no evidence of a rollback. It fully pulls the other voters, and answers only those that do the same.
+	// TrustWitnessed has found no evidence of a rollback. It fully pulls its holders, and answers only those that do the same.
 	TrustWitnessed
 	// TrustFull votes.
 	TrustFull
@@ -55,11 +55,13 @@ type Range struct {
 	node    *Node
 	IsVoter bool
 	// IsOutgoing marks the voter that a swap or a removal takes out. It neither votes nor pulls. It serves
-	// the full pull of the incoming voter, or of one that stays and does not trust its disk yet.
+	// restoring pulls and, under TrustFull, the full pull of the incoming voter.
 	IsOutgoing bool
 	// IsIncoming marks the voter that a swap adds, until it has fully pulled two of Previous.
 	IsIncoming bool
 	Trust      Trust
+	// PulledHolders lists, below TrustFull, those of ListHolders that can return no further write to this process.
+	PulledHolders []ring.NodeID
 	// IsClosed marks a Range that a later ring has replaced.
 	IsClosed bool
 	// IsEpochDurable says that the ring with this epoch is durable, so that the node can
@@ -83,6 +85,16 @@ func (n *Node) NewRange(descriptor *ring.Range) *Range {
 		}
 	}
 	return created
+}
+
+// ListHolders returns the nodes with which this one, a voter or the outgoing voter, may have saved a write that no other voter has.
+// The incoming voter of a swap has saved none with the outgoing one.
+func (r *Range) ListHolders() []ring.NodeID {
+	holders := slices.DeleteFunc(slices.Clone(r.Voters), func(id ring.NodeID) bool { return id == r.node.ID })
+	if outgoing := r.FindOutgoing(); outgoing != 0 && !r.IsOutgoing && slices.Contains(r.Previous, r.node.ID) {
+		holders = append(holders, outgoing)
+	}
+	return holders
 }
 
 // CanVote reports whether this node counts toward a quorum of r.

@@ -23,7 +23,7 @@ func (f *injector) checkAvailability() {
 	process, peers := target.process, f.listAddresses()
 	name := pickElement(f.random, "crash", "pause", "input", "output", "link", "disk")
 	f.logf("FAULT lasting %s of %s", name, target.address)
-	f.brokenMachine = target
+	f.brokenMachine, f.isBrokenMachineReachable = target, name == "link" || name == "disk"
 	switch name {
 	case "crash":
 		f.stopNode(target, pickElement(f.random, killProcess, losePower))

@@ -77,6 +77,8 @@ type injector struct {
 	isMoving bool
 	// brokenMachine has the lasting fault of checkAvailability, or is nil.
 	brokenMachine *machine
+	// isBrokenMachineReachable says that its log can still be pulled, directly or through a neighbor.
+	isBrokenMachineReachable bool
 	// stallsEndAt is when the last stalled packet arrives, which no repair can hasten.
 	stallsEndAt time.Duration
 }
@@ -87,7 +89,7 @@ func startFaults(c *cluster, load *workload) *injector {
 		f.mix = append(f.mix, drawMix(c.random, membershipFaults)...)
 	}
 	f.losses.controllerCount = len(c.ring.Controllers)
-	c.onMessage, c.onDelivery = f.handleMessage, f.handleDelivery
+	c.onMessage = f.handleMessage
 	if c.random.IntN(3) > 0 {
 		c.onRingChange = f.handleRingChange
 	}

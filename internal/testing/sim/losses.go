@@ -32,9 +32,6 @@ type lossBudget struct {
 // snapshot is a backup of a disk.
 type snapshot struct {
 	contents *vfs.Memory
-	takenAt  time.Duration
-	// isOutdated means that the controller has durably recorded a later state of the disk.
-	isOutdated bool
 }
 
 func (s *snapshot) restoreContents() *vfs.Memory {
@@ -42,16 +39,6 @@ func (s *snapshot) restoreContents() *vfs.Memory {
 	contents.SetCapacity(0)
 	contents.Crash(0)
 	return contents
-}
-
-// handleDelivery notes the confirmation of a disk, which records its new log epoch.
-func (f *injector) handleDelivery(_, to string, message wire.Message) {
-	if reply, isReply := message.(*wire.HeartbeatReply); isReply && reply.IsConfirmed {
-		target := f.findMachine(to)
-		if backup := f.losses.snapshots[target]; backup != nil && backup.takenAt < target.startedAt {
-			backup.isOutdated = true
-		}
-	}
 }
 
 // canLoseData allows one loss in a healthy cluster, and a second one during the
@@ -136,46 +123,26 @@ func (f *injector) takeSnapshots() {
 	}
 	if target := pickElement(f.random, f.machines...); !f.isStopped {
 		if f.losses.snapshots[target] == nil || f.random.IntN(2) == 0 {
-			f.losses.snapshots[target] = &snapshot{contents: target.disk.Clone(), takenAt: f.Now()}
+			f.losses.snapshots[target] = &snapshot{contents: target.disk.Clone()}
 		}
 		f.After(drawDuration(f.random, 0, f.settings.duration/4), f.takeSnapshots)
 	}
 }
 
-// runRollback restarts target with contents, at a time when its witnesses are reachable.
-// P7 excludes a rollback that coincides with a failure of its only witness.
+// runRollback restarts target with contents, whatever other faults are under way.
 func (f *injector) runRollback(name string, target *machine, buildContents func() *vfs.Memory) {
-	margin := f.settings.node.Replica.RequestTimeout
-	f.isSuspended = true
-	if f.activeCount > 0 || f.Now() < f.quietSince+margin {
-		f.After(margin/4, func() {
-			if !f.isStopped {
-				f.runRollback(name, target, buildContents)
-			}
-		})
+	if f.losses.count > 0 || !f.canLoseData(target) {
 		return
 	}
-	if f.losses.count > 0 || !target.isRunning() || !f.canLoseData(target) {
-		f.isSuspended = false
-		return
-	}
-	downtime := f.drawFaultDuration()
-	f.addFault(name+" of "+target.address, downtime, func() { f.startNode(target) })
+	f.addFault(name+" of "+target.address, f.drawFaultDuration(), func() { f.startNode(target) })
 	f.stopNode(target, killProcess)
 	f.replaceDisk(target, buildContents())
 	f.recordLoss(target, false)
-	f.After(downtime+margin, func() { f.isSuspended = false })
 }
 
 func (f *injector) restoreDisk(target *machine) {
-	switch backup := f.losses.snapshots[target]; {
-	case backup == nil:
-	case !backup.isOutdated:
+	if backup := f.losses.snapshots[target]; backup != nil {
 		f.runRollback("restore", target, backup.restoreContents)
-	case f.losses.count == 0 && f.canLoseData(target):
-		f.addFault("restore of an old backup of "+target.address, f.drawFaultDuration(), func() { f.startNode(target) })
-		f.replaceDisk(target, backup.restoreContents())
-		f.recordLoss(target, false)
 	}
 }
 

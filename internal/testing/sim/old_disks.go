@@ -8,7 +8,7 @@ import (
 )
 
 // restoreDuringOutage isolates a node, so that it misses writes. It then cuts all power, and target comes back from
-// a snapshot. The witness of its lost writes comes back late, wherever P7 covers that.
+// a snapshot. The witness of its lost writes comes back late.
 func (f *injector) restoreDuringOutage(target *machine) {
 	others := f.listMachines(func(m *machine) bool { return m != target })
 	f.random.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
@@ -17,7 +17,7 @@ func (f *injector) restoreDuringOutage(target *machine) {
 	f.After(delay/4, func() {
 		backup := f.losses.snapshots[target]
 		if backup == nil || f.random.IntN(4) > 0 {
-			backup = &snapshot{contents: target.disk.Clone(), takenAt: f.Now()}
+			backup = &snapshot{contents: target.disk.Clone()}
 		}
 		f.After(delay/4, func() {
 			if f.isEnabled() && f.losses.count == 0 && f.commandCount == 0 && !target.isRetired && f.canLoseData(target) &&
@@ -41,10 +41,7 @@ func (f *injector) runOutage(target, witness *machine, backup *snapshot) {
 	f.replaceDisk(target, backup.restoreContents())
 	f.recordLoss(target, false)
 	f.Heal()
-	witnessDelay := max(0, f.stallsEndAt-f.Now())
-	if len(f.machines) == ring.ReplicaCount || backup.isOutdated {
-		witnessDelay += 4 * f.drawFaultDuration()
-	}
+	witnessDelay := max(0, f.stallsEndAt-f.Now()) + 4*f.drawFaultDuration()
 	f.addFault("outage, with a restore of "+target.address, max(0, f.stallsEndAt-f.Now()), func() {
 		for _, m := range machines {
 			if m != witness {

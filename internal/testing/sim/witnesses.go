@@ -3,12 +3,17 @@ package sim
 import (
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// witnessWaitPattern matches the advice of a status to override a wait, and captures the waiting node.
-var witnessWaitPattern = regexp.MustCompile(`restart (\S+) once with --skip-disk-verification`)
+// These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.
+var (
+	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has restarted, and waits for .* to confirm that its disk .* once with --skip-disk-verification`)
+	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
+)
 
 // largeControllerCount is the size of a controller that must restart by itself with one replica absent.
 const largeControllerCount = 5
@@ -23,18 +28,32 @@ func (f *injector) countAbsentMembers() (count int) {
 	return count
 }
 
-// overrideWitnessWaits follows the advice of status until the run ends, but only while a node is absent. A wait with
-// every node present is therefore a lack of progress.
+// hasAbsentDisk reports whether an operator cannot bring back the disk that the ring names for the node at address.
+func (f *injector) hasAbsentDisk(address string) bool {
+	member := f.ring.FindNodeByAddress(address)
+	if member == nil {
+		return false
+	}
+	m := f.findMachineByID(member.ID)
+	return m.isRetired || m == f.brokenMachine && !f.isBrokenMachineReachable || m.isRunning() && m.node.GetRing() == nil
+}
+
+// overrideWitnessWaits follows the advice of status until the run ends, but only while a node or its disk is absent. A wait
+// with every disk present is therefore a lack of progress.
 func (f *injector) overrideWitnessWaits() {
 	f.After(f.settings.node.Controller.DemoteAfter, func() {
-		if f.countAbsentMembers() == 0 {
+		if f.countAbsentMembers() == 0 && !slices.ContainsFunc(f.listAdvertisedAddresses(), f.hasAbsentDisk) {
 			f.overrideWitnessWaits()
 			return
 		}
 		f.operator.sendRequest(pickElement(f.random, f.listAddresses()...), &wire.Command{Action: wire.ActionStatus}, func(message wire.Message) {
 			if reply, isReply := message.(*wire.CommandReply); isReply && reply.Cluster != nil {
-				for _, match := range witnessWaitPattern.FindAllStringSubmatch(fmt.Sprint(reply.Cluster.Problems), -1) {
-					f.overrideWitnessWait(f.findAdvertiser(match[1]))
+				for _, problem := range reply.Cluster.Problems {
+					if match := witnessWaitPattern.FindStringSubmatch(problem); match != nil {
+						f.overrideWitnessWait(f.findAdvertiser(match[1]))
+					} else if match := holderWaitPattern.FindStringSubmatch(problem); match != nil {
+						f.overrideHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
+					}
 				}
 			}
 			f.overrideWitnessWaits()
@@ -48,10 +67,20 @@ func (f *injector) overrideWitnessWait(target *machine) {
 	case absentCount == 1 && len(f.ring.Controllers) == largeControllerCount && f.losses.total == 0:
 		f.fail(fmt.Errorf("%w: %s waits for witnesses, although only one of %d controller replicas is absent", ErrLiveness, target.address, largeControllerCount))
 	default:
-		f.counts[OverriddenWaits]++
-		f.stopNode(target, killProcess)
-		target.isDiskTrusted = true
-		f.startNode(target)
-		target.isDiskTrusted = false
+		f.restartWithOverride(target)
 	}
+}
+
+func (f *injector) overrideHolderWait(target *machine, awaited []string) {
+	if target != nil && target != f.brokenMachine && slices.ContainsFunc(awaited, f.hasAbsentDisk) {
+		f.restartWithOverride(target)
+	}
+}
+
+func (c *cluster) restartWithOverride(target *machine) {
+	c.counts[OverriddenWaits]++
+	c.stopNode(target, killProcess)
+	target.isDiskTrusted = true
+	c.startNode(target)
+	target.isDiskTrusted = false
 }

@@ -1,0 +1,38 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// describeOverride returns the last resort for the wait of the restarted node at address.
+func describeOverride(address string) string {
+	return fmt.Sprintf("if that is impossible and the disk of %[1]s was not restored from a copy or snapshot, "+
+		"restart %[1]s once with --skip-disk-verification", address)
+}
+
+// describeDiskWaits returns why the restarted node at address does not vote, or "" if it needs no operator.
+func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string {
+	var addresses []string
+	for _, wait := range waits {
+		for _, id := range wait.AbsentNodes {
+			if absent := l.getRing().FindNode(id); absent != nil {
+				addresses = append(addresses, absent.Address)
+			}
+		}
+	}
+	slices.Sort(addresses)
+	switch awaited := strings.Join(slices.Compact(addresses), " and "); {
+	case awaited != "":
+		return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to return any saved writes that its disk lacks: start or reconnect %[2]s; %[3]s",
+			address, awaited, describeOverride(address))
+	case slices.ContainsFunc(waits, func(wait wire.DiskWait) bool { return wait.NeedsSpace }):
+		return fmt.Sprintf("node %s has restarted, and is too full to fetch the writes that its disk lacks: free disk space or raise --memory-bytes; %s",
+			address, describeOverride(address))
+	default:
+		return ""
+	}
+}
