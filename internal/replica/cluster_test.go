@@ -140,6 +140,25 @@ func (c *testCluster) cutPower(id ring.NodeID) *vfs.Memory {
 	return c.nodes[id].disk
 }
 
+// restartBesideDeadVoter cuts the power of all voters, and restarts 2 and 3. They must wait for node 1, and then get the override.
+func (c *testCluster) restartBesideDeadVoter() {
+	c.cutPower(1)
+	for _, isDiskTrusted := range []bool{false, true} {
+		c.config.IsDiskTrusted = isDiskTrusted
+		for _, id := range []ring.NodeID{2, 3} {
+			c.startNode(id, c.cutPower(id))
+			c.nodes[id].replica.ConfirmDisk()
+		}
+		if !isDiskTrusted {
+			c.world.RunFor(10 * time.Second)
+			for _, id := range []ring.NodeID{2, 3} {
+				require.False(c.t, c.runBarrier(id))
+				require.Equal(c.t, []wire.DiskWait{{Epoch: 1, AbsentNodes: []ring.NodeID{1}}}, c.nodes[id].replica.ListDiskWaits())
+			}
+		}
+	}
+}
+
 // changeRange gives the running nodes a ring with descriptor as its only range.
 func (c *testCluster) changeRange(descriptor ring.Range) {
 	next := *c.ring

@@ -37,6 +37,33 @@ func TestRestartedFullNodeVotesOnlyIfAnotherIsFullToo(t *testing.T) {
 	c.waitUntil("the full node votes", canVote)
 }
 
+// The missed records exceed the headroom of node 1, so it cannot finish a pull.
+func TestRestartedNodeWithoutHeadroomVotesOnlyWithSpaceOrTheOverride(t *testing.T) {
+	for _, hasOverride := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		c.fillDisk(1, 2)
+		disk := c.cutPower(1)
+		for number := range 400 {
+			c.put(2, fmt.Sprint("missed/", number), testValue)
+		}
+		c.fillDisk(3, 2)
+		c.startNode(1, disk)
+		c.nodes[1].replica.ConfirmDisk()
+		c.world.RunFor(time.Minute)
+		require.False(t, c.canVote(1))
+		require.Equal(t, []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}, c.nodes[1].replica.ListDiskWaits())
+		if hasOverride {
+			c.config.IsDiskTrusted = true
+			c.startNode(1, c.cutPower(1))
+			c.nodes[1].replica.ConfirmDisk()
+		} else {
+			disk.SetCapacity(0)
+		}
+		c.waitUntil("the node votes", func() bool { return c.canVote(1) })
+		require.True(t, hasOverride || c.getSaved(1, "missed/399").IsLive())
+	}
+}
+
 func TestFullNodeTakesDeletesButNoNewKey(t *testing.T) {
 	c := startCluster(t, Config{})
 	generation := c.put(1, "held", testValue)

@@ -19,11 +19,7 @@ func TestTwoAcceptorsSaveWithoutTheirOriginsDisk(t *testing.T) {
 	require.Equal(t, wire.StatusOK, c.write(1, "key", 1, 1, testValue))
 
 	// Both lose the news of the save, and the origin loses the record.
-	c.cutPower(1)
-	for _, id := range []ring.NodeID{2, 3} {
-		c.startNode(id, c.cutPower(id))
-		c.nodes[id].replica.ConfirmDisk()
-	}
+	c.restartBesideDeadVoter()
 	c.waitUntil("the record", func() bool { return c.getSaved(2, "key").ValueLength > 0 && c.getSaved(3, "key").ValueLength > 0 })
 }
 

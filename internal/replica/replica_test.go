@@ -19,11 +19,7 @@ var testValue = bytes.Repeat([]byte("v"), 3000)
 func TestAcknowledgedWriteSurvivesPowerLossOfAllNodes(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.put(1, "key", testValue)
-	c.cutPower(1)
-	for _, id := range []ring.NodeID{2, 3} {
-		c.startNode(id, c.cutPower(id))
-		c.nodes[id].replica.ConfirmDisk()
-	}
+	c.restartBesideDeadVoter()
 	c.world.RunFor(time.Second)
 	for _, id := range []ring.NodeID{2, 3} {
 		require.True(t, c.runBarrier(id))

@@ -46,8 +46,9 @@ func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
 	if witness.DiskID == r.diskID && witness.Position != (record.Position{}) {
 		neighbor.Link.HasVerifiedPosition = true
 	}
-	neighbor.HasConfirmedDisk = neighbor.IsUsable()
+	neighbor.HasConfirmedDisk, neighbor.Link.HasCheckedWitness = neighbor.IsUsable(), true
 	r.checkVerification()
+	r.engine.RestartPulls()
 }
 
 // checkWitness reports whether the log has the position that neighbor saw in it. Otherwise it invalidates the disk.
@@ -66,7 +67,7 @@ func (r *Replica) checkWitness(neighbor *peer.Peer, witness *wire.Witness) bool 
 func (r *Replica) inheritTrust(state *role.Range, previousRanges []*role.Range) {
 	isTrusted := func(previous *role.Range) bool {
 		// Under an outdated ring, a copy may come from an outdated source.
-		hasCopied := !previous.IsVoter && r.verification.isConfirmedByController && r.engine.GetProgress(previous).IsCaughtUp
+		hasCopied := !previous.IsVoter && r.verification.isConfirmedByController && r.engine.GetProgress(previous).WasCaughtUp
 		return previous.Trust == role.TrustFull || hasCopied
 	}
 	isCovered := func(isIncluded func(*role.Range) bool) bool {
@@ -82,9 +83,16 @@ func (r *Replica) inheritTrust(state *role.Range, previousRanges []*role.Range) 
 		state.Trust = role.TrustFull
 		return
 	}
-	for _, id := range state.ListHolders() {
+	holders := state.ListHolders()
+	// A holder that left the range unpulled may have passed a write to one that was pulled before.
+	hasUnpulledFormerHolder := func(previous *role.Range) bool {
+		return slices.ContainsFunc(previous.ListHolders(), func(id ring.NodeID) bool {
+			return !slices.Contains(holders, id) && !slices.Contains(previous.PulledHolders, id)
+		})
+	}
+	for _, id := range holders {
 		if isCovered(func(previous *role.Range) bool {
-			return isTrusted(previous) || slices.Contains(previous.PulledHolders, id)
+			return isTrusted(previous) || slices.Contains(previous.PulledHolders, id) && !hasUnpulledFormerHolder(previous)
 		}) {
 			state.PulledHolders = append(state.PulledHolders, id)
 		}
@@ -103,8 +111,9 @@ func (r *Replica) checkVerification() {
 			r.engine.EndRestoration(state)
 			r.engine.RequestPulls(state)
 		}
-		// An outgoing voter pulls nothing, so only the operator can make it count for the incoming one.
-		if state.IsOutgoing && state.IsSwapping() && state.Trust == role.TrustWitnessed && r.isWaitOverridden() {
+		// An outgoing voter pulls nothing, so it counts for the incoming one only in place of a lost disk, or by the override.
+		if state.IsOutgoing && state.IsSwapping() && state.Trust == role.TrustWitnessed &&
+			(r.isWaitOverridden() || slices.ContainsFunc(state.Previous, r.hasLostDisk)) {
 			state.Trust, hasChanged = role.TrustFull, true
 		}
 		if state.IsIncoming && r.engine.HasPulledPrevious(state) {
@@ -143,15 +152,20 @@ func (r *Replica) isEpochCurrent(state *role.Range) bool {
 func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	isRestored := true
 	for _, holder := range r.listAwaitedHolders(state) {
-		// A holder that has a ring and another disk ID has found its own directory corrupt or outdated. It has nothing to return.
-		hasLostDisk := holder.IsOpen() && !holder.IsUsable() && r.maySkipAbsentWitnesses()
-		if hasLostDisk || r.engine.IsRestored(state, holder) {
+		if r.hasLostDisk(holder.ID) || r.engine.IsRestored(state, holder) {
 			state.PulledHolders = append(state.PulledHolders, holder.ID)
 		} else if !r.isWaitOverridden() || holder.IsReachable() && !state.IsFull() {
 			isRestored = false
 		}
 	}
 	return isRestored
+}
+
+// hasLostDisk reports whether node id is connected with a ring and another disk ID. It has then found its own directory
+// corrupt or outdated, and has nothing to return. A node on an empty directory has no ring, and its volume may yet be mounted.
+func (r *Replica) hasLostDisk(id ring.NodeID) bool {
+	holder := r.node.Peers.Find(id)
+	return holder != nil && holder.IsOpen() && !holder.IsUsable() && r.maySkipAbsentWitnesses()
 }
 
 // listAwaitedHolders returns the holders of state that this process has yet to pull.

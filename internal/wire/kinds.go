@@ -114,7 +114,7 @@ func (*InspectHealth) Kind() Kind          { return 118 }
 func (*InspectHealthReply) Kind() Kind     { return 119 }
 func (*RelayRequest) Kind() Kind           { return 130 }
 func (*RelayReply) Kind() Kind             { return 131 }
-func (*DiskWaits) Kind() Kind              { return 155 }
+func (*DiskWaits) Kind() Kind              { return 149 }
 
 // constructors holds, by kind, a function that returns an empty message.
 var constructors = [256]func() Message{
@@ -209,7 +209,7 @@ var constructors = [256]func() Message{
 	119: newMessage[InspectHealthReply],
 	130: newMessage[RelayRequest],
 	131: newMessage[RelayReply],
-	155: newMessage[DiskWaits],
+	149: newMessage[DiskWaits],
 }
 
 func newMessage[T any, P interface {

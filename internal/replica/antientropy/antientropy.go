@@ -26,6 +26,7 @@ import (
 // WritePath is what an Engine needs of paxos.Voter.
 type WritePath interface {
 	Subscribe(pulled *role.Range, neighbor *peer.Peer)
+	SendPosition(neighbor *peer.Peer)
 	ListHeldRuns(current *role.Range) []wire.ProposalRun
 	FindCoveringRun(entry uint64, runs []wire.ProposalRun, coversTombstones bool) (runIndex int, proposalID uint64)
 	ListDurableRuns(current *role.Range) []wire.ProposalRun
@@ -107,7 +108,9 @@ type rangeState struct {
 	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration, or after StartRelay.
 	streams []*stream
 	// isCaughtUp says that every stream, or two of three, was fully pulled in this epoch, durably.
-	isCaughtUp  bool
+	isCaughtUp bool
+	// wasCaughtUp stays set when a learner starts over.
+	wasCaughtUp bool
 	resyncCount int
 	copiedBytes int64
 	// translatedCursors holds a learner's source's cursors, as of its last full pull.
@@ -127,6 +130,8 @@ type RangeProgress struct {
 	// IsCaughtUp says that every source was fully pulled in this epoch, durably. In a swap, the incoming
 	// voter needs any two of the previous voters, and each voter that stays needs the other.
 	IsCaughtUp bool
+	// WasCaughtUp says that IsCaughtUp has been true in this epoch. A learner may since have lost its source or its cursor.
+	WasCaughtUp bool
 	// LastFullPull is the start of the last full pull of any source, or zero.
 	LastFullPull time.Duration
 	CopiedBytes  int64
@@ -155,7 +160,7 @@ func (e *Engine) GetStats() Stats {
 // GetProgress returns the progress of one of the node's ranges.
 func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	state := role.FindEpoch(e.ranges, current.Epoch)
-	result := RangeProgress{IsCaughtUp: state.isCaughtUp, CopiedBytes: state.copiedBytes}
+	result := RangeProgress{IsCaughtUp: state.isCaughtUp, WasCaughtUp: state.wasCaughtUp, CopiedBytes: state.copiedBytes}
 	for _, s := range state.streams {
 		result.LastFullPull = max(result.LastFullPull, s.fullPull.Time)
 	}

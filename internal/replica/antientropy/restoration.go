@@ -21,6 +21,20 @@ func (s *stream) isFromFormerVoter() bool {
 	return s.state.IsVoter && !s.state.IsIncoming && !s.state.HasVoter(s.peer.ID)
 }
 
+// fenceEarlierProcesses reports whether s may send requests. Before a restoring pull, it gives the source a position of this
+// process as its witness. A process that still runs on the original of a copied disk then fails that check, and saves no later write with the source.
+func (e *Engine) fenceEarlierProcesses(s *stream) bool {
+	link := s.peer.Link
+	if s.state.Trust != role.TrustWitnessed {
+		return true
+	}
+	if link.HasCheckedWitness && !link.HasSentPosition {
+		link.HasSentPosition = true
+		e.config.WritePath.SendPosition(s.peer)
+	}
+	return link.HasSentPosition
+}
+
 // endRestoringPull takes the source's cursors in the other logs, as of a restoring pull that has reached the end.
 func (e *Engine) endRestoringPull(s *stream, sourceCursors []wire.Cursor) {
 	if s.isRelaying = false; s.state.Trust != role.TrustWitnessed {

@@ -144,7 +144,7 @@ func (s *stream) needsPull() bool {
 // advanceStream starts whatever s can do now.
 func (e *Engine) advanceStream(s *stream) {
 	state := s.state
-	if !s.isCurrent() || !s.peer.IsUsable() || state.IsVoter && state.Trust == role.TrustNone {
+	if !s.isCurrent() || !s.peer.IsUsable() || state.IsVoter && state.Trust == role.TrustNone || !e.fenceEarlierProcesses(s) {
 		return
 	}
 	switch {
@@ -311,7 +311,7 @@ func (e *Engine) handleFullPull(pulledStream *stream) {
 		e.SaveProgress()
 		e.store.Sync(func() {
 			if !state.isCaughtUp && state.isFullyPulled(e.node.ID) && pulledStream.isCurrent() && state.resyncCount == resyncCount {
-				state.isCaughtUp = true
+				state.isCaughtUp, state.wasCaughtUp = true, true
 				e.config.OnCaughtUp()
 			}
 		})

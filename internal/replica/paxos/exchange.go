@@ -45,6 +45,9 @@ func (v *Voter) HandleExchange(neighbor *peer.Peer, exchange *wire.Exchange) {
 	v.handleStageUpdates(c, exchange)
 }
 
+// SendPosition sends neighbor an Exchange at once, which makes the durable end of this node's log its witness.
+func (v *Voter) SendPosition(neighbor *peer.Peer) { v.sendExchange(v.findChannel(neighbor)) }
+
 // findChannel returns the channel of a neighbor whose link is open.
 func (v *Voter) findChannel(neighbor *peer.Peer) *channel {
 	return v.channels[slices.IndexFunc(v.channels, func(c *channel) bool { return c.peer == neighbor })]

@@ -56,6 +56,8 @@ type Link struct {
 	Space, SentSpace wire.Space
 	// HasVerifiedPosition says that this node's log has the last position that the neighbor remembers in it.
 	HasVerifiedPosition bool
+	// HasCheckedWitness says that the neighbor's wire.Witness has arrived, and HasSentPosition that this process has since replaced it.
+	HasCheckedWitness, HasSentPosition bool
 	// AssumedRuns is the last such message, or nil.
 	AssumedRuns *wire.AssumedRuns
 	// KeptWriters collects the parts of a wire.WriterFloor.

@@ -240,6 +240,8 @@ func TestAbortedAdditionLosesNoWrite(t *testing.T) {
 		s.Heal()
 		s.requireThat("the abort", func() bool { return !s.getRange().IsChanging() && len(s.getRange().Voters) == 2 })
 		s.replaceDisk(s.a, vfs.NewMemory())
+		s.startNodesExcept(nil)
+		s.overrideWaits(s.a)
 	})
 }
 
@@ -368,6 +370,10 @@ func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
 		s.destroyMachine(leaving)
 		s.stopNode(lagging, losePower)
 		s.replaceDisk(leader, vfs.NewMemory())
+		s.Heal()
+		s.startNodesExcept(nil)
+		s.requireThat("a leader", func() bool { return len(s.listMachines(func(m *machine) bool { return m.isRunning() && isLeader(m) })) > 0 })
+		s.overrideWaits(leader)
 	})
 }
 

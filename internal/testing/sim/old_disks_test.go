@@ -100,14 +100,21 @@ func TestControllerWitnessesARollbackWhoseOnlyNeighborIsDead(t *testing.T) {
 	})
 }
 
-func TestSixNodesRestartAfterAPowerLossWithOneDead(t *testing.T) {
+func TestSixNodesWaitAfterAPowerLossWithOneDeadUntilTheOverride(t *testing.T) {
 	runDirected(t, 6, func(s *scenario) {
-		s.createKey()
+		created, _ := s.createKey()
 		for _, m := range s.machines {
 			s.stopNode(m, losePower)
 		}
 		s.startNodesExcept(s.b)
+		require.Subset(s.t, s.listWaitingNodes(s.b), []*machine{s.a, s.c})
+		s.requireNoQuorum(s.a, s.c)
+		s.overrideWaits(s.b)
 		successor := s.startWriter("survivor")
+		s.awaitRemoval(s.b)
+		s.requireThat("the saved write", func() bool {
+			return s.getContent(s.getState(s.a).Saved) == created.Content && s.getContent(s.getState(s.c).Saved) == created.Content
+		})
 		s.saveThroughClient(successor, history.Force, s.key)
 	})
 }

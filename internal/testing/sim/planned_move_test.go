@@ -112,6 +112,15 @@ func TestIncomingVoterTakesNoBarrierFromOutgoingVoter(t *testing.T) {
 
 // Only b and the outgoing voter c hold a write when the incoming voter fails, so c must keep its role until a has that write.
 func TestDiskLossAfterFailureOfIncomingVoterNeedsNoOperator(t *testing.T) {
+	testDiskLossAfterFailureOfIncomingVoter(t, false)
+}
+
+func TestDiskLossAfterRestartOfIncomingVoterLosesNoWrite(t *testing.T) {
+	testDiskLossAfterFailureOfIncomingVoter(t, true)
+}
+
+// With isRestarted, the incoming voter is killed instead of paused, and must then wait for the lost disk.
+func testDiskLossAfterFailureOfIncomingVoter(t *testing.T, isRestarted bool) {
 	runDirected(t, 4, func(s *scenario) {
 		_, version := s.createKey()
 		swap := startSwap(s, func(current *ring.Range) bool { return current.Joining != 0 })
@@ -121,12 +130,22 @@ func TestDiskLossAfterFailureOfIncomingVoterNeedsNoOperator(t *testing.T) {
 		swap.holdsReport = nil
 		s.HoldMessages(swap.isHeld)
 		s.requireThat("the swap", func() bool { return s.getRange().IsSwapping() })
-		s.stopNode(swap.incoming, killProcess)
+		if isRestarted {
+			s.stopNode(swap.incoming, killProcess)
+		} else {
+			swap.incoming.process.Pause()
+		}
 		s.requireThat("the failure of the incoming voter", func() bool { return !s.ring.FindNodeByAddress(swap.incoming.address).State.IsRunning() })
 		s.startNode(swap.incoming)
+		swap.incoming.process.Resume()
 		s.advanceTime(100 * millisecond)
 		s.replaceDisk(s.b, vfs.NewMemory())
 		s.startNode(s.b)
+		if isRestarted {
+			s.Heal()
+			require.Contains(s.t, s.listWaitingNodes(s.b), swap.incoming)
+			s.overrideWaits(s.b)
+		}
 		s.requireFinalContent(saved.Content)
 	})
 }

@@ -104,6 +104,7 @@ func TestNodesForgetEndedNamesAndStillFenceThem(t *testing.T) {
 		c.replaceDisk(wiped, vfs.NewMemory())
 		c.startNode(restarted)
 		c.startNode(wiped)
+		s.overrideWaits(wiped)
 		c.waitUntilHealthy()
 		for _, m := range c.machines {
 			require.Equal(t, 2, countEntries(m), m.address)

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// listWaitingNodes lets the cluster settle, and returns the nodes of which status says that they wait for the writes of holder.
+func (s *scenario) listWaitingNodes(holder *machine) (waiting []*machine) {
+	s.t.Helper()
+	s.advanceTime(6 * s.settings.node.Controller.DemoteAfter)
+	var status *wire.ClusterStatus
+	s.operator.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
+		if reply.Cluster != nil && reply.Cluster.Leader != "" {
+			status = reply.Cluster
+		}
+		return status != nil
+	})
+	s.requireThat("a status from the leader", func() bool { return status != nil })
+	for _, problem := range status.Problems {
+		if match := holderWaitPattern.FindStringSubmatch(problem); match != nil {
+			require.Equal(s.t, holder.address, match[2], problem)
+			waiting = append(waiting, s.findAdvertiser(match[1]))
+		}
+	}
+	return waiting
+}
+
+// overrideWaits follows the advice of status for each node that waits for the writes of holder.
+func (s *scenario) overrideWaits(holder *machine) {
+	s.t.Helper()
+	for _, m := range s.listWaitingNodes(holder) {
+		s.restartWithOverride(m)
+	}
+}
+
+// requireNoQuorum requires that phase 1 of the key fails at each of origins.
+func (s *scenario) requireNoQuorum(origins ...*machine) {
+	s.t.Helper()
+	for _, origin := range origins {
+		reply := s.startPrepare(origin, secondWriter)
+		s.requireThat("the end of phase 1", func() bool { return reply.RequestID != 0 })
+		require.NotEqual(s.t, wire.StatusOK, reply.Status, origin.address)
+	}
+}
+
+// rollBackUnwitnessedWrite has A and B save a write while no other node hears from them. It leaves A stopped without that write, and B cut off.
+func (s *scenario) rollBackUnwitnessedWrite() manualWrite {
+	_, next := s.createKey()
+	s.advanceTime(s.settings.node.Controller.DemoteAfter)
+	others := s.listMachines(func(m *machine) bool { return m != s.a && m != s.b })
+	for _, m := range others {
+		s.Partition([]string{m.address}, []string{s.a.address, s.b.address})
+	}
+	backup := snapshot{contents: s.a.disk.Clone()}
+	saved := s.saveWrite(s.b, firstWriter, history.Put, next)
+	s.replaceDisk(s.a, backup.restoreContents())
+	for _, m := range append(others, s.b) {
+		m.process.ResetConnections("")
+	}
+	s.Heal()
+	s.isolateMachine(s.b)
+	return saved
+}
+
+func TestRestoredNodeWaitsForTheOtherHolderOfAnUnwitnessedWrite(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		saved := s.rollBackUnwitnessedWrite()
+		s.stopNode(s.b, killProcess)
+		s.startNode(s.a)
+		require.Equal(s.t, []*machine{s.a}, s.listWaitingNodes(s.b))
+		s.requireNoQuorum(s.a, s.c)
+		s.startNode(s.b)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+// A reaches B only through C.
+func TestRestoredNodeIsCheckedByAHolderThatItCannotReach(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		diskID := s.ring.FindNodeByAddress(s.a.address).DiskID
+		saved := s.rollBackUnwitnessedWrite()
+		s.Heal()
+		s.Partition([]string{s.a.address}, []string{s.b.address})
+		s.startNode(s.a)
+		s.requireThat("the detection of the rollback", func() bool { return s.a.node.GetReport().DiskID != diskID })
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+func TestRestartBesideARemovedNodeDoesNotWait(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		s.createKey()
+		s.stopNode(s.c, losePower)
+		s.awaitRemoval(s.c)
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		for _, m := range s.machines {
+			s.stopNode(m, losePower)
+		}
+		s.startNodesExcept(s.c)
+		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
+	})
+}
+
+// Both followers restart just after one has become a voter again, so that the other may have stored no cursor in its log.
+// The link between that follower and the leader then stays down.
+func TestRangeResumesAfterRestartsWhileALinkToTheLeaderIsDown(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		s.createKey()
+		leader := s.findLeader()
+		followers := s.listMachines(func(m *machine) bool { return m != leader })
+		readded := followers[0]
+		s.stopNode(readded, killProcess)
+		s.awaitRemoval(readded)
+		s.startNode(readded)
+		s.requireThat("the addition", func() bool {
+			return !slices.ContainsFunc(followers, func(m *machine) bool {
+				return !m.node.GetRing().FindRange(s.getRange().First).HasVoter(s.getID(readded))
+			})
+		})
+		s.holdReplication(readded)
+		s.advanceTime(50 * millisecond)
+		for _, m := range followers {
+			s.stopNode(m, killProcess)
+		}
+		s.Heal()
+		s.Partition([]string{readded.address}, []string{leader.address})
+		s.startNodesExcept(nil)
+		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
+	})
+}
