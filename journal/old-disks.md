@@ -1,5 +1,7 @@
 # Old disks
 
+[bug-old-disk-votes.md](bug-old-disk-votes.md) has since closed the window and the stall that this page leaves open.
+
 ## Problem
 
 The first release told a copied directory from the original by the change time of its lock file. Four runs on real processes broke that:

@@ -57,7 +57,7 @@ node and stop it.`,
 	flags.DurationVar(&batchInterval, "batch-interval", 0,
 		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 3ms, by load)")
 	flags.BoolVar(&config.IsDiskTrusted, "skip-disk-verification", false,
-		"start without waiting for absent nodes to confirm --data-dir; an outdated copy or snapshot then loses saved writes")
+		"start without waiting for absent nodes to confirm --data-dir or to return its writes; an outdated copy or snapshot then loses saved writes")
 	addCredentialsFlag(flags, &credentialsPath)
 	addInsecureFlag(flags, &config.IsInsecure)
 	logging.register(flags)

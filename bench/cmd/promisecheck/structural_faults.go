@@ -38,7 +38,7 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		return true
 	}
 	if kind == "exchange" {
-		return !f.exchangeAddresses(ctx, random) || f.waitForRecovery(ctx, random, kind)
+		return !f.exchangeAddresses(ctx, random) || f.waitForRecovery(ctx, random, kind, nil)
 	}
 	nodes := f.lockNodes(random, 1, true)
 	if len(nodes) == 0 {
@@ -72,12 +72,16 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		f.history.addViolation(kind, "", "%s at %v: %v", node.address, f.history.getTime(), err)
 		return false
 	}
-	return f.waitForRecovery(ctx, random, kind)
+	if kind != "wipe" && kind != "corrupt" {
+		node = nil
+	}
+	return f.waitForRecovery(ctx, random, kind, node)
 }
 
-func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, kind string) bool {
+// waitForRecovery waits for a healthy cluster. lost, unless nil, is the node whose data directory the fault has destroyed.
+func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, kind string, lost *process) bool {
 	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
-	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy()
+	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy(lost)
 }
 
 // moveNode restarts node, which is locked, with its data directory at a new address.
@@ -193,9 +197,10 @@ func (f *injector) corruptFile(random *rand.Rand, directory string) {
 }
 
 // waitUntilHealthy separates disk losses, since the promises cover one at a time.
-func (f *injector) waitUntilHealthy() bool {
+func (f *injector) waitUntilHealthy(lost *process) bool {
 	f.gate.Lock()
 	defer f.gate.Unlock()
+	f.overrideWaits(lost)
 	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", "30s")
 	// The first verify may find a corrupt value, and start its repair.
 	if deadline := time.Now().Add(convergenceTimeout); err == nil && f.hasCorruption {
@@ -238,43 +243,49 @@ func (f *injector) runMaintenance(ctx context.Context, random *rand.Rand, node *
 	if f.runCommand(context.Background(), "maintenance", "stop", node.address, "--timeout", "5s") == nil {
 		return nil
 	}
-	return f.runWithoutFaults("maintenance", "stop", node.address)
+	return f.runWithoutFaults(nil, "maintenance", "stop", node.address)
 }
 
-// runWithoutFaults runs a command that must succeed within 30 s after faults have healed.
-func (f *injector) runWithoutFaults(arguments ...string) error {
+// runWithoutFaults runs a command that must succeed within 30 s after faults have healed. departed, unless nil, is the node that it removes.
+func (f *injector) runWithoutFaults(departed *process, arguments ...string) error {
 	f.gate.Lock()
 	defer f.gate.Unlock()
+	if departed != nil && departed.isStopped.Load() {
+		f.overrideWaits(departed)
+	}
 	f.recordFault(arguments[0] + "-retry")
 	// A restarted node needs a moment to listen, and a command fails at once if none does.
 	time.Sleep(time.Second)
 	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
 }
 
-// overrideMissingWitness does what the manual asks of an operator when a cluster of 3 or 4 nodes, of which departed is dead,
-// waits for that one after a restart. It does nothing in a larger cluster, or unless status names departed and advises the override.
-func (f *injector) overrideMissingWitness(departed *process) {
+// overrideWaits does what the manual asks of an operator when restarted nodes wait for lost, which is dead or has lost its disk.
+// It restarts only the nodes for which status names lost and advises the override. The caller holds gate. lost may be nil.
+func (f *injector) overrideWaits(lost *process) {
 	const flag = "--skip-disk-verification"
-	f.gate.Lock()
-	defer f.gate.Unlock()
-	members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
-	if len(members) > 3 || !departed.isStopped.Load() {
-		return
-	}
-	// Nodes that have just restarted wait briefly for each other.
-	time.Sleep(3 * time.Second)
-	output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
-	f.history.addEvent("status: %s", output)
-	isAdvice := func(line string) bool {
-		return strings.Contains(line, flag) && strings.Contains(line, departed.address)
-	}
-	if !slices.ContainsFunc(strings.Split(string(output), "\n"), isAdvice) {
-		return
-	}
-	f.recordFault("trust-directory", members...)
-	for _, node := range members {
-		f.stopNode(node, syscall.SIGTERM)
-		f.startNode(node, flag)
+	// The waits of ranges show only once the controller has a leader.
+	for roundCount := 0; lost != nil && roundCount < 2; roundCount++ {
+		// Nodes that have just restarted wait briefly for each other.
+		time.Sleep(4 * time.Second)
+		output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
+		f.history.addEvent("status: %s", output)
+		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
+		// A controller of 5 replicas needs no override.
+		mayControllerWait := len(members) <= 3 && lost.isStopped.Load()
+		waiting := slices.DeleteFunc(members, func(node *process) bool {
+			return !slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
+				return strings.Contains(line, "restart "+node.address+" once with "+flag) && strings.Contains(line, lost.address) &&
+					(mayControllerWait || strings.Contains(line, "to return any saved writes"))
+			})
+		})
+		if len(waiting) == 0 {
+			return
+		}
+		f.recordFault("trust-directory", waiting...)
+		for _, node := range waiting {
+			f.stopNode(node, syscall.SIGTERM)
+			f.startNode(node, flag)
+		}
 	}
 }
 
@@ -283,8 +294,7 @@ func (f *injector) removeNode(node *process) error {
 	if f.runCommand(context.Background(), "leave", node.address, "--timeout", "60s") == nil {
 		return nil
 	}
-	f.overrideMissingWitness(node)
-	err := f.runWithoutFaults("leave", node.address)
+	err := f.runWithoutFaults(node, "leave", node.address)
 	if err != nil && !node.hasJoined && strings.Contains(err.Error(), "no node of the cluster advertises") {
 		// The node was killed before it joined.
 		return nil

@@ -372,7 +372,9 @@ func TestControllerElectsLeaderAfterReplicaMissedShrinking(t *testing.T) {
 		s.replaceDisk(leader, vfs.NewMemory())
 		s.Heal()
 		s.startNodesExcept(nil)
-		s.requireThat("a leader", func() bool { return len(s.listMachines(func(m *machine) bool { return m.isRunning() && isLeader(m) })) > 0 })
+		s.requireThat("a leader", func() bool {
+			return len(s.listMachines(func(m *machine) bool { return m.isRunning() && isLeader(m) })) > 0
+		})
 		s.overrideWaits(leader)
 	})
 }
