@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
           description: "Restart it before --replace-after to avoid a copy of its arc."
+      - alert: RingkvNodeCountsAsDown
+        expr: max(ringkv_cluster_down_nodes) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster counts nodes as down."
+          description: "Run ringkv status, which names them. A node that answers scrapes may have a hung disk, or be cut off from a neighbor."
       - alert: RingkvReplicaLag
         expr: ringkv_lag_seconds > 1
         for: 1m

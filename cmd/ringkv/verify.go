@@ -14,8 +14,9 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check that all replicas are reachable, intact and identical",
 		Long: `Compare the replicas of every range, and read and checksum every live value on
-each. It may run under load. The exit code is 0 only if all replicas are reachable
-and identical. A mismatch starts a repair.`,
+each, and all that its next start would read. It may run under load, and while nodes
+join or leave. The exit code is 0 only if all replicas are reachable and identical.
+A mismatch starts a repair.`,
 		Args: requireArguments(0, 0),
 	}
 	cluster, isJSON := newClusterFlags(command, noTimeout, "the command"), addJSONFlag(command)

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -153,10 +156,10 @@ func (i *inspector) listPage(request *wire.InspectRecords) *wire.InspectRecordsR
 }
 
 func (i *inspector) scrub(request *wire.Scrub, reply replyFunc) {
-	i.node.store.Scrub(request.Span, func(corruptKeys []string) {
+	i.node.store.Scrub(request.Span, func(result storage.ScrubResult) {
 		reply(&wire.ScrubReply{
-			CorruptCount: len(corruptKeys),
-			CorruptKeys:  corruptKeys[:min(len(corruptKeys), maxReportedCorruptKeys)],
+			CorruptCount: cmp.Or(len(result.CorruptKeys), len(result.DamagedFiles)),
+			CorruptKeys:  result.CorruptKeys[:min(len(result.CorruptKeys), maxReportedCorruptKeys)],
 		})
 	})
 }

@@ -64,6 +64,9 @@ type checkpointer struct {
 	completedCount int64
 	// isRequired is set until a checkpoint has replaced damaged files or an abandoned checkpoint.
 	isRequired bool
+	// A durable checkpoint leaves a start to read damaged files if its FileID is below minFileID, or its FirstSegment below minFirstSegment.
+	minFileID       uint32
+	minFirstSegment segment.ID
 	// bulkTimer is set until bulkPause after the last bulk append.
 	bulkTimer eventloop.Timer
 }
@@ -155,6 +158,22 @@ func (c *checkpointer) postponeRoutine() {
 	})
 }
 
+// replaceDurable makes a successor of the durable checkpoint due.
+func (c *checkpointer) replaceDurable() {
+	c.minFileID = c.durable.FileID + 1
+	c.store.scheduleMaintenance()
+}
+
+// replaceLog makes a checkpoint due after which a start replays no log segment up to last.
+func (c *checkpointer) replaceLog(last segment.ID) {
+	c.minFirstSegment = max(c.minFirstSegment, last+segment.IDStep)
+	c.store.scheduleMaintenance()
+}
+
+func (c *checkpointer) canReplaceDamage() bool {
+	return c.durable.FileID < c.minFileID || c.durable.FirstSegment < c.minFirstSegment && c.store.log.GetActive().ID >= c.minFirstSegment
+}
+
 func (c *checkpointer) isDue() bool {
 	s := c.store
 	segmentCount := int64(s.log.GetActive().ID-c.durable.FirstSegment) / segment.IDStep
@@ -166,12 +185,15 @@ func (c *checkpointer) isDue() bool {
 	if c.bulkTimer != nil {
 		maxLogBytes, replayLimit = bulkReplayFactor*maxLogBytes, bulkReplayFactor*replayLimit
 	}
-	return c.isRequired || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= replayLimit)) ||
+	return c.isRequired || c.canReplaceDamage() || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= replayLimit)) ||
 		(segmentCount >= minCheckpointSegments && segmentCount*s.config.SegmentBytes >= maxLogBytes)
 }
 
 func (c *checkpointer) startIfDue() {
 	s := c.store
+	if s.log.GetActive().ID < c.minFirstSegment {
+		s.log.RotateIfReady()
+	}
 	if c.phase != checkpointIdle || !c.isDue() {
 		return
 	}

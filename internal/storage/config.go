@@ -60,10 +60,12 @@ type Config struct {
 	FlushDelay time.Duration
 	// RetryDelay separates attempts to get space on a full disk. Default 1 s.
 	RetryDelay time.Duration
-	// ScrubInterval separates background passes over all values. Default 1 hour.
+	// MonitorInterval separates measurements of the free space and checks for deleted files. Default 1 s.
+	MonitorInterval time.Duration
+	// ScrubInterval separates background passes over all files and values. Default 1 hour.
 	ScrubInterval time.Duration
 	Logger        *slog.Logger
-	// OnFailure runs once, after a failed write or fsync. Nothing becomes durable afterwards.
+	// OnFailure runs once, after a failed write or fsync, or when a file has been deleted. Nothing becomes durable afterwards.
 	OnFailure func(error)
 	// OnCorruptValue runs for a held value that cannot be read back. [Store.Repair] replaces it.
 	OnCorruptValue func(key string)
@@ -82,6 +84,7 @@ func (c *Config) applyDefaults() error {
 	c.MaxConcurrentSyncs = cmp.Or(c.MaxConcurrentSyncs, 1)
 	c.FlushDelay = cmp.Or(c.FlushDelay, 10*time.Millisecond)
 	c.RetryDelay = cmp.Or(c.RetryDelay, time.Second)
+	c.MonitorInterval = cmp.Or(c.MonitorInterval, time.Second)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, time.Hour)
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

@@ -35,12 +35,14 @@ func (h *harness) corruptValue(key string) {
 	h.editBlock(target.GetSegmentID().GetName(), target.GetOffset(), func(data []byte) { data[0] ^= 1 })
 }
 
-func (h *harness) scrubAll() (corruptKeys []string) {
+func (h *harness) runScrub() (result ScrubResult) {
 	isDone := false
-	h.store.Scrub(index.AllSlots, func(keys []string) { corruptKeys, isDone = keys, true })
+	h.store.Scrub(index.AllSlots, func(found ScrubResult) { result, isDone = found, true })
 	h.waitUntil(func() bool { return isDone })
-	return corruptKeys
+	return result
 }
+
+func (h *harness) scrubAll() (corruptKeys []string) { return h.runScrub().CorruptKeys }
 
 // checkSalvage opens a store whose files were altered. It must report damage or
 // hold exactly the expected state, return no wrong value, and stay usable.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
 	"github.com/helmsgate/ringkv/internal/storage/wal"
@@ -191,13 +192,13 @@ func (r *recovery) replayLog() error {
 	return nil
 }
 
-// readFooter passes the footer of source to visit, and reports whether there is an intact one.
-func (r *recovery) readFooter(source *segment.Segment, visit func(wal.Root, []byte)) (isFound bool, err error) {
-	description, err := r.scanner.ReadRoot(source.File, uint32(source.ID))
+// readFooter passes the footer of the log segment with id to visit, and reports whether file has an intact one.
+func readFooter(scanner *wal.FrameScanner, id segment.ID, file *datadir.File, visit func(wal.Root, []byte)) (isFound bool, err error) {
+	description, err := scanner.ReadRoot(file, uint32(id))
 	if err != nil || description.FileID == 0 {
 		return false, err
 	}
-	err = r.scanner.ScanFrames(source.File, wal.FrameFooter, description.FileID, description.Offset, description.Offset+1, func(frame *wal.ScannedFrame) {
+	err = scanner.ScanFrames(file, wal.FrameFooter, description.FileID, description.Offset, description.Offset+1, func(frame *wal.ScannedFrame) {
 		if isFound = frame.IsIntact; isFound {
 			visit(description, frame.Operations)
 		}
@@ -225,7 +226,7 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 			}
 		})
 	}
-	if isFound, err := r.readFooter(source, appendEntries); isFound || err != nil {
+	if isFound, err := readFooter(&r.scanner, source.ID, source.File, appendEntries); isFound || err != nil {
 		return err
 	}
 	// A frame written while an earlier one was lost was never applied; see replayFrame.
@@ -239,7 +240,7 @@ func (r *recovery) loadRetainedEntries(source *segment.Segment) error {
 }
 
 func (r *recovery) replaySegment(source *segment.Segment) error {
-	isFound, err := r.readFooter(source, func(description wal.Root, operations []byte) {
+	isFound, err := readFooter(&r.scanner, source.ID, source.File, func(description wal.Root, operations []byte) {
 		if description.FirstSequence != r.nextSequence {
 			r.reportDamage("%s starts with frame %d, expected %d", source.ID.GetName(), description.FirstSequence, r.nextSequence)
 		}

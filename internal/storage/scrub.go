@@ -27,28 +27,51 @@ type scrubber struct {
 	store        *Store
 	order        *fileOrder
 	isBackground bool
+	// isCanceled, unless nil, limits the scrub to the segments in which a read has failed, and ends it early.
+	isCanceled func() bool
 	// stepCount counts the steps that are reading or in their delay.
 	stepCount  int
 	isPlanning bool
 	// lastHead has been the end of the log since lastHeadAt, which is zero if that is the start of the scrub.
-	lastHead    uint64
-	lastHeadAt  time.Duration
-	corruptKeys []string
-	done        func(corruptKeys []string)
+	lastHead   uint64
+	lastHeadAt time.Duration
+	result     ScrubResult
+	done       func(ScrubResult)
 }
 
-// Scrub reads every durable value of span from the disk, and then runs done with the keys that have an unreadable value.
-// It also passes them to OnCorruptValue. It is paced while the log grows.
-func (s *Store) Scrub(span ring.Span, done func(corruptKeys []string)) {
+// ScrubResult lists what a scrub could not read back.
+type ScrubResult struct {
+	// CorruptKeys have an unreadable value, and were passed to OnCorruptValue.
+	CorruptKeys []string
+	// DamagedFiles would fail a start. The store replaces them by itself.
+	DamagedFiles []string
+}
+
+// Scrub reads from the disk all that a start would read, and every durable value of span. It runs done
+// once the repairs so far are durable. It is paced while the log grows.
+func (s *Store) Scrub(span ring.Span, done func(ScrubResult)) {
 	s.requestedScrubCount++
-	s.newScrubber(span, func(corruptKeys []string) {
+	s.newScrubber(span, func(result ScrubResult) {
 		s.requestedScrubCount--
 		s.startSweep()
-		done(corruptKeys)
-	}).startSteps()
+		s.Sync(func() { done(result) })
+	}).startWithFiles()
 }
 
-func (s *Store) newScrubber(span ring.Span, done func(corruptKeys []string)) *scrubber {
+// ReportCorruptValues passes to OnCorruptValue again each key that it has received and that is still corrupt, and then runs done.
+// It reads only the segments in which a read has failed, and ends early once isCanceled returns true.
+func (s *Store) ReportCorruptValues(isCanceled func() bool, done func()) {
+	s.requestedScrubCount++
+	pass := s.newScrubber(index.AllSlots, func(ScrubResult) {
+		s.requestedScrubCount--
+		s.startSweep()
+		done()
+	})
+	pass.isCanceled = isCanceled
+	pass.startSteps()
+}
+
+func (s *Store) newScrubber(span ring.Span, done func(ScrubResult)) *scrubber {
 	order := s.newFileOrder(span, 0, FilePosition{})
 	// A scrub that followed newer segments might never end.
 	order.lastLogID, order.lastDataID = s.log.GetActive().ID, s.cleaner.nextID
@@ -57,10 +80,20 @@ func (s *Store) newScrubber(span ring.Span, done func(corruptKeys []string)) *sc
 
 func (s *Store) scheduleBackgroundScrub() {
 	s.scrubTimer = s.executor.RunAfter(s.config.ScrubInterval, func() {
-		pass := s.newScrubber(index.AllSlots, func([]string) { s.scheduleBackgroundScrub() })
+		pass := s.newScrubber(index.AllSlots, func(ScrubResult) { s.scheduleBackgroundScrub() })
 		pass.isBackground = true
 		pass.order.maxCellCount /= backgroundPlanDivisor
-		pass.startSteps()
+		pass.startWithFiles()
+	})
+}
+
+func (c *scrubber) startWithFiles() {
+	getDelay := func(byteCount int64) time.Duration {
+		return c.getStepDelay() * time.Duration(byteCount/c.store.segments.GetStepBytes())
+	}
+	c.store.checkFiles(getDelay, func(damagedNames []string) {
+		c.result.DamagedFiles = damagedNames
+		c.startSteps()
 	})
 }
 
@@ -73,7 +106,7 @@ func (c *scrubber) getStepDelay() time.Duration {
 	switch {
 	case c.isBackground:
 		return backgroundScrubStepDelay
-	case c.lastHeadAt != 0 && now-c.lastHeadAt < scrubIdleTime:
+	case c.isCanceled != nil || c.lastHeadAt != 0 && now-c.lastHeadAt < scrubIdleTime:
 		return scrubStepDelay
 	}
 	return 0
@@ -84,7 +117,7 @@ func (c *scrubber) startSteps() {
 	if delay == 0 {
 		maxStepCount, sizeFactor = idleScrubSteps, idleStepFactor
 	}
-	for !c.isPlanning && c.stepCount < maxStepCount && !c.order.isAtEnd() {
+	for !c.isPlanning && c.stepCount < maxStepCount && !c.order.isAtEnd() && (c.isCanceled == nil || !c.isCanceled()) {
 		if c.isPlanning = c.order.needsPlan(); c.isPlanning {
 			c.order.buildPlan(func() {
 				c.isPlanning = false
@@ -95,8 +128,9 @@ func (c *scrubber) startSteps() {
 		c.runStep(c.collectReads(sizeFactor), delay)
 	}
 	if !c.isPlanning && c.stepCount == 0 {
-		slices.Sort(c.corruptKeys)
-		c.done(slices.Compact(c.corruptKeys))
+		slices.Sort(c.result.CorruptKeys)
+		c.result.CorruptKeys = slices.Compact(c.result.CorruptKeys)
+		c.done(c.result)
 	}
 }
 
@@ -106,7 +140,7 @@ func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
 	buffer := s.reader.AssignBuffer(reads)
 	s.readInFileOrder(reads, func() {
 		s.reader.ReleaseBuffer(buffer)
-		c.corruptKeys = append(c.corruptKeys, s.reportCorruptValues(reads)...)
+		c.result.CorruptKeys = append(c.result.CorruptKeys, s.reportCorruptValues(reads)...)
 		s.executor.RunAfter(delay, func() {
 			c.stepCount--
 			c.startSteps()
@@ -121,7 +155,7 @@ func (c *scrubber) collectReads(sizeFactor int) []segment.Read {
 	c.order.takeCells(func(id index.CellID, state *index.State) bool {
 		for position := range state.GetRecordCount() {
 			header, source := state.GetHeader(position), state.GetLocation(position)
-			if source != 0 && s.log.IsDurable(source) {
+			if source != 0 && s.log.IsDurable(source) && (c.isCanceled == nil || s.segments.FindSegment(source.GetSegmentID()).HasUnreadableValue) {
 				reads = append(reads, segment.Read{Key: s.index.GetKey(id), Header: *header, Location: source})
 				remainingBytes -= int64(header.ValueLength)
 			}

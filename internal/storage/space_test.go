@@ -127,9 +127,15 @@ func TestNoSpaceInAnyWriteOrRenameIsRetried(t *testing.T) {
 	}
 }
 
+// The monitor calls only stat and statfs, which read no block. Without it, an idle store has no event at all.
 func TestIdleStoreDoesNoIO(t *testing.T) {
-	for seed := range uint64(20) {
-		h := startHarness(t, seed, getSmallConfig(seed))
+	for run := range uint64(40) {
+		seed, isMonitored := run/2, run%2 == 1
+		config := getSmallConfig(seed)
+		if !isMonitored {
+			config.MonitorInterval = time.Hour
+		}
+		h := startHarness(t, seed, config)
 		h.runWorkload(500)
 		h.world.RunFor(10 * time.Second)
 		h.disk.SetFault(func(operation vfs.Operation, path string) error {
@@ -138,7 +144,9 @@ func TestIdleStoreDoesNoIO(t *testing.T) {
 		})
 		eventCount := h.world.GetEventCount()
 		h.world.RunFor(time.Minute)
-		require.Equal(t, eventCount, h.world.GetEventCount())
+		if !isMonitored {
+			require.Equal(t, eventCount, h.world.GetEventCount())
+		}
 	}
 }
 

@@ -36,11 +36,12 @@ type Store struct {
 	space    *segment.Space
 	reader   *segment.Reader
 
-	checkpoints checkpointer
-	cleaner     cleaner
-	uptime      uptimeClock
-	scrubTimer  eventloop.Timer
-	snapshots   []*Snapshot
+	checkpoints  checkpointer
+	cleaner      cleaner
+	uptime       uptimeClock
+	scrubTimer   eventloop.Timer
+	monitorTimer eventloop.Timer
+	snapshots    []*Snapshot
 	// requestedScrubCount counts the calls of Scrub that have not ended.
 	requestedScrubCount int
 
@@ -70,7 +71,7 @@ type Stats struct {
 	// LiveBytes is the size of all held values.
 	LiveBytes int64
 	// DiskBytes is the size of the store's files. FreeBytes is the file system's
-	// free space when the store last created or removed a file.
+	// free space, about one Config.MonitorInterval ago at most.
 	DiskBytes, FreeBytes int64
 	RetainedEntryCount   int
 	RetainedBytes        int64
@@ -107,6 +108,7 @@ func Open(config Config) (*Store, error) {
 	s.setMaxIndexBytes()
 	s.scheduleMaintenance()
 	s.scheduleBackgroundScrub()
+	s.scheduleMonitor(0)
 	return s, nil
 }
 
@@ -131,6 +133,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.scrubTimer.Stop()
+	s.monitorTimer.Stop()
 	err := s.executor.Close()
 	if err == nil {
 		err = s.log.Close()

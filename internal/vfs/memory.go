@@ -43,6 +43,7 @@ type Memory struct {
 	unsyncedLinks []linkChange
 	locks         map[string]bool
 	capacityBytes int64
+	inodeCount    uint64
 	// processID invalidates the files and locks of a process that has ended.
 	processID int
 	fault     func(Operation, string) error
@@ -146,7 +147,7 @@ func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory()
-	clone.capacityBytes = m.capacityBytes
+	clone.capacityBytes, clone.inodeCount = m.capacityBytes, m.inodeCount
 	copies := map[*inode]*inode{}
 	copyNode := func(node *inode) *inode {
 		if copies[node] == nil {
@@ -264,7 +265,8 @@ func (m *Memory) Open(path string) (File, error) {
 		return nil, err
 	}
 	if m.files[path] == nil {
-		m.changeLink(linkChange{newPath: path, node: &inode{path: path}})
+		m.inodeCount++
+		m.changeLink(linkChange{newPath: path, node: &inode{path: path, number: m.inodeCount}})
 	}
 	m.files[path].path = path
 	return &memoryFile{memory: m, node: m.files[path], processID: m.processID}, nil
@@ -291,6 +293,16 @@ func (m *Memory) moveLink(operation Operation, oldPath, newPath string) error {
 	node.path = newPath
 	m.changeLink(linkChange{oldPath: oldPath, newPath: newPath, node: node})
 	return nil
+}
+
+// GetFileID implements [FS].
+func (m *Memory) GetFileID(path string) (FileID, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.files[path] == nil {
+		return FileID{}, &fs.PathError{Op: "stat", Path: path, Err: syscall.ENOENT}
+	}
+	return FileID{inode: m.files[path].number}, nil
 }
 
 // SyncDirectory implements [FS].

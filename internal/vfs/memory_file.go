@@ -9,7 +9,8 @@ import (
 
 // inode is the contents of one file of a Memory.
 type inode struct {
-	path string
+	path   string
+	number uint64
 	// data is the current contents. The bytes from len(data) to size are zero.
 	data        []byte
 	size        int64

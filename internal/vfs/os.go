@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,6 +66,16 @@ func (OS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newP
 
 // Remove implements [FS].
 func (OS) Remove(path string) error { return os.Remove(path) }
+
+// GetFileID implements [FS].
+func (OS) GetFileID(path string) (FileID, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return FileID{}, err
+	}
+	status, _ := info.Sys().(*syscall.Stat_t)
+	return FileID{device: uint64(status.Dev), inode: status.Ino}, nil //nolint:unconvert // The type of Dev depends on the platform.
+}
 
 // SyncDirectory implements [FS].
 func (OS) SyncDirectory(directory string) error { return SyncDirectory(directory) }

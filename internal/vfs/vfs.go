@@ -32,11 +32,16 @@ type FS interface {
 	Rename(oldPath, newPath string) error
 	// Remove deletes the file at path.
 	Remove(path string) error
+	// GetFileID returns the identity of the file at path, which Rename preserves.
+	GetFileID(path string) (FileID, error)
 	// SyncDirectory makes earlier creations, renames and removals in directory durable.
 	SyncDirectory(directory string) error
 	// GetFreeBytes returns the space available for new data in directory.
 	GetFreeBytes(directory string) (int64, error)
 }
+
+// FileID tells apart the files that exist at one time.
+type FileID struct{ device, inode uint64 }
 
 // File is an open file. Buffers come from [NewBuffer].
 type File interface {

@@ -75,7 +75,7 @@ func (m *InspectRecordsReply) Transcode(c *Codec) {
 	m.Next.transcode(c)
 }
 
-// Scrub asks a node to read and checksum every live value in Span.
+// Scrub asks a node to read and checksum every live value in Span, and the files that its next start would read.
 type Scrub struct {
 	Span ring.Span
 }
@@ -85,7 +85,8 @@ func (m *Scrub) Transcode(c *Codec) { c.Span(&m.Span) }
 
 // ScrubReply answers Scrub. The node repairs the corrupt values by itself.
 type ScrubReply struct {
-	Status       Status
+	Status Status
+	// CorruptCount counts the corrupt values or, if CorruptKeys is empty, the damaged files.
 	CorruptCount int
 	// CorruptKeys is a sample of the corrupt keys.
 	CorruptKeys []string

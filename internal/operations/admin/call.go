@@ -15,6 +15,9 @@ const maxIdleCallersPerAddress = 4
 // example because of the credential. A retry does not help.
 var ErrRefused = wire.ErrRefused
 
+// errOtherEpoch reports a node whose ring is older or newer than the caller's.
+var errOtherEpoch = errors.New("is not a voter of the range in the requested epoch")
+
 // takeCaller returns an idle or a new caller. Each has one call at a time, since replies have no ID. It runs on the loop.
 func (c *Client) takeCaller(address string) *eventloop.Caller {
 	if idle := c.idleCallers[address]; len(idle) > 0 {
@@ -122,7 +125,7 @@ func checkStatus(address string, status wire.Status) error {
 	case wire.StatusOK:
 		return nil
 	case wire.StatusWrongNode:
-		return fmt.Errorf("node %s is not a voter of the range in the requested epoch", address)
+		return fmt.Errorf("node %s %w", address, errOtherEpoch)
 	case wire.StatusUnavailable:
 		return fmt.Errorf("node %s is catching up or cannot reach a second voter", address)
 	case wire.StatusOverloaded:

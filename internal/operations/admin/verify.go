@@ -16,8 +16,8 @@ import (
 
 const (
 	maxConcurrentRanges = 32
-	// maxVerifyAttempts bounds the restarts of a verification whose ring changed under it.
-	maxVerifyAttempts = 3
+	// verifyRetryDelay precedes another attempt on the ranges that changed.
+	verifyRetryDelay = 100 * time.Millisecond
 	// scrubProbeInterval is how often a node must prove that it is alive during a scrub.
 	scrubProbeInterval = 10 * time.Second
 )
@@ -53,38 +53,57 @@ type RangeVerification struct {
 	IsRepairStarted bool     `json:"repair_started"`
 	// Problems says why the range is not identical.
 	Problems []string `json:"problems,omitempty"`
-	// refusal is the error if a voter refused the request, which says nothing about its data.
-	refusal error
+	// err is that of a request that failed, which says nothing about the data.
+	err   error
+	epoch uint64
+	// hasDamage says that replicas differ or are corrupt.
+	hasDamage bool
 }
 
-func (r RangeVerification) hasDamage() bool { return len(r.DifferingKeys)+len(r.CorruptKeys) > 0 }
-
 // Verify compares all replicas of every range, and starts a repair where they differ.
-// It fails with ErrRefused if a node refuses a request.
+// A range whose voters change meanwhile is compared again, until ctx ends. It fails with ErrRefused if a node refuses a request.
 func (c *Client) Verify(ctx context.Context, options VerifyOptions) (*Verification, error) {
 	currentRing, err := c.GetRing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for attempt := 1; ; attempt++ {
-		result := c.verifyRing(ctx, currentRing, options)
+	identical := map[ring.Span]RangeVerification{}
+	// Until ringDeadline, a voter may still have to learn currentRing, or have a newer one than the nodes that were asked.
+	for ringDeadline := time.Now().Add(requestTimeout); ; {
+		isRingRecent := time.Now().Before(ringDeadline)
+		result := c.verifyRing(ctx, currentRing, identical, options)
 		for _, verified := range result.Ranges {
-			if verified.refusal != nil {
-				return nil, verified.refusal
+			if errors.Is(verified.err, ErrRefused) {
+				return nil, verified.err
+			}
+			if verified.IsIdentical {
+				identical[ring.Span{First: verified.FirstSlot, Last: verified.LastSlot}] = verified
 			}
 		}
-		if result.IsIdentical || attempt == maxVerifyAttempts || slices.ContainsFunc(result.Ranges, RangeVerification.hasDamage) {
+		if result.IsIdentical || slices.ContainsFunc(result.Ranges, func(verified RangeVerification) bool { return verified.hasDamage }) {
 			return result, nil
 		}
+		if err := sleep(ctx, verifyRetryDelay); err != nil {
+			return nil, err
+		}
 		latest, _ := c.GetRing(ctx)
-		if latest == nil || latest.Version == currentRing.Version {
-			return result, ctx.Err()
+		if latest == nil || latest.Version < currentRing.Version {
+			latest = currentRing
+		}
+		if latest.Version > currentRing.Version {
+			ringDeadline = time.Now().Add(requestTimeout)
+		}
+		for _, verified := range result.Ranges {
+			if !verified.IsIdentical && latest.FindRange(verified.FirstSlot).Epoch == verified.epoch && (!isRingRecent || !errors.Is(verified.err, errOtherEpoch)) {
+				return result, ctx.Err()
+			}
 		}
 		currentRing = latest
 	}
 }
 
-func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options VerifyOptions) *Verification {
+// verifyRing takes the results of the ranges in identical from there.
+func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, identical map[ring.Span]RangeVerification, options VerifyOptions) *Verification {
 	result := &Verification{IsIdentical: true, Ranges: make([]RangeVerification, len(currentRing.Ranges))}
 	finished := make(chan int, len(result.Ranges))
 	var scrubs nodeScrubs
@@ -99,7 +118,10 @@ func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options
 		group.SetLimit(maxConcurrentRanges)
 		for index := range currentRing.Ranges {
 			group.Go(func() error {
-				result.Ranges[index] = c.verifyRange(ctx, currentRing, &currentRing.Ranges[index], scrubs)
+				target := &currentRing.Ranges[index]
+				if result.Ranges[index] = identical[target.Span]; !result.Ranges[index].IsIdentical {
+					result.Ranges[index] = c.verifyRange(ctx, currentRing, target, scrubs)
+				}
 				finished <- index
 				return nil
 			})
@@ -118,7 +140,7 @@ func (c *Client) verifyRing(ctx context.Context, currentRing *ring.Ring, options
 }
 
 func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target *ring.Range, scrubs nodeScrubs) RangeVerification {
-	result := RangeVerification{FirstSlot: target.First, LastSlot: target.Last, Voters: getAddresses(currentRing, target.Voters)}
+	result := RangeVerification{FirstSlot: target.First, LastSlot: target.Last, Voters: getAddresses(currentRing, target.Voters), epoch: target.Epoch}
 	if len(result.Voters) != ring.ReplicaCount {
 		result.Problems = []string{fmt.Sprintf("the range has %d voters, expected %d", len(result.Voters), ring.ReplicaCount)}
 		return result
@@ -128,10 +150,8 @@ func (c *Client) verifyRange(ctx context.Context, currentRing *ring.Ring, target
 	if err == nil && scrubs != nil {
 		err = scrubs.checkRange(ctx, target.Span, &result)
 	}
-	if errors.Is(err, ErrRefused) {
-		result.refusal = err
-	}
-	if len(result.DifferingKeys) > 0 {
+	if result.err = err; len(result.DifferingKeys) > 0 {
+		result.hasDamage = true
 		result.Problems = append(result.Problems, fmt.Sprintf("the replicas differ, for example in the keys %q", result.DifferingKeys))
 		repairErr := c.startRepair(ctx, result.Voters, target.Span)
 		result.IsRepairStarted = repairErr == nil
@@ -155,11 +175,14 @@ func (s nodeScrubs) checkRange(ctx context.Context, span ring.Span, result *Rang
 	}
 	for index, reply := range replies {
 		keys := slices.DeleteFunc(slices.Clone(reply.CorruptKeys), func(key string) bool { return !span.Contains(ring.HashKey(key)) })
-		// If the reply has only a sample, any range of the node may be affected.
+		// A damaged file, or a key past the sample, may affect any range of the node.
 		if len(keys) > 0 || reply.CorruptCount > len(reply.CorruptKeys) {
-			result.CorruptKeys, result.IsRepairStarted = append(result.CorruptKeys, keys...), true
-			result.Problems = append(result.Problems, fmt.Sprintf("node %s has %d corrupt values, for example of the keys %q",
-				result.Voters[index], reply.CorruptCount, reply.CorruptKeys))
+			result.CorruptKeys, result.IsRepairStarted, result.hasDamage = append(result.CorruptKeys, keys...), true, true
+			problem := fmt.Sprintf("node %s has %d damaged files, which its log names", result.Voters[index], reply.CorruptCount)
+			if len(reply.CorruptKeys) > 0 {
+				problem = fmt.Sprintf("node %s has %d corrupt values, for example of the keys %q", result.Voters[index], reply.CorruptCount, reply.CorruptKeys)
+			}
+			result.Problems = append(result.Problems, problem)
 		}
 	}
 	return nil

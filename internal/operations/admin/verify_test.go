@@ -20,6 +20,10 @@ type mockVoter struct {
 	getCounter  func() uint64
 	status      wire.Status
 	corruptKeys []string
+	// damagedFileCount is reported by a scrub.
+	damagedFileCount int
+	// changeCount requests for digests find that the range has entered its next epoch.
+	changeCount int
 	repairCount atomic.Int64
 }
 
@@ -30,6 +34,13 @@ func (v *mockVoter) HandleMessage(connection eventloop.Connection, message wire.
 	case *wire.Hello:
 		connection.Send(&wire.RingUpdate{Ring: v.ring})
 	case *wire.InspectDigests:
+		if v.changeCount > 0 {
+			v.changeCount--
+			v.ring.Version++
+			v.ring.Ranges[0].Epoch++
+			connection.Send(&wire.InspectDigestsReply{Status: wire.StatusWrongNode})
+			return
+		}
 		digests := make([]uint64, ring.SlotCount)
 		digests[0] = v.getCounter()
 		connection.Send(&wire.InspectDigestsReply{Status: v.status, Digests: digests})
@@ -40,7 +51,7 @@ func (v *mockVoter) HandleMessage(connection eventloop.Connection, message wire.
 		}
 		connection.Send(reply)
 	case *wire.Scrub:
-		connection.Send(&wire.ScrubReply{CorruptCount: len(v.corruptKeys), CorruptKeys: v.corruptKeys})
+		connection.Send(&wire.ScrubReply{CorruptCount: len(v.corruptKeys) + v.damagedFileCount, CorruptKeys: v.corruptKeys})
 	case *wire.StartRepair:
 		v.repairCount.Add(1)
 		connection.Send(&wire.StartRepairReply{})
@@ -109,4 +120,18 @@ func TestVerifyRequiresThreeServingVoters(t *testing.T) {
 	isolated := newFixedVoter(5)
 	isolated.status = wire.StatusUnavailable
 	require.False(t, verifyVoters(t, VerifyOptions{}, newFixedVoter(5), newFixedVoter(5), isolated).IsIdentical)
+}
+
+func TestVerifyReportsDamagedFile(t *testing.T) {
+	damaged := newFixedVoter(5)
+	damaged.damagedFileCount = 1
+	result := verifyVoters(t, VerifyOptions{}, newFixedVoter(5), damaged, newFixedVoter(5))
+	require.False(t, result.IsIdentical)
+	require.Contains(t, result.Problems[0], "1 damaged files")
+}
+
+func TestVerifyRepeatsARangeUntilItStopsChanging(t *testing.T) {
+	changing := newFixedVoter(5)
+	changing.changeCount = 6
+	require.True(t, verifyVoters(t, VerifyOptions{}, newFixedVoter(5), changing, newFixedVoter(5)).IsIdentical)
 }

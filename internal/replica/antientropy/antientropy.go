@@ -81,9 +81,9 @@ type Engine struct {
 
 	ranges []*rangeState
 	// incarnation is that of the last ring, if hasRing.
-	incarnation   uint64
-	hasRing       bool
-	corruptValues []corruptValue
+	incarnation uint64
+	hasRing     bool
+	repairs     repairQueue
 	// savedProgress is the encoding last stored by SaveProgress.
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
@@ -140,6 +140,7 @@ type RangeProgress struct {
 // New returns an Engine with no range.
 func New(config Config) *Engine {
 	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
+	e.repairs.versions = map[string]record.Version{}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
 	return e
 }

@@ -3,49 +3,75 @@ package antientropy
 import (
 	"slices"
 
+	"github.com/gammazero/deque"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A corrupt value past these limits is reported again by a later read or scrub.
 const (
-	maxCorruptValues   = 4096
-	repairsPerInterval = 64
+	maxCorruptValues = 4096
+	// The fetches of one interval have up to maxFetchKeyCount keys, and about maxRepairBytes.
+	maxRepairBytes = 4 << 20
 )
 
-// corruptValue is a key whose records up to version may be unreadable.
-type corruptValue struct {
-	key     string
-	version record.Version
+// repairQueue holds the keys whose values are to be fetched again.
+type repairQueue struct {
+	// keys is the order of the fetches. It may list keys that have left versions.
+	keys deque.Deque[string]
+	// versions has, for each key, the version up to which its records may be unreadable.
+	versions map[string]record.Version
+	// hasOverflowed says that a key was left out. The store then reports its corrupt values again, during which isRefilling is set.
+	hasOverflowed, isRefilling bool
 }
 
 // HandleCorruptValue replaces the stored values of key with a neighbor's.
 func (e *Engine) HandleCorruptValue(key string) {
-	isKnown := slices.ContainsFunc(e.corruptValues, func(known corruptValue) bool { return known.key == key })
-	if held, _ := e.store.Get(key); !isKnown && len(e.corruptValues) < maxCorruptValues {
-		e.config.Logger.Error("value fails its checksum; fetching it from a neighbor", "key", key)
-		e.corruptValues = append(e.corruptValues, corruptValue{key, held.GetNewest().Version})
+	queue := &e.repairs
+	if _, isKnown := queue.versions[key]; isKnown {
+		return
 	}
+	if queue.keys.Len() >= maxCorruptValues {
+		queue.hasOverflowed = true
+		return
+	}
+	e.config.Logger.Error("value fails its checksum; fetching it from a neighbor", "key", key)
+	held, _ := e.store.Get(key)
+	queue.versions[key] = held.GetNewest().Version
+	queue.keys.PushBack(key)
 }
 
-// repairValues asks a random neighbor for each of the next corrupt values.
+// repairValues asks a random neighbor of each range for the next corrupt values. It leaves the last of the disk's reserve to deletes.
 func (e *Engine) repairValues() {
-	for range min(len(e.corruptValues), repairsPerInterval) {
-		corrupt := e.corruptValues[0]
-		e.corruptValues = e.corruptValues[1:]
-		state := role.FindSlot(e.ranges, ring.HashKey(corrupt.key))
-		held, exists := e.store.Get(corrupt.key)
-		if state == nil || !exists || held.Saved.Version.Compare(corrupt.version) > 0 {
+	queue := &e.repairs
+	if queue.hasOverflowed && !queue.isRefilling && queue.keys.Len() <= maxCorruptValues/2 {
+		queue.hasOverflowed, queue.isRefilling = false, true
+		e.store.ReportCorruptValues(func() bool { return queue.hasOverflowed }, func() { queue.isRefilling = false })
+	}
+	if queue.keys.Len() == 0 || e.store.IsDiskExhausted() {
+		return
+	}
+	requested, valueBytes := map[*rangeState][]wire.HeldKey{}, 0
+	for count := min(queue.keys.Len(), maxFetchKeyCount); count > 0 && valueBytes < maxRepairBytes; count-- {
+		key := queue.keys.PopFront()
+		version, isCorrupt := queue.versions[key]
+		state := role.FindSlot(e.ranges, ring.HashKey(key))
+		held, exists := e.store.Get(key)
+		if !isCorrupt || state == nil || !exists || held.Saved.Version.Compare(version) > 0 {
+			delete(queue.versions, key)
 			continue
 		}
-		e.corruptValues = append(e.corruptValues, corrupt)
-		if len(state.streams) == 0 {
-			continue
-		}
-		if s := state.streams[e.loop.Random().IntN(len(state.streams))]; s.peer.IsReachable() {
-			sendRequest(s, &wire.Fetch{Keys: []wire.HeldKey{{Key: corrupt.key}}}, e.handleRepairReply)
+		queue.keys.PushBack(key)
+		requested[state] = append(requested[state], wire.HeldKey{Key: key})
+		valueBytes += int(max(held.Saved.ValueLength, held.GetNewest().ValueLength))
+	}
+	for _, state := range e.ranges {
+		if keys := requested[state]; len(keys) > 0 && len(state.streams) > 0 {
+			if s := state.streams[e.loop.Random().IntN(len(state.streams))]; s.peer.IsReachable() {
+				sendRequest(s, &wire.Fetch{Keys: keys}, e.handleRepairReply)
+			}
 		}
 	}
 }
@@ -54,13 +80,16 @@ func (e *Engine) repairValues() {
 // bypass the order of a stream's batches.
 func (e *Engine) handleRepairReply(reply *wire.FetchReply) {
 	for _, source := range reply.States {
+		if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt {
+			continue
+		}
 		held, _ := e.store.Get(source.Key)
 		repair := func(header record.Header, value []byte) {
 			isSame := func(local record.Header) bool { return local.WithoutLink() == header.WithoutLink() }
 			if len(value) > 0 && (isSame(held.Saved) || slices.ContainsFunc(held.Pending, isSame)) {
 				e.store.Repair(record.Record{Key: source.Key, Header: header, Value: value})
 				e.stats.RepairedValues++
-				e.corruptValues = slices.DeleteFunc(e.corruptValues, func(known corruptValue) bool { return known.key == source.Key })
+				delete(e.repairs.versions, source.Key)
 			}
 		}
 		repair(source.Saved, source.SavedValue)

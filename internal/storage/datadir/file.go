@@ -12,8 +12,9 @@ import (
 // writes, and otherwise as long as [Limits.MaxOpenFiles] allows. It counts its I/O.
 type File struct {
 	directory *Directory
-	// name changes only in Rename, which excludes all other use of the file.
+	// name and link change only in Rename, which excludes all other use of the file.
 	name string
+	link Link
 
 	// The mutex of descriptorCache guards the fields below. element is nil if opened is.
 	opened   vfs.File
@@ -82,9 +83,11 @@ func (c *descriptorCache) closeAll() (err error) {
 
 // OpenFile returns the file with name, which it creates if it is absent, and its size.
 func (d *Directory) OpenFile(name string) (*File, int64, error) {
-	result, size := &File{directory: d, name: name}, int64(0)
+	result, size := &File{directory: d, name: name, link: Link{fs: d.fs, path: d.GetPath(name)}}, int64(0)
 	err := result.useDescriptor(func(opened vfs.File) (err error) {
-		size, err = opened.GetSize()
+		if size, err = opened.GetSize(); err == nil {
+			result.link.id, err = d.fs.GetFileID(result.link.path)
+		}
 		return err
 	})
 	return result, size, err
@@ -94,8 +97,14 @@ func (f *File) useDescriptor(use func(vfs.File) error) error {
 	d := f.directory
 	opened := d.descriptors.acquire(f, nil)
 	if opened == nil {
+		// Open would put an empty file in the place of a deleted one.
+		if f.link.id != (vfs.FileID{}) {
+			if err := f.link.Check(); err != nil {
+				return err
+			}
+		}
 		d.descriptors.closeIdle()
-		offered, err := d.fs.Open(d.GetPath(f.name))
+		offered, err := d.fs.Open(f.link.path)
 		if err != nil {
 			return err
 		}
@@ -160,7 +169,7 @@ func (f *File) AllocateDurably(size int64) error {
 func (f *File) Rename(name string) error {
 	err := f.directory.fs.Rename(f.directory.GetPath(f.name), f.directory.GetPath(name))
 	if err == nil {
-		f.name = name
+		f.name, f.link.path = name, f.directory.GetPath(name)
 	}
 	return err
 }

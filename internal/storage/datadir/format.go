@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	formatName    = "format"
+	// FormatName is the file that holds the format version and the salt.
+	FormatName    = "format"
 	newFormatName = "format.new"
 	formatMagic   = "ringkv\x00\x00"
 	// Every file of the versions from oldestFormatVersion on is valid in formatVersion.
@@ -29,10 +31,10 @@ func (d *Directory) loadFormat() (err error) {
 	if d.initialNames, err = d.fs.List(d.path); err != nil {
 		return err
 	}
-	if !slices.Contains(d.initialNames, formatName) {
+	if !slices.Contains(d.initialNames, FormatName) {
 		return d.createFormat()
 	}
-	source, _, err := d.OpenFile(formatName)
+	source, _, err := d.OpenFile(FormatName)
 	if err != nil {
 		return err
 	}
@@ -58,7 +60,7 @@ func (d *Directory) loadFormat() (err error) {
 		}
 	}
 	if len(invalidCopies) == formatCopyCount {
-		return fmt.Errorf("%w: file %q has no valid header", ErrFormat, formatName)
+		return fmt.Errorf("%w: file %q has no valid header", ErrFormat, FormatName)
 	}
 	d.hasOlderFormat = len(invalidCopies)+len(oldCopies) == formatCopyCount
 	d.staleFormatCopies = append(invalidCopies, oldCopies...)
@@ -80,7 +82,7 @@ func (d *Directory) encodeFormat(copyCount int64) []byte {
 func (d *Directory) createFormat() error {
 	for _, name := range d.initialNames {
 		if strings.HasPrefix(name, LogPrefix) || strings.HasPrefix(name, DataPrefix) {
-			return fmt.Errorf("%w: segment %q is present but file %q is missing", ErrFormat, name, formatName)
+			return fmt.Errorf("%w: segment %q is present but file %q is missing", ErrFormat, name, FormatName)
 		}
 	}
 	target, _, err := d.OpenFile(newFormatName)
@@ -90,7 +92,7 @@ func (d *Directory) createFormat() error {
 	if err := errors.Join(target.WriteDurableAt(d.encodeFormat(formatCopyCount), 0), target.Close()); err != nil {
 		return err
 	}
-	return target.RenameDurably(formatName)
+	return target.RenameDurably(FormatName)
 }
 
 // HasOlderFormat reports whether an older release could open the directory when [Open] read it.
@@ -100,7 +102,7 @@ func (d *Directory) HasOlderFormat() bool { return d.hasOlderFormat }
 // overwrites one copy of the header at a time, so it needs no space and a crash leaves a valid copy.
 func (d *Directory) UpgradeFormat() error {
 	for _, offset := range d.staleFormatCopies {
-		target, _, err := d.OpenFile(formatName)
+		target, _, err := d.OpenFile(FormatName)
 		if err != nil {
 			return err
 		}
@@ -109,5 +111,32 @@ func (d *Directory) UpgradeFormat() error {
 		}
 	}
 	d.staleFormatCopies = nil
+	return nil
+}
+
+// RepairFormat rewrites each copy of the header that is missing or differs. It returns [ErrCorrupt] if there was one.
+func (d *Directory) RepairFormat() (err error) {
+	target, _, err := d.OpenFile(FormatName)
+	defer func() { err = errors.Join(err, target.Close()) }()
+	if err != nil {
+		return err
+	}
+	expected, found := d.encodeFormat(1), d.GrowBuffer(nil, d.blockBytes)
+	for offset := int64(0); offset < formatCopyCount*d.blockBytes; offset += d.blockBytes {
+		if target.ReadAt(found, offset) != nil || !bytes.Equal(found, expected) {
+			if err := target.WriteDurableAt(expected, offset); err != nil {
+				return err
+			}
+			err = errors.Join(fmt.Errorf("%w: header at offset %d", ErrCorrupt, offset), d.Sync())
+		}
+	}
+	return err
+}
+
+// RestoreDeletedFormat is [Directory.RepairFormat] if the file does not exist. It reads no block otherwise.
+func (d *Directory) RestoreDeletedFormat() error {
+	if _, err := d.fs.GetFileID(d.GetPath(FormatName)); errors.Is(err, fs.ErrNotExist) {
+		return d.RepairFormat()
+	}
 	return nil
 }

@@ -81,6 +81,8 @@ type Segment struct {
 	CreatedDuring ID
 	// CleanAfter delays the cleaning of a segment with an unreadable value.
 	CleanAfter time.Duration
+	// HasUnreadableValue says that a read of a live value has failed since the start.
+	HasUnreadableValue bool
 	// IsWriting marks the active log segment and the data segment that the cleaner is filling.
 	IsWriting bool
 

@@ -142,8 +142,16 @@ func (s *Space) isSpaceShort() bool {
 	return s.freeBytes < neededBytes+ampleFileCount*s.table.segmentBytes && s.freeBytes < neededBytes+s.reservation.GetMissingBytes()
 }
 
-// GetFreeBytes returns the file system's free space when a file was last created or removed.
+// GetFreeBytes returns the file system's free space at the last step or MeasureFreeBytes.
 func (s *Space) GetFreeBytes() int64 { return s.freeBytes }
+
+// MeasureFreeBytes runs work and updates the result of GetFreeBytes, off the loop, and then runs done.
+func (s *Space) MeasureFreeBytes(work, done func()) {
+	s.runWork("measure the free space", func() error {
+		work()
+		return nil
+	}, func(bool) {}, done)
+}
 
 // GetDiskBytes returns the size of the segments and the spare files.
 func (s *Space) GetDiskBytes() int64 {

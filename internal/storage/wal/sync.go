@@ -188,6 +188,11 @@ func (w *Writer) handleSyncDone(logFrame *frame) {
 	switch {
 	case w.executor.IsStopped():
 	case logFrame.err == nil:
+		// A write to a deleted file succeeds, but no start would find it.
+		if err := logFrame.segment.File.GetLink().Check(); err != nil {
+			w.executor.Fail("write to "+logFrame.segment.ID.GetName(), err)
+			return
+		}
 		logFrame.phase = frameWritten
 		w.recordLatency(logFrame)
 		w.retireFrames()

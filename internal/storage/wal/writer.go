@@ -227,6 +227,14 @@ func (w *Writer) rotateSegment() {
 	w.config.OnRotate()
 }
 
+// RotateIfReady seals the active segment early if the next one has a file, which it otherwise requests.
+func (w *Writer) RotateIfReady() {
+	if w.requestLogFile(w.active.ID+segment.IDStep).File != nil {
+		w.rotateSegment()
+		w.Reserve(0, nil)
+	}
+}
+
 // requestNextFile prepares the segment after the active one, once usedBytes of that is 1/8.
 func (w *Writer) requestNextFile(usedBytes int64) {
 	if usedBytes >= w.config.Segments.GetSegmentBytes()/8 && w.requestedThrough == w.active.ID {

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// appendSaved stores count keys with prefix and value directly in the nodes with ids.
+func (c *testCluster) appendSaved(prefix string, count int, value []byte, ids ...ring.NodeID) {
+	header := record.Header{
+		Version: record.Version{Generation: 1, Counter: 1}, Owner: testWriter, ValueLength: uint32(len(value)), Checksum: record.ComputeChecksum(value),
+	}
+	for _, id := range ids {
+		for number := range count {
+			c.nodes[id].store.AppendSavedBatch([]record.Record{{Key: fmt.Sprint(prefix, number), Header: header, Value: value}}, func(int) {})
+		}
+	}
+	c.world.RunFor(5 * time.Second)
+}
+
+// corruptValues changes each copy of value in the files of node id.
+func (c *testCluster) corruptValues(id ring.NodeID, value []byte) {
+	disk := c.nodes[id].disk
+	names, err := disk.List("data")
+	require.NoError(c.t, err)
+	for _, name := range names {
+		file, err := disk.Open("data/" + name)
+		require.NoError(c.t, err)
+		size, err := file.GetSize()
+		require.NoError(c.t, err)
+		data := vfs.NewBuffer(int(size), 64)
+		require.NoError(c.t, file.ReadAt(data, 0))
+		if bytes.Contains(data, value) {
+			copy(data, bytes.ReplaceAll(data, value, bytes.ToUpper(value)))
+			require.NoError(c.t, file.WriteAt(data, 0))
+		}
+		require.NoError(c.t, file.Close())
+	}
+}
+
+func (c *testCluster) runScrub(id ring.NodeID) (result storage.ScrubResult) {
+	isDone := false
+	c.nodes[id].store.Scrub(allSlots, func(found storage.ScrubResult) { result, isDone = found, true })
+	c.waitUntil("scrub", func() bool { return isDone })
+	return result
+}
+
+func TestOneScrubRepairsMoreValuesThanTheQueueHolds(t *testing.T) {
+	const keyCount = 10000
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved("key/", keyCount, value, 1, 2, 3)
+	c.corruptValues(1, value)
+	require.Len(t, c.runScrub(1).CorruptKeys, keyCount)
+	c.world.RunFor(30 * time.Second)
+	require.Empty(t, c.runScrub(1))
+}

@@ -1,0 +1,179 @@
+package storage
+
+import (
+	"fmt"
+	"io/fs"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/storage/datadir"
+	"github.com/helmsgate/ringkv/internal/storage/index"
+)
+
+// repairUntilIntact scrubs and repairs, as verify does, until a scrub finds nothing. It returns the number of damaged files found.
+func (h *harness) repairUntilIntact() (damagedCount int) {
+	for range 100 {
+		result := h.runScrub()
+		if damagedCount += len(result.DamagedFiles); len(result.CorruptKeys)+len(result.DamagedFiles) == 0 {
+			return damagedCount
+		}
+		for _, key := range result.CorruptKeys {
+			held, _ := h.store.Get(key)
+			for _, header := range append([]record.Header{held.Saved}, held.Pending...) {
+				h.store.Repair(record.Record{Key: key, Header: header, Value: h.values[header.Checksum]})
+			}
+		}
+		h.world.RunFor(50 * time.Millisecond)
+	}
+	require.Fail(h.t, "the scrub goes on finding damage")
+	return damagedCount
+}
+
+func TestStartAcceptsWhatAScrubCallsIntact(t *testing.T) {
+	damagedCount := 0
+	for seed := range uint64(600) {
+		h := startHarness(t, seed, getSmallConfig(seed))
+		h.runWorkload(20 + h.random.IntN(300))
+		h.waitUntilDurable()
+		h.world.RunFor(time.Second)
+		for round := range uint64(2) {
+			h.disk.CorruptByte(2*seed + round)
+			damagedCount += h.repairUntilIntact()
+		}
+		h.killProcess(false, seed)
+		h.recoverStore()
+	}
+	require.Greater(t, damagedCount, 50)
+}
+
+func TestScrubFindsNoDamageUnderWritesOrAfterACrash(t *testing.T) {
+	for seed := range uint64(40) {
+		h := startHarness(t, seed, getSmallConfig(seed))
+		for round := range uint64(4) {
+			scrubCount := 0
+			var scrub func()
+			scrub = func() {
+				h.store.Scrub(index.AllSlots, func(result ScrubResult) {
+					require.Empty(t, result.DamagedFiles)
+					scrubCount++
+					scrub()
+				})
+			}
+			for scrub(); scrubCount < 3; {
+				h.runWorkload(50)
+			}
+			h.killProcess(false, 4*seed+round)
+			h.recoverStore()
+		}
+	}
+}
+
+func TestValueThatAReadFindsCorruptLeavesTheReplayedLog(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 8192, ImageBytes: 512, CacheBytes: 1})
+	intact := h.putValue("corrupt", 200)
+	for number := range 10 {
+		h.waitUntilDurable()
+		h.putValue(fmt.Sprint("key/", number), 200)
+	}
+	h.waitUntilDurable()
+	h.corruptValue("corrupt")
+	h.areReadErrorsExpected = true
+	h.checkValues()
+	require.Equal(t, []string{"corrupt"}, h.corruptKeys)
+	h.store.Repair(intact)
+	h.world.RunFor(5 * time.Second)
+	h.closeStore()
+	h.recoverStore()
+}
+
+func TestScrubAndMonitorRestoreADeletedFormatFile(t *testing.T) {
+	h := startHarness(t, 1, getSmallConfig(1))
+	h.runWorkload(50)
+	require.NoError(t, h.disk.Remove("data/format"))
+	require.Equal(t, []string{"format"}, h.runScrub().DamagedFiles)
+	h.killProcess(false, 0)
+	h.recoverStore()
+
+	require.NoError(t, h.disk.Remove("data/format"))
+	h.world.RunFor(3 * time.Second)
+	h.killProcess(false, 0)
+	h.recoverStore()
+}
+
+func TestNoWriteToADeletedOrReplacedLogBecomesDurable(t *testing.T) {
+	for _, expected := range []error{fs.ErrNotExist, datadir.ErrReplaced} {
+		h := startHarness(t, 1, Config{SegmentBytes: 8192, MonitorInterval: time.Hour})
+		h.world.RunFor(time.Second)
+		path := "data/" + h.store.log.GetActive().ID.GetName()
+		require.NoError(t, h.disk.Remove(path))
+		if expected == datadir.ErrReplaced { //nolint:errorlint // It is no wrapped error.
+			_, err := h.disk.Open(path)
+			require.NoError(t, err)
+		}
+		h.putValue("key", 10)
+		h.store.Sync(func() { t.Error("the write counts as durable") })
+		h.waitUntil(func() bool { return h.failure != nil })
+		require.ErrorIs(t, h.failure, expected)
+	}
+}
+
+func TestIdleStoreFailsWhenAFileIsDeleted(t *testing.T) {
+	for fileIndex, deletedCount := 0, 0; ; fileIndex++ {
+		h := startHarness(t, 0, getSmallConfig(0))
+		h.runWorkload(400)
+		h.world.RunFor(10 * time.Second)
+		names, err := h.disk.List("data")
+		require.NoError(t, err)
+		if fileIndex == len(names) {
+			require.Greater(t, deletedCount, 4)
+			return
+		}
+		// A recycled file keeps the name of its last segment.
+		isNeeded := strings.HasPrefix(names[fileIndex], "checkpoint-")
+		for _, listed := range h.store.segments.GetSegments() {
+			isNeeded = isNeeded || listed.ID.GetName() == names[fileIndex]
+		}
+		if isNeeded {
+			deletedCount++
+			require.NoError(t, h.disk.Remove("data/"+names[fileIndex]))
+			h.waitUntil(func() bool { return h.failure != nil })
+			require.ErrorContains(t, h.failure, names[fileIndex])
+		}
+	}
+}
+
+func TestIdleStoreMeasuresItsFreeSpace(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 8192})
+	h.world.RunFor(10 * time.Second)
+	for _, freeBytes := range []int64{1 << 20, 1 << 30} {
+		h.disk.SetCapacity(h.disk.GetUsedBytes() + freeBytes)
+		h.waitUntil(func() bool { return h.store.GetStats().FreeBytes == freeBytes })
+	}
+}
+
+// No allocation fails here, and the refused keys start no maintenance.
+func TestDiskWithoutSpaceForLargerCheckpointsIsCleaned(t *testing.T) {
+	const segmentBytes = 64 << 10
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: 16 * segmentBytes})
+	for range 2000 {
+		h.putValue("overwritten", 2000)
+		h.waitUntilDurable()
+	}
+	h.world.RunFor(20 * time.Second)
+	h.disk.SetCapacity(h.disk.GetUsedBytes() + segmentBytes + 1)
+	for active := h.store.log.GetActive(); h.store.log.GetActive() == active; h.waitUntilDurable() {
+		h.putValue("overwritten", 2000)
+	}
+	h.world.RunFor(20 * time.Second)
+	h.disk.SetCapacity(h.disk.GetUsedBytes() + 1)
+	h.store.space.MeasureFreeBytes(func() {}, func() {})
+	h.world.RunFor(time.Second)
+	for number := 0; !h.store.IsDiskFull(); number++ {
+		h.store.AppendPromise(fmt.Sprintf("%0500d", number), 1)
+	}
+	h.waitUntil(func() bool { return !h.store.IsDiskFull() })
+}
