@@ -92,14 +92,18 @@ func (q *keyQueue) shouldHedge(target choice, requestLane lane, now time.Duratio
 
 func (q *keyQueue) getHedgeDelay() time.Duration {
 	d := q.writer.dispatcher
-	delay := d.latency.getHedgeDelay()
+	delay, shift := d.latency.getHedgeDelay(), q.hedgeCount/2
 	if q.key.version.IsZero() {
+		// Only successes measure the latency. If it has risen past the delay, each hedge preempts its original, and none succeeds.
+		if isPreempted := q.refusers[0] == 0; isPreempted {
+			shift += q.failureCount
+		}
 		delay = prepareHedgeFactor * d.latency.getUsualLimit()
 		if q.isGrouped() || q.head.Kind.rewritesNewest() && ring.HasTag(q.key.name) {
 			delay *= confirmationHedgeFactor
 		}
 	}
-	return max(delay, min(delay<<min(q.hedgeCount/2, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
+	return max(delay, min(delay<<min(shift, 16), maxHedgeBackoff, d.config.MaxHedgeDelay))
 }
 
 // isGrouped reports whether the next request is of a commit, or for a key that has been in one.
