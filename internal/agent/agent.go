@@ -82,6 +82,7 @@ type server struct {
 	epochFile   *epochFile
 	writerNames writerNames
 	writeOrder  writeOrder
+	keyLocks    keyLocks
 	cache       *cache
 	budget      *budget
 	changes     *changeFeed
@@ -210,6 +211,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		case stagedBytes = <-s.refusedRecords:
 		case <-ticker.C:
 			s.changes.runMaintenance()
+			s.keyLocks.runMaintenance()
 		case <-s.overflowed:
 		case <-ctx.Done():
 		}

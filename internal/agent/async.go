@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/helmsgate/ringkv"
@@ -40,7 +38,10 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 		return err
 	}
 	var future *ringkv.Future
-	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.PutAsync(c.keys[0], arguments[1], options...) }); err != nil {
+	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+		future = writer.PutAsync(c.keys[0], arguments[1], options...)
+		return []*ringkv.Future{future}
+	}); err != nil {
 		return err
 	}
 	if !isClosed(future.Done()) {
@@ -73,19 +74,22 @@ func (a *asyncWrites) addWrite(key string, future *ringkv.Future) {
 	})
 }
 
-// listWritesReadBy returns the incomplete writes that a command with these arguments could read.
-func (a *asyncWrites) listWritesReadBy(reader *command, arguments [][]byte) (futures []*ringkv.Future) {
+// listWritesReadBy returns the Done channel of each incomplete write that a command with these arguments could read.
+func (a *asyncWrites) listWritesReadBy(reader *command, arguments [][]byte) (channels []<-chan struct{}) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if reader.flags&flagScan != 0 {
-		return slices.Collect(maps.Values(a.incomplete))
+		for _, future := range a.incomplete {
+			channels = append(channels, future.Done())
+		}
+		return channels
 	}
 	for _, key := range arguments[:min(reader.keyCount, len(arguments))] {
 		if future := a.incomplete[string(key)]; future != nil {
-			futures = append(futures, future)
+			channels = append(channels, future.Done())
 		}
 	}
-	return futures
+	return channels
 }
 
 // waitForAsyncWrites makes a read reflect the connection's earlier RKV.SETASYNC commands.
@@ -94,20 +98,16 @@ func (c *connection) waitForAsyncWrites(next *command, arguments [][]byte) error
 	if !c.async.isUnconfirmed || next.flags&(flagRead|flagScan) == 0 || c.transaction.state == transactionExecuting {
 		return nil
 	}
-	futures := c.async.listWritesReadBy(next, arguments)
-	if len(futures) == 0 {
+	channels := c.async.listWritesReadBy(next, arguments)
+	if len(channels) == 0 {
 		return nil
 	}
 	c.finishPendingReplies()
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	for _, future := range futures {
-		select {
-		case <-future.Done():
-		case <-ctx.Done():
-			return fmt.Errorf("%w: the read follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
-		}
+	if !waitForChannels(ctx, channels) {
+		return fmt.Errorf("%w: the read follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
 	}
 	return nil
 }

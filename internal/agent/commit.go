@@ -109,7 +109,10 @@ func (c *connection) submitCommit(writes *stagedWrites) (future *ringkv.Future, 
 	if c.waitForKeys(c.keys, true); c.ctx.Err() != nil {
 		return nil, c.ctx.Err()
 	}
-	if err := c.submitWrite(func(writer *ringkv.Writer) { future = writer.CommitAsync(&writes.batch) }); err != nil {
+	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+		future = writer.CommitAsync(&writes.batch)
+		return []*ringkv.Future{future}
+	}); err != nil {
 		return nil, err
 	}
 	if isClosed(future.Done()) {

@@ -38,6 +38,8 @@ type connection struct {
 	id          int64
 	name        string
 	transaction transaction
+	// keyLock is nil except between lockKeys and unlockKeys.
+	keyLock *keyLock
 	// writer is the server's, until RKV.OPEN.
 	writer *ringkv.Writer
 	// writerName is nil until RKV.OPEN, and lease is that of its writer.

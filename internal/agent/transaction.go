@@ -123,11 +123,10 @@ func (c *connection) runExec([][]byte) error {
 	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
 	defer c.releaseReply()
-	leading := c.takeSnapshot(finished.leadingReads)
-	commit, commitError := c.runCommit(&finished.writes)
-	trailing := c.takeSnapshot(finished.trailingReads)
+	leading, commit, trailing, commitError := c.runTransaction(&finished)
 	if err := c.reserveReply(leading.byteCount + trailing.byteCount); err != nil {
-		leading, trailing = snapshot{err: err}, snapshot{err: err}
+		// The commit may have deleted the values of leading, which cannot be read again.
+		trailing = snapshot{err: err}
 	}
 	c.outputInvalidations(slices.Concat(leading.keys, trailing.keys)...)
 
@@ -147,6 +146,39 @@ func (c *connection) runExec([][]byte) error {
 	return nil
 }
 
+// runTransaction runs the three parts of finished, and outputs nothing. It commits only after the leading reads have succeeded.
+func (c *connection) runTransaction(finished *transaction) (leading snapshot, commit *ringkv.Future, trailing snapshot, commitError error) {
+	writes := &finished.writes
+	if writer, err := c.getWriter(writes.keys...); err == nil && writer == c.server.writer && len(writes.keys) > 0 {
+		readKeys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads))
+		leading.err = c.lockKeys(slices.Concat(readKeys, writes.keys), readKeys)
+		defer c.unlockKeys()
+	}
+	if leading.err == nil {
+		leading = c.takeSnapshot(finished.leadingReads)
+	}
+	if leading.err != nil {
+		return leading, nil, leading, leading.err
+	}
+	if commit, commitError = c.runCommit(writes); commitError == nil {
+		leading.err = leading.checkDeletedKeys(writes, commit)
+	}
+	return leading, commit, c.takeSnapshot(finished.trailingReads), commitError
+}
+
+// checkDeletedKeys returns an error if a DEL of commit contradicts s. No lock
+// excludes an expiry, another process, or an earlier write whose outcome was unknown.
+func (s *snapshot) checkDeletedKeys(writes *stagedWrites, commit *ringkv.Future) error {
+	for _, reply := range writes.replies {
+		for _, key := range reply.storedKeys {
+			if item, isRead := s.items[key]; isRead && item.Found != commit.WasKeyFound(key) {
+				return fmt.Errorf("%w: the key %.64q changed between the transaction's read and its commit, which is saved", ringkv.ErrOutcomeUnknown, key)
+			}
+		}
+	}
+	return nil
+}
+
 func (c *connection) executeReads(reads []request, source snapshot) {
 	c.transaction.snapshot = source
 	for _, read := range reads {
@@ -155,10 +187,9 @@ func (c *connection) executeReads(reads []request, source snapshot) {
 	c.finishPendingReplies()
 }
 
-// takeSnapshot reads the keys of reads, and keeps a reservation for their values. The caller must call releaseReply.
-func (c *connection) takeSnapshot(reads []request) snapshot {
-	var keys []string
-	ttls := map[string]time.Duration{}
+// listReadKeys returns the keys of reads, and those that need a TTL as the keys of ttls.
+func listReadKeys(reads []request) (keys []string, ttls map[string]time.Duration) {
+	ttls = map[string]time.Duration{}
 	for _, read := range reads {
 		arguments := read.arguments[1:]
 		for _, key := range arguments[:min(commands[string(read.arguments[0])].keyCount, len(arguments))] {
@@ -168,6 +199,12 @@ func (c *connection) takeSnapshot(reads []request) snapshot {
 			}
 		}
 	}
+	return keys, ttls
+}
+
+// takeSnapshot reads the keys of reads, and keeps a reservation for their values. The caller must call releaseReply.
+func (c *connection) takeSnapshot(reads []request) snapshot {
+	keys, ttls := listReadKeys(reads)
 	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
 		c.prepareToBlock()
 		ctx, cancel := c.newCallContext()

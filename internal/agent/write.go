@@ -10,15 +10,20 @@ import (
 )
 
 // submitWrite calls submit, which must not block, if the connection may write its keys.
-func (c *connection) submitWrite(submit func(*ringkv.Writer)) error {
+// submit returns one future for all of them, or one for each.
+func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) error {
 	writer, err := c.getWriter(c.keys...)
 	if err == nil {
 		err = c.waitForWriteMemory()
 	}
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+	case writer == c.server.writer:
+		err = c.submitSharedWrite(func() []*ringkv.Future { return submit(writer) })
+	default:
+		err = c.orderWrite(targetKey, c.keys, func() { submit(writer) })
 	}
-	return c.orderWrite(targetKey, c.keys, func() { submit(writer) })
+	return err
 }
 
 // runSet implements SET key value [EX seconds | PX milliseconds] [EPHEMERAL].
@@ -27,14 +32,15 @@ func (c *connection) runSet(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) {
+	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1], options...)}
 		c.startWrites(len(arguments[1]), futures, c.outputOK)
+		return futures
 	})
 }
 
 func (c *connection) runDelete([][]byte) error {
-	return c.submitWrite(func(writer *ringkv.Writer) {
+	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		futures := make([]*ringkv.Future, len(c.keys))
 		byteCount := 0
 		for index, key := range c.keys {
@@ -45,6 +51,7 @@ func (c *connection) runDelete([][]byte) error {
 			c.output.writeInteger(countDeletedKeys(futures))
 			return nil
 		})
+		return futures
 	})
 }
 
@@ -97,13 +104,14 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 		writeItems(&c.output, items, format, c.flushFullOutput)
 		return nil
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) {
+	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
 		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, holdsValues: true, output: output}, func(ctx context.Context) (err error) {
 			defer context.AfterFunc(ctx, future.Cancel)()
 			items, err = future.WaitItems(context.Background(), keys...)
 			return err
 		})
+		return []*ringkv.Future{future}
 	})
 }
 
@@ -125,7 +133,9 @@ func (c *connection) runRelease(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.submitWrite(func(writer *ringkv.Writer) {
-		c.startWrites(len(value), []*ringkv.Future{writer.ReleaseAsync(c.keys[0], value, options...)}, c.outputOK)
+	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+		futures := []*ringkv.Future{writer.ReleaseAsync(c.keys[0], value, options...)}
+		c.startWrites(len(value), futures, c.outputOK)
+		return futures
 	})
 }
