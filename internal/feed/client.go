@@ -31,6 +31,8 @@ type client struct {
 
 	// Large values have their own credit, so that they never hold up small ones.
 	credit, largeCredit credit
+	// loadShareBytes is what loads may send although changes fill the credit. It grows by half of the credit that returns.
+	loadShareBytes int
 	// requestedBytes is the part of credit that the client has been asked to return.
 	requestedBytes uint64
 
@@ -101,7 +103,9 @@ func (f *Feed) findOrAddClient(connection eventloop.Connection) *client {
 }
 
 func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
+	previousBytes := sender.credit.receivedBytes
 	sender.credit.confirm(pull.ReceivedBytes)
+	sender.loadShareBytes = min(sender.loadShareBytes+int(sender.credit.receivedBytes-previousBytes)/2, f.config.CreditBytes/4+1)
 	sender.largeCredit.confirm(pull.ReceivedLargeBytes)
 	sender.addReading(pull.ClientTime, f.loop.Now())
 	if pull.TransitTime > 0 {
@@ -130,7 +134,7 @@ func (f *Feed) setTick(s *stream, tickTime, interval time.Duration) {
 	if s.tickTime, s.tickInterval = tickTime, max(interval, 0); s.tickInterval > 0 {
 		s.client.alignedCount++
 	}
-	if len(s.changes) > 0 {
+	if f.scheduleGroups(s); len(s.changes) > 0 {
 		f.scheduleDelivery(s)
 	}
 }

@@ -126,6 +126,12 @@ func (f *Feed) flushClient(c *client, now time.Duration) (keyCount int, hasMore 
 		c.deliveryTask.Stop()
 	}
 	f.sendBatch(c)
+	for index := 0; index < len(c.streams) && c.alignedCount > 0; index++ {
+		if s := c.streams[index]; len(s.groups.waiting) > 0 {
+			s.groups.isDue = true
+			f.scheduleGroups(s)
+		}
+	}
 	return keyCount, hasMore
 }
 

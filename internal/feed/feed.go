@@ -64,7 +64,7 @@ type Config struct {
 	OnDelivery, OnRead func(connection eventloop.Connection, key string, byteCount int)
 
 	Limits
-	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half. Large
+	// CreditBytes (1 MiB) limits the bytes in flight to one client. Loads may use half, or pass the limit by a quarter. Large
 	// values may use twice as much besides.
 	CreditBytes int
 	// LargeValueBytes (wire.BulkValueBytes) is the stored size above which small changes overtake a value.

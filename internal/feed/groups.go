@@ -39,6 +39,8 @@ type groupQueue struct {
 	hasChange                      bool
 	barrierStart                   time.Duration
 	isScheduled, isAwaitingBarrier bool
+	// isDue says that the waiting groups need not wait for the stream's tick: it has come, or a load needs them.
+	isDue bool
 }
 
 // isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
@@ -91,6 +93,7 @@ func (f *Feed) queueGrouped(s *stream, key string, reason purpose) {
 	case reason.load != nil && !slices.Contains(target.loads, reason.load):
 		target.loads = append(target.loads, reason.load)
 		reason.load.deferredCount++
+		q.isDue = true
 	}
 	f.scheduleGroups(s)
 }
@@ -111,7 +114,11 @@ func (q *groupQueue) addToSummary(added *group) {
 
 func (f *Feed) scheduleGroups(s *stream) {
 	q := &s.groups
-	if len(q.waiting) > 0 && !q.isScheduled && q.reading == nil && s.client.credit.getRemaining(f.config.CreditBytes) > 0 {
+	switch {
+	case len(q.waiting) == 0 || q.isScheduled || q.reading != nil || s.client.credit.getRemaining(f.config.CreditBytes) <= 0:
+	case s.tickInterval > 0 && !q.isDue && len(q.queuedKeys) < f.config.SliceKeys:
+		f.scheduleTick(s)
+	default:
 		q.isScheduled = true
 		f.groupStreams.PushBack(s)
 		f.groupTask.Defer()
@@ -149,6 +156,7 @@ func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, h
 		q.reading = append(q.reading, next)
 		return true
 	})
+	q.isDue = len(q.waiting) > 0
 	return records, totalBytes, hasMore
 }
 

@@ -20,6 +20,8 @@ type load struct {
 	nextKey string
 	// A ListChanges has yet to examine the history from nextSequence up to endSequence.
 	nextSequence, endSequence uint64
+	// listedKeys are those that it has named. The view loads a key each time that it is named.
+	listedKeys map[string]bool
 	// deferredCount counts the keys of the load in stream.largeValues, and its groups in stream.groups.
 	deferredCount int
 }
@@ -111,9 +113,9 @@ func (f *Feed) isWatched(s *stream, recent *recentChange) bool {
 	return s.span.Contains(recent.slot) && f.subscriptions.isWatching(s, recent.key)
 }
 
-// getLoadCredit leaves half of a client's credit to changes.
+// getLoadCredit leaves half of a client's credit to changes, and gives loads their share of a client that is slower than those.
 func (f *Feed) getLoadCredit(c *client) int {
-	return c.credit.getRemaining((f.config.CreditBytes + 1) / 2)
+	return max(c.credit.getRemaining((f.config.CreditBytes+1)/2), c.loadShareBytes)
 }
 
 // canLoad reports whether s has a first load that waits for nothing.
@@ -188,12 +190,13 @@ func (f *Feed) advanceLoad(s *stream) (cost int) {
 	if current.Operation == wire.ListChanges && s.startedRequest != current.RequestID {
 		first, isComplete := f.history.findPosition(current.Since, f.store.GetHead())
 		if s.isHistoryLost = !isComplete; isComplete {
-			current.nextSequence, current.endSequence = first, f.history.nextSequence
+			current.nextSequence, current.endSequence, current.listedKeys = first, f.history.nextSequence, map[string]bool{}
 		}
 	}
 	s.startedRequest = current.RequestID
 	// A page is a fraction of the credit, so that the client applies one while the next is read.
-	selected := f.startSelection(s, min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1), purpose{load: current})
+	pageBytes := min(f.getLoadCredit(s.client), f.config.CreditBytes/8+1)
+	selected := f.startSelection(s, pageBytes, purpose{load: current})
 	for current.hasWork() && cost < f.config.SliceKeys && selected.remainingBytes > 0 {
 		switch {
 		case current.Operation == wire.ListChanges:
@@ -209,6 +212,7 @@ func (f *Feed) advanceLoad(s *stream) (cost int) {
 		}
 		cost++
 	}
+	s.client.loadShareBytes = max(s.client.loadShareBytes-(pageBytes-selected.remainingBytes), 0)
 	f.sendSelection(&selected)
 	return max(cost, 1)
 }
@@ -223,7 +227,8 @@ func (f *Feed) selectRecentChanges(current *load, selected *selection) {
 	}
 	for end := min(current.nextSequence+skippedChangesPerKey, current.endSequence); current.nextSequence < end; {
 		recent := f.history.get(current.nextSequence)
-		if current.nextSequence++; f.isWatched(current.stream, recent) {
+		if current.nextSequence++; f.isWatched(current.stream, recent) && !current.listedKeys[recent.key] {
+			current.listedKeys[recent.key] = true
 			saved, _ := f.store.PeekSaved(0, recent.key)
 			f.selectVersion(selected, &saved)
 			return

@@ -69,11 +69,7 @@ func (f *Feed) scheduleDelivery(s *stream) {
 	}
 	now := f.loop.Now()
 	if s.tickInterval > 0 {
-		delay := (s.tickTime - c.convertTime(now) - c.transitTime - tickMargin) % s.tickInterval
-		if delay < 0 {
-			delay += s.tickInterval
-		}
-		c.deliveryTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
+		f.scheduleTick(s)
 	} else if due := (now + gap).Truncate(time.Millisecond); now < min(due, c.deliveryTime+idleGapCount*gap) || c.isPaced {
 		// Whole milliseconds let one timer expiry, and one encoding of a change, serve many clients.
 		c.isPaced = true
@@ -81,6 +77,16 @@ func (f *Feed) scheduleDelivery(s *stream) {
 	} else {
 		f.scheduleFlush(c)
 	}
+}
+
+// scheduleTick has the client of s flushed just in time for the next tick of s.
+func (f *Feed) scheduleTick(s *stream) {
+	c, now := s.client, f.loop.Now()
+	delay := (s.tickTime - c.convertTime(now) - c.transitTime - tickMargin) % s.tickInterval
+	if delay < 0 {
+		delay += s.tickInterval
+	}
+	c.deliveryTask.RunAt(now + min(delay, f.config.MaxHeartbeat))
 }
 
 // HandleReply reports that connection is being sent a reply. Changes that wait for their gap leave in the same packet.

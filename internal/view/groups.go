@@ -251,6 +251,10 @@ func (v *View) awaitCommit(records []record.Record, done func()) {
 	v.reader.stats.Refreshes++
 	v.commitWaiterCount++
 	savedTime, keyTag := int64(v.loop.Now()), computeTag(records[0].Key)
+	if v.tickInterval > 0 {
+		// A source sends a group at once if a load waits for it.
+		v.findPartition(keyTag).queueRefresh(records[0].Key)
+	}
 	v.addWaiter(&waiter{
 		isReady: func() bool {
 			watermark := v.findPartition(keyTag).getWatermark()

@@ -23,6 +23,8 @@ const (
 	falseAlarmFactor = 4
 	timeoutHalfLife  = 3 * time.Second
 	maxMinTimeout    = 4 * time.Second
+	// backlogRetention is the shortest time between two moves of a slow client's range to the same voter.
+	backlogRetention = 30 * time.Second
 	// A voter that the client prefers gets its range back at returnPercent of the source's delay, plus returnMargin.
 	returnPercent, returnMargin = 120, 500 * time.Microsecond
 )
@@ -159,6 +161,9 @@ func (r *Reader) checkBarrier(current *route, serving *voter, streaming *source,
 		if candidate == serving || r.computePenalty(candidate, now) >= penaltyFailed {
 			continue
 		}
+		if serving.hasBacklog && r.hadBacklog(current, candidate, now) {
+			continue
+		}
 		timeout := r.getTimeout(streaming, candidate.id, now)
 		if !r.hasPassed(getDueTime()+timeout, now) {
 			continue
@@ -169,6 +174,11 @@ func (r *Reader) checkBarrier(current *route, serving *voter, streaming *source,
 			return isBetter && current.source == serving.id && r.loop.Now()-timeout >= getDueTime()
 		})
 	}
+}
+
+// hadBacklog reports whether candidate has lately had a backlog for current. If its source has one too, the client is what is slow.
+func (r *Reader) hadBacklog(current *route, candidate *voter, now time.Duration) bool {
+	return candidate.backlogTime != 0 && (now-candidate.backlogTime < backlogRetention || !r.isSettled(current))
 }
 
 // returnToSource follows a batch on an outgoing stream from sender. If that was
@@ -225,6 +235,7 @@ func (r *Reader) findBetterVoter(current *route, now time.Duration) (better *vot
 	id, _ := r.selectVoter(current, func(id ring.NodeID) bool { return id == current.source })
 	switch next, preferred := current.findVoter(id), current.voters[0]; {
 	case next == nil || r.computePenalty(next, now) > 0:
+	case r.hadBacklog(current, next, now) && r.hadBacklog(current, current.findVoter(current.source), now) && !r.session.HasReportedItself(current.source):
 	case r.session.HasReportedItself(current.source) || latency.IsClearlySlower(servingDelay, r.getDelay(id, now)):
 		return next, false
 	case next == preferred && current.minTimeout < r.config.SilenceMargin && r.getDelay(id, now) <= servingDelay*returnPercent/100+returnMargin:
@@ -233,7 +244,7 @@ func (r *Reader) findBetterVoter(current *route, now time.Duration) (better *vot
 	return nil, false
 }
 
-// rebalance makes at most one optional move. It adds no reconcile to one that is unfinished in that range.
+// rebalance makes at most one optional move. It adds no reconcile to one that is unfinished in that range, and restarts no listing.
 func (r *Reader) rebalance(now time.Duration) {
 	if now < r.rebalanceTime {
 		return
@@ -244,7 +255,7 @@ func (r *Reader) rebalance(now time.Duration) {
 	firstIndex := r.loop.Random().IntN(len(r.routes))
 	for offset := range r.routes {
 		current := r.routes[(firstIndex+offset)%len(r.routes)]
-		if current.findVoter(current.source) == nil || !r.isFollowing(current) {
+		if current.findVoter(current.source) == nil || !r.isSettled(current) {
 			continue
 		}
 		if better, isReturn := r.findBetterVoter(current, now); better != nil {
@@ -256,7 +267,7 @@ func (r *Reader) rebalance(now time.Duration) {
 	if moved != nil {
 		previous := moved.source
 		r.moveAfterProbe(moved, target, func(lag, probeTime time.Duration) bool {
-			return moved.source == previous && r.isFollowing(moved) && (probeTime < lag || r.session.HasReportedItself(previous))
+			return moved.source == previous && r.isSettled(moved) && (probeTime < lag || r.session.HasReportedItself(previous))
 		})
 	}
 }
@@ -282,4 +293,13 @@ func (r *Reader) isFollowing(target *route) bool {
 		}
 	}
 	return true
+}
+
+// isSettled reports whether every stream of target has reconciled, with the loads that this took, and has listed its prefixes.
+func (r *Reader) isSettled(target *route) bool {
+	index := r.findRouteIndex(target.span.First)
+	return !slices.ContainsFunc(r.views, func(v *View) bool {
+		p := v.partitions[index]
+		return !p.isEmpty() && (len(p.listings) > 0 || !p.hasCompletedVerifications(p.lastBlockingID))
+	})
 }

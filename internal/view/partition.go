@@ -126,11 +126,15 @@ func (p *partition) queueWatch(key string, held record.Version) (requestID uint6
 	return target.RequestID
 }
 
-// queueVerification loads key unless it is at version held, and holds back the open stream's watermark meanwhile.
+// queueVerification loads key unless it is at version held. If key may be readable, it holds back the open stream's watermark meanwhile.
 func (p *partition) queueVerification(key string, held record.Version) *request {
 	target := p.queueKey(wire.LoadKeys, key)
 	target.Keys[len(target.Keys)-1].Version = held
-	p.markVerification(target)
+	if p.view.table.lookUp(key).entry.isVisible() || p.isListed(key, listingSent) {
+		p.markVerification(target)
+	} else {
+		p.limitWatermark(target, noWatermark)
+	}
 	return target
 }
 
@@ -142,6 +146,10 @@ func (p *partition) markVerification(target *request) {
 			maxWatermark = min(maxWatermark, open.maxWatermark)
 		}
 	}
+	p.limitWatermark(target, maxWatermark)
+}
+
+func (p *partition) limitWatermark(target *request, maxWatermark time.Duration) {
 	if target.isVerification {
 		target.maxWatermark = min(target.maxWatermark, maxWatermark)
 		return

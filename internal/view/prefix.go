@@ -18,8 +18,8 @@ type prefixWatch struct {
 	// id is its positive index in prefixSet.watchesByID.
 	id uint32
 	// span holds the slots that keys under the prefix can have.
-	span           ring.Span
-	referenceCount int
+	span ring.Span
+	references
 	// listingCount counts the partitions that have yet to list the prefix.
 	listingCount int
 	// absenceTime is when a listing last showed which keys do not exist.
@@ -157,14 +157,17 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 			p.queueListing(wire.WatchPrefixes, watch)
 		}
 	}
-	watch.referenceCount++
-	waiting := &waiter{
-		undo: func() {
+	watch.addPending()
+	waiting := &waiter{canOverflow: watch.listingCount > 0, done: done}
+	waiting.settle = func(hasFailed bool) {
+		if v.waiters.takeRevocation(watchTarget{name: prefix, isPrefix: true}, waiting) {
+			return
+		}
+		if watch.pendingCount--; hasFailed {
 			// The next watch must not fail for the memory of this one.
-			v.UnwatchPrefix(prefix)
+			v.releasePrefix(watch)
 			v.releaseMembers(math.MaxInt)
-		},
-		canOverflow: watch.listingCount > 0, done: done,
+		}
 	}
 	waiting.isReady = func() bool {
 		waiting.blocker = &watchTarget{name: prefix, isPrefix: true}
@@ -176,10 +179,14 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 // UnwatchPrefix releases one reference to prefix, if it has any. The keys of a large prefix
 // leave in several steps, and stay current until then.
 func (v *View) UnwatchPrefix(prefix string) {
-	watch := v.prefixes.watchesByPrefix[prefix]
-	if watch == nil {
-		return
+	if watch := v.prefixes.watchesByPrefix[prefix]; watch != nil {
+		v.waiters.revokeIfPending(watchTarget{name: prefix, isPrefix: true}, &watch.references)
+		v.releasePrefix(watch)
 	}
+}
+
+func (v *View) releasePrefix(watch *prefixWatch) {
+	prefix := watch.prefix
 	if watch.referenceCount--; watch.referenceCount > 0 {
 		return
 	}
@@ -240,11 +247,14 @@ func (v *View) publishPrefix(watch *prefixWatch) {
 
 // listing is the state of one prefix in a partition that has not finished listing it.
 type listing struct {
-	// requestID is the request that lists the prefix on the current stream.
+	// requestID is the request that lists the prefix on the current stream, or deferredRequestID.
 	requestID uint64
 	// phase starts at zero and only advances, whatever happens to the stream.
 	phase listingPhase
 }
+
+// deferredRequestID marks a listing that waits for the stream's reconcile.
+const deferredRequestID = math.MaxUint64
 
 type listingPhase uint8
 

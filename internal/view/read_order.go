@@ -57,7 +57,6 @@ func (o *operation) succeed() {
 			}
 			return len(o.observedReplies) == 0
 		},
-		undo: func() {},
 		done: func(err error) {
 			v.commitWaiterCount--
 			o.end(err)

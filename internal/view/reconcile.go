@@ -40,6 +40,9 @@ type reconcile struct {
 	nextWatchID, nextShardIndex int
 	// awaitedRequestID, unless zero, is the request whose completion ends the phase.
 	awaitedRequestID uint64
+	// The first loads of deferredWatches and deferredKeys follow the reconcile, which readable keys wait for.
+	deferredWatches []*prefixWatch
+	deferredKeys    []string
 }
 
 func (p *partition) startReconcile() {
@@ -70,7 +73,22 @@ func (p *partition) finishPhase(isHistoryLost bool) {
 		p.startPhase(phaseListing)
 	default:
 		p.startPhase(phaseFollowing)
+		p.queueDeferredLoads()
 	}
+}
+
+func (p *partition) queueDeferredLoads() {
+	for _, key := range p.deferredKeys {
+		if found := p.view.table.lookUp(key); found.entry != nil && !found.entry.isVisible() && found.getState().referenceCount > 0 {
+			p.queueWatch(key, record.Version{})
+		}
+	}
+	for _, watch := range p.deferredWatches {
+		if _, isOpen := p.listings[watch]; isOpen {
+			p.queueListing(wire.ListVersions, watch)
+		}
+	}
+	p.deferredWatches, p.deferredKeys = nil, nil
 }
 
 // advanceReconcile takes steps until the phase waits for the source, or remainingKeys is used up.
@@ -128,9 +146,9 @@ func (p *partition) subscribeToPrefixes() int {
 	for index, watch := range watches {
 		names[index].Key = watch.prefix
 		switch current, isOpen := p.listings[watch]; {
-		case !isOpen || current.requestID > p.firstRequestID:
+		case !isOpen || current.requestID > p.firstRequestID && current.requestID != deferredRequestID:
 		case p.hasReadableKeys:
-			p.queueListing(wire.ListVersions, watch)
+			p.listings[watch], p.deferredWatches = listing{requestID: deferredRequestID, phase: current.phase}, append(p.deferredWatches, watch)
 		default:
 			p.queueListing(wire.WatchPrefixes, watch)
 		}
@@ -156,6 +174,8 @@ func (p *partition) subscribeToShard() int {
 		}
 		switch {
 		case found.entry.isVisible() || state.minRequestID >= p.firstRequestID:
+		case found.entry.version.IsZero() && p.hasReadableKeys:
+			p.deferredKeys = append(p.deferredKeys, key)
 		case found.entry.version.IsZero():
 			p.queueWatch(key, record.Version{})
 		default:
@@ -184,7 +204,7 @@ func (p *partition) finishSubscribing() {
 	changes.Since, p.awaitedRequestID = p.cursors[index].Position, changes.RequestID
 }
 
-// listLoadedPrefixes skips the other prefixes, whose first listings are queued already.
+// listLoadedPrefixes skips the other prefixes, whose readable keys the sweep verifies.
 func (p *partition) listLoadedPrefixes() int {
 	watches := p.takeWatches()
 	for _, watch := range watches {

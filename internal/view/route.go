@@ -55,6 +55,9 @@ type voter struct {
 	isProbed bool
 	// barrierTime, unless zero, is since when a barrier has been due from it as a source that is suspected or stale.
 	barrierTime time.Duration
+	// backlogTime is when it last sent an old watermark although its barriers were recent. hasBacklog says that barrierTime is for that.
+	backlogTime time.Duration
+	hasBacklog  bool
 	// isOverdue says that it was left for its silence.
 	isOverdue bool
 }

@@ -64,7 +64,7 @@ func (r *Reader) moveRoute(target *route, id ring.NodeID) {
 	}
 	target.source, target.confirmationTime = id, 0
 	chosen := target.findVoter(id)
-	chosen.failureTime, chosen.barrierTime, chosen.isOverdue = 0, 0, false
+	chosen.failureTime, chosen.barrierTime, chosen.isOverdue, chosen.hasBacklog = 0, 0, false, false
 	index := r.findRouteIndex(target.span.First)
 	for _, v := range r.views {
 		v.partitions[index].moveStream(id)
@@ -174,10 +174,12 @@ func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
 		switch serving := p.route.findVoter(p.source.id); {
 		case serving == nil:
 		case update.IsStale || r.batchTime-update.Watermark > r.config.StaleAfter:
-			serving.barrierTime = max(update.Watermark, 1)
+			if serving.barrierTime, serving.hasBacklog = max(update.Watermark, 1), !update.IsStale; serving.hasBacklog {
+				serving.backlogTime = r.batchTime
+			}
 			r.monitorTask.Defer()
 		case update.Watermark > serving.barrierTime:
-			serving.barrierTime = 0
+			serving.barrierTime, serving.hasBacklog = 0, false
 		}
 	}
 }

@@ -72,8 +72,8 @@ type keyState struct {
 	confirmedRequestID uint64
 	// absenceTime is when the stream last reported the key absent, or zero.
 	absenceTime time.Duration
-	// referenceCount counts the Watch calls that name the key.
-	referenceCount int32
+	// references counts the Watch calls that name the key.
+	references
 	// Unless watchID is zero, the key is at memberIndex in the members of that prefix.
 	watchID, memberIndex uint32
 	// isOverlay marks a record that came from outside the stream, which may be behind it.

@@ -13,8 +13,10 @@ type waiter struct {
 	blocker *watchTarget
 	// element is nil once the waiter is complete.
 	element *list.Element
-	// undo releases the references of a watch that fails.
-	undo func()
+	// id grows with each waiter.
+	id uint64
+	// settle, which only a watch has, keeps its references or releases them.
+	settle func(hasFailed bool)
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
 	done        func(error)
@@ -33,6 +35,9 @@ type waiterSet struct {
 	// polled may also have complete ones.
 	polled  []*waiter
 	blocked map[watchTarget][]*waiter
+	lastID  uint64
+	// revocations has lastID as of each unwatch that took the reference of an incomplete watch.
+	revocations map[watchTarget][]uint64
 }
 
 // unblockWaiters follows each change of target.
@@ -45,11 +50,12 @@ func (s *waiterSet) unblockWaiters(target watchTarget) {
 
 func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 	added.element, v.waiters.polled = v.waiters.all.PushBack(added), append(v.waiters.polled, added)
+	v.waiters.lastID++
+	added.id = v.waiters.lastID
 	v.sendTask.Defer()
 	return func(cause error) {
 		if added.element != nil {
 			v.completeWaiter(added, cause)
-			added.undo()
 		}
 	}
 }
@@ -64,6 +70,9 @@ func (v *View) completeWaiter(completed *waiter, err error) {
 		}
 	}
 	v.loop.Defer(func() { completed.done(err) })
+	if completed.settle != nil && !v.isClosed {
+		completed.settle(err != nil)
+	}
 }
 
 // getProjectedBytes returns the size that the view reaches once its streams have published what they have sent.
@@ -97,7 +106,6 @@ func (v *View) checkWaiters() {
 		waiting := element.Value.(*waiter)
 		if element = element.Prev(); waiting.canOverflow {
 			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, v.getProjectedBytes(), v.options.MaxBytes))
-			waiting.undo()
 			v.discardStagedRecords()
 		}
 	}

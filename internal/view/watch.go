@@ -43,7 +43,8 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 		return func(error) {}
 	}
 	addedCount, loadedCount := 0, 0
-	waiting := &waiter{done: done, undo: func() { v.Unwatch(keys[:addedCount]) }}
+	waiting := &waiter{done: done}
+	waiting.settle = func(hasFailed bool) { v.settleKeys(waiting, keys[:addedCount], hasFailed) }
 	addKeys := func() {
 		for end := min(addedCount+v.reader.config.StepKeys, len(keys)); addedCount < end; addedCount++ {
 			waiting.canOverflow = v.watchKey(keys[addedCount]) || waiting.canOverflow
@@ -67,21 +68,21 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	return v.addWaiter(waiting)
 }
 
-func (v *View) watchKey(key string) (isAdded bool) {
+func (v *View) watchKey(key string) (needsLoad bool) {
 	found := v.table.lookUp(key)
 	p := v.findPartition(found.tag)
 	if found.entry != nil {
 		state := found.getState()
-		if state.referenceCount++; state.referenceCount == 1 {
+		if state.addPending(); state.referenceCount == 1 {
 			p.queueWatch(key, getHeldVersion(&found))
 		}
-		return false
+		return !found.entry.isVisible()
 	}
-	requestID := p.queueWatch(key, record.Version{})
+	requestID, first := p.queueWatch(key, record.Version{}), references{referenceCount: 1, pendingCount: 1}
 	if p.isListed(key, listingComplete) {
-		v.insertEntry(p, found.tag, newAbsentEntry(key, 0), keyState{referenceCount: 1, absenceTime: p.getAbsenceTime(key)})
+		v.insertEntry(p, found.tag, newAbsentEntry(key, 0), keyState{references: first, absenceTime: p.getAbsenceTime(key)})
 	} else {
-		v.insertEntry(p, found.tag, newAbsentEntry(key, entryHidden), keyState{referenceCount: 1, minRequestID: requestID})
+		v.insertEntry(p, found.tag, newAbsentEntry(key, entryHidden), keyState{references: first, minRequestID: requestID})
 	}
 	return true
 }
@@ -89,21 +90,22 @@ func (v *View) watchKey(key string) (isAdded bool) {
 // Unwatch releases one reference to each key. It ignores a key that has none.
 func (v *View) Unwatch(keys []string) {
 	for _, key := range keys {
-		found := v.table.lookUp(key)
-		if found.entry == nil || found.getState().referenceCount == 0 {
-			continue
+		if found := v.table.lookUp(key); found.entry != nil && found.getState().referenceCount > 0 {
+			v.waiters.revokeIfPending(watchTarget{name: key}, &found.getState().references)
+			v.releaseKey(&found, key)
 		}
-		if found.getState().referenceCount--; found.getState().referenceCount > 0 {
-			continue
-		}
-		v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
-		if !v.updateMembership(&found) || !found.entry.isVisible() && found.entry.version.IsZero() {
-			v.removeEntry(&found)
-			continue
-		}
-		if found.entry.isPurgeable() || found.entry.version.IsZero() {
-			v.queueTombstone(key, found.entry.version)
-		}
+	}
+}
+
+func (v *View) releaseKey(found *lookup, key string) {
+	if found.getState().referenceCount--; found.getState().referenceCount > 0 {
+		return
+	}
+	v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
+	if !v.updateMembership(found) || !found.entry.isVisible() && found.entry.version.IsZero() {
+		v.removeEntry(found)
+	} else if found.entry.isPurgeable() || found.entry.version.IsZero() {
+		v.queueTombstone(key, found.entry.version)
 	}
 }
 

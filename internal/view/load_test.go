@@ -1,0 +1,108 @@
+package view
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+func newRandomValue(length int) []byte {
+	value := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	return value
+}
+
+// startSlowClient returns a client of one range, whose link carries 1 MB in a second.
+func startSlowClient(t *testing.T) *testClient {
+	c := startDefaultClient(t, feed.Config{CreditBytes: 64 << 10})
+	c.Repartition(1, 0)
+	c.World.RunFor(100 * time.Millisecond)
+	c.process.Hardware.LinkBytesPerSecond = 1 << 20
+	return c
+}
+
+func TestLoadsShareTheCreditOfASlowView(t *testing.T) {
+	c, value := startSlowClient(t), newRandomValue(1000)
+	keys := c.putKeys("hot/", 500, value)
+	c.Put("cold", []byte("value"))
+	c.Put(goldKey, []byte("old"))
+	v := c.startView(append(keys, goldKey)...)
+	writeCount := 0
+	var write func()
+	write = func() {
+		writeCount++
+		c.Put(keys[writeCount%len(keys)], value)
+		c.World.After(300*time.Microsecond, write)
+	}
+	write()
+	c.World.RunFor(time.Second)
+	require.NoError(t, c.watchKeys(v, "cold"))
+
+	c.World.Partition([]string{clientAddress}, []string{c.Nodes[v.partitions[0].source.id-1].Address})
+	c.Commit(goldKey, []byte("new"), offerKey)
+	c.waitForValue(v, goldKey, "new")
+}
+
+func TestFirstLoadDoesNotHoldBackLoadedKeys(t *testing.T) {
+	for name, test := range map[string]struct{ isPrefix, losesSource, hasOwnWrite bool }{
+		"prefix": {isPrefix: true}, "prefix and own write": {isPrefix: true, hasOwnWrite: true},
+		"prefix and failover": {isPrefix: true, losesSource: true}, "keys and failover": {losesSource: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startSlowClient(t)
+			keys := c.putKeys("k/", 5000, newRandomValue(1000))
+			v, isDone := c.startView("clock"), false
+			c.writeFor(time.Second, 10*time.Millisecond, v, "clock")
+			done := func(err error) {
+				require.NoError(t, err)
+				require.Equal(t, test.losesSource, c.reader.GetStats().SourceChanges > 0)
+				isDone = true
+			}
+			if test.isPrefix {
+				v.WatchPrefix("k/", done)
+			} else {
+				v.Watch(keys, done)
+			}
+			highestLag := c.writeFor(500*time.Millisecond, 10*time.Millisecond, v, "clock")
+			if test.losesSource {
+				c.World.Partition([]string{clientAddress}, []string{c.Nodes[v.partitions[0].source.id-1].Address})
+			}
+			if test.hasOwnWrite {
+				c.reader.HandleOwnWrite(c.Put("k/own", []byte("own")), c.process.Now(), func() {})
+			}
+			highestLag = max(highestLag, c.writeFor(8*time.Second, 10*time.Millisecond, v, "clock"))
+			require.True(t, isDone)
+			require.Less(t, highestLag, time.Second)
+			require.GreaterOrEqual(t, len(formatItems(v.Scan("k/"))), len(keys))
+		})
+	}
+}
+
+func TestCommitsAreDeliveredByTick(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	c, changeCount := startDefaultClient(t, feed.Config{}), 0
+	v := c.reader.NewView(Options{OnChange: func(Item) { changeCount++ }})
+	require.NoError(t, c.watchPrefix(v, "{player}"))
+	v.SetTick(c.process.Now(), interval)
+	for index := range 200 {
+		c.Commit(goldKey, fmt.Append(nil, index), offerKey)
+		c.World.RunFor(5 * time.Millisecond)
+	}
+	c.World.RunFor(interval + interval/10)
+	require.Equal(t, "199", readValue(v, goldKey))
+	require.InDelta(t, 2*10, changeCount, 4)
+
+	// The client's own commit does not wait for a tick.
+	isDone, startTime := false, c.process.Now()
+	created := c.Put("{player}new", []byte("new"))
+	c.reader.HandleOwnCommit([]record.Record{created}, startTime, func() { isDone = true })
+	c.Commit(goldKey, []byte("last"), offerKey)
+	c.World.RunFor(interval / 4)
+	require.True(t, isDone)
+}
