@@ -17,7 +17,7 @@ import (
 // DefaultViewMaxBytes is the default of ViewConfig.MaxBytes.
 const DefaultViewMaxBytes = 1 << 30
 
-// ErrViewFull means that a watch would take a view past ViewConfig.MaxBytes.
+// ErrViewFull means that a watch would take a view past ViewConfig.MaxBytes, or a node past its limit of watched keys.
 var ErrViewFull = view.ErrFull
 
 // ViewConfig configures a View.

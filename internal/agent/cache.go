@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/view"
 )
 
 const (
@@ -111,6 +112,10 @@ func (c *cache) loadKeys(ctx context.Context, keys []string) error {
 		if !errors.Is(err, ringkv.ErrViewFull) {
 			return err
 		}
+		if errors.Is(err, view.ErrWatchLimit) {
+			// Later reads then replace the least used keys.
+			c.evictBatch(len(missing))
+		}
 	}
 	c.evictEntries(c.getTargetBytes())
 	return nil
@@ -137,7 +142,7 @@ func (c *cache) addKeys(keys []string) {
 // holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
 func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, error) {
 	err := c.watchPrefix(ctx, prefix)
-	for errors.Is(err, ringkv.ErrViewFull) && c.evictEntries(c.view.GetBytes()/2) {
+	for errors.Is(err, ringkv.ErrViewFull) && !errors.Is(err, view.ErrWatchLimit) && c.evictEntries(c.view.GetBytes()/2) {
 		err = c.watchPrefix(ctx, prefix)
 	}
 	if err != nil {
@@ -220,25 +225,29 @@ func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
 	for {
-		keys, prefixes := c.removeBatch(targetBytes)
-		if len(keys)+len(prefixes) == 0 {
+		c.mutex.Lock()
+		entryCount := c.clock.Len()
+		c.mutex.Unlock()
+		if c.view.GetBytes()+int64(entryCount)*entryOverheadBytes <= targetBytes || !c.evictBatch(1+entryCount/evictionBatchDivisor) {
 			return hasEvicted
 		}
 		hasEvicted = true
-		c.evictionCount.Add(int64(len(keys)))
-		c.unwatchEntries(keys, prefixes)
 	}
 }
 
-// removeBatch removes some of the least used entries, if over targetBytes are used.
-func (c *cache) removeBatch(targetBytes int64) (keys, prefixes []string) {
+// evictBatch evicts up to batchSize of the least used entries, and reports whether it found any.
+func (c *cache) evictBatch(batchSize int) bool {
+	keys, prefixes := c.removeBatch(batchSize)
+	c.evictionCount.Add(int64(len(keys)))
+	c.unwatchEntries(keys, prefixes)
+	return len(keys)+len(prefixes) > 0
+}
+
+func (c *cache) removeBatch(batchSize int) (keys, prefixes []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.view.GetBytes()+int64(c.clock.Len())*entryOverheadBytes <= targetBytes {
-		return nil, nil
-	}
 	// Concurrent reads could keep every entry marked, so at most one pass spares any.
-	batchSize, remainingSpares := 1+c.clock.Len()/evictionBatchDivisor, c.clock.Len()
+	remainingSpares := c.clock.Len()
 	for c.clock.Len() > 0 && len(keys)+len(prefixes) < batchSize {
 		entry := c.clock.Front().Value.(*cacheEntry)
 		if word, flag := c.findUsedFlag(entry.name); !entry.isPrefix && word.And(^flag)&flag != 0 && remainingSpares > 0 {

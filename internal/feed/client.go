@@ -36,6 +36,9 @@ type client struct {
 	// requestedBytes is the part of credit that the client has been asked to return.
 	requestedBytes uint64
 
+	// watchLimit is the last that the client was sent.
+	watchLimit wire.WatchLimit
+
 	// readings holds the last two readings of the client's clock, newest first.
 	readings        [2]clockReading
 	pullRequestTime time.Duration

@@ -88,7 +88,7 @@ type Config struct {
 type Limits struct {
 	// MaxOpenReadBytes (256 MiB) limits the values that plain reads are waiting for.
 	MaxOpenReadBytes int
-	// MaxSubscriptions (16 million) limits the watched keys and prefixes.
+	// MaxSubscriptions (16 million) limits the watched keys and prefixes. New watches are refused from half of it.
 	MaxSubscriptions int
 	// MaxUnsentChanges (2 million) is the number of queued changes from which a stream with more than
 	// its share of them ends. The total then stays below twice that.
@@ -130,6 +130,8 @@ type Feed struct {
 	// subscribingLoads are the requests whose subscriptions, subscribingKeyCount in all, are not yet applied.
 	subscribingLoads    deque.Deque[*load]
 	subscribingKeyCount int
+	// limitedClients have been told to watch no more keys.
+	limitedClients []*client
 	// closedStreams still have entries in subscriptions.
 	closedStreams []*stream
 
@@ -225,7 +227,7 @@ func (f *Feed) HandleClose(connection eventloop.Connection) {
 	}
 	closed.deliveryTask.Stop()
 	delete(f.clientsByConnection, connection)
-	f.clients = removeElement(f.clients, closed)
+	f.clients, f.limitedClients = removeElement(f.clients, closed), removeElement(f.limitedClients, closed)
 }
 
 // HandleRing ends the streams that the node's new ring does not let it serve.

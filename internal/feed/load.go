@@ -35,8 +35,11 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 	}
 	added := &load{StreamRequest: request, stream: s, arrivalTime: f.loop.Now()}
 	f.subscribingLoads.PushBack(added)
-	f.subscribingKeyCount += max(len(request.Keys), 1)
+	f.subscribingKeyCount += countSubscriptions(request)
 	f.loadTask.Defer()
+	if request.Operation.IsAddition() {
+		f.checkWatchLimit(s.client)
+	}
 	if request.Operation.IsSubscriptionOnly() {
 		return
 	}
@@ -56,6 +59,14 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 	})
 }
 
+// countSubscriptions returns the most that request adds. Even an empty one counts, since it waits in a queue.
+func countSubscriptions(request *wire.StreamRequest) int {
+	if !request.Operation.IsAddition() {
+		return 0
+	}
+	return max(len(request.Keys), 1)
+}
+
 func (f *Feed) checkStreamRequest(s *stream, request *wire.StreamRequest) wire.Status {
 	operation := request.Operation
 	if !operation.IsValid() || len(request.Keys) > wire.MaxKeysPerRequest || operation == wire.ListChanges && len(request.Keys) > 0 ||
@@ -66,7 +77,7 @@ func (f *Feed) checkStreamRequest(s *stream, request *wire.StreamRequest) wire.S
 	if !operation.HasPrefixes() && slices.ContainsFunc(request.Keys, isOutsideSpan) {
 		return wire.StatusInvalid
 	}
-	if !operation.IsRemoval() && f.subscriptions.count+f.subscribingKeyCount >= f.config.MaxSubscriptions {
+	if operation.IsAddition() && f.subscriptions.count+f.subscribingKeyCount >= f.config.MaxSubscriptions {
 		return wire.StatusOverloaded
 	}
 	return wire.StatusOK
@@ -160,7 +171,7 @@ func (f *Feed) runLoadSlice() {
 	// Subscriptions go first, so that a view that fails over gets changes while it waits for its loads.
 	for remainingKeys > 0 && f.subscribingLoads.Len() > 0 {
 		next := f.subscribingLoads.PopFront()
-		f.subscribingKeyCount -= max(len(next.Keys), 1)
+		f.subscribingKeyCount -= countSubscriptions(next.StreamRequest)
 		if f.refreshBarrier(next.stream) {
 			remainingKeys -= max(len(next.Keys), 1)
 			f.applySubscription(next)
@@ -178,6 +189,7 @@ func (f *Feed) runLoadSlice() {
 	if len(f.closedStreams) > 0 && f.subscriptions.removeSome(f.closedStreams[0], f.config.SliceKeys) {
 		f.closedStreams = slices.Delete(f.closedStreams, 0, 1)
 	}
+	f.liftWatchLimits()
 	if f.subscribingLoads.Len() > 0 || f.loadingStreams.Len() > 0 || len(f.closedStreams) > 0 {
 		f.loadYieldTime = f.loop.Now()
 		f.loadTask.Yield()

@@ -3,6 +3,7 @@ package view
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func newRandomValue(length int) []byte {
@@ -27,12 +29,8 @@ func startSlowClient(t *testing.T) *testClient {
 	return c
 }
 
-func TestLoadsShareTheCreditOfASlowView(t *testing.T) {
-	c, value := startSlowClient(t), newRandomValue(1000)
-	keys := c.putKeys("hot/", 500, value)
-	c.Put("cold", []byte("value"))
-	c.Put(goldKey, []byte("old"))
-	v := c.startView(append(keys, goldKey)...)
+// writeForever writes keys in turn, 3,333 in a second.
+func (c *testClient) writeForever(keys []string, value []byte) {
 	writeCount := 0
 	var write func()
 	write = func() {
@@ -41,6 +39,15 @@ func TestLoadsShareTheCreditOfASlowView(t *testing.T) {
 		c.World.After(300*time.Microsecond, write)
 	}
 	write()
+}
+
+func TestLoadsShareTheCreditOfASlowView(t *testing.T) {
+	c, value := startSlowClient(t), newRandomValue(1000)
+	keys := c.putKeys("hot/", 500, value)
+	c.Put("cold", []byte("value"))
+	c.Put(goldKey, []byte("old"))
+	v := c.startView(append(keys, goldKey)...)
+	c.writeForever(keys, value)
 	c.World.RunFor(time.Second)
 	require.NoError(t, c.watchKeys(v, "cold"))
 
@@ -105,4 +112,58 @@ func TestCommitsAreDeliveredByTick(t *testing.T) {
 	c.Commit(goldKey, []byte("last"), offerKey)
 	c.World.RunFor(interval / 4)
 	require.True(t, isDone)
+}
+
+func TestWatchPastTheLimitOfANodeFailsAlone(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 64_000}})
+	c.Repartition(1, 0)
+	c.World.RunFor(100 * time.Millisecond)
+	listKeys := func(prefix string, count int) (keys []string) {
+		for index := range count {
+			keys = append(keys, fmt.Sprint(prefix, index))
+		}
+		return keys
+	}
+	loaded := listKeys("loaded/", 29_000)
+	v := c.startView(loaded...)
+	startTime := c.World.Now()
+	err := c.watchKeys(v, listKeys("new/", 100_000)...)
+	require.ErrorIs(t, err, ErrFull)
+	require.ErrorContains(t, err, "limit of 30000 watched keys")
+	require.Less(t, c.World.Now()-startTime, time.Second)
+	require.Less(t, c.writeFor(time.Second, 10*time.Millisecond, v, loaded[0]), time.Second/2)
+	require.Zero(t, c.reader.GetStats().Reconciles)
+	require.Equal(t, len(loaded), c.GetStats().Subscriptions)
+
+	// A key under a loaded prefix needs no answer from the node, and must not pass the limit for that.
+	require.NoError(t, c.watchPrefix(v, "covered/"))
+	var refusedCount int
+	for keys := range slices.Chunk(listKeys("covered/", 50_000), 100) {
+		if c.watchKeys(v, keys...) != nil {
+			refusedCount++
+		}
+		c.World.RunFor(time.Millisecond)
+	}
+	require.InDelta(t, 490, refusedCount, 2)
+	require.NoError(t, c.watchPrefix(v, "other/"))
+	v.Unwatch(loaded[:1000])
+	c.World.RunFor(100 * time.Millisecond)
+	require.NoError(t, c.watchKeys(v, "new"))
+}
+
+func TestSlowViewGetsCommitsPastTheBacklogLimit(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{CreditBytes: 64 << 10, MaxChangedKeys: 100})
+	c.Repartition(1, 0)
+	value := newRandomValue(1000)
+	keys := c.putKeys("hot/", 1000, value)
+	c.Put(goldKey, []byte("old"))
+	v := c.startView(append(keys, goldKey)...)
+	c.process.Hardware.LinkBytesPerSecond = 1 << 20
+	c.writeForever(keys, value)
+	c.World.RunFor(time.Second)
+	c.Commit(goldKey, []byte("new"), offerKey)
+	c.World.RunFor(10 * time.Second)
+	knownissue.Expect(t, "lacks the commit", func(t require.TestingT) {
+		require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
+	})
 }

@@ -159,6 +159,7 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	}
 	watch.addPending()
 	waiting := &waiter{canOverflow: watch.listingCount > 0, done: done}
+	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingPrefix(watch, refusing) }
 	waiting.settle = func(hasFailed bool) {
 		if v.waiters.takeRevocation(watchTarget{name: prefix, isPrefix: true}, waiting) {
 			return

@@ -240,6 +240,8 @@ func (r *Reader) HandleMessage(id ring.NodeID, message wire.Message) bool {
 		r.handleBatch(id, message)
 	case *wire.FeedValue:
 		r.handleValue(id, message)
+	case *wire.WatchLimit:
+		r.handleWatchLimit(id, message)
 	case *wire.ReadReply:
 		r.handleReadReply(id, message)
 	default:

@@ -30,6 +30,8 @@ type source struct {
 	isSummed    bool
 	// isSuspected means that one of its routes may need a move before its deadline has passed.
 	isSuspected bool
+	// watchLimit is the last of its present connection.
+	watchLimit wire.WatchLimit
 }
 
 func (s *source) removePartition(p *partition) {
@@ -104,7 +106,7 @@ func (r *Reader) endStream(ended *stream) {
 
 // leaveSource closes the streams of lost, whose connection has ended. Their views open others.
 func (r *Reader) leaveSource(lost *source) {
-	lost.isDisconnected = true
+	lost.isDisconnected, lost.watchLimit = true, wire.WatchLimit{}
 	for _, p := range slices.Clone(lost.partitions) {
 		r.failStream(p)
 	}

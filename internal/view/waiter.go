@@ -17,6 +17,10 @@ type waiter struct {
 	id uint64
 	// settle, which only a watch has, keeps its references or releases them.
 	settle func(hasFailed bool)
+	// checkLimit, which only a watch has, returns an error if the watch needs a subscription that the source refuses.
+	checkLimit func(*source) error
+	// err fails the waiter at its next check.
+	err error
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
 	done        func(error)
@@ -115,8 +119,8 @@ func (v *View) checkWaiters() {
 	for _, waiting := range polled {
 		switch waiting.blocker = nil; {
 		case waiting.element == nil:
-		case waiting.isReady():
-			v.completeWaiter(waiting, nil)
+		case waiting.err != nil || waiting.isReady():
+			v.completeWaiter(waiting, waiting.err)
 		case waiting.blocker != nil:
 			v.waiters.blocked[*waiting.blocker] = append(v.waiters.blocked[*waiting.blocker], waiting)
 		default:

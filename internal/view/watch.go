@@ -45,9 +45,14 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	addedCount, loadedCount := 0, 0
 	waiting := &waiter{done: done}
 	waiting.settle = func(hasFailed bool) { v.settleKeys(waiting, keys[:addedCount], hasFailed) }
+	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingKeys(keys[loadedCount:addedCount], refusing) }
 	addKeys := func() {
 		for end := min(addedCount+v.reader.config.StepKeys, len(keys)); addedCount < end; addedCount++ {
-			waiting.canOverflow = v.watchKey(keys[addedCount]) || waiting.canOverflow
+			found := v.table.lookUp(keys[addedCount])
+			if waiting.err = v.checkKeyLimit(&found); waiting.err != nil {
+				return
+			}
+			waiting.canOverflow = v.watchKey(&found, keys[addedCount]) || waiting.canOverflow
 		}
 	}
 	waiting.isReady = func() bool {
@@ -68,13 +73,12 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	return v.addWaiter(waiting)
 }
 
-func (v *View) watchKey(key string) (needsLoad bool) {
-	found := v.table.lookUp(key)
+func (v *View) watchKey(found *lookup, key string) (needsLoad bool) {
 	p := v.findPartition(found.tag)
 	if found.entry != nil {
 		state := found.getState()
 		if state.addPending(); state.referenceCount == 1 {
-			p.queueWatch(key, getHeldVersion(&found))
+			p.queueWatch(key, getHeldVersion(found))
 		}
 		return !found.entry.isVisible()
 	}

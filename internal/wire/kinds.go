@@ -54,6 +54,7 @@ func (*OpenWriterReply) Kind() Kind        { return 31 }
 func (*GuardedOpenWriter) Kind() Kind      { return 32 }
 func (*ExtendedListOwned) Kind() Kind      { return 33 }
 func (*ExtendedListOwnedReply) Kind() Kind { return 34 }
+func (*WatchLimit) Kind() Kind             { return 38 }
 func (*CloseWriter) Kind() Kind            { return 39 }
 func (*PeerHello) Kind() Kind              { return 40 }
 func (*Witness) Kind() Kind                { return 41 }
@@ -149,6 +150,7 @@ var constructors = [256]func() Message{
 	32:  newMessage[GuardedOpenWriter],
 	33:  newMessage[ExtendedListOwned],
 	34:  newMessage[ExtendedListOwnedReply],
+	38:  newMessage[WatchLimit],
 	39:  newMessage[CloseWriter],
 	40:  newMessage[PeerHello],
 	41:  newMessage[Witness],

@@ -63,6 +63,11 @@ func (o StreamOperation) HasPrefixes() bool {
 	return o == WatchPrefixes || o == ListVersions || o == UnwatchPrefixes || o == SubscribePrefixes
 }
 
+// IsAddition reports whether o subscribes.
+func (o StreamOperation) IsAddition() bool {
+	return o == WatchKeys || o == WatchPrefixes || o.IsSubscriptionOnly()
+}
+
 // IsRemoval reports whether o ends subscriptions.
 func (o StreamOperation) IsRemoval() bool { return o == UnwatchKeys || o == UnwatchPrefixes }
 
@@ -106,6 +111,19 @@ func (m *StreamRequest) Transcode(c *Codec) {
 	})
 	c.Position(&m.Since)
 	Integer(c, &m.ReplayAge)
+}
+
+// WatchLimit tells a client whether a node takes new watches. It precedes the answer to each request that subscribes past
+// the limit, which the node carries out all the same, and follows once there is room again. It needs format version 4.
+type WatchLimit struct {
+	MaxKeys                      int
+	RefusesKeys, RefusesPrefixes bool
+}
+
+// Transcode implements Message.
+func (m *WatchLimit) Transcode(c *Codec) {
+	Integer(c, &m.MaxKeys)
+	c.Flags(&m.RefusesKeys, &m.RefusesPrefixes)
 }
 
 // CloseStream ends a stream. It has no reply.
