@@ -58,7 +58,7 @@ func isValidWrite(request *wire.Write) bool {
 	return written.Version.IsValidForWriter() && written.HasValidTimer() &&
 		(written.Owner == record.Writer{} || written.Owner == request.Writer) &&
 		len(written.Value) <= record.MaxValueBytes && (!written.Deleted || len(written.Value) == 0) &&
-		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value)
+		written.Describes(written.Value) && written.Checksum == record.ComputeChecksum(written.Value) && written.IsDecodable(written.Value)
 }
 
 // HandleWrite runs phase 2 for a writer.

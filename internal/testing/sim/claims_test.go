@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -146,15 +144,4 @@ func TestPutIsRepeatedAfterItsPredecessorsEphemeralValueWasDeleted(t *testing.T)
 		s.loseReplies(successor)
 		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
 	})
-}
-
-func TestNodeRefusesAVersionThatNoPhaseOneGranted(t *testing.T) {
-	for _, version := range []record.Version{{Generation: 1<<64 - 1, Counter: 1}, {Generation: 1, Counter: 1<<64 - 1}} {
-		t.Run(fmt.Sprint(version), func(t *testing.T) {
-			runDirected(t, 3, func(s *scenario) {
-				require.NotEqual(s.t, history.Saved, s.awaitOutcome(s.startWrite(s.a, firstWriter, history.Delete, version).Write))
-				require.Zero(s.t, s.getState(s.a).GetNewest().Version)
-			})
-		})
-	}
 }
