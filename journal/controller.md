@@ -112,7 +112,6 @@ session numbers, which the position check makes redundant in every schedule that
 ## Limits
 
 - A voter that reached the leader but not its neighbors was at first not demoted. [impaired-voters.md](impaired-voters.md) says how it now is.
-- A new leader restarts the `--replace-after` timers.
-- A node with a full disk is demoted, but not replaced.
+- A new leader at first restarted the `--replace-after` timers, and no node voted for one with a full disk: see [bug-delayed-replacement.md](bug-delayed-replacement.md).
 - A command that got no answer may still take effect later, though never after a later one for the same node.
 - Applying a delta copies and validates the whole ring, so the CPU cost of a change still grows with the cluster.

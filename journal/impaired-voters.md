@@ -27,4 +27,4 @@ those that it shares with the other end: only a replacement restores three good 
 Eight real processes under load, `--replace-after 10s`, and a neighbor killed 25 s after the fault, on a shared machine: the highest view lag after the kill
 was 87 ms with a frozen disk, and 53 ms with a cut. Before, the ranges stopped. One run each.
 
-A cut that lets new connections through and stalls only established ones is not detected. The neighbors then redial after 2 s.
+A cut that lets new connections through and stalls only established ones was not detected. [bug-stalled-link.md](bug-stalled-link.md) says which now are.

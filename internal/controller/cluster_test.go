@@ -62,6 +62,8 @@ type testNode struct {
 	epochSeenAt       map[uint64]time.Duration
 	isConfirmed       bool
 	isDiskTrusted     bool
+	isDiskFull        bool
+	isCopyStalled     bool
 	invalidationCount int
 	failure           error
 }
@@ -132,7 +134,7 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 }
 
 func (n *testNode) GetReport() Report {
-	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position}
+	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull}
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}
@@ -142,7 +144,8 @@ func (n *testNode) GetReport() Report {
 			if n.epochSeenAt[current.Epoch] == 0 {
 				n.epochSeenAt[current.Epoch] = n.process.Now()
 			}
-			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime})
+			isCaughtUp := !n.isCopyStalled && n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime
+			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp})
 		}
 	}
 	return report

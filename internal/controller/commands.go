@@ -39,6 +39,9 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 		c.runInit(command, false, done)
 	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":
 		c.recoverGroup(command, false, done)
+	case command.Action == wire.ActionStatus && c.getClusterID() == 0 && c.getExpectedClusterID() != 0:
+		done(wire.NewFailure(wire.StatusUnavailable, "node %s has an empty data directory, and has not joined cluster %d: "+
+			"if its volume is not mounted, mount it and restart the node", c.config.Address, c.getExpectedClusterID()))
 	case command.Action == wire.ActionStatus && c.getClusterID() == 0:
 		done(wire.NewFailure(wire.StatusUnavailable, "node %s has not joined a cluster; to form one, run ringkv init", c.config.Address))
 	case (command.Action == wire.ActionOpenWriter || command.Action == wire.ActionRetireWriter || command.Action == wire.ActionAdopt) &&

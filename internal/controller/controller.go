@@ -339,6 +339,7 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
+		Padding:   probePadding[:min(len(request.Padding), paddingBytes)],
 	}
 	if reply.ClusterID == 0 {
 		reply.ExpectedClusterID, reply.Uptime = c.getExpectedClusterID(), c.config.Loop.Now()-c.startedAt

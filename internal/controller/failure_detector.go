@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
@@ -63,6 +62,10 @@ func (d *failureDetector) getSilence(node *nodeRecord) time.Duration {
 	return d.config.Loop.Now() - node.heardAt
 }
 
+func (d *failureDetector) getDowntime(node *nodeRecord) time.Duration {
+	return d.config.Loop.Now() - node.upAt
+}
+
 func (d *failureDetector) isRecentlyHeard(node *nodeRecord) bool {
 	return d.getSilence(node) <= 2*d.config.getHeartbeatInterval()
 }
@@ -115,19 +118,13 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 	d.suspectsPartition = suspectsPartition
 	for _, node := range nodes {
 		isSilent := d.hasTimedOut(node) && (node.liveness.isSilent || !d.isInGrace(node))
-		var outage time.Duration
-		if isSilent {
-			outage = d.getSilence(node)
-		}
-		if current.Members[node.id].IsImpaired {
-			node.impairedSince = cmp.Or(node.impairedSince, now)
-			outage = max(outage, now-node.impairedSince)
-		} else {
-			node.impairedSince = 0
+		var downtime time.Duration
+		if isSilent || d.isReporting(node) && current.Members[node.id].IsDown {
+			downtime = d.getDowntime(node)
 		}
 		observed := liveness{
 			isReporting: d.isReporting(node), isSteady: d.isSteady(node), isSilent: isSilent,
-			isReplicaExpired: outage > replicaExpiryMultiple*d.config.DemoteAfter, isExpired: outage > d.config.ReplaceAfter,
+			isReplicaExpired: downtime > replicaExpiryMultiple*d.config.DemoteAfter, isExpired: downtime > d.config.ReplaceAfter,
 		}
 		hasChanged = hasChanged || observed != node.liveness
 		node.liveness = observed
@@ -141,8 +138,10 @@ func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placeme
 	if d.isReporting(node) {
 		heartbeat := node.session.heartbeat
 		return placement.Observation{
-			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.impairedSince != 0 && node.liveness.isExpired,
-			Address: heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
+			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired,
+			NeedsSpare:            heartbeat.Report.IsDiskFull && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
+			IsIdentifiedByAddress: heartbeat.Node != node.id,
+			Address:               heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
 		}
 	}
 	hasTimedOut := d.hasTimedOut(node)

@@ -22,9 +22,11 @@ type impairmentDetector struct {
 }
 
 type silentNode struct {
+	// since moves forward while the node is heard, so that the time after it is the excess of silence.
 	since     time.Duration
 	isProbing bool
-	// isUnreachable means that a probe has failed after about DemoteAfter of silence.
+	// isUnreachable means that a probe has failed after about DemoteAfter of silence. Only an answered probe ends that:
+	// each new connection may carry a few messages before it stalls.
 	isUnreachable bool
 }
 
@@ -45,9 +47,13 @@ func (d *impairmentDetector) checkNeighbors() {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.silentNodes)) {
-		if current.FindNode(id) == nil || slices.Contains(answering, id) {
+		node := d.silentNodes[id]
+		if slices.Contains(answering, id) {
+			node.since += d.config.getHeartbeatInterval()
+		}
+		if current.FindNode(id) == nil || !node.isUnreachable && node.since > d.config.Loop.Now() {
 			d.forgetNode(id)
-		} else if !d.silentNodes[id].isProbing {
+		} else if !node.isProbing {
 			d.probeNode(current, id)
 		}
 	}
@@ -62,7 +68,7 @@ func (d *impairmentDetector) forgetNode(id ring.NodeID) {
 func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	node := d.silentNodes[id]
 	node.isProbing = true
-	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{}, d.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: probePadding}, d.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
 		node.isProbing = false
 		switch {
 		case d.silentNodes[id] != node:

@@ -46,9 +46,9 @@ type leader struct {
 	removalStartedAt map[uint64]time.Duration
 	membership       membershipPhase
 
-	isSavingPositions, isRaisingFormatVersion bool
-	status                                    statusRounds
-	isStopped                                 bool
+	isSavingPositions, isSavingOutages, isRaisingFormatVersion bool
+	status                                                     statusRounds
+	isStopped                                                  bool
 }
 
 // membershipPhase is the progress of the last change to the Raft group.
@@ -84,6 +84,7 @@ func newLeader(replica *raftReplica) *leader {
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
+		record.resumeOutage(replica.state.Outages[node.ID], l.startedAt)
 		l.announceTo(record)
 	}
 	l.announcements.addRequest(func(finish func()) {
@@ -197,6 +198,7 @@ func (l *leader) handleTick() {
 		l.detector.extendGrace(2 * l.config.DemoteAfter)
 		l.leases.restartAllLeases()
 	}
+	l.updateOutages()
 	hasChanged := l.detector.updateLiveness(l.getPlacement(), l.nodes)
 	for _, node := range l.getRing().Nodes {
 		if record := l.getRecord(node.ID); !l.detector.isReporting(record) && !record.isAnnouncing && now >= record.nextAnnouncementAt {
@@ -204,6 +206,7 @@ func (l *leader) handleTick() {
 		}
 	}
 	l.savePositions()
+	l.saveOutages()
 	l.fences.scheduleStep()
 	l.fences.forgetEndedNames()
 	// The periodic decision covers what no event announces, such as freed disk space.

@@ -41,8 +41,8 @@ type nodeRecord struct {
 	heardAt     time.Duration
 	// reportingSince is the time of the first heartbeat after a silence or a new session.
 	reportingSince time.Duration
-	// impairedSince is the first tick at which this leader saw the node as impaired, or zero.
-	impairedSince time.Duration
+	// upAt and usableAt are the starts of the two durations of an outage.
+	upAt, usableAt time.Duration
 	// conflictSince is the first of the consecutive announcements at which it followed an earlier Raft group, or zero.
 	conflictSince      time.Duration
 	liveness           liveness
@@ -82,7 +82,8 @@ func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number)
 
 func (l *leader) ensureRecord(key nodeKey) *nodeRecord {
 	if l.nodes[key] == nil {
-		l.nodes[key] = &nodeRecord{nodeKey: key, heardAt: l.config.Loop.Now()}
+		now := l.config.Loop.Now()
+		l.nodes[key] = &nodeRecord{nodeKey: key, heardAt: now, upAt: now, usableAt: now}
 	}
 	return l.nodes[key]
 }

@@ -52,7 +52,7 @@ type raftReplica struct {
 	leaderHeardAt                  time.Duration
 	campaignAt                     time.Duration
 	isRestarted                    bool
-	firstLeaderAt                  time.Duration
+	firstLeaderAt, paddedAt        time.Duration
 	isReadyScheduled, isCompacting bool
 	isPersisting, isStopped        bool
 }
@@ -294,6 +294,7 @@ func (r *raftReplica) finishReady(ready *raft.Ready) {
 		r.controller.fail(err)
 		return
 	}
+	r.padMessages(ready.Messages)
 	// Sending last drops the messages that would tell a removed replica of its removal. It
 	// could then no longer campaign, and yet refuse its vote to replicas with shorter logs.
 	for _, message := range ready.Messages {

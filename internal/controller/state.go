@@ -20,8 +20,10 @@ type state struct {
 	Placement     *placement.Placement `json:"Placement"`
 	Replicas      []placement.Replica  `json:"Replicas"`
 	// Positions holds the last durable log position that each node reported.
-	Positions       map[ring.NodeID]diskPosition `json:"Positions"`
-	LastWriterEpoch uint64                       `json:"LastWriterEpoch"`
+	Positions map[ring.NodeID]diskPosition `json:"Positions"`
+	// Outages omits the members that can vote. It is empty before format version 4.
+	Outages         map[ring.NodeID]outage `json:"Outages,omitempty"`
+	LastWriterEpoch uint64                 `json:"LastWriterEpoch"`
 	// LastUntrackedEpoch is the last one issued before FormatVersion was set. Until then Writers also evicted open names.
 	LastUntrackedEpoch uint64 `json:"LastUntrackedEpoch,omitempty"`
 	// Writers is for listing, retirement and conditional opens. New epochs do not depend on it.
@@ -43,6 +45,7 @@ type entry struct {
 	ID        uint64                       `json:"ID"`
 	Placement *placement.Change            `json:"Placement,omitempty"`
 	Positions map[ring.NodeID]diskPosition `json:"Positions,omitempty"`
+	Outages   map[ring.NodeID]outage       `json:"Outages,omitempty"`
 	Writer    *writerChange                `json:"Writer,omitempty"`
 	Adoption  *adoptionChange              `json:"Adoption,omitempty"`
 	// EndedWriters were closed if they have no lease. Otherwise the lease has lapsed or, from format version 3, EndCause decides.
@@ -72,13 +75,13 @@ func (e *entry) listWriterNames() (names []string) {
 }
 
 func newState(initial *placement.Placement) *state {
-	return &state{Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Writers: map[string]writerEntry{}}
+	return &state{Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Outages: map[ring.NodeID]outage{}, Writers: map[string]writerEntry{}}
 }
 
 // clone returns a copy that later entries do not change. No entry modifies the elements of a slice.
 func (s *state) clone() *state {
 	copied := *s
-	copied.Positions, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Writers)
+	copied.Positions, copied.Outages, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Outages), maps.Clone(s.Writers)
 	return &copied
 }
 
@@ -102,6 +105,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		s.Placement = next
 		for _, id := range change.Placement.Delta.RemovedNodes {
 			delete(s.Positions, id)
+			delete(s.Outages, id)
 		}
 	}
 	for id, position := range change.Positions {
@@ -109,6 +113,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 			s.Positions[id] = position
 		}
 	}
+	s.applyOutages(change.Outages)
 	for _, writer := range change.EndedWriters {
 		if s.FormatVersion >= wire.FormatVersion3 {
 			s.applyEpochEnd(writer, change.EndCause)

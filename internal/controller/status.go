@@ -191,8 +191,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	switch record := l.getRecord(node.ID); {
 	case l.detector.isReporting(record) && !l.isAdmitted(record.session):
-		return "runs with an empty or outdated data directory, and a range still needs its previous one: " +
-			"if its volume is not mounted, mount it and restart the node"
+		return l.describeOtherDisk(record, node.SlotCount > 0)
 	case l.detector.isReporting(record) && record.session.heartbeat.Address != node.Address:
 		return "is moving to " + record.session.heartbeat.Address
 	case l.getPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
@@ -209,7 +208,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "was given up by ringkv recover: start it with an empty data directory, or run ringkv leave " + node.Address
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
-	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getSilence(record) > l.config.ReplaceAfter+l.config.DemoteAfter:
+	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getDowntime(record) > l.config.ReplaceAfter+l.config.DemoteAfter:
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
 			"or a disk would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
@@ -229,6 +228,16 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	default:
 		return ""
 	}
+}
+
+// describeOtherDisk returns why the ring does not admit the disk with which node reports.
+func (l *leader) describeOtherDisk(node *nodeRecord, isVoter bool) string {
+	reason := "a range still needs its previous one"
+	other := l.getPlacement().FindExchangeCandidate(node.id, func(id ring.NodeID) bool { return l.detector.isReporting(l.getRecord(id)) })
+	if other != nil && !isVoter && !node.liveness.isExpired && node.session.heartbeat.Node != node.id {
+		reason = fmt.Sprintf("may have exchanged addresses with %s, so it waits until that node runs, or for %v", other.Address, l.config.ReplaceAfter)
+	}
+	return "runs with an empty or outdated data directory, and " + reason + ": if its volume is not mounted, mount it and restart the node"
 }
 
 // describeImpairment returns why a reporting node counts as down.

@@ -161,6 +161,8 @@ type Inspect struct {
 	NeedsRing bool
 	// Conflict, unless empty, is why a receiver that follows an earlier Raft group than that of RingVersion must stop.
 	Conflict string `json:",omitempty"`
+	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
+	Padding string `json:",omitempty"`
 }
 
 // Transcode implements Message.
@@ -191,7 +193,8 @@ type InspectReply struct {
 	StoredBytes int64         `json:",omitempty"`
 	Ranges      []RangeReport `json:",omitempty"`
 	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
-	Wait string
+	Wait    string
+	Padding string `json:",omitempty"`
 }
 
 // Transcode implements Message.

@@ -27,11 +27,15 @@ type Observation struct {
 	IsSteady bool
 	// IsSuspected means that its session has ended, or its heartbeats are overdue.
 	IsSuspected bool
-	// IsSilent means that the node is to be demoted, and IsExpired that it is to be
-	// replaced, for its silence or impairment. A node that is neither reporting nor silent keeps its roles.
+	// IsSilent means that the node is to be demoted, and IsExpired that it has been
+	// down for too long: silent, impaired or without its disk. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
-	Address, Rack       string
-	Report              wire.NodeReport
+	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.
+	NeedsSpare bool
+	// IsIdentifiedByAddress means that its data directory has never been this member's.
+	IsIdentifiedByAddress bool
+	Address, Rack         string
+	Report                wire.NodeReport
 }
 
 // Inputs is everything, beside the current placement, that decides the next.
@@ -287,7 +291,7 @@ func (d *draft) replaceExpiredNodes() {
 		if !observed.IsReporting || flags.IsImpaired {
 			silentCount++
 		}
-		if flags.isPlanned() && flags.IsDown && observed.IsExpired && !flags.IsInMaintenance {
+		if flags.isPlanned() && flags.IsDown && observed.IsExpired && !flags.IsInMaintenance && !d.hasOtherDisk(&node) {
 			expired = append(expired, node.ID)
 		}
 	}

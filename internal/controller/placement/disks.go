@@ -32,12 +32,35 @@ func (d *draft) trustsDisk(id ring.NodeID, current *ring.Range) bool {
 	return hasEpoch && !slices.ContainsFunc(d.getObservation(id).Report.DiskWaits, func(wait wire.DiskWait) bool { return wait.Epoch == current.Epoch })
 }
 
+// FindExchangeCandidate returns a member whose machine may have the address of node id, with an empty directory, or nil.
+// The disk of id would then start at another address.
+func (p *Placement) FindExchangeCandidate(id ring.NodeID, isReporting func(ring.NodeID) bool) *ring.Node {
+	for index := range p.Ring.Nodes {
+		if other := &p.Ring.Nodes[index]; other.ID != id && p.Members[other.ID].isPlanned() && !isReporting(other.ID) {
+			return other
+		}
+	}
+	return nil
+}
+
+// mayReturnElsewhere reports whether the disk of node is worth waiting for, although another reports from its address.
+// A range that lacks a quorum needs the new disk at once.
+func (d *draft) mayReturnElsewhere(node *ring.Node) bool {
+	observed := d.getObservation(node.ID)
+	return observed.IsIdentifiedByAddress && !observed.IsExpired && node.DiskID != AbandonedDiskID &&
+		d.FindExchangeCandidate(node.ID, func(id ring.NodeID) bool { return d.getObservation(id).IsReporting }) != nil &&
+		!slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool {
+			isRunning := func(id ring.NodeID) bool { return !d.Members[id].IsDown && !d.getObservation(id).IsSuspected }
+			return slices.Contains(current.Target, node.ID) && len(FilterIDs(current.Voters, isRunning)) < ring.QuorumSize
+		})
+}
+
 // admitDisks gives the ring the new disk IDs whose predecessors no range needs or, with isForced, all of them.
 func (d *draft) admitDisks(isForced bool) {
 	for index := range d.Ring.Nodes {
 		node := &d.Ring.Nodes[index]
-		if !d.hasOtherDisk(node) ||
-			!isForced && slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) }) {
+		if !d.hasOtherDisk(node) || !isForced && (d.mayReturnElsewhere(node) ||
+			slices.ContainsFunc(d.Ring.Ranges, func(current ring.Range) bool { return d.needsDisk(&current, node.ID) })) {
 			continue
 		}
 		node.DiskID = d.getObservation(node.ID).Report.DiskID

@@ -8,13 +8,16 @@ import (
 )
 
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two
-// voters. Its writes would otherwise wait until a failed node returns or is replaced. The learner
+// voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose third node stays full:
+// that node keeps its arc, since it would take it back as soon as it had dropped the data. The learner
 // joins as any other, and is swapped out when the target's nodes are back.
 func (d *draft) startRescueCopies(budget *copyBudget) {
 	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
 	for index := range d.Ring.Ranges {
 		current := &d.Ring.Ranges[index]
-		if len(current.Voters) != ring.QuorumSize || !slices.ContainsFunc(current.Voters, isMissing) || !d.hasCopySource(current) ||
+		needsSpare := func(id ring.NodeID) bool { return d.getObservation(id).NeedsSpare && !current.HasVoter(id) }
+		if len(current.Voters) != ring.QuorumSize || !d.hasCopySource(current) ||
+			!slices.ContainsFunc(current.Voters, isMissing) && !slices.ContainsFunc(current.Target, needsSpare) ||
 			slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool { return d.getHealth(id) <= healthMaintenance }) {
 			continue
 		}

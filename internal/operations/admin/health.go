@@ -151,6 +151,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		silentNodes[address] = !hasAnswered && refusals[address] == nil
 	}
 	var silentVoters []string
+	lacksDirectory := false
 	unproven = slices.DeleteFunc(unproven, func(current *wire.RangeStatus) bool {
 		var voters []ring.NodeID
 		for _, address := range current.Voters {
@@ -158,22 +159,43 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		}
 		current.IsWritable = reports.IsWritable(ring.Span{First: current.FirstSlot, Last: current.LastSlot}, voters)
 		for _, address := range current.Voters {
-			if silentNodes[address] && !current.IsWritable {
+			switch {
+			case current.IsWritable || !silentNodes[address]:
+			case slices.Contains(answers.otherDiskAddresses, address):
+				lacksDirectory = true
+			default:
 				silentVoters = append(silentVoters, address)
 			}
 		}
 		return current.IsWritable
 	})
 	removeNeedlessAdvice(status, silentNodes)
+	if status.Leader == "" && len(answers.otherDiskAddresses) > 0 {
+		addOtherDiskProblems(status, answers.otherDiskAddresses, len(reports)+len(refusals))
+	}
 	if len(refusals) > 0 {
 		first := refusals[slices.Min(slices.Collect(maps.Keys(refusals)))]
 		problem := fmt.Sprintf("%d nodes run, but refuse this command, so their ranges may work: %v", len(refusals), first)
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
 	if len(unproven) > 0 {
-		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters))
+		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters, lacksDirectory))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
+}
+
+// addOtherDiskProblems says of the nodes at addresses what a leader would. runningCount is the number of other nodes that run.
+func addOtherDiskProblems(status *wire.ClusterStatus, addresses []string, runningCount int) {
+	if runningCount+len(addresses) == len(status.Nodes) {
+		for index, problem := range status.Problems {
+			status.Problems[index] = strings.Replace(problem, "start the stopped nodes", "give the nodes their data directories", 1)
+		}
+	}
+	var problems []string
+	for _, address := range slices.Sorted(slices.Values(addresses)) {
+		problems = append(problems, "node "+address+" runs with an empty, outdated or foreign data directory: if its volume is not mounted, mount it and restart the node")
+	}
+	status.Problems = append(problems, status.Problems...)
 }
 
 // removeNeedlessAdvice removes each override that can lose data from the problems of status, unless the nodes that it would give
@@ -207,7 +229,10 @@ func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]boo
 	}
 }
 
-func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []string) string {
+func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []string, lacksDirectory bool) string {
+	if len(silentVoters) == 0 && lacksDirectory {
+		return "their voters run, but not all with their own data directories"
+	}
 	if len(silentVoters) == 0 && slices.ContainsFunc(unwritable, func(current *wire.RangeStatus) bool { return len(current.Voters) < ring.QuorumSize }) {
 		return "one voter is left, and another node must copy its data first: add a node if none is doing that"
 	}

@@ -59,3 +59,27 @@ func TestNodesOfLargeRingProbeFewRangesAndTogetherAll(t *testing.T) {
 	}
 	require.Len(t, isProbedByOther, len(current.Ranges))
 }
+
+func TestStatusNamesRunningNodesWithOtherDirectories(t *testing.T) {
+	status := &wire.ClusterStatus{ClusterID: 1, Problems: []string{"no controller leader answered: start the stopped nodes; if lost, run ringkv recover --accept-data-loss"}}
+	answerCommand := func(*wire.Command) wire.CommandReply { return wire.CommandReply{IsDone: true, Cluster: status} }
+	addresses, loop := startScriptedNodes(t,
+		&scriptedNode{health: wire.InspectHealthReply{ClusterID: 1, Node: 1}, answerCommand: answerCommand},
+		&scriptedNode{}, &scriptedNode{health: wire.InspectHealthReply{ClusterID: 2, Node: 3}})
+	loop.Call(func() {
+		for index, address := range addresses {
+			status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address, IsController: true})
+		}
+		status.Ranges = []wire.RangeStatus{{LastSlot: ring.SlotCount - 1, Voters: addresses}}
+	})
+	client := NewClient(addresses[:1], nil)
+	defer client.Close()
+	completed, err := client.GetStatus(t.Context())
+	require.NoError(t, err)
+	problems := strings.Join(completed.Problems, "\n")
+	for _, address := range addresses[1:] {
+		require.Contains(t, problems, "node "+address+" runs with an empty")
+	}
+	require.NotContains(t, problems, "start or reconnect")
+	require.NotContains(t, problems, "stopped nodes")
+}

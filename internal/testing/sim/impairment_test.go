@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -52,4 +53,35 @@ func TestVoterCutOffFromItsNeighborsIsReplaced(t *testing.T) {
 
 func TestOneEndOfCutLinkIsReplaced(t *testing.T) {
 	checkImpairedVoterIsReplaced(t, func(s *scenario) { s.cutFromPeers(s.a, s.b.address) })
+}
+
+// New connections work until their first large message, as on a path with a wrong MTU.
+func TestVoterWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
+	checkImpairedVoterIsReplaced(t, func(s *scenario) {
+		var codec wire.Codec
+		s.HoldMessages(func(from, to string, message wire.Message) bool {
+			isOnLink := from == s.a.address && to == s.b.address || from == s.b.address && to == s.a.address
+			_, isRaft := message.(*wire.RaftEnvelope)
+			_, isProbe := message.(*wire.Inspect)
+			return isOnLink && !isRaft && (message.Kind() == new(wire.PullReply).Kind() || isProbe && len(codec.Encode(nil, message)) > 1400)
+		})
+	})
+}
+
+// Probes pass, and no connection gets as far as the reply to a pull.
+func TestVoterWhoseConnectionsStallLateIsReplaced(t *testing.T) {
+	t.Parallel()
+	isReplaced := false
+	result := runScenario(drawDirectedSettings(1, 7), Options{}, func(c *cluster) {
+		stalled := c.machines[0].address
+		c.HoldMessages(func(from, to string, message wire.Message) bool {
+			_, isPullReply := message.(*wire.PullReply)
+			return isPullReply && (from == stalled || to == stalled)
+		})
+		isReplaced = c.RunUntil(4*c.settings.node.Controller.ReplaceAfter, func() bool {
+			return slices.ContainsFunc(c.ring.Nodes, func(member ring.Node) bool { return member.State == ring.NodeReplaced })
+		})
+	})
+	require.NoError(t, result.Err)
+	knownissue.Expect(t, "no node was replaced", func(t require.TestingT) { require.True(t, isReplaced, "no node was replaced") })
 }

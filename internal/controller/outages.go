@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// outage is for how long a member has been unable to vote. It is replicated as durations, since leaders share no clock.
+type outage struct {
+	// Down is the time since it last reported with its admitted disk, and without an impairment.
+	Down time.Duration `json:"Down,omitempty"`
+	// Unusable is the time since it also had free disk space, and no range lacked its vote.
+	Unusable time.Duration `json:"Unusable,omitempty"`
+}
+
+// resumeOutage continues the timers of an earlier leader. The time without a leader does not count.
+func (n *nodeRecord) resumeOutage(earlier outage, now time.Duration) {
+	n.upAt, n.usableAt = now-earlier.Down, now-earlier.Unusable
+}
+
+// updateOutages restarts the timers of the members that can vote.
+func (l *leader) updateOutages() {
+	// A full node may free a little space now and then, and never catch up.
+	isAwaited := map[ring.NodeID]bool{}
+	for index := range l.getRing().Ranges {
+		if current := &l.getRing().Ranges[index]; len(current.Voters) < ring.ReplicaCount {
+			for _, id := range current.Target {
+				isAwaited[id] = isAwaited[id] || !current.HasVoter(id)
+			}
+		}
+	}
+	for _, member := range l.getRing().Nodes {
+		node := l.getRecord(member.ID)
+		if l.detector.isReporting(node) && l.isAdmitted(node.session) && !l.getPlacement().Members[member.ID].IsImpaired {
+			if node.upAt = node.heardAt; !node.session.heartbeat.Report.IsDiskFull && !isAwaited[member.ID] {
+				node.usableAt = node.heardAt
+			}
+		}
+	}
+}
+
+// saveOutages replicates the timers that have changed. One counts from DemoteAfter until it has passed ReplaceAfter.
+func (l *leader) saveOutages() {
+	if l.isSavingOutages || l.replica.state.FormatVersion < wire.FormatVersion4 {
+		return
+	}
+	getElapsed := func(since time.Duration) time.Duration {
+		if elapsed := l.config.Loop.Now() - since; elapsed > l.config.DemoteAfter {
+			return min(elapsed.Truncate(l.config.getHeartbeatInterval()), l.config.ReplaceAfter)
+		}
+		return 0
+	}
+	changed := map[ring.NodeID]outage{}
+	for _, member := range l.getRing().Nodes {
+		node := l.getRecord(member.ID)
+		if current := (outage{Down: getElapsed(node.upAt), Unusable: getElapsed(node.usableAt)}); current != l.replica.state.Outages[member.ID] {
+			changed[member.ID] = current
+		}
+	}
+	if len(changed) > 0 {
+		l.isSavingOutages = true
+		l.propose(entry{Outages: changed}, func(wire.CommandReply) { l.isSavingOutages = false })
+	}
+}
+
+func (s *state) applyOutages(changed map[ring.NodeID]outage) {
+	for id, current := range changed {
+		if s.Outages[id] = current; current == (outage{}) || s.Placement.Ring.FindNode(id) == nil {
+			delete(s.Outages, id)
+		}
+	}
+}
