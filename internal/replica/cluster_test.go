@@ -34,6 +34,8 @@ type testCluster struct {
 	lastID  uint64
 	// peerBytes counts the encoded bytes sent between nodes.
 	peerBytes int
+	// memoryBytes limits the stores that start from now on, unless it is zero.
+	memoryBytes int64
 }
 
 type testNode struct {
@@ -117,7 +119,7 @@ func (c *testCluster) startNode(id ring.NodeID, disk *vfs.Memory) {
 	logger := slog.New(slog.DiscardHandler)
 	var err error
 	n.store, err = storage.Open(storage.Config{
-		Loop: n.process, FS: disk, Directory: "data", Logger: logger, SegmentBytes: 64 << 10, LogRetentionBytes: 256 << 10,
+		Loop: n.process, FS: disk, Directory: "data", Logger: logger, SegmentBytes: 64 << 10, LogRetentionBytes: 256 << 10, MemoryBytes: c.memoryBytes,
 		OnFailure:      func(err error) { require.NoError(c.t, err) },
 		OnCorruptValue: func(key string) { n.replica.HandleCorruptValue(key) },
 	})

@@ -106,6 +106,12 @@ func (s *Store) IsDiskLow() bool { return s.space.IsLow() }
 // GetHeadroomShareBytes returns what one origin may have under way, so that the values of all origins fit the disk's headroom.
 func (s *Store) GetHeadroomShareBytes() int { return int(s.config.SegmentBytes / 4) }
 
+// HasRoomToDouble reports whether the index and the disk have room for as many keys and values again.
+func (s *Store) HasRoomToDouble() bool {
+	indexBytes, _ := s.getIndexBytes()
+	return 2*indexBytes <= s.getIndexLimitBytes() && s.segments.GetLiveBytes()+checkpointFileCount*s.checkpoints.estimateBytes() <= s.space.GetFreeBytes()
+}
+
 // IsIndexFull reports that a client's new keys are refused.
 func (s *Store) IsIndexFull() bool {
 	indexBytes, _ := s.getIndexBytes()

@@ -3,7 +3,7 @@
 // The node pulls each neighbor's change log from a cursor (stream.go), fetches the values
 // that it lacks (batch.go) and merges them (merge.go), and serves the same to its
 // neighbors (source.go). Without a cursor it compares digests (resync), after a bulk transfer
-// (transfer.go) if the difference is large. This repairs whatever the write path missed, copies ranges to
+// (transfer.go) if the difference is large. A full node takes only deletes (reclaim.go). This repairs whatever the write path missed, copies ranges to
 // learners, and gives the full pulls that barriers and purges rely on.
 package antientropy
 
@@ -322,6 +322,7 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 		e.replaceSilentSource(state, now)
 		for _, s := range state.streams {
 			s.isPullDue = s.isPullDue || isPullDue
+			e.startReclaimIfDue(s, now)
 			e.advanceStream(s)
 			e.syncTimers(s)
 		}

@@ -28,14 +28,8 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		// A new key needs space in the index and in every later checkpoint, even without a value.
 		return false
 	}
-	if source.Saved.Version.Compare(held.Saved.Version) > 0 {
-		slot := ring.HashKey(key)
-		if !state.MarkSaved(slot, key, source.Saved.Version) {
-			if !source.Saved.Describes(source.SavedValue) {
-				return false
-			}
-			state.AppendSaved(slot, record.Record{Key: key, Header: source.Saved, Value: source.SavedValue})
-		}
+	if source.Saved.Version.Compare(held.Saved.Version) > 0 && !state.mergeSaved(source) {
+		return false
 	}
 	if source.Pending.Version.Compare(held.GetNewest().Version) > 0 {
 		if !source.Pending.Describes(source.PendingValue) {
@@ -45,6 +39,18 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 	}
 	if !exists || source.Promise > held.Promise {
 		e.store.AppendPromise(key, source.Promise)
+	}
+	return true
+}
+
+// mergeSaved stores the saved record of source, which is newer than the held one, unless its value must be fetched.
+func (state *rangeState) mergeSaved(source *wire.KeyState) bool {
+	slot := ring.HashKey(source.Key)
+	if !state.MarkSaved(slot, source.Key, source.Saved.Version) {
+		if !source.Saved.Describes(source.SavedValue) {
+			return false
+		}
+		state.AppendSaved(slot, record.Record{Key: source.Key, Header: source.Saved, Value: source.SavedValue})
 	}
 	return true
 }

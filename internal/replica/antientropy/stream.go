@@ -55,6 +55,7 @@ type stream struct {
 	// resumePoint is valid unless the stream is complete.
 	resumePoint resumePoint
 	timers      timerSync
+	reclaim     reclaimPass
 
 	isPullDue bool
 	// closedUntil is the time before which pulls have no open runs. See open_runs.go.
@@ -116,14 +117,20 @@ func sendRequest[Reply wire.PeerReplyMessage](s *stream, request wire.PeerReques
 
 func (s *stream) isCurrent() bool { return !s.state.IsClosed && slices.Contains(s.state.streams, s) }
 
-func (s *stream) resetConnectionState() {
+// abandonBatch ends the batch, if there is one, so that its work comes again.
+func (s *stream) abandonBatch() {
 	if s.batch != nil && s.batch.isResync {
 		s.unfetched = slices.Concat(s.unfetched, s.batch.retries, slices.Concat(s.batch.fetches...))
 	}
+	s.batch = nil
+}
+
+func (s *stream) resetConnectionState() {
+	s.abandonBatch()
 	if s.transfer != nil {
 		s.transfer = s.transfer.resetConnectionState()
 	}
-	s.batch, s.abandonedBatch, s.isPullDue, s.timers.isRequested = nil, nil, true, false
+	s.abandonedBatch, s.isPullDue, s.timers.isRequested = nil, true, false
 }
 
 // RestartPulls retries at once the streams that a neighbor or this node was not ready for.
@@ -150,8 +157,11 @@ func (e *Engine) advanceStream(s *stream) {
 	switch {
 	case s.batch != nil:
 		e.advanceBatch(s)
+	case s.reclaim.follower != nil:
+		e.advanceReclaim(s)
 	case s.phase == phaseTransferring:
 		e.advanceTransfer(s)
+	case s.phase == phaseProbing && !state.IsVoter && state.IsFull():
 	case s.isRefused && !s.isPullDue:
 	case s.needsPull():
 		e.sendPull(s)
@@ -233,12 +243,18 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 			"node", s.peer.ID, "first_slot", s.state.First, "last_slot", s.state.Last, "entry", s.cursor.Entry)
 	}
 	e.stats.Resyncs++
+	s.discardProgress()
+	s.phase, s.cursor, s.resync, s.isPullDue = phaseResyncing, cursor, e.createFollower(s), false
+}
+
+// discardProgress returns s to phaseProbing, and keeps only a hint for its next transfer.
+func (s *stream) discardProgress() {
 	s.state.resyncCount++
 	s.timers.end, s.timers.isDone = 0, false
 	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
-	s.phase, s.cursor, s.heldCursor, s.isPullDue = phaseResyncing, cursor, record.Position{}, false
+	s.phase, s.cursor, s.heldCursor = phaseProbing, record.Position{}, record.Position{}
 	s.settledCursor, s.settlingCursor = record.Position{}, record.Position{}
-	s.resync, s.unfetched = e.createFollower(s), nil
+	s.resync, s.transfer, s.unfetched = nil, nil, nil
 	if !s.state.IsVoter {
 		s.state.isCaughtUp, s.state.translatedCursors, s.fullPull = false, nil, barrier.Timestamp{}
 	}
@@ -259,23 +275,36 @@ func (s *stream) isBlockingBarriers() bool {
 const comparisonRequestCount, pacedComparisonRequestCount = 8, 4
 
 func (e *Engine) sendComparison(s *stream) {
-	if s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
-		s.resync.EndRecentPass()
-	}
-	if difference := s.resync.TakeDifference(); difference != nil && e.isTransferDue(s, difference) {
+	s.endRecentPassIfUnsupported(s.resync)
+	switch difference := s.resync.TakeDifference(); {
+	case difference == nil || !e.isTransferDue(s, difference):
+		e.sendComparisonStep(s, s.resync, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) }, s.endResyncIfDone)
+	case e.needsReclaimBeforeTransfer(s):
+		e.startReclaim(s)
+		e.advanceReclaim(s)
+	default:
 		e.startTransfer(s)
 		e.advanceTransfer(s)
-		return
 	}
+}
+
+func (s *stream) endRecentPassIfUnsupported(follower *resync.Follower) {
+	if s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
+		follower.EndRecentPass()
+	}
+}
+
+// sendComparisonStep sends the next requests of follower. It passes the differing states of each reply to merge, and then runs onReply.
+func (e *Engine) sendComparisonStep(s *stream, follower *resync.Follower, merge func(*wire.KeyState) bool, onReply func()) {
 	requestCount := comparisonRequestCount
 	if s.isResyncPaced && !s.isBlockingBarriers() {
 		requestCount = pacedComparisonRequestCount
 	}
-	requests := s.resync.BuildRequests(requestCount, s.cursor.Entry)
+	requests := follower.BuildRequests(requestCount, s.cursor.Entry)
 	startBatch(e, s, requests, func(request wire.PeerRequestMessage, reply wire.PeerReplyMessage, current *batch) {
 		current.onComplete = func() {}
-		s.resync.HandleReply(request, reply, func(source *wire.KeyState) bool { return e.mergeState(s.state, source) })
-		s.endResyncIfDone()
+		follower.HandleReply(request, reply, merge)
+		onReply()
 	})
 }
 
@@ -337,7 +366,7 @@ func (e *Engine) replaceSilentSource(state *rangeState, now time.Duration) {
 	if !current.peer.IsOpen() {
 		timeout = min(timeout, e.config.IdlePullInterval)
 	}
-	if now-current.lastAnswer < timeout || state.IsFull() {
+	if now-current.lastAnswer < timeout || state.IsFull() && current.reclaim.follower == nil {
 		return
 	}
 	next := state.Voters[(slices.Index(state.Voters, current.peer.ID)+1)%len(state.Voters)]
