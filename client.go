@@ -67,6 +67,8 @@ type clientAccess struct {
 	Probe func(ctx context.Context) error
 	// GetManyWithTTL is Client.GetMany with the result of Client.GetTTL for each key.
 	GetManyWithTTL func(ctx context.Context, keys []string) ([]Item, []time.Duration, error)
+	// RefusedWriteCount counts the writes that the caller has failed without a Writer.
+	RefusedWriteCount *atomic.Uint64
 }
 
 // Client is a connection to a cluster.
@@ -82,6 +84,8 @@ type Client struct {
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
+	// refusedWriteCount adds to Stats.FailedWrites.
+	refusedWriteCount atomic.Uint64
 
 	mutex sync.Mutex
 	// writers holds the open writers. It is nil once Close has begun.
@@ -180,7 +184,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
 	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
-	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange, c.getManyWithTTL})
+	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})
 	watcher := &connectWatcher{addresses: config.Addresses, causes: map[string]error{}, result: make(chan error, 1)}
 	c.loop.Call(func() {

@@ -69,7 +69,7 @@ func (c *Client) Stats() Stats {
 			SentBytes:           traffic.SentBytes,
 			ReceivedBytes:       traffic.ReceivedBytes,
 			SavedWrites:         writes.SavedWrites,
-			FailedWrites:        writes.FailedWrites,
+			FailedWrites:        writes.FailedWrites + c.refusedWriteCount.Load(),
 			CoalescedWrites:     writes.CoalescedWrites,
 			SaveLatency:         LatencyHistogram(writes.SaveLatency),
 			Prepares:            writes.Prepares,

@@ -29,6 +29,8 @@ namespace {
 
 // About the number of cache misses that a core can have outstanding.
 constexpr size_t kPrefetchCount = 16;
+// After this many attempts that a group has overlapped, a read excludes the writer.
+constexpr int kMaxUnlockedAttempts = 8;
 constexpr Record kAbsentRecord{};
 
 struct Lookup {
@@ -159,10 +161,11 @@ public:
     void add_item(const ringkv_item &item) { unchecked_buckets_.set(item.reserved); }
 
     // Reads again the items that a group may have overlapped, and reports whether there were any. A bucket that
-    // passes is not checked again, so the repetitions shrink even while groups keep coming.
+    // passes is not checked again, so the repetitions shrink unless groups keep coming to the same buckets.
     bool reread_items(ringkv_item *items, size_t count, int64_t now) {
         bridge_table &table = *reader_.table;
         if (table.group_sequence == sequence_ && forced_buckets_.none()) return false;
+        if (++attempt_count_ == kMaxUnlockedAttempts) write_lock_ = std::unique_lock(table.write_mutex);
         const uint64_t previous_sequence = std::exchange(sequence_, load_sequence());
         Buckets dirty_buckets = std::exchange(forced_buckets_, {});
         for (size_t bucket = 0; bucket < dirty_buckets.size(); bucket++) {
@@ -190,6 +193,8 @@ private:
 
     ringkv_reader &reader_;
     uint64_t sequence_;
+    int attempt_count_ = 0;
+    std::unique_lock<std::mutex> write_lock_;
     // A forced bucket has gained an item that is newer than its others.
     Buckets unchecked_buckets_, forced_buckets_;
 };

@@ -128,7 +128,8 @@ int64_t ringkv_get_lag(ringkv_view *view);
  *
  * The items of a reader point into the view, and stay valid and unchanged until its next
  * ringkv_end_tick. Until then it keeps replaced values in memory; once those exceed the view's
- * max_bytes by 64 MiB, its reads fail with RINGKV_OVERLOADED. It never delays updates or other readers.
+ * max_bytes by 64 MiB, its reads fail with RINGKV_OVERLOADED. Its items never delay updates or other readers.
+ * If commits overlap 8 attempts of a ringkv_get_many or ringkv_take_changes, updates wait for the rest of that call.
  */
 
 ringkv_status ringkv_open_reader(ringkv_view *view, ringkv_reader **reader);

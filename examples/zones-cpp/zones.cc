@@ -80,7 +80,7 @@ struct Zone : Process {
         const ringkv_bytes guild_key = to_bytes(kGuildKey);
         check_status(ringkv_watch(view, &guild_key, 1, guild.get_address()));
         check_status(ringkv_watch_prefix(view, to_bytes(kPricePrefix), prices.get_address()));
-        check_status(ringkv_load_own_keys(writer, to_bytes("player/"), players.get_address()));
+        check_status(ringkv_load_own_keys(writer, to_bytes("example/player/"), players.get_address()));
         guild.wait_for_items();
         prices.wait_for_items();
         for (const ringkv_item &player : players.wait_for_items()) add_player(player);
@@ -158,7 +158,7 @@ void run_demonstration(const char *addresses, int ticks_per_phase) {
     for (const std::string name : {"zone-1", "zone-2", "zone-3"}) {
         Zone &zone = *zones.emplace_back(std::make_unique<Zone>(addresses, name));
         const bool is_first_run = zone.step_counts.empty();
-        for (int index = 0; is_first_run && index < kPlayersPerZone; index++) zone.acquire_player("player/" + name + "-" + std::to_string(index));
+        for (int index = 0; is_first_run && index < kPlayersPerZone; index++) zone.acquire_player("example/player/" + name + "-" + std::to_string(index));
     }
     long treasury = 5000;
     auto run_phase = [&] {

@@ -33,7 +33,7 @@ sealed class Zone : IDisposable
         reader = view.OpenReader();
         view.Watch(GuildKey).WaitAndDispose();
         view.WatchPrefix(PricePrefix).WaitAndDispose();
-        AddPlayers(Writer.LoadOwnKeys("player/"));
+        AddPlayers(Writer.LoadOwnKeys("example/player/"));
     }
 
     public static byte[] EncodeNumber(long number) => Encoding.UTF8.GetBytes(number.ToString());
@@ -102,7 +102,7 @@ static class Program
         Zone[] zones = Array.ConvertAll(new[] { "zone-1", "zone-2", "zone-3" }, name => new Zone(addresses, name));
         foreach (Zone zone in zones.Where(zone => zone.StepCounts.Count == 0))
         {
-            for (int index = 0; index < PlayersPerZone; index++) zone.AddPlayers(zone.Writer.Acquire($"player/{zone.Name}-{index}"));
+            for (int index = 0; index < PlayersPerZone; index++) zone.AddPlayers(zone.Writer.Acquire($"example/player/{zone.Name}-{index}"));
         }
         Console.WriteLine("every zone ticks at 20 Hz");
         RunPhase(world, zones, ticksPerPhase);

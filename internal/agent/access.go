@@ -40,19 +40,20 @@ func loadPasswordHash(path string) ([]byte, error) {
 	return hash[:], nil
 }
 
-// secureSocket runs the TLS handshake, if the listener has TLS. Otherwise identity is nil.
-func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *security.Identity, error) {
+// secureSocket runs the TLS handshake, if the listener has TLS. Otherwise the counter and the identity are nil.
+func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *countingSocket, *security.Identity, error) {
 	if s.tlsConfig == nil {
-		return socket, nil, nil
+		return socket, nil, nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secured := tls.Server(socket, s.tlsConfig)
+	counted := &countingSocket{Conn: socket}
+	secured := tls.Server(counted, s.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	identity, err := security.GetPeerIdentity(secured.ConnectionState())
-	return secured, &identity, err
+	return secured, counted, &identity, err
 }
 
 // cancelAtExpiry calls cancel when the certificate of socket's TLS client expires, unless stop is called first.
@@ -81,7 +82,15 @@ func (c *connection) authenticate(username, password string) error {
 
 func (c *connection) markAuthenticated() {
 	c.isAuthenticated = true
+	c.slot.Pin()
 	c.input.raiseLimit()
+}
+
+// logIfDenied logs the error of a command if it is about access.
+func (c *connection) logIfDenied(err error) {
+	if errors.Is(err, ringkv.ErrDenied) || errors.Is(err, errWrongPassword) || errors.Is(err, errNoAuth) {
+		c.server.denials.LogDenial(c.server.config.Logger, "request denied", c.socket.RemoteAddr(), err)
+	}
 }
 
 func (c *connection) checkWriterName(name string) error {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/connlimit"
 	"github.com/helmsgate/ringkv/internal/security"
 )
 
@@ -69,6 +70,9 @@ type Config struct {
 	// OnReady, if set, is called with the bound address once commands are served.
 	// checkReady returns an error while the agent is fenced or cut off from the cluster.
 	OnReady func(address string, checkReady func() error)
+
+	// initialEncryptedBytes counts toward the usage limit of every TLS connection. Only tests set it.
+	initialEncryptedBytes int64
 }
 
 // server is the state that all connections share.
@@ -99,8 +103,9 @@ type server struct {
 	// cutOffCause is nil while the probes reach the cluster.
 	cutOffCause atomic.Pointer[error]
 
-	startedAt       time.Time
-	connectionCount atomic.Int64
+	startedAt   time.Time
+	connections connlimit.Limiter
+	denials     security.DenialLog
 }
 
 // Run serves until ctx ends, and then flushes the writers. It returns an error if the
@@ -244,18 +249,23 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 			}
 			continue
 		}
-		if s.connectionCount.Load() >= int64(s.config.MaxConnections) {
+		slot := s.connections.AcquireSlot(s.config.MaxConnections, func() { _ = socket.Close() })
+		if slot == nil {
+			cause := fmt.Errorf("the agent has its limit of %d connections", s.config.MaxConnections)
+			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), cause)
 			_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
-			_, _ = socket.Write(redcon.AppendError(nil, fmt.Sprintf("OVERLOADED the agent has its limit of %d connections", s.config.MaxConnections)))
+			_, _ = socket.Write(redcon.AppendError(nil, "OVERLOADED "+cause.Error()))
 			_ = socket.Close()
 			s.writeOrder.removeConnection(id)
 			continue
 		}
-		s.connectionCount.Add(1)
+		if s.tlsConfig == nil && s.passwordHash == nil {
+			slot.Pin()
+		}
 		group.Go(func() {
-			defer s.connectionCount.Add(-1)
+			defer slot.Release()
 			defer s.writeOrder.removeConnection(id)
-			s.serveConnection(ctx, socket, id)
+			s.serveConnection(ctx, socket, id, slot)
 		})
 	}
 	group.Wait()

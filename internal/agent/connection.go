@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/connlimit"
 	"github.com/helmsgate/ringkv/internal/security"
 )
 
@@ -31,7 +33,10 @@ type connection struct {
 	directWriter *directWriter
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
 	hasNewInput bool
-	// identity is nil without TLS.
+	// slot is pinned once the connection is authenticated.
+	slot *connlimit.Slot
+	// counted and identity are nil without TLS.
+	counted         *countingSocket
 	identity        *security.Identity
 	isAuthenticated bool
 
@@ -71,23 +76,26 @@ type connection struct {
 	items []ringkv.Item
 }
 
-func (s *server) serveConnection(serverContext context.Context, socket net.Conn, id int64) {
+func (s *server) serveConnection(serverContext context.Context, socket net.Conn, id int64, slot *connlimit.Slot) {
 	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	secured, identity, err := s.secureSocket(ctx, socket)
+	secured, counted, identity, err := s.secureSocket(ctx, socket)
 	if err != nil {
-		s.config.Logger.Debug("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
+		// A client that only connects and leaves is a port probe.
+		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && ctx.Err() == nil {
+			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), err)
+		}
 		return
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, identity: identity, id: id}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, counted: counted, identity: identity, slot: slot, id: id}
 	c.setWriter(s.writer, &s.failures)
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
-	c.input = newInput(secured, &s.budget.readAhead, func() { s.writeOrder.collectHangups(id) })
+	c.input = newInput(secured, &s.budget.readAhead, s.config.WriteTimeout, func() { s.writeOrder.collectHangups(id) })
 	if s.passwordHash == nil {
 		c.markAuthenticated()
 	}
@@ -102,7 +110,9 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	c.stopTracking()
 	c.closeSubscription()
 	c.hasEndedWithoutQuit.Store(!c.hasQuit)
-	c.drainWriter(serverContext)
+	if c.drainWriter(serverContext); c.isKeyExhausted() && !c.hasQuit {
+		c.waitForReopen(serverContext.Done())
+	}
 	c.closeWriter()
 }
 
@@ -110,12 +120,17 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 func (c *connection) executeRequests() {
 	reader := newRequestReader(c, c.reserveCommand)
 	for c.ctx.Err() == nil {
+		if c.isKeyExhausted() {
+			c.server.config.Logger.Warn("closing a connection whose TLS key has reached its usage limit", "client", c.socket.RemoteAddr())
+			c.finishPendingReplies()
+			return
+		}
 		limits := unauthenticatedLimits
 		if c.isAuthenticated {
 			limits = c.server.budget.getRequestLimits()
 		}
 		next, err := reader.readRequest(limits)
-		if errors.Is(err, errProtocol) {
+		if errors.Is(err, errProtocol) || errors.Is(err, errInputDiscarded) {
 			c.executeRequest(request{err: err})
 		}
 		if err != nil {
@@ -162,6 +177,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 func (c *connection) executeRequest(next request) {
 	err := c.dispatchCommand(next)
 	if err != nil {
+		c.logIfDenied(err)
 		c.transaction.abortIfOpen()
 		c.reply.reset()
 		c.reply.writeError(err)
@@ -208,7 +224,7 @@ func (c *connection) sendBytes(bytes []byte) {
 	if err == nil {
 		_, err = c.socket.Write(bytes)
 	}
-	if err != nil {
+	if c.input.endSend(); err != nil {
 		c.cancel()
 	}
 }

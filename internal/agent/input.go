@@ -1,18 +1,23 @@
 package agent
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/helmsgate/ringkv"
 )
 
 const (
-	// maxReadAheadBytes bounds the input that a waiting connection buffers.
+	// maxReadAheadBytes bounds the input that a waiting connection buffers, unless its send is blocked.
 	maxReadAheadBytes = 32 << 20
 	// blockedSendDelay is how long a send may block before the input is read ahead.
 	blockedSendDelay = 10 * time.Millisecond
 )
+
+var errInputDiscarded = fmt.Errorf("%w: the pipeline exceeds the share of --max-bytes for input, so this command and all later ones are discarded: read replies sooner", ringkv.ErrOverloaded)
 
 // input reads a connection's socket. The connection's own goroutine normally does so,
 // which spares a read from memory any goroutine switch. While that goroutine waits,
@@ -21,6 +26,8 @@ const (
 type input struct {
 	socket io.Reader
 	pool   *pool
+	// discardTimeout is how long a send may block with the pool full. The client may be blocked in a send too.
+	discardTimeout time.Duration
 	// ready signals that buffered has grown, that err is set, or that the connection has a change to send.
 	ready chan struct{}
 	// chunk is the buffer of the goroutine that reads ahead.
@@ -39,12 +46,16 @@ type input struct {
 	isReadingAhead bool
 	// isTimerArmed is set while handleSendTimer is scheduled.
 	isTimerArmed bool
-	// maxBytes bounds buffered.
-	maxBytes int
+	// isAuthenticated lets buffered exceed readBufferBytes.
+	isAuthenticated bool
+	// sendStartedAt is zero unless a send may be blocked.
+	sendStartedAt time.Time
+	// isDiscarding is set while input is dropped for lack of memory. hasDiscarded is set once any has been, and ends the input after buffered.
+	isDiscarding, hasDiscarded bool
 }
 
-func newInput(socket io.Reader, pool *pool, onEnded func()) *input {
-	return &input{socket: socket, pool: pool, ready: make(chan struct{}, 1), onEnded: onEnded, maxBytes: readBufferBytes}
+func newInput(socket io.Reader, pool *pool, discardTimeout time.Duration, onEnded func()) *input {
+	return &input{socket: socket, pool: pool, ready: make(chan struct{}, 1), discardTimeout: discardTimeout, onEnded: onEnded}
 }
 
 // close frees the input, and prevents any later call of onEnded.
@@ -64,7 +75,7 @@ func (i *input) countBytes(growth int) {
 func (i *input) raiseLimit() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.maxBytes = maxReadAheadBytes
+	i.isAuthenticated = true
 }
 
 // takeBuffered copies input that was read ahead. If there is none, isReadingAhead says
@@ -73,6 +84,9 @@ func (i *input) takeBuffered(buffer []byte) (byteCount int, isReadingAhead bool,
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	i.isWaiting = false
+	if i.bufferedBytes == 0 && i.hasDiscarded {
+		return 0, false, errInputDiscarded
+	}
 	if i.bufferedBytes == 0 {
 		return 0, i.isReadingAhead, i.err
 	}
@@ -93,8 +107,15 @@ func (i *input) readAhead() {
 func (i *input) readAheadIfBlocked() {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	i.isWaiting = true
+	i.isWaiting, i.sendStartedAt = true, time.Now()
 	i.armTimer()
+}
+
+// endSend follows the send after readAheadIfBlocked.
+func (i *input) endSend() {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.sendStartedAt, i.isDiscarding = time.Time{}, false
 }
 
 func (i *input) armTimer() {
@@ -111,16 +132,34 @@ func (i *input) handleSendTimer() {
 	i.startReading()
 }
 
-// shouldReadAhead arms the timer if only the pool prevents it.
+// shouldReadAhead arms the timer if time or the pool can change its result.
 func (i *input) shouldReadAhead() bool {
-	if !i.isWaiting || i.err != nil || i.bufferedBytes >= i.maxBytes {
+	switch {
+	case i.err != nil:
+		return false
+	case i.hasDiscarded:
+		// The client must be able to finish its send, or it would never read the error.
+		return true
+	case !i.isWaiting:
+		return false
+	case i.bufferedBytes < readBufferBytes:
+		return true
+	case !i.isAuthenticated:
 		return false
 	}
-	hasCapacity := i.bufferedBytes < readBufferBytes || i.pool.hasCapacity(readBufferBytes)
-	if !hasCapacity {
+	var blockedDuration time.Duration
+	if !i.sendStartedAt.IsZero() {
+		blockedDuration = time.Since(i.sendStartedAt)
+	} else if i.bufferedBytes >= maxReadAheadBytes {
+		return false
+	}
+	if (i.bufferedBytes < maxReadAheadBytes || blockedDuration >= blockedSendDelay) && i.pool.hasCapacity(readBufferBytes) {
+		return true
+	}
+	if i.isDiscarding = blockedDuration >= i.discardTimeout; !i.isDiscarding {
 		i.armTimer()
 	}
-	return hasCapacity
+	return i.isDiscarding
 }
 
 func (i *input) startReading() {
@@ -139,7 +178,9 @@ func (i *input) fillBuffer() {
 		byteCount, err := i.socket.Read(i.chunk)
 		i.mutex.Lock()
 		if i.err == nil {
-			i.appendChunk(i.chunk[:byteCount])
+			if i.hasDiscarded = i.hasDiscarded || i.isDiscarding && byteCount > 0; !i.hasDiscarded {
+				i.appendChunk(i.chunk[:byteCount])
+			}
 			if i.err = err; err != nil {
 				i.onEnded()
 			}
@@ -172,5 +213,5 @@ func (i *input) signalReady() {
 func (i *input) hasEnded() bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.err != nil
+	return i.err != nil || i.hasDiscarded
 }

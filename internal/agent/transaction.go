@@ -124,6 +124,7 @@ func (c *connection) runExec([][]byte) error {
 	c.finishPendingReplies()
 	defer c.releaseReply()
 	leading, commit, trailing, commitError := c.runTransaction(&finished)
+	c.logIfDenied(commitError)
 	if err := c.reserveReply(leading.byteCount + trailing.byteCount); err != nil {
 		// The commit may have deleted the values of leading, which cannot be read again.
 		trailing = snapshot{err: err}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 // submitWrite calls submit, which must not block, if the connection may write its keys.
@@ -22,6 +23,9 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) e
 		err = c.submitSharedWrite(func() []*ringkv.Future { return submit(writer) })
 	default:
 		err = c.orderWrite(targetKey, c.keys, func() { submit(writer) })
+	}
+	if err != nil && c.ctx.Err() == nil {
+		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
 	}
 	return err
 }
@@ -97,6 +101,9 @@ func (c *connection) runAcquire(arguments [][]byte) error {
 func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOption) error {
 	var items []ringkv.Item
 	keys := slices.Clone(c.keys)
+	// An estimate that does not fit would evict the cache. The connection may always hold one acquired reply outside the budget.
+	byteCount := len(keys) * c.pipeline.expectedValueBytes
+	c.waitWhile(func() bool { return len(c.pipeline.replies) > 0 && !c.pipeline.pool.hasCapacity(int64(byteCount)) })
 	output := func() error {
 		for index := range items {
 			c.pipeline.observeValue(len(items[index].Value))
@@ -106,7 +113,7 @@ func (c *connection) startAcquire(format readFormat, options []ringkv.AcquireOpt
 	}
 	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future := writer.AcquireGroupAsync(keys, options...)
-		c.startCall(&pendingReply{keys: keys, byteCount: len(keys) * c.pipeline.expectedValueBytes, holdsValues: true, output: output}, func(ctx context.Context) (err error) {
+		c.startCall(&pendingReply{keys: keys, byteCount: byteCount, holdsValues: len(c.pipeline.replies) > 0, output: output}, func(ctx context.Context) (err error) {
 			defer context.AfterFunc(ctx, future.Cancel)()
 			items, err = future.WaitItems(context.Background(), keys...)
 			return err

@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/helmsgate/ringkv/internal/security"
 )
@@ -42,7 +41,7 @@ type Config struct {
 	CheckHealth, CheckReady func(context.Context) error
 	// StatusPage serves /, unless it is nil.
 	StatusPage http.Handler
-	// MaxConnections (256) limits the open connections. Further ones wait.
+	// MaxConnections (256) limits the open connections. A further one replaces the oldest that is idle or has no credential.
 	MaxConnections int
 }
 
@@ -63,7 +62,7 @@ func Start(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Registry: newRegistry(config.Credentials), listener: netutil.LimitListener(listener, cmp.Or(config.MaxConnections, defaultMaxConnections))}
+	s := &Server{Registry: newRegistry(config.Credentials), listener: &limitedListener{Listener: listener, maxCount: cmp.Or(config.MaxConnections, defaultMaxConnections)}}
 	if tlsConfig := config.Credentials.GetHTTPTLS(); tlsConfig != nil {
 		s.listener = tls.NewListener(s.listener, tlsConfig)
 	}
@@ -77,8 +76,10 @@ func Start(config Config) (*Server, error) {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	publicPaths := []string{"/health", "/ready"}
 	s.server = &http.Server{
-		Handler:           config.Credentials.AuthorizeHTTP(mux, "/health", "/ready"),
+		Handler:           config.Credentials.AuthorizeHTTP(pinConnections(mux, publicPaths...), publicPaths...),
+		ConnContext:       addSlotToContext,
 		ReadHeaderTimeout: readTimeout,
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,

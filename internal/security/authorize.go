@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
@@ -33,8 +32,8 @@ type authorizer struct {
 	logger  *slog.Logger
 	// identities caches parsed permissions. It holds nothing for each connection,
 	// because handler may close one without telling the authorizer.
-	identities  map[identityKey]*Identity
-	nextLogTime time.Time
+	identities map[identityKey]*Identity
+	denials    DenialLog
 }
 
 // Authorize returns a handler for accepted connections that passes to handler only
@@ -65,10 +64,7 @@ func (a *authorizer) HandleMessage(connection eventloop.Connection, message wire
 		return
 	}
 	cause := fmt.Errorf("%w: credential %q with role %q may not %s", ErrDenied, certificate.Subject.CommonName, identity.Role, describeRequest(message))
-	if now := time.Now(); now.After(a.nextLogTime) {
-		a.nextLogTime = now.Add(time.Second)
-		a.logger.Warn("request denied", "peer", peer.GetRemoteAddress(), "error", cause)
-	}
+	a.denials.LogDenial(a.logger, "request denied", peer.GetRemoteAddress(), cause)
 	if reply := newDeniedReply(message); reply != nil {
 		connection.Send(reply)
 	} else {
@@ -211,9 +207,11 @@ func (c *Credentials) AuthorizeHTTP(handler http.Handler, publicPaths ...string)
 	if c == nil {
 		return handler
 	}
+	var denials DenialLog
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if !slices.Contains(publicPaths, request.URL.Path) {
 			if err := checkHTTPPeer(request); err != nil {
+				denials.LogDenial(c.logger, "HTTP request denied", request.RemoteAddr, err)
 				http.Error(response, fmt.Sprintf("%s: %s", ErrDenied, err), http.StatusForbidden)
 				return
 			}

@@ -1,9 +1,11 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"io"
 	"log"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -247,6 +249,8 @@ func TestOnlyNodesSpeakTheNodeProtocol(t *testing.T) {
 func TestHTTPRequiresACredentialOutsidePublicPaths(t *testing.T) {
 	cluster, other := generateTestCluster(t), generateTestCluster(t)
 	node := cluster.loadCredentials("node")
+	var logged bytes.Buffer
+	node.logger = slog.New(slog.NewTextHandler(&logged, nil))
 	server := httptest.NewUnstartedServer(node.AuthorizeHTTP(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), "/health"))
 	server.Listener, server.Config.ErrorLog = tls.NewListener(server.Listener, node.GetHTTPTLS()), log.New(io.Discard, "", 0)
 	server.Start()
@@ -278,4 +282,6 @@ func TestHTTPRequiresACredentialOutsidePublicPaths(t *testing.T) {
 	other.trustCluster("operator", cluster)
 	_, err := getStatus(other.loadCredentials("operator").GetClientTLS(), "/metrics")
 	require.Error(t, err)
+	server.Close()
+	require.Contains(t, logged.String(), "HTTP request denied")
 }

@@ -104,7 +104,7 @@ func (c *bulkConnection) serve(result handshakeResult, maxFrameBytes int) {
 }
 
 func (c *bulkConnection) writeFrames(stream io.Writer) error {
-	for sentBytes := int64(0); sentBytes <= maxEncryptedBytes; {
+	for sentBytes := int64(0); sentBytes <= MaxEncryptedBytes; {
 		select {
 		case frame := <-c.unsent:
 			if _, err := stream.Write(frame.data); err != nil {

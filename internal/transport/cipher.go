@@ -13,9 +13,9 @@ import (
 const (
 	// maxRecordBytes is the most plaintext in one TLS record.
 	maxRecordBytes = 16 << 10
-	// maxEncryptedBytes is below the 2^24.5 full records that RFC 8446, section 5.5, allows for
+	// MaxEncryptedBytes is below the 2^24.5 full records that RFC 8446, section 5.5, allows for
 	// one AES-GCM key. crypto/tls never starts a key update, so the connection ends instead.
-	maxEncryptedBytes = 256 << 30
+	MaxEncryptedBytes = 256 << 30
 )
 
 var errKeyLimit = errors.New("the TLS key has reached its usage limit")

@@ -45,7 +45,7 @@ func TestConnectionEndsAtTheLimitOfItsKey(t *testing.T) {
 		connection := dialAndSend(network, address, client, messages[0])
 		expectMessages(t, server, messages[:1])
 		network.loop.Call(func() {
-			connection.(*Connection).cipher.encryptedBytes = maxEncryptedBytes
+			connection.(*Connection).cipher.encryptedBytes = MaxEncryptedBytes
 			for _, message := range messages {
 				connection.Send(message)
 			}

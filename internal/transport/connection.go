@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/connlimit"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -31,7 +32,7 @@ type Connection struct {
 	// handler is nil once it may get no further call.
 	handler eventloop.Handler
 	// listener counts an accepted connection until its release.
-	listener   *Listener
+	slot       *connlimit.Slot
 	cancelDial context.CancelFunc
 	// socket is nil before the handshake ends and after release.
 	socket socket
@@ -180,9 +181,9 @@ func (c *Connection) release() {
 		c.socket = nil
 		c.network.stats.ConnectionCount--
 	}
-	if c.listener != nil {
-		c.listener.connectionCount.Add(-1)
-		c.listener = nil
+	if c.slot != nil {
+		c.slot.Release()
+		c.slot = nil
 	}
 	c.writeBuffer, c.fullChunks, c.lastChunk, c.parser.partialFrame, c.bulk = nil, nil, nil, nil, nil
 	c.writeOffset, c.queuedBytes = 0, 0
@@ -246,7 +247,7 @@ func (c *Connection) establish(result handshakeResult) {
 }
 
 func (c *Connection) markClient() {
-	if !c.isClient && c.listener != nil {
+	if !c.isClient && c.slot != nil {
 		c.isClient = true
 		c.socket.pace()
 	}
@@ -319,7 +320,7 @@ func (c *Connection) fillWriteBuffer() error {
 	c.writeBuffer, err = c.cipher.encrypt(c.loop.buffers.TakeBuffer(len(plaintext)+len(plaintext)/cipherOverheadDivisor+smallFrameBytes), plaintext)
 	c.queuedBytes += len(c.writeBuffer) - len(plaintext)
 	c.loop.buffers.ReturnBuffer(plaintext)
-	if c.cipher.encryptedBytes > maxEncryptedBytes && !c.isClosed {
+	if c.cipher.encryptedBytes > MaxEncryptedBytes && !c.isClosed {
 		// A flush must not schedule another.
 		c.loop.Defer(func() {
 			c.reportClose(errKeyLimit)

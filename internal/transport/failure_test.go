@@ -177,6 +177,19 @@ func TestConnectionLimit(t *testing.T) {
 	}
 }
 
+func TestSilentPeersDoNotHoldTheLimit(t *testing.T) {
+	loop := NewLoop()
+	defer loop.Close()
+	address, client := startListener(t, NewNetwork(loop, Config{MaxConnections: 2, HandshakeTimeout: time.Hour}), newEchoHandler()), newRecordingHandler()
+	for range 3 {
+		silent, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = silent.Close() })
+	}
+	dialAndSend(NewNetwork(loop, Config{}), address, client, &wire.Hello{})
+	receiveValue(t, client.messages)
+}
+
 func TestSlowPeerFillsOnlyItsOwnQueue(t *testing.T) {
 	runWithEachPoller(t, func(t *testing.T, startLoop func() *Loop) {
 		network, slowClient, client := NewNetwork(startLoop(), Config{MaxQueuedBytes: 4 << 20}), newRecordingHandler(), newRecordingHandler()

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/connlimit"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 )
 
@@ -23,8 +23,8 @@ type Listener struct {
 	handler eventloop.Handler
 	socket  *net.TCPListener
 	cancel  context.CancelFunc
-	// connectionCount counts handshakes and established connections.
-	connectionCount atomic.Int64
+	// limiter counts handshakes and established connections.
+	limiter connlimit.Limiter
 }
 
 // Listen binds address and gives the events of accepted connections to handler.
@@ -66,44 +66,55 @@ func (l *Listener) Close() error {
 func (l *Listener) acceptConnections(ctx context.Context) {
 	for {
 		stream, err := l.socket.AcceptTCP()
-		switch limit := l.network.config.MaxConnections; {
+		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
 			l.reportRefusal("unknown", err)
 			time.Sleep(acceptRetryDelay)
-		case l.connectionCount.Load() >= int64(limit):
-			_, _ = stream.Write(encodePreamble(modeFull)) // fits in an empty send buffer
-			_ = stream.Close()
-			l.reportRefusal(stream.RemoteAddr().String(), fmt.Errorf("the limit of %d connections is reached", limit))
 		default:
-			l.connectionCount.Add(1)
-			l.network.loop.goroutines.Go(func() { l.admitConnection(ctx, stream) })
+			l.startHandshake(ctx, stream)
 		}
 	}
 }
 
-func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn) {
+// startHandshake cancels the oldest handshake if the listener is at its limit, and refuses stream if there is none.
+func (l *Listener) startHandshake(ctx context.Context, stream *net.TCPConn) {
+	limit := l.network.config.MaxConnections
+	ctx, cancel := context.WithTimeout(ctx, l.network.config.HandshakeTimeout)
+	slot := l.limiter.AcquireSlot(limit, cancel)
+	if slot == nil {
+		cancel()
+		_, _ = stream.Write(encodePreamble(modeFull)) // fits in an empty send buffer
+		_ = stream.Close()
+		l.reportRefusal(stream.RemoteAddr().String(), fmt.Errorf("the limit of %d connections is reached", limit))
+		return
+	}
+	l.network.loop.goroutines.Go(func() {
+		defer cancel()
+		l.admitConnection(ctx, stream, slot)
+	})
+}
+
+func (l *Listener) admitConnection(ctx context.Context, stream *net.TCPConn, slot *connlimit.Slot) {
 	network, remoteAddress := l.network, stream.RemoteAddr().String()
-	ctx, cancel := context.WithTimeout(ctx, network.config.HandshakeTimeout)
-	defer cancel()
 	result, err := network.runHandshake(ctx, stream, network.config.ServerTLS, tls.Server, false)
 	if err != nil {
-		l.connectionCount.Add(-1)
+		slot.Release()
 		// A peer that only connects and leaves is a port probe or a cancelled dial.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, context.Canceled) {
 			l.reportRefusal(remoteAddress, err)
 		}
 		return
 	}
-	if result.isBulk {
+	if slot.Pin(); result.isBulk {
 		network.newBulkConnection(remoteAddress, l.handler).serve(result, maxDialerFrameBytes)
-		l.connectionCount.Add(-1)
+		slot.Release()
 		return
 	}
 	if !network.loop.Call(func() {
 		connection := network.addConnection(remoteAddress, l.handler)
-		connection.listener = l
+		connection.slot = slot
 		connection.establish(result)
 	}) {
 		_ = stream.Close()

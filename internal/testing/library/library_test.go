@@ -273,6 +273,8 @@ func (f fixture) testGuarantees(t *testing.T) {
 
 func (f fixture) testZones(t *testing.T, command ...string) {
 	addresses, processIDs := f.startCluster(t)
+	// This is the command of the README.
+	f.run(t, f.getPath("ringkv"), "put", "--cluster", addresses, "--writer", "zone-1", "player/42", `{"hp":100}`)
 	zones := f.start(t, append(command, addresses, "10")...)
 	zones.waitForLine(t, "kill a storage node")
 	require.NoError(t, syscall.Kill(processIDs[0], syscall.SIGKILL))

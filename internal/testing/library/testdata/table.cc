@@ -180,6 +180,46 @@ void test_groups() {
     bridge_close_table(table);
 }
 
+// The reads end although every attempt overlaps a group. A read that does not ends the program by SIGALRM.
+void test_constant_groups() {
+    constexpr size_t key_count = 20'000, read_count = 5;
+    bridge_table *table = bridge_create_table(1 << 30);
+    ringkv_view view{0, table->self};
+    std::vector<std::string> names;
+    std::vector<ringkv_bytes> keys;
+    for (size_t index = 0; index < key_count; index++) set_item(table, names.emplace_back(std::to_string(index) + "{1"), 1, 10);
+    for (const std::string &name : names) keys.push_back(to_bytes(name.c_str()));
+    publish_watermarks(table);
+    std::atomic<uint64_t> last_counter{0};
+    std::atomic<bool> is_stopped{false};
+    std::thread checker([&] {
+        ringkv_reader *reader;
+        CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+        while (last_counter == 0) std::this_thread::yield();
+        std::vector<ringkv_item> items(key_count);
+        for (size_t pass = 0; pass < read_count; pass++) {
+            const ringkv_item *changes;
+            size_t count;
+            CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK && (pass > 0 || count == key_count));
+            ringkv_end_tick(reader);
+            CHECK(ringkv_get_many(reader, keys.data(), key_count, items.data()) == RINGKV_OK && items.front().counter == items.back().counter);
+            ringkv_end_tick(reader);
+        }
+        ringkv_close_reader(reader);
+        is_stopped = true;
+    });
+    alarm(60);
+    for (uint64_t counter = 2; !is_stopped; last_counter = counter++) {
+        bridge_begin_group(table, '1');
+        for (const std::string *name : {&names.front(), &names.back()}) set_item(table, *name, counter, 10);
+        bridge_end_group(table);
+        std::this_thread::sleep_for(std::chrono::microseconds(10));
+    }
+    alarm(0);
+    checker.join();
+    bridge_close_table(table);
+}
+
 // A child that is forked in the middle of a group reads the state before it.
 void test_fork_in_group() {
     bridge_table *table = bridge_create_table(1 << 30);
@@ -237,6 +277,7 @@ int main() {
     test_concurrent_readers();
     test_repeated_changes();
     test_groups();
+    test_constant_groups();
     test_fork_in_group();
     test_memory_limit();
 }

@@ -1,0 +1,8 @@
+package agent
+
+import "github.com/helmsgate/ringkv/internal/transport"
+
+// LimitEncryptedBytes makes each TLS connection reach its usage limit after byteCount.
+func (c *Config) LimitEncryptedBytes(byteCount int64) {
+	c.initialEncryptedBytes = transport.MaxEncryptedBytes - byteCount
+}
