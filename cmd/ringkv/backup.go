@@ -40,8 +40,11 @@ func getBackupHeader(current *ring.Ring) backup.Header {
 
 func printSummary(verb, path string, summary backup.Summary) {
 	fmt.Fprintf(stdout, "%s %d keys (%s, %s)\n", verb, summary.KeyCount, path, formatBytes(summary.FileBytes))
-	if summary.ResumedKeyCount > 0 {
+	if summary.ResumedKeyCount > 0 || summary.HasEarlierCut {
 		fmt.Fprintf(stdout, "resumed after %d keys of an interrupted run\n", summary.ResumedKeyCount)
+	}
+	if summary.HasEarlierCut {
+		fmt.Fprintln(stdout, "the backup is of the instant at which that run began")
 	}
 }
 

@@ -116,3 +116,55 @@ func TestImportSparesAWriterThatStartsAfterItsCheck(t *testing.T) {
 		require.NoError(t, client.Close())
 	}
 }
+
+func TestImportKnowsTheOwnerOfAKeyInAnUnfinishedAdoption(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	ctx, former := t.Context(), cluster.openWriter("zone-1")
+	for index := range 20_000 {
+		former.PutAsync("npc/"+strconv.Itoa(index), nil)
+	}
+	former.PutAsync("player/gold", []byte("old"))
+	former.PutAsync("player/item", []byte("old"))
+	require.NoError(t, former.Flush(ctx))
+	cluster.run("export", path).requireSuccess()
+	former.PutAsync("player/item", []byte("new"))
+	former.DeleteAsync("player/gold")
+	require.NoError(t, former.Close())
+
+	adopter := cluster.openWriter("zone-2")
+	for _, err := range adopter.Adopt(ctx, "zone-1", former.Epoch()) {
+		require.NoError(t, err)
+		break
+	}
+	cluster.requireConvergence()
+	readPlayer := func() []ringkv.Item {
+		items, err := cluster.connect().GetMany(ctx, "player/gold", "player/item")
+		require.NoError(t, err)
+		items[0].Lag, items[1].Lag, items[0].Version = 0, 0, ringkv.Version{}
+		return items
+	}
+	expected := readPlayer()
+	require.Equal(t, "zone-1", expected[1].Owner)
+	cluster.run("import", "--released", "--prefix", "player/", path).requireFailure(`the live writer "zone-2"`)
+	cluster.run("import", "--prefix", "player/", path).requireFailure(`now belongs to writer "zone-2"`)
+	require.Equal(t, expected, readPlayer())
+
+	require.NoError(t, adopter.Close())
+	cluster.run("import", "--released", "--prefix", "player/", path).requireSuccess()
+	require.Equal(t, "old", string(readPlayer()[1].Value))
+}
+
+func TestWriterCredentialImportsTheKeysOfAnInterruptedImport(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, generateCredentials(t)), filepath.Join(t.TempDir(), "backup")
+	startProcess(t, nil, "credentials", "issue", "--authority", cluster.getCredentials("authority"), "--role", "writer", "--name", "support",
+		"--writer", "ringkv-import*", cluster.getCredentials("support")).requireSuccess()
+	cluster.writeKeys("ringkv-import-0123456789abcdef", 3)
+	cluster.run("export", path).requireSuccess()
+	cluster.run("import", "--released", "--credentials", cluster.getCredentials("support"), path).requireSuccess()
+	cluster.requireConvergence()
+	for key, content := range cluster.readAll() {
+		require.Empty(t, content[0], key)
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -83,13 +85,13 @@ func (r *CutReader) loadAdoptions(ctx context.Context) (digest uint64, err error
 	if r.IgnoresAdoptions {
 		return 0, nil
 	}
-	reply, err := r.client.RunCommand(leaderContext, wire.Command{Action: wire.ActionListAdoptions}, nil)
-	if err != nil {
+	if r.adoptions, err = r.client.ListAdoptions(leaderContext); err != nil {
 		return 0, cmp.Or(ctx.Err(), fmt.Errorf("%w, so the backup could split a player between two owners; --ignore-adoptions accepts that: %w", ErrAdoptionsUnknown, err))
 	}
-	for _, adoption := range reply.Adoptions {
-		r.adoptions[adoption.Name] = append(r.adoptions[adoption.Name], adoption)
-		digest = xxh3.HashSeed(fmt.Appendf(nil, "%q %d %q", adoption.Name, adoption.LastEpoch, adoption.Owner), digest)
+	for _, name := range slices.Sorted(maps.Keys(r.adoptions)) {
+		for _, adoption := range r.adoptions[name] {
+			digest = xxh3.HashSeed(fmt.Appendf(nil, "%q %d %q", adoption.Name, adoption.LastEpoch, adoption.Owner), digest)
+		}
 	}
 	return digest, nil
 }

@@ -376,3 +376,15 @@ func FuzzDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestExportReportsAnEarlierCutAlsoIfItHadNoKey(t *testing.T) {
+	entries := generateEntries(3, 20)
+	path, complete := createBackup(t, entries, 3)
+	for length, isResumed := range map[int]bool{0: false, len(complete) / 2: true} {
+		require.NoError(t, os.WriteFile(path+PartialSuffix, complete[:length], 0o600))
+		summary, err := exportEntries(t, path, 1, &memorySource{entries, 3, unlimited})
+		require.NoError(t, err)
+		require.Zero(t, summary.ResumedKeyCount)
+		require.Equal(t, isResumed, summary.HasEarlierCut)
+	}
+}

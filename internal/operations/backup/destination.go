@@ -16,6 +16,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 )
@@ -57,6 +58,8 @@ type clusterDestination struct {
 	displacedOwners map[string]string
 	// epochs has the last known epoch of the checked names. Unless IsForced, the import opens a name only at that epoch.
 	epochs map[string]uint64
+	// getAdoptions returns the adoptions by adopted name, as of its first call.
+	getAdoptions func(context.Context) (map[string]record.Adoptions, error)
 	// slotGrowths is indexed by slot.
 	slotGrowths []growth
 
@@ -72,11 +75,13 @@ func NewClusterDestination(config DestinationConfig) Destination {
 	if !config.Identity.CanUseWriter(releasingName) {
 		releasingName = releasingWriterName
 	}
-	return &clusterDestination{
+	created := &clusterDestination{
 		releasingName: releasingName, startTime: time.Now(), epochs: map[string]uint64{},
 		DestinationConfig: config, checkedNames: map[string]bool{}, retiredNames: map[string]bool{}, displacedOwners: map[string]string{},
 		slotGrowths: make([]growth, ring.SlotCount), writers: map[string]func() (*ringkv.Writer, error){},
 	}
+	created.reloadAdoptions()
+	return created
 }
 
 func (d *clusterDestination) getWriterName(entry Entry) string {
@@ -125,7 +130,6 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 	var (
 		mutex   sync.Mutex
 		refused []Entry
-		owners  = map[string]bool{}
 	)
 	err := d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
 		// An existing key needs an explicit acquisition, and a new one is spared that write.
@@ -134,48 +138,21 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 		if !isRefused {
 			return err
 		}
-		mutex.Lock()
-		_, isDisplaced := d.displacedOwners[refusal.Owner]
-		if isDisplaced && !d.IsForced {
-			refused, owners[refusal.Owner] = append(refused, entry), true
-		}
-		mutex.Unlock()
 		switch {
 		case d.IsForced:
 			return acquireAndWrite(ctx, writer, entry, ringkv.Force())
-		case isDisplaced:
-			return nil
-		default:
+		case refusal.Owner == "":
 			return acquireAndWrite(ctx, writer, entry)
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		refused = append(refused, entry)
+		return nil
 	})
 	if err != nil || len(refused) == 0 {
 		return err
 	}
-	return d.displaceOwners(ctx, refused, owners)
-}
-
-// displaceOwners writes entries, whose keys belong to owners, unless a process holds one of those names.
-// The second check sees each process that can have written a key, and precedes any change of a value.
-func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry, owners map[string]bool) error {
-	if err := d.checkLiveWriters(ctx, owners); err != nil {
-		return err
-	}
-	err := d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-		_, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := d.checkLiveWriters(ctx, owners); err != nil {
-		return errors.Join(fmt.Errorf("%w; it started during the import, and must acquire its keys again", err),
-			d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-				_, err := writer.Release(ctx, entry.Key, nil)
-				return err
-			}))
-	}
-	return d.visitEntries(ctx, entries, writeOwnedEntry)
+	return d.displaceOwners(ctx, refused)
 }
 
 // visitEntries calls visit, concurrently, with each entry and its writer.

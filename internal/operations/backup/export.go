@@ -41,7 +41,9 @@ type Summary struct {
 	KeyCount uint64
 	// ResumedKeyCount is the part of KeyCount that an interrupted run had done.
 	ResumedKeyCount uint64
-	FileBytes       int64
+	// HasEarlierCut says that an export has the instant of an interrupted run, which may have written no key.
+	HasEarlierCut bool
+	FileBytes     int64
 }
 
 // ExportConfig configures Export.
@@ -132,7 +134,7 @@ func resumeExport(ctx context.Context, config ExportConfig, file *os.File) (stat
 
 // exportCut completes file after state, with a new cut if state has none. Its summary describes the file even after an error.
 func exportCut(ctx context.Context, config ExportConfig, file *os.File, state exportState) (summary Summary, err error) {
-	summary.KeyCount, summary.ResumedKeyCount = state.entryCount, state.entryCount
+	summary.KeyCount, summary.ResumedKeyCount, summary.HasEarlierCut = state.entryCount, state.entryCount, state.cutID != 0
 	if state.cutID == 0 {
 		if state.cutID, err = config.Source.TakeCut(ctx); err != nil {
 			return summary, fmt.Errorf("take a cut: %w", err)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +52,7 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		isDisplacing := existing.Owner != "" && existing.Owner != d.getWriterName(entry)
 		// An interrupted import may not have released the key.
 		if isDisplacing && !d.IsForced && !d.IsReleased && !strings.HasPrefix(existing.Owner, releasingWriterName) {
-			return fmt.Errorf("key %q now belongs to writer %q: --force takes it", entry.Key, existing.Owner)
+			return newOwnedError(entry.Key, existing.Owner)
 		}
 		added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
 		if !existing.Found && existing.Owner == "" {
@@ -68,6 +69,7 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 }
 
 // readEntries calls visit, concurrently, with each entry and with the item and the remaining TTL of its key.
+// The Owner of an adopted key is its adopter, also while its record names the former one.
 func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, visit func(Entry, ringkv.Item, time.Duration) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentChecks)
@@ -78,6 +80,9 @@ func (d *clusterDestination) readEntries(ctx context.Context, entries []Entry, v
 				keys[index] = entry.Key
 			}
 			items, ttls, err := client.GetTarget(d.Client).GetManyWithTTL(ctx, keys)
+			if err == nil {
+				err = d.resolveOwners(ctx, items)
+			}
 			for index := 0; err == nil && index < len(items); index++ {
 				err = visit(batch[index], items[index], ttls[index])
 			}
@@ -139,7 +144,7 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 	if len(names) == 0 {
 		return nil
 	}
-	liveNames, err := d.Admin.FilterConnectedWriters(ctx, names)
+	liveNames, err := d.listLiveWriters(ctx, names)
 	for _, name := range liveNames {
 		switch {
 		case name == d.releasingName && d.checkedNames[name]:
@@ -155,6 +160,20 @@ func (d *clusterDestination) checkLiveWriters(ctx context.Context, names map[str
 		return nil // A writer credential may not list the names, and a forced import does not depend on them.
 	}
 	return err
+}
+
+// listLiveWriters asks for each name by itself if the credential may not list them all.
+func (d *clusterDestination) listLiveWriters(ctx context.Context, names map[string]bool) (liveNames []string, err error) {
+	if d.Identity.CanOperate() {
+		return d.Admin.FilterConnectedWriters(ctx, names)
+	}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		isConnected, nameErr := d.Admin.IsWriterConnected(ctx, name)
+		if err = cmp.Or(err, nameErr); isConnected {
+			liveNames = append(liveNames, name)
+		}
+	}
+	return liveNames, err
 }
 
 // checkCapacity returns an error if a range or a node cannot take its part of the entries.

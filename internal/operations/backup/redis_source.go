@@ -115,7 +115,7 @@ func (s *redisSource) checkLayout(ctx context.Context) error {
 			err       error
 		)
 		if s.cluster == nil {
-			layouts[index], err = waitForReplication(ctx, shard)
+			layouts[index], err = waitForReplication(ctx, shard, maxReplicationDepth)
 		} else {
 			layouts[index], slotCount, err = readSlots(ctx, shard)
 		}
@@ -160,9 +160,12 @@ func readSlots(ctx context.Context, shard *redis.Client) (layout string, slotCou
 	return layout, slotCount, err
 }
 
+// maxReplicationDepth ends a chain of primaries that leads back to a replica, as through a tunnel.
+const maxReplicationDepth = 8
+
 // waitForReplication returns once server has all writes that its primary had at the call. history is empty if
 // server is a primary, and otherwise its replication ID.
-func waitForReplication(ctx context.Context, server *redis.Client) (history string, err error) {
+func waitForReplication(ctx context.Context, server *redis.Client, remainingDepth int) (history string, err error) {
 	own, err := readInfo(ctx, server, "replication")
 	if err != nil || own["role"] != "slave" {
 		return "", err
@@ -177,9 +180,12 @@ func waitForReplication(ctx context.Context, server *redis.Client) (history stri
 	if own["master_link_status"] != "up" {
 		return "", errors.New("their link is down")
 	}
+	if remainingDepth == 0 {
+		return "", errors.New("the addresses of the primaries form a cycle")
+	}
 	primary := newPinnedClient(redis.Options{Addr: address, Username: options.Username, Password: options.Password, TLSConfig: options.TLSConfig})
 	defer func() { _ = primary.Close() }() // The primary is only read.
-	if _, err := waitForReplication(ctx, primary); err != nil {
+	if _, err := waitForReplication(ctx, primary, remainingDepth-1); err != nil {
 		return "", err
 	}
 	expected, err := readInfo(ctx, primary, "replication")

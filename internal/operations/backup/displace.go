@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// ownerTimeout bounds a listing of the adoptions, and a read of the epochs of owners.
+const ownerTimeout = 30 * time.Second
+
+// reloadAdoptions makes the next call of d.getAdoptions ask the controller.
+func (d *clusterDestination) reloadAdoptions() {
+	var (
+		mutex     sync.Mutex
+		adoptions map[string]record.Adoptions
+	)
+	d.getAdoptions = func(ctx context.Context) (_ map[string]record.Adoptions, err error) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if adoptions == nil {
+			ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+			defer cancel()
+			if adoptions, err = d.Admin.ListAdoptions(ctx); err != nil {
+				return nil, fmt.Errorf("list the adoptions: %w", err)
+			}
+		}
+		return adoptions, nil
+	}
+}
+
+// resolveOwners sets the Owner of each of items that has been adopted to its adopter.
+func (d *clusterDestination) resolveOwners(ctx context.Context, items []ringkv.Item) error {
+	if !slices.ContainsFunc(items, func(item ringkv.Item) bool { return item.Owner != "" }) {
+		return nil
+	}
+	adoptions, err := d.getAdoptions(ctx)
+	var keys []wire.KeyVersion
+	for _, item := range items {
+		if len(adoptions[item.Owner]) > 0 {
+			keys = append(keys, wire.KeyVersion{Key: item.Key, Version: record.Version(item.Version)})
+		}
+	}
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownerTimeout)
+	defer cancel()
+	owners, err := d.Admin.ReadOwners(ctx, keys)
+	for index := range items {
+		if owner, isRead := owners[items[index].Key]; isRead {
+			items[index].Owner = adoptions[owner.Name].ResolveOwner(owner)
+		}
+	}
+	return err
+}
+
+// displaceOwners writes entries, whose keys belong to other names, unless a process holds one of those.
+// The second check sees each process that can have written a key, and precedes any change of a value.
+func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry) error {
+	var mutex sync.Mutex
+	owners := map[string]bool{}
+	d.reloadAdoptions()
+	adoptions, err := d.getAdoptions(ctx)
+	if err != nil {
+		return err
+	}
+	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
+		if existing.Owner == "" || existing.Owner == d.getWriterName(entry) {
+			return nil
+		}
+		if _, isDisplaced := d.displacedOwners[existing.Owner]; !isDisplaced {
+			return newOwnedError(entry.Key, existing.Owner)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		owners[existing.Owner] = true
+		return nil
+	})
+	if err == nil {
+		err = d.checkLiveWriters(ctx, owners)
+	}
+	if err == nil {
+		err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+			_, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.checkLiveWriters(ctx, owners), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
+		return errors.Join(fmt.Errorf("%w; it started during the import, and must acquire its keys again", err),
+			d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+				_, err := writer.Release(ctx, entry.Key, nil)
+				return err
+			}))
+	}
+	return d.visitEntries(ctx, entries, writeOwnedEntry)
+}
+
+// checkNewAdoptions returns an error if one of owners has an adoption that known lacks.
+func (d *clusterDestination) checkNewAdoptions(ctx context.Context, owners map[string]bool, known map[string]record.Adoptions) error {
+	d.reloadAdoptions()
+	current, err := d.getAdoptions(ctx)
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		for _, adoption := range current[name] {
+			if !slices.Contains(known[name], adoption) {
+				return fmt.Errorf("writer %q has adopted the keys of %q", adoption.Owner, name)
+			}
+		}
+	}
+	return err
+}
+
+func newOwnedError(key, owner string) error {
+	return fmt.Errorf("key %q now belongs to writer %q: --force takes it", key, owner)
+}
