@@ -80,7 +80,6 @@ func (v *View) Watch(ctx context.Context, keys ...string) error {
 // WatchPrefix is Watch for every present and future key under prefix.
 func (v *View) WatchPrefix(ctx context.Context, prefix string) error {
 	if err := v.client.runOperation(ctx, func(done func(error)) func(error) { return v.core.WatchPrefix(prefix, done) }); err != nil {
-		v.finishUnwatching()
 		return fmt.Errorf("watch prefix %.64q: %w", prefix, err)
 	}
 	return nil
@@ -96,13 +95,9 @@ func (v *View) Unwatch(keys ...string) {
 
 // UnwatchPrefix removes one reference to prefix, if it has any.
 func (v *View) UnwatchPrefix(prefix string) {
-	v.client.loop.Call(func() { v.core.UnwatchPrefix(prefix) })
-	v.finishUnwatching()
-}
-
-// finishUnwatching returns once the keys of the unwatched prefixes have left the view.
-func (v *View) finishUnwatching() {
-	for isOpen, isDone := true, false; isOpen && !isDone; {
+	isDone := false
+	isOpen := v.client.loop.Call(func() { v.core.UnwatchPrefix(prefix); isDone = v.core.ContinueUnwatching() })
+	for isOpen && !isDone {
 		isOpen = v.client.loop.Call(func() { isDone = v.core.ContinueUnwatching() })
 	}
 }

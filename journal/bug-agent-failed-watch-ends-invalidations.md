@@ -1,15 +1,18 @@
-# A failed watch left a client's cache without invalidations
+# A key that left the agent's view was invalidated late, or never
 
-**Found by** the clients' tester, a model.
+**Found by** two testers of the clients, both models.
 
 **How it showed.** One connection's `MGET` or `RKV.WATCH` failed after some of its keys had loaded. Another connection had read one of them with `CLIENT TRACKING`, and kept that value for good.
+During an `RKV.UNWATCH` of 200,000 keys, or an eviction, about 350 replies showed a commit beside a cached value from before it.
 
-**Cause.** The keys left the view with the failed watch. Only an eviction told the trackers of that.
+**Cause.** The cache told the trackers after an eviction had returned, and not at all after a failed watch.
 
-**Fix.** Every path by which the cache gives up a reference invalidates its keys. A failed `WatchPrefix` returns once its keys have left the view, so that no read can follow the invalidation.
+**Failed attempt.** The first fix added that call to the paths that fail. It was as late as the eviction's, which the second tester showed.
+
+**Fix.** The view reports each key as it removes it, on its loop. The feed takes those reports before every reply.
 
 **Wrong guess.** The first test stopped two of four nodes. A view loads from one replica, so that watch succeeded.
 
-**Cost.** None.
+**Cost.** Two copies of each evicted key, while a connection tracks or blocks.
 
-**Test.** `TestFailedWatchInvalidatesItsKeys`.
+**Tests.** `TestFailedWatchInvalidatesItsKeys`, `TestKeyIsInvalidatedAsItLeavesTheView`.

@@ -1,13 +1,15 @@
-# A large load blocked the reads of tracking connections
+# Changes blocked the reads of tracking connections
 
-**Found by** the clients' tester, a model.
+**Found by** two testers of the clients, both models.
 
-**How it showed.** During the `RKV.WATCH` of a large prefix, every `GET` of a connection with `CLIENT TRACKING` waited.
+**How it showed.** During the `RKV.WATCH` of a large prefix, every `GET` of a connection with `CLIENT TRACKING` waited. With 4,000 such connections and 20,000 changes a second, one got no reply in 20 s.
 
-**Cause.** Each loaded key was looked up in each tracker, under the mutex that those reads take.
+**Cause.** Each change was looked up in each tracker, under the mutex that those reads take.
 
-**Fix.** For each tracker the agent iterates over the smaller of the two sets.
+**Failed attempt.** Iterating over the smaller of the two sets helps one large pass, but a stream of small passes still visits every tracker.
 
-**Cost.** None.
+**Fix.** One index has the trackers of each key.
 
-**Test.** `TestLargeLoadDoesNotBlockManyTrackers`.
+**Cost.** A tracked key counts twice against its share of `--max-bytes`.
+
+**Test.** `TestChangesDoNotBlockManyTrackers`.

@@ -107,8 +107,7 @@ func (c *cache) loadKeys(ctx context.Context, keys []string) error {
 	if err := c.view.Watch(ctx, missing...); err == nil {
 		c.addKeys(missing)
 	} else {
-		// Other connections may have read the keys that had loaded.
-		c.feed.handleUnwatch(missing, nil)
+		c.feed.handleChange()
 		if !errors.Is(err, ringkv.ErrViewFull) {
 			return err
 		}
@@ -169,7 +168,7 @@ func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, err
 func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
 	err := c.view.WatchPrefix(ctx, prefix)
 	if err != nil {
-		c.feed.handleUnwatch(nil, []string{prefix})
+		c.feed.handleChange()
 	}
 	return err
 }
@@ -196,7 +195,7 @@ func (c *cache) unwatchEntries(keys, prefixes []string) {
 	for _, prefix := range prefixes {
 		c.view.UnwatchPrefix(prefix)
 	}
-	c.feed.handleUnwatch(keys, prefixes)
+	c.feed.handleChange()
 }
 
 // dropExcessPrefix drops the largest held prefix if those and their keys in stagedBytes take the view past the limit, and returns it.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 // changeFeed passes the view's changes to the subscriptions and trackers of connections.
@@ -19,11 +20,15 @@ type changeFeed struct {
 	// prefixes has those of every subscription. prefixCounts has their number for each length.
 	prefixes     map[string]*subscribedPrefix
 	prefixCounts map[int]int
-	trackers     map[*tracker]struct{}
+	trackers     trackerIndex
 	index        keyIndex
 	keySets      keySetTable
 	// isCollecting is set by the first call of View.Changes, from which the view remembers changes.
 	isCollecting bool
+
+	// unwatchedKeys and unwatchedPrefixes have left the view since the last distributeChanges. The client's loop adds to them.
+	unwatchMutex                     sync.Mutex
+	unwatchedKeys, unwatchedPrefixes []string
 }
 
 type subscribedPrefix struct {
@@ -33,10 +38,12 @@ type subscribedPrefix struct {
 }
 
 func newChangeFeed(view *ringkv.View, keyPool *pool) *changeFeed {
-	return &changeFeed{
+	f := &changeFeed{
 		view: view, keySets: keySetTable{pool: keyPool, sets: map[keySet]struct{}{}},
-		prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{}, trackers: map[*tracker]struct{}{},
+		prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{}, trackers: trackerIndex{},
 	}
+	client.GetTarget(view).SetOnUnwatch(f.recordUnwatch)
+	return f
 }
 
 // listPrefixes yields each subscribed prefix of key. The caller holds the mutex.
@@ -68,7 +75,7 @@ func (f *changeFeed) distributeChanges() { f.distributeAndVisitChanges(func(ring
 // distributeAndVisitChanges is distributeChanges with a call of visit for each item. Together those show no part of a commit.
 func (f *changeFeed) distributeAndVisitChanges(visit func(ringkv.Item)) {
 	f.isCollecting = true
-	var keys []string
+	defer f.invalidateUnwatched()
 	for item := range f.view.Changes() {
 		visit(item)
 		growth := f.index.applyChange(&item)
@@ -78,11 +85,8 @@ func (f *changeFeed) distributeAndVisitChanges(visit func(ringkv.Item)) {
 				f.addChangedKey(target, item.Key)
 			}
 		}
-		if len(f.trackers) > 0 {
-			keys = append(keys, item.Key)
-		}
+		f.trackers.invalidateKey(item.Key)
 	}
-	f.invalidateForAll(keys)
 }
 
 // collectChanges is distributeChanges under the mutex. Unlike the view's set of changes, those that it fills are bounded.
@@ -91,6 +95,8 @@ func (f *changeFeed) collectChanges() {
 	defer f.mutex.Unlock()
 	if f.isCollecting {
 		f.distributeChanges()
+	} else {
+		f.invalidateUnwatched()
 	}
 }
 
@@ -113,7 +119,7 @@ func (f *changeFeed) forgetKeys(keys []string) {
 	}
 }
 
-// handleChange follows each OnChange of the view. That only signals: View.Changes has the keys, and has them
+// handleChange follows each OnChange of the view, and each unwatch. That only signals: View.Changes has the keys, and has them
 // before a write is acknowledged.
 func (f *changeFeed) handleChange() {
 	if f.listenerCount.Load() > 0 {

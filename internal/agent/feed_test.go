@@ -31,8 +31,7 @@ func TestFailedWatchInvalidatesItsKeys(t *testing.T) {
 	started, writer := startCache(t)
 	_, err := writer.Put(t.Context(), "zone/large", make([]byte, 2<<20))
 	require.NoError(t, err)
-	reader := &tracker{keys: map[string]struct{}{"key": {}, "zone/small": {}, "other": {}}, wake: func() {}}
-	started.feed.trackers[reader] = struct{}{}
+	reader := started.feed.addTracker("key", "zone/small", "other")
 	require.NoError(t, started.loadKeys(t.Context(), []string{"key", "zone/large"}))
 	require.Equal(t, []string{"key"}, reader.invalidatedKeys)
 	_, err = started.holdPrefix(t.Context(), "zone/")
@@ -70,28 +69,57 @@ func TestTakeChangesReturnsWhileItsTagKeepsChanging(t *testing.T) {
 	require.Equal(t, strconv.Itoa(writeCount), string(items[0].Value))
 }
 
-// One lookup for each tracker and key would be 10^11 of them, under the mutex that every tracked read takes.
-func TestLargeLoadDoesNotBlockManyTrackers(t *testing.T) {
-	t.Parallel()
-	feed, keys := newChangeFeed(nil, &pool{}), make([]string, 1_000_000)
-	for index := range keys {
-		keys[index] = strconv.Itoa(index)
+func (f *changeFeed) addTracker(keys ...string) *tracker {
+	f.listenerCount.Add(1)
+	f.isCollecting = true
+	added := f.trackers.newTracker(func() {})
+	for _, key := range keys {
+		added.addKey(key)
 	}
-	for _, key := range keys[:100_000] {
-		feed.trackers[&tracker{keys: map[string]struct{}{key: {}, "other": {}}, wake: func() {}}] = struct{}{}
+	return added
+}
+
+// A reply may show a commit as soon as the first key of it has left the view, which is before the unwatch returns.
+func TestKeyIsInvalidatedAsItLeavesTheView(t *testing.T) {
+	t.Parallel()
+	started, writer := startCache(t)
+	_, err := writer.Put(t.Context(), "zone/present", nil)
+	require.NoError(t, err)
+	require.NoError(t, started.view.Watch(t.Context(), "key"))
+	require.NoError(t, started.view.WatchPrefix(t.Context(), "zone/"))
+	started.feed.distributeChanges()
+	reader := started.feed.addTracker("key", "zone/present", "zone/absent", "other")
+	started.view.Unwatch("key")
+	started.view.UnwatchPrefix("zone/")
+	started.feed.distributeChanges()
+	require.ElementsMatch(t, []string{"key", "zone/present", "zone/absent"}, reader.invalidatedKeys)
+}
+
+// One lookup for each tracker and change would be 10^10 of them, under the mutex that every tracked read takes.
+func TestChangesDoNotBlockManyTrackers(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	feed, trackers := started.feed, make([]*tracker, 100_000)
+	for index := range trackers {
+		trackers[index] = feed.addTracker(strconv.Itoa(index), "shared")
 	}
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		feed.handleUnwatch(keys, nil)
+		for index := range trackers {
+			feed.recordUnwatch(strconv.Itoa(index), false)
+			feed.collectChanges()
+		}
 	}()
 	select {
 	case <-done:
 	case <-time.After(time.Minute):
-		t.Fatal("the invalidation did not return")
+		t.Fatal("the invalidations did not end")
 	}
-	for target := range feed.trackers {
-		require.Len(t, target.invalidatedKeys, 1)
-		require.Contains(t, target.keys, "other")
+	trackers[0].discardKeys()
+	feed.trackers.invalidateKey("shared")
+	require.Empty(t, feed.trackers)
+	for index := 1; index < len(trackers); index++ {
+		require.Equal(t, []string{strconv.Itoa(index), "shared"}, trackers[index].invalidatedKeys)
 	}
 }

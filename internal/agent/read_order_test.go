@@ -19,6 +19,7 @@ func TestReadsOfOneConnection(t *testing.T) {
 		"GET after TTL":              testGetFollowsTTL,
 		"TTL in a transaction":       testTTLInTransaction,
 		"invalidation while blocked": testInvalidationWhileBlocked,
+		"SCAN after a read":          testScanOmitsAKeyReadAsAbsent,
 		"second watch of one prefix": testSecondWatchListsEveryKey,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, agent.Config{Client: cluster, WriterName: "agent"}) })
@@ -74,4 +75,18 @@ func testSecondWatchListsEveryKey(t *testing.T, config agent.Config) {
 		require.NoError(t, err)
 		assert.Len(t, changes, 1)
 	}
+}
+
+func testScanOmitsAKeyReadAsAbsent(t *testing.T, config agent.Config) {
+	client := connectRedis(t, redis.Options{Addr: startAgent(t, config)})
+	for _, key := range []string{"scan/1", "scan/2", "scan/3"} {
+		requireReply(t, client, "OK", "SET", key, "value")
+	}
+	_, cursor, err := client.Scan(t.Context(), 0, "scan/*", 1).Result()
+	require.NoError(t, err)
+	requireReply(t, client, 1, "DEL", "scan/2")
+	requireReply(t, client, 0, "EXISTS", "scan/2")
+	keys, _, err := client.Scan(t.Context(), cursor, "scan/*", 10).Result()
+	require.NoError(t, err)
+	require.Equal(t, []string{"scan/3"}, keys)
 }

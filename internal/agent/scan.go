@@ -180,6 +180,11 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 		hasMore bool
 	)
 	c.runBlockingCall(func() { keys, hasMore, err = scan.readKeys(options) })
+	// A cursor's page may be older than this connection's last reply, which the view is not.
+	keys = slices.DeleteFunc(keys, func(key string) bool {
+		item, isWatched := c.server.cache.view.Get(key)
+		return isWatched && !item.Found
+	})
 	var nextID uint64
 	if hasMore {
 		nextID = c.server.cursors.putCursor(scan, c.server.config.MaxBytes/2)

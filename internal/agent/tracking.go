@@ -4,80 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/ring"
 )
-
-// maxTrackedKeys bounds the keys of one tracker. At the limit its client drops its whole cache.
-const maxTrackedKeys = 1 << 18
-
-// tracker implements Redis's client-side caching for one connection: a key that it has read is
-// invalidated once, at its next change or when it leaves the view. The feed's mutex guards it.
-type tracker struct {
-	keys map[string]struct{}
-	// invalidatedKeys and isFlushDue are the messages that have not been output.
-	invalidatedKeys []string
-	isFlushDue      bool
-	wake            func()
-}
-
-func (t *tracker) countKeys() int { return len(t.keys) + len(t.invalidatedKeys) }
-
-func (t *tracker) discardKeys() {
-	t.keys, t.invalidatedKeys, t.isFlushDue = map[string]struct{}{}, nil, true
-	t.wake()
-}
-
-func (t *tracker) invalidateKey(key string) {
-	if _, isTracked := t.keys[key]; isTracked {
-		delete(t.keys, key)
-		t.invalidatedKeys = append(t.invalidatedKeys, key)
-		t.wake()
-	}
-}
-
-// handleUnwatch invalidates what may have left the view, whose changes are no longer seen.
-func (f *changeFeed) handleUnwatch(keys, prefixes []string) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.invalidateForAll(keys)
-	if len(prefixes) == 0 {
-		return
-	}
-	for target := range f.trackers {
-		for key := range target.keys {
-			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-				target.invalidateKey(key)
-			}
-		}
-	}
-}
-
-// invalidateForAll invalidates keys in every tracker, at a cost for each that is at most its own number of keys. The caller holds the mutex.
-func (f *changeFeed) invalidateForAll(keys []string) {
-	var isListed map[string]bool
-	for target := range f.trackers {
-		if len(keys) <= len(target.keys) {
-			for _, key := range keys {
-				target.invalidateKey(key)
-			}
-			continue
-		}
-		if isListed == nil {
-			isListed = make(map[string]bool, len(keys))
-			for _, key := range keys {
-				isListed[key] = true
-			}
-		}
-		for key := range target.keys {
-			if isListed[key] {
-				target.invalidateKey(key)
-			}
-		}
-	}
-}
 
 // runTracking implements CLIENT TRACKING ON|OFF. With OPTIN, OPTOUT and NOLOOP it still
 // tracks every read, which only sends invalidations that the client does not need.
@@ -96,10 +26,10 @@ func (c *connection) runTracking(arguments [][]byte) error {
 			return errors.New("CLIENT TRACKING needs RESP3: send HELLO 3")
 		}
 		if c.tracker == nil {
-			c.tracker = &tracker{keys: map[string]struct{}{}, wake: c.input.signalReady}
+			c.tracker = feed.trackers.newTracker(c.input.signalReady)
 			feed.listenerCount.Add(1)
 			feed.mutex.Lock()
-			feed.trackers[c.tracker], feed.keySets.sets[c.tracker] = struct{}{}, struct{}{}
+			feed.keySets.sets[c.tracker] = struct{}{}
 			feed.mutex.Unlock()
 		}
 	default:
@@ -114,7 +44,7 @@ func (c *connection) stopTracking() {
 		feed.listenerCount.Add(-1)
 		feed.mutex.Lock()
 		defer feed.mutex.Unlock()
-		delete(feed.trackers, c.tracker)
+		c.tracker.discardKeys()
 		delete(feed.keySets.sets, c.tracker)
 		c.tracker = nil
 	}
@@ -130,11 +60,11 @@ func (c *connection) trackKeys(keys []string) {
 	defer feed.mutex.Unlock()
 	// An earlier change, such as the first load, must not invalidate this read.
 	feed.distributeChanges()
-	if feed.keySets.recordGrowth(len(keys)); target.countKeys()+len(keys) > maxTrackedKeys {
+	if feed.keySets.recordGrowth(2 * len(keys)); len(target.keys)+len(target.invalidatedKeys)+len(keys) > maxTrackedKeys {
 		target.discardKeys()
 	}
 	for _, key := range keys {
-		target.keys[strings.Clone(key)] = struct{}{}
+		target.addKey(key)
 	}
 }
 

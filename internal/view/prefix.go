@@ -204,6 +204,7 @@ func (v *View) releasePrefix(watch *prefixWatch) {
 		delete(p.listings, watch)
 	}
 	v.prefixes.closing = append(v.prefixes.closing, watch)
+	v.reportUnwatch(prefix, true)
 	v.ContinueUnwatching()
 }
 
@@ -227,7 +228,7 @@ func (v *View) releaseMembers(limit int) {
 			member := v.table.lookUpMember(watch.members[last], watch.id, last)
 			watch.members, member.getState().watchID = watch.members[:last], 0
 			if !v.updateMembership(&member) && member.getState().referenceCount == 0 {
-				v.removeEntry(&member)
+				v.removeUnwatchedEntry(&member)
 			}
 		}
 		for _, p := range v.listPartitions(watch.span) {

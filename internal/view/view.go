@@ -53,6 +53,7 @@ type View struct {
 	totalBytes atomic.Int64
 	changes    changeSet
 	groupLock  groupLock
+	onUnwatch  atomic.Pointer[func(name string, isPrefix bool)]
 
 	reader    *Reader
 	options   Options

@@ -107,9 +107,26 @@ func (v *View) releaseKey(found *lookup, key string) {
 	}
 	v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
 	if !v.updateMembership(found) || !found.entry.isVisible() && found.entry.version.IsZero() {
-		v.removeEntry(found)
+		v.removeUnwatchedEntry(found)
 	} else if found.entry.isPurgeable() || found.entry.version.IsZero() {
 		v.queueTombstone(key, found.entry.version)
+	}
+}
+
+// SetOnUnwatch has callback called on the loop once a key, or the absent keys under a prefix, may have left the view, and
+// before any later change is readable. It must not retain name. Unlike the loop's other methods, this one is safe on any goroutine.
+func (v *View) SetOnUnwatch(callback func(name string, isPrefix bool)) { v.onUnwatch.Store(&callback) }
+
+// removeUnwatchedEntry reports the key twice: Changes drops its last change from the removal on, and a read can return it until then.
+func (v *View) removeUnwatchedEntry(found *lookup) {
+	v.reportUnwatch(found.entry.getKey(), false)
+	v.removeEntry(found)
+	v.reportUnwatch(found.entry.getKey(), false)
+}
+
+func (v *View) reportUnwatch(name string, isPrefix bool) {
+	if callback := v.onUnwatch.Load(); callback != nil {
+		(*callback)(name, isPrefix)
 	}
 }
 
