@@ -11,3 +11,6 @@
 **Cost.** A tracking client is told to drop those keys.
 
 **Test.** `TestReadsOfOneConnection/TTL_in_a_transaction`.
+
+**Regression.** The clients' tester, a model, then found that without the cluster one `TTL` failed every read of its transaction, as one key that was not loaded always had.
+Now only the reads that need the cluster fail, unless the transaction also writes. `TestTransactionReadsLoadedKeysWithoutTheCluster` shows it.

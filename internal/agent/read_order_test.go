@@ -3,6 +3,7 @@ package agent_test
 import (
 	"crypto/rand"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/assert"
@@ -89,4 +90,21 @@ func testScanOmitsAKeyReadAsAbsent(t *testing.T, config agent.Config) {
 	keys, _, err := client.Scan(t.Context(), cursor, "scan/*", 10).Result()
 	require.NoError(t, err)
 	require.Equal(t, []string{"scan/3"}, keys)
+}
+
+func TestTransactionReadsLoadedKeysWithoutTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	config := ringkv.Config{Addresses: cluster.GetAddresses()}
+	writer := openWriter(t, config, "market")
+	putValue(t, writer, "price", "10")
+	require.NoError(t, writer.Close())
+	connection := connectRaw(t, startAgent(t, agent.Config{Client: config, WriteTimeout: 2 * time.Second}))
+	connection.send("GET price\r\n")
+	connection.requireLines("$2", "10")
+	stopNodes(t, cluster)
+	for _, command := range []string{"TTL price", "GET unwatched"} {
+		connection.send("MULTI\r\nGET price\r\n" + command + "\r\nEXEC\r\n")
+		connection.requireLines("+OK", "+QUEUED", "+QUEUED", "*2", "$2", "10", "-UNAVAILABLE")
+	}
 }

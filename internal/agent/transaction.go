@@ -22,7 +22,7 @@ type transaction struct {
 	snapshot snapshot
 }
 
-// snapshot is the outcome of one read of the view, for a run of reads.
+// snapshot is the outcome of one read of the view, for a run of reads. err answers each TTL, and each read of a key that items lacks.
 type snapshot struct {
 	keys  []string
 	items map[string]ringkv.Item
@@ -159,10 +159,15 @@ func (c *connection) runTransaction(finished *transaction) (leading snapshot, co
 		leading = c.takeSnapshot(finished.leadingReads)
 	}
 	if leading.err != nil {
+		if len(writes.keys) > 0 {
+			leading.items = nil // No reply may show a value whose deletion was not committed.
+		}
 		return leading, nil, leading, leading.err
 	}
 	if commit, commitError = c.runCommit(writes); commitError == nil {
-		leading.err = leading.checkDeletedKeys(writes, commit)
+		if leading.err = leading.checkDeletedKeys(writes, commit); leading.err != nil {
+			leading.items = nil
+		}
 	}
 	return leading, commit, c.takeSnapshot(finished.trailingReads), commitError
 }
@@ -206,38 +211,44 @@ func listReadKeys(reads []request) (keys []string, ttls map[string]time.Duration
 // takeSnapshot reads the keys of reads, and keeps a reservation for their values. The caller must call releaseReply.
 func (c *connection) takeSnapshot(reads []request) snapshot {
 	keys, ttls := listReadKeys(reads)
-	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
-		c.prepareToBlock()
-		ctx, cancel := c.newCallContext()
-		defer cancel()
-		if err := c.server.cache.loadKeys(ctx, keys); err != nil {
-			return snapshot{err: err}
-		}
-	}
-	items, err := c.readItems(nil, keys, formatValues, ttls)
-	if err == nil {
-		err = c.reserveReply(countReplyBytes(items, formatValues))
-	}
+	items, err := c.loadItems(keys, ttls)
 	if err != nil {
+		// Only the reads that need the cluster fail.
+		items = slices.DeleteFunc(c.server.cache.view.AppendItems(nil, keys...), func(item ringkv.Item) bool { return item.Lag == ringkv.UnwatchedLag })
+	}
+	if err := c.reserveReply(countReplyBytes(items, formatValues)); err != nil {
 		return snapshot{err: err}
 	}
-	taken := snapshot{keys: keys, ttls: ttls, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues)}
+	taken := snapshot{keys: keys, ttls: ttls, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues), err: err}
 	for _, item := range items {
 		taken.items[item.Key] = item
 	}
 	return taken
 }
 
+func (c *connection) loadItems(keys []string, ttls map[string]time.Duration) ([]ringkv.Item, error) {
+	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
+		c.prepareToBlock()
+		ctx, cancel := c.newCallContext()
+		defer cancel()
+		if err := c.server.cache.loadKeys(ctx, keys); err != nil {
+			c.trackKeys(keys)
+			return nil, err
+		}
+	}
+	return c.readItems(nil, keys, formatValues, ttls)
+}
+
 // outputFromSnapshot answers a read of connection.keys in a transaction.
 func (c *connection) outputFromSnapshot(format readFormat) error {
-	if err := c.transaction.snapshot.err; err != nil {
-		return err
+	source, items := &c.transaction.snapshot, make([]ringkv.Item, len(c.keys))
+	for index, key := range c.keys {
+		var isRead bool
+		if items[index], isRead = source.items[key]; !isRead && source.err != nil {
+			return source.err
+		}
 	}
 	c.finishPendingReplies()
-	items := make([]ringkv.Item, len(c.keys))
-	for index, key := range c.keys {
-		items[index] = c.transaction.snapshot.items[key]
-	}
 	writeItems(&c.output, items, format, c.flushFullOutput)
 	return nil
 }
