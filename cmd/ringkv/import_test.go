@@ -159,7 +159,7 @@ func TestWriterCredentialImportsTheKeysOfAnInterruptedImport(t *testing.T) {
 	t.Parallel()
 	cluster, path := startCluster(t, 3, generateCredentials(t)), filepath.Join(t.TempDir(), "backup")
 	startProcess(t, nil, "credentials", "issue", "--authority", cluster.getCredentials("authority"), "--role", "writer", "--name", "support",
-		"--writer", "ringkv-import*", cluster.getCredentials("support")).requireSuccess()
+		"--writer", "ringkv-import*", "--prefix", "data/", cluster.getCredentials("support")).requireSuccess()
 	cluster.writeKeys("ringkv-import-0123456789abcdef", 3)
 	cluster.run("export", path).requireSuccess()
 	cluster.run("import", "--released", "--credentials", cluster.getCredentials("support"), path).requireSuccess()
