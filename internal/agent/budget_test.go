@@ -11,6 +11,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 // testCommandMemory leaves a transaction open that holds all memory for commands.
@@ -22,6 +23,11 @@ func testCommandMemory(t *testing.T, config agent.Config) {
 	requireReply(t, holder, "QUEUED", "SET", "{held}", value)
 	requireErrorCode(t, client, "OVERLOADED", "ECHO", value)
 	requireReply(t, client, value[:100_000], "ECHO", value[:100_000])
+	wideRead := []any{"EXISTS"}
+	for index := range 5000 {
+		wideRead = append(wideRead, index)
+	}
+	requireErrorCode(t, client, "OVERLOADED", wideRead...)
 	requireReply(t, holder, "OK", "DISCARD")
 	requireReply(t, client, value, "ECHO", value)
 	requireErrorCode(t, client, "ERR", "MSET", "{held}1", value, "{held}2", value)
@@ -55,4 +61,12 @@ func testKeySetMemory(t *testing.T, config agent.Config) {
 	}
 	require.InDelta(t, connectionCount/2, refusedCount, connectionCount/4)
 	require.Len(t, bystander.Do(t.Context(), "RKV.CHANGES").Val(), 1)
+}
+
+func TestWideReadIsAnsweredInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	connection := connectRaw(t, startAgent(t, agent.Config{Client: cluster, WriterName: "agent", MaxBytes: 8 << 20}))
+	connection.send("SET key 1\r\nEXISTS" + strings.Repeat(" key", 5000) + "\r\nDEL key\r\nEXISTS key\r\n")
+	connection.requireLines("+OK", ":5000", ":1", ":0")
 }

@@ -17,6 +17,8 @@ const (
 	maxFetchKeys = 32
 	// maxScratchItems bounds the scratch space that a connection keeps between commands.
 	maxScratchItems = 1 << 12
+	// loadedKeyBytes approximates the memory that a read needs for each key while it loads them, apart from the view.
+	loadedKeyBytes = 400
 )
 
 // readFormat describes the reply to a read.
@@ -58,6 +60,9 @@ func (c *connection) startRead(format readFormat) error {
 	if c.transaction.state == transactionExecuting {
 		return c.outputFromSnapshot(format)
 	}
+	if len(c.keys) > maxScratchItems && slices.ContainsFunc(c.keys, func(key string) bool { return !c.server.cache.isWatched(key) }) {
+		return c.runWideRead(format)
+	}
 	items, isComplete := c.server.cache.appendCachedItems(c.items[:0], c.keys)
 	defer c.recycleItems(items)
 	if isComplete && c.tracker == nil {
@@ -70,10 +75,7 @@ func (c *connection) startRead(format readFormat) error {
 			return nil
 		}
 	}
-	keys := make([]string, len(c.keys))
-	for index, key := range c.keys {
-		keys[index] = strings.Clone(key)
-	}
+	keys := cloneKeys(c.keys)
 	pending := &pendingReply{keys: keys, done: closedChannel, output: func() error { return c.outputRead(keys, format) }}
 	if isComplete {
 		c.pushPendingReply(pending)
@@ -82,6 +84,34 @@ func (c *connection) startRead(format readFormat) error {
 	pending.byteCount = len(keys) * c.pipeline.expectedValueBytes
 	c.startCall(pending, func(ctx context.Context) error { return c.server.cache.loadKeys(ctx, keys) })
 	return nil
+}
+
+// runWideRead runs by itself, so that its command's reservation can cover its keys until the reply.
+func (c *connection) runWideRead(format readFormat) error {
+	c.finishPendingReplies()
+	if err := c.reserveCommand(int(c.commandBytes) + len(c.keys)*loadedKeyBytes); err != nil {
+		return err
+	}
+	keys := cloneKeys(c.keys)
+	if err := c.loadKeys(keys); err != nil {
+		return err
+	}
+	return c.outputRead(keys, format)
+}
+
+func (c *connection) loadKeys(keys []string) error {
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	return c.server.cache.loadKeys(ctx, keys)
+}
+
+func cloneKeys(borrowed []string) []string {
+	keys := make([]string, len(borrowed))
+	for index, key := range borrowed {
+		keys[index] = strings.Clone(key)
+	}
+	return keys
 }
 
 func (c *connection) recycleItems(items []ringkv.Item) {
