@@ -10,4 +10,4 @@
 
 **Cost.** Such a read does not overlap the other commands of its connection.
 
-**Test.** `testCommandMemory` of `TestAgent`.
+**Test.** `TestWideReadReservesMemoryWhileItLoads`.

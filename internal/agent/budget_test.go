@@ -23,11 +23,6 @@ func testCommandMemory(t *testing.T, config agent.Config) {
 	requireReply(t, holder, "QUEUED", "SET", "{held}", value)
 	requireErrorCode(t, client, "OVERLOADED", "ECHO", value)
 	requireReply(t, client, value[:100_000], "ECHO", value[:100_000])
-	wideRead := []any{"EXISTS"}
-	for index := range 5000 {
-		wideRead = append(wideRead, index)
-	}
-	requireErrorCode(t, client, "OVERLOADED", wideRead...)
 	requireReply(t, holder, "OK", "DISCARD")
 	requireReply(t, client, value, "ECHO", value)
 	requireErrorCode(t, client, "ERR", "MSET", "{held}1", value, "{held}2", value)
@@ -63,10 +58,18 @@ func testKeySetMemory(t *testing.T, config agent.Config) {
 	require.Len(t, bystander.Do(t.Context(), "RKV.CHANGES").Val(), 1)
 }
 
-func TestWideReadIsAnsweredInOrder(t *testing.T) {
+func TestWideReadReservesMemoryWhileItLoads(t *testing.T) {
 	t.Parallel()
-	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
-	connection := connectRaw(t, startAgent(t, agent.Config{Client: cluster, WriterName: "agent", MaxBytes: 8 << 20}))
-	connection.send("SET key 1\r\nEXISTS" + strings.Repeat(" key", 5000) + "\r\nDEL key\r\nEXISTS key\r\n")
-	connection.requireLines("+OK", ":5000", ":1", ":0")
+	const keyCount = 20_000
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "agent", WriteTimeout: testTimeout})
+	connection, observer := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	connection.send("SET key 1\r\n")
+	connection.requireLines("+OK")
+	stopNodes(t, cluster)
+	connection.send(fmt.Sprintf("*%d\r\n$6\r\nEXISTS\r\n%sPING\r\n", keyCount+1, strings.Repeat("$3\r\nkey\r\n", keyCount)))
+	require.Eventually(t, func() bool { return getUsedBytes(t, observer) > 300*keyCount }, testTimeout/2, pollInterval)
+	startNodes(t, cluster)
+	connection.requireLines(":20000", "+PONG")
+	require.Eventually(t, func() bool { return getUsedBytes(t, observer) < 1000 }, testTimeout, pollInterval)
 }

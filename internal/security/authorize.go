@@ -138,7 +138,7 @@ func (i *Identity) canSend(message wire.Message) bool {
 // canSendCommand decides for a credential that is not an operator's.
 func (i *Identity) canSendCommand(command *wire.Command) bool {
 	switch command.Action {
-	case wire.ActionStatus, wire.ActionWatchWriters:
+	case wire.ActionStatus, wire.ActionWatchWriters, wire.ActionListAdoptions:
 		return true
 	case wire.ActionRenewLease, wire.ActionCloseWriter:
 		return i.CanUseWriter(command.Writer.Name)
