@@ -98,6 +98,8 @@ func (f *Future) WasFound() bool { return f.isDone.Load() && f.result.WasLive }
 
 // Cancel stops the retries of an incomplete write, which then fails promptly: with
 // ErrUnavailable if it could be withdrawn, and otherwise with ErrOutcomeUnknown.
+// The key's earlier writes go on, except those whose values were freed for it: a client keeps
+// replaced values only up to a sixteenth of WithMaxPendingBytes. They fail with ErrUnavailable.
 func (f *Future) Cancel() { f.cancel(errWithdrawn) }
 
 func (f *Future) cancel(cause error) {

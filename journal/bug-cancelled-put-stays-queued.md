@@ -15,7 +15,7 @@ A put that was cancelled in flight also stayed after every node had refused it.
 | Remove the cancelled put once no other needs it | While one does, the cancelled value still lands after other writers' later writes |
 | Always fail the superseded puts with it | One `Cancel` would drop writes that nobody cancelled |
 | Count superseded values as pending | A hot key would fill `WithMaxPendingBytes` in a short outage |
-| **Keep them in a budget of their own** | Chosen. Past it, a value is freed, and its put fails with `ErrUnavailable` if all its successors are cancelled |
+| **Keep them in a budget of their own** | Chosen. Past it, a value is freed, and its put fails with `ErrUnavailable` if all its successors are cancelled. [A later fix](bug-timed-out-set-drops-writes.md) narrows that |
 
 **Cost.** Up to a sixteenth of `WithMaxPendingBytes` more memory for each client.
 

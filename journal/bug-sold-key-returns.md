@@ -1,9 +1,9 @@
 # A former owner created a sold key again
 
-Found by the writer tester and the tester of known wrong answers, both models.
+Found by the writer tester, the clients tester and the tester of known wrong answers, all models.
 
 **How it showed.** Another writer took a key and deleted it, or let it expire. A `Put` of the first writer then created it again, if that writer had released
-the key, or its create had timed out, or it had evicted the key, or the key expired under the buyer, or a node of `64074c6` had run the forced acquisition.
+the key, or its create or its release with a TTL had timed out, or it had evicted the key, or the key expired under the buyer, or a node of `64074c6` had run the forced acquisition.
 
 **Cause.** The writer's memory of a key was set and cleared by a list of cases, and the expiry ID stood for "my own value" although an acquisition passes it on.
 The same guesses also [refused a key's only writer](bug-only-writer-refused.md).
@@ -55,5 +55,6 @@ that grows with n. A filter of fixed size would in time refuse every new key. So
 - On a range whose voters all run `64074c6`, a forced acquisition of a key with a TTL fails with `ErrUnavailable`.
 - Messages 24 and 25 are new in wire format 4. The disk format is unchanged: an older tombstone's counter of 1 is a valid bound.
 
-**Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer` and `TestSweepKeepsLostKeys`.
+**Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer`,
+`TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey` and `TestSweepKeepsLostKeys`.
 The simulator's market now also sells released keys, and excuses neither a refusal nor a creation after a deadline.

@@ -39,7 +39,7 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 	}
 	var future *ringkv.Future
 	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		future = writer.PutAsync(c.keys[0], arguments[1], options...)
+		future = client.GetTarget(writer).PutUncancellable(c.keys[0], arguments[1], options)
 		return []*ringkv.Future{future}
 	}); err != nil {
 		return err

@@ -87,7 +87,7 @@ func (b *budget) getRequestLimits() requestLimits {
 
 // limitWriter is the ringkv.WriterOption of every writer of the agent.
 func (b *budget) limitWriter(options *client.WriterOptions) {
-	options.SharedPendingBytes = &b.writes.usedBytes
+	options.SharedPendingBytes, options.CancelsAsyncWrites = &b.writes.usedBytes, true
 	options.MaxCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys))
 }
 

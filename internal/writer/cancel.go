@@ -11,17 +11,40 @@ const supersededBytesDivisor = 16
 
 var errSuccessorCancelled = fmt.Errorf("%w: a later write of the key replaced its value in a full queue, and was then cancelled", session.ErrUnavailable)
 
-// supersedeOperation stops counting the value of operation as pending. The value stays if it fits, because the later operation may be cancelled.
-func (w *Writer) supersedeOperation(operation *Operation) {
-	d, byteCount := w.dispatcher, int64(len(operation.Value))
-	if operation.isSuperseded || byteCount == 0 {
+// supersedePrevious stops counting as pending the value that successor, which may be nil, replaces. The value stays
+// if it fits, in place of earlier ones of its key if need be, because successor may be cancelled.
+func (q *keyQueue) supersedePrevious(successor *Operation) {
+	w, d := q.writer, q.writer.dispatcher
+	if successor == nil || !successor.isCoalescible() || !successor.IsAsync || w.options.CancelsAsyncWrites && !successor.IsNeverCancelled {
 		return
 	}
-	w.releaseBytes(operation, int32(byteCount))
-	if operation.isSuperseded = true; d.supersededBytes+byteCount <= w.options.MaxPendingBytes/supersededBytesDivisor {
-		d.supersededBytes += byteCount
+	operation := successor.previous
+	if operation == nil || !operation.isCoalescible() || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
 		return
 	}
+	w.releaseBytes(operation, int32(len(operation.Value)))
+	operation.isSuperseded = true
+	d.supersededBytes += int64(len(operation.Value))
+	excessBytes, firstFreed := d.supersededBytes-w.options.MaxPendingBytes/supersededBytesDivisor, operation
+	for excessBytes > 0 && q.canFreeValue(firstFreed.previous) {
+		firstFreed = firstFreed.previous
+		excessBytes -= int64(len(firstFreed.Value))
+	}
+	if excessBytes > 0 {
+		d.freeSupersededValue(operation)
+		return
+	}
+	for ; firstFreed != operation; firstFreed = firstFreed.next {
+		d.freeSupersededValue(firstFreed)
+	}
+}
+
+func (q *keyQueue) canFreeValue(operation *Operation) bool {
+	return operation != nil && operation.isSuperseded && !operation.isValueFreed && !q.isInBatch(operation)
+}
+
+func (d *Dispatcher) freeSupersededValue(operation *Operation) {
+	d.supersededBytes -= int64(len(operation.Value))
 	operation.freeValue()
 	operation.isValueFreed = true
 }
@@ -57,8 +80,10 @@ func (q *keyQueue) cancelOperation(operation *Operation, cause error) {
 
 // withdrawOperation removes a complete operation, and fails the earlier ones that have no value to send without it.
 func (q *keyQueue) withdrawOperation(operation *Operation) {
-	previous, isReplaced := operation.previous, operation.next != nil && operation.next.isCoalescible()
+	previous, next := operation.previous, operation.next
+	isReplaced := next != nil && next.isCoalescible()
 	q.removeOperation(operation)
+	q.supersedePrevious(next)
 	for !isReplaced && previous != nil && previous.isValueFreed {
 		operation, previous = previous, previous.previous
 		q.removeOperation(operation)

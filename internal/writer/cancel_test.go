@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -57,6 +58,21 @@ func TestCancelledPutFailsTheWritesWhoseValuesWereFreed(t *testing.T) {
 		require.Equal(t, "kept-value", c.getValue("k"))
 	}
 	require.Zero(t, c.dispatcher.GetStats().PendingBytes)
+}
+
+func TestCancelledPutLeavesTheNewestValueOfAFullQueue(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{MaxPendingBytes: 64_000})
+	var calls []*call
+	for index := range 100 {
+		calls = append(calls, c.submit(w, fmt.Sprintf("put k %0500d", index)))
+	}
+	cancelCalls(w, calls[99])
+	for _, earlier := range calls[:99] {
+		c.waitFor(earlier)
+		require.NoError(t, earlier.Err)
+	}
+	require.Equal(t, fmt.Sprintf("%0500d", 98), c.getValue("k"))
 }
 
 func TestCancelledPutIsNotRepeatedAfterItsRefusal(t *testing.T) {

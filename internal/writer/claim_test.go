@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -33,4 +35,37 @@ func TestExpiredKeyIsWritableAfterItsVoterRestarted(t *testing.T) {
 	require.NoError(t, c.run(w, "acquire k").Err)
 	require.NoError(t, c.run(w, "put k b").Err)
 	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	newRelease := func() *writer.Operation {
+		return &writer.Operation{Kind: writer.KindRelease, Key: "k", Value: []byte("final"), Timer: writer.Timer{TTL: time.Hour}}
+	}
+	c.loseNextReply(true, func() { c.deleteAndPurge("k") })
+	requireOnly(t, c.runOperation(w, newRelease()).Err, writer.ErrOutcomeUnknown)
+	requireOnly(t, c.runOperation(w, newRelease()).Err, writer.ErrNotOwner)
+	require.Empty(t, c.getValue("k"))
+}
+
+func TestResumptionIsNotRefusedForAReleaseThatIsOnlyPending(t *testing.T) {
+	c, predecessor := startWriter(t)
+	require.NoError(t, c.run(predecessor, "put k a").Err)
+	successor := c.openWriter("zone", writer.Options{})
+	// One voter holds the release, and dies before a phase 1 that would save it.
+	c.intercept = func(node *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+		prepare, isPrepare := message.(*wire.Prepare)
+		if !isPrepare || prepare.NeedsSaved {
+			return false
+		}
+		reply := node.applyPrepare(prepare)
+		reply.Newest.Owner = record.Writer{}
+		reply.Newest.Version.Counter++
+		connection.Send(reply)
+		return true
+	}
+	resumed := c.run(successor, "resume k")
+	require.NoError(t, resumed.Err)
+	require.Equal(t, "a", string(resumed.Acquired.Value))
 }

@@ -79,6 +79,8 @@ type Operation struct {
 	IsInherited bool
 	// IsAsync lets a put or delete supersede the unsent one before it, whose value then no longer counts as pending.
 	IsAsync bool
+	// IsNeverCancelled is the exception to Options.CancelsAsyncWrites.
+	IsNeverCancelled bool
 
 	// commit is set in an operation with members, and in each of them.
 	commit *commit

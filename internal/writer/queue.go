@@ -78,9 +78,7 @@ func (q *keyQueue) pushOperation(operation *Operation) {
 		return
 	}
 	last.next = operation
-	if operation.IsAsync && operation.isCoalescible() && last.isCoalescible() && !q.isInBatch(last) {
-		q.writer.supersedeOperation(last)
-	}
+	q.supersedePrevious(operation)
 }
 
 func (q *keyQueue) removeOperation(operation *Operation) {

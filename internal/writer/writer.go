@@ -22,6 +22,8 @@ type Options struct {
 	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
 	// A write to any other key runs phase 1 first.
 	MaxCachedKeys int
+	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
+	CancelsAsyncWrites bool
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
 	Epoch uint64
 	// Adoptions came with Epoch.
