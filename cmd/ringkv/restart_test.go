@@ -3,11 +3,15 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 func (c *testCluster) stopNodes(nodes ...*testNode) {
@@ -88,4 +92,35 @@ func TestIdleWriterStaysListedAfterARestartOfAllNodes(t *testing.T) {
 	c.requireConvergence()
 	waitUntil(t, "the writer is connected", func() bool { return strings.Contains(c.run("writer", "list").requireSuccess(), "connected") })
 	c.run("put", "--writer", "idle", "key", "value").requireFailure("a live process holds")
+}
+
+// The dead node is no controller replica, so only the ranges wait for it.
+func TestRangesWaitForADeadNodeAfterAPowerLossUntilTheOverride(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 6, "")
+	c.writeKeys("owner", 50)
+	expected := c.readAll()
+	members := c.getStatus("--wait").Nodes
+	dead := members[slices.IndexFunc(members, func(member wire.NodeStatus) bool { return !member.IsController })].Address
+	survivors := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node.address == dead })
+	for _, node := range c.nodes {
+		node.kill()
+	}
+	c.startNodes(survivors...)
+	var waiting []*testNode
+	// The dead node shares a range with two neighbors on each side.
+	waitUntil(t, "status names the waiting nodes", func() bool {
+		status := c.run("status")
+		status.waitForExit()
+		waiting = slices.DeleteFunc(slices.Clone(survivors), func(node *testNode) bool {
+			return !regexp.MustCompile("waits for " + dead + " to return .* restart " + node.address + " once with --skip-disk-verification").MatchString(status.stdout.String())
+		})
+		return len(waiting) == 4
+	})
+	c.stopNodes(waiting...)
+	for _, node := range waiting {
+		c.startNode(node, "--skip-disk-verification")
+	}
+	c.run("leave", "--timeout", "2m", dead).requireSuccess()
+	require.Equal(t, expected, c.readAll())
 }

@@ -89,7 +89,7 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		connection.Connection = p.replica.config.Network.Dial(address, &eventloop.HandlerFuncs{OnClose: func(cause error) {
 			delete(p.connections, envelope.To)
 			if errors.Is(cause, syscall.ECONNREFUSED) {
-				p.replica.witnesses.recordStoppedProcess(envelope.To)
+				p.replica.witnesses.getPeer(envelope.To).refusedAt = loop.Now()
 			}
 			p.replica.handlePeerClose(envelope.To)
 		}})
@@ -100,7 +100,11 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
-		connection.Send(envelope)
+		if envelope.Exclusions = p.replica.witnesses.exclusions.listKnown(); len(envelope.Exclusions) > 0 && connection.GetFormatVersion() >= wire.FormatVersion4 {
+			connection.Send(&wire.ExtendedRaftEnvelope{RaftEnvelope: *envelope})
+		} else {
+			connection.Send(envelope)
+		}
 	}
 }
 
@@ -143,7 +147,8 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
 	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
 	p.replica.witnesses.recordWriteCounters(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
-	if !p.replica.witnesses.verifyOwnState() || !hasMessage {
+	p.replica.witnesses.exclusions.handleEnvelope(envelope, isFresh)
+	if !p.replica.witnesses.verifyOwnState() || !hasMessage || envelope.From == p.replica.storage.header.Exclusion.ExcludedID {
 		return nil
 	}
 	if isVoteRequest(message) && !p.replica.witnesses.allowsCandidate(message.GetLogTerm(), message.GetIndex()) {

@@ -33,6 +33,7 @@ type raftHeader struct {
 	// WriteCount counts the writes that other replicas may rely on.
 	WriteCount    uint64              `json:"WriteCount"`
 	WriteCounters []wire.WriteCounter `json:"Stamps"`
+	Exclusion     storedExclusion     `json:"Exclusion,omitzero"`
 }
 
 // raftStorage keeps the Raft log in memory and in the store's metadata.

@@ -19,11 +19,13 @@ import (
 //
 //   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
+//   - Of 3 replicas, the one with which it had agreed to ignore the third. See exclusions.
 //
 // journal/old-disks.md has the reasons.
 type witnesses struct {
-	replica *raftReplica
-	timer   eventloop.Timer
+	replica    *raftReplica
+	timer      eventloop.Timer
+	exclusions *exclusions
 	// peers is keyed by replica ID.
 	peers map[uint64]*witnessState
 	// attestingNodes has the nodes whose replicas have attested, also those that joined the group after the applied state.
@@ -48,10 +50,13 @@ type witnesses struct {
 
 // witnessState is what this process knows of another replica. A zero time means never.
 type witnessState struct {
-	// hasAttested means that it has sent its write counters, or has lost them with its disk.
+	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
-	// accountedAt is the last time at which it sent its write counters, or its machine refused a connection.
+	// accountedAt is the last time at which it sent its write counters. A refused connection does not
+	// account for it: the replica may run behind a firewall, or at another address.
 	accountedAt time.Duration
+	// refusedAt is the last time at which a connection to its address was refused.
+	refusedAt time.Duration
 	// followedAt is the last time at which it answered this replica as its leader.
 	followedAt time.Duration
 }
@@ -61,7 +66,7 @@ func startWitnesses(replica *raftReplica) *witnesses {
 	w := &witnesses{
 		replica: replica, peers: map[uint64]*witnessState{}, attestingNodes: map[ring.NodeID]bool{},
 		inspectedDisks: map[ring.NodeID]uint64{}, isInspecting: map[ring.NodeID]bool{},
-		startedAt: now, checkedAt: now, gapAt: now, isVerified: !replica.isRestarted,
+		startedAt: now, checkedAt: now, gapAt: now, isVerified: !replica.isRestarted, exclusions: newExclusions(replica),
 	}
 	w.timer = replica.config.Loop.After(0, w.handleTimer)
 	return w
@@ -83,6 +88,7 @@ func (w *witnesses) handleTimer() {
 	r, timeout := w.replica, w.replica.getElectionTimeout()
 	w.timer = r.config.Loop.After(timeout/ticksPerElectionTimeout, w.handleTimer)
 	w.checkUpToDate()
+	w.exclusions.handleTimer()
 	if !r.isTicking && !w.isRecent(w.upToDateLeaderAt, timeout/2) {
 		r.peers.requestWriteCounters()
 	}
@@ -90,7 +96,7 @@ func (w *witnesses) handleTimer() {
 		return
 	}
 	for _, id := range w.listAwaitedVoters() {
-		w.checkForLostDisk(id)
+		w.checkForLostDisk(id, func() { w.getPeer(id).hasAttested = true })
 	}
 	if !w.isWaitLogged && w.describeWait() != "" {
 		w.isWaitLogged = true
@@ -120,11 +126,6 @@ func (w *witnesses) recordWriteCounters(envelope *wire.RaftEnvelope, isFromLeade
 	}
 }
 
-// recordStoppedProcess notes that the machine of replica id is reachable and runs no node.
-func (w *witnesses) recordStoppedProcess(id uint64) {
-	w.getPeer(id).accountedAt = w.replica.config.Loop.Now()
-}
-
 // checkUpToDate recomputes and returns isUpToDate.
 func (w *witnesses) checkUpToDate() bool {
 	now, timeout := w.replica.config.Loop.Now(), w.replica.getElectionTimeout()
@@ -149,23 +150,26 @@ func (w *witnesses) checkUpToDate() bool {
 	return w.isUpToDate
 }
 
-// checkForLostDisk stops the wait for a voter whose node runs without that replica, on an empty or older disk. It has
+// checkForLostDisk calls onLost for a voter whose node runs without that replica, on an empty or older disk. It has
 // no evidence to give. A node that is further than this replica may instead have discarded its own in an ordinary change,
 // or have left the cluster. The replicas of the newest ring must then attest in its place.
-func (w *witnesses) checkForLostDisk(id uint64) {
+func (w *witnesses) checkForLostDisk(id uint64, onLost func()) {
 	r := w.replica
+	if r.state == nil || r.state.findReplica(id) == nil {
+		return
+	}
 	node := r.state.Placement.Ring.FindNode(r.state.findReplica(id).Node)
 	if node == nil {
 		return
 	}
 	if current := r.config.Host.GetRing(); current != nil && current.FindNode(node.ID) == nil && w.checkNewestGroup(node.ID, r.state.Placement.Ring.Version+1) {
-		w.getPeer(id).hasAttested = true
+		onLost()
 		return
 	}
 	w.inspectNode(node.ID, r.peers.findAddress(id), func(reply *wire.InspectReply) {
 		hasLostReplica := reply.AppliedIndex <= r.appliedIndex && (reply.DiskID != node.DiskID || reply.RingVersion <= r.state.Placement.Ring.Version)
 		if reply.ReplicaID != id && (hasLostReplica || reply.AppliedIndex == 0 && w.checkNewestGroup(node.ID, reply.RingVersion)) {
-			w.getPeer(id).hasAttested = true
+			onLost()
 		}
 	})
 }
@@ -232,6 +236,9 @@ func (w *witnesses) verifyOwnState() bool {
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
 	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.IsDiskTrusted)
 	w.verifiedAt = w.replica.config.Loop.Now()
+	if w.isVerified && w.replica.config.IsDiskTrusted {
+		w.exclusions.overrideExclusion()
+	}
 	return w.isVerified
 }
 
@@ -252,8 +259,11 @@ func (w *witnesses) allowsCandidate(lastTerm, lastIndex uint64) bool {
 // describeWait returns, for an operator, why this replica takes no part, or "".
 func (w *witnesses) describeWait() string {
 	r := w.replica
-	if r.state == nil || r.config.Loop.Now()-w.startedAt < r.getElectionTimeout() || w.verifyOwnState() {
+	if r.state == nil || r.config.Loop.Now()-w.startedAt < r.getElectionTimeout() {
 		return ""
+	}
+	if w.verifyOwnState() {
+		return w.exclusions.describeWait()
 	}
 	var addresses []string
 	for _, id := range w.listAwaitedVoters() {

@@ -54,21 +54,6 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 	})
 }
 
-// The third replica sees that the other two are not running, so it knows that they committed nothing.
-func TestRunningReplicaAttestsToARestartWhileAnotherIsStopped(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		c := startHealthyCluster(t, seed, 3)
-		c.world.RunFor(3 * time.Second)
-		dead, restarted := c.nodes[seed%3], c.nodes[(seed+1)%3]
-		dead.process.Kill()
-		c.world.RunFor(time.Duration(seed%2) * 10 * time.Second)
-		restarted.process.Kill()
-		c.world.RunFor(time.Minute)
-		restarted.start()
-		c.openWriter("zone")
-	})
-}
-
 func TestReplicaThatMissedCommitsDoesNotAttest(t *testing.T) {
 	for _, isPaused := range []bool{false, true} {
 		runSeeds(t, func(t *testing.T, seed uint64) {

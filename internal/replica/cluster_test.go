@@ -115,7 +115,11 @@ func startCluster(t *testing.T, config Config) *testCluster {
 }
 
 func (c *testCluster) startNode(id ring.NodeID, disk *vfs.Memory) {
-	n := &testNode{id: id, disk: disk, process: c.world.StartProcess(getAddress(id))}
+	c.startNodeAt(id, getAddress(id), disk)
+}
+
+func (c *testCluster) startNodeAt(id ring.NodeID, address string, disk *vfs.Memory) {
+	n := &testNode{id: id, disk: disk, process: c.world.StartProcess(address)}
 	logger := slog.New(slog.DiscardHandler)
 	var err error
 	n.store, err = storage.Open(storage.Config{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -78,4 +79,35 @@ func TestRestartedNodePullsTheIncomingVoterAgainIfItMissedTheOutgoingOne(t *test
 	c.waitUntil("the node votes", func() bool { return c.canVote(1) })
 	held, _ := c.nodes[1].store.Get("key")
 	require.EqualValues(t, 2, held.GetNewest().Version.Counter)
+}
+
+// The paused process is the snapshot of a virtual machine. A second one on a copy of its disk stands for the time after that snapshot.
+func TestNodeRestoredWithItsMemoryServesNoOldValue(t *testing.T) {
+	c := startCluster(t, Config{})
+	generation := c.put(1, "key", []byte("old"))
+	c.world.RunFor(time.Second)
+	restored := c.nodes[1]
+	restored.process.Pause()
+	c.cutLink(1, 2)
+	c.world.Partition([]string{getAddress(3)}, []string{getAddress(1), getAddress(2), "continuation:1"})
+	c.config.IsDiskTrusted = true
+	disk := restored.disk.Clone()
+	disk.Crash(0)
+	c.startNodeAt(1, "continuation:1", disk)
+	c.nodes[1].replica.ConfirmDisk()
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, wire.StatusOK, c.write(2, "key", generation, 2, []byte("new")))
+	c.cutPower(1)
+	c.cutPower(2)
+	for _, n := range []*testNode{restored, c.nodes[3]} {
+		n.process.ResetConnections("")
+	}
+	c.nodes[1] = restored
+	c.world.Heal()
+	restored.process.Resume()
+	c.world.RunFor(10 * time.Second)
+	isStale := c.runBarrier(1) && c.getSaved(1, "key").Version.Counter < 2
+	knownissue.Expect(t, "the barrier misses a saved write", func(t require.TestingT) {
+		require.False(t, isStale, "the barrier misses a saved write")
+	})
 }

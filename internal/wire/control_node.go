@@ -244,6 +244,8 @@ type RaftEnvelope struct {
 	IsUpToDate bool
 	// Payload is a raftpb.Message, or empty.
 	Payload []byte
+	// Exclusions holds the newest state that the sender knows of each replica. Only an ExtendedRaftEnvelope transfers it.
+	Exclusions []Exclusion
 }
 
 // Transcode implements Message.

@@ -241,8 +241,12 @@ func (f *injector) blockDirections(address string, others []string) {
 			}
 		}
 	}
-	setLinks(f.Block)
-	f.addFault("block "+direction+" "+address+" with "+strings.Join(others, ","), f.drawFaultDuration(), func() { setLinks(f.Unblock) })
+	name, stopPackets := "block ", f.Block
+	if f.random.IntN(4) == 0 {
+		name, stopPackets = "reject ", f.Reject
+	}
+	setLinks(stopPackets)
+	f.addFault(name+direction+" "+address+" with "+strings.Join(others, ","), f.drawFaultDuration(), func() { setLinks(f.Unblock) })
 }
 
 // isolateNode leaves the clients connected, so that they see a node that falls behind.

@@ -11,7 +11,7 @@ import (
 
 // These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.
 var (
-	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has restarted, and waits for .* to confirm that its disk .* once with --skip-disk-verification`)
+	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has .*, and waits for .* to confirm that .* once with --skip-disk-verification`)
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
 )
 

@@ -291,7 +291,8 @@ func (e *endpoint) startDeadPeerTimer() {
 
 func (e *endpoint) receivePacket(next packet) {
 	if e.process == nil && !e.isClosed {
-		if process := e.world.processes[e.localAddress]; process.isRunning() && process.listener != nil {
+		_, isRejected := e.world.rejectedLinks[link{e.remoteAddress, e.localAddress}]
+		if process := e.world.processes[e.localAddress]; process.isRunning() && process.listener != nil && !isRejected {
 			e.process, e.handler = process, process.listener
 			process.endpoints = append(process.endpoints, e)
 			process.resources.cpu.reserve(e.world.now, process.Hardware.ConnectionTime)

@@ -13,8 +13,17 @@ type link struct{ from, to string }
 // their connection.
 func (w *World) Block(from, to string) { w.blockedLinks[link{from, to}] = struct{}{} }
 
-// Unblock undoes Block.
+// Reject resets the connections between two addresses, and refuses the dials from address from to address to, as a firewall may.
+func (w *World) Reject(from, to string) {
+	w.rejectedLinks[link{from, to}] = struct{}{}
+	if process := w.processes[from]; process.isRunning() {
+		process.ResetConnections(to)
+	}
+}
+
+// Unblock undoes Block and Reject.
 func (w *World) Unblock(from, to string) {
+	delete(w.rejectedLinks, link{from, to})
 	delete(w.blockedLinks, link{from, to})
 	w.retryStalled()
 }
@@ -43,9 +52,10 @@ func (w *World) HoldMessages(shouldHold func(from, to string, message wire.Messa
 	w.retryStalled()
 }
 
-// Heal undoes every Block, Partition and HoldMessages.
+// Heal undoes every Block, Reject, Partition and HoldMessages.
 func (w *World) Heal() {
 	clear(w.blockedLinks)
+	clear(w.rejectedLinks)
 	w.HoldMessages(nil)
 }
 

@@ -79,13 +79,13 @@ type World struct {
 	// OnDeliver, if set, observes each message just before its handler does.
 	OnDeliver func(from, to string, message wire.Message)
 
-	now          time.Duration
-	random       *rand.Rand
-	queue        eventQueue
-	codec        wire.Codec
-	buffer       []byte
-	processes    map[string]*Process
-	blockedLinks map[link]struct{}
+	now                         time.Duration
+	random                      *rand.Rand
+	queue                       eventQueue
+	codec                       wire.Codec
+	buffer                      []byte
+	processes                   map[string]*Process
+	blockedLinks, rejectedLinks map[link]struct{}
 	// linkReadyAt holds the end of Config.FirstDialDelay for each pair of addresses, the lower one first.
 	linkReadyAt map[link]time.Duration
 	shouldHold  func(from, to string, message wire.Message) bool
@@ -109,8 +109,8 @@ func NewWorld(config Config) *World {
 		Config:       config,
 		random:       rand.New(rand.NewPCG(config.Seed, 0x72696e676b76)),
 		processes:    map[string]*Process{},
-		blockedLinks: map[link]struct{}{},
-		linkReadyAt:  map[link]time.Duration{},
+		blockedLinks: map[link]struct{}{}, rejectedLinks: map[link]struct{}{},
+		linkReadyAt: map[link]time.Duration{},
 	}
 }
 

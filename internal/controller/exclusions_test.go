@@ -1,0 +1,152 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// startClusterOfThree returns a healthy cluster, and its nodes in an order that depends on seed.
+func startClusterOfThree(t *testing.T, seed uint64) (c *testCluster, first, second, third *testNode) {
+	c = startHealthyCluster(t, seed, 3)
+	c.world.RunFor(3 * time.Second)
+	return c, c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+}
+
+func (c *testCluster) requireProblem(expected string) {
+	c.t.Helper()
+	require.Contains(c.t, fmt.Sprint(c.runCommand(wire.Command{Action: wire.ActionStatus}).Cluster.Problems), expected)
+}
+
+func (n *testNode) restartWithOverride() {
+	n.crash()
+	n.isDiskTrusted = true
+	n.start()
+}
+
+// The other two replicas run behind a firewall that rejects the connections of the stale one.
+func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, stale, witness, rolledBack := startClusterOfThree(t, seed)
+		backup := rolledBack.disk.clone()
+		for _, other := range []*testNode{witness, rolledBack} {
+			c.world.Reject(stale.address, other.address)
+			c.world.Reject(other.address, stale.address)
+		}
+		c.world.RunFor(5 * time.Second)
+		epoch := c.sendCommand(witness, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
+		require.Positive(t, epoch)
+		witness.process.Kill()
+		rolledBack.process.Kill()
+		c.world.Heal()
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		c.requireNoLeader()
+
+		witness.start()
+		c.waitUntilHealthy(15 * time.Second)
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+func TestReplicasRestartWhileTheThirdIsDead(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, dead, first, second := startClusterOfThree(t, seed)
+		if seed%2 == 0 {
+			dead.process.Kill()
+			c.world.RunFor(4 * time.Second)
+		} else {
+			dead.process.Pause()
+			c.world.RunFor(testReplaceAfter + 4*time.Second)
+		}
+		for _, restarted := range [][]*testNode{{first}, {second}, {first, second}} {
+			for _, node := range restarted {
+				node.crash()
+			}
+			c.world.RunFor(time.Minute)
+			for _, node := range restarted {
+				node.start()
+			}
+			c.openWriter("zone")
+		}
+	})
+}
+
+// The running replica cannot tell that from a partition, behind which the other two have gone on.
+func TestReplicaThatStoppedTogetherWithAnotherWaitsForIt(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, dead, restarted, _ := startClusterOfThree(t, seed)
+		epoch := c.openWriter("zone")
+		dead.process.Kill()
+		restarted.process.Kill()
+		c.world.RunFor(time.Minute)
+		restarted.start()
+		c.requireNoLeader()
+		c.requireProblem("node " + restarted.address + " has restarted, and waits for " + dead.address)
+		restarted.restartWithOverride()
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+// Otherwise the partner, which keeps the exclusion, would attest to a disk from before that work.
+func TestExcludedReplicaFormsNoMajorityUntilBothOthersKnow(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, running, partner := startClusterOfThree(t, seed)
+		excluded.process.Pause()
+		c.world.RunFor(testReplaceAfter + 4*time.Second)
+		epoch := c.openWriter("zone")
+		partner.crash()
+		c.world.RunFor(5 * time.Second)
+		excluded.process.Resume()
+		c.requireNoLeader()
+		c.requireProblem("node " + running.address + " has worked without " + excluded.address + ", and waits for " + partner.address)
+		switch seed / 3 % 3 {
+		case 0:
+			partner.start()
+		case 1:
+			partner.wipeDisk()
+			partner.start()
+		default:
+			running.restartWithOverride()
+		}
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+func TestExcludedReplicaReturnsWhileTheOtherTwoAreCutOffFromEachOther(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, first, second := startClusterOfThree(t, seed)
+		excluded.crash()
+		c.world.RunFor(testReplaceAfter + 4*time.Second)
+		c.world.Partition([]string{first.address}, []string{second.address})
+		c.world.RunFor(5 * time.Second)
+		excluded.start()
+		c.openWriter("zone")
+	})
+}
+
+// The disk is from the time of the exclusion, which has ended since.
+func TestEndedExclusionAttestsToNoDisk(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, rolledBack, stale := startClusterOfThree(t, seed)
+		excluded.process.Kill()
+		c.world.RunFor(5 * time.Second)
+		backup := rolledBack.disk.clone()
+		excluded.start()
+		c.waitUntilHealthy(15 * time.Second)
+		excluded.crash()
+		rolledBack.process.Kill()
+		// The write counters would expose this rollback too.
+		header := &stale.controller.replica.storage.header
+		c.world.RunFor(5 * time.Second)
+		header.WriteCounters = nil
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		c.requireNoLeader()
+		require.False(t, rolledBack.controller.replica.witnesses.isVerified)
+	})
+}
