@@ -1,6 +1,6 @@
 # Old disks
 
-[bug-old-disk-votes.md](bug-old-disk-votes.md) has since closed the window and the stall that this page leaves open.
+[bug-old-disk-votes.md](bug-old-disk-votes.md) has since closed the window and the stall that this page leaves open. [bug-refused-connection.md](bug-refused-connection.md) replaces its use of refused connections.
 
 ## Problem
 

@@ -181,7 +181,8 @@ func (c *Controller) getRingVersion() uint64 {
 
 // AddRoutes makes router pass the control plane's messages to the controller.
 func (c *Controller) AddRoutes(router *eventloop.Router) {
-	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope), new(wire.Inspect), new(wire.Locate),
+	router.AddRouteForAll(c.handleMessage, new(wire.Heartbeat), new(wire.NodeUsage), new(wire.DiskWaits), new(wire.RaftEnvelope),
+		new(wire.ExtendedRaftEnvelope), new(wire.Inspect), new(wire.Locate),
 		new(wire.ForwardedCommand), new(wire.Command), new(wire.OpenWriter), new(wire.GuardedOpenWriter), new(wire.FenceBatchReply))
 }
 
@@ -213,6 +214,8 @@ func (c *Controller) handleMessage(connection eventloop.Connection, message wire
 	case *wire.RaftEnvelope:
 		c.recordSighting(message.ClusterID)
 		c.handleEnvelope(connection, message)
+	case *wire.ExtendedRaftEnvelope:
+		c.handleEnvelope(connection, &message.RaftEnvelope)
 	case *wire.Locate:
 		c.recordSighting(message.ClusterID)
 		c.addresses.handleLocate(connection, message)

@@ -102,6 +102,8 @@ func TestExcludedReplicaFormsNoMajorityUntilBothOthersKnow(t *testing.T) {
 		partner.crash()
 		c.world.RunFor(5 * time.Second)
 		excluded.process.Resume()
+		// A paused leader needs time to step down.
+		c.world.RunFor(5 * time.Second)
 		c.requireNoLeader()
 		c.requireProblem("node " + running.address + " has worked without " + excluded.address + ", and waits for " + partner.address)
 		switch seed / 3 % 3 {

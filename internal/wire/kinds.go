@@ -18,6 +18,11 @@ func (k Kind) IsReplication() bool {
 	return 40 <= k && k <= 59 || 74 <= k && k <= 78 || 120 <= k && k <= 139
 }
 
+// IsRaft reports whether k carries the Raft messages of the controller's replicas.
+func (k Kind) IsRaft() bool {
+	return k == (*RaftEnvelope)(nil).Kind() || k == (*ExtendedRaftEnvelope)(nil).Kind()
+}
+
 // IsOperator reports whether k is in the block of operators.
 func (k Kind) IsOperator() bool { return 80 <= k && k <= 119 }
 

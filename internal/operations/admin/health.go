@@ -222,7 +222,8 @@ func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]boo
 		if strings.HasSuffix(problem, "--accept-data-loss") && !mayNeedRecovery {
 			finding, _, _ := strings.Cut(problem, ": ")
 			status.Problems[index] = finding + ", although enough nodes run: unless another line names the cause, check the network between them"
-		} else if strings.Contains(problem, " once with --") && countSilent(controllers) == 0 {
+		} else if strings.Contains(problem, " once with --") && !strings.Contains(problem, " writes that its disk lacks: ") && countSilent(controllers) == 0 {
+			// A wait for missing writes does not depend on the controller's replicas, and keeps its advice.
 			finding, _, _ := strings.Cut(problem, ": ")
 			status.Problems[index] = finding + ": they run, so check the network between them"
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -94,17 +95,22 @@ func TestRestoredNodeIsCheckedByAHolderThatItCannotReach(t *testing.T) {
 }
 
 func TestRestartBesideARemovedNodeDoesNotWait(t *testing.T) {
-	runDirected(t, 6, func(s *scenario) {
-		s.createKey()
-		s.stopNode(s.c, losePower)
-		s.awaitRemoval(s.c)
-		s.advanceTime(s.settings.node.Controller.DemoteAfter)
-		for _, m := range s.machines {
-			s.stopNode(m, losePower)
-		}
-		s.startNodesExcept(s.c)
-		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
-	})
+	t.Parallel()
+	for _, nodeCount := range []int{3, 4, 6} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
+			runDirected(t, nodeCount, func(s *scenario) {
+				s.createKey()
+				s.stopNode(s.c, killProcess)
+				s.awaitRemoval(s.c)
+				s.advanceTime(s.settings.node.Controller.DemoteAfter)
+				for _, m := range s.machines {
+					s.stopNode(m, losePower)
+				}
+				s.startNodesExcept(s.c)
+				s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
+			})
+		})
+	}
 }
 
 // Both followers restart just after one has become a voter again, so that the other may have stored no cursor in its log.

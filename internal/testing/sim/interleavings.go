@@ -79,7 +79,7 @@ func (f *injector) prolongVoterChange(placement *ring.Range) {
 	}
 	duration, address := drawDuration(f.random, 0, 2*f.settings.faultDuration), f.findMachineByID(member.ID).address
 	f.addHold("the controller", duration, func(_, _ string, message wire.Message) bool {
-		_, isRaft := message.(*wire.RaftEnvelope)
+		isRaft := message.Kind().IsRaft()
 		return isRaft
 	})
 	f.After(drawDuration(f.random, 0, duration/4), func() {

@@ -68,7 +68,7 @@ func (f *injector) failDuringMove(target *machine, prober *client, key string) {
 	f.counts[FailuresDuringMoves]++
 	f.counts[Faults]++
 	f.HoldMessages(func(_, _ string, message wire.Message) bool {
-		_, isRaft := message.(*wire.RaftEnvelope)
+		isRaft := message.Kind().IsRaft()
 		return isRaft
 	})
 	process, mode := target.process, pickElement(f.random, "pause", killProcess, losePower)
