@@ -28,6 +28,22 @@ func TestRestartedNodePullsAnUnreachableHolderThroughTheThirdVoter(t *testing.T)
 	c.waitUntil("the node votes", func() bool { return c.canVote(1) })
 }
 
+func TestHolderThatFallsSilentAfterItsHelloIsReportedAsAbsent(t *testing.T) {
+	c := startCluster(t, Config{})
+	disk := c.cutPower(1)
+	c.cutLink(2, 3)
+	c.world.HoldMessages(func(from, _ string, message wire.Message) bool {
+		_, isHello := message.(*wire.PeerHello)
+		return from == getAddress(2) && !isHello
+	})
+	c.startNode(1, disk)
+	c.nodes[1].replica.ConfirmDisk()
+	c.waitUntil("the hello", c.nodes[1].replica.node.Peers.Find(2).IsOpen)
+	c.nodes[2].process.Pause()
+	c.world.RunFor(time.Minute)
+	require.Equal(t, []wire.DiskWait{{Epoch: 1, AbsentNodes: []ring.NodeID{2}}}, c.nodes[1].replica.ListDiskWaits())
+}
+
 // A copy of node 1 pulls node 2, and waits for node 3. The original then reaches node 2 again.
 func TestHolderRefusesTheOriginalOnceACopyHasPulledIt(t *testing.T) {
 	c := startCluster(t, Config{})

@@ -28,7 +28,10 @@ func (e *Engine) fenceEarlierProcesses(s *stream) bool {
 	if s.state.Trust != role.TrustWitnessed {
 		return true
 	}
-	if link.HasCheckedWitness && !link.HasSentPosition {
+	if !link.HasCheckedWitness {
+		// Without a request, nothing else would notice that the source has fallen silent.
+		s.peer.ExpectAnswer()
+	} else if !link.HasSentPosition {
 		link.HasSentPosition = true
 		e.config.WritePath.SendPosition(s.peer)
 	}
