@@ -33,7 +33,7 @@ The holder stores it within 200 ms. The controller no longer takes one voter of 
 - That a pulled holder stays pulled in later epochs. The incoming voter of a swap can get a write from the outgoing one after A has pulled it.
 - That a restarted outgoing voter may never count for the incoming one. One detected rollback and one crash then needed an operator. It now counts in place of a lost disk.
 - That a learner's `IsCaughtUp` shows that this process made the copy. A pause replaces its source and clears the flag, and a node that had never restarted then waited.
-- That a holder would be suspected while A awaits its witness. A sent it no request, so a holder that paused after its hello counted as reachable, and `status` named nobody (1 of 10,000 seeds).
+- That a holder would be suspected while A awaits its witness. A sent it no request, so a holder that paused after its hello, or received nothing, counted as reachable, and `status` named nobody (3 of 10,000 seeds).
 - That the leader's text reaches the operator. `status` removed the override unless a controller replica was silent, which a run of promisecheck showed.
 
 ## Cost

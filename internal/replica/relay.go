@@ -35,7 +35,7 @@ func (r *Replica) requestRelays(now time.Duration) {
 		}
 		for _, holder := range r.listAwaitedHolders(state) {
 			for _, id := range state.Voters {
-				if relay := r.node.Peers.Find(id); !holder.IsReachable() && relay != holder && canRelay(relay) {
+				if relay := r.node.Peers.Find(id); isAbsent(holder) && relay != holder && canRelay(relay) {
 					r.sendRelayRequest(relay, holder)
 				}
 			}

@@ -168,6 +168,9 @@ func (r *Replica) hasLostDisk(id ring.NodeID) bool {
 	return holder != nil && holder.IsOpen() && !holder.IsUsable() && r.maySkipAbsentWitnesses()
 }
 
+// isAbsent also holds for a holder that sends a hello with each dial, and receives nothing.
+func isAbsent(holder *peer.Peer) bool { return !holder.IsReachable() || !holder.Link.HasCheckedWitness }
+
 // listAwaitedHolders returns the holders of state that this process has yet to pull.
 func (r *Replica) listAwaitedHolders(state *role.Range) (awaited []*peer.Peer) {
 	for _, id := range state.ListHolders() {
@@ -189,7 +192,7 @@ func (r *Replica) ListDiskWaits() (waits []wire.DiskWait) {
 		if r.maySkipAbsentWitnesses() {
 			wait.NeedsSpace = state.IsVoter && state.IsFull()
 			for _, holder := range r.listAwaitedHolders(state) {
-				if !holder.IsReachable() && (state.IsVoter || slices.Contains(state.Previous, holder.ID)) {
+				if isAbsent(holder) && (state.IsVoter || slices.Contains(state.Previous, holder.ID)) {
 					wait.AbsentNodes = append(wait.AbsentNodes, holder.ID)
 				}
 			}

@@ -44,6 +44,19 @@ func TestHolderThatFallsSilentAfterItsHelloIsReportedAsAbsent(t *testing.T) {
 	require.Equal(t, []wire.DiskWait{{Epoch: 1, AbsentNodes: []ring.NodeID{2}}}, c.nodes[1].replica.ListDiskWaits())
 }
 
+func TestHolderThatReceivesNothingIsAlwaysReportedAsAbsent(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.world.Block(getAddress(1), getAddress(2))
+	c.world.Block(getAddress(3), getAddress(2))
+	c.startNode(1, c.cutPower(1))
+	c.nodes[1].replica.ConfirmDisk()
+	c.world.RunFor(5 * time.Second)
+	for range 1000 {
+		c.world.RunFor(20 * time.Millisecond)
+		require.Equal(t, []wire.DiskWait{{Epoch: 1, AbsentNodes: []ring.NodeID{2}}}, c.nodes[1].replica.ListDiskWaits())
+	}
+}
+
 // A copy of node 1 pulls node 2, and waits for node 3. The original then reaches node 2 again.
 func TestHolderRefusesTheOriginalOnceACopyHasPulledIt(t *testing.T) {
 	c := startCluster(t, Config{})
