@@ -40,7 +40,9 @@ type Peer struct {
 	set      *Set
 	relation Relation
 	nextDial time.Duration
-	liveness liveness
+	// keepsDialUntil is set when this node gives up its own dial for the neighbor's.
+	keepsDialUntil time.Duration
+	liveness       liveness
 }
 
 // Link is the state that ends with a neighbor's connection.

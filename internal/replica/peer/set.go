@@ -198,6 +198,20 @@ func (s *Set) refuseConnection(connection eventloop.Connection, reason string) {
 	connection.Close()
 }
 
+// keepsOwnDial decides for the higher ID if both have dialed. A dial that is older than RetryInterval is probably stuck, and
+// is given up. If it was only slow, the neighbor has given up its own for it, and both dial again. The next one then stays.
+func (s *Set) keepsOwnDial(neighbor *Peer) bool {
+	now := s.config.Loop.Now()
+	if neighbor.Link == nil || neighbor.IsOpen() {
+		return false
+	}
+	if now-neighbor.liveness.waitingSince < s.config.RetryInterval || now < neighbor.keepsDialUntil {
+		return true
+	}
+	neighbor.keepsDialUntil = now + 2*s.config.RequestTimeout
+	return false
+}
+
 // handleHello opens a Link. neighbor is the one that this node dialed on connection, or nil.
 func (s *Set) handleHello(connection eventloop.Connection, neighbor *Peer, hello *wire.PeerHello) {
 	if s.ring == nil || hello.ClusterID != s.ring.ClusterID || hello.To != s.self || hello.From == s.self ||
@@ -212,9 +226,7 @@ func (s *Set) handleHello(connection eventloop.Connection, neighbor *Peer, hello
 			s.refuseConnection(connection, fmt.Sprintf("node %d is connected from %s", hello.From, neighbor.Link.Hello.Address))
 			return
 		}
-		isDialing := neighbor.Link != nil && !neighbor.IsOpen() && s.config.Loop.Now()-neighbor.liveness.waitingSince < s.config.RetryInterval
-		if isDialing && s.self > hello.From {
-			// Both have just dialed, and the connection of the higher ID stays.
+		if s.self > hello.From && s.keepsOwnDial(neighbor) {
 			connection.Close()
 			return
 		}
