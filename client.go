@@ -74,13 +74,15 @@ type clientAccess struct {
 // Client is a connection to a cluster.
 type Client struct {
 	clientHandle
-	config     Config
-	loop       *transport.Loop
-	network    *transport.Network
-	session    *session.Session
-	reader     *view.Reader
-	dispatcher *writer.Dispatcher
-	callbacks  *callbackQueue
+	config Config
+	// credentials is nil without Config.CredentialsFile.
+	credentials *security.Credentials
+	loop        *transport.Loop
+	network     *transport.Network
+	session     *session.Session
+	reader      *view.Reader
+	dispatcher  *writer.Dispatcher
+	callbacks   *callbackQueue
 	// closed is closed when Close has flushed the writers.
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -118,6 +120,9 @@ func (c *Client) Close() error {
 		}
 		group.Wait()
 		err = errors.Join(writerErrors...)
+		ctx, cancel := context.WithTimeout(context.Background(), closeReportTimeout)
+		defer cancel()
+		_ = c.runOperation(ctx, c.dispatcher.WaitForWithdrawals)
 
 		close(c.closed)
 		c.loop.Call(func() {
@@ -182,7 +187,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	config.Addresses = slices.Compact(slices.Sorted(slices.Values(config.Addresses)))
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	c := &Client{config: config, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
+	c := &Client{config: config, credentials: credentials, closed: make(chan struct{}), writers: map[*Writer]struct{}{}}
 	c.loop, c.callbacks = startLoop()
 	c.clientHandle = client.NewHandle(clientAccess{c.loop, c.scanKeys, c.probeRange, c.getManyWithTTL, &c.refusedWriteCount})
 	c.network = transport.NewNetwork(c.loop, transport.Config{ClientTLS: credentials.GetClientTLS(), LocalAddress: config.LocalAddress})

@@ -288,7 +288,8 @@ func IfEpoch(epoch uint64) WriterOption {
 }
 
 // OpenWriter opens name, and fences any earlier Writer of that name in any process.
-// It needs a majority of the controller replicas.
+// It needs a majority of the controller replicas. An error that also matches ErrOutcomeUnknown
+// means that the earlier Writer may be fenced; the Client then withdraws the open.
 func (c *Client) OpenWriter(ctx context.Context, name string, options ...WriterOption) (*Writer, error) {
 	opened, err := c.openWriter(ctx, name, options)
 	if err != nil {

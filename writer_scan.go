@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -22,8 +23,12 @@ const maxRangeDelay = time.Second
 // The keys come in key order, except that those of a range that is over a second late come last. If a range has no
 // quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Any other error ends it at once.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
+	return w.scanKeys(ctx, prefix, nil)
+}
+
+func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.Identity) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
-		scan := keyScan{writer: w, yield: yield}
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller)}
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if len(prefix) > MaxKeyBytes {
 				return nil, newTooLargeError("prefix", len(prefix), MaxKeyBytes)
@@ -42,24 +47,59 @@ func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error]
 // The controller decides once: any other caller gets ErrFenced and no key, and so does a call after the name was
 // opened again. That error does not fence w. A later Writer of name owns none of the keys. They belong to the name
 // of w even if the sequence ends early, and a repeated call yields the rest. [Writer.Scan] yields them all.
+//
+// An error that does not match ErrOutcomeUnknown means that the call has no effect. After one that does, the next Adopt
+// or Scan, or a write to a key of another name, completes the decision.
 func (w *Writer) Adopt(ctx context.Context, name string, epoch uint64) iter.Seq2[Item, error] {
+	return w.adoptKeys(ctx, name, epoch, nil)
+}
+
+func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, caller *security.Identity) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		// A key that was acquired and not yielded names w, so the next listing would miss it.
 		target := record.Writer{Name: name, Epoch: epoch}
-		scan := keyScan{writer: w, yield: yield, isInherited: true, keys: w.swapUnyieldedKeys(target, nil)}
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), isInherited: true, keys: w.swapUnyieldedKeys(target, nil)}
 		defer func() { w.swapUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...)) }()
+		mayBeApplied := false
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
-			if name == w.Name() {
-				return nil, errors.New("a writer cannot adopt its own name; use Scan")
+			if err := w.checkAdoption(ctx, target, scan.permissions); err != nil {
+				return nil, err
 			}
 			ctx, cancel := w.client.applyTimeout(ctx)
 			defer cancel()
-			return callLoop(ctx, w.client, func(done func([]string, error)) func(error) { return w.core.Adopt(target, timeout, done) })
+			keys, err := callLoop(ctx, w.client, func(done func([]string, error)) func(error) {
+				return w.core.Adopt(target, scan.permissions, timeout, done)
+			})
+			mayBeApplied = err == nil || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, errClientClosed)
+			return keys, err
 		})
+		if mayBeApplied {
+			err = writer.MarkUnknown(err)
+		}
 		if err != nil {
 			yield(Item{}, fmt.Errorf("adopt epoch %d of writer %.64q: %w", epoch, name, err))
 		}
 	}
+}
+
+// checkAdoption returns the error of an adoption that must not start.
+func (w *Writer) checkAdoption(ctx context.Context, target record.Writer, permissions writer.Permissions) error {
+	w.mutex.Lock()
+	isClosed := w.isClosed
+	w.mutex.Unlock()
+	switch {
+	case target.Name == w.Name():
+		return errors.New("a writer cannot adopt its own name; use Scan")
+	case len(target.Name) > MaxWriterNameBytes:
+		return newTooLargeError("name", len(target.Name), MaxWriterNameBytes)
+	case isClosed:
+		return errWriterClosed
+	case permissions.CheckName == nil && permissions.CheckKey == nil:
+		return nil
+	}
+	return w.client.runOperation(ctx, func(done func(error)) func(error) {
+		return w.core.CheckAdoption(target, permissions, w.client.config.Timeout, done)
+	})
 }
 
 // swapUnyieldedKeys stores keys for the next Adopt of target, and returns those stored before.
@@ -77,6 +117,7 @@ func (w *Writer) swapUnyieldedKeys(target record.Writer, keys []string) []string
 type keyScan struct {
 	writer      *Writer
 	yield       func(Item, error) bool
+	permissions writer.Permissions
 	isInherited bool
 	// keys holds those that remain, and window the acquisitions of the first of them.
 	keys       []string
@@ -135,6 +176,7 @@ func (s *keyScan) resumeListedKeys(ctx context.Context, keys []string, listError
 			s.keys = append(s.keys, key)
 		}
 	}
+	err = s.permissions.CheckKeys(s.keys)
 	for len(s.keys) > 0 && err == nil {
 		s.fillWindow(s.windowSize.GetSize(s.writer.core))
 		if s.window[0].isDone.Load() || s.awaitFirstKey(ctx) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -25,12 +26,14 @@ const (
 	cursorBufferDivisor = 8 * maxCursors
 )
 
-var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern or writer")
+var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern, writer or credential")
 
 // scanSource identifies what a cursor lists: the keys under prefix that writer owns, or all of them if it is nil.
 type scanSource struct {
 	prefix string
 	writer *ringkv.Writer
+	// keyPrefixes has those of the client's credential, to which the scan of a writer's keys is restricted.
+	keyPrefixes string
 }
 
 // cursor is an unfinished Client.Scan or Writer.Scan. Its ID is good for one command, on any connection.
@@ -46,11 +49,11 @@ type cursor struct {
 	err error
 }
 
-func (s *server) newCursor(source scanSource) *cursor {
+func (s *server) newCursor(source scanSource, caller *security.Identity) *cursor {
 	ctx, cancel := context.WithCancel(context.Background())
 	items := client.GetTarget(s.client).ScanKeys(ctx, source.prefix, int(s.config.MaxBytes/cursorBufferDivisor))
 	if source.writer != nil {
-		items = source.writer.Scan(ctx, source.prefix)
+		items = client.GetTarget(source.writer).Scan(ctx, source.prefix, caller)
 	}
 	next, stop := iter.Pull2(items)
 	return &cursor{source: source, next: next, cancel: cancel, stop: stop}
@@ -166,9 +169,12 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 		return err
 	}
 	var scan *cursor
-	source := scanSource{prefix, writer}
+	source := scanSource{prefix: prefix, writer: writer}
+	if writer != nil && c.identity != nil && !c.identity.CanWriteKey("") {
+		source.keyPrefixes = fmt.Sprintf("%q", c.identity.KeyPrefixes)
+	}
 	if options.cursorID == 0 {
-		scan = c.server.newCursor(source)
+		scan = c.server.newCursor(source, c.identity)
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
 	}

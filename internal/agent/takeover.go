@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 // maxWriterPollDuration exceeds the second for which the controller holds a poll.
@@ -118,18 +119,15 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		partialError error
 	)
 	c.runBlockingCall(func() {
-		for item, itemError := range writer.Adopt(c.ctx, name, epoch) {
+		for item, itemError := range client.GetTarget(writer).Adopt(c.ctx, name, epoch, c.identity) {
 			if partialError = itemError; itemError == nil {
 				keys = append(keys, item.Key)
 			}
 		}
 	})
-	switch {
-	case partialError == nil:
-	case errors.Is(partialError, ringkv.ErrFenced) || len(keys) == 0 && !errors.Is(partialError, ringkv.ErrUnavailable):
+	isPartial := errors.Is(partialError, ringkv.ErrOutcomeUnknown) && !errors.Is(partialError, ringkv.ErrFenced)
+	if partialError != nil && (!isPartial || !allowsPartial) {
 		return partialError
-	case !allowsPartial:
-		return fmt.Errorf("%w: the keys may be adopted: %w", ringkv.ErrOutcomeUnknown, partialError)
 	}
 	c.outputInvalidations()
 	if allowsPartial {

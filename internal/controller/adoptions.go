@@ -16,6 +16,28 @@ const maxAdoptionBytes = 1 << 20
 type adoptionChange struct {
 	Adopter storedWriter `json:"Adopter"`
 	Target  storedWriter `json:"Target"`
+	// WriterPatterns is that of wire.Command.
+	WriterPatterns [][]string `json:"WriterPatterns,omitempty"`
+}
+
+// adoptWriter runs wire.ActionAdopt.
+func (l *leader) adoptWriter(command wire.Command, done replyFunc) {
+	change := &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}
+	if l.replica.state.FormatVersion >= wire.FormatVersion4 {
+		change.WriterPatterns = command.WriterPatterns
+	}
+	l.propose(entry{Adoption: change}, done)
+}
+
+// findDeniedName returns a name that the target of change has adopted and that its patterns do not match, or "".
+func (s *state) findDeniedName(change *adoptionChange) string {
+	for _, adoption := range s.Adoptions {
+		isDenied := func(patterns []string) bool { return !record.MatchWriterName(patterns, adoption.Name) }
+		if adoption.Owner == change.Target.Name && slices.ContainsFunc(change.WriterPatterns, isDenied) {
+			return adoption.Name
+		}
+	}
+	return ""
 }
 
 // applyAdoption decides who gets the keys of an epoch. Only the winner may repeat the call, and only until it is adopted in turn.
@@ -27,12 +49,16 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	})
 	switch {
 	case s.hasEnded(adopter):
-		return wire.NewFailure(wire.StatusFenced, "epoch %d of the adopting name %q has ended", adopter.Epoch, adopter.Name)
+		reply := wire.NewFailure(wire.StatusFenced, "epoch %d of the adopting name %q has ended", adopter.Epoch, adopter.Name)
+		reply.MayBeApplied = index >= 0 && (s.Adoptions[index].Owner == adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch)
+		return reply
 	case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):
 		return wire.NewFailure(wire.StatusFenced, "its keys were adopted, and now belong to %q", s.Adoptions[index].Owner)
 	case index >= 0:
 	case current.Epoch == 0 || current.Epoch != target.Epoch || current.IsRetired || current.State == wire.WriterAdopted:
 		return wire.NewFailure(wire.StatusFenced, "the name was opened again, retired or adopted, and is at epoch %d", current.Epoch)
+	case s.findDeniedName(change) != "":
+		return wire.NewFailure(wire.StatusDenied, "the credential does not cover the writer name %q, which %q has adopted", s.findDeniedName(change), target.Name)
 	default:
 		s.Writers[target.Name] = s.markAdopted(current)
 		s.addAdoption(target, adopter.Name)

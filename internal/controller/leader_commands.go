@@ -24,21 +24,18 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionRenewLease:
 		done(l.leases.renewLease(storedWriter(command.Writer), command.Lease))
 	case wire.ActionCloseWriter:
-		cause := endByClose
-		if command.IsUnused {
-			cause = endByFailedOpen
-		} else if command.IsLapse {
-			cause = endByLapse
-		}
-		l.propose(entry{EndedWriters: []storedWriter{storedWriter(command.Writer)}, EndCause: cause}, func(reply wire.CommandReply) {
-			l.fences.waitForFence(command.Writer.Name, func() { done(reply) })
-		})
+		l.closeWriter(command, done)
 	case wire.ActionCheckFences:
 		done(l.checkFences(command.Writers))
 	case wire.ActionAdopt:
-		l.propose(entry{Adoption: &adoptionChange{Adopter: storedWriter(command.Writer), Target: storedWriter{command.Name, *command.ExpectedEpoch}}}, done)
+		l.adoptWriter(command, done)
 	case wire.ActionWatchWriters:
-		l.watches.watchWriters(command.Name, command.Cursor, done)
+		l.watches.watchWriters(command.Name, command.Cursor, func(reply wire.CommandReply) {
+			if command.NeedsAdoptions {
+				reply.Adoptions = l.replica.state.listAdoptions(command.Name)
+			}
+			done(reply)
+		})
 	case wire.ActionInit, wire.ActionListWriters, wire.ActionListAdoptions:
 		l.propose(entry{}, func(reply wire.CommandReply) {
 			if reply.Status == wire.StatusOK {

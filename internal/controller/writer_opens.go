@@ -11,10 +11,11 @@ import (
 // maxRecentOpens limits state.RecentOpens. A duplicate of an older open counts as a new one.
 const maxRecentOpens = 4096
 
-// writerChange opens or retires a name.
+// writerChange opens or retires a name, or withdraws the open with OpenID.
 type writerChange struct {
 	Name         string `json:"Name"`
 	IsRetirement bool   `json:"IsRetirement"`
+	IsWithdrawal bool   `json:"IsWithdrawal,omitempty"`
 	// OpenID, ExpectedEpoch and Guard are those of wire.Command.
 	OpenID            uint64          `json:"OpenID,omitempty"`
 	ExpectedEpoch     *uint64         `json:"ExpectedEpoch,omitempty"`
@@ -73,6 +74,10 @@ func (s *state) findRecentOpen(openID uint64) uint64 {
 	return 0
 }
 
+func (s *state) addRecentOpen(openID, epoch uint64) {
+	s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], writerOpen{OpenID: openID, Epoch: epoch})
+}
+
 // findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.
 func (s *state) findResumableEpoch(change *writerChange) uint64 {
 	switch current, exists := s.Writers[change.Name]; {
@@ -121,6 +126,10 @@ func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, 
 
 // applyWriterOpen issues at most one epoch for each OpenID.
 func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
+	if change.IsWithdrawal {
+		s.applyWithdrawal(change)
+		return wire.CommandReply{IsDone: true}
+	}
 	if reply, isDecided := s.checkWriterOpen(change); isDecided {
 		return reply
 	}
@@ -141,6 +150,9 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	} else if guard != nil {
 		next.RetryID = guard.RetryID
 	}
+	if s.FormatVersion >= wire.FormatVersion4 {
+		next.WasOpen = current.Epoch != 0 && current.isPersistent() && next.isPersistent()
+	}
 	if !s.reserveWriterEntry(change.Name, next) {
 		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)
 		if change.Guard != nil {
@@ -150,7 +162,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	}
 	s.LastWriterEpoch, s.Writers[change.Name] = next.Epoch, next
 	if change.OpenID != 0 {
-		s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], writerOpen{OpenID: change.OpenID, Epoch: next.Epoch})
+		s.addRecentOpen(change.OpenID, next.Epoch)
 	}
 	return wire.CommandReply{IsDone: true, Epoch: next.Epoch, Adoptions: s.listAdoptions(change.Name)}
 }

@@ -32,7 +32,12 @@ type writerEntry struct {
 	// IsTool marks an open epoch of a tool. WasAbandoned is the result of isAbandoned when the epoch was opened.
 	IsTool       bool `json:"Tool,omitempty"`
 	WasAbandoned bool `json:"Abandoned,omitempty"`
+	// WasOpen means that both this epoch and its predecessor satisfy isPersistent, so that a withdrawal of the open has nothing to restore.
+	WasOpen bool `json:"WasOpen,omitempty"`
 }
+
+// isPersistent reports whether the epoch is an application's, and stays open until it is closed.
+func (e writerEntry) isPersistent() bool { return e.isOpen() && e.LeaseMilliseconds == 0 && !e.IsTool }
 
 // isAbandoned reports whether the last application that used the name had a lease, and has not closed it.
 func (e writerEntry) isAbandoned() bool {

@@ -1,5 +1,10 @@
 package record
 
+import (
+	"slices"
+	"strings"
+)
+
 // Adoption says that the records of Name with an epoch above AfterEpoch, up to LastEpoch, belong to
 // the name Owner. They name their old owner until the new one writes them.
 type Adoption struct {
@@ -22,4 +27,12 @@ func (a Adoptions) ResolveOwner(stamp Writer) string {
 		}
 	}
 	return stamp.Name
+}
+
+// MatchWriterName reports whether name is one of patterns, in which a trailing "*" matches any suffix.
+func MatchWriterName(patterns []string, name string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		prefix, hasWildcard := strings.CutSuffix(pattern, "*")
+		return name == pattern || hasWildcard && strings.HasPrefix(name, prefix)
+	})
 }

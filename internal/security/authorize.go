@@ -11,11 +11,12 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // ErrDenied reports a message that the sender's credential does not allow.
-var ErrDenied = errors.New("permission denied")
+var ErrDenied = session.ErrDenied
 
 const maxCachedIdentities = 4096
 
@@ -60,7 +61,7 @@ func (a *authorizer) HandleMessage(connection eventloop.Connection, message wire
 	certificate := peer.GetPeerCertificate()
 	identity := a.getIdentity(certificate)
 	if identity.canSend(message) {
-		a.handler.HandleMessage(connection, message)
+		a.handler.HandleMessage(connection, identity.restrictAdoption(message))
 		return
 	}
 	cause := fmt.Errorf("%w: credential %q with role %q may not %s", ErrDenied, certificate.Subject.CommonName, identity.Role, describeRequest(message))
@@ -133,6 +134,17 @@ func (i *Identity) canSend(message wire.Message) bool {
 	}
 	kind := message.Kind()
 	return kind.IsRead() || i.CanOperate() && kind.IsOperator()
+}
+
+// restrictAdoption returns message, or a copy of an adoption with the writer names of i. Only the controller knows the names that it takes.
+func (i *Identity) restrictAdoption(message wire.Message) wire.Message {
+	command, isCommand := message.(*wire.Command)
+	if !isCommand || command.Action != wire.ActionAdopt || i.CanUseAllWriters() {
+		return message
+	}
+	restricted := *command
+	restricted.WriterPatterns = append(slices.Clip(command.WriterPatterns), i.WriterNames)
+	return &restricted
 }
 
 // canSendCommand decides for a credential that is not an operator's.

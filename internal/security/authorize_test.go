@@ -196,6 +196,9 @@ func TestWriterIsLimitedToItsNamesAndPrefixes(t *testing.T) {
 	}
 	client := sendMessages(t, credentials, address, allowed...)
 	for _, message := range allowed {
+		if command, isCommand := message.(*wire.Command); isCommand && command.Action == wire.ActionAdopt {
+			message = &wire.Command{Action: wire.ActionAdopt, Writer: own, Name: "zone-2", WriterPatterns: [][]string{{"zone-*", "market"}}}
+		}
 		require.Equal(t, message, client.receiveEvent(t))
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/helmsgate/ringkv/internal/record"
 )
 
 // Role is the kind of access that a credential gives.
@@ -53,10 +55,28 @@ func (i Identity) CanOperate() bool { return i.Role == RoleOperator || i.Role ==
 
 // CanUseWriter reports whether i may open, and write as, the writer called name.
 func (i Identity) CanUseWriter(name string) bool {
-	return i.CanOperate() || i.Role == RoleWriter && slices.ContainsFunc(i.WriterNames, func(pattern string) bool {
-		prefix, hasWildcard := strings.CutSuffix(pattern, "*")
-		return name == pattern || hasWildcard && strings.HasPrefix(name, prefix)
-	})
+	return i.CanOperate() || i.Role == RoleWriter && record.MatchWriterName(i.WriterNames, name)
+}
+
+// CanUseAllWriters reports whether i restricts no writer name.
+func (i Identity) CanUseAllWriters() bool {
+	return i.CanOperate() || i.Role == RoleWriter && slices.Contains(i.WriterNames, "*")
+}
+
+// CheckWriterName returns an ErrDenied unless i may use the writer called name.
+func (i Identity) CheckWriterName(name string) error {
+	if !i.CanUseWriter(name) {
+		return fmt.Errorf("%w: credential %q does not cover the writer name %.64q", ErrDenied, i.Name, name)
+	}
+	return nil
+}
+
+// CheckKey returns an ErrDenied unless i may write key.
+func (i Identity) CheckKey(key string) error {
+	if !i.CanWriteKey(key) {
+		return fmt.Errorf("%w: credential %q does not cover the key %.64q", ErrDenied, i.Name, key)
+	}
+	return nil
 }
 
 // CanWriteKey reports whether i may acquire, write and delete key.

@@ -143,7 +143,12 @@ type Command struct {
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
 	// IsUnused says in ActionCloseWriter that the open of Writer has failed, so that its name returns to its earlier state.
+	// Without an epoch in Writer, OpenID identifies that open.
 	IsUnused bool `json:",omitempty"`
+	// WriterPatterns makes ActionAdopt fail with StatusDenied unless each list matches every name that Name has adopted.
+	WriterPatterns [][]string `json:",omitempty"`
+	// NeedsAdoptions makes an ActionWatchWriters without a Cursor also set CommandReply.Adoptions, to those from and to Name.
+	NeedsAdoptions bool `json:",omitempty"`
 	// Writers is the subject of ActionCheckFences.
 	Writers []record.Writer `json:",omitempty"`
 	// Writer is the sender of a takeover action.
@@ -194,6 +199,8 @@ type CommandReply struct {
 	Cluster        *ClusterStatus   `json:",omitempty"`
 	Writers        []WriterStatus   `json:",omitempty"`
 	Recovered      []RecoveredRange `json:",omitempty"`
+	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
+	MayBeApplied bool `json:",omitempty"`
 	// Adoptions has those from and to the name that opens, adopts or is retired.
 	Adoptions     record.Adoptions `json:",omitempty"`
 	Events        []WriterEvent    `json:",omitempty"`

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ type commandCall struct {
 	// node got the last attempt.
 	node ring.NodeID
 	done func(*wire.CommandReply, error)
+	// writer, unless nil, ends the call when it closes.
+	writer *Writer
 }
 
 // chooseNode returns a random node that is probably running.
@@ -50,12 +53,39 @@ func (d *Dispatcher) chooseNodeAmong(isAllowed func(ring.NodeID) bool) ring.Node
 }
 
 // runCommand calls done once, never before it returns. It repeats command after each hedgeDelay. cancel fails it with cause.
+// A final refusal comes with its reply.
 func (d *Dispatcher) runCommand(command wire.Command, hedgeDelay time.Duration, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
-	command.RequestID = d.session.NewRequestID()
-	call := &commandCall{dispatcher: d, command: command, hedgeDelay: hedgeDelay, done: done}
-	d.commands[command.RequestID] = call
+	return d.startCommand(&commandCall{command: command, hedgeDelay: hedgeDelay, done: done})
+}
+
+// runCommand is that of the Dispatcher, and also fails when w closes. If w is stopped, it sends nothing, and calls done before it returns.
+func (w *Writer) runCommand(command wire.Command, done func(*wire.CommandReply, error)) (cancel func(cause error)) {
+	if w.stopCause != nil {
+		done(nil, w.stopCause)
+		return func(error) {}
+	}
+	return w.dispatcher.startCommand(&commandCall{command: command, hedgeDelay: openHedgeDelay, done: done, writer: w})
+}
+
+func (d *Dispatcher) startCommand(call *commandCall) (cancel func(cause error)) {
+	call.dispatcher, call.command.RequestID = d, d.session.NewRequestID()
+	d.commands[call.command.RequestID] = call
 	call.sendAttempt()
 	return func(cause error) { call.finish(nil, cause) }
+}
+
+// cancelCommands fails the calls of Writer.runCommand with stopCause.
+func (w *Writer) cancelCommands() {
+	var calls []*commandCall
+	for _, call := range w.dispatcher.commands {
+		if call.writer == w {
+			calls = append(calls, call)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *commandCall) int { return cmp.Compare(a.command.RequestID, b.command.RequestID) })
+	for _, call := range calls {
+		call.finish(nil, w.stopCause)
+	}
 }
 
 func (c *commandCall) sendAttempt() {
@@ -94,11 +124,11 @@ func (d *Dispatcher) handleCommandReply(id ring.NodeID, reply *wire.CommandReply
 	case reply.Status == wire.StatusOK:
 		call.finish(reply, nil)
 	case reply.Status == wire.StatusFenced:
-		call.finish(nil, fmt.Errorf("%w: %s", ErrFenced, reply.Message))
+		call.finish(reply, fmt.Errorf("%w: %s", ErrFenced, reply.Message))
 	case reply.Status == wire.StatusDenied:
-		call.finish(nil, fmt.Errorf("%w: the credential does not cover the writer names of this call", session.ErrDenied))
+		call.finish(reply, fmt.Errorf("%w: %s", session.ErrDenied, cmp.Or(reply.Message, "the credential does not cover the writer names of this call")))
 	case reply.Status == wire.StatusInvalid:
-		call.finish(nil, fmt.Errorf("the controller rejected the request: %s", reply.Message))
+		call.finish(reply, fmt.Errorf("the controller rejected the request: %s", reply.Message))
 	case id == call.node:
 		call.retrySoon()
 	}

@@ -97,8 +97,10 @@ type Dispatcher struct {
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
 	interruptedOpens []wire.GuardedOpenWriter
-	stats            Stats
-	isClosed         bool
+	// withdrawals holds those of failed opens, oldest first.
+	withdrawals []*withdrawal
+	stats       Stats
+	isClosed    bool
 
 	// These save allocations on the write path.
 	freeRequests        bufferpool.FreeList[request]

@@ -84,6 +84,19 @@ func newUnknownError(cause error) error {
 	return fmt.Errorf("%w, after it was sent: %s", ErrOutcomeUnknown, cause.Error())
 }
 
+// MarkUnknown returns cause as the error of an open or an adoption that may have taken effect. Such a call can be repeated,
+// so the result still matches cause, unless that is ErrDenied, which promises that nothing has changed.
+func MarkUnknown(cause error) error {
+	switch {
+	case cause == nil || errors.Is(cause, ErrOutcomeUnknown):
+		return cause
+	case errors.Is(cause, session.ErrDenied):
+		return newUnknownError(cause)
+	default:
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause)
+	}
+}
+
 // deniedError also matches ErrNotOwner, which says that the write was not applied.
 type deniedError struct{}
 

@@ -18,7 +18,7 @@ const (
 	openHedgeDelay = 250 * time.Millisecond
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
-	// maxInterruptedOpens bounds Dispatcher.interruptedOpens.
+	// maxInterruptedOpens bounds Dispatcher.interruptedOpens and Dispatcher.withdrawals.
 	maxInterruptedOpens = 256
 	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
 	controlRetryDelay = 50 * time.Millisecond
@@ -34,6 +34,8 @@ type opening struct {
 	done         func(*Writer, error)
 	timer        eventloop.Timer
 	connectDelay time.Duration
+	// isSent is set once a request has been sent, and isUnguarded once a node of format version 2 has got one.
+	isSent, isUnguarded bool
 
 	writer        *Writer
 	fenceDeadline time.Duration
@@ -53,7 +55,8 @@ const (
 
 // OpenWriter gets a new epoch for name and fences its predecessors. It retries until
 // it calls done, never before it returns. cancel fails it with cause, unless it has
-// completed. The Session must have a ring.
+// completed. After a request has been sent, that error matches ErrOutcomeUnknown, and the
+// Dispatcher withdraws the open. The Session must have a ring.
 func (d *Dispatcher) OpenWriter(name string, options Options, done func(*Writer, error)) (cancel func(cause error)) {
 	o := &opening{dispatcher: d, request: d.newOpenRequest(name, options), options: options, done: done}
 	if options.Epoch == 0 {
@@ -87,13 +90,22 @@ func (d *Dispatcher) drawID() uint64 { return d.loop.Random().Uint64() | 1 }
 
 func (o *opening) cancel(cause error) {
 	d := o.dispatcher
-	if o.done != nil && o.writer != nil {
+	if o.done == nil {
+		return
+	}
+	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
+	if o.writer != nil {
 		o.writer.Close()
-		// A retry must not get the epoch that has just been closed.
+		o.request.OpenID = d.drawID()
+	} else if o.isSent && !o.isUnguarded {
+		d.withdrawOpen(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: o.request.Name}, OpenID: o.request.OpenID, IsUnused: true})
 		o.request.OpenID = d.drawID()
 	}
-	if o.done != nil && o.request.IsConditional {
+	if o.request.IsConditional {
 		d.interruptedOpens = append(d.interruptedOpens[max(0, len(d.interruptedOpens)+1-maxInterruptedOpens):], o.request)
+	}
+	if o.isSent {
+		cause = MarkUnknown(cause)
 	}
 	o.finish(nil, cause)
 }
@@ -125,14 +137,17 @@ func (o *opening) requestEpoch() {
 	// The kind of the request depends on the connection's format version.
 	d.session.Connect(d.chooseNode())
 	id := d.chooseNodeAmong(d.session.IsConnected)
-	if id == 0 {
+	// The open follows the withdrawal of an earlier one, since it records the state that a withdrawal of its own restores.
+	if id == 0 || d.isWithdrawing(o.request.Name) {
 		o.connectDelay = min(controlRetryDelay, 2*o.connectDelay+minConnectDelay)
 		o.setTimer(o.connectDelay, o.requestEpoch)
 		return
 	}
 	request := o.request
+	o.isSent = true
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
+			o.isUnguarded = true
 			return &request.OpenWriter
 		}
 		return &request
@@ -233,7 +248,7 @@ func (o *opening) checkFences() {
 	}
 	if cause := o.writer.stopCause; cause != nil {
 		o.writer.Close()
-		o.finish(nil, cause)
+		o.finish(nil, MarkUnknown(cause))
 	} else if o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode() && o.hasQuorums() {
 		o.writer.isOpened = true
 		o.finish(o.writer, nil)

@@ -27,6 +27,11 @@ const (
 // refuseBatch fails the leading operations, which may not replace the newest record of reply, unless more evidence may yet allow them.
 func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepareOutcome {
 	newest := reply.Newest
+	if ownerName != "" && !q.writer.resolveAdoptions() {
+		// The key may be one of an undecided adoption.
+		q.startRound()
+		return outcomeRetry
+	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal {
 		if !newest.IsLive() && ownerName == "" && q.key.claim.foreignGeneration != 0 && q.isDisplaced(reply) {
 			q.awaitExpiryQuery()

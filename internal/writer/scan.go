@@ -25,6 +25,10 @@ type keySelection struct {
 	owners []record.Writer
 	prefix string
 	spans  []ring.Span
+	// lacksAdoptedOwners is set until the names that the writer has adopted precede owners.
+	lacksAdoptedOwners bool
+	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
+	unfenced record.Writer
 }
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
@@ -55,6 +59,8 @@ type listCursor struct {
 	node                      ring.NodeID
 	startKey                  string
 	isOutstanding, isComplete bool
+	// hasFence means that the node refuses keySelection.unfenced already.
+	hasFence bool
 	// emptyCount is wire.ExtendedListOwnedReply.EmptyCount.
 	emptyCount int
 }
@@ -66,8 +72,7 @@ type listCursor struct {
 // If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
 // gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	owners := w.listAdoptedOwners(func(record.Adoption) bool { return true })
-	return w.listSelection(keySelection{append(owners, record.Writer{}), prefix, allSlots}, timeout, done)
+	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true}, timeout, done)
 }
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
@@ -159,6 +164,9 @@ func (l *listing) requestMissingPages() {
 	case len(l.ranges) == 0:
 		l.finish(nil)
 		return
+	case d.loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
+		l.finish(fmt.Errorf("%w: the controller has not decided an earlier Adopt within %v", session.ErrUnavailable, l.timeout))
+		return
 	case d.loop.Now()-l.progressAt > l.timeout:
 		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
 		return
@@ -169,8 +177,12 @@ func (l *listing) requestMissingPages() {
 			l.addRanges(listed.Span)
 		}
 	}
-	for _, listed := range l.ranges {
-		l.requestRangePages(listed)
+	if w := l.writer; l.lacksAdoptedOwners && w.resolveAdoptions() {
+		adopted := listAdoptedOwners(w.adoptions, func(adoption record.Adoption) bool { return adoption.Owner == w.identity.Name })
+		l.owners, l.lacksAdoptedOwners = append(adopted, l.owners...), false
+	}
+	for index := 0; index < len(l.ranges) && !l.lacksAdoptedOwners; index++ {
+		l.requestRangePages(l.ranges[index])
 	}
 	d.loop.After(controlRetryDelay, l.requestMissingPages)
 }
@@ -188,6 +200,9 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	l.writer.dispatcher.sendRequest(cursor.node, func(requestID uint64) wire.Message {
 		request := wire.ListOwned{
 			RequestID: requestID, Writer: l.writer.identity, Adopted: l.owners[listed.ownerIndex], RangeEpoch: listed.Epoch, Prefix: l.prefix, StartKey: cursor.startKey,
+		}
+		if l.listsAsOwner(listed, cursor) {
+			request.Writer, request.Adopted = l.unfenced, record.Writer{}
 		}
 		if l.writer.dispatcher.session.GetFormatVersion(cursor.node) < wire.FormatVersion3 {
 			return &request
@@ -210,11 +225,16 @@ func (l *listing) requestPage(listed *rangeListing, cursor *listCursor) {
 	})
 }
 
+// listsAsOwner reports whether the request of cursor goes under the identity of unfenced, which fences only its predecessors.
+func (l *listing) listsAsOwner(listed *rangeListing, cursor *listCursor) bool {
+	return l.unfenced.Name != "" && l.owners[listed.ownerIndex] == l.unfenced && !cursor.hasFence
+}
+
 // listFollowingOwners returns the adopted writers after that of listed. Most of them own no key any more.
 func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
 	following := l.owners[listed.ownerIndex+1:]
 	following = following[:min(len(following), maxFollowingOwners)]
-	if index := slices.Index(following, record.Writer{}); index >= 0 {
+	if index := slices.Index(following, l.unfenced); index >= 0 {
 		return following[:index]
 	}
 	return following
@@ -235,6 +255,11 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	switch reply.Status {
 	case wire.StatusOK:
 	case wire.StatusFenced:
+		if l.listsAsOwner(listed, cursor) {
+			cursor.hasFence = true
+			l.requestPage(listed, cursor)
+			return
+		}
 		l.writer.markFenced()
 		l.finish(l.writer.stopCause)
 		return
@@ -245,7 +270,9 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 		return
 	}
 	l.progressAt = l.writer.dispatcher.loop.Now()
-	l.visit(reply.Keys)
+	if l.visit(reply.Keys); l.done == nil {
+		return
+	}
 	if reply.HasMore {
 		cursor.startKey = reply.NextKey
 		l.requestPage(listed, cursor)

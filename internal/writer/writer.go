@@ -47,6 +47,9 @@ type Writer struct {
 	options    Options
 	// adoptions has those from and to the name.
 	adoptions record.Adoptions
+	// undecidedAdoptions holds the commands whose outcome the writer has not learned, and isResolving is set while it repeats the first.
+	undecidedAdoptions []wire.Command
+	isResolving        bool
 	// cancelRenewal is nil without a lease.
 	cancelRenewal func(cause error)
 	keys          map[string]*keyState
@@ -172,7 +175,12 @@ func (w *Writer) Close() {
 	if w.cancelRenewal != nil {
 		w.cancelRenewal(w.stopCause)
 	}
-	d.session.Send(d.chooseNode(), new(w.newCloseCommand()))
+	w.cancelCommands()
+	if w.isOpened {
+		d.session.Send(d.chooseNode(), new(w.newCloseCommand()))
+	} else {
+		d.withdrawOpen(w.newCloseCommand())
+	}
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}

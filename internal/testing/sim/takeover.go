@@ -5,6 +5,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // drawLease returns no lease, or one that a fault may outlast.
@@ -41,7 +42,7 @@ func (cl *client) adoptWriter(target record.Writer, done func(keys []string)) *h
 	call := &history.Adoption{Adopter: cl.writer.GetIdentity(), Target: target, Start: c.Now(), End: history.Never}
 	c.history.Adoptions = append(c.history.Adoptions, call)
 	cl.openCount++
-	cl.writer.Adopt(target, c.settings.writer.RequestTimeout, func(keys []string, err error) {
+	cl.writer.Adopt(target, writer.Permissions{}, c.settings.writer.RequestTimeout, func(keys []string, err error) {
 		cl.openCount--
 		call.End, call.IsWon, call.Keys = c.Now(), err == nil, keys
 		c.logf("%s adopted %v of %v as %v: %v", cl.address, keys, target, call.Adopter, err)

@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func TestAdoptionNeedsEveryInheritedName(t *testing.T) {
+	table := newTestTable()
+	market, heir, rescuer := table.startWriter("market"), table.startWriter("zone-1"), table.startWriter("zone-2")
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: heir, Target: market}).Status)
+	before := table.clone()
+	reply := table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"*"}, {"zone-*"}}})
+	require.Equal(t, wire.StatusDenied, reply.Status)
+	require.Equal(t, before, table.state)
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir, WriterPatterns: [][]string{{"market", "zone-*"}}}).Status)
+}
+
+func TestRefusalOfAnEndedWinnerIsNotDefinite(t *testing.T) {
+	table := newTestTable()
+	target, winner, loser := table.startWriter("target"), table.startWriter("winner"), table.startWriter("loser")
+	table.applyAdoption(&adoptionChange{Adopter: winner, Target: target})
+	table.closeWriter(winner)
+	table.closeWriter(loser)
+	require.True(t, table.applyAdoption(&adoptionChange{Adopter: winner, Target: target}).MayBeApplied)
+	require.False(t, table.applyAdoption(&adoptionChange{Adopter: loser, Target: target}).MayBeApplied)
+}
+
+func TestWithdrawalPrecedesOrUndoesItsOpen(t *testing.T) {
+	table := newTestTable()
+	running := table.startWriter("zone")
+	open := func(openID uint64) wire.CommandReply {
+		return table.applyWriterOpen(&writerChange{Name: "zone", OpenID: openID, Guard: &wire.OpenGuard{SeenEpoch: table.Writers["zone"].Epoch}})
+	}
+	table.applyWithdrawal(&writerChange{Name: "zone", OpenID: 1})
+	require.Equal(t, wire.StatusPreempted, open(1).Status)
+	require.Equal(t, running.Epoch, table.Writers["zone"].Epoch)
+
+	require.Equal(t, wire.StatusOK, open(2).Status)
+	table.applyWithdrawal(&writerChange{Name: "zone", OpenID: 2})
+	require.Zero(t, table.Writers["zone"].getFence(), "a running writer without a lease is not fenced")
+}
