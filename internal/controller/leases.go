@@ -66,7 +66,7 @@ func (t *leaseTable) renewLease(writer storedWriter, lease time.Duration) wire.C
 		return wire.NewFailure(wire.StatusUnavailable, "the controller leader does not know epoch %d of writer name %q", writer.Epoch, writer.Name)
 	default:
 		t.restartLease(writer.Name, 0)
-		return wire.CommandReply{IsDone: true}
+		return wire.CommandReply{IsDone: true, ArePredecessorsStopped: applied.Writers[writer.Name].AreEndedStopped}
 	}
 }
 

@@ -21,6 +21,8 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 		cause := endByClose
 		if command.IsLapse {
 			cause = endByLapse
+		} else if command.IsStopped {
+			cause = endByStop
 		}
 		l.propose(entry{EndedWriters: ended, EndCause: cause}, func(reply wire.CommandReply) {
 			l.fences.waitForFence(command.Writer.Name, func() { done(reply) })

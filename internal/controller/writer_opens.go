@@ -124,6 +124,15 @@ func (s *state) checkWriterOpen(change *writerChange) (reply wire.CommandReply, 
 	return reply, true
 }
 
+// areAllEpochsStopped reports whether each epoch of the name of change has stopped by itself, or is fenced in every range.
+func (s *state) areAllEpochsStopped(change *writerChange) bool {
+	// A recovery may have lost later epochs of a name, and format version 2 evicted open names.
+	if current, exists := s.Writers[change.Name]; exists {
+		return current.State != wire.WriterAlive && (current.AreEndedStopped || current.UnfencedEpoch == 0) && !s.isBeforeRecovery(current.Epoch)
+	}
+	return change.NodeFence == 0 || change.NodeFence > s.LastUntrackedEpoch && !s.isBeforeRecovery(change.NodeFence)
+}
+
 // applyWriterOpen issues at most one epoch for each OpenID.
 func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	if change.IsWithdrawal {
@@ -152,6 +161,7 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	}
 	if s.FormatVersion >= wire.FormatVersion4 {
 		next.WasOpen = current.Epoch != 0 && current.isPersistent() && next.isPersistent()
+		next.AreEndedStopped = s.areAllEpochsStopped(change)
 	}
 	if !s.reserveWriterEntry(change.Name, next) {
 		reply := wire.NewFailure(wire.StatusInvalid, "open and retired writer names exceed the limit of %d bytes", maxWriterBytes)

@@ -34,6 +34,8 @@ type writerEntry struct {
 	WasAbandoned bool `json:"Abandoned,omitempty"`
 	// WasOpen means that both this epoch and its predecessor satisfy isPersistent, so that a withdrawal of the open has nothing to restore.
 	WasOpen bool `json:"WasOpen,omitempty"`
+	// AreEndedStopped means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
+	AreEndedStopped bool `json:"Stopped,omitempty"`
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.
@@ -89,6 +91,8 @@ const (
 	endByLapse epochEnd = iota
 	endByClose
 	endByFailedOpen
+	// endByStop is a close by the writer itself. A replica of format version 3 applies it as endByClose.
+	endByStop
 )
 
 // applyEpochEnd ends writer, unless the name has moved on. An epoch that no application has used leaves a name closed or lapsed as it was.
@@ -104,6 +108,10 @@ func (s *state) applyEpochEnd(writer storedWriter, cause epochEnd) {
 	if current.State, current.IsTool, current.WasAbandoned = wire.WriterClosed, false, false; isLapsed {
 		current.State = wire.WriterLeaseLapsed
 	}
+	if cause != endByFailedOpen {
+		// The open of a writer that has stopped by itself had succeeded, and so had fenced the earlier epochs.
+		current.AreEndedStopped = cause == endByStop && s.FormatVersion >= wire.FormatVersion4
+	}
 	current.LeaseMilliseconds, current.UnfencedEpoch = 0, cmp.Or(current.UnfencedEpoch, current.Epoch)
 	s.Writers[writer.Name] = current
 }
@@ -115,7 +123,7 @@ func (s *state) applyConfirmedFence(fence storedWriter) {
 		return
 	}
 	if current.UnfencedEpoch = max(current.UnfencedEpoch, fence.Epoch); current.UnfencedEpoch >= current.getFence() {
-		current.UnfencedEpoch = 0
+		current.UnfencedEpoch, current.AreEndedStopped = 0, s.FormatVersion >= wire.FormatVersion4
 	}
 	s.Writers[fence.Name] = current
 }

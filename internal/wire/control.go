@@ -142,6 +142,8 @@ type Command struct {
 	Lease time.Duration `json:",omitempty"`
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
+	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes.
+	IsStopped bool `json:",omitempty"`
 	// IsUnused says in ActionCloseWriter that the open of Writer has failed, so that its name returns to its earlier state.
 	// Without an epoch in Writer, OpenID identifies that open.
 	IsUnused bool `json:",omitempty"`
@@ -199,6 +201,8 @@ type CommandReply struct {
 	Cluster        *ClusterStatus   `json:",omitempty"`
 	Writers        []WriterStatus   `json:",omitempty"`
 	Recovered      []RecoveredRange `json:",omitempty"`
+	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
+	ArePredecessorsStopped bool `json:",omitempty"`
 	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
 	MayBeApplied bool `json:",omitempty"`
 	// Adoptions has those from and to the name that opens, adopts or is retired.

@@ -43,7 +43,7 @@ type Config struct {
 	MaxRetryDelay time.Duration
 	// RequestTimeout (10 s) is the least age at which a request that a live node ignores counts as lost.
 	RequestTimeout time.Duration
-	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes, and separates two checks of a writer's epoch.
+	// FenceTimeout (1 s) bounds the wait of OpenWriter for the nodes that it does not need, and separates two checks of a writer's epoch.
 	// It also bounds the wait of a fenced writer for its last replies.
 	FenceTimeout time.Duration
 	// ExpiryCheckDelay (4 s) is the time from a key's deadline to the read that finds its expiry. It is well under the nodes' purge delay.

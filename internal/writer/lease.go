@@ -21,7 +21,7 @@ func (w *Writer) scheduleRenewal() {
 		if w.stopCause != nil {
 			return
 		}
-		w.cancelRenewal = d.runCommand(wire.Command{Action: wire.ActionRenewLease, Writer: w.identity, Lease: w.options.Lease}, interval/attemptsPerRenewal,
+		w.cancelRenewal = d.runCommand(w.newRenewalCommand(), interval/attemptsPerRenewal,
 			func(_ *wire.CommandReply, err error) {
 				if errors.Is(err, ErrFenced) {
 					w.markFenced()
@@ -35,8 +35,14 @@ func (w *Writer) scheduleRenewal() {
 // HasLease reports whether the writer was opened with one.
 func (w *Writer) HasLease() bool { return w.options.Lease > 0 }
 
+func (w *Writer) newRenewalCommand() wire.Command {
+	return wire.Command{Action: wire.ActionRenewLease, Writer: w.identity, Lease: w.options.Lease}
+}
+
 func (w *Writer) newCloseCommand() wire.Command {
-	return wire.Command{Action: wire.ActionCloseWriter, Writer: w.identity, IsUnused: !w.isOpened, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed()}
+	return wire.Command{
+		Action: wire.ActionCloseWriter, Writer: w.identity, IsUnused: !w.isOpened, IsStopped: w.isOpened, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed(),
+	}
 }
 
 // ConfirmClose repeats the one report that Close sends to the controller, until every range has fenced the writer.

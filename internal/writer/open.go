@@ -2,6 +2,7 @@ package writer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -42,6 +43,10 @@ type opening struct {
 	fenceStates   map[ring.NodeID]fenceState
 	// outstandingCount is the number of nodes in fenceOutstanding.
 	outstandingCount int
+	// arePredecessorsStopped is the controller's answer, for which the next query starts at nextQueryAt.
+	arePredecessorsStopped bool
+	nextQueryAt            time.Duration
+	cancelQuery            func(cause error)
 }
 
 type fenceState uint8
@@ -95,6 +100,9 @@ func (o *opening) cancel(cause error) {
 	}
 	// A retry gets another OpenID, so that it has neither the epoch that is withdrawn, nor the withdrawal's fence.
 	if o.writer != nil {
+		if unfenced := o.findUnfencedRange(); unfenced != nil {
+			cause = fmt.Errorf("slots %d-%d have no quorum that has fenced the name's earlier writer, which may still save there: %w", unfenced.First, unfenced.Last, cause)
+		}
 		o.writer.Close()
 		o.request.OpenID = d.drawID()
 	} else if o.isSent && !o.isUnguarded {
@@ -112,7 +120,9 @@ func (o *opening) cancel(cause error) {
 
 func (o *opening) finish(writer *Writer, err error) {
 	if done := o.done; done != nil {
-		o.done = nil
+		if o.done = nil; o.cancelQuery != nil {
+			o.cancelQuery(session.ErrClosed)
+		}
 		done(writer, err)
 	}
 }
@@ -175,6 +185,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 			o.writer.scheduleRenewal()
 		}
 		o.fenceDeadline = d.loop.Now() + d.config.FenceTimeout
+		o.nextQueryAt = o.fenceDeadline
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
 	case wire.StatusPreempted:
@@ -220,10 +231,25 @@ func (o *opening) sendFences() {
 	o.checkFences()
 	switch {
 	case o.done != nil:
+		o.queryPredecessors()
 		o.setTimer(controlRetryDelay, o.sendFences)
-	case o.writer.stopCause == nil && !o.hasQuorums():
+	case o.writer.stopCause == nil && o.findUnfencedRange() != nil:
 		o.setTimer(d.config.FenceTimeout, o.sendFences)
 	}
+}
+
+// queryPredecessors asks the controller whether the open needs the fences that it lacks. An Options.Epoch may be one that has ended.
+func (o *opening) queryPredecessors() {
+	loop := o.dispatcher.loop
+	if o.cancelQuery != nil || loop.Now() < o.nextQueryAt || o.options.Epoch != 0 {
+		return
+	}
+	o.cancelQuery = o.writer.runCommand(o.writer.newRenewalCommand(), func(reply *wire.CommandReply, err error) {
+		if errors.Is(err, ErrFenced) {
+			o.writer.markFenced()
+		}
+		o.cancelQuery, o.nextQueryAt, o.arePredecessorsStopped = nil, loop.Now()+openHedgeDelay, err == nil && reply.ArePredecessorsStopped
+	})
 }
 
 func (o *opening) sendFence(id ring.NodeID) {
@@ -241,7 +267,7 @@ func (o *opening) sendFence(id ring.NodeID) {
 	})
 }
 
-// checkFences ends OpenWriter once no more can be gained by waiting.
+// checkFences ends OpenWriter once no predecessor can save a write. Until fenceDeadline it also waits for the other reachable nodes.
 func (o *opening) checkFences() {
 	if o.done == nil {
 		return
@@ -249,7 +275,7 @@ func (o *opening) checkFences() {
 	if cause := o.writer.stopCause; cause != nil {
 		o.writer.Close()
 		o.finish(nil, MarkUnknown(cause))
-	} else if o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode() && o.hasQuorums() {
+	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
 		o.writer.isOpened = true
 		o.finish(o.writer, nil)
 	}
@@ -274,11 +300,13 @@ func (o *opening) hasFencedQuorum(voters []ring.NodeID) bool {
 	return fencedCount >= ring.QuorumSize
 }
 
-func (o *opening) hasQuorums() bool {
-	for _, placement := range o.dispatcher.session.GetRing().Ranges {
-		if !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
-			return false
+// findUnfencedRange returns a range in which no quorum has confirmed the fence, or nil.
+func (o *opening) findUnfencedRange() *ring.Range {
+	ranges := o.dispatcher.session.GetRing().Ranges
+	for index := range ranges {
+		if placement := &ranges[index]; !o.hasFencedQuorum(placement.Voters) || placement.IsSwapping() && !o.hasFencedQuorum(placement.Previous) {
+			return placement
 		}
 	}
-	return true
+	return nil
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,31 @@ func TestOpenWithoutReplyIsWithdrawn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The zone is cut off together with two voters of one range. The controller keeps its majority.
+func TestOpenWaitsOnlyForAPredecessorThatCanSave(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		zone, closed, other := s.startWriter("zone"), s.startWriter("closed"), s.startWriter("other")
+		minority := []string{zone.address, s.a.address, s.b.address}
+		s.Partition(minority, slices.DeleteFunc(append(s.listAddresses(), closed.address, other.address), func(address string) bool { return slices.Contains(minority, address) }))
+		require.NotNil(s.t, s.openWith(closed, "new", writer.Options{}))
+		require.NotNil(s.t, s.openWith(other, "restarting", writer.Options{Lease: testLease}))
+		stopped := other.writer
+		closeWriter(other, "")
+		isConfirmed := false
+		stopped.ConfirmClose(func(error) { isConfirmed = true })
+		s.advanceTime(testLease / 2)
+		require.NotNil(s.t, s.openWith(other, "restarting", writer.Options{}))
+		require.False(s.t, isConfirmed)
+
+		other.openWriter("zone", writer.Options{}, func() {})
+		s.advanceTime(4 * testLease)
+		s.saveThroughClient(zone, history.Put, s.key)
+		require.True(s.t, other.isOpening)
+		s.Heal()
+		s.requireThat("the open", func() bool { return !other.isOpening })
+		require.NotNil(s.t, other.writer)
+		require.Nil(s.t, s.findAcceptingRange(zone.writer.GetIdentity()))
+	})
 }
