@@ -122,7 +122,7 @@ ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const 
                        [](const ringkv_future &future) { return new ringkv_writer{future.handle, future.epoch, future.done}; });
 }
 
-uint64_t ringkv_get_epoch(ringkv_writer *writer) { return writer->epoch; }
+uint64_t ringkv_get_epoch(ringkv_writer *writer) { return writer == nullptr ? 0 : writer->epoch; }
 
 ringkv_status ringkv_close_writer(ringkv_writer *writer) { return close_handle(BRIDGE_CLOSE_WRITER, writer); }
 

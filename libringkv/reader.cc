@@ -115,7 +115,10 @@ inline bool read_item(ringkv_reader &reader, uint64_t tag, ringkv_bytes key, int
     return true;
 }
 
-ringkv_status report_refusal() {
+bool is_refused(const ringkv_reader *reader) { return reader == nullptr || reader->reservation.is_refused(); }
+
+ringkv_status report_refusal(const ringkv_reader *reader) {
+    if (reader == nullptr) return report_error(RINGKV_INVALID, "reader is NULL");
     return report_error(RINGKV_OVERLOADED, "the reader keeps more replaced values than the view's max_bytes: call ringkv_end_tick after each tick");
 }
 
@@ -258,17 +261,19 @@ void ringkv_close_reader(ringkv_reader *reader) {
 }
 
 ringkv_status ringkv_get(ringkv_reader *reader, ringkv_bytes key, ringkv_item *item) {
-    if (reader->reservation.is_refused()) {
+    if (item == nullptr) return report_error(RINGKV_INVALID, "item is NULL");
+    if (is_refused(reader)) {
         set_unwatched(key, *item);
-        return report_refusal();
+        return report_refusal(reader);
     }
     return read_item(*reader, reader->table->hash_key(to_string_view(key)), key, bridge_read_clock(), *item) ? RINGKV_OK : report_unwatched();
 }
 
 ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, size_t count, ringkv_item *items) {
-    if (reader->reservation.is_refused()) {
+    if (count > 0 && (keys == nullptr || items == nullptr)) return report_error(RINGKV_INVALID, "keys or items is NULL");
+    if (is_refused(reader)) {
         for (size_t index = 0; index < count; index++) set_unwatched(keys[index], items[index]);
-        return report_refusal();
+        return report_refusal(reader);
     }
     int64_t now = bridge_read_clock();
     GroupCheck check(*reader);
@@ -278,9 +283,10 @@ ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, s
 }
 
 ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **items, size_t *count) {
+    if (items == nullptr || count == nullptr) return report_error(RINGKV_INVALID, "items or count is NULL");
     *items = nullptr;
     *count = 0;
-    if (reader->reservation.is_refused()) return report_refusal();
+    if (is_refused(reader)) return report_refusal(reader);
     bridge_table &table = *reader->table;
     if (!table.is_tracking_changes) start_tracking_changes(table);
     reader->batches.clear();
@@ -298,6 +304,8 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     return RINGKV_OK;
 }
 
-void ringkv_end_tick(ringkv_reader *reader) { reader->reservation.release(); }
+void ringkv_end_tick(ringkv_reader *reader) {
+    if (reader != nullptr) reader->reservation.release();
+}
 
-int64_t ringkv_get_lag(ringkv_view *view) { return std::max<int64_t>(bridge_read_clock() - view->table->oldest_watermark, 0); }
+int64_t ringkv_get_lag(ringkv_view *view) { return view == nullptr ? INT64_MAX : std::max<int64_t>(bridge_read_clock() - view->table->oldest_watermark, 0); }

@@ -121,7 +121,7 @@ ringkv_status ringkv_unwatch_prefix(ringkv_view *view, ringkv_bytes prefix, ring
 /* Trades latency between ticks for fewer messages: the nodes send their changes just before each tick,
  * of which the next is in delay_nanoseconds. An interval of 0, the default, asks for each change at once. */
 ringkv_status ringkv_set_tick(ringkv_view *view, int64_t delay_nanoseconds, int64_t interval_nanoseconds);
-/* Returns the highest lag of any watched key in nanoseconds, or 0 if there is none. */
+/* Returns the highest lag of any watched key in nanoseconds, 0 if there is none, or INT64_MAX if view is NULL. */
 int64_t ringkv_get_lag(ringkv_view *view);
 
 /* Readers. Open one for each thread that reads a view.
@@ -158,6 +158,7 @@ typedef struct ringkv_writer_options {
 
 /* Opens name and fences any earlier writer of it. options may be NULL. It blocks. */
 ringkv_status ringkv_open_writer(ringkv_client *client, const char *name, const ringkv_writer_options *options, ringkv_writer **writer);
+/* Returns 0 if writer is NULL. */
 uint64_t ringkv_get_epoch(ringkv_writer *writer);
 /* Blocks for a flush, and returns its error. The name keeps its keys. */
 ringkv_status ringkv_close_writer(ringkv_writer *writer);

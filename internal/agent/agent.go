@@ -87,6 +87,8 @@ type server struct {
 	writerNames writerNames
 	writeOrder  writeOrder
 	keyLocks    keyLocks
+	// writeStamps is nil except on TCP with Config.WriterName.
+	writeStamps *writeStamps
 	cache       *cache
 	budget      *budget
 	changes     *changeFeed
@@ -146,7 +148,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer s.writeOrder.hangups.close()
 	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
 	if listener.Addr().Network() == "tcp" {
-		s.tlsConfig = credentials.GetServerTLS()
+		if s.tlsConfig = credentials.GetServerTLS(); config.WriterName != "" {
+			s.writeStamps = &writeStamps{}
+		}
 	}
 
 	config.Client.Logger = config.Logger

@@ -33,6 +33,7 @@ type connection struct {
 	directWriter *directWriter
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
 	hasNewInput bool
+	inputGap    inputGap
 	// slot is pinned once the connection is authenticated.
 	slot *connlimit.Slot
 	// counted and identity are nil without TLS.
@@ -92,6 +93,9 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, counted: counted, identity: identity, slot: slot, id: id}
 	c.setWriter(s.writer, &s.failures)
+	if s.writeStamps != nil {
+		c.inputGap.socket, _ = socket.(*net.TCPConn)
+	}
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
@@ -152,6 +156,10 @@ func (c *connection) executeRequests() {
 // to a pipeline leave together.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.hasNewInput = true
+	if c.inputGap.socket != nil {
+		start := time.Since(c.server.startedAt)
+		defer func() { c.inputGap.recordRead(start, time.Since(c.server.startedAt)) }()
+	}
 	for c.ctx.Err() == nil {
 		c.outputInvalidations()
 		byteCount, isReadingAhead, err := c.input.takeBuffered(buffer)

@@ -12,7 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
-// The test plays the network: it delivers a command that its client sent first after a later one, and the close last.
+// The test plays the network: it delivers a command that its client sent first after a later one, and the close after the reply.
 func TestDelayedWriteOfClosedConnection(t *testing.T) {
 	t.Parallel()
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}

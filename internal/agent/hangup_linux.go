@@ -2,11 +2,41 @@ package agent
 
 import (
 	"errors"
+	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// hangupMargin is what waitForHangup allows beyond two round trips.
+const hangupMargin = 200 * time.Microsecond
+
+// waitForHangup acknowledges the input of socket, and reports whether the client's close is there or follows.
+func waitForHangup(socket *net.TCPConn) (hasHungUp bool) {
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(descriptor uintptr) {
+			// After a retransmission, the client's kernel sends nothing more until it has the acknowledgement.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+			timeout := hangupMargin
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				timeout += min(2*time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, minRetransmissionGap)
+			}
+			// ppoll leaves the remaining time in remaining.
+			remaining := unix.NsecToTimespec(timeout.Nanoseconds())
+			for {
+				count, err := unix.Ppoll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, &remaining, nil)
+				if !errors.Is(err, unix.EINTR) {
+					hasHungUp = count > 0
+					return
+				}
+			}
+		})
+	}
+	return hasHungUp || err != nil
+}
 
 // hangupPoller reports the sockets whose client has closed or shut down its side, even if unread input precedes that.
 type hangupPoller struct{ descriptor int }

@@ -2,7 +2,12 @@
 
 package agent
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
+
+func waitForHangup(*net.TCPConn) bool { return false }
 
 // hangupPoller reports nothing without epoll. A close is then noticed only when reading ahead meets it.
 type hangupPoller struct{}

@@ -135,9 +135,21 @@ func testGrowingPrefix(t *testing.T, config agent.Config) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool { return client.Do(t.Context(), "RKV.WATCH", "growing/").Err() == nil }, testTimeout, pollInterval)
-	changes, err := client.Do(t.Context(), "RKV.CHANGES").Slice()
-	require.NoError(t, err)
-	require.Len(t, slices.DeleteFunc(changes, func(change any) bool { return change.([]any)[1] == nil }), 3)
+	// The load may lag the last deletes of another client, which then follow as changes.
+	liveKeys := map[string]bool{}
+	for isFirst := true; isFirst || len(liveKeys) > 3; isFirst = false {
+		changes, err := client.Do(t.Context(), "RKV.CHANGES", "BLOCK", 0).Slice()
+		require.NoError(t, err)
+		for _, change := range changes {
+			if key := change.([]any)[0].(string); change.([]any)[1] == nil {
+				delete(liveKeys, key)
+			} else {
+				require.True(t, isFirst, "only the first reply has values")
+				liveKeys[key] = true
+			}
+		}
+	}
+	require.Equal(t, map[string]bool{"growing/9": true, "growing/10": true, "growing/11": true}, liveKeys)
 }
 
 func getHeapBytes() int64 {

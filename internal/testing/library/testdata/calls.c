@@ -170,6 +170,18 @@ static void test_abandoned_poll(void) {
     CHECK(ringkv_close_writer(opened) == RINGKV_OK);
 }
 
+static void test_null_handles(void) {
+    const ringkv_bytes key = to_bytes("key");
+    const ringkv_item *changes;
+    ringkv_item item;
+    size_t count;
+    CHECK(ringkv_get(NULL, key, &item) == RINGKV_INVALID && item.lag_nanoseconds == INT64_MAX && ringkv_get(reader, key, NULL) == RINGKV_INVALID);
+    CHECK(ringkv_get_many(NULL, &key, 1, &item) == RINGKV_INVALID && ringkv_get_many(reader, NULL, 1, &item) == RINGKV_INVALID);
+    CHECK(ringkv_take_changes(NULL, &changes, &count) == RINGKV_INVALID && count == 0 && ringkv_take_changes(reader, NULL, &count) == RINGKV_INVALID);
+    ringkv_end_tick(NULL);
+    CHECK(ringkv_get_lag(NULL) == INT64_MAX && ringkv_get_epoch(NULL) == 0);
+}
+
 static void test_longest_ttl(void) {
     const int64_t max_milliseconds = INT64_C(876000) * 3600000;
     const ringkv_bytes key = to_bytes("longest");
@@ -350,6 +362,7 @@ int main(int argument_count, char **arguments) {
     test_flush();
     test_abandoned_poll();
     test_longest_ttl();
+    test_null_handles();
     test_takeover();
     test_expiry();
     test_release_deadline();
