@@ -42,12 +42,16 @@ func TestTopNamesAHotKeyAndClientsASlowReader(t *testing.T) {
 	}
 	writeHotKey()
 	reader.waitForOutput("market/iron")
-	writeHotKey()
 
-	top := runJSON("top", "--sort", "writes")
+	// Nodes count requests, so the loader's 20 writes can count as 60 or more if they are hedged and repeated.
+	var top activityJSON
+	waitUntil(t, "the market is the client that writes most", func() bool {
+		writeHotKey()
+		top = runJSON("top", "--sort", "writes")
+		return slices.Equal([]string{"market"}, top.Clients[0].Writers)
+	})
 	require.Equal(t, "market/iron", *top.Keys[0].Key)
 	require.Positive(t, top.Keys[0].Deliveries)
-	require.Equal(t, []string{"market"}, top.Clients[0].Writers)
 	require.Equal(t, "market/", *runJSON("top", "--sort", "deliveries").Prefixes[0].Prefix)
 	require.Contains(t, cluster.run("top").requireSuccess(), "market/iron")
 	cluster.run("top", "--sort", "size").requireFailure("--sort")
