@@ -1,6 +1,6 @@
 # The only writer of a key was refused
 
-Found by the writer tester and the tester of known wrong answers, both models.
+Found by the writer tester, the clients tester and the tester of known wrong answers, all models.
 
 | how it showed | cause | test |
 |---|---|---|
@@ -9,8 +9,10 @@ Found by the writer tester and the tester of known wrong answers, both models.
 | A create ended as unknown if its only copy was lost before a purge in its slot | The same | `TestCreateIsRepeatedIfItsOnlyCopyWasLostBeforeAPurge` |
 | An expired key was refused after the sale of another key of its slot | The floor has the gap of every key | `TestPausedWriterKeepsAnExpiredKeyBesideASoldOne` |
 | An expired key was refused after two later owners | Their gap looked like a sale | `TestWriterKeepsAnExpiredKeyThatLaterOwnersTookByForce` |
+| A put or commit whose reply was lost for longer than its TTL ended as unknown, and blamed another owner | Its own expiry was not recognized | `TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost` |
 
-**Fix.** [One rule](bug-sold-key-returns.md) decides all five, and lists the cost. A saved put can only be removed by force, or by its TTL. So a put whose key shows no gap was not saved,
+**Fix.** [One rule](bug-sold-key-returns.md) decides the first five, and lists the cost. A saved put can only be removed by force, or by its TTL. So a put whose key shows no gap was not saved,
 and is sent again. With a TTL that holds until half of it has passed. The tombstone of an ephemeral value now counts as an expiry.
+A tombstone with the write's own expiry ID completes it, because a TTL runs only once its record is saved.
 
-**What stays.** A put ends with `ErrOutcomeUnknown` if its reply is lost and it may itself have expired, or if the gap of another key hides its fate. Repeating it could undo a later owner's delete.
+**What stays.** A put ends with `ErrOutcomeUnknown` if its reply is lost and it may itself have expired and been purged, or if the gap of another key hides its fate. Repeating it could undo a later owner's delete.

@@ -228,7 +228,7 @@ func (c *commit) inspectNewest(q *keyQueue, reply *wire.PrepareReply) (isComplet
 		return false
 	}
 	for _, proposed := range c.proposals {
-		if newest.ProvesCommit(proposed.records[index].Version) {
+		if newest.ProvesCommit(proposed.records[index].Version) || provesSave(newest, &c.members[index], &proposed.records[index]) {
 			c.complete(q.writer, proposed, false)
 			return true
 		}

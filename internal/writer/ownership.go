@@ -47,6 +47,10 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 		q.writer.markFenced()
 		return outcomeAdvance
 	}
+	if q.uncertainCount > 0 && q.record.Version == q.firstVersion && provesSave(newest, q.batchTail, &q.record) {
+		q.completeBatch()
+		return outcomeAdvance
+	}
 	ownerName := q.writer.resolveOwner(newest).Owner.Name
 	if reply.Status == wire.StatusNotOwner && ownerName == q.writer.identity.Name && !q.head.IsInherited {
 		// Nodes do not know of adoptions.
@@ -128,6 +132,12 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 // isExpiryOf reports whether newest ended the value with expiryID. An expiry deletes only the newest record of a quorum, so no write lies between.
 func isExpiryOf(newest record.Header, expiryID uint64) bool {
 	return newest.IsExpiry() && newest.Expiry.ID == expiryID
+}
+
+// provesSave reports whether newest is the expiry of sent, the record of operation. A TTL runs only once its record is saved.
+// A rewrite shares its Expiry.ID with the record that it replaces.
+func provesSave(newest record.Header, operation *Operation, sent *record.Record) bool {
+	return !operation.Kind.rewritesNewest() && isExpiryOf(newest, sent.Expiry.ID)
 }
 
 // isBatchUnsaved reports whether reply proves that no attempt of the batch was saved.

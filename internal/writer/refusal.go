@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +14,8 @@ import (
 // maxAbsenceCount bounds the repetitions of phase 1 that find no record of an uncertain
 // write. With the default backoff they take over a second, which outlasts a recovery.
 const maxAbsenceCount = 20
+
+var errAbsentAfterTTL = errors.New("the key is absent, so the value was not saved, has expired, or was deleted by another owner")
 
 // prepareOutcome says how a queue continues after a reply to its phase 1.
 type prepareOutcome uint8
@@ -49,6 +52,10 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		q.absenceCount++
 		q.startRound()
 		return outcomeRetry
+	}
+	if q.uncertainCount > 0 && q.record.Expiry.TTL > 0 && !q.head.Kind.rewritesNewest() && !newest.IsLive() && ownerName == "" {
+		q.failBatch(errAbsentAfterTTL)
+		return outcomeAdvance
 	}
 	q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
 	return outcomeAdvance

@@ -145,3 +145,18 @@ func TestPutIsRepeatedAfterItsPredecessorsEphemeralValueWasDeleted(t *testing.T)
 		require.Equal(s.t, history.Saved, s.awaitOutcome(put))
 	})
 }
+
+func TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner := s.startWriter("first")
+		for _, keys := range [][]string{s.settings.keys[:1], s.settings.keys[:2]} {
+			s.holdReplies(owner)
+			_, write := s.startExpiringWrite(owner, keys, 50*millisecond)
+			s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
+			s.awaitExpiry()
+			s.loseReplies(owner)
+			require.Equal(s.t, history.Saved, s.awaitOutcome(write))
+			s.saveThroughClient(owner, history.Put, s.key)
+		}
+	})
+}
