@@ -81,6 +81,8 @@ func runApplication() {
 	if config.Server != nil {
 		l.onBeginCall = func(c call) { sendReport(applicationReport{Batch: batch{Calls: []call{c}}}) }
 		l.runServer(config, random)
+		// The host closes the server's writers at once, which can be before the parent process notices the exit.
+		l.onBeginCall(call{Kind: callExit, Client: fmt.Sprintf("%s-%d", config.Server.Interface, config.Epoch), Start: h.getTime()})
 		os.Exit(0)
 	}
 	client := connectUntilSuccess(config.Addresses)

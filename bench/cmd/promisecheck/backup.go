@@ -62,7 +62,7 @@ func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	if err := destination.runInterrupted(ctx, random, "import", l.getBackupPath()); err != nil {
-		l.history.addViolation("backup", "", "%v", err)
+		l.history.addViolation("backup-command", "", "%v", err)
 		return
 	}
 	// The scan must reflect the import, which another client wrote.
@@ -73,7 +73,7 @@ func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	template := read{Reader: backupReader, Start: export.Start, End: export.End, IsPausable: true, IsAtomic: true}
 	for item, err := range client.Scan(ctx, "") {
 		if err != nil {
-			l.history.addViolation("backup", "", "scan of the destination: %v", err)
+			l.history.addViolation("backup-command", "", "scan of the destination: %v", err)
 			return
 		}
 		l.history.addItem(template, ringkv.Item{Key: item.Key, Value: item.Value, Found: true})

@@ -138,3 +138,11 @@ func TestCheckHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestSafetyOnlyExcusesOnlyTimingChecks(t *testing.T) {
+	slow, lost := violation{Check: "healthy-lag"}, violation{Check: "lost-value"}
+	require.False(t, hasFailed(nil, false))
+	require.True(t, hasFailed([]violation{slow}, false))
+	require.False(t, hasFailed([]violation{slow}, true))
+	require.True(t, hasFailed([]violation{slow, lost}, true))
+}

@@ -216,7 +216,7 @@ func TestFeatureChecks(t *testing.T) {
 			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = 2 * time.Second
 			addTestCall(h, callEvent, newServer, oldServer, selectValue(isBroken, 3.0, 2.0))
 		}},
-		{"lapse of a running writer", "early-lapse", func(h *history, isBroken bool) {
+		{"lapse of a running writer", "healthy-lapse", func(h *history, isBroken bool) {
 			h.healthy = []interval{{0, getSeconds(selectValue(isBroken, 5.0, 60.0))}}
 			addTestCall(h, callOpen, oldServer, oldServer, 1).Lease = 2 * time.Second
 			addTestCall(h, callEvent, newServer, oldServer, 9)
@@ -247,6 +247,12 @@ func TestFeatureChecks(t *testing.T) {
 		{"closed state without a close", "event-state", func(h *history, isBroken bool) {
 			addTestCall(h, callOpen, oldServer, oldServer, 1)
 			addTestCall(h, callInterrupt, oldServer, oldServer, selectValue(isBroken, 2.0, 9.0))
+			addTestCall(h, callEvent, newServer, oldServer, 5).State = ringkv.WriterClosed
+		}},
+		{"closed state of a server that still runs", "event-state", func(h *history, isBroken bool) {
+			hosted := session{Name: interfaceLibrary + "-1"}
+			addTestCall(h, callOpen, hosted, oldServer, 1)
+			addTestCall(h, callExit, hosted, session{}, selectValue(isBroken, 4.0, 9.0))
 			addTestCall(h, callEvent, newServer, oldServer, 5).State = ringkv.WriterClosed
 		}},
 		{"adopted state without an adoption", "event-state", func(h *history, isBroken bool) {

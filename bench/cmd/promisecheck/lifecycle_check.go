@@ -42,7 +42,15 @@ func isRegression(last, next call) bool {
 // The agent lets a lease lapse instead.
 func canHostHaveClosed(h *history, open call, deadline time.Duration) bool {
 	canClose := strings.HasPrefix(open.Client, interfaceLibrary) || strings.HasPrefix(open.Client, interfaceAgent) && open.Lease == 0
-	return canClose && !slices.ContainsFunc(h.calls, func(c call) bool { return c.Client == open.Client && c.Kind == callOpen && c.Start > deadline })
+	return canClose && hasClientExited(h, open.Client, deadline)
+}
+
+// hasClientExited reports whether the process of clientName was killed or had exited by deadline.
+// A process sends its calls every reportInterval.
+func hasClientExited(h *history, clientName string, deadline time.Duration) bool {
+	return slices.ContainsFunc(h.calls, func(c call) bool {
+		return (c.Kind == callKill || c.Kind == callExit) && c.Client == clientName && c.Start < deadline+2*reportInterval
+	})
 }
 
 // checkEventState checks that the State of event has a cause.
@@ -79,11 +87,7 @@ func checkDone(h *history, open call) {
 	if !isFenced || !open.ReportsDone || !isInsideAny(h.healthy, fenceTime, deadline) || isDone && done.End <= deadline {
 		return
 	}
-	// A process sends its calls every reportInterval.
-	hasExited := slices.ContainsFunc(h.calls, func(c call) bool {
-		return (c.Kind == callKill || c.Kind == callExit) && c.Client == open.Client && c.Start < deadline+2*reportInterval
-	})
-	if !hasExited && !h.writers.hasCall(callInterrupt, open.Target, deadline) {
+	if !hasClientExited(h, open.Client, deadline) && !h.writers.hasCall(callInterrupt, open.Target, deadline) {
 		h.addViolation("late-done", "", "%+v was fenced by %v, and not done by %v", open, fenceTime, deadline)
 	}
 }

@@ -32,6 +32,7 @@ type options struct {
 	hasFullDisks, hasTLS             bool
 	hasSlowLinks, hasSlowDisks       bool
 	hasOverload, isSoak              bool
+	isSafetyOnly                     bool
 	libraryHost                      string
 }
 
@@ -76,6 +77,7 @@ func main() {
 	flag.StringVar(&c.libraryHost, "library-host", "", "path of the built library_host, through which servers use the C library")
 	flag.BoolVar(&c.hasTLS, "tls", false, "secure the cluster with credentials")
 	flag.BoolVar(&c.isSoak, "soak", false, "never restart 2 nodes, keep the node count, and check that resource use levels off")
+	flag.BoolVar(&c.isSafetyOnly, "safety-only", false, "print the violations that a slow machine can cause, but exit with 1 only for others")
 	flag.StringVar(&c.profileName, "profile", "mixed", "the load: mixed, deletes, large or hot")
 	parentDirectory := flag.String("directory", "", "parent of the run's directory (default: the temporary directory)")
 	flag.Parse()
@@ -112,13 +114,29 @@ func main() {
 			c.history.addViolation("coverage", "", "no server saved a write through the interface %q", name)
 		}
 	}
+	if records.outcomeCounts[outcomeSaved] == 0 || records.readCount == 0 {
+		c.history.addViolation("empty-history", "", "the run has no saved write or no read")
+	}
 	fmt.Printf("seed=%d nodes=%d profile=%s writes=%v reads=%d %s %s violations=%d\n",
 		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, records.describeCoverage(), summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
 		reportViolations(records, c.directory)
+	}
+	if hasFailed(c.history.violations, c.isSafetyOnly) {
 		os.Exit(1)
 	}
 	requireNoError(os.RemoveAll(c.directory))
+}
+
+// timingChecks assume that a call, a command or a delivery completes within a time limit.
+var timingChecks = []string{
+	"healthy-lag", "healthy-lapse", "late-lapse", "late-done", "late-expiry", "convergence", "view-convergence", "recovery",
+	"leave", "replace", "maintenance", "backup-command", "final-read", "orphan", "coverage",
+}
+
+// hasFailed reports whether violations fail a run. With isSafetyOnly, those of timingChecks do not.
+func hasFailed(violations []violation, isSafetyOnly bool) bool {
+	return slices.ContainsFunc(violations, func(v violation) bool { return !isSafetyOnly || !slices.Contains(timingChecks, v.Check) })
 }
 
 // enterNamespace returns only in a new process, which has private network and mount namespaces.
@@ -199,7 +217,7 @@ func runScenario(c *cluster) string {
 	}
 	load.writers.Wait()
 	if exportError != nil {
-		h.addViolation("backup", "", "%v", exportError)
+		h.addViolation("backup-command", "", "%v", exportError)
 	} else {
 		load.checkBackup(random, export)
 	}

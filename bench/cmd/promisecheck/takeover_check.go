@@ -212,8 +212,12 @@ func checkLease(h *history, open call) {
 			h.addViolation("late-lapse", "", "%+v was killed at %v, and not reported by %v", open, c.Start, deadline)
 		}
 	}
-	if hasEndEvent && (!isEnded && endTime < open.Start+open.Lease || !isInterrupted && isInsideAny(h.healthy, open.Start, endTime)) {
+	switch {
+	case !hasEndEvent:
+	case !isEnded && endTime < open.Start+open.Lease:
 		h.addViolation("early-lapse", "", "%+v was reported dead at %v", open, endTime)
+	case !isInterrupted && isInsideAny(h.healthy, open.Start, endTime):
+		h.addViolation("healthy-lapse", "", "%+v was reported dead at %v, with no fault", open, endTime)
 	}
 }
 
