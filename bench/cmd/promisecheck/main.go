@@ -121,9 +121,10 @@ func main() {
 		c.seed, c.nodeCount, c.profileName, records.outcomeCounts, records.readCount, records.describeCoverage(), summary, len(c.history.violations))
 	if len(c.history.violations) > 0 {
 		reportViolations(records, c.directory)
-	}
-	if hasFailed(c.history.violations, c.isSafetyOnly) {
-		os.Exit(1)
+		if hasFailed(c.history.violations, c.isSafetyOnly) {
+			os.Exit(1)
+		}
+		return
 	}
 	requireNoError(os.RemoveAll(c.directory))
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/server"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 const (
@@ -236,13 +237,27 @@ func (f fixture) testPkgConfig(t *testing.T) {
 	}
 }
 
-func (f fixture) testTable(t *testing.T, sanitizers string) {
+// compileTable returns the path of testdata/table.cc, built with the library's C++ part and flags.
+func (f fixture) compileTable(t *testing.T, flags ...string) string {
 	path := filepath.Join(t.TempDir(), "table")
-	arguments := []string{"c++", "-std=c++17", "-O1", "-g", "-fsanitize=" + sanitizers, "-fno-sanitize-recover=all", "-I" + sourceDirectory, "-o", path, "testdata/table.cc"}
+	arguments := append([]string{"c++", "-std=c++17", "-I" + sourceDirectory, "-o", path, "testdata/table.cc"}, flags...)
 	for _, name := range []string{"table.cc", "reader.cc", "reclaimer.cc", "future.cc", "queue.cc"} {
 		arguments = append(arguments, sourceDirectory+name)
 	}
 	f.run(t, arguments...)
+	return path
+}
+
+func TestReaderThatNeverEndsItsTickIsServed(t *testing.T) {
+	requirePrograms(t, "c++")
+	trackSources(t)
+	f := fixture{t.TempDir()}
+	output := f.run(t, f.compileTable(t), "endless-tick")
+	knownissue.Expect(t, "call ringkv_end_tick", func(t require.TestingT) { require.Empty(t, output) })
+}
+
+func (f fixture) testTable(t *testing.T, sanitizers string) {
+	path := f.compileTable(t, "-O1", "-g", "-fsanitize="+sanitizers, "-fno-sanitize-recover=all")
 	// These sanitizers need an address space that some kernels' randomization does not leave.
 	f.run(t, "setarch", "--addr-no-randomize", path)
 }

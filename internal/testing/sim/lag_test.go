@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/view"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -53,11 +54,13 @@ func (r *latencyRun) interruptOverlaps(random *rand.Rand, large *loadWriter) {
 	watchAbsentKey()
 }
 
-// impairments each affect one machine, until their result is called.
-var impairments = []struct {
+// impairment affects one machine, until the result of start is called.
+type impairment struct {
 	name  string
 	start func(*latencyRun, *machine) (end func())
-}{
+}
+
+var impairments = []impairment{
 	{"no fault", func(*latencyRun, *machine) func() { return func() {} }},
 	{"slow disk", func(_ *latencyRun, m *machine) func() {
 		m.process.Hardware.SyncTime, m.process.Hardware.IsSyncSerial = 1500*millisecond, true
@@ -83,45 +86,78 @@ var impairments = []struct {
 
 func TestLagStaysUnderOneSecondOnUnevenMachines(t *testing.T) { checkLag(t, 60*millisecond, false) }
 
-// A simulated large value takes three one-way delays to reach a view, and its watermark waits for it.
-func TestLagStaysUnderOneSecondWhenMovesCannotOverlap(t *testing.T) {
+func TestLagStaysUnderOneSecondWhenMovesCannotOverlapUnderLessJitter(t *testing.T) {
 	checkLag(t, 30*millisecond, true)
 }
 
 func checkLag(t *testing.T, maxJitter time.Duration, interruptsOverlaps bool) {
 	t.Parallel()
 	for seed := range *lagSeedCount {
-		impairment := impairments[seed%uint64(len(impairments))]
-		t.Run(fmt.Sprint(seed, " ", impairment.name), func(t *testing.T) {
+		drawn := lagScenario{
+			seed: seed, jitters: []time.Duration{2 * millisecond, 20 * millisecond, maxJitter},
+			impairmentIndex: int(seed) % len(impairments), interruptsOverlaps: interruptsOverlaps,
+		}
+		t.Run(fmt.Sprint(seed, " ", impairments[drawn.impairmentIndex].name), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 2))
-			r := startLatencyRun(t, latencySettings{
-				seed: seed, nodeCount: pickElement(random, 3, 6), clientCount: 6, watchedClientCount: 2, keysPerClient: 50, valueBytes: 100, writesPerSecond: 500,
-			})
-			// Values of this size are staged, and share the bulk stream with fetches.
-			large := &openLoop{cluster: r.cluster, random: random, writers: []*loadWriter{r.startLoadWriter("large", 20, 70_000)}, writesPerSecond: 10}
-			large.runTick()
-			if interruptsOverlaps {
-				r.interruptOverlaps(random, large.writers[0])
-			}
-			r.Config.LinkJitter = simnet.Delay{Maximum: pickElement(random, 2*millisecond, 20*millisecond, maxJitter)}
-			r.Config.JitterInterval = pickElement(random, 20*millisecond, 500*millisecond)
-			for _, m := range r.machines {
-				m.process.Hardware = drawUnevenHardware(random, pickElement(random, 5*millisecond, 5*millisecond, 50*millisecond))
-			}
-			for _, process := range r.processes {
-				process.Hardware = drawUnevenHardware(random, 5*millisecond)
-			}
-			healthy := r.measureHighestLag(2 * time.Second)
-			endImpairment := impairment.start(r, pickElement(random, r.machines...))
-			impaired := r.measureHighestLag(pickElement(random, 2*time.Second, 5*time.Second))
-			endImpairment()
-			returning := r.measureHighestLag(3 * time.Second)
-			t.Logf("highest lag: %v before, %v during, %v after, with up to %v of jitter", healthy, impaired, returning, r.Config.LinkJitter.Maximum)
-			r.finish()
-			require.Less(t, max(healthy, impaired, returning), time.Second)
+			require.Less(t, drawn.measureLag(t), time.Second)
 		})
 	}
+}
+
+// A move after a probe waits for two barriers and, if it cannot overlap, for the large values in transit.
+func TestLagStaysUnderOneSecondWhenMovesCannotOverlap(t *testing.T) {
+	t.Parallel()
+	highest := searchForHighLag(t, "lossy link", true)
+	knownissue.Expect(t, "lag under jitter", func(t require.TestingT) { require.Less(t, highest, time.Second, "lag under jitter") })
+}
+
+// searchForHighLag runs seeds with 60 ms of jitter until one has a lag of 1 s, and returns the highest lag.
+// So its result does not depend on what any one seed does.
+func searchForHighLag(t *testing.T, impairmentName string, interruptsOverlaps bool) (highest time.Duration) {
+	const maxSeedCount = 200
+	index := slices.IndexFunc(impairments, func(candidate impairment) bool { return candidate.name == impairmentName })
+	for seed := uint64(0); seed < maxSeedCount && highest < time.Second; seed++ {
+		highest = max(highest, lagScenario{seed, []time.Duration{60 * millisecond}, index, interruptsOverlaps}.measureLag(t))
+	}
+	return highest
+}
+
+// lagScenario is a cluster of uneven machines under one of jitters, in which one node is impaired for some seconds.
+type lagScenario struct {
+	seed               uint64
+	jitters            []time.Duration
+	impairmentIndex    int
+	interruptsOverlaps bool
+}
+
+// measureLag returns the highest lag of any view before, during and after the impairment.
+func (s lagScenario) measureLag(t *testing.T) time.Duration {
+	random := rand.New(rand.NewPCG(s.seed, 2))
+	r := startLatencyRun(t, latencySettings{
+		seed: s.seed, nodeCount: pickElement(random, 3, 6), clientCount: 6, watchedClientCount: 2, keysPerClient: 50, valueBytes: 100, writesPerSecond: 500,
+	})
+	// Values of this size are staged, and share the bulk stream with fetches.
+	large := &openLoop{cluster: r.cluster, random: random, writers: []*loadWriter{r.startLoadWriter("large", 20, 70_000)}, writesPerSecond: 10}
+	large.runTick()
+	if s.interruptsOverlaps {
+		r.interruptOverlaps(random, large.writers[0])
+	}
+	r.Config.LinkJitter = simnet.Delay{Maximum: pickElement(random, s.jitters...)}
+	r.Config.JitterInterval = pickElement(random, 20*millisecond, 500*millisecond)
+	for _, m := range r.machines {
+		m.process.Hardware = drawUnevenHardware(random, pickElement(random, 5*millisecond, 5*millisecond, 50*millisecond))
+	}
+	for _, process := range r.processes {
+		process.Hardware = drawUnevenHardware(random, 5*millisecond)
+	}
+	healthy := r.measureHighestLag(2 * time.Second)
+	endImpairment := impairments[s.impairmentIndex].start(r, pickElement(random, r.machines...))
+	impaired := r.measureHighestLag(pickElement(random, 2*time.Second, 5*time.Second))
+	endImpairment()
+	returning := r.measureHighestLag(3 * time.Second)
+	t.Logf("highest lag: %v before, %v during, %v after, with up to %v of jitter", healthy, impaired, returning, r.Config.LinkJitter.Maximum)
+	r.finish()
+	return max(healthy, impaired, returning)
 }
 
 // The recovery of a large value takes about as long as the recovery delay, and its writer's retry longer.

@@ -29,8 +29,11 @@ type overloadSettings struct {
 	largeValueBytes int
 }
 
+// fastHardware is a machine before drawHardware makes one of its resources slow.
+var fastHardware = simnet.Hardware{MessageTime: 10 * microsecond, KibibyteTime: 30 * microsecond, LinkBytesPerSecond: 100 << 20, DiskBytesPerSecond: 200 << 20}
+
 func drawHardware(random *rand.Rand) simnet.Hardware {
-	hardware := simnet.Hardware{MessageTime: 10 * microsecond, KibibyteTime: 30 * microsecond, LinkBytesPerSecond: 100 << 20, DiskBytesPerSecond: 200 << 20}
+	hardware := fastHardware
 	switch random.IntN(4) {
 	case 0:
 		hardware.MessageTime, hardware.KibibyteTime = drawDuration(random, 50*microsecond, 300*microsecond), drawDuration(random, 100*microsecond, 300*microsecond)

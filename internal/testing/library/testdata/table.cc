@@ -243,6 +243,24 @@ void test_fork_in_group() {
     bridge_close_table(table);
 }
 
+// Reads 100 versions of a value in one tick, and prints the error of the first read that fails.
+void print_endless_tick_error() {
+    constexpr size_t value_length = 1 << 20;
+    bridge_table *table = bridge_create_table(value_length);
+    ringkv_view view{0, table->self};
+    ringkv_reader *reader;
+    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+    ringkv_item item;
+    for (uint64_t counter = 1; counter <= 100; counter++) {
+        set_item(table, "key", counter, value_length);
+        publish_watermarks(table);
+        if (ringkv_get(reader, to_bytes("key"), &item) != RINGKV_OK) {
+            puts(ringkv_get_last_error());
+            return;
+        }
+    }
+}
+
 // A paused reader keeps one version. A reader that never ends its tick is refused at the limit.
 void test_memory_limit() {
     constexpr size_t value_length = 1 << 20;
@@ -273,7 +291,11 @@ void test_memory_limit() {
 
 }  // namespace
 
-int main() {
+int main(int argument_count, char **) {
+    if (argument_count > 1) {
+        print_endless_tick_error();
+        return 0;
+    }
     test_concurrent_readers();
     test_repeated_changes();
     test_groups();

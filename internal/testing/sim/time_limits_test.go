@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	clientcore "github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
+	"github.com/helmsgate/ringkv/internal/view"
+)
+
+// virtualMachine is a process whose clock omits stoppedTime.
+type virtualMachine struct {
+	*simnet.Process
+	stoppedTime time.Duration
+}
+
+func (m *virtualMachine) Now() time.Duration { return m.Process.Now() - m.stoppedTime }
+
+func (m *virtualMachine) GetTimeUpperBound() time.Duration { return m.Now() }
+
+func TestLagCountsTheTimeForWhichAHypervisorStoppedTheClock(t *testing.T) {
+	t.Parallel()
+	const stopDuration = 2 * time.Second
+	var resumed view.Item
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		owner, guest := c.startLoadWriter("zone", 1, 8), &virtualMachine{Process: c.StartProcess("guest")}
+		core := clientcore.New(clientcore.Config{Session: session.Config{Loop: guest, Network: guest, Addresses: c.listAddresses()}})
+		c.waitUntil("the ring", func() bool { return core.Session.GetRing() != nil })
+		watching := core.Reader.NewView(view.Options{})
+		(&overloadRun{cluster: c, watching: watching}).watchPrefix("zone")
+
+		guest.Pause()
+		pauseTime := c.Now()
+		owner.submitPut()
+		c.waitUntil("the write", func() bool { return owner.pendingCount == 0 })
+		c.advanceTime(stopDuration)
+		guest.stoppedTime = c.Now() - pauseTime
+		guest.Resume()
+		resumed, _ = watching.Get(owner.getKey(0))
+
+		c.advanceTime(100 * millisecond)
+		require.True(t, owner.isVisibleIn(watching), "the wrong answer must end with the first messages")
+	})
+	require.Equal(t, uint64(1), binary.BigEndian.Uint64(resumed.Value))
+	knownissue.Expect(t, "lag is understated", func(t require.TestingT) {
+		require.GreaterOrEqual(t, resumed.Lag, stopDuration, "lag is understated")
+	})
+}
+
+// A barrier waits for the pending records, and each of those for the running flush and its own.
+func TestLagStaysUnderOneSecondWithSlowFlushes(t *testing.T) {
+	t.Parallel()
+	var highest time.Duration
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		load := openLoop{cluster: c, random: c.random, writesPerSecond: 200, writers: []*loadWriter{c.startLoadWriter("zone", 1000, 100)}}
+		run := &overloadRun{cluster: c, watching: c.connectClient("reader").Reader.NewView(view.Options{})}
+		run.watchPrefix("zone")
+		load.runTick()
+		c.setSyncTime(800 * millisecond)
+		highest = (&latencyRun{cluster: c, views: []*view.View{run.watching}}).measureHighestLag(10 * time.Second)
+	})
+	knownissue.Expect(t, "lag with slow flushes", func(t require.TestingT) { require.Less(t, highest, time.Second, "lag with slow flushes") })
+}
+
+func TestReplicasConvergeInTimeAfterALargeBacklog(t *testing.T) {
+	t.Parallel()
+	const keyCount, valueBytes, linkBytesPerSecond = 4000, 10_000, 10_000_000 / 8
+	var duration time.Duration
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		returning := c.machines[2]
+		returning.process.Pause()
+		c.advanceTime(10 * time.Second)
+		c.startLoadWriter("zone", keyCount, valueBytes)
+		returning.process.Hardware.LinkBytesPerSecond = linkBytesPerSecond
+		returning.process.Resume()
+		startTime := c.Now()
+		for returning.countLiveKeys() < keyCount && c.err == nil {
+			require.Less(t, c.Now()-startTime, 2*keyCount*valueBytes/linkBytesPerSecond*time.Second, "the copy must use half of the link")
+			c.advanceTime(500 * millisecond)
+		}
+		duration = c.Now() - startTime
+	})
+	knownissue.Expect(t, "time to converge", func(t require.TestingT) { require.Less(t, duration, history.MaxConvergenceTime, "time to converge") })
+}
+
+func TestManyKeysWithOneDeadlineExpireInTime(t *testing.T) {
+	t.Parallel()
+	const tagCount, keysPerTag = 1000, 300
+	var delay time.Duration
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		c.setSyncTime(2 * millisecond)
+		for tag := range tagCount {
+			c.storeExpiringKeys(fmt.Sprint(tag), keysPerTag)
+		}
+		deadline := c.Now() + time.Second
+		for c.machines[0].countLiveKeys() > 0 && c.err == nil {
+			require.Less(t, c.Now()-deadline, time.Minute)
+			c.advanceTime(100 * millisecond)
+		}
+		delay = c.Now() - deadline
+	})
+	knownissue.Expect(t, "delay of the last expiry", func(t require.TestingT) { require.LessOrEqual(t, delay, 2*time.Second, "delay of the last expiry") })
+}
+
+// runUnevenOverload runs a spike of one writer on three nodes, of which the first differs from the others.
+func runUnevenOverload(seed uint64, first, others simnet.Hardware, valueBytes int) error {
+	drawn, _ := drawOverloadSettings(seed)
+	drawn.nodeCount = 3
+	load := overloadSettings{hardware: []simnet.Hardware{first, others, others}, writerCount: 1, keysPerWriter: 4800, valueBytes: valueBytes}
+	return runOverload(drawn, load, Options{}).Err
+}
+
+func TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes(t *testing.T) {
+	t.Parallel()
+	slowDisk, slowFlush := fastHardware, fastHardware
+	slowDisk.DiskBytesPerSecond = 10 << 20
+	slowFlush.SyncTime, slowFlush.KibibyteTime = 400*millisecond, 100*microsecond
+	require.NoError(t, runUnevenOverload(1, slowDisk, slowFlush, 3000))
+}
+
+// It runs seeds until one fails, so its result does not depend on what any one seed does.
+func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount, symptom = 100, "the spike saved"
+	slowLink, slowDisk := fastHardware, fastHardware
+	slowLink.LinkBytesPerSecond, slowDisk.DiskBytesPerSecond = 10_000_000/8, 10<<20
+	var err error
+	for seed := uint64(0); seed < maxSeedCount && err == nil; seed++ {
+		err = runUnevenOverload(seed, slowLink, slowDisk, 1000)
+	}
+	knownissue.Expect(t, symptom, func(t require.TestingT) { require.NoError(t, err) })
+}
