@@ -14,8 +14,8 @@ var (
 	// ErrNotOwner means that the key belongs to another writer name, or that it was
 	// released or lost and has not been acquired again. See [NotOwnerError].
 	ErrNotOwner = writer.ErrNotOwner
-	// ErrFenced means that a later process opened the writer's name, or that the name
-	// is retired. Every later call on the writer fails too.
+	// ErrFenced means that a later process opened the writer's name, that the name was adopted
+	// or retired, or that the writer's lease lapsed. Every later call on the writer fails too.
 	ErrFenced = writer.ErrFenced
 	// ErrOverloaded means that the writer is at its limit on pending bytes.
 	ErrOverloaded = session.ErrOverloaded
@@ -32,7 +32,7 @@ var (
 )
 
 // ErrDenied means that the client's credential does not allow the call. A write that
-// fails with it also matches ErrNotOwner.
+// fails with it also matches ErrNotOwner, so test for ErrDenied first.
 var ErrDenied = session.ErrDenied
 
 // NotOwnerError is the ErrNotOwner of a key that is not the writer's. Get it with [errors.As].

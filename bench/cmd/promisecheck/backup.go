@@ -28,15 +28,15 @@ func (c *cluster) runInterrupted(ctx context.Context, random *rand.Rand, argumen
 	}
 }
 
-// startExport exports during the faults, and at the latest 30 s after faultContext ends. wait returns the export's interval.
-func (c *cluster) startExport(faultContext context.Context, random *rand.Rand) (wait func() (interval, error)) {
+// startExport exports during the faults, and at the latest 30 s after healContext ends. wait returns the export's interval.
+func (c *cluster) startExport(faultContext, healContext context.Context, random *rand.Rand) (wait func() (interval, error)) {
 	var export interval
 	result := make(chan error)
 	go func() {
 		sleepUntilDone(faultContext, getRandomDuration(random, c.duration*3/4))
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
-		context.AfterFunc(faultContext, func() { time.AfterFunc(convergenceTimeout, cancel) })
+		context.AfterFunc(healContext, func() { time.AfterFunc(convergenceTimeout, cancel) })
 		export.Start = c.history.getTime()
 		err := c.runInterrupted(ctx, random, "export", c.getBackupPath())
 		export.End = c.history.getTime()

@@ -184,7 +184,8 @@ func runScenario(c *cluster) string {
 
 	faultContext, cancel := context.WithTimeout(context.Background(), c.duration)
 	defer cancel()
-	waitForExport := c.startExport(faultContext, forkRandom(random))
+	// The writers stop when the last fault has healed, which can be long after the last one began.
+	waitForExport := c.startExport(faultContext, writeContext, forkRandom(random))
 	faults := &injector{cluster: c, counts: map[string]int{}}
 	faults.openIdleServers(load)
 	sampler := &resourceSampler{cluster: c, agent: agent, series: map[string][]float64{}}

@@ -1,0 +1,11 @@
+# Lag passes 1 s under jitter or with slow flushes (open)
+
+**Found by** the review of tests, a model, in the simulator. All figures here are simulated.
+
+**How it shows.** With up to 60 ms of jitter on every link, watched large values and new watches, 20 of 150 seeds had a lag of 1.0 to 2.3 s. In one of them that was before any node was impaired.
+With flushes of 800 ms on every disk, lag reaches 1.6 s. With 400 ms it stays under 1 s.
+
+**Cause.** A barrier waits for a pull, and for the records that are pending then. Each of those waits for the running flush and for its own.
+A view that leaves a late source needs 400 ms to notice, one barrier to probe the next voter, and another for its new stream.
+
+**Tests.** `TestLagStaysUnderOneSecondWhenMovesCannotOverlap` and `TestLagStaysUnderOneSecondWithSlowFlushes`, expected to fail. The first runs seeds until one fails, since any change of the code changes what a seed does.
