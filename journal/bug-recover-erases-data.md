@@ -35,6 +35,8 @@ A wrong `recover` cannot always be prevented, so it must be reversible.
 Two remaining holders of a swap now merge their copies, where the first was taken. A holder that is impaired is preferred to a node without the range.
 Learners are compared in the epoch that they reported, and the others by their stored bytes.
 
+Rule 4 was later corrected twice: for [nodes that have left](bug-abandoned-nodes-serve-after-leave.md), and for [restarts and pauses](bug-restart-lets-minority-recovery-prevail.md).
+
 ## Rejected
 
 - Refusing a recovery by a minority: one survivor of five is the case that the command exists for.

@@ -117,5 +117,5 @@ func (s *server) markFenced() {
 }
 
 func (s *server) newFencedError() error {
-	return fmt.Errorf("%w: the name %q was opened again, adopted or retired, or lost its lease: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
+	return fmt.Errorf("%w: the name %q was opened again, adopted or retired, lost its lease, or was lost in a ringkv recover: start the agent with --take-over to take it back", ringkv.ErrFenced, s.config.WriterName)
 }

@@ -338,8 +338,8 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	report := c.getReport()
 	reply := &wire.InspectReply{
 		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.Node,
-		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(), LeaderRingVersion: c.client.getLeaderRingVersion(),
-		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID,
+		ReplicaID: c.replicaID, RingVersion: c.getRingVersion(),
+		FormatVersion: connection.GetFormatVersion(), IsNewDisk: c.identity.DiskID != report.DiskID, RemainingGrace: c.client.getRemainingGrace(),
 		// A new group counts before its election, or a second recover would form another.
 		HasLeader: c.client.getLeaderAddress() != "" || c.hasNewGroup(),
 		Padding:   probePadding[:min(len(request.Padding), paddingBytes)],

@@ -22,6 +22,8 @@ type leader struct {
 	lastSession uint64
 	// Two windows, so that the transfers of a mass join do not keep a node from finding the leader.
 	announcements, ringTransfers *requestWindow
+	formerNodes                  map[string]*formerNode
+	formerNodeProbes             *requestWindow
 	detector                     failureDetector
 	leases                       *leaseTable
 	watches                      *writerWatches
@@ -79,6 +81,7 @@ func newLeader(replica *raftReplica) *leader {
 	}
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
+	l.formerNodes, l.formerNodeProbes = map[string]*formerNode{}, newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	for _, node := range l.getRing().Nodes {
@@ -205,6 +208,7 @@ func (l *leader) handleTick() {
 			l.announceTo(record)
 		}
 	}
+	l.probeFormerNodes()
 	l.savePositions()
 	l.saveOutages()
 	l.fences.scheduleStep()

@@ -39,6 +39,11 @@ type leaderClient struct {
 	leaderHeardAt     time.Duration
 	confirmedDiskID   uint64
 	isReportScheduled bool
+	// graceEndsAt is zero until the node's Raft group is known to have had a leader in a process that had not just started.
+	graceEndsAt time.Duration
+	// leaderHeardSince is the first reply after the last time without a leader.
+	leaderHeardSince time.Duration
+	isAskingForGrace bool
 }
 
 // leaderLink is a connection to a node that may be the leader.
@@ -251,6 +256,9 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 	// check its cluster in any other way takes that as a sign of a wrong data directory.
 	clusterID := l.controller.getClusterID()
 	knowsCluster := l.confirmedDiskID != 0 || clusterID != 0 && len(l.controller.listOtherJoinAddresses()) > 0
+	if clusterID == announcement.ClusterID && placement.GetGroup(announcement.RingVersion) < placement.GetGroup(l.controller.getRingVersion()) {
+		l.reportEarlierLeader(*announcement)
+	}
 	if clusterID != announcement.ClusterID && knowsCluster ||
 		clusterID == announcement.ClusterID && (announcement.RingVersion < l.controller.getRingVersion() || l.followsOtherGroup(announcement.RingVersion)) ||
 		l.link != nil && l.link.address == announcement.LeaderAddress && l.config.Loop.Now()-l.link.heardAt < l.config.getHeartbeatInterval() {
@@ -307,6 +315,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		c.discardReplica()
 	}
 	link.session, link.probe, link.checkedPosition, link.ringVersion = reply.Session, reply.Probe, reply.Position, reply.RingVersion
+	l.renewGrace()
 	link.heardAt, l.leaderHeardAt = l.config.Loop.Now(), l.config.Loop.Now()
 	if reply.HeartbeatDelay > 0 {
 		l.timer.Stop()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -43,6 +44,8 @@ type nodeRecord struct {
 	reportingSince time.Duration
 	// upAt and usableAt are the starts of the two durations of an outage.
 	upAt, usableAt time.Duration
+	// isSeparated is that of its outage.
+	isSeparated bool
 	// conflictSince is the first of the consecutive announcements at which it followed an earlier Raft group, or zero.
 	conflictSince      time.Duration
 	liveness           liveness
@@ -110,6 +113,10 @@ func (l *leader) findOriginalAddress(heartbeat *wire.Heartbeat) string {
 	return ""
 }
 
+func (l *leader) newAnnouncement() *wire.Inspect {
+	return &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
+}
+
 // announceTo tells a node who leads. It is how the nodes find a new leader, also
 // one without a useful join address, or one that waits for a paused leader.
 func (l *leader) announceTo(node *nodeRecord) {
@@ -121,9 +128,11 @@ func (l *leader) announceTo(node *nodeRecord) {
 			return
 		}
 		c := l.replica.controller
-		announcement := &wire.Inspect{LeaderAddress: l.config.Address, ClusterID: l.getRing().ClusterID, RingVersion: l.getRing().Version}
-		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), announcement, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			l.checkForEarlierGroup(node, reply)
+		callNode(c, c.addresses.resolveAddress(l.getRing(), node.id), l.newAnnouncement(), l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			l.checkForEarlierGroup(&node.conflictSince, reply)
+			if err == nil && reply.ClusterID == l.getRing().ClusterID && reply.Node == node.id {
+				node.isSeparated = placement.GetGroup(reply.RingVersion) > placement.GetGroup(l.getRing().Version)
+			}
 			delay := l.config.getHeartbeatInterval()
 			if err == nil || node.liveness.isExpired {
 				delay = l.config.DemoteAfter
@@ -141,7 +150,7 @@ func (l *leader) checkSender(heartbeat *wire.Heartbeat) *wire.Redirect {
 	case heartbeat.ClusterID != 0 && heartbeat.ClusterID != current.ClusterID:
 		return &wire.Redirect{Refusal: describeOtherCluster(heartbeat.ClusterID, l.config.Address, current.ClusterID)}
 	case l.findConflict(heartbeat) != "":
-		return &wire.Redirect{Conflict: l.findConflict(heartbeat), RingVersion: current.Version}
+		return &wire.Redirect{Conflict: l.findConflict(heartbeat), RingVersion: current.Version, IsFinal: l.prevailsOver(heartbeat.RingVersion)}
 	case heartbeat.RingVersion > current.Version:
 		return &wire.Redirect{}
 	case heartbeat.Node != 0 && current.FindNode(heartbeat.Node) == nil:

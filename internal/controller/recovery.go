@@ -82,9 +82,10 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 	}
 	observations := observeSurvey(newest, results)
 	next, reply := placement.DecideRestart(recovered.Placement, newest, c.FindSelf(newest, c.diskID), observations, &command)
-	if next == nil {
+	if reply.LosesWriters = !hasState && reply.Status == wire.StatusOK; next == nil {
 		return reply
 	}
+	next.LastRecovery.LosesWriters = reply.LosesWriters
 	if token := c.issueRestartToken(observations); command.Token != token {
 		return wire.CommandReply{Token: token, TokenLifetime: c.config.getRecoveryTokenLifetime()}
 	}

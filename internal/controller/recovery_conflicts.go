@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -14,8 +15,12 @@ import (
 // A recovery cannot tell a lost node from one behind a partition. If the two sides meet again, neither adopts the
 // other's ring, and one stops and keeps its data directories. journal/bug-recover-erases-data.md has the rules.
 
-// conflictName holds the reason why the node's Raft group has stopped in favor of an earlier one.
+// conflictName holds the reason why the node's side has stopped for good.
 const conflictName = "controller/conflict"
+
+// conflictGraceMultiple times Config.DemoteAfter is how long a side that had a leader may be without one, as during a restart,
+// and still prevail over a recovery by a minority.
+const conflictGraceMultiple = 10
 
 const keptDirectoryAdvice = "keep the data directory, which may hold saved writes that the other nodes lack; to rejoin them, start this node with another, empty one"
 
@@ -30,7 +35,7 @@ func (c *Controller) CheckRing(next *ring.Ring) bool {
 	}
 	isAbandoned := current.FindNodeByDisk(c.diskID) != nil && next.FindNodeByDisk(c.diskID) == nil
 	if isAbandoned && c.hasJustStarted() {
-		c.config.Loop.Defer(func() { c.failAsSeparated(abandonedConflict) })
+		c.config.Loop.Defer(func() { c.client.stopUnlessGroupHasRun(abandonedConflict, next.Version) })
 	}
 	return !isAbandoned && !c.client.followsOtherGroup(next.Version)
 }
@@ -44,7 +49,51 @@ func (c *Controller) failAsSeparated(conflict string) {
 // hasJustStarted reports whether the leader of a later Raft group may not have announced itself to this process yet.
 // Lost nodes that start again together may elect a leader first, which must not count against their recovery.
 func (c *Controller) hasJustStarted() bool {
-	return c.config.Loop.Now()-c.startedAt < 3*c.config.DemoteAfter
+	return c.client.isAskingForGrace || c.client.graceEndsAt == 0 && c.config.Loop.Now()-c.startedAt < 3*c.config.DemoteAfter
+}
+
+// renewGrace follows a reply of a leader. One that has resumed from a pause, and has no majority, does not last long enough.
+func (l *leaderClient) renewGrace() {
+	now := l.config.Loop.Now()
+	if now-l.leaderHeardAt > 2*l.config.DemoteAfter {
+		l.leaderHeardSince = now
+	}
+	if !l.controller.hasJustStarted() && now-l.leaderHeardSince > 2*l.config.DemoteAfter {
+		l.graceEndsAt = now + conflictGraceMultiple*l.config.DemoteAfter
+	}
+}
+
+func (l *leaderClient) getRemainingGrace() time.Duration {
+	return max(0, l.graceEndsAt-l.config.Loop.Now())
+}
+
+// stopUnlessGroupHasRun stops a node that has just started and has met the recovery of ringVersion. It goes on
+// if a controller replica shows that its own Raft group has been running, so that only this node has restarted.
+func (l *leaderClient) stopUnlessGroupHasRun(conflict string, ringVersion uint64) {
+	c := l.controller
+	if l.isAskingForGrace || c.isClosed {
+		return
+	}
+	var addresses []string
+	own := l.config.Host.GetRing()
+	if own != nil && placement.GetGroup(own.Version) != placement.GetGroup(ringVersion) {
+		for _, id := range own.Controllers {
+			addresses = append(addresses, c.ResolveAddress(id))
+		}
+	}
+	l.isAskingForGrace = true
+	c.inspectNodes(addresses, &wire.Inspect{}, func(results []inspection) {
+		l.isAskingForGrace = false
+		for _, result := range results {
+			if reply := result.reply; result.err == nil && reply.RemainingGrace > 0 && reply.ClusterID == own.ClusterID &&
+				placement.GetGroup(reply.RingVersion) == placement.GetGroup(own.Version) {
+				l.graceEndsAt = max(l.graceEndsAt, l.config.Loop.Now()+reply.RemainingGrace)
+			}
+		}
+		if l.graceEndsAt == 0 {
+			c.failAsSeparated(conflict)
+		}
+	})
 }
 
 // getLeaderRingVersion returns the ring version of a leader that was heard recently. It is zero if there is none, or if the node has just started.
@@ -77,53 +126,84 @@ func (l *leader) findConflict(heartbeat *wire.Heartbeat) string {
 // handleConflict stops the node, unless its own side may still have a leader.
 func (l *leaderClient) handleConflict(redirect *wire.Redirect) {
 	c := l.controller
-	switch {
-	case redirect.IsGroupStopping:
-		l.stop()
-		l.config.Store.PutMetadata(conflictName, []byte(redirect.Conflict))
-		l.config.Store.Sync(func() { c.fail(c.loadConflict()) })
-	case c.hasLostLeader() || c.hasJustStarted() && redirect.RingVersion > c.getRingVersion():
+	if redirect.IsGroupStopping || redirect.IsFinal {
+		c.stopPermanently(redirect.Conflict)
+		return
+	}
+	l.retryLater(leaderCandidate{}, fmt.Errorf("%w: %s", ErrSeparated, redirect.Conflict))
+	switch isEarlier := redirect.RingVersion > c.getRingVersion(); {
+	case isEarlier && c.hasJustStarted():
+		l.stopUnlessGroupHasRun(redirect.Conflict, redirect.RingVersion)
+	case c.hasLostLeader() && (!isEarlier || l.getRemainingGrace() == 0):
 		c.failAsSeparated(redirect.Conflict)
-	default:
-		l.retryLater(leaderCandidate{}, fmt.Errorf("%w: %s", ErrSeparated, redirect.Conflict))
 	}
 }
 
-// loadConflict returns an error if the node's Raft group has stopped in favor of an earlier one.
+// stopPermanently stores conflict, or a supervisor would restart the node and it would serve clients again.
+func (c *Controller) stopPermanently(conflict string) {
+	c.client.stop()
+	c.config.Store.PutMetadata(conflictName, []byte(conflict))
+	stop := func() {
+		if !c.isClosed {
+			c.fail(c.loadConflict())
+		}
+	}
+	c.config.Store.Sync(stop)
+	// The disk may hang.
+	c.config.Loop.After(c.config.getHeartbeatInterval(), stop)
+}
+
+// loadConflict returns an error if the node's side has stopped for good.
 func (c *Controller) loadConflict() error {
 	if conflict := c.config.Store.GetMetadata(conflictName); conflict != nil {
-		return fmt.Errorf("%w: %s; %s; to run the recovered side instead, stop the others and start this node once with --skip-disk-verification",
+		return fmt.Errorf("%w: %s; %s; to run this node's side instead, stop the others and start this node once with --skip-disk-verification",
 			ErrSeparated, conflict, keptDirectoryAdvice)
 	}
 	return nil
 }
 
-// checkForEarlierGroup takes the reply of node to an announcement, which may be nil. If the node keeps following the
-// leader of an earlier Raft group, this leader stops that node if most members report here, and else its own side.
-func (l *leader) checkForEarlierGroup(node *nodeRecord, reply *wire.InspectReply) {
-	current, now := l.getRing(), l.config.Loop.Now()
-	if l.isStopped || reply == nil || reply.ClusterID != current.ClusterID || reply.LeaderRingVersion == 0 ||
-		placement.GetGroup(reply.LeaderRingVersion) >= placement.GetGroup(current.Version) {
-		node.conflictSince = 0
-		return
-	}
-	// A leader that resumes from a pause leads itself until it notices that it has no majority.
-	if node.conflictSince = cmp.Or(node.conflictSince, now); now-node.conflictSince < l.config.DemoteAfter {
-		return
-	}
-	reportingCount := 0
-	for _, member := range current.Nodes {
+// prevailsOver reports whether this side goes on, whatever the state of an abandoned node with ringVersion.
+func (l *leader) prevailsOver(ringVersion uint64) bool {
+	current := l.getRing()
+	return ringVersion < current.Version &&
+		(placement.GetGroup(ringVersion) == placement.GetGroup(current.Version) || 2*l.countReportingMembers() > len(current.Nodes))
+}
+
+func (l *leader) countReportingMembers() (reportingCount int) {
+	for _, member := range l.getRing().Nodes {
 		if l.detector.isReporting(l.getRecord(member.ID)) {
 			reportingCount++
 		}
 	}
-	if 2*reportingCount > len(current.Nodes) {
-		conflict := fmt.Sprintf("ringkv recover gave this node up as lost, and %d of %d nodes follow the restarted controller at %s", reportingCount, len(current.Nodes), l.config.Address)
+	return reportingCount
+}
+
+// hasEarlierGroupGoneOn reports whether the sender of reply has recently had a lasting leader of an earlier Raft group, while this group existed.
+func (l *leader) hasEarlierGroupGoneOn(reply *wire.InspectReply) bool {
+	heardAt := l.config.Loop.Now() + reply.RemainingGrace - conflictGraceMultiple*l.config.DemoteAfter
+	return placement.GetGroup(reply.RingVersion) < placement.GetGroup(l.getRing().Version) && reply.RemainingGrace > 0 && heardAt > l.replica.firstLeaderAt
+}
+
+// checkForEarlierGroup takes the reply of a node that does not report, which may be nil. If the node keeps following the
+// leader of an earlier Raft group, this leader stops that node if most members report here, and else its own side.
+func (l *leader) checkForEarlierGroup(conflictSince *time.Duration, reply *wire.InspectReply) {
+	current, now := l.getRing(), l.config.Loop.Now()
+	if l.isStopped || reply == nil || reply.ClusterID != current.ClusterID || !l.hasEarlierGroupGoneOn(reply) {
+		*conflictSince = 0
+		return
+	}
+	// The delay lets this side's members report to a new leader, and the other side's leader see whom it loses.
+	if *conflictSince = cmp.Or(*conflictSince, now); now-*conflictSince < l.config.DemoteAfter {
+		return
+	}
+	if l.prevailsOver(reply.RingVersion) {
+		conflict := fmt.Sprintf("ringkv recover gave this node up as lost, and %d of %d nodes follow the restarted controller at %s",
+			l.countReportingMembers(), len(current.Nodes), l.config.Address)
 		request := &wire.Inspect{ClusterID: current.ClusterID, RingVersion: current.Version, Conflict: conflict}
 		callNode(l.replica.controller, reply.Address, request, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
 		return
 	}
-	conflict := fmt.Sprintf("ringkv recover restarted the controller for this node without node %s, which still has the leader of an earlier one", reply.Address)
+	conflict := fmt.Sprintf("ringkv recover restarted the controller for this node without node %s, which has gone on under an earlier one", reply.Address)
 	for _, open := range slices.SortedFunc(maps.Values(l.sessions), compareSessions) {
 		if placement.GetGroup(open.heartbeat.RingVersion) == placement.GetGroup(current.Version) {
 			l.rejectSession(open, &wire.Redirect{Conflict: conflict, IsGroupStopping: true})
@@ -134,6 +214,6 @@ func (l *leader) checkForEarlierGroup(node *nodeRecord, reply *wire.InspectReply
 // handleStopRequest stops a node whose Raft group the sender of request has replaced.
 func (c *Controller) handleStopRequest(request *wire.Inspect) {
 	if request.ClusterID == c.getClusterID() && c.client.followsOtherGroup(request.RingVersion) && c.getRingVersion() < request.RingVersion {
-		c.failAsSeparated(request.Conflict)
+		c.stopPermanently(request.Conflict)
 	}
 }

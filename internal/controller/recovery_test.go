@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -196,4 +198,18 @@ func TestRecoveryWithoutReplicaKeepsFormatVersion(t *testing.T) {
 	require.Empty(t, reply.Cluster.Leader)
 	c.recoverThrough(c.chooseRunningNode())
 	require.EqualValues(t, wire.FormatVersion, c.getLeader().controller.replica.state.FormatVersion)
+}
+
+// The nodes hold the same fence for a name that has closed as for one whose successor got the next epoch.
+func TestStoppedWriterReopensAfterRecoveryWithoutReplica(t *testing.T) {
+	c := startHealthyCluster(t, 1, 8)
+	epoch := c.openWriter("zone")
+	c.repeatUntilDone(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: epoch}})
+	for _, node := range append(c.listFollowers(), c.getLeader()) {
+		node.crash()
+	}
+	require.True(t, c.recoverThrough(c.chooseRunningNode()).LosesWriters)
+	change := &writerChange{Name: "zone", OpenID: 1, ExpectedEpoch: &epoch, NodeFence: epoch + 1}
+	reply := c.getLeader().controller.replica.state.clone().applyWriterOpen(change)
+	knownissue.Expect(t, "refused the stopped writer", func(t require.TestingT) { require.True(t, reply.IsDone, "refused the stopped writer") })
 }

@@ -172,6 +172,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 				}
 			}
 		}
+		node.IsSeparated = l.getRecord(node.ID).isSeparated || l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID)
 		if problem := l.findNodeProblem(node, neededNodes[node.ID]); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
@@ -196,6 +197,9 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "is moving to " + record.session.heartbeat.Address
 	case l.getPlacement().Members[node.ID].IsImpaired && l.detector.isReporting(record):
 		return l.describeImpairment(record)
+	case record.isSeparated && (isNeeded || node.State == ring.NodeDown):
+		return "has followed a ringkv recover on the other side of a partition, and cannot return with its data directory: " +
+			"keep that, and start the node with an empty one, or run ringkv leave " + node.Address
 	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
 		return "is taking back its arc"
 	case node.State == ring.NodeReplaced:

@@ -195,6 +195,8 @@ type CommandReply struct {
 	IsApplied          bool     `json:",omitempty"`
 	RestartAddress     string   `json:",omitempty"`
 	AbandonedAddresses []string `json:",omitempty"`
+	// LosesWriters means that no controller replica is left, so the table of writer names and the adoptions start empty.
+	LosesWriters bool `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int              `json:",omitempty"`
 	Epoch          uint64           `json:",omitempty"`
@@ -243,6 +245,8 @@ type NodeStatus struct {
 	Rack         string         `json:"rack"`
 	State        ring.NodeState `json:"state"`
 	IsController bool           `json:"controller"`
+	// IsSeparated means that a recovery keeps the node from returning with its data directory.
+	IsSeparated bool `json:"separated,omitempty"`
 	// HasAnswered means that the node reported after the request began.
 	HasAnswered bool `json:"answered"`
 	IsDiskFull  bool `json:"disk_full"`

@@ -144,6 +144,8 @@ type Redirect struct {
 	// IsGroupStopping means that the sender is the receiver's own leader, and stops its side in favor of an earlier Raft group.
 	Conflict        string `json:",omitempty"`
 	IsGroupStopping bool   `json:",omitempty"`
+	// IsFinal means that the sender's side goes on, whether or not the receiver's has a leader.
+	IsFinal bool `json:",omitempty"`
 	// IsRemoved means that the receiver left the cluster in or before RingVersion.
 	IsRemoved   bool
 	RingVersion uint64
@@ -161,6 +163,8 @@ type Inspect struct {
 	NeedsRing bool
 	// Conflict, unless empty, is why a receiver that follows an earlier Raft group than that of RingVersion must stop.
 	Conflict string `json:",omitempty"`
+	// IsForwarded means that another node has received this announcement of an earlier Raft group.
+	IsForwarded bool `json:",omitempty"`
 	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
 	Padding string `json:",omitempty"`
 }
@@ -180,8 +184,8 @@ type InspectReply struct {
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
 	Ring         *ring.Ring
-	// LeaderRingVersion is the ring version of the leader that the sender has heard recently, or zero.
-	LeaderRingVersion uint64 `json:",omitempty"`
+	// RemainingGrace is for how much longer the sender's side may be without a leader, and still prevail over a recovery by a minority.
+	RemainingGrace time.Duration `json:",omitempty"`
 	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the fields up to Ranges.
 	FormatVersion uint8 `json:",omitempty"`
 	// A sender without a cluster sets its Uptime, and the cluster that its configuration or a running member expects it in, if any.

@@ -277,14 +277,20 @@ func (d *draft) applyAssignments(assignments []ring.Assignment) {
 	d.Ring.Ranges = ranges
 }
 
-// replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too
-// many are silent or a disk would fill.
+// replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too many are silent,
+// and of those that a recovery has abandoned. It changes nothing if a disk would fill.
 func (d *draft) replaceExpiredNodes() {
-	var expired []ring.NodeID
+	var abandoned, expired []ring.NodeID
 	var nodeCount, silentCount int
 	for _, node := range d.Ring.Nodes {
 		flags, observed := d.Members[node.ID], d.getObservation(node.ID)
 		if flags.IsReplaced {
+			continue
+		}
+		if node.DiskID == AbandonedDiskID {
+			if flags.isPlanned() {
+				abandoned = append(abandoned, node.ID)
+			}
 			continue
 		}
 		nodeCount++
@@ -295,7 +301,10 @@ func (d *draft) replaceExpiredNodes() {
 			expired = append(expired, node.ID)
 		}
 	}
-	if len(expired) == 0 || ExceedsSilentLimit(silentCount, nodeCount) {
+	if ExceedsSilentLimit(silentCount, nodeCount) {
+		expired = nil
+	}
+	if expired = append(abandoned, expired...); len(expired) == 0 {
 		return
 	}
 	members, ranges, lastRangeEpoch := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch

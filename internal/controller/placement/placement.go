@@ -14,6 +14,8 @@ import (
 const (
 	// maxRemovedAddresses limits how many removed nodes a repeated leave still finds.
 	maxRemovedAddresses = 256
+	// MaxAbandonedAddresses limits Placement.AbandonedAddresses.
+	MaxAbandonedAddresses = 1024
 	// groupShift splits every counter in two. The high bits rise whenever
 	// the Raft group is lost and formed again, so that no value repeats.
 	groupShift = 32
@@ -30,6 +32,8 @@ type Placement struct {
 	LastRecovery     Recovery               `json:"LastRecovery"`
 	// IncarnationVersion is the first ring version of the present incarnation, or zero before any recovery.
 	IncarnationVersion uint64 `json:"IncarnationVersion,omitempty"`
+	// AbandonedAddresses has those of every recovery, oldest first, also of nodes that have left since.
+	AbandonedAddresses []string `json:"AbandonedAddresses,omitempty"`
 }
 
 // Member holds the independent flags that ring.NodeState summarizes.
@@ -86,7 +90,11 @@ func (p *Placement) ApplyChange(change *Change) (*Placement, error) {
 	next := &Placement{
 		Ring: nextRing, Members: map[ring.NodeID]Member{}, RemovedAddresses: slices.Clone(p.RemovedAddresses),
 		LastNodeID: change.LastNodeID, LastRangeEpoch: change.LastRangeEpoch,
-		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery), IncarnationVersion: p.IncarnationVersion,
+		LastRecovery: *cmp.Or(change.Recovery, &p.LastRecovery), IncarnationVersion: p.IncarnationVersion, AbandonedAddresses: p.AbandonedAddresses,
+	}
+	if change.Recovery != nil {
+		all := slices.Concat(p.AbandonedAddresses, change.Recovery.AbandonedAddresses)
+		next.AbandonedAddresses = all[max(0, len(all)-MaxAbandonedAddresses):]
 	}
 	if nextRing.Incarnation != p.Ring.Incarnation {
 		next.IncarnationVersion = nextRing.Version

@@ -16,6 +16,7 @@ type Recovery struct {
 	RestartAddress     string                `json:"RestartAddress,omitempty"`
 	Ranges             []wire.RecoveredRange `json:"Ranges"`
 	AbandonedAddresses []string              `json:"AbandonedAddresses,omitempty"`
+	LosesWriters       bool                  `json:"LosesWriters,omitempty"`
 }
 
 // HasUsedToken reports whether r is the result of the command with token.
@@ -30,6 +31,7 @@ func (r *Recovery) HasUsedToken(token wire.CommandToken) bool {
 func (r *Recovery) BuildReply() wire.CommandReply {
 	return wire.CommandReply{
 		IsDone: true, IsApplied: r.TokenVersion != 0, Recovered: r.Ranges, RestartAddress: r.RestartAddress, AbandonedAddresses: r.AbandonedAddresses,
+		LosesWriters: r.LosesWriters,
 	}
 }
 

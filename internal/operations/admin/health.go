@@ -161,7 +161,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		for _, address := range current.Voters {
 			switch {
 			case current.IsWritable || !silentNodes[address]:
-			case slices.Contains(answers.otherDiskAddresses, address):
+			case slices.Contains(answers.otherDiskAddresses, address) || nodesByAddress[address].IsSeparated:
 				lacksDirectory = true
 			default:
 				silentVoters = append(silentVoters, address)
@@ -232,7 +232,7 @@ func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]boo
 
 func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []string, lacksDirectory bool) string {
 	if len(silentVoters) == 0 && lacksDirectory {
-		return "their voters run, but not all with their own data directories"
+		return "some of their voters lack a usable data directory: see the lines of those nodes"
 	}
 	if len(silentVoters) == 0 && slices.ContainsFunc(unwritable, func(current *wire.RangeStatus) bool { return len(current.Voters) < ring.QuorumSize }) {
 		return "one voter is left, and another node must copy its data first: add a node if none is doing that"

@@ -83,3 +83,16 @@ func TestStatusNamesRunningNodesWithOtherDirectories(t *testing.T) {
 	require.NotContains(t, problems, "start or reconnect")
 	require.NotContains(t, problems, "stopped nodes")
 }
+
+func TestStatusDoesNotAdviseStartingSeparatedNodes(t *testing.T) {
+	// Nothing listens at the node's address once its loop has closed.
+	addresses, loop := startScriptedNodes(t, &scriptedNode{})
+	loop.Close()
+	status := &wire.ClusterStatus{
+		Leader: "leader", Nodes: []wire.NodeStatus{{ID: 1, Address: addresses[0], IsSeparated: true}}, Ranges: []wire.RangeStatus{{Voters: addresses}},
+	}
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	client.completeStatus(t.Context(), status)
+	require.Contains(t, status.Problems[0], "lack a usable data directory")
+}

@@ -17,6 +17,8 @@ import (
 type scriptedNode struct {
 	health        wire.InspectHealthReply
 	answerCommand func(*wire.Command) wire.CommandReply
+	// answerOther, unless nil, answers the other messages.
+	answerOther func(wire.Message) wire.Message
 }
 
 func (*scriptedNode) HandleClose(eventloop.Connection, error) {}
@@ -24,6 +26,8 @@ func (*scriptedNode) HandleClose(eventloop.Connection, error) {}
 func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wire.Message) {
 	if command, isCommand := message.(*wire.Command); isCommand {
 		connection.Send(new(n.answerCommand(command)))
+	} else if n.answerOther != nil {
+		connection.Send(n.answerOther(message))
 	} else {
 		connection.Send(&n.health)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +28,7 @@ type WriterState struct {
 	IsConnected bool `json:"connected"`
 }
 
-// ListWriters returns the writer names that the controller holds.
+// ListWriters returns the writer names that the controller holds and, with an epoch of zero, the other connected ones.
 func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters}, nil)
 	if err != nil {
@@ -40,7 +41,13 @@ func (c *Client) ListWriters(ctx context.Context) ([]WriterState, error) {
 	states := []WriterState{}
 	for _, status := range reply.Writers {
 		states = append(states, WriterState{WriterStatus: status, IsConnected: connected[status.Name] && !status.IsRetired})
+		delete(connected, status.Name)
 	}
+	// A recovery may have lost the entry of a running writer.
+	for name := range connected {
+		states = append(states, WriterState{WriterStatus: wire.WriterStatus{Name: name}, IsConnected: true})
+	}
+	slices.SortFunc(states, func(a, b WriterState) int { return strings.Compare(a.Name, b.Name) })
 	return states, nil
 }
 
