@@ -11,3 +11,6 @@
 **Cost.** One goroutine for each such call.
 
 **Test.** `TestReadsOfOneConnection/invalidation_while_blocked`.
+
+**The same elsewhere.** The clients' tester, a model, read that `RKV.FLUSH`, `RKV.OPEN` and a command behind a waiting write held invalidations for up to `--write-timeout`. They now send them;
+`TestInvalidationsContinueWhileAWriteWaits` shows it. A read from the cluster and an `EXEC` still hold them for that time, since their reply must precede the invalidation of its keys.

@@ -103,10 +103,10 @@ func (c *connection) waitForAsyncWrites(next *command, arguments [][]byte) error
 		return nil
 	}
 	c.finishPendingReplies()
-	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	if !waitForChannels(ctx, channels) {
+	var isComplete bool
+	if c.runBlockingCall(func() { isComplete = waitForChannels(ctx, channels) }); !isComplete {
 		return fmt.Errorf("%w: the read follows an RKV.SETASYNC of this connection that is incomplete after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
 	}
 	return nil
@@ -129,11 +129,10 @@ func (c *connection) runFlush([][]byte) error {
 }
 
 // flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the connection has not been given.
-func (c *connection) flushAsyncWrites() error {
-	c.prepareToBlock()
+func (c *connection) flushAsyncWrites() (err error) {
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	err := client.GetTarget(c.writer).FlushCursor(ctx, c.async.cursor)
+	c.runBlockingCall(func() { err = client.GetTarget(c.writer).FlushCursor(ctx, c.async.cursor) })
 	c.async.isUnconfirmed = c.async.isUnconfirmed && err != nil
 	return err
 }

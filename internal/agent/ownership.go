@@ -26,7 +26,6 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	if err := c.checkWriterName(name); err != nil {
 		return err
 	}
-	c.prepareToBlock()
 	if c.writer != nil {
 		if err := c.waitForWriter(c.writer); err != nil && c.writer.Err() == nil {
 			return fmt.Errorf("%w: the connection keeps its writer: %s", ringkv.ErrUnavailable, err.Error())
@@ -38,8 +37,11 @@ func (c *connection) runOpen(arguments [][]byte) error {
 		// A write to an unavailable range must not keep a restarted zone from its other keys.
 		_ = c.waitForWriter(predecessor)
 	}
-	opened, failures, err := c.openWriter(entry, options)
-	if err != nil {
+	var (
+		opened   *ringkv.Writer
+		failures *client.FailureLog
+	)
+	if c.runBlockingCall(func() { opened, failures, err = c.openWriter(entry, options) }); err != nil {
 		names.removeReference(entry)
 		return err
 	}
@@ -54,10 +56,11 @@ func (c *connection) runOpen(arguments [][]byte) error {
 	return nil
 }
 
-func (c *connection) waitForWriter(writer *ringkv.Writer) error {
+func (c *connection) waitForWriter(writer *ringkv.Writer) (err error) {
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	return waitForWrites(ctx, writer)
+	c.runBlockingCall(func() { err = waitForWrites(ctx, writer) })
+	return err
 }
 
 // openWriter opens the name of entry, after the agent's earlier opens of it. It returns the writer and its log.

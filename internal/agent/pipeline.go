@@ -205,7 +205,12 @@ func (c *connection) finishPendingReplies() {
 // waitWhile outputs pending replies until isBlocked is false or the connection ends.
 func (c *connection) waitWhile(isBlocked func() bool) {
 	for isBlocked() && c.ctx.Err() == nil {
-		c.waitForProgress(nil)
+		if c.tracker == nil {
+			c.waitForProgress(nil)
+		} else {
+			c.outputInvalidations()
+			c.waitForProgress(c.input.ready)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"crypto/rand"
+	"strconv"
 	"testing"
 	"time"
 
@@ -107,4 +108,40 @@ func TestTransactionReadsLoadedKeysWithoutTheCluster(t *testing.T) {
 		connection.send("MULTI\r\nGET price\r\n" + command + "\r\nEXEC\r\n")
 		connection.requireLines("+OK", "+QUEUED", "+QUEUED", "*2", "$2", "10", "-UNAVAILABLE")
 	}
+}
+
+func TestInvalidationsContinueWhileAWriteWaits(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 4})
+	config := ringkv.Config{Addresses: cluster.GetAddresses()}
+	address, writer := startAgent(t, agent.Config{Client: config, WriterName: "agent", WriteTimeout: time.Hour}), openWriter(t, config, "market")
+	require.NoError(t, cluster.StopNode(2))
+	require.NoError(t, cluster.StopNode(3))
+	availableKeys := make(chan string, 64)
+	var asyncWrites, writes, keys string
+	for index := range cap(availableKeys) {
+		key := strconv.Itoa(index)
+		asyncWrites, writes, keys = asyncWrites+"RKV.SETASYNC async/"+key+" 1\r\n", writes+"SET sync/"+key+" 1\r\n", keys+" async/"+key
+		go func() {
+			if _, err := writer.Put(t.Context(), key, nil); err == nil {
+				availableKeys <- key
+			}
+		}()
+	}
+	key := <-availableKeys
+	// Each list of commands has a write to a range without a quorum, and ends with one that waits for it.
+	for _, commands := range []string{asyncWrites + "RKV.FLUSH", asyncWrites + "MGET" + keys, writes + "SCAN 0"} {
+		connection := connectTracking(t, address)
+		connection.send("GET " + key + "\r\n")
+		connection.requireLines("$", "")
+		connection.send(commands + "\r\n")
+		time.Sleep(500 * time.Millisecond)
+		putValue(t, writer, key, "changed")
+		for next, err := connection.reader.Peek(1); err == nil && next[0] == '+'; next, err = connection.reader.Peek(1) {
+			connection.requireLines("+OK")
+		}
+		connection.requireInvalidation(key)
+	}
+	require.NoError(t, cluster.StartNode(2))
+	require.NoError(t, cluster.StartNode(3))
 }

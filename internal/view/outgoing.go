@@ -26,6 +26,7 @@ func (p *partition) moveStream(id ring.NodeID) {
 		p.closeStream()
 		p.stream, p.outgoing = p.outgoing.stream, outgoingStream{}
 		p.view.reader.addPartition(p.source, p)
+		p.sendTick()
 	case p.isVerified() && len(p.requests)+len(p.listings)+len(p.pendingValues)+len(p.stagedRecords) == 0:
 		invariant.Check(p.outgoing.source == nil, "stream %d has reconciled beside an outgoing one", p.streamID)
 		p.source.removePartition(p)

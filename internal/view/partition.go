@@ -126,6 +126,12 @@ func (p *partition) queueWatch(key string, held record.Version) (requestID uint6
 	return target.RequestID
 }
 
+// queueUnwatch ends a subscription. An outgoing stream would keep it.
+func (p *partition) queueUnwatch(operation wire.StreamOperation, name string) {
+	p.closeOutgoing()
+	p.queueKey(operation, name)
+}
+
 // queueVerification loads key unless it is at version held. If key may be readable, it holds back the open stream's watermark meanwhile.
 func (p *partition) queueVerification(key string, held record.Version) *request {
 	target := p.queueKey(wire.LoadKeys, key)

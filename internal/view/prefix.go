@@ -233,7 +233,7 @@ func (v *View) releaseMembers(limit int) {
 		}
 		for _, p := range v.listPartitions(watch.span) {
 			p.prefixCount--
-			p.queueKey(wire.UnwatchPrefixes, watch.prefix)
+			p.queueUnwatch(wire.UnwatchPrefixes, watch.prefix)
 		}
 		set.watchesByID[watch.id], set.freeIDs = nil, append(set.freeIDs, watch.id)
 	}

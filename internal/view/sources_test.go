@@ -123,3 +123,32 @@ func TestOverlappingStreamsNeverTakeAKeyBack(t *testing.T) {
 		}
 	}
 }
+
+func TestUnwatchAndTickDuringASourceChangeSurviveAReturn(t *testing.T) {
+	for _, unwatches := range []bool{true, false} {
+		c := startDefaultClient(t, feed.Config{})
+		c.Repartition(1, 0)
+		v := c.startView("key", "other")
+		source := c.findSourceNode("key")
+		for _, other := range c.Nodes {
+			if other != source {
+				other.ExtraBarrierDelay = 200 * time.Millisecond
+			}
+		}
+		c.writeFor(time.Second, 5*time.Millisecond, v, "key")
+		source.Process.Pause()
+		c.writeFor(50*time.Millisecond, 5*time.Millisecond, v, "key")
+		require.Equal(t, 2, c.GetStats().Streams)
+		expectedCount := 2
+		if v.SetTick(c.process.Now(), 100*time.Millisecond); unwatches {
+			v.Unwatch([]string{"other"})
+			expectedCount--
+		}
+		source.Process.Resume()
+		c.World.RunFor(time.Second)
+		require.Equal(t, expectedCount, c.GetStats().Subscriptions)
+		recordCount := c.GetStats().SentRecords
+		c.writeFor(time.Second, 5*time.Millisecond, v, "key")
+		require.Less(t, c.GetStats().SentRecords-recordCount, uint64(20))
+	}
+}

@@ -105,7 +105,7 @@ func (v *View) releaseKey(found *lookup, key string) {
 	if found.getState().referenceCount--; found.getState().referenceCount > 0 {
 		return
 	}
-	v.findPartition(found.tag).queueKey(wire.UnwatchKeys, key)
+	v.findPartition(found.tag).queueUnwatch(wire.UnwatchKeys, key)
 	if !v.updateMembership(found) || !found.entry.isVisible() && found.entry.version.IsZero() {
 		v.removeUnwatchedEntry(found)
 	} else if found.entry.isPurgeable() || found.entry.version.IsZero() {
