@@ -63,6 +63,7 @@ type testNode struct {
 	isConfirmed       bool
 	isDiskTrusted     bool
 	isDiskFull        bool
+	isIndexFull       bool
 	isCopyStalled     bool
 	invalidationCount int
 	failure           error
@@ -134,7 +135,7 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 }
 
 func (n *testNode) GetReport() Report {
-	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull}
+	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull, IsIndexFull: n.isIndexFull}
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -64,6 +65,18 @@ func TestSparesVoteForNodeWhoseDiskStaysFull(t *testing.T) {
 		full.isDiskFull = false
 		c.waitUntilHealthy(10 * time.Second)
 		require.Equal(t, slotCount, c.countVotingSlots(full))
+	})
+}
+
+func TestSparesVoteForNodeWhoseIndexStaysFull(t *testing.T) {
+	c := startHealthyCluster(t, 1, 6)
+	c.nodes[1].isIndexFull = true
+	c.world.RunFor(2 * testReplaceAfter)
+	require.Zero(t, c.countVotingSlots(c.nodes[1]))
+	knownissue.Expect(t, "a range lacks a voter", func(t require.TestingT) {
+		for _, current := range c.newest.Ranges {
+			require.Len(t, current.Voters, ring.ReplicaCount, "a range lacks a voter")
+		}
 	})
 }
 
