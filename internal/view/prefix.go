@@ -161,7 +161,7 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	waiting := &waiter{canOverflow: watch.listingCount > 0, done: done}
 	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingPrefix(watch, refusing) }
 	waiting.settle = func(hasFailed bool) {
-		if v.waiters.takeRevocation(watchTarget{name: prefix, isPrefix: true}, waiting) {
+		if v.waiters.takeRevocation(watchTarget{name: prefix, isPrefix: true}, waiting, hasFailed) {
 			return
 		}
 		if watch.pendingCount--; hasFailed {

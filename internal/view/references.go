@@ -12,25 +12,40 @@ func (r *references) addPending() {
 	r.referenceCount, r.pendingCount = r.referenceCount+1, r.pendingCount+1
 }
 
-// revokeIfPending precedes an unwatch of target. If that must take the reference of an incomplete watch, none that starts later gives up its own.
+// revocation is an unwatch that took the reference of one of the watches that were incomplete then: those up to lastID.
+type revocation struct {
+	lastID uint64
+	// candidateCount of them are still incomplete.
+	candidateCount int
+}
+
+// revokeIfPending precedes an unwatch of target.
 func (s *waiterSet) revokeIfPending(target watchTarget, held *references) {
 	if held.referenceCount == held.pendingCount {
+		s.revocations[target] = append(s.revocations[target], revocation{s.lastID, int(held.pendingCount) + len(s.revocations[target])})
 		held.pendingCount--
-		s.revocations[target] = append(s.revocations[target], s.lastID)
 	}
 }
 
-// takeRevocation reports whether an unwatch has taken the reference of ended to target.
-func (s *waiterSet) takeRevocation(target watchTarget, ended *waiter) bool {
+// takeRevocation reports whether an unwatch has taken the reference of ended to target. It counts against a watch that has failed only if no other is left for it.
+func (s *waiterSet) takeRevocation(target watchTarget, ended *waiter, hasFailed bool) bool {
 	if len(s.revocations) == 0 {
 		return false
 	}
-	ids := s.revocations[target]
-	index, _ := slices.BinarySearch(ids, ended.id)
-	if index == len(ids) {
+	open := s.revocations[target]
+	first := slices.IndexFunc(open, func(candidate revocation) bool { return candidate.lastID >= ended.id })
+	if first < 0 {
 		return false
 	}
-	if s.revocations[target] = slices.Delete(ids, index, index+1); len(ids) == 1 {
+	isTaken := !hasFailed
+	for index := first; index < len(open); index++ {
+		open[index].candidateCount--
+		isTaken = isTaken || open[index].candidateCount <= index
+	}
+	if !isTaken {
+		return false
+	}
+	if s.revocations[target] = slices.Delete(open, first, first+1); len(open) == 1 {
 		delete(s.revocations, target)
 	}
 	return true
@@ -39,7 +54,7 @@ func (s *waiterSet) takeRevocation(target watchTarget, ended *waiter) bool {
 // settleKeys ends the pending references of ended to keys, which it keeps unless it has failed.
 func (v *View) settleKeys(ended *waiter, keys []string, hasFailed bool) {
 	for _, key := range keys {
-		if v.waiters.takeRevocation(watchTarget{name: key}, ended) {
+		if v.waiters.takeRevocation(watchTarget{name: key}, ended, hasFailed) {
 			continue
 		}
 		found := v.table.lookUp(key)

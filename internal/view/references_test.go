@@ -63,3 +63,16 @@ func TestConcurrentWatchesOfTheSameKeysAllFailPastMaxBytes(t *testing.T) {
 	}
 	require.Zero(t, v.GetBytes())
 }
+
+func TestUnwatchCountsAgainstTheConcurrentWatchThatSucceeds(t *testing.T) {
+	for cancelledIndex := range 2 {
+		c := startDefaultClient(t, feed.Config{})
+		v := c.reader.NewView(Options{})
+		cancels := []func(error){v.Watch([]string{"key"}, func(error) {}), v.Watch([]string{"key"}, func(error) {})}
+		v.Unwatch([]string{"key"})
+		cancels[cancelledIndex](context.Canceled)
+		c.World.RunFor(time.Second)
+		require.Equal(t, "<unwatched>", readValue(v, "key"))
+		require.Empty(t, v.waiters.revocations)
+	}
+}

@@ -81,7 +81,7 @@ type View struct {
 func (r *Reader) NewView(options Options) *View {
 	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
 	v.sendTask, v.waiters.blocked = eventloop.NewTask(r.loop, v.sendRequests), map[watchTarget][]*waiter{}
-	v.waiters.revocations = map[watchTarget][]uint64{}
+	v.waiters.revocations = map[watchTarget][]revocation{}
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)

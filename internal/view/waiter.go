@@ -40,8 +40,8 @@ type waiterSet struct {
 	polled  []*waiter
 	blocked map[watchTarget][]*waiter
 	lastID  uint64
-	// revocations has lastID as of each unwatch that took the reference of an incomplete watch.
-	revocations map[watchTarget][]uint64
+	// revocations are oldest first.
+	revocations map[watchTarget][]revocation
 }
 
 // unblockWaiters follows each change of target.
