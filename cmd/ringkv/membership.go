@@ -105,6 +105,12 @@ directory. Without --accept-data-loss it lists what it would do, and changes not
 			for _, result := range results {
 				hasEffect = printRecovery(result, *isAccepted) || hasEffect
 			}
+			if err == nil {
+				err = client.DeleteUnreadableKeys(ctx, !*isAccepted, func(key string) {
+					hasEffect = true
+					printUnreadableKey(key, *isAccepted)
+				})
+			}
 			switch {
 			case err != nil:
 			case !hasEffect:
@@ -116,6 +122,14 @@ directory. Without --accept-data-loss it lists what it would do, and changes not
 		})
 	}
 	return command
+}
+
+func printUnreadableKey(key string, isDeleted bool) {
+	outcome := "would be deleted"
+	if isDeleted {
+		outcome = "was deleted"
+	}
+	fmt.Fprintf(stdout, "key %q %s: its only replica cannot read its value\n", key, outcome)
 }
 
 // printRecovery reports whether reply has anything to print.

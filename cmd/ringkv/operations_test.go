@@ -138,6 +138,43 @@ func TestRecoverRestartsRangesFromTheLastReplica(t *testing.T) {
 	cluster.run("put", "--writer", "zone", "data/1", "after recovery").requireSuccess()
 }
 
+func TestRecoverDeletesAndNamesAKeyWithNoReadableCopy(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "")
+	writer, random := cluster.openWriter("zone"), rand.NewChaCha8([32]byte{})
+	// The later values end the first one's segment, so that a start does not read it.
+	values := make([][]byte, 24)
+	for index := range values {
+		values[index] = make([]byte, 1<<20)
+		_, _ = random.Read(values[index])
+		_, err := writer.Put(t.Context(), fmt.Sprint("data/", index), values[index])
+		require.NoError(t, err)
+	}
+	cluster.requireConvergence()
+	expected := cluster.readAll()
+	for _, stopped := range cluster.nodes {
+		stopped.kill()
+	}
+	corruptValue(t, cluster.nodes[0].directory, values[0])
+	for index, stopped := range cluster.nodes {
+		if index > 0 {
+			require.NoError(t, os.RemoveAll(stopped.directory))
+		}
+		cluster.startNode(stopped)
+	}
+	cluster.run("recover").requireFailure("--accept-data-loss")
+	// On a slow machine, the copy reaches the value only after the first run has ended.
+	var output string
+	waitUntil(t, "the key is deleted", func() bool {
+		output += cluster.run("recover", "--accept-data-loss").requireSuccess()
+		return strings.Contains(output, `key "data/0" was deleted`)
+	})
+	cluster.requireConvergence()
+	require.Len(t, cluster.readAll(), len(expected)-1)
+	require.Equal(t, exitNegative, cluster.run("get", "data/0").waitForExit())
+	cluster.run("put", "--writer", "other", "data/0", "after recovery").requireSuccess()
+}
+
 func TestHTTPEndpoints(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, "")

@@ -136,7 +136,8 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 // skips the grace period.
 func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placement.Observation {
 	if d.isReporting(node) {
-		heartbeat := node.session.heartbeat
+		heartbeat := *node.session.heartbeat
+		heartbeat.Report.Usage = node.session.usage
 		return placement.Observation{
 			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired,
 			NeedsSpare:            heartbeat.Report.IsDiskFull && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,

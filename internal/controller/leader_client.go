@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -57,6 +58,7 @@ type leaderLink struct {
 	ringVersion     uint64
 	checkedPosition record.Position
 	lastSent        *wire.Heartbeat
+	lastUsage       wire.NodeUsage
 }
 
 type leaderCandidate struct {
@@ -209,6 +211,13 @@ func isSameProgress(a, b *wire.Heartbeat) bool {
 		})
 }
 
+// isSimilarUsage reports whether two usages have the same ranges, whose index bytes differ by at most 1/1024 of the limit.
+func isSimilarUsage(a, b *wire.NodeUsage) bool {
+	return a.IndexLimitBytes == b.IndexLimitBytes && maps.EqualFunc(a.RangeIndexBytes, b.RangeIndexBytes, func(x, y int64) bool {
+		return max(x-y, y-x) <= b.IndexLimitBytes/1024
+	})
+}
+
 func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 	c, link := l.controller, l.link
 	report := c.getReport()
@@ -224,7 +233,9 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		IsConfirmed: l.confirmedDiskID == report.DiskID, Report: report,
 	}
 	if !onlyIfChanged || !isSameProgress(link.lastSent, heartbeat) {
-		if link.lastSent != nil && link.lastSent.Probe != link.probe && link.connection.GetFormatVersion() >= wire.FormatVersion3 {
+		if formatVersion := link.connection.GetFormatVersion(); link.lastSent != nil && link.lastSent.Probe != link.probe && formatVersion >= wire.FormatVersion3 ||
+			link.session != 0 && formatVersion >= wire.FormatVersion4 && !isSimilarUsage(&link.lastUsage, &report.Usage) {
+			link.lastUsage = report.Usage
 			link.connection.Send(&report.Usage)
 		}
 		if len(report.DiskWaits) > 0 && link.session != 0 && link.connection.GetFormatVersion() >= wire.FormatVersion4 {

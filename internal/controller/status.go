@@ -214,11 +214,14 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
 	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getDowntime(record) > l.config.ReplaceAfter+l.config.DemoteAfter:
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
-			"or a disk would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
+			"or a disk or an index would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
 		return fmt.Sprintf("is down: start it; it is replaced after %v of silence, or by ringkv leave %s", l.config.ReplaceAfter, node.Address)
 	case !node.HasAnswered:
 		return "did not answer with a confirmed disk"
+	case record.session.usage.UnreadableKeyCount > 0:
+		return "is the only replica of keys whose values it cannot read, so no other node can copy their ranges: " +
+			"ringkv recover lists them, and --accept-data-loss deletes them"
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.IsIndexFull:

@@ -31,6 +31,7 @@ func (i *inspector) addRoutes(router *eventloop.Router) {
 	addLimitedRoute(i, router, &wire.InspectRecordsReply{Status: wire.StatusOverloaded}, i.readRecords)
 	addLimitedRoute(i, router, &wire.ScrubReply{Status: wire.StatusOverloaded}, i.scrub)
 	eventloop.AddRoute(router, i.reportHealth)
+	eventloop.AddRoute(router, i.handleUnreadableKeys)
 	eventloop.AddRoute(router, func(connection eventloop.Connection, request *wire.StartRepair) {
 		i.node.replica.StartRepair(request.Span)
 		connection.Send(&wire.StartRepairReply{})
@@ -46,6 +47,16 @@ func (i *inspector) reportHealth(connection eventloop.Connection, _ *wire.Inspec
 		}
 	}
 	connection.Send(reply)
+}
+
+func (i *inspector) handleUnreadableKeys(connection eventloop.Connection, request *wire.UnreadableKeys) {
+	if len(request.KeysToDelete) == 0 {
+		connection.Send(&wire.UnreadableKeysReply{Keys: i.node.replica.ListUnreadableKeys()})
+	} else if deleted := i.node.replica.DeleteUnreadableKeys(request.KeysToDelete); len(deleted) == 0 {
+		connection.Send(&wire.UnreadableKeysReply{})
+	} else {
+		i.node.store.Sync(func() { connection.Send(&wire.UnreadableKeysReply{Keys: deleted}) })
+	}
 }
 
 // replyFunc ends a request. It must be called once.

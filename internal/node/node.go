@@ -292,7 +292,10 @@ func (n *Node) GetReport() controller.Report {
 	report := controller.Report{
 		DiskID: n.durableDiskID, Position: n.store.GetDurable(), IsDiskFull: n.store.IsDiskFull(), IsIndexFull: n.store.IsIndexExhausted(),
 		StoredBytes: stats.LiveBytes, FreeBytes: stats.FreeBytes, Accepting: n.replica.ListAcceptingRanges(), DiskWaits: n.replica.ListDiskWaits(),
-		Usage: wire.NodeUsage{IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, OverdueKeyCount: n.replica.GetStats().OverdueKeys},
+		Usage: wire.NodeUsage{
+			IndexBytes: stats.IndexBytes, IndexLimitBytes: stats.IndexLimitBytes, RangeIndexBytes: map[uint64]int64{},
+			OverdueKeyCount: n.replica.GetStats().OverdueKeys, UnreadableKeyCount: len(n.replica.ListUnreadableKeys()),
+		},
 	}
 	if n.config.GetCredentialExpiry != nil {
 		report.Usage.CredentialExpiry = n.config.GetCredentialExpiry()
@@ -302,6 +305,7 @@ func (n *Node) GetReport() controller.Report {
 			Epoch: status.Range.Epoch, IsCaughtUp: status.IsCaughtUp, Lag: status.Lag, CopiedBytes: status.CopiedBytes,
 			StoredBytes: n.store.GetLiveBytes(status.Range.Span),
 		})
+		report.Usage.RangeIndexBytes[status.Range.Epoch] = n.store.EstimateSpanIndexBytes(status.Range.Span)
 	}
 	return report
 }

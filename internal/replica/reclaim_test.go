@@ -22,7 +22,7 @@ func (c *testCluster) rewriteKeys(prefix string, generations []uint64, value []b
 func (c *testCluster) fillWithOwnData() (generations []uint64) {
 	full := c.nodes[3]
 	full.disk.SetCapacity(2 << 20)
-	for missedCount := 0; missedCount < 200; {
+	for missedCount := 0; missedCount < 40; {
 		generations = append(generations, c.put(1, fmt.Sprint("key/", len(generations)), make([]byte, 2000)))
 		if full.store.IsDiskFull() {
 			missedCount++
@@ -64,7 +64,9 @@ func TestFullVoterAppliesTheDeletesThatItMissed(t *testing.T) {
 	c := startCluster(t, Config{BatchKeyCount: 16})
 	generations := c.fillWithOwnData()
 	disk := c.cutPower(3)
-	c.rewriteKeys("key/", generations[:len(generations)-250], nil)
+	c.rewriteKeys("key/", generations[:400], nil)
+	// A start frees a few segments.
+	disk.SetCapacity(disk.GetUsedBytes() - 200<<10)
 	c.startNode(3, disk)
 	c.nodes[3].replica.ConfirmDisk()
 	c.waitUntilCaughtUp(3)

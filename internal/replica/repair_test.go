@@ -63,3 +63,25 @@ func TestOneScrubRepairsMoreValuesThanTheQueueHolds(t *testing.T) {
 	c.world.RunFor(30 * time.Second)
 	require.Empty(t, c.runScrub(1))
 }
+
+func TestSoleVoterDeletesOnlyAKeyThatNoLearnerHolds(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved("shared/", 1, value, 1, 2, 3)
+	disk := c.cutPower(3)
+	c.appendSaved("sole/", 1, value, 1, 2)
+	c.appendSaved("intact/", 2000, testValue, 1, 2)
+	c.cutPower(2)
+	c.startNode(1, c.cutPower(1))
+	c.corruptValues(1, value)
+	sole := c.nodes[1].replica
+	sole.ConfirmDisk()
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{3, 4}})
+	c.world.RunFor(10 * time.Second)
+	require.Empty(t, sole.ListUnreadableKeys(), "learner 3 has not asked yet")
+	c.startNode(3, disk)
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, []string{"sole/0"}, sole.ListUnreadableKeys())
+	require.Equal(t, []string{"sole/0"}, sole.DeleteUnreadableKeys([]string{"intact/0", "shared/0", "sole/0"}))
+	c.waitUntilCaughtUp(3)
+	require.Len(t, c.listSaved(3), 2001)
+}

@@ -236,6 +236,14 @@ func (r *Replica) GetWriterFence(name string) (epoch uint64, completeAt time.Dur
 // HandleCorruptValue replaces the stored values of key with a neighbor's.
 func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(key) }
 
+// ListUnreadableKeys returns the keys whose values keep a range from getting a second voter.
+func (r *Replica) ListUnreadableKeys() []string { return r.engine.ListUnreadableKeys() }
+
+// DeleteUnreadableKeys deletes and returns those of keys that ListUnreadableKeys would return.
+func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
+	return r.engine.DeleteUnreadableKeys(keys)
+}
+
 // StartRepair compares the ranges that overlap span with their other voters, and merges what differs.
 func (r *Replica) StartRepair(span ring.Span) { r.engine.StartRepair(span) }
 

@@ -185,6 +185,8 @@ func (c *checkpointer) isDue() bool {
 	if c.bulkTimer != nil {
 		maxLogBytes, replayLimit = bulkReplayFactor*maxLogBytes, bulkReplayFactor*replayLimit
 	}
+	// On a small disk, the log leaves as much again for what is written until the cleaner has freed it.
+	maxLogBytes = min(maxLogBytes, s.space.GetFreeBytes())
 	return c.isRequired || c.canReplaceDamage() || (segmentCount > 0 && (s.space.IsFull() || c.replayCost >= replayLimit)) ||
 		(segmentCount >= minCheckpointSegments && segmentCount*s.config.SegmentBytes >= maxLogBytes)
 }
@@ -310,6 +312,10 @@ func (w *checkpointWriter) handleResult(err error, done, retry func()) {
 		done()
 	case vfs.IsNoSpace(err):
 		s.space.HandleNoSpace(err)
+		// Metadata has outgrown the file. Without a checkpoint, the log would use up the whole reserve.
+		if w.description.Offset > s.checkpoints.reservedBytes && !vfs.IsOutOfDescriptors(err) {
+			s.space.ReleaseSpareFile()
+		}
 		s.executor.RunAfter(s.config.RetryDelay, retry)
 	default:
 		s.executor.Fail("write "+getCheckpointName(int(w.description.FileID)), err)

@@ -163,17 +163,15 @@ func TestDiskWithoutSpaceForLargerCheckpointsIsCleaned(t *testing.T) {
 		h.putValue("overwritten", 2000)
 		h.waitUntilDurable()
 	}
-	h.world.RunFor(20 * time.Second)
-	h.disk.SetCapacity(h.disk.GetUsedBytes() + segmentBytes + 1)
-	for active := h.store.log.GetActive(); h.store.log.GetActive() == active; h.waitUntilDurable() {
-		h.putValue("overwritten", 2000)
+	for number := 0; h.store.checkpoints.reservedBytes-h.store.checkpoints.computeReserveBytes() > 500; number++ {
+		h.store.AppendPromise(fmt.Sprintf("%0400d", number), 1)
 	}
 	h.world.RunFor(20 * time.Second)
 	h.disk.SetCapacity(h.disk.GetUsedBytes() + 1)
 	h.store.space.MeasureFreeBytes(func() {}, func() {})
-	h.world.RunFor(time.Second)
-	for number := 0; !h.store.IsDiskFull(); number++ {
-		h.store.AppendPromise(fmt.Sprintf("%0500d", number), 1)
-	}
+	h.world.RunFor(10 * time.Second)
+	require.False(t, h.store.IsDiskFull())
+	h.store.AppendPromise(strings.Repeat("k", 500), 1)
+	require.True(t, h.store.IsDiskFull())
 	h.waitUntil(func() bool { return !h.store.IsDiskFull() })
 }

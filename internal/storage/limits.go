@@ -33,6 +33,11 @@ func EstimateIndexBytes(keyLength int, hasTimer bool) int64 {
 	return index.EstimateKeyBytes(keyLength, hasTimer)
 }
 
+// EstimateCheckpointBytes returns what each key adds to the two checkpoint files, with the room that they keep for growth.
+func EstimateCheckpointBytes(keyLength, ownerLength int, hasTimer bool) int64 {
+	return index.EstimateEncodedBytes(keyLength, ownerLength, hasTimer) * checkpointFileCount * 5 / 4
+}
+
 var (
 	// ErrDiskFull refuses a change for lack of disk space.
 	ErrDiskFull = errors.New("the disk is full")

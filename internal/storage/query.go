@@ -66,7 +66,17 @@ func (s *Store) GetFloor(slot ring.Slot) uint64 { return s.index.GetFloor(slot) 
 func (s *Store) GetSlotSummary(slot ring.Slot) SlotSummary { return s.index.GetSlotSummary(slot) }
 
 // GetLiveBytes returns the size of the saved values in span. It visits at most 254 slots.
-func (s *Store) GetLiveBytes(span ring.Span) int64 { return s.index.GetLiveBytes(span) }
+func (s *Store) GetLiveBytes(span ring.Span) int64 {
+	liveBytes, _ := s.index.SumSpan(span)
+	return liveBytes
+}
+
+// EstimateSpanIndexBytes returns the share of MemoryUse.IndexBytes that the keys of span have, by their number.
+func (s *Store) EstimateSpanIndexBytes(span ring.Span) int64 {
+	_, keyCount := s.index.SumSpan(span)
+	indexBytes, _ := s.getIndexBytes()
+	return indexBytes * keyCount / int64(max(1, s.index.GetKeyCount()))
+}
 
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order,
 // until visit returns false.

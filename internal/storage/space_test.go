@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -225,4 +226,52 @@ func TestEmptySegmentFileIsReplacedBySpareFile(t *testing.T) {
 		h.waitUntilDurable()
 	}
 	h.checkContents()
+}
+
+// Without a limit by the free space, the log would grow to 4 times the size of a checkpoint.
+func TestSmallKeysFitADiskOfFourTimesTheirCheckpoint(t *testing.T) {
+	const segmentBytes, keyCount, keyBytes = 64 << 10, 40_000, 30
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes, LogRetentionBytes: 16 * segmentBytes})
+	h.disk.SetCapacity(keyCount*4*(36+keyBytes) + 48*segmentBytes)
+	for number := range 3 * keyCount {
+		h.store.AppendPromise(fmt.Sprintf("%0*d", keyBytes, number%keyCount), uint64(1+number))
+		if number%100 == 0 {
+			h.waitUntilDurable()
+			h.world.RunFor(10 * time.Millisecond)
+			require.False(t, h.store.IsDiskFull(), "after %d changes", number)
+		}
+	}
+}
+
+// growMetadataOnFullDisk stores metadataBytes, and then overwrites a part until the log has passed the reserve several times.
+// It reports whether each change became durable.
+func (h *harness) growMetadataOnFullDisk(metadataBytes int) bool {
+	const itemBytes = 1000
+	h.world.RunFor(10 * time.Second)
+	h.disk.SetCapacity(h.disk.GetUsedBytes())
+	for number := range 20 * int(h.store.config.SegmentBytes) / itemBytes {
+		h.store.PutMetadata(fmt.Sprint("item/", number%(metadataBytes/itemBytes)), fmt.Appendf(nil, "%0*d", itemBytes, number))
+		isDurable := false
+		h.store.Sync(func() { isDurable = true })
+		h.world.RunFor(100 * time.Millisecond)
+		if !h.world.RunUntil(time.Minute, func() bool { return isDurable }) {
+			return false
+		}
+	}
+	return true
+}
+
+func TestCheckpointTakesSpareFilesWhenMetadataOutgrowsIt(t *testing.T) {
+	const segmentBytes = 64 << 10
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes})
+	require.True(t, h.growMetadataOnFullDisk(segmentBytes))
+}
+
+func TestCommitsContinueWhenMetadataOutgrowsTheReserve(t *testing.T) {
+	const segmentBytes = 64 << 10
+	h := startHarness(t, 1, Config{SegmentBytes: segmentBytes})
+	isDurable := h.growMetadataOnFullDisk(3 * segmentBytes)
+	knownissue.Expect(t, "a commit waits", func(t require.TestingT) { require.True(t, isDurable, "a commit waits for space") })
+	h.disk.SetCapacity(0)
+	h.waitUntilDurable()
 }

@@ -113,6 +113,23 @@ type StartRepairReply struct{}
 // Transcode implements Message.
 func (*StartRepairReply) Transcode(*Codec) {}
 
+// UnreadableKeys asks the sole voter of a range for the keys whose values it cannot pass on. With
+// KeysToDelete, it deletes those of them that it would list. It needs format version 4.
+type UnreadableKeys struct {
+	KeysToDelete []string
+}
+
+// Transcode implements Message.
+func (m *UnreadableKeys) Transcode(c *Codec) { List(c, &m.KeysToDelete, (*Codec).Key) }
+
+// UnreadableKeysReply has the keys that are unreadable, or those that are now durably deleted.
+type UnreadableKeysReply struct {
+	Keys []string
+}
+
+// Transcode implements Message.
+func (m *UnreadableKeysReply) Transcode(c *Codec) { List(c, &m.Keys, (*Codec).Key) }
+
 // InspectWriters asks a node which writers use its open connections.
 type InspectWriters struct {
 	// Name restricts the answer to one writer name, unless it is empty.

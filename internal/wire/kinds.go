@@ -116,6 +116,8 @@ func (*ReadSnapshot) Kind() Kind           { return 111 }
 func (*SnapshotReply) Kind() Kind          { return 112 }
 func (*InspectActivity) Kind() Kind        { return 113 }
 func (*InspectActivityReply) Kind() Kind   { return 114 }
+func (*UnreadableKeys) Kind() Kind         { return 116 }
+func (*UnreadableKeysReply) Kind() Kind    { return 117 }
 func (*InspectHealth) Kind() Kind          { return 118 }
 func (*InspectHealthReply) Kind() Kind     { return 119 }
 func (*RelayRequest) Kind() Kind           { return 130 }
@@ -213,6 +215,8 @@ var constructors = [256]func() Message{
 	112: newMessage[SnapshotReply],
 	113: newMessage[InspectActivity],
 	114: newMessage[InspectActivityReply],
+	116: newMessage[UnreadableKeys],
+	117: newMessage[UnreadableKeysReply],
 	118: newMessage[InspectHealth],
 	119: newMessage[InspectHealthReply],
 	130: newMessage[RelayRequest],

@@ -12,11 +12,16 @@ type Space struct {
 // Transcode implements Message.
 func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
 
-// NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3.
+// NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3. From version 4,
+// it also precedes one whenever the index has changed much.
 type NodeUsage struct {
 	// The node refuses new keys while IndexBytes exceeds IndexLimitBytes.
 	IndexBytes      int64 `json:"index_bytes"`
 	IndexLimitBytes int64 `json:"index_limit_bytes"`
+	// RangeIndexBytes divides IndexBytes among the node's range epochs, by their numbers of keys. It needs format version 4.
+	RangeIndexBytes map[uint64]int64 `json:"range_index_bytes,omitempty"`
+	// UnreadableKeyCount counts the keys that an UnreadableKeys would list. It needs format version 4.
+	UnreadableKeyCount int `json:"unreadable_keys,omitempty"`
 	// OverdueKeyCount counts the keys that were due to expire over 2 s ago.
 	OverdueKeyCount int `json:"overdue_keys"`
 	// CredentialExpiry is zero without credentials.

@@ -43,8 +43,19 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 			command.Address, ring.ReplicaCount)
 	case command.Token.RingVersion < current.MinTokenVersion:
 		return wire.NewFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
+	case isLeave:
+		startLeave := func() {
+			d.updateMember(node.ID, func(flags *Member) { flags.IsLeaving, flags.IsInMaintenance = true, false })
+		}
+		// A node that is replaced already has no data to pass on.
+		if !current.isPlanned() {
+			startLeave()
+		} else if overfilled := d.planIfCapacityAllows(startLeave); overfilled != nil {
+			return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: its keys would fill the disk or the index of node %s; add a node first",
+				command.Address, overfilled.Address)
+		}
 	default:
-		d.updateMember(node.ID, func(flags *Member) { flags.IsLeaving, flags.IsInMaintenance = flags.IsLeaving || isLeave, isStart })
+		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance = isStart })
 	}
 	return wire.CommandReply{IsDone: true}
 }

@@ -278,7 +278,7 @@ func (d *draft) applyAssignments(assignments []ring.Assignment) {
 }
 
 // replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too many are silent,
-// and of those that a recovery has abandoned. It changes nothing if a disk would fill.
+// and of those that a recovery has abandoned. It changes nothing if a disk or an index would fill.
 func (d *draft) replaceExpiredNodes() {
 	var abandoned, expired []ring.NodeID
 	var nodeCount, silentCount int
@@ -307,15 +307,7 @@ func (d *draft) replaceExpiredNodes() {
 	if expired = append(abandoned, expired...); len(expired) == 0 {
 		return
 	}
-	members, ranges, lastRangeEpoch := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch
-	bytesBefore := d.sumBytesByNode(getTarget)
-	d.replaceNodes(expired)
-	for id, bytes := range d.sumBytesByNode(getTarget) {
-		if bytes > bytesBefore[id] && !d.hasCapacity(id, bytes) {
-			d.Members, d.Ring.Ranges, d.LastRangeEpoch = members, ranges, lastRangeEpoch
-			return
-		}
-	}
+	d.planIfCapacityAllows(func() { d.replaceNodes(expired) })
 }
 
 // ExceedsSilentLimit reports whether silentCount is over MaxSilentPercent of nodeCount.

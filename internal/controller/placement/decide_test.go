@@ -27,6 +27,8 @@ type modelNode struct {
 	caughtUpEpochs map[uint64]bool
 }
 
+const testIndexBytesPerSlot = testBytesPerSlot / 100
+
 // placementModel applies Decide to model nodes, and checks every step.
 type placementModel struct {
 	t          *testing.T
@@ -148,7 +150,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		commands[index].Token.RingVersion = m.current.Ring.Version
 	}
 	for _, node := range m.nodes {
-		node.Report.Ranges = nil
+		node.Report.Ranges, node.Report.Usage.IndexBytes, node.Report.Usage.RangeIndexBytes = nil, 0, map[uint64]int64{}
 	}
 	for index := range m.current.Ring.Ranges {
 		current := &m.current.Ring.Ranges[index]
@@ -160,6 +162,8 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 			node.Report.Ranges = append(node.Report.Ranges, wire.RangeReport{
 				Epoch: current.Epoch, IsCaughtUp: node.caughtUpEpochs[current.Epoch], StoredBytes: int64(current.CountSlots()) * testBytesPerSlot,
 			})
+			node.Report.Usage.RangeIndexBytes[current.Epoch] = int64(current.CountSlots()) * testIndexBytesPerSlot
+			node.Report.Usage.IndexBytes += node.Report.Usage.RangeIndexBytes[current.Epoch]
 		}
 	}
 	m.saveWrites()

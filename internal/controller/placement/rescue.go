@@ -21,24 +21,24 @@ func (d *draft) startRescueCopies(budget *copyBudget) {
 			slices.ContainsFunc(current.Learners, func(id ring.NodeID) bool { return d.getHealth(id) <= healthMaintenance }) {
 			continue
 		}
-		bytes, isKnown := d.estimateBytes(current.Span)
-		if spares := d.listSpares(current, bytes, budget); isKnown && len(spares) > 0 {
+		size, isKnown := d.estimateSize(current.Span)
+		if spares := d.listSpares(current, size, budget); isKnown && len(spares) > 0 {
 			spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
-				return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.heldBytes[a], budget.heldBytes[b]))
+				return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.held[a].valueBytes, budget.held[b].valueBytes))
 			})
 			current.Learners = addID(current.Learners, spare)
 			budget.addCopy(spare, current)
-			budget.heldBytes[spare] += bytes
+			budget.held[spare] = budget.held[spare].add(size)
 		}
 	}
 }
 
-// listSpares returns the nodes that can take a copy of current with bytes of data: if possible, those in another rack than its live voter.
-func (d *draft) listSpares(current *ring.Range, bytes int64, budget *copyBudget) (spares []ring.NodeID) {
+// listSpares returns the nodes that can take a copy of current with data of size: if possible, those in another rack than its live voter.
+func (d *draft) listSpares(current *ring.Range, size dataSize, budget *copyBudget) (spares []ring.NodeID) {
 	holders := ListHolders(current)
 	for _, node := range d.Ring.Nodes {
 		if d.getHealth(node.ID) == healthGood && d.Members[node.ID].isPlanned() && !slices.Contains(holders, node.ID) &&
-			budget.receiving[node.ID] < d.inputs.MaxCopiesPerNode && d.hasCapacity(node.ID, budget.heldBytes[node.ID]+bytes) {
+			budget.receiving[node.ID] < d.inputs.MaxCopiesPerNode && d.hasCapacity(node.ID, budget.held[node.ID].add(size)) {
 			spares = append(spares, node.ID)
 		}
 	}

@@ -87,8 +87,8 @@ func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool 
 		if d.getHealth(id) != healthGood || current.HasVoter(id) {
 			return false
 		}
-		bytes, _ := d.estimateBytes(current.Span)
-		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumBytesByNode(ListHolders)[id]+bytes)
+		size, _ := d.estimateSize(current.Span)
+		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumSizesByNode(ListHolders)[id].add(size))
 	})
 }
 

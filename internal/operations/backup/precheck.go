@@ -26,16 +26,37 @@ const (
 	// The existing keys are read in batches of checkBatchLength, maxConcurrentChecks at a time.
 	checkBatchLength    = 64
 	maxConcurrentChecks = 8
+	// Beside the value that it replaces, a write leaves in the log about logCheckpointFactor times what its key takes in the checkpoints. The
+	// log stops growing at about maxLogGrowthBytes: its default retention, and the segments since a checkpoint.
+	logCheckpointFactor = 3
+	maxLogGrowthBytes   = 384 << 20
+	// Values need diskFillPercent of their size, so that the cleaner has room.
+	diskFillPercent = 125
 )
 
 // growth is what entries add to each of their replicas.
 type growth struct {
 	diskBytes, indexBytes int64
+	// logBytes are reclaimed later.
+	logBytes int64
+}
+
+// estimateGrowth returns what entry, written as owner, adds to a replica that holds existing.
+func estimateGrowth(entry Entry, owner string, existing ringkv.Item) growth {
+	valueBytes, replacedBytes := getStoredBytes(entry.Value), getStoredBytes(existing.Value)
+	checkpointBytes := storage.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
+	added := growth{diskBytes: (valueBytes - replacedBytes) * diskFillPercent / 100, logBytes: replacedBytes + logCheckpointFactor*checkpointBytes}
+	if !existing.Found && existing.Owner == "" {
+		added.diskBytes += checkpointBytes
+		added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
+	}
+	return added
 }
 
 func (g *growth) add(other growth) {
 	g.diskBytes += other.diskBytes
 	g.indexBytes += other.indexBytes
+	g.logBytes += other.logBytes
 }
 
 // CheckEntries implements Destination.
@@ -54,10 +75,7 @@ func (d *clusterDestination) CheckEntries(ctx context.Context, entries []Entry) 
 		if isDisplacing && !d.IsForced && !d.IsReleased && !strings.HasPrefix(existing.Owner, releasingWriterName) {
 			return newOwnedError(entry.Key, existing.Owner)
 		}
-		added := growth{diskBytes: getStoredBytes(entry.Value) - getStoredBytes(existing.Value)}
-		if !existing.Found && existing.Owner == "" {
-			added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)
-		}
+		added := estimateGrowth(entry, d.getWriterName(entry), existing)
 		mutex.Lock()
 		defer mutex.Unlock()
 		d.slotGrowths[ring.HashKey(entry.Key)].add(added)
@@ -199,8 +217,9 @@ func (d *clusterDestination) checkCapacity(status *wire.ClusterStatus) error {
 	}
 	for _, member := range status.Nodes {
 		required := nodeGrowths[member.Address]
+		required.diskBytes += min(required.logBytes, maxLogGrowthBytes)
 		if member.HasAnswered && required.diskBytes > member.FreeBytes {
-			return fmt.Errorf("node %s needs at least %s of disk space for the keys, and has %s free",
+			return fmt.Errorf("node %s needs about %s of disk space for the keys, and has %s free",
 				member.Address, humanize.IBytes(uint64(required.diskBytes)), humanize.IBytes(uint64(member.FreeBytes)))
 		}
 		if required.indexBytes > 0 && member.IndexLimitBytes > 0 {

@@ -120,6 +120,8 @@ type rangeState struct {
 	// scans serves the neighbors' transfers.
 	scans  map[ring.NodeID]*sourceScan
 	growth logGrowth
+	// unreadable has, for each key with a value that a sole voter could not read, the learners that asked for it.
+	unreadable map[string][]ring.NodeID
 
 	purge          purgeLimit
 	nextComparison time.Duration
@@ -244,7 +246,7 @@ func (e *Engine) rememberUnsentKey(key string) {
 }
 
 func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
-	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}}
+	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}, unreadable: map[string][]ring.NodeID{}}
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
 	if !current.IsVoter && !current.IsOutgoing && len(current.Voters) > 0 {
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}

@@ -45,7 +45,7 @@ func (e *Engine) HandleRequest(neighbor *peer.Peer, request wire.PeerRequestMess
 	case *wire.ComparePages:
 		resync.AnswerPages(e.store, m, reply.(*wire.ComparePagesReply), e.config.BatchKeyCount)
 	case *wire.Fetch:
-		e.answerFetch(m, reply.(*wire.FetchReply), func(replyBytes int) {
+		e.answerFetch(neighbor.ID, state, m, reply.(*wire.FetchReply), func(replyBytes int) {
 			if replyBytes > wire.BulkValueBytes {
 				link.SendBulk(reply)
 			} else {
@@ -185,7 +185,7 @@ func (e *Engine) answerPull(neighbor *peer.Peer, state *rangeState, pull *wire.P
 
 // answerFetch omits a value that it cannot read; the store has then reported it for repair.
 // The values of reply are valid only until done returns.
-func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done func(replyBytes int)) {
+func (e *Engine) answerFetch(requester ring.NodeID, served *rangeState, fetch *wire.Fetch, reply *wire.FetchReply, done func(replyBytes int)) {
 	records, destinations := make([]record.Record, 0, len(fetch.Keys)), make([]*[]byte, 0, len(fetch.Keys))
 	replyBytes := 0
 	reply.States = make([]wire.KeyState, 0, len(fetch.Keys)) // destinations point into it.
@@ -213,6 +213,9 @@ func (e *Engine) answerFetch(fetch *wire.Fetch, reply *wire.FetchReply, done fun
 			if errs == nil || errs[index] == nil {
 				*destination = records[index].Value
 			}
+		}
+		if served.hasSoleVoter() {
+			served.recordReads(requester, records, errs)
 		}
 		done(replyBytes)
 	})

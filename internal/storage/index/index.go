@@ -163,6 +163,7 @@ func (x *Index) StoreState(lookup *Lookup, next *State, lastEntry uint64) {
 	if id == 0 {
 		id = x.insertKey(lookup, slot)
 		lookup.ID = id
+		x.slots.keyCounts[lookup.Slot/slotsPerPage]++
 	} else {
 		slot.summary.addState(lookup.hash, &lookup.State.State, -1)
 	}
@@ -283,6 +284,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 		previousLiveBytes := slot.summary.LiveBytes
 		slot.summary.addState(hash, &state.State, -1)
 		x.slots.liveBytes[target.getSlot()/slotsPerPage] += slot.summary.LiveBytes - previousLiveBytes
+		x.slots.keyCounts[target.getSlot()/slotsPerPage]--
 		x.keyCount--
 	}
 	x.byHash.removeCell(id, hash)
@@ -306,6 +308,7 @@ func (x *Index) HideSpan(span ring.Span) {
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
 		if slot.summary.KeyCount > 0 {
 			x.keyCount -= slot.summary.KeyCount
+			x.slots.keyCounts[number/slotsPerPage] -= int32(slot.summary.KeyCount)
 			x.slots.liveBytes[number/slotsPerPage] -= slot.summary.LiveBytes
 			slot.dropped = append(slot.dropped, slot.keys)
 			slot.keys, slot.summary = orderedCells{}, SlotSummary{}

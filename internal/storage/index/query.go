@@ -13,6 +13,15 @@ const FirstCell CellID = firstCellID
 // GetKeyCount returns the number of visible keys.
 func (x *Index) GetKeyCount() int { return x.keyCount }
 
+// EstimateEncodedBytes returns what one key adds to [Index.GetEncodedBytes].
+func EstimateEncodedBytes(keyLength, ownerLength int, hasTimer bool) int64 {
+	encodedBytes := int64(TypicalStateBytes + keyLength + ownerLength)
+	if hasTimer {
+		encodedBytes += encodedTimerBytes
+	}
+	return encodedBytes
+}
+
 // GetEncodedBytes estimates the size of all keys in a checkpoint.
 func (x *Index) GetEncodedBytes() int64 {
 	return x.encodedBytes + int64(x.timers.count)*encodedTimerBytes
@@ -55,16 +64,17 @@ func (x *Index) GetSlotSummary(slot ring.Slot) SlotSummary {
 	return SlotSummary{}
 }
 
-// GetLiveBytes returns the size of the saved values in span. It visits at most 254 slots.
-func (x *Index) GetLiveBytes(span ring.Span) (liveBytes int64) {
+// SumSpan returns the sums of LiveBytes and of KeyCount over the slots of span.
+func (x *Index) SumSpan(span ring.Span) (liveBytes, keyCount int64) {
 	for slot := int(span.First); slot <= int(span.Last); {
-		if slot%slotsPerPage == 0 && slot+slotsPerPage-1 <= int(span.Last) {
-			liveBytes, slot = liveBytes+x.slots.liveBytes[slot/slotsPerPage], slot+slotsPerPage
+		if page := slot / slotsPerPage; slot%slotsPerPage == 0 && slot+slotsPerPage-1 <= int(span.Last) {
+			liveBytes, keyCount, slot = liveBytes+x.slots.liveBytes[page], keyCount+int64(x.slots.keyCounts[page]), slot+slotsPerPage
 		} else {
-			liveBytes, slot = liveBytes+x.GetSlotSummary(ring.Slot(slot)).LiveBytes, slot+1
+			summary := x.GetSlotSummary(ring.Slot(slot))
+			liveBytes, keyCount, slot = liveBytes+summary.LiveBytes, keyCount+int64(summary.KeyCount), slot+1
 		}
 	}
-	return liveBytes
+	return liveBytes, keyCount
 }
 
 // ScanSlotSummaries visits the slots of span that have keys or a floor, in order, and reports whether it reached the end.

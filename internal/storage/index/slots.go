@@ -68,7 +68,9 @@ type slotTable struct {
 	// usedSlots has a bit for each slot that ensureSlot has returned.
 	usedSlots [ring.SlotCount / slotsPerPage]uint64
 	// liveBytes holds the sum of LiveBytes over each page.
-	liveBytes             [ring.SlotCount / slotsPerPage]int64
+	liveBytes [ring.SlotCount / slotsPerPage]int64
+	// keyCounts does so for KeyCount.
+	keyCounts             [ring.SlotCount / slotsPerPage]int32
 	floorCount, usedCount int
 }
 

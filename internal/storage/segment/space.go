@@ -284,6 +284,14 @@ func (s *Space) HandleNoSpace(cause error) {
 	}
 }
 
+// ReleaseSpareFile removes a file of the reserve, unless that is the last one, so that the reservation can take its space.
+func (s *Space) ReleaseSpareFile() {
+	if len(s.pool)-len(s.requests) > 1 && len(s.discarded) == 0 {
+		s.discarded = append(s.discarded, s.takeFromPool(false))
+		s.StartNextStep()
+	}
+}
+
 // delayStep sets the flag isDelayed for delay, unless it is set, and then starts the next step.
 func (s *Space) delayStep(isDelayed *bool, delay time.Duration) {
 	if !*isDelayed {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -41,24 +42,35 @@ func (c *cluster) putUntilRefused(owner *writer.Writer, concurrency, valueBytes 
 
 // requireBarriersAfterDisksFill gives the nodes freeBytes, with segments of 256 KiB, and fills them with concurrency puts of valueBytes.
 func requireBarriersAfterDisksFill(t *testing.T, freeBytes [3]int64, concurrency, valueBytes int) {
+	require.GreaterOrEqual(t, countCurrentNodesAfterDisksFill(t, freeBytes, 0, concurrency, valueBytes), 2, "free bytes %v", freeBytes)
+}
+
+// countCurrentNodesAfterDisksFill limits the disks to freeBytes after delay of the load, and counts the nodes that then complete barriers.
+func countCurrentNodesAfterDisksFill(t *testing.T, freeBytes [3]int64, delay time.Duration, concurrency, valueBytes int) (currentCount int) {
 	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 3}
 	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 256<<10
 	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
 		c.OnSend, c.OnDeliver = nil, nil
 		owner := c.openCoreWriter("zone", writer.Options{})
-		for index, m := range c.machines {
-			m.disk.SetCapacity(m.disk.GetUsedBytes() + freeBytes[index])
+		limitDisks := func() {
+			for index, m := range c.machines {
+				m.disk.SetCapacity(m.disk.GetUsedBytes() + freeBytes[index])
+			}
+		}
+		if delay == 0 {
+			limitDisks()
+		} else {
+			c.After(delay, limitDisks)
 		}
 		c.putUntilRefused(owner, concurrency, valueBytes)
 		c.advanceTime(5 * time.Second)
-		currentCount := 0
 		for _, m := range c.machines {
 			if start, isServing := m.node.GetReplica().GetBarrierStart(0); isServing && m.process.Now()-start < time.Second {
 				currentCount++
 			}
 		}
-		require.GreaterOrEqual(t, currentCount, 2, "free bytes %v", freeBytes)
 	}).Err)
+	return currentCount
 }
 
 func TestBarriersCompleteAfterTwoOrThreeDisksFillUnderWrites(t *testing.T) {
@@ -74,6 +86,13 @@ func TestBarriersCompleteAfterABulkLoadFillsTheDisks(t *testing.T) {
 	for _, freeBytes := range [][3]int64{{30 << 20, 30 << 20, 30 << 20}, {30 << 20, 30 << 20, 1 << 30}, {25 << 20, 33 << 20, 40 << 20}} {
 		requireBarriersAfterDisksFill(t, freeBytes, 256, 16_000)
 	}
+}
+
+// Another program takes all free space, so the nodes have had no warning that would have limited the open puts.
+func TestBarriersCompleteAfterTwoDisksFillAtOnceUnderABulkLoad(t *testing.T) {
+	t.Parallel()
+	currentCount := countCurrentNodesAfterDisksFill(t, [3]int64{1, 1, 1 << 30}, 60*millisecond, 256, 16_000)
+	knownissue.Expect(t, "barriers wait", func(t require.TestingT) { require.GreaterOrEqual(t, currentCount, 2, "barriers wait for space") })
 }
 
 func TestFullIndexIsReportedAndSurvivesARestartWithLessMemory(t *testing.T) {
@@ -97,5 +116,29 @@ func TestFullIndexIsReportedAndSurvivesARestartWithLessMemory(t *testing.T) {
 			c.advanceTime(3 * time.Second)
 			require.Len(t, c.getStatus().Ranges[0].Voters, 3)
 		}
+	}).Err)
+}
+
+// No status request prompts the nodes to report their indexes.
+func TestNodeIsNotReplacedIfThatWouldFillTheIndexes(t *testing.T) {
+	t.Parallel()
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 4}
+	drawn.node.Controller.DemoteAfter, drawn.node.Controller.ReplaceAfter = time.Second, 3*time.Second
+	drawn.node.Storage.SegmentBytes, drawn.node.Storage.MemoryBytes = 256<<10, 2<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnSend, c.OnDeliver = nil, nil
+		owner, savedCount := c.openCoreWriter("zone", writer.Options{}), 0
+		putKey := func() {
+			expectedCount := savedCount + 1
+			owner.Submit(&writer.Operation{Key: fmt.Sprintf("%0500d", savedCount), Value: []byte("value"), Handler: c.countSaves(&savedCount)})
+			c.waitUntil("a put of a new key", func() bool { return savedCount == expectedCount })
+		}
+		for store := c.machines[0].node.GetStore(); store.GetStats().IndexBytes < store.GetStats().IndexLimitBytes*85/100; {
+			putKey()
+		}
+		c.stopNode(c.machines[3], losePower)
+		c.advanceTime(20 * time.Second)
+		putKey()
+		require.Contains(t, fmt.Sprint(c.getStatus().Problems), "an index would fill")
 	}).Err)
 }

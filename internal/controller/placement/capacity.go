@@ -1,0 +1,95 @@
+package placement
+
+import (
+	"maps"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+const (
+	// maxFillPercent is how much of a disk live data may take. The log and the
+	// cleaner need the rest.
+	maxFillPercent = 80
+	// checkpointPercent of the index's bytes bounds the two checkpoint files, for owner names of up to 56 bytes.
+	checkpointPercent = 240
+	// A node copies keys up to 7/6 of the index limit at which it refuses those of clients.
+	copiedIndexPercent = 116
+)
+
+// dataSize is what keys take of a node: their values on its disk, and their memory in its index.
+type dataSize struct{ valueBytes, indexBytes int64 }
+
+func (s dataSize) add(other dataSize) dataSize {
+	return dataSize{s.valueBytes + other.valueBytes, s.indexBytes + other.indexBytes}
+}
+
+// hasCapacity reports whether the node can hold data of size in all.
+func (d *draft) hasCapacity(id ring.NodeID, size dataSize) bool {
+	observed := d.getObservation(id)
+	if !observed.IsReporting {
+		return true
+	}
+	report := &observed.Report
+	return !report.IsFull() && d.fitsIndex(id, size, copiedIndexPercent) &&
+		(report.FreeBytes <= 0 || d.estimateDiskBytes(id, size) <= (report.StoredBytes+report.FreeBytes)/100*maxFillPercent)
+}
+
+// estimateDiskBytes adds to the values of size what the node's checkpoint files would grow by.
+func (d *draft) estimateDiskBytes(id ring.NodeID, size dataSize) int64 {
+	return size.valueBytes + max(0, size.indexBytes-d.getObservation(id).Report.Usage.IndexBytes)*checkpointPercent/100
+}
+
+// fitsIndex reports whether size is within percent of the node's index limit, or the limit is unknown.
+func (d *draft) fitsIndex(id ring.NodeID, size dataSize, percent int64) bool {
+	limitBytes := d.getObservation(id).Report.Usage.IndexLimitBytes
+	return limitBytes <= 0 || size.indexBytes <= limitBytes*percent/100
+}
+
+// planIfCapacityAllows runs removeNodes, which takes nodes out of the plan, and plans again. If a node that gains
+// data would then refuse writes, it undoes both and returns that node.
+func (d *draft) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node) {
+	members, ranges, lastRangeEpoch, needsPlan := maps.Clone(d.Members), d.Ring.Ranges, d.LastRangeEpoch, d.needsPlan
+	sizesBefore := d.sumSizesByNode(getTarget)
+	removeNodes()
+	d.updateTargets()
+	sizes := d.sumSizesByNode(getTarget)
+	for index, node := range d.Ring.Nodes {
+		size, before := sizes[node.ID], sizesBefore[node.ID]
+		hasGained := size.valueBytes > before.valueBytes || size.indexBytes > before.indexBytes
+		if hasGained && (!d.hasCapacity(node.ID, size) || !d.fitsIndex(node.ID, size, 100)) {
+			d.Members, d.Ring.Ranges, d.LastRangeEpoch, d.needsPlan = members, ranges, lastRangeEpoch, needsPlan
+			return &d.Ring.Nodes[index]
+		}
+	}
+	return nil
+}
+
+// estimateSize returns the data in span, in proportion to the reports for the
+// committed ranges. isKnown is false if one of them has no report yet.
+func (d *draft) estimateSize(span ring.Span) (size dataSize, isKnown bool) {
+	isKnown = true
+	for _, committed := range d.base.Ring.Ranges[d.base.Ring.FindRangeIndex(span.First) : d.base.Ring.FindRangeIndex(span.Last)+1] {
+		valueBytes, indexBytes := int64(-1), int64(0)
+		for _, id := range committed.Voters {
+			if report, exists := d.findRangeReport(id, committed.Epoch); exists {
+				valueBytes = max(valueBytes, report.StoredBytes)
+				indexBytes = max(indexBytes, d.getObservation(id).Report.Usage.RangeIndexBytes[committed.Epoch])
+			}
+		}
+		sharedCount, slotCount := int64(span.CountSharedSlots(committed.Span)), int64(committed.CountSlots())
+		size = size.add(dataSize{max(0, valueBytes) * sharedCount / slotCount, indexBytes * sharedCount / slotCount})
+		isKnown = isKnown && valueBytes >= 0
+	}
+	return size, isKnown
+}
+
+func (d *draft) sumSizesByNode(listNodes func(*ring.Range) []ring.NodeID) map[ring.NodeID]dataSize {
+	sums := make(map[ring.NodeID]dataSize, len(d.Ring.Nodes))
+	for index := range d.Ring.Ranges {
+		size, _ := d.estimateSize(d.Ring.Ranges[index].Span)
+		for _, id := range listNodes(&d.Ring.Ranges[index]) {
+			sums[id] = sums[id].add(size)
+		}
+	}
+	return sums
+}

@@ -1,0 +1,56 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// setIndexPercent gives each node an index of which its share in a cluster of 4 takes percent.
+func (m *placementModel) setIndexPercent(percent int64) {
+	for _, node := range m.nodes {
+		node.Report.Usage.IndexLimitBytes = ring.SlotCount * 3 / 4 * testIndexBytesPerSlot * 100 / percent
+	}
+	m.settle()
+}
+
+func TestNoReplacementThatWouldFillAnIndex(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	m.setIndexPercent(80)
+	m.stopNode(1, true)
+	m.settle()
+	require.Equal(t, ring.NodeDown, m.current.Ring.FindNode(1).State)
+	m.setIndexPercent(70)
+	require.Equal(t, ring.NodeReplaced, m.current.Ring.FindNode(1).State)
+	m.requireHealthy()
+}
+
+func TestLeaveThatWouldFillAnIndexOrADiskIsRefused(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	leave := func() wire.CommandReply {
+		_, replies := m.runStep(1, wire.Command{Action: wire.ActionLeave, Address: m.current.Ring.FindNode(1).Address})
+		m.settle()
+		return replies[0]
+	}
+	m.setIndexPercent(80)
+	require.Contains(t, leave().Message, "would fill")
+	m.setIndexPercent(70)
+	m.getNode(2).Report.StoredBytes, m.getNode(2).Report.FreeBytes = ring.SlotCount*3/4*testBytesPerSlot, ring.SlotCount/4*testBytesPerSlot
+	require.Contains(t, leave().Message, "would fill the disk or the index of node "+m.getNode(2).Address)
+	require.Equal(t, 4, m.current.CountPlannedNodes())
+	m.requireHealthy()
+	m.getNode(2).Report.FreeBytes = 0
+	require.True(t, leave().IsDone)
+	require.Nil(t, m.current.Ring.FindNode(1))
+}
+
+func TestEmptyDiskGetsItsCopyPastTheLimitForClients(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	m.setIndexPercent(105)
+	m.wipeNode(m.getNode(1))
+	m.setIndexPercent(105)
+	m.requireHealthy()
+}

@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const (
+	// unreadableKeyTimeout is how long a copy gets to reach its next unreadable value.
+	unreadableKeyTimeout  = 5 * time.Second
+	unreadableKeyInterval = 100 * time.Millisecond
+)
+
+// DeleteUnreadableKeys deletes the keys whose only replica cannot read them, and passes each to onKey. Copies come
+// upon such keys one after another, so it goes on until no range has a sole voter, or none turns up for a while.
+// A dry run only lists those known now.
+func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey func(key string)) error {
+	for deadline := time.Now().Add(unreadableKeyTimeout); time.Now().Before(deadline); {
+		addresses := c.listSoleVoters(ctx)
+		// A node that does not answer has deleted nothing, and ringkv status reports it.
+		listings, _ := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.UnreadableKeysReply, error) {
+			return callWithTimeout[*wire.UnreadableKeysReply](ctx, c, address, &wire.UnreadableKeys{})
+		})
+		for index, reply := range listings {
+			if reply == nil || len(reply.Keys) == 0 {
+				continue
+			}
+			if !isDryRun {
+				var err error
+				if reply, err = callWithTimeout[*wire.UnreadableKeysReply](ctx, c, addresses[index], &wire.UnreadableKeys{KeysToDelete: reply.Keys}); err != nil {
+					return fmt.Errorf("delete the unreadable keys: %w; the outcome is unknown, and the node logs each key that it deletes", err)
+				}
+				deadline = time.Now().Add(unreadableKeyTimeout)
+			}
+			for _, key := range reply.Keys {
+				onKey(key)
+			}
+		}
+		if isDryRun || len(addresses) == 0 || sleep(ctx, unreadableKeyInterval) != nil {
+			break
+		}
+	}
+	return nil //nolint:nilerr // The end of ctx only ends the wait for further keys.
+}
+
+// listSoleVoters returns the addresses of the running nodes that are the only voter of a range.
+func (c *Client) listSoleVoters(ctx context.Context) (addresses []string) {
+	current, _ := c.GetRing(ctx)
+	if current == nil {
+		return nil
+	}
+	for _, listed := range current.Ranges {
+		if len(listed.Voters) != 1 {
+			continue
+		}
+		if voter := current.FindNode(listed.Voters[0]); voter.State.IsRunning() && !slices.Contains(addresses, voter.Address) {
+			addresses = append(addresses, voter.Address)
+		}
+	}
+	return addresses
+}

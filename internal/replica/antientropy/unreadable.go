@@ -1,0 +1,79 @@
+package antientropy
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/vfs"
+)
+
+// The sole voter of a range has no neighbor to repair a value from, and no learner can catch up without that value.
+// So the range stays without a quorum until an operator accepts the loss of the key.
+
+const maxUnreadableKeys = 1024
+
+// hasSoleVoter reports whether this node alone decides the records of the range.
+func (state *rangeState) hasSoleVoter() bool {
+	return state.CanVote() && len(state.Voters) == 1 && !state.IsChanging()
+}
+
+// recordReads notes which of records, whose values learner lacks, could not be read. errs is that of [storage.Store.BorrowValues].
+func (state *rangeState) recordReads(learner ring.NodeID, records []record.Record, errs []error) {
+	failedKeys := map[string]bool{}
+	for index, err := range errs {
+		if err != nil && !errors.Is(err, storage.ErrNotHeld) && !vfs.IsOutOfDescriptors(err) {
+			failedKeys[records[index].Key] = true
+		}
+	}
+	for index := range records {
+		key := records[index].Key
+		if learners, isKnown := state.unreadable[key]; !failedKeys[key] {
+			delete(state.unreadable, key)
+		} else if !slices.Contains(learners, learner) && (isKnown || len(state.unreadable) < maxUnreadableKeys) {
+			state.unreadable[strings.Clone(key)] = append(learners, learner)
+		}
+	}
+}
+
+// isUnreadable reports whether every running learner has asked in vain for a value of key. One that has not may hold an intact copy.
+func (e *Engine) isUnreadable(state *rangeState, key string) bool {
+	learners := state.unreadable[key]
+	return len(learners) > 0 && state.hasSoleVoter() && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
+		return e.node.Ring.FindNode(id).State.IsRunning() && !slices.Contains(learners, id)
+	})
+}
+
+// ListUnreadableKeys returns, sorted, the known keys that keep a range from getting a second voter.
+func (e *Engine) ListUnreadableKeys() (keys []string) {
+	for _, state := range e.ranges {
+		keys = slices.AppendSeq(keys, maps.Keys(state.unreadable))
+	}
+	slices.Sort(keys)
+	keys = slices.DeleteFunc(keys, func(key string) bool { return !e.isUnreadable(role.FindSlot(e.ranges, ring.HashKey(key)), key) })
+	return keys[:min(len(keys), maxUnreadableKeys)]
+}
+
+// DeleteUnreadableKeys saves a tombstone for each of keys that is still unreadable, and returns those.
+func (e *Engine) DeleteUnreadableKeys(keys []string) (deleted []string) {
+	for _, key := range keys {
+		slot := ring.HashKey(key)
+		state := role.FindSlot(e.ranges, slot)
+		held, exists := e.store.Get(key)
+		if state == nil || !exists || !e.isUnreadable(state, key) {
+			continue
+		}
+		newest := held.GetNewest()
+		version := record.Version{Generation: max(held.Promise, newest.Version.Generation) + 1, Counter: 1}
+		state.AppendSaved(slot, record.Record{Key: key, Header: record.Header{Version: version, Deleted: true, Grouped: newest.Grouped}})
+		delete(state.unreadable, key)
+		e.config.Logger.Warn("deleted a key that has no readable copy, for ringkv recover", "key", key, "version", newest.Version)
+		deleted = append(deleted, strings.Clone(key))
+	}
+	return deleted
+}
