@@ -3,7 +3,7 @@
 Found by the writer tester, the clients tester and the tester of known wrong answers, all models.
 
 **How it showed.** Another writer took a key and deleted it, or let it expire. A `Put` of the first writer then created it again, if that writer had released
-the key, or its create or its release with a TTL had timed out, or it had evicted the key, or the key expired under the buyer, or a node of `64074c6` had run the forced acquisition.
+the key, or its create or its release with a TTL had timed out, or it had evicted the key, or its agent had restarted, or the key expired under the buyer, or a node of `64074c6` had run the forced acquisition.
 
 **Cause.** The writer's memory of a key was set and cleared by a list of cases, and the expiry ID stood for "my own value" although an acquisition passes it on.
 The same guesses also [refused a key's only writer](bug-only-writer-refused.md).
@@ -38,12 +38,14 @@ and the writer asks for it (`ReadExpiries`) before it refuses. A generation is g
 Two more changes keep the rule's premises true. Every forced acquisition from another name leaves the gap, also an adoption: a fenced owner can still write at a quorum that lacks the fence.
 And a client does not use a forced generation from a node that leaves no gap.
 
+An agent's application can outlive the agent. So a clean stop writes the claims to `--state-dir`, and the writer that directly follows reads them. Claims on ephemeral values are left out.
+
 ## What stays open
 
 Exact answers for ever need a record of each sale or each expiry, for as long as a former owner may return. With n keys gone, a store must tell any subset of sold ones from new ones, which takes memory
 that grows with n. A filter of fixed size would in time refuse every new key. So three cases are known issues:
 
-- A reopened writer has no memory. Refusing at the buyer's tombstone would cover only its 10 s. Refusing at a floor of 10,000 would refuse every new key of the slot.
+- Any other reopened writer has no memory. A log of an agent's claims would cost a local sync for each new key, and not survive its machine. Refusing at the buyer's tombstone would cover only its 10 s. Refusing at a floor of 10,000 would refuse every new key of the slot.
 - A writer keeps at least the last `MaxCachedKeys`, or 65,536, keys that it released or lost. Before, evictions of other keys were enough to forget one.
 - A voter keeps at least its last 262,144 expiries, in memory. Without the entry, the writer refuses.
 
@@ -56,5 +58,5 @@ that grows with n. A filter of fixed size would in time refuse every new key. So
 - Messages 24 and 25 are new in wire format 4. The disk format is unchanged: an older tombstone's counter of 1 is a valid bound.
 
 **Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer`,
-`TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey` and `TestSweepKeepsLostKeys`.
+`TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey`, `TestRestartedAgentDoesNotCreateASoldKey` and `TestSweepKeepsLostKeys`.
 The simulator's market now also sells released keys, and excuses neither a refusal nor a creation after a deadline.

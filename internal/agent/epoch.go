@@ -27,7 +27,8 @@ type epochFile struct {
 	// MayHaveLostWrites is set from the start of an agent until it stops with every RKV.SETASYNC saved or reported.
 	MayHaveLostWrites bool `json:"may_have_lost_writes,omitempty"`
 
-	path string
+	path   string
+	claims claimFile
 }
 
 // newEpochFile creates Config.StateDirectory.
@@ -42,10 +43,11 @@ func newEpochFile(config Config, clusterID uint64) (*epochFile, error) {
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %q %q", clusterID, config.WriterName, address))
 	path := filepath.Join(config.StateDirectory, fmt.Sprintf("epoch-%x.json", digest[:12]))
+	claims := claimFile{path: filepath.Join(config.StateDirectory, fmt.Sprintf("claims-%x.gob", digest[:12])), logger: config.Logger}
 	if err := (vfs.OS{}).MakeDirectory(config.StateDirectory); err != nil {
 		return nil, err
 	}
-	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path}, nil
+	return &epochFile{ClusterID: clusterID, WriterName: config.WriterName, ListenAddress: address, path: path, claims: claims}, nil
 }
 
 // loadEpoch leaves Epoch and RetryID zero if the file does not exist.

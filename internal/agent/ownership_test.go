@@ -73,7 +73,7 @@ func testRestartAfterSuccessor(t *testing.T, config agent.Config) {
 func testRestartAfterUnstoredEpoch(t *testing.T, config agent.Config) {
 	config.StateDirectory = t.TempDir()
 	launchAgent(t, config).stop()
-	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*"))
+	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*.json"))
 	require.NoError(t, err)
 	contents, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
@@ -94,7 +94,7 @@ func testUnusableStateFencesNobody(t *testing.T, config agent.Config) {
 	config.StateDirectory = t.TempDir()
 	launchAgent(t, config).stop()
 	successor := openWriter(t, config.Client, config.WriterName)
-	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*"))
+	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "*.json"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
 	require.NoError(t, os.WriteFile(paths[0], nil, 0o600))

@@ -60,6 +60,7 @@ func (s *server) closeSharedWriter() error {
 		return nil
 	}
 	err := s.writer.Close()
+	s.epochFile.claims.storeClaims()
 	for _, unreported := range s.failures.ListUnreported() {
 		if !errors.Is(unreported, errPreviousRun) {
 			err = cmp.Or(err, unreported)
@@ -93,7 +94,7 @@ func (s *server) checkNameFree(ctx context.Context, credentials *security.Creden
 
 // openStoredName opens the name if it is at the epoch of file, unless that is zero. With an epoch, it waits for an unavailable cluster.
 func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.Writer, error) {
-	options := []ringkv.WriterOption{s.budget.limitWriter, disableTracking}
+	options := []ringkv.WriterOption{s.budget.limitWriter, disableTracking, file.claims.applyOptions}
 	if s.config.Lease != 0 {
 		options = append(options, ringkv.WithLease(s.config.Lease))
 	}

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -14,10 +13,13 @@ import (
 type claim struct {
 	// generation is that of the writer's last record.
 	generation uint64
-	// foreignGeneration is the least generation in which a following owner can have written. It is zero
-	// if the writer has saved a value that only another owner can remove.
+	// foreignGeneration is the least generation in which a following owner can have written. It is zero, or
+	// ephemeralForeignGeneration, if the writer has saved a value that only another owner can remove.
 	foreignGeneration uint64
 }
+
+// ephemeralForeignGeneration is below that of every following owner, as zero is. It marks a value that ends with its writer.
+const ephemeralForeignGeneration = 1
 
 // newClaim returns the claim of a record that was first sent in firstGeneration, and may be gone without another owner.
 func newClaim(sent record.Header, firstGeneration uint64) claim {
@@ -28,6 +30,8 @@ func newClaim(sent record.Header, firstGeneration uint64) claim {
 }
 
 func (c claim) isSet() bool { return c.generation != 0 }
+
+func (c claim) isPermanent() bool { return c.foreignGeneration <= ephemeralForeignGeneration }
 
 func (c claim) isReleased() bool { return c.foreignGeneration == c.generation+1 }
 
@@ -60,7 +64,9 @@ func (w *Writer) clearClaim(key *keyState) {
 func (w *Writer) claimSaved(key *keyState, saved record.Header, ttl time.Duration) {
 	switch {
 	case saved.Owner.Name != "" && saved.Expiry.TTL == 0:
-		key.claim = claim{generation: saved.Version.Generation}
+		if key.claim = (claim{generation: saved.Version.Generation}); saved.IsEphemeral {
+			key.claim.foreignGeneration = ephemeralForeignGeneration
+		}
 	case saved.Owner.Name == "" && saved.Deleted:
 		key.claim = claim{}
 	default:
@@ -81,10 +87,12 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 		w.clearClaim(key)
 		return
 	case !held.isSet():
-	case held.foreignGeneration == 0 && sent.Owner.Name != "" && sent.Expiry.TTL == 0:
+	case held.isPermanent() && sent.Owner.Name != "" && sent.Expiry.TTL == 0:
 		return
+	case held.isPermanent():
+		added.foreignGeneration = min(added.foreignGeneration, held.generation+record.DisplacementGap)
 	default:
-		added.foreignGeneration = min(added.foreignGeneration, cmp.Or(held.foreignGeneration, held.generation+record.DisplacementGap))
+		added.foreignGeneration = min(added.foreignGeneration, held.foreignGeneration)
 	}
 	if key.claim = added; sent.Expiry.TTL > 0 || w.checks.find(key.name) != nil {
 		// The first answer tells which record is the newest, and its deadline.

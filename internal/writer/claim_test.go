@@ -69,3 +69,28 @@ func TestResumptionIsNotRefusedForAReleaseThatIsOnlyPending(t *testing.T) {
 	require.NoError(t, resumed.Err)
 	require.Equal(t, "a", string(resumed.Acquired.Value))
 }
+
+func TestSnapshotPassesOnlyValidClaims(t *testing.T) {
+	for name, test := range map[string]struct {
+		isEphemeral   bool
+		change        func(*writer.ClaimSnapshot)
+		expectedError error
+	}{
+		"direct successor":  {false, func(*writer.ClaimSnapshot) {}, writer.ErrNotOwner},
+		"ephemeral value":   {true, func(*writer.ClaimSnapshot) {}, nil},
+		"other epoch":       {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch++ }, nil},
+		"other incarnation": {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Incarnation++ }, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, successor := newScriptedCluster(t, writer.Config{}), writer.Options{IsConditional: true}
+			predecessor := c.openWriter("zone", writer.Options{Lease: time.Hour, OnClose: func(snapshot *writer.ClaimSnapshot) { successor.InheritedClaims = snapshot }})
+			put := &writer.Operation{Kind: writer.KindPut, Key: "k", Value: []byte("a"), Timer: writer.Timer{IsEphemeral: test.isEphemeral}}
+			require.NoError(t, c.runOperation(predecessor, put).Err)
+			predecessor.Close()
+			c.deleteAndPurge("k")
+			test.change(successor.InheritedClaims)
+			successor.ExpectedEpoch = predecessor.GetIdentity().Epoch
+			require.ErrorIs(t, c.run(c.openWriter("zone", successor), "put k b").Err, test.expectedError)
+		})
+	}
+}

@@ -64,7 +64,6 @@ func (s claimSet) take(hash uint64) claim {
 	return held
 }
 
-// rememberEvictedKey adds key, and starts a sweep once the owned keys have doubled.
 func (w *Writer) rememberEvictedKey(key string, held claim) {
 	e := w.evictedKeys
 	if held.isReleased() {
@@ -73,6 +72,11 @@ func (w *Writer) rememberEvictedKey(key string, held claim) {
 		return
 	}
 	e.owned[xxh3.HashString(key)] = held
+}
+
+// sweepIfDue starts a sweep once the owned keys have doubled.
+func (w *Writer) sweepIfDue() {
+	e := w.evictedKeys
 	if e.isSweeping || len(e.owned)-e.listedCount < max(e.listedCount, w.options.MaxCachedKeys, minSweepGrowth) {
 		return
 	}

@@ -152,7 +152,7 @@ func (w *Writer) sendChecks(placement *ring.Range, checks []*expiryCheck) {
 // It reports true if that no longer shows how the writer's value ended.
 func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecided bool) {
 	held := w.findClaim(check.key)
-	isOwn := saved.Owner == w.identity || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
+	isOwn := saved.Owner.Name == w.identity.Name || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
 	switch {
 	case !saved.Version.IsZero() && saved.Version.Compare(check.version) < 0: // The voter is behind.
 	case isOwn && saved.Expiry.TTL > 0:

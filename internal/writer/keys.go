@@ -55,6 +55,7 @@ func (w *Writer) addKey(name string) *keyState {
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
 	key.claim = w.evictedKeys.take(name)
+	w.sweepIfDue()
 	return key
 }
 

@@ -36,7 +36,7 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		return outcomeRetry
 	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal {
-		if !newest.IsLive() && ownerName == "" && q.key.claim.foreignGeneration != 0 && q.isDisplaced(reply) {
+		if !newest.IsLive() && ownerName == "" && !q.key.claim.isPermanent() && q.isDisplaced(reply) {
 			q.awaitExpiryQuery()
 			return outcomeWait
 		}

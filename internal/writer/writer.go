@@ -24,6 +24,9 @@ type Options struct {
 	MaxCachedKeys int
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
+	// OnClose, if set, is called on the loop when an opened writer closes. Its argument can be the InheritedClaims of a conditional open.
+	OnClose         func(*ClaimSnapshot)
+	InheritedClaims *ClaimSnapshot
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
 	Epoch uint64
 	// Adoptions came with Epoch.
@@ -80,6 +83,8 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
+	writer.restoreClaims(options.InheritedClaims)
+	writer.options.InheritedClaims = nil
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
 	return writer
@@ -183,6 +188,9 @@ func (w *Writer) Close() {
 	}
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
+	}
+	if w.isOpened && w.options.OnClose != nil {
+		w.options.OnClose(w.snapshotClaims())
 	}
 	w.keys, w.idleKeys, w.evictedKeys = map[string]*keyState{}, list[keyState]{}, newEvictedKeys()
 	for _, node := range d.session.GetRing().Nodes {

@@ -1,0 +1,39 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+func TestRestartedAgentDoesNotCreateASoldKey(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{}).GetAddresses()}
+	config := agent.Config{Client: cluster, WriterName: "seller", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), Lease: time.Minute}
+	running, buyer := launchAgent(t, config), openWriter(t, cluster, "buyer")
+	connection := connectRaw(t, running.address)
+	for _, command := range []string{"SET sold 1", "SET timed 1 EX 3600", "SET kept 1", "SET expired 1 PX 1", "SET presence 1 EPHEMERAL", "RKV.RELEASE released 1"} {
+		connection.requireReplyLine(command, "+OK")
+	}
+	running.stop()
+	lostKeys := []string{"sold", "timed", "released"}
+	for _, key := range lostKeys {
+		_, err := buyer.Acquire(t.Context(), key, ringkv.Force())
+		require.NoError(t, err)
+		_, err = buyer.Delete(t.Context(), key)
+		require.NoError(t, err)
+	}
+	launchAgent(t, config).stop()
+	connection = connectRaw(t, startAgent(t, config))
+	for _, key := range lostKeys {
+		connection.requireReplyLine("SET "+key+" 2", "-NOTOWNER")
+	}
+	for _, key := range []string{"kept", "expired", "presence", "new"} {
+		connection.requireReplyLine("SET "+key+" 2", "+OK")
+	}
+}

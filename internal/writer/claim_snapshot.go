@@ -1,0 +1,73 @@
+package writer
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+// ClaimSnapshot is what a closed writer knew of its keys, for the next writer of its name. An agent stores it, so the fields keep their names.
+type ClaimSnapshot struct {
+	// Epoch is that of the closed writer. Its generations hold only in Incarnation.
+	Epoch, Incarnation     uint64
+	Owned, Lost, OlderLost []StoredClaim
+	// ExpiringKeys have a value with a TTL whose end the writer has not seen.
+	ExpiringKeys []string
+}
+
+// StoredClaim is the claim on the key with KeyHash.
+type StoredClaim struct{ KeyHash, Generation, ForeignGeneration uint64 }
+
+// appendClaim omits an ephemeral value, which ends with its writer. Any other may be deleted under the
+// same name before the next writer opens, so only a forced acquisition can show another owner.
+func appendClaim(stored []StoredClaim, hash uint64, held claim) []StoredClaim {
+	if !held.isSet() || held.foreignGeneration == ephemeralForeignGeneration {
+		return stored
+	}
+	return append(stored, StoredClaim{hash, held.generation, cmp.Or(held.foreignGeneration, held.generation+record.DisplacementGap)})
+}
+
+func listStoredClaims(sets ...claimSet) (stored []StoredClaim) {
+	for _, set := range sets {
+		for hash, held := range set {
+			stored = appendClaim(stored, hash, held)
+		}
+	}
+	return stored
+}
+
+func newClaimSet(stored []StoredClaim) claimSet {
+	set := make(claimSet, len(stored))
+	for _, entry := range stored {
+		set[entry.KeyHash] = claim{entry.Generation, entry.ForeignGeneration}
+	}
+	return set
+}
+
+func (w *Writer) snapshotClaims() *ClaimSnapshot {
+	e := w.evictedKeys
+	snapshot := &ClaimSnapshot{
+		Epoch: w.identity.Epoch, Incarnation: w.dispatcher.session.GetRing().Incarnation,
+		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
+	}
+	for name, key := range w.keys {
+		snapshot.Owned = appendClaim(snapshot.Owned, xxh3.HashString(name), key.claim)
+	}
+	for _, check := range w.checks.byHash {
+		snapshot.ExpiringKeys = append(snapshot.ExpiringKeys, check.key)
+	}
+	return snapshot
+}
+
+// restoreClaims ignores a snapshot, which may be nil, unless the writer directly follows the one that made it.
+func (w *Writer) restoreClaims(snapshot *ClaimSnapshot) {
+	if snapshot == nil || !w.options.IsConditional || snapshot.Epoch != w.options.ExpectedEpoch || snapshot.Incarnation != w.dispatcher.session.GetRing().Incarnation {
+		return
+	}
+	w.evictedKeys = &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}
+	for _, key := range snapshot.ExpiringKeys {
+		w.startCheck(key, record.Version{Generation: w.findClaim(key).generation}, 0)
+	}
+}
