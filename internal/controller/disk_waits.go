@@ -36,3 +36,6 @@ func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string
 		return ""
 	}
 }
+
+// GetAdmittedDiskID returns the disk ID with which the data directory was last admitted, or zero.
+func (c *Controller) GetAdmittedDiskID() uint64 { return c.identity.DiskID }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
@@ -28,6 +29,7 @@ import (
 type verification struct {
 	isConfirmedByController bool
 	confirmedAt             time.Duration
+	admittedDiskID          uint64
 	nextRelay               time.Duration
 	isWaitLogged            bool
 }
@@ -37,6 +39,15 @@ func (r *Replica) ConfirmDisk() {
 	r.verification.isConfirmedByController, r.verification.confirmedAt = true, r.node.Loop.Now()
 	r.markActive()
 	r.checkVerification()
+}
+
+// SetAdmittedDiskID records the disk ID with which the data directory was last admitted. It precedes SetRing.
+func (r *Replica) SetAdmittedDiskID(diskID uint64) { r.verification.admittedDiskID = diskID }
+
+func (r *Replica) announceFormerDisk(neighbor *peer.Peer) {
+	if former := r.verification.admittedDiskID; former != 0 && former != r.diskID && neighbor.Link.GetFormatVersion() >= wire.FormatVersion4 {
+		neighbor.Link.Send(&wire.FormerDisk{DiskID: former})
+	}
 }
 
 func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
@@ -161,11 +172,12 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	return isRestored
 }
 
-// hasLostDisk reports whether node id is connected with a ring and another disk ID. It has then found its own directory
-// corrupt or outdated, and has nothing to return. A node on an empty directory has no ring, and its volume may yet be mounted.
+// hasLostDisk reports whether node id has nothing to return: a recovery has abandoned its disk, or it has found the very directory
+// that the ring admits corrupt or outdated. With any other directory, empty or not, its volume may yet be mounted.
 func (r *Replica) hasLostDisk(id ring.NodeID) bool {
-	holder := r.node.Peers.Find(id)
-	return holder != nil && holder.IsOpen() && !holder.IsUsable() && r.maySkipAbsentWitnesses()
+	current, holder := r.node.Ring, r.node.Peers.Find(id)
+	hasGivenUpDisk := holder != nil && holder.IsOpen() && current.IsAdmitted(id, holder.Link.FormerDiskID)
+	return (hasGivenUpDisk || current.IsAdmitted(id, placement.AbandonedDiskID)) && r.maySkipAbsentWitnesses()
 }
 
 // isAbsent also holds for a holder that sends a hello with each dial, and receives nothing.

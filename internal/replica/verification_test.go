@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/controller/placement"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -55,6 +57,21 @@ func TestHolderThatReceivesNothingIsAlwaysReportedAsAbsent(t *testing.T) {
 		c.world.RunFor(20 * time.Millisecond)
 		require.Equal(t, []wire.DiskWait{{Epoch: 1, AbsentNodes: []ring.NodeID{2}}}, c.nodes[1].replica.ListDiskWaits())
 	}
+}
+
+func TestRestartedNodeDoesNotWaitForAHolderThatARecoveryHasAbandoned(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.cutPower(3)
+	c.startNode(1, c.cutPower(1))
+	c.nodes[1].replica.ConfirmDisk()
+	c.world.RunFor(10 * time.Second)
+	require.False(t, c.canVote(1))
+	recovered := *c.ring
+	recovered.Nodes = slices.Clone(recovered.Nodes)
+	recovered.FindNode(3).DiskID = placement.AbandonedDiskID
+	c.ring = &recovered
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Previous: []ring.NodeID{1, 2, 3}})
+	c.waitUntilCaughtUp(1, 2)
 }
 
 // A copy of node 1 pulls node 2, and waits for node 3. The original then reaches node 2 again.

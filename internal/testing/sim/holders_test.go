@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -76,6 +77,29 @@ func TestRestoredNodeWaitsForTheOtherHolderOfAnUnwitnessedWrite(t *testing.T) {
 		s.startNode(s.a)
 		require.Equal(s.t, []*machine{s.a}, s.listWaitingNodes(s.b))
 		s.requireNoQuorum(s.a, s.c)
+		s.startNode(s.b)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
+// B starts on a directory that the ring admitted before its present one, as one under the mount point of its volume may be.
+func TestRestoredNodeWaitsForAHolderThatRunsOnAnEarlierDirectory(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		earlier := snapshot{contents: s.b.disk.Clone()}
+		s.replaceDisk(s.b, vfs.NewMemory())
+		s.startNode(s.b)
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		s.waitUntilHealthy()
+		saved := s.rollBackUnwitnessedWrite()
+		s.stopNode(s.b, killProcess)
+		volume := s.b.disk.Memory
+		s.replaceDisk(s.b, earlier.restoreContents())
+		s.Heal()
+		s.startNodesExcept(nil)
+		require.Equal(s.t, []*machine{s.a}, s.listWaitingNodes(s.b))
+		s.requireNoQuorum(s.a, s.c)
+		s.replaceDisk(s.b, volume)
 		s.startNode(s.b)
 		s.requireFinalContent(saved.Content)
 	})
