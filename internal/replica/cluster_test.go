@@ -53,7 +53,7 @@ type testNode struct {
 
 func (n *testNode) AdoptRing(next *ring.Ring) {
 	if current := n.replica.GetRing(); current == nil || next.Version > current.Version {
-		n.replica.SetRing(next, n.id, uint64(n.id))
+		n.replica.SetRing(next, n.id, getDiskID(n.id))
 	}
 }
 
@@ -94,6 +94,9 @@ func (c *testCluster) HandleMessage(connection eventloop.Connection, message wir
 
 func getAddress(id ring.NodeID) string { return fmt.Sprintf("node%d:1", id) }
 
+// getDiskID returns an odd ID, as a real disk has.
+func getDiskID(id ring.NodeID) uint64 { return 2*uint64(id) + 1 }
+
 func startCluster(t *testing.T, config Config) *testCluster {
 	c := &testCluster{t: t, world: simnet.NewWorld(simnet.Config{Seed: 1}), config: config, replies: map[uint64]wire.Message{}}
 	var codec wire.Codec
@@ -105,7 +108,7 @@ func startCluster(t *testing.T, config Config) *testCluster {
 	c.client = c.world.StartProcess("client")
 	c.ring = &ring.Ring{ClusterID: 1, Version: 1, Ranges: []ring.Range{{Span: allSlots, Epoch: 1, Voters: []ring.NodeID{1, 2, 3}}}}
 	for id := ring.NodeID(1); id <= testNodeCount; id++ {
-		c.ring.Nodes = append(c.ring.Nodes, ring.Node{ID: id, Address: getAddress(id), State: ring.NodeUp, DiskID: uint64(id)})
+		c.ring.Nodes = append(c.ring.Nodes, ring.Node{ID: id, Address: getAddress(id), State: ring.NodeUp, DiskID: getDiskID(id)})
 	}
 	for id := ring.NodeID(1); id <= testNodeCount; id++ {
 		c.startNode(id, vfs.NewMemory())

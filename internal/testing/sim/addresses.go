@@ -66,10 +66,11 @@ func (c *cluster) moveMachines(machines []*machine, addresses []string) {
 
 // changeAddresses restarts some or all nodes at new addresses, or at each other's.
 // Losses and commands, which name a node by its address, wait until the ring has followed.
+// A node that has not started since its loss would join as a new member, which findMember cannot follow.
 func (f *injector) changeAddresses(target *machine) {
 	machines := f.listMachines(func(m *machine) bool { return m != target })
 	if f.commandCount > 0 || f.losses.count > 0 || f.losses.hasCorruption ||
-		slices.ContainsFunc(append(machines, target), func(m *machine) bool { return f.findMember(m) == nil }) {
+		slices.ContainsFunc(append(machines, target), func(m *machine) bool { return f.findMember(m) == nil || m.hasLostData }) {
 		return
 	}
 	f.random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
