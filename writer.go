@@ -32,7 +32,7 @@ type Writer struct {
 	mutex    sync.Mutex
 	isClosed bool
 	// unyieldedKeys holds, for each Adopt that ended early, the keys that it has not yielded.
-	unyieldedKeys map[record.Writer][]string
+	unyieldedKeys map[record.Writer]unyieldedKeys
 	// submitted holds the futures that the loop has yet to take, and spare its other buffer.
 	submitted, spare []*Future
 	// onSubmitted is takeSubmitted, bound once.
@@ -321,7 +321,7 @@ func (c *Client) openWriter(ctx context.Context, name string, options []WriterOp
 	if err != nil {
 		return nil, err
 	}
-	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer][]string{}, isUntracked: settings.IsUntracked}
+	opened := &Writer{client: c, core: core, unyieldedKeys: map[record.Writer]unyieldedKeys{}, isUntracked: settings.IsUntracked}
 	opened.writerHandle, opened.errorQueue.handler = client.NewHandle(writerAccess{opened}), settings.ErrorHandler
 	opened.onSubmitted = opened.takeSubmitted
 	c.mutex.Lock()
@@ -409,6 +409,9 @@ func (c *Client) NewWriterWatch(prefix string) *WriterWatch {
 // Poll returns the present state of every name the first time. Later it returns the changes since, or none
 // after about a second. It waits while the controller has no leader, until ctx ends. A failure loses no event.
 func (w *WriterWatch) Poll(ctx context.Context) ([]WriterEvent, error) {
+	if len(w.prefix) > MaxWriterNameBytes {
+		return nil, fmt.Errorf("watch writers %.64q: %w", w.prefix, newTooLargeError("prefix", len(w.prefix), MaxWriterNameBytes))
+	}
 	select {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (w *Writer) scanKeys(ctx context.Context, prefix string, caller *security.I
 }
 
 // Adopt fences the Writer of name that has epoch, even under a live lease, and takes all of its keys, with those
-// that its name has adopted. It yields the keys that have a value, and ends, as [Writer.Scan] does.
+// that its name has adopted. It yields the keys that have a value and that w has not acquired before, and ends as [Writer.Scan] does.
 //
 // The controller decides once: any other caller gets ErrFenced and no key, and so does a call after the name was
 // opened again. That error does not fence w. A later Writer of name owns none of the keys. They belong to the name
@@ -58,8 +59,9 @@ func (w *Writer) adoptKeys(ctx context.Context, name string, epoch uint64, calle
 	return func(yield func(Item, error) bool) {
 		// A key that was acquired and not yielded names w, so the next listing would miss it.
 		target := record.Writer{Name: name, Epoch: epoch}
-		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), isInherited: true, keys: w.swapUnyieldedKeys(target, nil)}
-		defer func() { w.swapUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...)) }()
+		scan := keyScan{writer: w, yield: yield, permissions: w.getPermissions(caller), isInherited: true}
+		scan.keys, scan.cancelled = w.takeUnyieldedKeys(target)
+		defer func() { w.addUnyieldedKeys(target, append(scan.keys, scan.skippedKeys...), scan.cancelled) }()
 		mayBeApplied := false
 		err := scan.yieldKeys(ctx, func(timeout time.Duration) ([]string, error) {
 			if err := w.checkAdoption(ctx, target, scan.permissions); err != nil {
@@ -102,15 +104,31 @@ func (w *Writer) checkAdoption(ctx context.Context, target record.Writer, permis
 	})
 }
 
-// swapUnyieldedKeys stores keys for the next Adopt of target, and returns those stored before.
-func (w *Writer) swapUnyieldedKeys(target record.Writer, keys []string) []string {
+// unyieldedKeys is the remainder of an Adopt that ended early. The fields are those of keyScan.
+type unyieldedKeys struct {
+	keys      []string
+	cancelled map[string]*Future
+}
+
+// takeUnyieldedKeys removes and returns what earlier calls of Adopt for target have left.
+func (w *Writer) takeUnyieldedKeys(target record.Writer) (keys []string, cancelled map[string]*Future) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	previous := w.unyieldedKeys[target]
-	if delete(w.unyieldedKeys, target); len(keys) > 0 {
-		w.unyieldedKeys[target] = keys
+	previous, exists := w.unyieldedKeys[target]
+	if delete(w.unyieldedKeys, target); !exists {
+		return nil, map[string]*Future{}
 	}
-	return previous
+	return previous.keys, previous.cancelled
+}
+
+// addUnyieldedKeys stores keys for the next Adopt of target, with those that a concurrent call has left.
+func (w *Writer) addUnyieldedKeys(target record.Writer, keys []string, cancelled map[string]*Future) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if concurrent := w.unyieldedKeys[target]; len(keys) > 0 {
+		maps.Copy(cancelled, concurrent.cancelled)
+		w.unyieldedKeys[target] = unyieldedKeys{keys: append(keys, concurrent.keys...), cancelled: cancelled}
+	}
 }
 
 // keyScan is one pass of Scan or Adopt. It acquires the listed keys that the name owns, and yields those with a value.
@@ -126,6 +144,8 @@ type keyScan struct {
 	// missing has the ranges that were skipped, and skippedKeys what was listed in them.
 	missing     writer.MissingRangesError
 	skippedKeys []string
+	// cancelled holds, for an adoption, the earlier acquisition of each remaining key that may have taken it.
+	cancelled map[string]*Future
 }
 
 var errScanStopped = errors.New("the caller stopped the scan")
@@ -135,7 +155,7 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	client := s.writer.client
 	defer func() {
 		for _, future := range s.window {
-			future.Cancel()
+			s.cancelAcquisition(future)
 		}
 	}()
 	keys, err := list(min(maxRangeDelay, client.config.Timeout))
@@ -252,13 +272,33 @@ func (s *keyScan) yieldFirstKey() error {
 	if err != nil && (!errors.Is(err, ErrNotOwner) || errors.Is(err, ErrDenied)) {
 		return err
 	}
+	// A voter that is behind still lists a key that the writer has had since before this scan.
+	isNew := !s.isInherited || s.window[0].operation.WasForeign || s.wasTakenBefore(s.keys[0])
+	delete(s.cancelled, s.keys[0])
 	s.window[0] = nil
 	s.keys, s.window = s.keys[1:], s.window[1:]
 	s.windowSize.RecordValue(len(item.Value))
-	if item.Found && !s.yield(item, nil) {
+	if item.Found && isNew && !s.yield(item, nil) {
 		return errScanStopped
 	}
 	return nil
+}
+
+// cancelAcquisition ends an acquisition whose key stays unyielded.
+func (s *keyScan) cancelAcquisition(future *Future) {
+	if future.Cancel(); s.isInherited && !s.wasTakenBefore(future.operation.Key) {
+		s.cancelled[future.operation.Key] = future
+	}
+}
+
+// wasTakenBefore reports whether a cancelled acquisition found key under another name.
+func (s *keyScan) wasTakenBefore(key string) bool {
+	future := s.cancelled[key]
+	if future == nil {
+		return false
+	}
+	<-future.Done()
+	return future.operation.WasForeign
 }
 
 // findSpans returns the ranges of keys.
@@ -284,7 +324,7 @@ func (s *keyScan) removeIncompleteKeys(spans []ring.Span) (removed []string) {
 				s.window = append(s.window, window[index])
 			}
 		} else if removed = append(removed, key); isStarted {
-			window[index].Cancel()
+			s.cancelAcquisition(window[index])
 		}
 	}
 	return removed

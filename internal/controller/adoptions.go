@@ -8,8 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxAdoptionBytes limits the encoded state.Adoptions. Past it the oldest go, and a
-// key that its adopter has not written by then belongs to its old name again.
+// maxAdoptionBytes limits the encoded state.Adoptions. adoptionSweep makes room, and a further adoption waits for it.
 const maxAdoptionBytes = 1 << 20
 
 // adoptionChange is a wire.ActionAdopt.
@@ -60,8 +59,10 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	case s.findDeniedName(change) != "":
 		return wire.NewFailure(wire.StatusDenied, "the credential does not cover the writer name %q, which %q has adopted", s.findDeniedName(change), target.Name)
 	default:
+		if !s.addAdoption(target, adopter.Name) {
+			return wire.NewFailure(wire.StatusOverloaded, "%s", fullAdoptionsAdvice)
+		}
 		s.Writers[target.Name] = s.markAdopted(current)
-		s.addAdoption(target, adopter.Name)
 	}
 	return wire.CommandReply{IsDone: true, Adoptions: s.listAdoptions(adopter.Name)}
 }
@@ -80,8 +81,8 @@ func (s *state) markAdopted(current writerEntry) writerEntry {
 	return adopted
 }
 
-// addAdoption gives owner the keys of target, and those that target's name has adopted itself.
-func (s *state) addAdoption(target storedWriter, owner string) {
+// addAdoption gives owner the keys of target, and those that target's name has adopted itself. It reports whether the table has room.
+func (s *state) addAdoption(target storedWriter, owner string) bool {
 	adoptions := slices.Clone(s.Adoptions)
 	added := record.Adoption{Name: target.Name, LastEpoch: target.Epoch, Owner: owner, DecisionEpoch: target.Epoch}
 	for index := range adoptions {
@@ -95,9 +96,14 @@ func (s *state) addAdoption(target storedWriter, owner string) {
 	}
 	adoptions = append(adoptions, added)
 	for len(encodeJSON(adoptions)) > maxAdoptionBytes {
+		if s.FormatVersion >= wire.FormatVersion4 {
+			return false
+		}
+		// Replicas of format version 3 drop the oldest entries.
 		adoptions = adoptions[(len(adoptions)+7)/8:]
 	}
 	s.Adoptions = adoptions
+	return true
 }
 
 // listAdoptions returns the adoptions that a writer of name needs: those from it and those to it.

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -42,4 +44,28 @@ func TestWithdrawalPrecedesOrUndoesItsOpen(t *testing.T) {
 	require.Equal(t, wire.StatusOK, open(2).Status)
 	table.applyWithdrawal(&writerChange{Name: "zone", OpenID: 2})
 	require.Zero(t, table.Writers["zone"].getFence(), "a running writer without a lease is not fenced")
+}
+
+func TestFullTableOfAdoptionsDropsNoEntry(t *testing.T) {
+	table := newTestTable()
+	rescuer := table.startWriter("rescuer")
+	for index := range maxAdoptionBytes / 200 {
+		table.Adoptions = append(table.Adoptions, record.Adoption{Name: fmt.Sprintf("%0200d", index), LastEpoch: 1, Owner: "rescuer", DecisionEpoch: 1})
+	}
+	target := table.startWriter("target")
+	before := table.clone()
+	require.Equal(t, wire.StatusOverloaded, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: target}).Status)
+	require.Equal(t, before, table.state)
+	require.Equal(t, []string{fullAdoptionsAdvice}, table.listWriterWarnings())
+}
+
+func TestRemovalKeepsTheAdoptionThatDecidedAHeldOne(t *testing.T) {
+	table := newTestTable()
+	market, heir, rescuer := table.startWriter("market"), table.startWriter("heir"), table.startWriter("rescuer")
+	table.applyAdoption(&adoptionChange{Adopter: heir, Target: market})
+	table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir})
+	table.removeAdoptions([]storedWriter{heir})
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir}).Status)
+	table.removeAdoptions([]storedWriter{market, heir})
+	require.Empty(t, table.Adoptions)
 }

@@ -162,6 +162,10 @@ func (*testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer)
 
 func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
 
+func (*testNode) HasForgottenWriters() bool { return false }
+
+func (*testNode) FindAdoptedRecords(_ record.Adoptions, done func(record.Adoptions)) { done(nil) }
+
 func (n *testNode) ConfirmDisk() {
 	require.NotNil(n.cluster.t, n.disk.ring.FindNodeByDisk(n.disk.id))
 	n.isConfirmed = true

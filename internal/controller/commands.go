@@ -13,6 +13,9 @@ import (
 // maxPendingCommands limits the commands that wait on one node, and the leader's proposals.
 const maxPendingCommands = 8192
 
+// maxCommandBytes limits an encoded command, which a node holds and forwards. maxListCommandBytes is for those that list nodes or adoptions.
+const maxCommandBytes, maxListCommandBytes = 64 << 10, 2 * maxAdoptionBytes
+
 // replyFunc receives the one reply to a command.
 type replyFunc func(wire.CommandReply)
 
@@ -34,7 +37,15 @@ type pendingCommand struct {
 
 // runCommand answers a command from a client or an operator.
 func (c *Controller) runCommand(command wire.Command, done replyFunc) {
-	switch {
+	byteLimit := maxCommandBytes
+	if command.Action == wire.ActionInit || command.Action == wire.ActionRecover || command.Action == wire.ActionFindAdoptedRecords {
+		byteLimit = maxListCommandBytes
+	}
+	switch byteCount := len(encodeJSON(command)); {
+	case byteCount > byteLimit:
+		done(wire.NewFailure(wire.StatusInvalid, "the command has %d bytes, expected at most %d", byteCount, byteLimit))
+	case command.Action == wire.ActionFindAdoptedRecords:
+		c.findAdoptedRecords(command, done)
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)
 	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":

@@ -65,6 +65,10 @@ type Host interface {
 	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
+	// HasForgottenWriters reports whether this node may have dropped the fence of a name.
+	HasForgottenWriters() bool
+	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.
+	FindAdoptedRecords(adoptions record.Adoptions, done func(held record.Adoptions))
 	// ConfirmDisk says that the leader's ring has the current disk ID, and that
 	// the leader knows no position that the disk lacks. It follows AdoptRing of
 	// that ring, once for each process and disk ID.

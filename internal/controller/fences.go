@@ -45,6 +45,7 @@ func newFenceTracker(l *leader) *fenceTracker {
 	for _, name := range names {
 		t.appendFence(name, nil)
 	}
+	(&adoptionSweep{leader: l, window: newRequestWindow(l.config)}).scheduleQuery()
 	return t
 }
 

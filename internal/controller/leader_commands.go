@@ -58,7 +58,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	switch node := l.getRing().FindNodeByAddress(command.Address); {
 	case command.Action == wire.ActionListWriters:
-		reply.Writers = l.replica.state.listWriters()
+		reply.Writers, reply.IsNameKnown = l.replica.state.listWriters(), command.Name != "" && l.mayHaveOpened(command.Name)
 	case command.Action == wire.ActionListAdoptions:
 		reply.Adoptions = l.replica.state.Adoptions
 	case command.Action == wire.ActionInit:

@@ -55,6 +55,8 @@ type entry struct {
 	ConfirmedFences []storedWriter    `json:"ConfirmedFences,omitempty"`
 	Restoration     *leaseRestoration `json:"Restoration,omitempty"`
 	FormatVersion   uint8             `json:"FormatVersion,omitempty"`
+	// UnusedAdoptions has the name and last epoch of adoptions that cover no record of any voter.
+	UnusedAdoptions []storedWriter `json:"UnusedAdoptions,omitempty"`
 }
 
 // listWriterNames returns the names whose entries e may alter.
@@ -123,6 +125,9 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	}
 	for _, fence := range change.ConfirmedFences {
 		s.applyConfirmedFence(fence)
+	}
+	if len(change.UnusedAdoptions) > 0 {
+		s.removeAdoptions(change.UnusedAdoptions)
 	}
 	if change.Restoration != nil {
 		s.applyLeaseRestoration(change.Restoration)

@@ -77,6 +77,13 @@ func (s *state) isForgettable(fence record.Writer) bool {
 	return !exists && fence.Epoch > s.LastUntrackedEpoch && s.hasEnded(storedWriter(fence))
 }
 
+// mayHaveOpened reports whether name may have had an epoch, although the table may lack it.
+func (l *leader) mayHaveOpened(name string) bool {
+	fence, _ := l.config.Host.GetWriterFence(name)
+	// Nodes forget a name only once their tables have held more names than the controller's.
+	return fence != 0 || l.config.Host.HasForgottenWriters()
+}
+
 func (s *state) listOpenWriters() (open []record.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(s.Writers)) {
 		if current := s.Writers[name]; current.State == wire.WriterAlive {
@@ -97,8 +104,12 @@ func (t *fenceTracker) forgetEndedNames() {
 	}
 }
 
-// listWriterWarnings warns before the table refuses new names.
+// listWriterWarnings warns before the table of names or that of adoptions is full.
 func (s *state) listWriterWarnings() []string {
+	return append(s.listNameWarnings(), s.listAdoptionWarnings()...)
+}
+
+func (s *state) listNameWarnings() []string {
 	if 100*s.WriterBytes < writerWarningPercent*maxWriterBytes {
 		return nil
 	}

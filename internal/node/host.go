@@ -54,6 +54,12 @@ func (h host) GetWriterFence(name string) (uint64, time.Duration) {
 	return h.replica.GetWriterFence(name)
 }
 
+func (h host) HasForgottenWriters() bool { return h.replica.HasForgottenWriters() }
+
+func (h host) FindAdoptedRecords(adoptions record.Adoptions, done func(record.Adoptions)) {
+	h.replica.FindAdoptedRecords(adoptions, done)
+}
+
 func (h host) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 	return h.controller.IsFullyFenced(owner, isFenced)
 }

@@ -9,16 +9,18 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// These limits bound the list, which is advisory and may be incomplete.
 const (
-	maxWritersPerConnection = 4096
-	maxRememberedNames      = 1 << 16
+	// maxConnectedWriters limits the entries of all connections. It is several times the names that the controller can hold open.
+	maxConnectedWriters = 1 << 19
+	maxRememberedNames  = 1 << 16
 )
 
 // connectedWriters tracks the writers that use each open connection, so that the
 // command line can avoid fencing a live process.
 type connectedWriters struct {
 	epochs map[eventloop.Connection]map[string]uint64
+	// entryCount is the sum of the lengths in epochs.
+	entryCount int
 	// highestEpochs tells which connected writers are fenced.
 	highestEpochs map[string]uint64
 	// lastConnection and lastWriter spare a run of writes the map lookups.
@@ -64,7 +66,8 @@ func (n *Node) addWriterRoutes() {
 }
 
 func (w *connectedWriters) handleCloseWriter(connection eventloop.Connection, request *wire.CloseWriter) {
-	if w.epochs[connection][request.Writer.Name] == request.Writer.Epoch {
+	if epoch, isListed := w.epochs[connection][request.Writer.Name]; isListed && epoch == request.Writer.Epoch {
+		w.entryCount--
 		delete(w.epochs[connection], request.Writer.Name)
 	}
 	w.lastConnection = nil
@@ -86,12 +89,15 @@ func (w *connectedWriters) add(connection eventloop.Connection, writer record.Wr
 		epochs = map[string]uint64{}
 		w.epochs[connection] = epochs
 	}
-	if epoch, isListed := epochs[writer.Name]; epoch < writer.Epoch && (isListed || len(epochs) < maxWritersPerConnection) {
-		epochs[writer.Name] = writer.Epoch
+	if epoch, isListed := epochs[writer.Name]; epoch < writer.Epoch && (isListed || w.entryCount < maxConnectedWriters) {
+		if epochs[writer.Name] = writer.Epoch; !isListed {
+			w.entryCount++
+		}
 	}
 }
 
 func (w *connectedWriters) removeConnection(connection eventloop.Connection) {
+	w.entryCount -= len(w.epochs[connection])
 	delete(w.epochs, connection)
 	w.lastConnection = nil
 }

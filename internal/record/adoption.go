@@ -16,13 +16,18 @@ type Adoption struct {
 	DecisionEpoch uint64 `json:"DecisionEpoch"`
 }
 
+// Covers reports whether a concerns a record whose Header.Owner is stamp.
+func (a Adoption) Covers(stamp Writer) bool {
+	return a.Name == stamp.Name && a.AfterEpoch < stamp.Epoch && stamp.Epoch <= a.LastEpoch
+}
+
 // Adoptions is a list in the order of the controller's decisions.
 type Adoptions []Adoption
 
 // ResolveOwner returns the name that owns a record whose Header.Owner is stamp.
 func (a Adoptions) ResolveOwner(stamp Writer) string {
 	for _, adoption := range a {
-		if adoption.Name == stamp.Name && adoption.AfterEpoch < stamp.Epoch && stamp.Epoch <= adoption.LastEpoch {
+		if adoption.Covers(stamp) {
 			return adoption.Owner
 		}
 	}

@@ -205,6 +205,8 @@ type CommandReply struct {
 	Recovered      []RecoveredRange `json:",omitempty"`
 	// ArePredecessorsStopped means, for ActionRenewLease, that every earlier epoch of the name has stopped or is fenced in every range.
 	ArePredecessorsStopped bool `json:",omitempty"`
+	// IsNameKnown means that the Name of ActionListWriters may have been opened, even if Writers lacks it.
+	IsNameKnown bool `json:",omitempty"`
 	// MayBeApplied means that a duplicate of a refused ActionAdopt may have won, before the adopter's epoch ended.
 	MayBeApplied bool `json:",omitempty"`
 	// Adoptions has those from and to the name that opens, adopts or is retired.

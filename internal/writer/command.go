@@ -25,6 +25,8 @@ type commandCall struct {
 	done func(*wire.CommandReply, error)
 	// writer, unless nil, ends the call when it closes.
 	writer *Writer
+	// overload is the message of the last StatusOverloaded.
+	overload string
 }
 
 // chooseNode returns a random node that is probably running.
@@ -71,7 +73,12 @@ func (d *Dispatcher) startCommand(call *commandCall) (cancel func(cause error)) 
 	call.dispatcher, call.command.RequestID = d, d.session.NewRequestID()
 	d.commands[call.command.RequestID] = call
 	call.sendAttempt()
-	return func(cause error) { call.finish(nil, cause) }
+	return func(cause error) {
+		if call.overload != "" {
+			cause = fmt.Errorf("%w: %s", cause, call.overload)
+		}
+		call.finish(nil, cause)
+	}
 }
 
 // cancelCommands fails the calls of Writer.runCommand with stopCause.
@@ -130,6 +137,9 @@ func (d *Dispatcher) handleCommandReply(id ring.NodeID, reply *wire.CommandReply
 	case reply.Status == wire.StatusInvalid:
 		call.finish(reply, fmt.Errorf("the controller rejected the request: %s", reply.Message))
 	case id == call.node:
+		if reply.Status == wire.StatusOverloaded {
+			call.overload = reply.Message
+		}
 		call.retrySoon()
 	}
 }

@@ -77,6 +77,8 @@ type Operation struct {
 	IsCompressed bool
 	// IsInherited expects a record of an adopted name, which saves the round trip in which a node refuses it.
 	IsInherited bool
+	// WasForeign is set, before the operation completes, if its phase 1 has found a record that is not the writer's own.
+	WasForeign bool
 	// IsAsync lets a put or delete supersede the unsent one before it, whose value then no longer counts as pending.
 	IsAsync bool
 	// IsNeverCancelled is the exception to Options.CancelsAsyncWrites.

@@ -34,6 +34,9 @@ func (q *keyQueue) checkEphemeralOwner(newest record.Header) error {
 
 // setRewrittenRecord makes the batch's record a copy of newest, with value. It keeps the deadline, unless the operation has a TTL.
 func (q *keyQueue) setRewrittenRecord(newest record.Header, value []byte) {
+	if !q.head.isDone && newest.Owner != q.writer.identity {
+		q.head.WasForeign = true
+	}
 	if !newest.IsLive() || q.writer.isOrphan(newest) {
 		q.setRecord(nil, true, false)
 		return

@@ -28,11 +28,11 @@ func (c *Client) RetireWriter(ctx context.Context, name string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	listed, err := c.ListWriters(ctx)
+	listed, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionListWriters, Name: name}, nil)
 	if err != nil {
 		return 0, err
 	}
-	if !slices.ContainsFunc(listed, func(status WriterState) bool { return status.Name == name }) {
+	if !listed.IsNameKnown && !slices.ContainsFunc(listed.Writers, func(status wire.WriterStatus) bool { return status.Name == name }) {
 		return 0, fmt.Errorf("no writer was ever opened with the name %q", name)
 	}
 	reply, err := c.RunCommand(ctx, wire.Command{Action: wire.ActionRetireWriter, Name: name}, nil)

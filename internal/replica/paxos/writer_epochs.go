@@ -42,6 +42,8 @@ type writerTable struct {
 	byteCount int
 	// digest is equal for equal fences, which then need not be sent.
 	digest uint64
+	// search is the running call of FindAdoptedRecords, or nil.
+	search *adoptedRecordSearch
 }
 
 // getFence returns zero for the empty name, under which voters propose.
@@ -103,6 +105,9 @@ func (v *Voter) GetWriterDigest() uint64 { return v.writers.digest + v.writers.f
 
 // GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry for name.
 func (v *Voter) GetWriterFence(name string) uint64 { return v.writers.fences[name] }
+
+// HasForgottenWriters reports whether a name without an entry may have had one.
+func (v *Voter) HasForgottenWriters() bool { return v.writers.floor != 0 }
 
 func (v *Voter) listStoredFences() []record.Writer {
 	var fences []record.Writer

@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func TestOversizedCommandIsNotForwarded(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	for _, command := range []wire.Command{
+		{Action: wire.ActionStatus, Name: strings.Repeat("<", maxCommandBytes/6)},
+		{Action: wire.ActionWatchWriters, Address: strings.Repeat("a", maxCommandBytes)},
+	} {
+		reply := c.sendAttempt(c.listFollowers()[0], command)
+		require.Equal(t, wire.StatusInvalid, reply.Status)
+		require.Contains(t, reply.Message, "expected at most 65536")
+	}
+}
+
+func TestCrashedWritersWithoutALeaseLeaveRoomForNewNames(t *testing.T) {
+	table := newTestTable()
+	for range maxWriterBytes / 250 {
+		table.openOtherName()
+	}
+	_, status := table.openOtherName()
+	knownissue.Expect(t, "the table is full", func(t require.TestingT) { require.Equal(t, wire.StatusOK, status, "the table is full") })
+}
+
+func TestCloseIsNoLapseBesideReplicasOfFormatVersion2(t *testing.T) {
+	table := newState(nil)
+	zone := storedWriter{Name: "zone", Epoch: table.applyWriterOpen(&writerChange{Name: "zone", LeaseMilliseconds: 1}).Epoch}
+	_, err := table.applyEntry(&entry{EndedWriters: []storedWriter{zone}, EndCause: endByStop})
+	require.NoError(t, err)
+	knownissue.Expect(t, "reported as lapsed", func(t require.TestingT) {
+		require.Equal(t, wire.WriterClosed, table.Writers["zone"].State, "reported as lapsed")
+	})
+}
