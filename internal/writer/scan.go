@@ -15,6 +15,9 @@ import (
 // maxFollowingOwners bounds wire.ExtendedListOwned.Following.
 const maxFollowingOwners = 1024
 
+// removalWaitMultiple times Config.FenceTimeout exceeds the time in which the controller removes a silent voter.
+const removalWaitMultiple = 8
+
 // allSlots is the whole ring.
 var allSlots = []ring.Span{{Last: ring.SlotCount - 1}}
 
@@ -29,6 +32,9 @@ type keySelection struct {
 	lacksAdoptedOwners bool
 	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
 	unfenced record.Writer
+	// allVotersDeadline ends the time in which the writer's own name needs the list of every voter. One that does not answer may hold
+	// a predecessor's unsaved create, which a recovery would save after the scan, and which the voter's removal discards.
+	allVotersDeadline time.Duration
 }
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
@@ -46,7 +52,7 @@ type listing struct {
 	ranges []*rangeListing
 }
 
-// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two.
+// rangeListing reads the lists of all voters of one range epoch for one owner, and needs any two, or all before allVotersDeadline.
 type rangeListing struct {
 	ring.Range
 	ownerIndex    int
@@ -72,12 +78,16 @@ type listCursor struct {
 // If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
 // gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true}, timeout, done)
+	deadline := w.createdAt + removalWaitMultiple*w.dispatcher.config.FenceTimeout
+	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: deadline}, timeout, done)
 }
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
 func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(missing.selection, timeout, done)
+	selection := missing.selection
+	// A range with a quorum must be complete before timeout.
+	selection.allVotersDeadline = min(selection.allVotersDeadline, w.dispatcher.loop.Now()+timeout*3/4)
+	return w.listSelection(selection, timeout, done)
 }
 
 func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
@@ -155,6 +165,9 @@ func (l *listing) finish(err error) {
 // and repeats refused and lost requests.
 func (l *listing) requestMissingPages() {
 	d := l.writer.dispatcher
+	if l.done != nil {
+		l.ranges = slices.DeleteFunc(l.ranges, l.hasEnoughLists)
+	}
 	switch {
 	case l.done == nil:
 		return
@@ -240,6 +253,14 @@ func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
 	return following
 }
 
+// hasEnoughLists reports whether listed is complete. Only the last owner can become so without a further page.
+func (l *listing) hasEnoughLists(listed *rangeListing) bool {
+	needsAll := l.owners[listed.ownerIndex] == record.Writer{} && l.writer.dispatcher.loop.Now() < l.allVotersDeadline
+	return listed.completeCount >= ring.QuorumSize && (!needsAll || !slices.ContainsFunc(listed.cursors, func(cursor listCursor) bool {
+		return !cursor.isComplete && cursor.node != listed.Joining
+	}))
+}
+
 // getNextOwnerIndex skips the owners for which every voter with a complete list has no record.
 func (r *rangeListing) getNextOwnerIndex() int {
 	emptyCount := maxFollowingOwners
@@ -279,7 +300,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 		return
 	}
 	cursor.isComplete = true
-	if listed.completeCount++; listed.completeCount == ring.QuorumSize {
+	if listed.completeCount++; l.hasEnoughLists(listed) {
 		if l.removeRange(listed); listed.getNextOwnerIndex() < len(l.owners) {
 			l.requestRangePages(l.addRange(listed.Range, listed.getNextOwnerIndex()))
 		}

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+)
+
+// hasUnlistedKey leaves a create of the name "zone" pending at one voter that is cut off, and heals that once list has
+// passed on its keys. It reports whether the create is then saved, although the list lacks it.
+func (s *scenario) hasUnlistedKey(list func(zone *client, done func(keys []string))) bool {
+	zone := s.startWriter("zone")
+	identity := zone.writer.GetIdentity()
+	version := s.acquireVersion(s.a, identity)
+	s.blockOutput(s.a, s.b, s.c)
+	s.startWrite(s.a, identity, history.Put, version)
+	s.requireThat("a pending record", func() bool { return len(s.getState(s.a).Pending) > 0 })
+	s.advanceTime(20 * millisecond)
+	var listed []string
+	isDone := false
+	list(zone, func(keys []string) { listed, isDone = keys, true })
+	s.requireThat("the list", func() bool { return isDone })
+	s.Heal()
+	s.advanceTime(4 * testLease)
+	return s.getState(s.b).Saved.IsLive() && !slices.Contains(listed, s.key)
+}
+
+func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
+	useDefaults := func(drawn *settings) {
+		drawn.writer.FenceTimeout, drawn.writer.RequestTimeout = time.Second, 10*time.Second
+	}
+	runDirectedSeeds(t, 6, 3, useDefaults, func(s *scenario) {
+		require.False(s.t, s.hasUnlistedKey(func(_ *client, done func([]string)) {
+			restarted := s.startWriter("zone")
+			s.Block(s.a.address, restarted.address)
+			restarted.listKeys("", done)
+		}))
+	})
+}
+
+func TestAdoptionOmitsNoLateCreate(t *testing.T) {
+	hasUnlistedKey := false
+	result := runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
+		s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
+		voters := c.listVoters(s.key)
+		s.a, s.b, s.c = voters[0], voters[1], voters[2]
+		rescuer := s.startWriter("rescuer")
+		hasUnlistedKey = s.hasUnlistedKey(func(zone *client, done func([]string)) {
+			s.Block(s.a.address, rescuer.address)
+			rescuer.adoptWriter(zone.writer.GetIdentity(), done)
+		})
+	})
+	require.NoError(t, result.Err)
+	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, hasUnlistedKey, "a key appeared after the adoption") })
+}
