@@ -64,11 +64,13 @@ func (s *adoptionSweep) runQuery() {
 		s.scheduleQuery()
 		return
 	}
-	if s.startIndex >= len(applied.Adoptions) {
+	// The newest adoptions stay, since their callers may still repeat them.
+	candidates := applied.Adoptions[:len(applied.Adoptions)/4*3]
+	if s.startIndex >= len(candidates) {
 		s.startIndex = 0
 	}
 	var page []record.Writer
-	for _, adoption := range applied.Adoptions[s.startIndex:min(len(applied.Adoptions), s.startIndex+maxWritersPerEntry)] {
+	for _, adoption := range candidates[s.startIndex:min(len(candidates), s.startIndex+maxWritersPerEntry)] {
 		page = append(page, record.Writer{Name: adoption.Name, Epoch: adoption.LastEpoch})
 	}
 	queried, isHeld, remainingCount, hasFailed := l.getRing(), map[record.Writer]bool{}, len(voters), false

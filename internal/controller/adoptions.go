@@ -46,14 +46,15 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 	index := slices.IndexFunc(s.Adoptions, func(adoption record.Adoption) bool {
 		return adoption.Name == target.Name && adoption.LastEpoch == target.Epoch
 	})
+	isWinner := current.Epoch == target.Epoch && current.AdopterEpoch != 0 && current.AdopterEpoch == adopter.Epoch
 	switch {
 	case s.hasEnded(adopter):
 		reply := wire.NewFailure(wire.StatusFenced, "epoch %d of the adopting name %q has ended", adopter.Epoch, adopter.Name)
-		reply.MayBeApplied = index >= 0 && (s.Adoptions[index].Owner == adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch)
+		reply.MayBeApplied = isWinner || index >= 0 && (s.Adoptions[index].Owner == adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch)
 		return reply
 	case index >= 0 && (s.Adoptions[index].Owner != adopter.Name || s.Adoptions[index].DecisionEpoch != target.Epoch):
 		return wire.NewFailure(wire.StatusFenced, "its keys were adopted, and now belong to %q", s.Adoptions[index].Owner)
-	case index >= 0:
+	case index >= 0 || isWinner:
 	case current.Epoch == 0 || current.Epoch != target.Epoch || current.IsRetired || current.State == wire.WriterAdopted:
 		return wire.NewFailure(wire.StatusFenced, "the name was opened again, retired or adopted, and is at epoch %d", current.Epoch)
 	case s.findDeniedName(change) != "":
@@ -62,13 +63,13 @@ func (s *state) applyAdoption(change *adoptionChange) wire.CommandReply {
 		if !s.addAdoption(target, adopter.Name) {
 			return wire.NewFailure(wire.StatusOverloaded, "%s", fullAdoptionsAdvice)
 		}
-		s.Writers[target.Name] = s.markAdopted(current)
+		s.Writers[target.Name] = s.markAdopted(current, adopter.Epoch)
 	}
 	return wire.CommandReply{IsDone: true, Adoptions: s.listAdoptions(adopter.Name)}
 }
 
 // markAdopted returns the entry that follows current at its adoption.
-func (s *state) markAdopted(current writerEntry) writerEntry {
+func (s *state) markAdopted(current writerEntry, adopterEpoch uint64) writerEntry {
 	adopted := writerEntry{Epoch: current.Epoch, State: wire.WriterAdopted, UnfencedEpoch: current.UnfencedEpoch}
 	if current.isOpen() {
 		adopted.UnfencedEpoch = cmp.Or(current.UnfencedEpoch, current.Epoch)
@@ -77,6 +78,9 @@ func (s *state) markAdopted(current writerEntry) writerEntry {
 		// No writer gets the skipped epoch.
 		s.LastWriterEpoch++
 		adopted.AdoptionFence, adopted.UnfencedEpoch = s.LastWriterEpoch+1, cmp.Or(adopted.UnfencedEpoch, current.Epoch+1)
+	}
+	if s.FormatVersion >= wire.FormatVersion4 {
+		adopted.AdopterEpoch = adopterEpoch
 	}
 	return adopted
 }

@@ -68,4 +68,5 @@ func TestRemovalKeepsTheAdoptionThatDecidedAHeldOne(t *testing.T) {
 	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir}).Status)
 	table.removeAdoptions([]storedWriter{market, heir})
 	require.Empty(t, table.Adoptions)
+	require.Equal(t, wire.StatusOK, table.applyAdoption(&adoptionChange{Adopter: rescuer, Target: heir}).Status, "the winner may repeat its request")
 }

@@ -26,6 +26,8 @@ type writerEntry struct {
 	UnfencedEpoch uint64 `json:"Unfenced,omitempty"`
 	// AdoptionFence exceeds Epoch+1, so that the nodes' tables tell an adopted name from a closed one.
 	AdoptionFence uint64 `json:"AdoptionFence,omitempty"`
+	// AdopterEpoch identifies the winner of the adoption, also once adoptionSweep has removed that.
+	AdopterEpoch uint64 `json:"Adopter,omitempty"`
 	// RetryID is that of the last conditional open. ResumableEpoch is the last epoch before a run of opens by tools.
 	RetryID        uint64 `json:"RetryID,omitempty"`
 	ResumableEpoch uint64 `json:"Resumable,omitempty"`
