@@ -161,9 +161,11 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	keys, err := list(min(maxRangeDelay, client.config.Timeout))
 	late, err := s.resumeListedKeys(ctx, keys, err)
 	if late != nil && err == nil && ctx.Err() == nil {
+		earlierKeys := keys
 		keys, err = callLoop(ctx, client, func(done func([]string, error)) func(error) {
 			return s.writer.core.ListMissingKeys(late, client.config.Timeout, done)
 		})
+		keys = slices.DeleteFunc(keys, func(key string) bool { _, wasListed := slices.BinarySearch(earlierKeys, key); return wasListed })
 		late, err = s.resumeListedKeys(ctx, keys, err)
 	}
 	if late != nil {

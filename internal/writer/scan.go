@@ -76,7 +76,8 @@ type listCursor struct {
 // a KindResume for each to learn whether the name still owns it.
 //
 // If no page arrives for timeout, or cancel is called first with an ErrUnavailable, done
-// gets the keys of the ranges that are complete, and a *MissingRangesError for the others.
+// gets the keys of the ranges that are complete, and a *MissingRangesError for the others. A range that
+// lacks only the last voter's list gives its keys and is not in Spans, but ListMissingKeys lists it again.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
 	deadline := w.createdAt + removalWaitMultiple*w.dispatcher.config.FenceTimeout
 	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: deadline}, timeout, done)
@@ -84,10 +85,7 @@ func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys [
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
 func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	selection := missing.selection
-	// A range with a quorum must be complete before timeout.
-	selection.allVotersDeadline = min(selection.allVotersDeadline, w.dispatcher.loop.Now()+timeout*3/4)
-	return w.listSelection(selection, timeout, done)
+	return w.listSelection(missing.selection, timeout, done)
 }
 
 func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
@@ -149,14 +147,18 @@ func (l *listing) finish(err error) {
 	}
 	if l.done = nil; errors.Is(err, session.ErrUnavailable) && len(l.ranges) > 0 {
 		missing := &MissingRangesError{Cause: err, selection: l.keySelection}
+		missing.selection.spans, err = nil, missing
 		for _, listed := range l.ranges {
 			for _, span := range l.spans {
-				if span.Overlaps(listed.Span) {
-					missing.Spans = append(missing.Spans, ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)})
+				if !span.Overlaps(listed.Span) {
+					continue
+				}
+				overlap := ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)}
+				if missing.selection.spans = append(missing.selection.spans, overlap); listed.completeCount < ring.QuorumSize {
+					missing.Spans = append(missing.Spans, overlap)
 				}
 			}
 		}
-		missing.selection.spans, err = missing.Spans, missing
 	}
 	done(err)
 }
