@@ -134,7 +134,7 @@ func (r *Reader) checkHeartbeat(current *route, serving *voter, streaming *sourc
 		return false
 	}
 	r.markFailed(current, serving.id)
-	serving.isOverdue = true
+	serving.isOverdue, streaming.isOverdue = true, true
 	r.stats.Timeouts++
 	if !r.isFollowing(current) {
 		current.raiseTimeout(falseAlarmFactor*(now-streaming.deadline), now)
@@ -188,6 +188,18 @@ func (r *Reader) returnToSource(target *route, sender *source) {
 		now := r.loop.Now()
 		target.raiseTimeout(falseAlarmFactor*(now-sender.deadline), now)
 		r.moveRoute(target, sender.id)
+	}
+}
+
+// recordFalseAlarms follows a recent update on a closed stream from sender. A range that left sender for its
+// silence, and has not reconciled since, cannot return to that stream, but sender is no worse than its other voters.
+func (r *Reader) recordFalseAlarms(sender *source, now time.Duration) {
+	sender.isOverdue = false
+	for _, current := range r.routes {
+		if previous := current.findVoter(sender.id); previous != nil && previous.isOverdue && !r.isFollowing(current) {
+			previous.failureTime = 0
+			current.raiseTimeout(falseAlarmFactor*(now-sender.deadline), now)
+		}
 	}
 }
 

@@ -30,6 +30,8 @@ type source struct {
 	isSummed    bool
 	// isSuspected means that one of its routes may need a move before its deadline has passed.
 	isSuspected bool
+	// isOverdue means that a route has left it for its silence since the last recordFalseAlarms.
+	isOverdue bool
 	// watchLimit is the last of its present connection.
 	watchLimit wire.WatchLimit
 }
@@ -141,6 +143,9 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 		update.Watermark -= extrapolationError
 		switch p := r.partitionsByStream[update.StreamID]; {
 		case p == nil:
+			if sender.isOverdue && update.Status == wire.StatusOK && now-update.Watermark <= r.config.StaleAfter {
+				r.recordFalseAlarms(sender, now)
+			}
 		case p.source == sender && p.streamID == update.StreamID:
 			r.handleStreamUpdate(p, update)
 		case p.outgoing.source == sender && p.outgoing.streamID == update.StreamID:

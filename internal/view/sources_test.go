@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/feed/feedtest"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -151,4 +152,29 @@ func TestUnwatchAndTickDuringASourceChangeSurviveAReturn(t *testing.T) {
 		c.writeFor(time.Second, 5*time.Millisecond, v, "key")
 		require.Less(t, c.GetStats().SentRecords-recordCount, uint64(20))
 	}
+}
+
+func TestFalseAlarmCountsAlthoughAWatchHasEndedTheOldStream(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	v := c.startView("{tag}key")
+	first := c.findSourceNode("{tag}key")
+	for _, other := range c.Nodes {
+		other.ExtraBarrierDelay = 300 * time.Millisecond
+	}
+	delayBatches := func(sender *feedtest.Node) {
+		sender.Process.Hardware.LinkDelay.Minimum = 60 * time.Millisecond
+		c.writeFor(50*time.Millisecond, 5*time.Millisecond, v, "{tag}key")
+		sender.Process.Hardware.LinkDelay.Minimum = 0
+	}
+	c.writeFor(time.Second, 5*time.Millisecond, v, "{tag}key")
+	delayBatches(first)
+	require.EqualValues(t, 1, c.reader.GetStats().Timeouts)
+	v.Watch([]string{"{tag}other"}, func(err error) { require.NoError(t, err) })
+	c.writeFor(50*time.Millisecond, 5*time.Millisecond, v, "{tag}key")
+	second := c.findSourceNode("{tag}key")
+	require.NotEqual(t, first.ID, second.ID)
+	require.Less(t, c.reader.computePenalty(v.findPartition(computeTag("{tag}key")).route.findVoter(first.ID), c.reader.loop.Now()), penaltyFailed)
+
+	delayBatches(second)
+	require.EqualValues(t, 1, c.reader.GetStats().Timeouts, "the same delay must not restart the reconcile")
 }

@@ -56,6 +56,8 @@ type Stats struct {
 type Controller struct {
 	// OnReply sees the connection of each reply to an admitted request.
 	OnReply func(eventloop.Connection)
+	// IsThrottled holds the limit of small requests at Limits.MinOpenCost, which leaves most of the loop to other work.
+	IsThrottled bool
 
 	loop     eventloop.Loop
 	proposer Proposer
@@ -179,6 +181,9 @@ func (c *Controller) handleRequest(connection eventloop.Connection, message wire
 func (c *Controller) getLimit(class *class) int {
 	if class == &c.large {
 		return max(c.limiter.getLimit(), initialLimitFactor*c.limits.MinOpenCost)
+	}
+	if c.IsThrottled {
+		return c.limits.MinOpenCost
 	}
 	return c.limiter.getLimit()
 }

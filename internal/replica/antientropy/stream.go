@@ -58,6 +58,8 @@ type stream struct {
 	reclaim     reclaimPass
 
 	isPullDue bool
+	// hasMorePages says that the last pull did not reach the end of the log.
+	hasMorePages bool
 	// closedUntil is the time before which pulls have no open runs. See open_runs.go.
 	closedUntil time.Duration
 	// isRefused pauses the stream until the next pull is due.
@@ -208,6 +210,7 @@ func (e *Engine) sendPull(s *stream) {
 			current.onComplete = func() { e.startResync(s, reply.Cursor) }
 			return
 		}
+		s.hasMorePages = !reply.IsAtEnd
 		e.config.WritePath.HandleDurableRuns(s.state.Range, reply.DurableRuns)
 		if hasOpenRuns(pull) && !e.checkAssumedRuns(s, reply, heldRuns) {
 			now := e.loop.Now()
