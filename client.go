@@ -46,9 +46,9 @@ type Config struct {
 	// LocalAddress, if set, is the source IP address of the client's connections.
 	LocalAddress string
 	// Timeout bounds the wait for an unavailable cluster in Connect, OpenWriter and
-	// a Writer's blocking calls, when their context has no deadline. A write that is
+	// a Writer's blocking calls, when their context has no deadline. A blocking write that is
 	// still unsent or refused after Timeout fails with ErrUnavailable whatever its
-	// context. The default is DefaultTimeout.
+	// context. An asynchronous write has no timeout. The default is DefaultTimeout.
 	Timeout time.Duration
 	// DisableCompression stores every value as it is. That saves the writers' and
 	// readers' CPU time, and costs network and disk bytes for compressible values.
