@@ -160,3 +160,52 @@ func TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost(t *testing.T) {
 		}
 	})
 }
+
+// restartAllNodes makes every voter forget its expiries.
+func (s *scenario) restartAllNodes() {
+	for _, m := range s.machines {
+		s.stopNode(m, killProcess)
+	}
+	s.startNodesExcept(nil)
+	s.waitUntilHealthy()
+}
+
+func TestWriterThatSawItsExpiryNeedsNoVoterToRememberIt(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer, soldKey := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[1]
+		s.saveThroughClient(seller, history.Put, soldKey)
+		s.putExpiring(seller, 100*millisecond)
+		s.forceAndDelete(buyer, soldKey)
+		s.awaitPurge(s.a, s.b, s.c)
+		s.advanceTime(time.Second)
+		s.restartAllNodes()
+		s.saveThroughClient(seller, history.Put, s.key)
+	})
+}
+
+func TestTombstoneAloneTellsAnExpiryFromAFailedAcquisition(t *testing.T) {
+	keepTombstone := func(drawn *settings) {
+		drawn.node.Replica.PurgeDelay, drawn.writer.ExpiryCheckDelay = 5*time.Second, time.Minute
+	}
+	runAdjusted(t, keepTombstone, func(s *scenario) {
+		owner := s.startWriter("first")
+		s.putExpiring(owner, 100*millisecond)
+		s.acquireVersion(s.a, secondWriter)
+		s.awaitExpiry()
+		s.restartAllNodes()
+		s.saveThroughClient(owner, history.Put, s.key)
+	})
+}
+
+func TestCreateIsNotRepeatedOverItsBuyersTombstone(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		seller, buyer := s.startWriter("seller"), s.startWriter("buyer")
+		s.holdReplies(seller)
+		put := seller.submitWrite(history.Put, s.key, 0)
+		s.requireThat("three copies", func() bool { return s.countLiveCopies() == 3 })
+		s.forceAndDelete(buyer, s.key)
+		s.loseReplies(seller)
+		require.Equal(s.t, history.Unknown, s.awaitOutcome(put))
+		s.requireLostKey(seller)
+	})
+}

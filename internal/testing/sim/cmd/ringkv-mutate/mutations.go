@@ -131,7 +131,7 @@ var mutations = []mutation{
 	newMutation("release-ends-the-claim", "writer/claim.go", `saved.Owner.Name == "" && saved.Deleted`, `saved.Owner.Name == ""`),
 	skipStatement("purged-expiry-is-forgotten", "writer/expiry_query.go", "w.applyExpiry(ended)"),
 	newMutation("failed-acquisition-displaces-the-owner", "writer/claim.go", "return reply.Newest.GetOwnedGeneration()", "return reply.Newest.GetOriginalGeneration()"),
-	skipStatement("expiry-is-not-checked", "writer/expiry_check.go", "w.endClaim(check.key)"),
+	skipStatement("expiry-is-not-checked", "writer/expiry_check.go", "w.sendChecks(placement, due[:count])"),
 	skipStatement("refused-group-preempts-its-owner", "writer/commit.go", "c.checkOwners(w)"),
 	disableCondition("retry-creates-absent-key", "writer/ownership.go", "q.uncertainCount > 0 && !q.isBatchUnsaved(reply)"),
 	newMutation("recovered-tombstone-proves-too-much", "writer/ownership.go", "reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation", "reply.Newest.Deleted"),
