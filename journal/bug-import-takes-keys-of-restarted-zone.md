@@ -12,3 +12,7 @@ Before it changes a key of another owner, it checks that owner, acquires the key
 **Cost.** Two liveness checks and one more write for each batch that displaces an owner. A zone that starts between the two checks must acquire its keys again.
 
 **Test.** `TestImportSparesAWriterThatStartsAfterItsCheck`.
+
+**Two more faults,** found in this fix by the ownership tester, a model. A key that had no owner at the second read was taken by force all the same, so a player who logged out and in lost a save.
+And the first error cancelled up to 511 other keys between their acquisition and their release, which left them with the import's name.
+Now only a key with a checked owner is forced, and its value must be the one that was read. A started key is always finished, so an interrupt can take a timeout longer. `TestImportBesideLoginsLosesNoSaveAndLocksNoKey` shows both.

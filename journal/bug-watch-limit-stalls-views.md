@@ -15,3 +15,6 @@ With a notice, the node and the view always agree on what is subscribed.
 **Cost.** A node takes 47% of the watched keys that it took before. One more message kind. With a node of `544aa63` the old behavior remains.
 
 **Test.** `TestWatchPastTheLimitOfANodeFailsAlone`.
+
+**Regression.** The agent's tester, a model, found that a failover took a node past the limit for prefixes too, so that `RKV.WATCH` stayed refused in a healthy cluster.
+Prefixes now keep their sixteenth whatever the number of keys: `TestNodeThatHasTakenOverManyKeysStillTakesPrefixes`. A view does not leave a full source for an emptier one, since two full nodes would pass it back and forth.

@@ -168,3 +168,35 @@ func TestWriterCredentialImportsTheKeysOfAnInterruptedImport(t *testing.T) {
 		require.Empty(t, content[0], key)
 	}
 }
+
+func TestImportBesideLoginsLosesNoSaveAndLocksNoKey(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	zone := cluster.openWriter("zone")
+	var entries []backup.Entry
+	for index := range 600 {
+		entries = append(entries, backup.Entry{Key: "player/" + strconv.Itoa(index), Value: []byte("restored")})
+	}
+	for range 15 {
+		for _, entry := range entries {
+			zone.AcquireAsync(entry.Key)
+			zone.ReleaseAsync(entry.Key, []byte("offline"))
+		}
+		require.NoError(t, zone.Flush(ctx), "an earlier import has left a key with its own name")
+		config, client := cluster.newImportConfig("", true)
+		require.Eventually(t, func() bool { return config.Destination.CheckEntries(ctx, entries[1:]) == nil }, time.Minute, time.Millisecond)
+		require.NoError(t, config.Destination.CheckCluster(ctx))
+		result := make(chan error, 1)
+		go func() { result <- config.Destination.WriteEntries(ctx, entries) }()
+		// One player logs in and out. While the zone owns it, no write of the zone may fail.
+		for len(result) == 0 {
+			if _, err := zone.Acquire(ctx, entries[0].Key); err == nil {
+				_, err = zone.Put(ctx, entries[0].Key, []byte("saved"))
+				require.NoError(t, err)
+				_, err = zone.Release(ctx, entries[0].Key, nil)
+				require.NoError(t, err)
+			}
+		}
+		require.NoError(t, client.Close())
+	}
+}

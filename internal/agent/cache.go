@@ -113,7 +113,7 @@ func (c *cache) loadKeys(ctx context.Context, keys []string) error {
 		}
 		if errors.Is(err, view.ErrWatchLimit) {
 			// Later reads then replace the least used keys.
-			c.evictBatch(len(missing))
+			c.evictBatch(min(len(missing), 1+c.countEntries()/evictionBatchDivisor))
 		}
 	}
 	c.evictEntries(c.getTargetBytes())
@@ -224,14 +224,19 @@ func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
 	for {
-		c.mutex.Lock()
-		entryCount := c.clock.Len()
-		c.mutex.Unlock()
+		entryCount := c.countEntries()
 		if c.view.GetBytes()+int64(entryCount)*entryOverheadBytes <= targetBytes || !c.evictBatch(1+entryCount/evictionBatchDivisor) {
 			return hasEvicted
 		}
 		hasEvicted = true
 	}
+}
+
+// countEntries returns the number of those that may be evicted.
+func (c *cache) countEntries() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clock.Len()
 }
 
 // evictBatch evicts up to batchSize of the least used entries, and reports whether it found any.

@@ -7,11 +7,11 @@ import (
 )
 
 // New watches may use half of MaxSubscriptions. The other half is for the views of a node that fails.
-// The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads.
+// The last sixteenth of the first half is for prefixes, which an agent cannot replace with plain reads. They have it however many keys a failover brings.
 func (f *Feed) getWatchLimit() wire.WatchLimit {
 	prefixLimit, count := f.config.MaxSubscriptions/2, f.subscriptions.count+f.subscribingKeyCount
 	keyLimit := prefixLimit - prefixLimit/16
-	return wire.WatchLimit{MaxKeys: keyLimit, RefusesKeys: count > keyLimit, RefusesPrefixes: count > prefixLimit}
+	return wire.WatchLimit{MaxKeys: keyLimit, RefusesKeys: count > keyLimit, RefusesPrefixes: count > prefixLimit && f.subscriptions.prefixCount > prefixLimit-keyLimit}
 }
 
 // checkWatchLimit follows a request of c that adds subscriptions. Past the limit, its views withdraw their incomplete watches.

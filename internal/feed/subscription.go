@@ -10,7 +10,8 @@ import (
 type subscriptionIndex struct {
 	streamsByKey, streamsByPrefix map[string][]*stream
 	prefixLengths                 prefixes.Lengths
-	count                         int
+	// count includes prefixCount.
+	count, prefixCount int
 }
 
 func newSubscriptionIndex() subscriptionIndex {
@@ -56,12 +57,14 @@ func (x *subscriptionIndex) removeKey(subscriber *stream, key string) {
 func (x *subscriptionIndex) addPrefix(subscriber *stream, prefix string) {
 	if x.add(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
 		x.prefixLengths.Add(prefix)
+		x.prefixCount++
 	}
 }
 
 func (x *subscriptionIndex) removePrefix(subscriber *stream, prefix string) {
 	if x.remove(x.streamsByPrefix, subscriber.prefixes, subscriber, prefix) {
 		x.prefixLengths.Remove(prefix)
+		x.prefixCount--
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 func newRandomValue(length int) []byte {
@@ -166,4 +167,30 @@ func TestSlowViewGetsCommitsPastTheBacklogLimit(t *testing.T) {
 	knownissue.Expect(t, "lacks the commit", func(t require.TestingT) {
 		require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
 	})
+}
+
+func TestNodeThatHasTakenOverManyKeysStillTakesPrefixes(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{Limits: feed.Limits{MaxSubscriptions: 3200}})
+	c.Repartition(1, 0)
+	c.World.RunFor(100 * time.Millisecond)
+	keys := c.putKeys("k/", 1400, nil)
+	first := c.startView(keys[0])
+	require.NoError(t, c.watchKeys(first, keys...))
+	c.reader.config.RebalanceInterval = time.Hour
+	source := first.partitions[0].source.id
+	// A failover subscribes in this way.
+	for page := range slices.Chunk(c.putKeys("other/", 1400, nil), wire.MaxKeysPerRequest) {
+		request := &wire.StreamRequest{StreamID: first.partitions[0].streamID, Operation: wire.SubscribeKeys}
+		for _, key := range page {
+			request.Keys = append(request.Keys, wire.KeyVersion{Key: key})
+		}
+		c.reader.session.Send(source, request)
+	}
+	c.World.RunFor(100 * time.Millisecond)
+	require.ErrorIs(t, c.watchKeys(first, "new"), ErrWatchLimit)
+	acceptedCount := 0
+	for acceptedCount < 400 && c.watchPrefix(first, fmt.Sprint("prefix/", acceptedCount)) == nil {
+		acceptedCount++
+	}
+	require.InDelta(t, 100, acceptedCount, 2)
 }

@@ -155,16 +155,20 @@ func (d *clusterDestination) WriteEntries(ctx context.Context, entries []Entry) 
 	return d.displaceOwners(ctx, refused)
 }
 
-// visitEntries calls visit, concurrently, with each entry and its writer.
+// visitEntries calls visit, concurrently, with each entry and its writer, until one fails or ctx ends. It cancels
+// no call that has started, which could leave its key with a name that nobody opens again.
 func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, visit func(context.Context, *ringkv.Writer, Entry) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentWrites)
 	for _, entry := range entries {
+		if groupContext.Err() != nil {
+			break
+		}
 		getWriter := d.writers[d.getWriterName(entry)]
 		group.Go(func() error {
 			writer, err := getWriter()
 			if err == nil {
-				err = visit(ctx, writer, entry)
+				err = visit(context.WithoutCancel(ctx), writer, entry)
 			}
 			if err != nil {
 				return fmt.Errorf("import key %q: %w", entry.Key, err)
@@ -172,7 +176,7 @@ func (d *clusterDestination) visitEntries(ctx context.Context, entries []Entry, 
 			return nil
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (d *clusterDestination) openWriter(ctx context.Context, name string) (*ringkv.Writer, error) {

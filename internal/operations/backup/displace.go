@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -63,16 +65,69 @@ func (d *clusterDestination) resolveOwners(ctx context.Context, items []ringkv.I
 	return err
 }
 
-// displaceOwners writes entries, whose keys belong to other names, unless a process holds one of those.
+// displaceOwners writes entries, whose keys belonged to other names, unless a process holds one of those.
 // The second check sees each process that can have written a key, and precedes any change of a value.
 func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry) error {
-	var mutex sync.Mutex
-	owners := map[string]bool{}
 	d.reloadAdoptions()
 	adoptions, err := d.getAdoptions(ctx)
 	if err != nil {
 		return err
 	}
+	owners, digests, err := d.findDisplacedOwners(ctx, entries)
+	if err == nil {
+		err = d.checkLiveWriters(ctx, owners)
+	}
+	if err != nil {
+		return err
+	}
+	var (
+		mutex    sync.Mutex
+		acquired []Entry
+	)
+	err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+		digest, isDisplacing := digests[entry.Key]
+		if !isDisplacing {
+			return acquireAndWrite(ctx, writer, entry)
+		}
+		item, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if acquired = append(acquired, entry); item.Found && xxh3.Hash(item.Value) != digest {
+			return errors.New("another writer has saved it during the import, and must acquire it again")
+		}
+		return nil
+	})
+	if err == nil {
+		if err = errors.Join(d.checkLiveWriters(ctx, owners), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
+			err = fmt.Errorf("%w; it started during the import, and must acquire its keys again", err)
+		}
+	}
+	// Every acquired key is written or released, whatever happens to another.
+	mayWrite := err == nil
+	finishError := d.visitEntries(context.WithoutCancel(ctx), acquired, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
+		var entryError error
+		if mayWrite {
+			entryError = writeOwnedEntry(ctx, writer, entry)
+		} else {
+			_, entryError = writer.Release(ctx, entry.Key, nil)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && entryError != nil {
+			err = fmt.Errorf("import key %q: %w", entry.Key, entryError)
+		}
+		return nil
+	})
+	return errors.Join(err, finishError)
+}
+
+// findDisplacedOwners returns the other names that own keys of entries now, and a digest of the value of each such key.
+func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []Entry) (owners map[string]bool, digests map[string]uint64, err error) {
+	var mutex sync.Mutex
+	owners, digests = map[string]bool{}, map[string]uint64{}
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
 		if existing.Owner == "" || existing.Owner == d.getWriterName(entry) {
 			return nil
@@ -82,29 +137,10 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		owners[existing.Owner] = true
+		owners[existing.Owner], digests[entry.Key] = true, xxh3.Hash(existing.Value)
 		return nil
 	})
-	if err == nil {
-		err = d.checkLiveWriters(ctx, owners)
-	}
-	if err == nil {
-		err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-			_, err := writer.Acquire(ctx, entry.Key, ringkv.Force())
-			return err
-		})
-	}
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(d.checkLiveWriters(ctx, owners), d.checkNewAdoptions(ctx, owners, adoptions)); err != nil {
-		return errors.Join(fmt.Errorf("%w; it started during the import, and must acquire its keys again", err),
-			d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-				_, err := writer.Release(ctx, entry.Key, nil)
-				return err
-			}))
-	}
-	return d.visitEntries(ctx, entries, writeOwnedEntry)
+	return owners, digests, err
 }
 
 // checkNewAdoptions returns an error if one of owners has an adoption that known lacks.
