@@ -19,7 +19,14 @@ type writerHandle = client.Handle[writerAccess]
 type writerAccess struct{ writer *Writer }
 
 // StartFlush fixes the writes that a Writer.Flush covers. The caller must call wait, which is the rest of it.
-func (a writerAccess) StartFlush() (wait func(context.Context) error) { return a.writer.startFlush() }
+func (a writerAccess) StartFlush() (wait func(context.Context) error) {
+	cursor := a.NewCursor()
+	waitForFlush := a.writer.startFlush(cursor)
+	return func(ctx context.Context) error {
+		defer cursor.SettleReports(0)
+		return waitForFlush(ctx)
+	}
+}
 
 // FlushCursor is Writer.Flush for the failures of cursor, and ignores whether the writer has stopped.
 func (a writerAccess) FlushCursor(ctx context.Context, cursor *client.FlushCursor) error {
@@ -47,14 +54,18 @@ func (writerAccess) UntrackWrite(write *Future) { write.untrackFailure() }
 //
 // If ctx ends first, or has no deadline and none of the writes completes within
 // Config.Timeout, Flush returns ErrOutcomeUnknown, covers nothing, and the writes go on.
-func (w *Writer) Flush(ctx context.Context) error { return w.startFlush()(ctx) }
+func (w *Writer) Flush(ctx context.Context) error {
+	cursor := w.failures.NewCursor(callerSource)
+	defer cursor.SettleReports(0)
+	return w.startFlush(cursor)(ctx)
+}
 
-func (w *Writer) startFlush() (wait func(context.Context) error) {
+func (w *Writer) startFlush(cursor *client.FlushCursor) (wait func(context.Context) error) {
 	stopCause := w.Err()
 	if stopCause != nil {
 		stopCause = fmt.Errorf("flush writer %q: %w", w.Name(), stopCause)
 	}
-	waitForCursor := w.startCursorFlush(w.failures.NewCursor(callerSource))
+	waitForCursor := w.startCursorFlush(cursor)
 	return func(ctx context.Context) error { return cmp.Or(waitForCursor(ctx), stopCause) }
 }
 

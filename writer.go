@@ -140,7 +140,9 @@ func (w *Writer) Close() error {
 		w.mutex.Lock()
 		w.isClosed = true
 		w.mutex.Unlock()
-		w.closeError = w.startCursorFlush(w.failures.NewCursor(callerSource))(context.Background())
+		cursor := w.failures.NewCursor(callerSource)
+		w.closeError = w.startCursorFlush(cursor)(context.Background())
+		cursor.SettleReports(0)
 		w.client.loop.Call(w.core.Close)
 		if w.core.HasLease() {
 			w.confirmClose()

@@ -17,6 +17,8 @@ type asyncWrites struct {
 	cursor   *client.FlushCursor
 	// isUnconfirmed is set from a write until a flush succeeds.
 	isUnconfirmed bool
+	// hasUnsettledReport is set from a failed flush until the client has evidently received its reply.
+	hasUnsettledReport bool
 
 	mutex sync.Mutex
 	// incomplete has the last write of each key, until its callback has run.
@@ -119,13 +121,29 @@ func (c *connection) runFlush([][]byte) error {
 	}
 	stopCause := writer.Err()
 	if err := cmp.Or(c.flushAsyncWrites(), stopCause); err != nil {
-		if c.ctx.Err() != nil || c.server.writeOrder.hasHungUp(c.id) {
-			c.async.cursor.RevokeReport()
-		}
+		c.async.hasUnsettledReport = true
 		return err
 	}
 	c.reply.writeOK()
 	return nil
+}
+
+// settleReports takes next as the receipt of the earlier flush replies, if the client has been delivered all output.
+// No input may have been unread before next, since a pipelined command is no receipt. Nor is QUIT, which may follow a timeout.
+func (c *connection) settleReports(next request) {
+	if len(next.arguments) == 0 || parseKeyword(next.arguments[0]) == "QUIT" || len(c.output.bytes) > 0 {
+		return
+	}
+	if _, undeliveredBytes := getQueueLengths(c.rawSocket); undeliveredBytes == 0 && !c.server.writeOrder.hasHungUp(c.id) {
+		c.async.cursor.SettleReports(0)
+		c.async.hasUnsettledReport = false
+	}
+}
+
+// hasUnreadInput reports whether the kernel, or reading ahead, holds input of the connection.
+func (c *connection) hasUnreadInput() bool {
+	unreadBytes, _ := getQueueLengths(c.rawSocket)
+	return unreadBytes > 0 || c.input.hasBuffered()
 }
 
 // flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the connection has not been given.
@@ -142,8 +160,6 @@ func (c *connection) runQuit([][]byte) error {
 	var err error
 	if c.async.isUnconfirmed {
 		err = c.flushAsyncWrites()
-		// Many clients discard this reply.
-		c.async.cursor.RevokeReport()
 	}
 	if err != nil {
 		c.output.writeError(err)
@@ -162,14 +178,15 @@ func waitForWrites(ctx context.Context, writer *ringkv.Writer) error {
 	return access.FlushCursor(ctx, access.NewCursor())
 }
 
-// findUnsettledFailure returns, without waiting, what a new connection's flush would report of failures.
+// listUnsettledFailures returns, without waiting, what a new connection's flush would find in failures.
 // writer is nil, or the writer of those writes, and then an incomplete write counts as a failure too.
-func findUnsettledFailure(writer *ringkv.Writer, failures *client.FailureLog) error {
-	cursor := failures.NewCursor(client.NoSource)
-	if writer == nil {
-		return cursor.ReportFailures(cursor.GetLastSequence())
+func listUnsettledFailures(writer *ringkv.Writer, failures *client.FailureLog) []client.UnsettledFailure {
+	if writer != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), 0)
+		defer cancel()
+		if err := waitForWrites(ctx, writer); err != nil {
+			return append(failures.ListUnsettled(), client.UnsettledFailure{Err: err})
+		}
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 0)
-	defer cancel()
-	return client.GetTarget(writer).FlushCursor(ctx, cursor)
+	return failures.ListUnsettled()
 }

@@ -25,6 +25,7 @@ func TestAsyncWrites(t *testing.T) {
 		"flush of another connection": testFlushOfAnotherConnection,
 		"flush after a reconnect":     testFlushAfterReconnect,
 		"flush after a crash":         testFlushAfterCrash,
+		"flush after a lost reply":    testFlushAfterLostReply,
 		"quit":                        testQuitFlushes,
 		"reopen":                      testReopenKeepsWrites,
 		"reopen after a fence":        testReopenAfterFence,
@@ -78,6 +79,32 @@ func testFlushAfterReconnect(t *testing.T, config agent.Config) {
 	}
 	running.stop()
 	connectRaw(t, startAgent(t, config)).requireReplyLine("RKV.FLUSH", "-UNKNOWN")
+}
+
+// The agent cannot tell a reply that was read from one that was lost, unless a command follows it.
+func testFlushAfterLostReply(t *testing.T, config agent.Config) {
+	for index, commands := range []string{"RKV.FLUSH", "RKV.FLUSH\r\nRKV.FLUSH", "RKV.FLUSH\r\nQUIT"} {
+		for _, config.WriterName = range []string{fmt.Sprint("lost-", index), ""} {
+			running := launchAgent(t, config)
+			connectWriter := func() *rawConnection {
+				connection := connectRaw(t, running.address)
+				if config.WriterName == "" {
+					connection.requireReplyLine("RKV.OPEN lost", "+OK")
+				}
+				return connection
+			}
+			broken := connectWriter()
+			broken.queueRefusedWrite()
+			broken.requireReplyLine(commands, "-NOTOWNER")
+			if commands != "RKV.FLUSH" {
+				broken.requireLines("+OK")
+			}
+			for range 2 {
+				connectWriter().requireReplyLine("RKV.FLUSH", "-")
+			}
+			running.stop()
+		}
+	}
 }
 
 // A crash leaves the state that the running agent has.

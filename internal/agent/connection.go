@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/connlimit"
 	"github.com/helmsgate/ringkv/internal/security"
 )
@@ -26,9 +27,11 @@ const (
 type connection struct {
 	server *server
 	// ctx ends with the connection.
-	ctx          context.Context
-	cancel       context.CancelFunc
-	socket       net.Conn
+	ctx    context.Context
+	cancel context.CancelFunc
+	socket net.Conn
+	// rawSocket is socket without TLS.
+	rawSocket    syscall.Conn
 	input        *input
 	directWriter *directWriter
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
@@ -91,7 +94,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, counted: counted, identity: identity, slot: slot, id: id}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: socket.(syscall.Conn), counted: counted, identity: identity, slot: slot, id: id}
 	c.setWriter(s.writer, &s.failures)
 	if s.writeStamps != nil {
 		c.inputGap.socket, _ = socket.(*net.TCPConn)
@@ -105,6 +108,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	c.executeRequests()
 	c.flushOutput()
+	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
 	c.input.close()
@@ -133,17 +137,17 @@ func (c *connection) executeRequests() {
 		if c.isAuthenticated {
 			limits = c.server.budget.getRequestLimits()
 		}
+		mayBeReceipt := c.async.hasUnsettledReport && reader.Buffered() == 0 && !c.hasUnreadInput()
 		next, err := reader.readRequest(limits)
 		if errors.Is(err, errProtocol) || errors.Is(err, errInputDiscarded) {
 			c.executeRequest(request{err: err})
 		}
 		if err != nil {
-			if errors.Is(err, syscall.ECONNRESET) {
-				// A client that closes with unread replies resets the connection.
-				c.async.cursor.RevokeReport()
-			}
 			c.finishPendingReplies()
 			return
+		}
+		if mayBeReceipt {
+			c.settleReports(next)
 		}
 		if len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)

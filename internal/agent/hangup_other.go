@@ -9,6 +9,8 @@ import (
 
 func waitForHangup(*net.TCPConn) bool { return false }
 
+func getQueueLengths(syscall.Conn) (unreadBytes, undeliveredBytes int) { return 0, 0 }
+
 // hangupPoller reports nothing without epoll. A close is then noticed only when reading ahead meets it.
 type hangupPoller struct{}
 

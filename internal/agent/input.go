@@ -215,3 +215,9 @@ func (i *input) hasEnded() bool {
 	defer i.mutex.Unlock()
 	return i.err != nil || i.hasDiscarded
 }
+
+func (i *input) hasBuffered() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.bufferedBytes > 0
+}

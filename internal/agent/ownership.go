@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -81,10 +80,7 @@ func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption
 	if err != nil {
 		return nil, nil, err
 	}
-	failures := &client.FailureLog{}
-	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), findUnsettledFailure(c.server.writerNames.getWriter(entry))); err != nil {
-		failures.AddWrite(client.Source(c.id), newPredecessorError(err))
-	}
+	failures := inheritFailures(client.Source(c.id), append(listUnsettledFailures(c.writer, c.async.failures), listUnsettledFailures(c.server.writerNames.getWriter(entry))...))
 	c.server.writerNames.setWriter(entry, opened, failures)
 	return opened, failures, nil
 }
@@ -151,8 +147,11 @@ func (c *connection) closeWriter() {
 	if c.writerName == nil {
 		return
 	}
-	closeError := c.writer.Close()
-	if err := cmp.Or(findUnsettledFailure(c.writer, c.async.failures), closeError); err != nil {
+	err := c.writer.Close()
+	if unsettled := listUnsettledFailures(c.writer, c.async.failures); len(unsettled) > 0 {
+		err = unsettled[0].Err
+	}
+	if err != nil {
 		c.server.config.Logger.Warn("an asynchronous write failed", "writer", c.writer.Name(), "error", err)
 	}
 	c.server.writerNames.removeReference(c.writerName)

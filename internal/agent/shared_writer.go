@@ -61,12 +61,12 @@ func (s *server) closeSharedWriter() error {
 	}
 	err := s.writer.Close()
 	s.epochFile.claims.storeClaims()
-	for _, unreported := range s.failures.ListUnreported() {
-		if !errors.Is(unreported, errPreviousRun) {
-			err = cmp.Or(err, unreported)
+	for _, failure := range s.failures.ListUnsettled() {
+		if failure.SettledAt.IsZero() && !errors.Is(failure.Err, errPreviousRun) {
+			err = cmp.Or(err, failure.Err)
 		}
 	}
-	if findUnsettledFailure(s.writer, &s.failures) == nil {
+	if len(listUnsettledFailures(s.writer, &s.failures)) == 0 {
 		s.epochFile.MayHaveLostWrites = false
 		if storeError := s.epochFile.storeEpoch(s.epochFile.Epoch, 0); storeError != nil {
 			s.config.Logger.Warn("the next start cannot tell that every write was saved", "error", storeError)

@@ -6,12 +6,20 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
-// maxClosedNames bounds the names that are remembered only for a failure. The log has the failures of older ones.
-const maxClosedNames = 4096
+const (
+	// maxClosedNames bounds the names that are remembered only for a failure. Older ones keep only their hash.
+	maxClosedNames = 4096
+	// maxEvictedNames bounds those hashes. Past it, any name may have a failure.
+	maxEvictedNames = 1 << 18
+)
+
+var errEvictedName = errors.New("too many names have ended with a failed write to keep the error of each, and the agent's log has them")
 
 // writerNames links each RKV.OPEN to the previous writer of its name in this agent.
 type writerNames struct {
@@ -19,6 +27,9 @@ type writerNames struct {
 	entries map[string]*writerName
 	// closed has the names whose entries have no reference, oldest first.
 	closed []string
+	// evicted has the hash of each name that was removed from closed with a failure, unless hasOverflowed.
+	evicted       map[uint64]struct{}
+	hasOverflowed bool
 }
 
 type writerName struct {
@@ -40,6 +51,11 @@ func (n *writerNames) addReference(name string) *writerName {
 	if entry == nil {
 		entry = &writerName{name: name, turn: make(chan struct{}, 1), failures: &client.FailureLog{}}
 		n.entries[name] = entry
+		hash := xxh3.HashString(name)
+		if _, isEvicted := n.evicted[hash]; isEvicted || n.hasOverflowed {
+			delete(n.evicted, hash)
+			entry.failures.AddWrite(client.NoSource, errEvictedName)
+		}
 	} else if entry.referenceCount == 0 {
 		n.closed = slices.DeleteFunc(n.closed, func(other string) bool { return other == name })
 	}
@@ -54,16 +70,29 @@ func (n *writerNames) removeReference(entry *writerName) {
 	if entry.referenceCount--; entry.referenceCount > 0 {
 		return
 	}
-	err := findUnsettledFailure(nil, entry.failures)
-	if err == nil {
+	unsettled := entry.failures.ListUnsettled()
+	if len(unsettled) == 0 {
 		delete(n.entries, entry.name)
 		return
 	}
-	entry.writer, entry.failures = nil, &client.FailureLog{}
-	entry.failures.AddWrite(client.NoSource, err)
+	entry.writer, entry.failures = nil, inheritFailures(client.NoSource, unsettled)
 	if n.closed = append(n.closed, entry.name); len(n.closed) > maxClosedNames {
-		delete(n.entries, n.closed[0])
+		n.evictName(n.closed[0])
 		n.closed = n.closed[1:]
+	}
+}
+
+func (n *writerNames) evictName(name string) {
+	hasFailure := len(n.entries[name].failures.ListUnsettled()) > 0
+	delete(n.entries, name)
+	switch {
+	case !hasFailure || n.hasOverflowed:
+	case len(n.evicted) == maxEvictedNames:
+		n.evicted, n.hasOverflowed = nil, true
+	case n.evicted == nil:
+		n.evicted = map[uint64]struct{}{xxh3.HashString(name): {}}
+	default:
+		n.evicted[xxh3.HashString(name)] = struct{}{}
 	}
 }
 
@@ -83,11 +112,23 @@ func (n *writerNames) setWriter(entry *writerName, writer *ringkv.Writer, failur
 // It does not match its cause, since FENCED would describe the new writer.
 type predecessorError struct{ cause string }
 
-func newPredecessorError(cause error) error {
-	if inherited, isInherited := errors.AsType[predecessorError](cause); isInherited {
-		return inherited
+// inheritFailures returns a log for the next writer, with the one of unsettled that lasts longest as a failure of source.
+// Only a failure that was inherited before keeps its SettledAt, which ends the chain for a client that closes after each error.
+func inheritFailures(source client.Source, unsettled []client.UnsettledFailure) *client.FailureLog {
+	var longest client.UnsettledFailure
+	for _, failure := range unsettled {
+		if _, isInherited := errors.AsType[predecessorError](failure.Err); !isInherited {
+			failure = client.UnsettledFailure{Err: predecessorError{failure.Err.Error()}}
+		}
+		if longest.Err == nil || !longest.SettledAt.IsZero() && (failure.SettledAt.IsZero() || failure.SettledAt.After(longest.SettledAt)) {
+			longest = failure
+		}
 	}
-	return predecessorError{cause.Error()}
+	failures := &client.FailureLog{}
+	if longest.Err != nil {
+		failures.AddUnsettled(source, longest)
+	}
+	return failures
 }
 
 func (e predecessorError) Error() string {

@@ -22,7 +22,7 @@ type Source int64
 
 // FailureLog holds the failures of asynchronous writes, for any number of cursors. No cursor takes a failure
 // from another: each gets every failure that was not settled before the cursor was created. A failure is
-// settled once a cursor of its own source has reported it, or ForeignFailureRetention after any other has.
+// settled by FlushCursor.SettleReports of its own source, or ForeignFailureRetention after any other has reported it.
 // It is safe for concurrent use.
 type FailureLog struct {
 	mutex        sync.Mutex
@@ -36,12 +36,19 @@ type failure struct {
 	firstSequence, lastSequence uint64
 	source                      Source
 	err                         error
-	// settledAt is zero until the first report, and may be in the future.
+	// settledAt is zero until the failure counts as reported, and may be in the future.
 	settledAt time.Time
 }
 
 func (f *failure) isSettled(now time.Time) bool {
 	return !f.settledAt.IsZero() && !f.settledAt.After(now)
+}
+
+// scheduleSettlement settles f at settledAt at the latest.
+func (f *failure) scheduleSettlement(settledAt time.Time) {
+	if !f.isSettled(settledAt) {
+		f.settledAt = settledAt
+	}
 }
 
 // LogPosition is the position of a write in a FailureLog. The methods of the zero LogPosition do nothing.
@@ -109,16 +116,33 @@ func mergeFailures(older, newer failure) failure {
 	return merged
 }
 
-// ListUnreported returns the failures that no cursor has reported.
-func (l *FailureLog) ListUnreported() (errs []error) {
+// UnsettledFailure is a failure that a new cursor would get.
+type UnsettledFailure struct {
+	Err error
+	// SettledAt is zero if the failure does not count as reported.
+	SettledAt time.Time
+}
+
+// ListUnsettled returns the failures that a new cursor would get, and reports none.
+func (l *FailureLog) ListUnsettled() (unsettled []UnsettledFailure) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for index := range l.failures {
-		if l.failures[index].settledAt.IsZero() {
-			errs = append(errs, l.failures[index].err)
+	now := time.Now()
+	for _, entry := range l.failures {
+		if !entry.isSettled(now) {
+			unsettled = append(unsettled, UnsettledFailure{entry.err, entry.settledAt})
 		}
 	}
-	return errs
+	return unsettled
+}
+
+// AddUnsettled gives the next position to a failure of another log.
+func (l *FailureLog) AddUnsettled(source Source, unsettled UnsettledFailure) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastSequence++
+	l.insertFailure(LogPosition{l, l.lastSequence, source}, unsettled.Err)
+	l.failures[len(l.failures)-1].settledAt = unsettled.SettledAt
 }
 
 // FlushCursor is what one source has been told of a FailureLog. It is not safe for concurrent use.
@@ -128,8 +152,6 @@ type FlushCursor struct {
 	createdAt time.Time
 	// sequence is that of the last write that a report has covered.
 	sequence uint64
-	// previousSequence is its value before the last report.
-	previousSequence uint64
 }
 
 // NewCursor returns a cursor that has reported nothing.
@@ -146,6 +168,7 @@ func (c *FlushCursor) GetLastSequence() uint64 {
 
 // ReportFailures advances the cursor over the writes up to lastSequence, which must be complete.
 // It returns the first failure of its own source among them, or else the first of any.
+// Those of its own source stay unsettled until SettleReports, since the result may not reach it.
 func (c *FlushCursor) ReportFailures(lastSequence uint64) error {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
@@ -156,27 +179,29 @@ func (c *FlushCursor) ReportFailures(lastSequence uint64) error {
 		if entry.firstSequence > lastSequence || entry.lastSequence <= c.sequence || entry.isSettled(c.createdAt) {
 			continue
 		}
-		settledAt := now
-		if entry.source == c.source && c.source != NoSource {
+		if c.isOwnFailure(entry) {
 			ownError = cmp.Or(ownError, entry.err)
-		} else {
-			foreignError, settledAt = cmp.Or(foreignError, entry.err), now.Add(ForeignFailureRetention)
-		}
-		if entry.lastSequence <= lastSequence && !entry.isSettled(settledAt) {
-			entry.settledAt = settledAt
+		} else if foreignError = cmp.Or(foreignError, entry.err); entry.lastSequence <= lastSequence {
+			entry.scheduleSettlement(now.Add(ForeignFailureRetention))
 		}
 	}
-	c.previousSequence, c.sequence = c.sequence, lastSequence
+	c.sequence = lastSequence
 	return cmp.Or(ownError, foreignError)
 }
 
-// RevokeReport treats the last report as that of another source, because its own may not have received it.
-func (c *FlushCursor) RevokeReport() {
+func (c *FlushCursor) isOwnFailure(entry *failure) bool {
+	return entry.source == c.source && c.source != NoSource
+}
+
+// SettleReports settles, after delay, the failures of the cursor's source that it has reported.
+// A delay of zero requires that the source has received every result of ReportFailures.
+func (c *FlushCursor) SettleReports(delay time.Duration) {
 	c.log.mutex.Lock()
 	defer c.log.mutex.Unlock()
+	settledAt := time.Now().Add(delay)
 	for index := range c.log.failures {
-		if entry := &c.log.failures[index]; entry.source == c.source && entry.lastSequence > c.previousSequence && !entry.settledAt.IsZero() {
-			entry.settledAt = time.Now().Add(ForeignFailureRetention)
+		if entry := &c.log.failures[index]; c.isOwnFailure(entry) && entry.lastSequence <= c.sequence {
+			entry.scheduleSettlement(settledAt)
 		}
 	}
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func reportAll(cursor *FlushCursor) error { return cursor.ReportFailures(cursor.GetLastSequence()) }
+func reportAll(cursor *FlushCursor) error {
+	defer cursor.SettleReports(0)
+	return cursor.ReportFailures(cursor.GetLastSequence())
+}
 
 func TestFailureIsSettledByItsSourceOrByRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
