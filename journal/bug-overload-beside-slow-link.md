@@ -1,10 +1,17 @@
-# An overload saves under 75% of capacity beside a slow link (open)
+# An overload saved under 75% of capacity beside a slow link
 
-**Found by** the review of tests, a model, with the overload seeds 1007 and 1109. All figures here are simulated.
+**Found by** the review of tests, a model, with the overload seeds 1007 and 1109. All figures here are simulated; it was not run on real processes.
 
-**How it shows.** Seeds 1000 to 1299 all pass by now, which proves nothing. So the hardware of those two ran with 12 seeds each.
-That of 1109, two disks with flushes of 400 ms, passed all. That of 1007, one link of 10 Mbit/s beside two disks of 10 MiB/s, failed 3, with 72 to 74%. Another seed saved 68%.
+**How it showed.** Seeds 1000 to 1299 all passed by then, which proves nothing. So the hardware of those two ran with other seeds.
+That of 1109, two disks with flushes of 400 ms, passed 12 of 12. That of 1007, one link of 10 Mbit/s beside two disks of 10 MiB/s, failed 8 of 32.
 
-**Cause.** Not found. The rate there swings between 500 and 6,000 records/s from one half second to the next, in a closed loop too, and the capacity is the best of two single seconds.
+**Cause.** A node asks to be avoided when its disk is much slower than a neighbor's. Both nodes with slow disks did, so the writer chose only the third, whose link was saturated.
+Its window was full and its latency 1 s, and writes waited for it while the other two were idle.
 
-**Tests.** `TestSpikeSavesMostOfTheCapacityBesideASlowLink` runs seeds until one fails, and is expected to fail. `TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes` has the other hardware.
+**Fix.** A voter that has asked to be avoided gets a request if the chosen one has a full window and is clearly slower. All 32 seeds pass, and a spike saves about 7,800 records/s where it saved 1,400 to 2,400.
+
+**Wrong guesses.** That the test's capacity, the best of two single seconds, was too high. And that the pause for a lagging voter cost the difference.
+
+**Elsewhere.** A view leaves such a node only after the next voter has answered a probe with a recent barrier.
+
+**Tests.** `TestNodesThatAskToBeAvoidedGetWritesIfTheThirdIsSlowerAndFull`, `TestSpikeSavesMostOfTheCapacityBesideASlowLink`, and `TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes` for the other hardware.

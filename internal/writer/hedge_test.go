@@ -105,6 +105,24 @@ func TestOnlyTheNodeItselfCanAskToBeAvoided(t *testing.T) {
 	}
 }
 
+func TestNodesThatAskToBeAvoidedGetWritesIfTheThirdIsSlowerAndFull(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{MaxWindow: 10 * wire.GetRequestCost(0)})
+	w := c.openWriter("zone", writer.Options{})
+	c.runLoad(w, 500, 100*time.Microsecond)
+	c.nodes[0].replyDelay = time.Second
+	var sendReports func()
+	sendReports = func() {
+		for _, node := range c.nodes[1:] {
+			node.clients[len(node.clients)-1].Send(&wire.Suspicion{Node: node.id})
+		}
+		c.world.After(10*time.Millisecond, sendReports)
+	}
+	sendReports()
+	startTime := c.world.Now()
+	c.runLoad(w, 500, 100*time.Microsecond)
+	require.Less(t, c.world.Now()-startTime, 500*time.Millisecond, "simulated time")
+}
+
 func TestSlowClusterIsNotFloodedWithHedges(t *testing.T) {
 	c, w := startWriter(t)
 	c.runLoad(w, 4000, 100*time.Microsecond)

@@ -98,6 +98,8 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 		toleratedLatency = d.latency.getUsualLimit()
 	}
 	candidates, minPenalty := make([]choice, 0, ring.ReplicaCount), math.MaxInt
+	// avoided is the fastest voter that could take the request, had it not asked to be avoided.
+	var avoided choice
 	for offset := range r.voters {
 		index := (preference + offset*step) % len(r.voters)
 		candidate := choice{origin: r.voters[index], breaker: &r.lanes[requestLane].breakers[index]}
@@ -110,10 +112,16 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 		if d.session.HasReportedItself(id) {
 			penalty++
 		}
-		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 || penalty > minPenalty {
+		if now < candidate.breaker.probeAt || queue.findAttempt(id) >= 0 {
 			continue
 		}
 		candidate.latency = d.measureLatency(candidate.origin, now)
+		if penalty == 1 && candidate.canSend(requestLane) && (avoided.origin == nil || candidate.latency < avoided.latency) {
+			avoided = candidate
+		}
+		if penalty > minPenalty {
+			continue
+		}
 		if penalty == 0 && candidate.canSend(requestLane) && !latency.IsClearlySlower(candidate.latency, toleratedLatency) {
 			return candidate
 		}
@@ -127,6 +135,10 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 		if !isSlow && (best.origin == nil || !best.canSend(requestLane) && candidate.canSend(requestLane)) {
 			best = candidate
 		}
+	}
+	// A node judges only its own disk, so the others may be slower still.
+	if avoided.origin != nil && !best.canSend(requestLane) && latency.IsClearlySlower(best.latency, avoided.latency) {
+		return avoided
 	}
 	return best
 }

@@ -126,15 +126,12 @@ func TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes(t *testing.T) {
 	require.NoError(t, runUnevenOverload(1, slowDisk, slowFlush, 3000))
 }
 
-// It runs seeds until one fails, so its result does not depend on what any one seed does.
+// The two nodes with slow disks ask to be avoided, since the third one's disk is faster.
 func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
 	t.Parallel()
-	const maxSeedCount, symptom = 100, "the spike saved"
 	slowLink, slowDisk := fastHardware, fastHardware
 	slowLink.LinkBytesPerSecond, slowDisk.DiskBytesPerSecond = 10_000_000/8, 10<<20
-	var err error
-	for seed := uint64(0); seed < maxSeedCount && err == nil; seed++ {
-		err = runUnevenOverload(seed, slowLink, slowDisk, 1000)
+	for seed := range uint64(8) {
+		require.NoError(t, runUnevenOverload(seed, slowLink, slowDisk, 1000), "seed %d", seed)
 	}
-	knownissue.Expect(t, symptom, func(t require.TestingT) { require.NoError(t, err) })
 }
