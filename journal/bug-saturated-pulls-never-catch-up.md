@@ -9,7 +9,8 @@ and lagged by over 150 s when the load ended. No write failed.
 Admission kept the loops saturated, so a page's round trip added more entries than the page removed. A resync runs only between pulls that reach the end, so it starved too.
 
 **Fix.** While a range has completed no pull for 200 ms, and every answering neighbor has further pages or is being resynchronized, the node holds its admission limit at the minimum.
-Writes go on, and each round trip lists many more keys than it admits.
+Writes go on, and each round trip lists many more keys than it admits. For up to 1 s after that, it also waits for a voter that is still behind in its own log.
+The first version did not: two nodes caught up, resumed at full rate, and left the third behind. The test showed that after an unrelated change. The runs below are of that version.
 
 | real processes, load average 90 to 140 | highest lag of a node, sampled every 4 s | time for the load |
 |---|---|---|

@@ -85,7 +85,7 @@ func (r *Replica) handleTick() {
 	r.checkVerification()
 	r.requestRelays(now)
 	r.engine.HandleTick(now, pullInterval)
-	r.admission.IsThrottled = r.engine.HasPullBacklog(now)
+	r.admission.IsThrottled = r.engine.CheckPullBacklog(now)
 	for _, state := range node.Ranges {
 		state.Barriers.CompleteBarriers()
 	}

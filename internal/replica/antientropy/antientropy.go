@@ -117,6 +117,8 @@ type rangeState struct {
 	translatedCursors []wire.Cursor
 	// pullPages holds the last page sent to each neighbor that has not fully pulled this node's log.
 	pullPages map[ring.NodeID]pullPage
+	// backlogDeadline ends the wait of CheckPullBacklog for the neighbors.
+	backlogDeadline time.Duration
 	// scans serves the neighbors' transfers.
 	scans  map[ring.NodeID]*sourceScan
 	growth logGrowth
