@@ -9,13 +9,11 @@
 **Fix.** One epoll set reports `EPOLLRDHUP` for all connections, and whether the listener has a backlog. The first write after each read polls it. So the agent knows of every close that the kernel had before that write, and refuses the closed connection's later writes of those keys.
 `RKV.RELEASE` and `RKV.ACQUIRE` are now submitted in that step too, where a goroutine did so later.
 
-Over TCP a lost command is retransmitted after the later write, and its close comes one round trip after that. So under `--writer` the agent stamps each key's hash with its last writing connection and the time.
-If a write follows a gap of 100 ms in its connection's input, and another connection has written the key since that gap began, the agent acknowledges the input and waits for a close. It refuses the write if one comes.
+Over TCP the close follows the delayed command. [A second fix](bug-agent-close-behind-backlog.md) covers that.
 
-**Cost.** One `poll` system call for each read that contains a write. On TCP, such a write after a gap waits for two round trips and 0.2 ms, and the stamps take 1 MiB.
-A client that half-closes right after such a write is refused too, as it can be when a key with the same stamp was written.
+**Cost.** One `poll` system call for each read that contains a write.
 
-**Open.** The close can be lost too, or follow several segments of commands, or a proxy can hold it. The agent then receives the same bytes at the same times as from a client that sent the command last and expects it to win, and RESP has no field that tells them apart.
+**Open.** The close can be lost too, or a proxy can hold it. The agent then receives the same bytes at the same times as from a client that sent the command last and expects it to win, and RESP has no field that tells them apart.
 No finite wait is enough. Data would make the client's kernel reveal its close with a reset, but RESP2 has no byte that may precede a reply of unknown type.
 
 **Tests.** `TestWriteOfClosedConnectionIsRefused`, `TestRetransmittedWriteIsRefused`. `TestDelayedWriteOfClosedConnection` is expected to fail.

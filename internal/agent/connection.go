@@ -35,8 +35,8 @@ type connection struct {
 	input        *input
 	directWriter *directWriter
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
-	hasNewInput bool
-	inputGap    inputGap
+	hasNewInput  bool
+	delayedInput delayedInput
 	// slot is pinned once the connection is authenticated.
 	slot *connlimit.Slot
 	// counted and identity are nil without TLS.
@@ -84,6 +84,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	delayed := s.newDelayedInput(socket)
 	secured, counted, identity, err := s.secureSocket(ctx, socket)
 	if err != nil {
 		// A client that only connects and leaves is a port probe.
@@ -94,11 +95,8 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: socket.(syscall.Conn), counted: counted, identity: identity, slot: slot, id: id}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: socket.(syscall.Conn), counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
 	c.setWriter(s.writer, &s.failures)
-	if s.writeStamps != nil {
-		c.inputGap.socket, _ = socket.(*net.TCPConn)
-	}
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
@@ -160,10 +158,6 @@ func (c *connection) executeRequests() {
 // to a pipeline leave together.
 func (c *connection) Read(buffer []byte) (int, error) {
 	c.hasNewInput = true
-	if c.inputGap.socket != nil {
-		start := time.Since(c.server.startedAt)
-		defer func() { c.inputGap.recordRead(start, time.Since(c.server.startedAt)) }()
-	}
 	for c.ctx.Err() == nil {
 		c.outputInvalidations()
 		byteCount, isReadingAhead, err := c.input.takeBuffered(buffer)

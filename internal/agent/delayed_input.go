@@ -1,73 +1,148 @@
 package agent
 
 import (
+	"errors"
 	"fmt"
 	"net"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 )
 
 const (
-	// minRetransmissionGap is half of Linux's least retransmission timeout. Input that follows a shorter gap is taken as not delayed.
-	minRetransmissionGap = 100 * time.Millisecond
-	// writeStampCount is the size of writeStamps. Keys that share a stamp cause a needless wait, or a refusal on a half-closed connection.
-	writeStampCount = 1 << 17
-	// stampIDBits is the low part of a stamp, which has that of a connection's ID. The rest has the agent's uptime in milliseconds.
-	stampIDBits = 20
-	stampIDMask = 1<<stampIDBits - 1
+	// minClientTimeout is the shortest time in which a client is taken to give up on a command.
+	minClientTimeout = 10 * time.Millisecond
+	// maxGenerationKeys bounds each of the two generations of writeStamps.
+	maxGenerationKeys = 100_000
+	// minBacklogBytes is less than one full TCP segment. A client whose kernel has a backlog sends more in each round trip.
+	minBacklogBytes = 500
+	// maxVerificationTime bounds verifyOpen for a client that never stops sending.
+	maxVerificationTime = time.Second
 )
 
-// writeStamps records, for each hash of a key, which connection last wrote it and when.
-type writeStamps [writeStampCount]atomic.Int64
+// errUnverifiedWrite means that a write must be repeated after verifyOpen.
+var errUnverifiedWrite = errors.New("the write needs a check that its connection is open")
 
-func (w *writeStamps) findStamp(key string) *atomic.Int64 {
-	return &w[xxh3.HashString(key)%writeStampCount]
+// writeStamps records which connection last wrote each of the recent keys. All its times are the agent's uptime.
+type writeStamps struct {
+	// mutex is held from the check of a write until it is submitted.
+	mutex       sync.Mutex
+	generations stampGenerations
 }
 
-// inputGap is the last long wait of a TCP connection for input, in the agent's uptime.
-//
-// A client may have sent what follows it at any time in the gap, closed the connection after a timeout, and written
-// again on another. The close then follows the retransmitted input by one round trip, unless it is lost too.
-type inputGap struct {
-	// socket is nil unless the connection uses TCP and a shared writer.
-	socket     *net.TCPConn
-	start, end time.Duration
-	// hasWaited is set from a wait for the close until the next read.
-	hasWaited, isClosed bool
+// stampGenerations has the current generation, and then the previous one.
+type stampGenerations [2]struct {
+	start time.Duration
+	// stamps is indexed by the hash of a key.
+	stamps map[uint64]writeStamp
 }
 
-// recordRead follows a read that began at start.
-func (g *inputGap) recordRead(start, end time.Duration) {
-	if g.hasWaited = false; end-start >= minRetransmissionGap && !g.isClosed {
-		g.start, g.end = start, end
+type writeStamp struct {
+	connectionID int64
+	writtenAt    time.Duration
+}
+
+func (g *stampGenerations) addStamp(key string, stamp writeStamp) {
+	if len(g[0].stamps) == maxGenerationKeys {
+		g[1] = g[0]
+		g[0].start, g[0].stamps = stamp.writtenAt, nil
 	}
+	if g[0].stamps == nil {
+		g[0].stamps = map[uint64]writeStamp{}
+	}
+	g[0].stamps[xxh3.HashString(key)] = stamp
 }
 
-// checkDelayedWrite refuses a write of connection.keys that may be older than another connection's, if its client has closed the connection.
-func (c *connection) checkDelayedWrite() error {
-	gap, stamps := &c.inputGap, c.server.writeStamps
-	if gap.socket == nil {
+// findContendedKey returns one of keys that a connection other than connectionID was the last to write, at or after since.
+func (g *stampGenerations) findContendedKey(keys []string, connectionID int64, since time.Duration) (key string, isFound bool) {
+	for _, key := range keys {
+		hash := xxh3.HashString(key)
+		stamp, isStamped := g[0].stamps[hash]
+		if !isStamped {
+			stamp, isStamped = g[1].stamps[hash]
+		}
+		if isStamped && stamp.connectionID != connectionID && stamp.writtenAt >= since {
+			return key, true
+		}
+	}
+	return "", false
+}
+
+// delayedInput orders the writes of a TCP connection under a shared writer.
+//
+// TCP delivers a close after the input that precedes it, which a retransmission or a full window can delay. So at
+// any time after verifiedAt the client may have sent a command, closed after a timeout, and written again on another connection.
+type delayedInput struct {
+	// socket is nil for any other connection.
+	socket *net.TCPConn
+	// verifiedAt is the last uptime at which the client had evidently not closed the connection.
+	verifiedAt time.Duration
+	// stampsAtClose is nil until verifyOpen finds the close. writeOrder has the writes after that.
+	stampsAtClose *stampGenerations
+}
+
+func (s *server) newDelayedInput(socket net.Conn) delayedInput {
+	stream, isTCP := socket.(*net.TCPConn)
+	if !isTCP || s.writeStamps == nil {
+		return delayedInput{}
+	}
+	// No client has given up within minClientTimeout, which also covers the kernel's rounding of the age.
+	age := max(getConnectionAge(stream)-minClientTimeout, 0)
+	return delayedInput{socket: stream, verifiedAt: max(time.Since(s.startedAt)-age, 0)}
+}
+
+// stampWrite calls submit, which must not block, unless its write of connection.keys may be older than another connection's.
+func (c *connection) stampWrite(submit func()) error {
+	input, shared := &c.delayedInput, c.server.writeStamps
+	if input.socket == nil {
+		submit()
 		return nil
 	}
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
 	now := time.Since(c.server.startedAt)
-	if gap.end != 0 && (gap.isClosed || now-gap.end < minRetransmissionGap) {
-		for _, key := range c.keys {
-			stamp := stamps.findStamp(key).Load()
-			if stamp == 0 || stamp&stampIDMask == c.id&stampIDMask || stamp>>stampIDBits < gap.start.Milliseconds() {
-				continue
-			}
-			if !gap.hasWaited && !gap.isClosed {
-				gap.hasWaited, gap.isClosed = true, waitForHangup(gap.socket)
-			}
-			if gap.isClosed {
-				return fmt.Errorf("another connection may have used the key %.64q after this one sent the command and closed", key)
-			}
+	if stamps := input.stampsAtClose; stamps != nil {
+		if input.verifiedAt < stamps[1].start {
+			return errors.New("other connections wrote too many keys to remember after this one may have sent the command and closed")
+		}
+		if key, isFound := stamps.findContendedKey(c.keys, c.id, input.verifiedAt); isFound {
+			return fmt.Errorf("another connection wrote the key %.64q after this one may have sent the command and closed", key)
+		}
+	} else if now-input.verifiedAt >= minClientTimeout {
+		// A new generation needs a verification too, or the connection's own writes could displace the stamps that it needs.
+		if _, isFound := shared.generations.findContendedKey(c.keys, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
+			return errUnverifiedWrite
 		}
 	}
 	for _, key := range c.keys {
-		stamps.findStamp(key).Store(now.Milliseconds()<<stampIDBits | c.id&stampIDMask)
+		shared.generations.addStamp(key, writeStamp{c.id, now})
 	}
+	submit()
 	return nil
+}
+
+// verifyOpen reads ahead until the client has no backlog, and sets verifiedAt, or stampsAtClose if a close follows that input.
+func (c *connection) verifyOpen() {
+	input := &c.delayedInput
+	for deadline := time.Now().Add(maxVerificationTime); ; {
+		c.input.readAhead()
+		receivedBytes := getReceivedBytes(input.socket)
+		unreadBytes, _ := getQueueLengths(input.socket)
+		if waitForHangup(input.socket) {
+			break
+		}
+		// The time precedes the count, which shows any input that arrives during a pause of the agent.
+		now := time.Since(c.server.startedAt)
+		hasBacklog := uint64(unreadBytes)+getReceivedBytes(input.socket)-receivedBytes >= minBacklogBytes
+		if !hasBacklog || c.input.isFull() || time.Now().After(deadline) {
+			input.verifiedAt = now
+			return
+		}
+	}
+	c.server.writeOrder.collectHangups(c.id)
+	shared := c.server.writeStamps
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
+	input.stampsAtClose = new(shared.generations)
 }

@@ -10,8 +10,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// hangupMargin is what waitForHangup allows beyond two round trips.
-const hangupMargin = 200 * time.Microsecond
+const (
+	// hangupMargin is what waitForHangup allows beyond two round trips, which count up to maxHangupWait.
+	hangupMargin  = 200 * time.Microsecond
+	maxHangupWait = 100 * time.Millisecond
+	// initialRetransmissionTimeout is that of a SYN-ACK, and doubles with each retransmission, of which Linux makes 5.
+	initialRetransmissionTimeout = time.Second
+	maxHandshakeRetransmissions  = 5
+)
+
+// getTCPInfo returns zeros if socket is closed.
+func getTCPInfo(socket *net.TCPConn) (info unix.TCPInfo) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *current
+			}
+		})
+	}
+	return info
+}
+
+func getReceivedBytes(socket *net.TCPConn) uint64 { return getTCPInfo(socket).Bytes_received }
+
+// getConnectionAge returns the time since the first SYN-ACK of socket, which must have sent no data. It is the sum of
+// the wait in the listener's backlog, the handshake's round trip, which a lost ACK prolongs, and its retransmissions.
+func getConnectionAge(socket *net.TCPConn) time.Duration {
+	info := getTCPInfo(socket)
+	return time.Duration(info.Last_data_sent)*time.Millisecond + time.Duration(info.Rtt)*time.Microsecond +
+		(1<<min(info.Total_retrans, maxHandshakeRetransmissions)-1)*initialRetransmissionTimeout
+}
 
 // waitForHangup acknowledges the input of socket, and reports whether the client's close is there or follows.
 func waitForHangup(socket *net.TCPConn) (hasHungUp bool) {
@@ -20,10 +48,8 @@ func waitForHangup(socket *net.TCPConn) (hasHungUp bool) {
 		err = raw.Control(func(descriptor uintptr) {
 			// After a retransmission, the client's kernel sends nothing more until it has the acknowledgement.
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
-			timeout := hangupMargin
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				timeout += min(2*time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, minRetransmissionGap)
-			}
+			info := getTCPInfo(socket)
+			timeout := hangupMargin + min(2*time.Duration(min(info.Min_rtt, info.Rtt))*time.Microsecond, maxHangupWait)
 			// ppoll leaves the remaining time in remaining.
 			remaining := unix.NsecToTimespec(timeout.Nanoseconds())
 			for {

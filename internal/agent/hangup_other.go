@@ -5,9 +5,12 @@ package agent
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
-func waitForHangup(*net.TCPConn) bool { return false }
+func waitForHangup(*net.TCPConn) bool             { return false }
+func getReceivedBytes(*net.TCPConn) uint64        { return 0 }
+func getConnectionAge(*net.TCPConn) time.Duration { return 0 }
 
 func getQueueLengths(syscall.Conn) (unreadBytes, undeliveredBytes int) { return 0, 0 }
 

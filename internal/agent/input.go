@@ -221,3 +221,10 @@ func (i *input) hasBuffered() bool {
 	defer i.mutex.Unlock()
 	return i.bufferedBytes > 0
 }
+
+// isFull reports, after readAhead, whether a limit has stopped it.
+func (i *input) isFull() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return !i.isReadingAhead && i.err == nil
+}

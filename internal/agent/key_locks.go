@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -164,16 +166,28 @@ func (c *connection) unlockKeys() {
 // submitSharedWrite calls submit for connection.keys, after the transactions that have locked any of them.
 func (c *connection) submitSharedWrite(submit func() []*ringkv.Future) (err error) {
 	locks := &c.server.keyLocks
-	run := func() { err = c.orderWrite(targetKey, c.keys, func() { locks.addWrites(c.keys, submit()) }) }
-	if c.keyLock == nil {
-		if locks.runIfUnlocked(c.keys, run) {
-			return err
-		}
-		if err := c.lockKeys(c.keys, nil); err != nil {
-			return err
-		}
-		defer c.unlockKeys()
+	run := func() {
+		var stampError error
+		orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(func() { locks.addWrites(c.keys, submit()) }) })
+		err = cmp.Or(orderError, stampError)
 	}
-	run()
+	isLocked := c.keyLock != nil
+	for {
+		if c.keyLock != nil {
+			run()
+		} else if !locks.runIfUnlocked(c.keys, run) {
+			if err := c.lockKeys(c.keys, nil); err != nil {
+				return err
+			}
+			continue
+		}
+		if !errors.Is(err, errUnverifiedWrite) {
+			break
+		}
+		c.verifyOpen()
+	}
+	if !isLocked {
+		c.unlockKeys()
+	}
 	return err
 }

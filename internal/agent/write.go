@@ -15,9 +15,6 @@ import (
 func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) error {
 	writer, err := c.getWriter(c.keys...)
 	if err == nil {
-		err = c.checkDelayedWrite()
-	}
-	if err == nil {
 		err = c.waitForWriteMemory()
 	}
 	switch {
