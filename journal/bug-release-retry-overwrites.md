@@ -14,7 +14,7 @@ now has the original generation in its counter, as that of a tombstone had. Comp
 |---|---|
 | Put | The newest record names this writer, or the put was provably not saved |
 | Release | The newest record has one of its generations, or it was provably not saved |
-| Delete | The same, or the key has a tombstone with no owner, which a second one does not change |
+| Delete | The same, or [only this delete](bug-undecided-delete.md) can have made the key absent |
 | Forced acquisition, of one key or a group | No forced acquisition followed it. Before, it took the key a second time from a later owner |
 | Commit | No member has one of its versions. This was right |
 

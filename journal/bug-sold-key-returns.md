@@ -20,7 +20,7 @@ A writer may create an absent key unless another owner may have directly followe
 | Owned, with a TTL or of unknown outcome | g + 10,000: only a forced acquisition can follow, and that skips as many |
 | A release | g + 1 |
 | Several that may be the newest | The least of these |
-| A delete | None: the key is new |
+| A saved delete | None: the key is new |
 
 **What the nodes know.** Phase 1 yields the *owned generation*, above which no writer has had the key.
 

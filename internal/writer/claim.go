@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// claim is a writer's memory of the records that it has sent for a key. It lasts until the writer deletes the key, or
+// claim is a writer's memory of the records that it has sent for a key. It lasts until its delete of the key is saved, or it
 // learns that its value has expired. The writer creates an absent key only if no other owner can have followed those
 // records. The zero claim is none. journal/bug-sold-key-returns.md has the argument.
 type claim struct {
@@ -84,7 +84,10 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 	held, added := key.claim, newClaim(sent, firstGeneration)
 	switch {
 	case sent.Deleted && sent.Owner.Name == "":
-		w.clearClaim(key)
+		// The writer's own tombstone is below the gap. One above it may be that of an owner that preceded the delete.
+		if held.isSet() && held.isPermanent() {
+			key.claim.foreignGeneration = held.generation + record.DisplacementGap
+		}
 		return
 	case !held.isSet():
 	case held.isPermanent() && sent.Owner.Name != "" && sent.Expiry.TTL == 0:

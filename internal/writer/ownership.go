@@ -74,6 +74,8 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 	}
 	if q.uncertainCount == 0 {
 		q.key.isLive, q.key.expiryID = newest.IsLive(), newest.GetExpiryID()
+	} else if q.isBatchUnsaved(reply) {
+		q.key.isLive = newest.IsLive()
 	}
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	q.key.version = record.Version{Generation: reply.Generation}
@@ -123,7 +125,7 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 	case q.uncertainCount > 0 && !q.isBatchUnsaved(reply):
 		// The batch may have been saved and replaced by another owner since. Repeating
 		// it then would apply it twice, and could revive a deleted key.
-		return q.isOwnRecord(newest) || q.isDeleteRedundant(newest)
+		return q.isOwnRecord(newest) || q.canRepeatDelete(reply)
 	default:
 		return isOwnName || !q.isDisplaced(reply) && identity.CanAcquire(newest, record.AcquireImplicit)
 	}
@@ -151,14 +153,17 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 		(getOwnedGeneration(reply) < q.firstVersion.Generation+record.DisplacementGap || q.expiredGeneration == q.record.Version.Generation) {
 		return true
 	}
+	if q.isDeleting() && q.expiredGeneration != 0 && q.expiredGeneration == q.replacedGeneration && !q.isOwnRecord(reply.Newest) {
+		return true
+	}
 	if !reply.Newest.Version.IsZero() {
 		// A recovery copies the newest record of a quorum. It would not have copied an
 		// earlier tombstone if the batch had been saved.
 		return reply.Newest.Version.Compare(q.firstVersion) < 0 || reply.Newest.GetOriginalGeneration() < q.firstVersion.Generation
 	}
 	// An absent key may have been written, deleted and purged. That takes a generation
-	// for the other owner, and raises the floor above it.
-	return reply.Floor <= q.firstVersion.Generation+1
+	// for the other owner, and raises the floor above it. The batch's own delete needs none.
+	return !q.isDeleting() && reply.Floor <= q.firstVersion.Generation+1
 }
 
 // isRemovableOnlyByForce reports whether sent, if it was saved after sentAt, is the writer's until another takes it with a record.DisplacementGap.
@@ -172,16 +177,24 @@ func (q *keyQueue) isRemovableOnlyByForce(sent *record.Record, sentAt time.Durat
 	return outdatedCount == 0 && (sent.Expiry.TTL == 0 || d.loop.Now()-sentAt < sent.Expiry.TTL/2)
 }
 
-// isOwnRecord reports whether newest is a record of the writer, or of the batch's release, or a recovery's copy of one.
-// A release names no writer. It is the last record of its generation, which no other writer has.
+// isOwnRecord reports whether newest is a record of the writer, or of the batch's release or delete, or a recovery's copy of one.
+// Those name no writer. Each is the last record of its generation, which no other writer has.
 func (q *keyQueue) isOwnRecord(newest record.Header) bool {
 	return newest.Owner == q.writer.identity ||
-		newest.IsLive() && newest.Owner.Name == "" && slices.Contains(q.releaseGenerations, newest.GetOriginalGeneration())
+		newest.Owner.Name == "" && slices.Contains(q.releaseGenerations, newest.GetOriginalGeneration())
 }
 
-// isDeleteRedundant reports whether the batch's record and newest are both tombstones with no owner, so that a repetition changes nothing.
-func (q *keyQueue) isDeleteRedundant(newest record.Header) bool {
-	return q.record.Deleted && q.batchTail.Kind.clearsOwner() && !newest.IsLive() && newest.Owner.Name == ""
+func (q *keyQueue) isDeleting() bool { return q.record.Deleted && q.batchTail.Kind.clearsOwner() }
+
+// canRepeatDelete reports whether the batch is a delete, the key is absent, and nothing else can have removed the record that the batch replaces.
+func (q *keyQueue) canRepeatDelete(reply *wire.PrepareReply) bool {
+	if !q.isDeleting() || reply.Newest.IsLive() || reply.Newest.Owner.Name != "" {
+		return false
+	}
+	ownedGeneration := getOwnedGeneration(reply)
+	mayBeSold := (q.key.isLive || q.key.claim.isSet()) && ownedGeneration >= q.replacedGeneration+record.DisplacementGap
+	mayHaveExpired := q.key.isLive && q.key.expiryID != 0 && ownedGeneration > q.firstVersion.Generation
+	return !mayBeSold && !mayHaveExpired
 }
 
 // wasTakenSince reports whether another writer may have taken by force a record of the writer in generation or a later one.

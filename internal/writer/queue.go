@@ -34,7 +34,9 @@ type keyQueue struct {
 	// firstVersion is the version under which the batch was first sent.
 	firstVersion      record.Version
 	versionAssignedAt time.Duration
-	// releaseGenerations holds each generation under which a release was sent.
+	// replacedGeneration is that of the newest record when the batch was first sent.
+	replacedGeneration uint64
+	// releaseGenerations holds each generation under which a release or a delete was sent.
 	releaseGenerations []uint64
 	// uncertainCount is the number of Writes of the batch that no node has refused.
 	// While it is positive the batch may have been appended.
@@ -119,6 +121,9 @@ func (q *keyQueue) formBatch(now time.Duration) {
 		q.setRecord(last.Value, last.Kind == KindDelete, last.IsCompressed)
 		q.record.Expiry, q.record.IsEphemeral = q.writer.drawExpiry(last.Timer), last.Timer.IsEphemeral
 	}
+	if q.replacedGeneration = q.key.version.Generation; q.key.version.Counter == 0 {
+		q.replacedGeneration = q.prepared.Generation
+	}
 	q.assignVersions(nil, now)
 	q.firstVersion = q.record.Version
 }
@@ -149,7 +154,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 	q.record.Version, q.versionAssignedAt = q.key.version, now
 	if !q.batchTail.Kind.clearsOwner() {
 		q.record.Owner = q.writer.identity
-	} else if !q.record.Deleted {
+	} else {
 		// A generation that was dropped here makes the outcome unknown if its record is found.
 		q.releaseGenerations = append(q.releaseGenerations[max(len(q.releaseGenerations)-maxUncertainProposals, 0):], q.record.Version.Generation)
 	}

@@ -13,7 +13,7 @@ import (
 
 var (
 	errOwnKeyRefused    = errors.New("the only writer of a key was refused")
-	errLostKeyRecreated = errors.New("a writer created a key again that another owner had taken and deleted")
+	errLostKeyRecreated = errors.New("a writer wrote a key that another owner had taken and deleted")
 )
 
 // lastingTTL does not pass within a run.
@@ -109,14 +109,28 @@ func (m *market) sellItem(key string, kind history.Kind) {
 		m.saveCall(m.buyer, history.Delete, key, func() {
 			last := c.expiries.lastValues[key]
 			isSold := m.isPermanent[key] || last.Owner.Name == "buyer" && last.Version != listed
-			m.submitCall(m.seller, history.Put, []string{key}, pickElement(c.random, 0, lastingTTL), 0, func(err error) {
-				if err == nil && isSold && !c.isRecovered(key) {
-					c.fail(fmt.Errorf("%w: key %q", errLostKeyRecreated, key))
-				}
-				c.counts[Sales]++
-				m.saveCall(m.seller, history.Acquire, key, m.listItems)
-			})
+			c.counts[Sales]++
+			m.writeSoldKey(key, isSold)
 		})
+	})
+}
+
+// writeSoldKey has the seller put key, perhaps after deletes that may time out. None may succeed if isSold.
+func (m *market) writeSoldKey(key string, isSold bool) {
+	c := m.cluster
+	kind, ttl, timeout := history.Put, pickElement(c.random, 0, lastingTTL), time.Duration(0)
+	if c.random.IntN(3) == 0 {
+		kind, ttl, timeout = history.Delete, 0, pickElement(c.random, 0, drawDuration(c.random, 0, millisecond))
+	}
+	m.submitCall(m.seller, kind, []string{key}, ttl, timeout, func(err error) {
+		switch {
+		case err == nil && isSold && !c.isRecovered(key):
+			c.fail(fmt.Errorf("%w: %s of key %q", errLostKeyRecreated, kind, key))
+		case kind == history.Delete:
+			m.writeSoldKey(key, isSold)
+		default:
+			m.saveCall(m.seller, history.Acquire, key, m.listItems)
+		}
 	})
 }
 

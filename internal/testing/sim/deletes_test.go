@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// runDelete deletes keys in one operation, calls interfere while it is open, and then resets the connections of owner.
+func (s *scenario) runDelete(owner *client, keys []string, interfere func()) (result writer.Result) {
+	s.t.Helper()
+	var writes []*history.Write
+	var members []writer.Operation
+	for _, key := range keys {
+		write := s.recordWrite(owner.address, owner.writer.GetIdentity(), history.Delete, key)
+		writes, members = append(writes, write), append(members, newOperation(write))
+		owner.openCount++
+	}
+	s.submitMembers(owner.writer, members, func(results []writer.Result) {
+		for index, write := range writes {
+			owner.finishWrite(write, results[index])
+		}
+		result = results[0]
+	})
+	s.advanceTime(millisecond)
+	interfere()
+	s.loseReplies(owner)
+	s.awaitOutcome(writes[0])
+	return result
+}
+
+func TestUndecidedDeleteLeavesASoldKeyLost(t *testing.T) {
+	for _, keyCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("keys: ", keyCount), func(t *testing.T) {
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+				seller, buyer, keys := s.startWriter("seller"), s.startWriter("buyer"), s.settings.keys[:keyCount]
+				for _, key := range keys {
+					s.saveThroughClient(seller, history.Put, key)
+				}
+				s.forceAndDelete(buyer, s.key)
+				s.holdWrites(seller)
+				require.ErrorIs(s.t, s.runDelete(seller, keys, func() {}).Err, writer.ErrOutcomeUnknown)
+				require.ErrorIs(s.t, s.runDelete(seller, keys, func() {}).Err, writer.ErrNotOwner)
+				s.requireLostKey(seller)
+			})
+		})
+	}
+}
+
+func TestRepeatedDeleteReportsNoValueOfAnExpiredKey(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner := s.startWriter("first")
+		s.putExpiring(owner, 50*millisecond)
+		s.holdWrites(owner)
+		result := s.runDelete(owner, s.settings.keys[:1], s.awaitExpiry)
+		require.NoError(s.t, result.Err)
+		require.False(s.t, result.WasLive)
+	})
+}
+
+func TestRepeatedDeleteReportsTheValueThatItDeleted(t *testing.T) {
+	for _, delay := range []time.Duration{20 * millisecond, time.Second} {
+		t.Run(fmt.Sprint("reply lost after ", delay), func(t *testing.T) {
+			runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+				owner := s.startWriter("first")
+				s.putExpiring(owner, lastingTTL)
+				s.holdReplies(owner)
+				result := s.runDelete(owner, s.settings.keys[:1], func() { s.advanceTime(delay) })
+				require.NoError(s.t, result.Err)
+				require.True(s.t, result.WasLive)
+				s.saveThroughClient(owner, history.Put, s.key)
+			})
+		})
+	}
+}
