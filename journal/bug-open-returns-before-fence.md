@@ -21,3 +21,6 @@ One fenced voter of two would block the range, but not after a third has joined 
 **Cost.** That wait. Until the controller has format 4, it has no flag, and every open waits for every range.
 
 **Test.** `TestOpenWaitsOnlyForAPredecessorThatCanSave`.
+
+**Regression.** The ownership tester, a model, found that a writer without a lease sent its close once. If a paused node got it, the name counted as crashed, and its next open waited.
+The close is now repeated until the controller has it, for which `Client.Close` waits up to 1 s. `TestNameWhoseFirstCloseIsLostOpensBesideAnUnavailableRange` shows it.

@@ -25,7 +25,11 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 			cause = endByStop
 		}
 		l.propose(entry{EndedWriters: ended, EndCause: cause}, func(reply wire.CommandReply) {
-			l.fences.waitForFence(command.Writer.Name, func() { done(reply) })
+			if command.IsStopped && command.Lease == 0 {
+				done(reply)
+			} else {
+				l.fences.waitForFence(command.Writer.Name, func() { done(reply) })
+			}
 		})
 	}
 }

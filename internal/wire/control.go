@@ -142,7 +142,7 @@ type Command struct {
 	Lease time.Duration `json:",omitempty"`
 	// IsLapse makes ActionCloseWriter report a leased Writer as WriterLeaseLapsed.
 	IsLapse bool `json:",omitempty"`
-	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes.
+	// IsStopped says that ActionCloseWriter comes from Writer itself, which sends no more writes. The reply then waits for the fence only if Lease is set.
 	IsStopped bool `json:",omitempty"`
 	// IsUnused says in ActionCloseWriter that the open of Writer has failed, so that its name returns to its earlier state.
 	// Without an epoch in Writer, OpenID identifies that open.

@@ -189,6 +189,11 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 	case *wire.GuardedOpenWriter:
 		c.lastEpoch++
 		reply = &wire.OpenWriterReply{RequestID: message.RequestID, Epoch: c.lastEpoch}
+	case *wire.Command:
+		if message.Action != wire.ActionCloseWriter {
+			return
+		}
+		reply = &wire.CommandReply{RequestID: message.RequestID, IsDone: true}
 	case *wire.Fence:
 		n.isFenced, c.epochs[message.Writer.Name] = true, max(c.epochs[message.Writer.Name], message.Writer.Epoch)
 		reply = &wire.FenceReply{RequestID: message.RequestID}

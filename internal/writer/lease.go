@@ -45,7 +45,9 @@ func (w *Writer) newCloseCommand() wire.Command {
 	}
 }
 
-// ConfirmClose repeats the one report that Close sends to the controller, until every range has fenced the writer.
+// ConfirmClose repeats the report of Close, until every range has fenced the writer.
 func (w *Writer) ConfirmClose(done func(error)) (cancel func(cause error)) {
-	return w.dispatcher.runCommand(w.newCloseCommand(), openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
+	command := w.newCloseCommand()
+	command.Lease = w.options.Lease
+	return w.dispatcher.runCommand(command, openHedgeDelay, func(_ *wire.CommandReply, err error) { done(err) })
 }

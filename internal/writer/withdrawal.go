@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// withdrawal repeats the wire.ActionCloseWriter of a failed open until the controller has applied it.
+// withdrawal repeats the wire.ActionCloseWriter of a closed writer or a failed open until the controller has applied it.
 type withdrawal struct {
 	name   string
 	cancel func(cause error)
@@ -29,7 +29,7 @@ func (d *Dispatcher) isWithdrawing(name string) bool {
 	return slices.ContainsFunc(d.withdrawals, func(pending *withdrawal) bool { return pending.name == name })
 }
 
-// WaitForWithdrawals calls done once the controller has withdrawn every failed open, possibly before it returns. cancel calls done with cause.
+// WaitForWithdrawals calls done once the controller has applied every close and withdrawn every failed open, possibly before it returns. cancel calls done with cause.
 func (d *Dispatcher) WaitForWithdrawals(done func(error)) (cancel func(cause error)) {
 	finish := func(err error) {
 		if callback := done; callback != nil {

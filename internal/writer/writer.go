@@ -183,11 +183,7 @@ func (w *Writer) Close() {
 		w.cancelRenewal(w.stopCause)
 	}
 	w.cancelCommands()
-	if w.isOpened {
-		d.session.Send(d.chooseNode(), new(w.newCloseCommand()))
-	} else {
-		d.withdrawOpen(w.newCloseCommand())
-	}
+	d.withdrawOpen(w.newCloseCommand())
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,5 +123,23 @@ func TestOpenWaitsOnlyForAPredecessorThatCanSave(t *testing.T) {
 		s.requireThat("the open", func() bool { return !other.isOpening })
 		require.NotNil(s.t, other.writer)
 		require.Nil(s.t, s.findAcceptingRange(zone.writer.GetIdentity()))
+	})
+}
+
+func TestNameWhoseFirstCloseIsLostOpensBesideAnUnavailableRange(t *testing.T) {
+	runDirected(t, 5, func(s *scenario) {
+		zone, successor := s.startWriter("zone"), s.startWriter("other")
+		s.a.process.Pause()
+		s.b.process.Pause()
+		s.advanceTime(2 * time.Second)
+		// The close goes to a node that does not answer.
+		s.Partition([]string{zone.address}, s.listAddresses())
+		closeWriter(zone, "")
+		s.advanceTime(15 * time.Second)
+		s.Heal()
+		s.advanceTime(3 * time.Second)
+		require.NotNil(s.t, s.openWith(successor, "zone", writer.Options{}))
+		s.a.process.Resume()
+		s.b.process.Resume()
 	})
 }
