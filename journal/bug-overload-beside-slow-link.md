@@ -8,7 +8,10 @@ That of 1109, two disks with flushes of 400 ms, passed 12 of 12. That of 1007, o
 **Cause.** A node asks to be avoided when its disk is much slower than a neighbor's. Both nodes with slow disks did, so the writer chose only the third, whose link was saturated.
 Its window was full and its latency 1 s, and writes waited for it while the other two were idle.
 
-**Fix.** A voter that has asked to be avoided gets a request if the chosen one has a full window and is clearly slower. All 32 seeds pass, and a spike saves about 7,800 records/s where it saved 1,400 to 2,400.
+**Fix.** A voter that has asked to be avoided gets a request if the chosen one has a full window, unless it is clearly slower than that one. All 32 seeds pass, and a spike saves about 7,800 records/s where it saved 1,400 to 2,400.
+
+**Failed attempt.** At first the chosen voter also had to be clearly slower. Then the hardware of seed 1004, two disks with flushes of 400 ms beside one of 4 MiB/s, failed 8 of 16 seeds:
+its closed loop rose from 65 to 200 records/s, and its spike stayed at 80. With the present rule all 16 pass, and the spike saves over 2,000.
 
 **Wrong guesses.** That the test's capacity, the best of two single seconds, was too high. And that the pause for a lagging voter cost the difference.
 

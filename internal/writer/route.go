@@ -136,8 +136,8 @@ func (r *route) chooseOrigin(queue *keyQueue, requestLane lane, now time.Duratio
 			best = candidate
 		}
 	}
-	// A node judges only its own disk, so the others may be slower still.
-	if avoided.origin != nil && !best.canSend(requestLane) && latency.IsClearlySlower(best.latency, avoided.latency) {
+	// A node judges only its own disk, so it may be no slower than the voter for whose window the request would wait.
+	if avoided.origin != nil && !best.canSend(requestLane) && !latency.IsClearlySlower(avoided.latency, best.latency) {
 		return avoided
 	}
 	return best

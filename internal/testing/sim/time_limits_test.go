@@ -110,11 +110,11 @@ func TestManyKeysWithOneDeadlineExpireInTime(t *testing.T) {
 	knownissue.Expect(t, "delay of the last expiry", func(t require.TestingT) { require.LessOrEqual(t, delay, 2*time.Second, "delay of the last expiry") })
 }
 
-// runUnevenOverload runs a spike of one writer on three nodes, of which the first differs from the others.
-func runUnevenOverload(seed uint64, first, others simnet.Hardware, valueBytes int) error {
+// runUnevenOverload runs a spike on three nodes, of which the first differs from the others.
+func runUnevenOverload(seed uint64, first, others simnet.Hardware, writerCount, valueBytes int) error {
 	drawn, _ := drawOverloadSettings(seed)
 	drawn.nodeCount = 3
-	load := overloadSettings{hardware: []simnet.Hardware{first, others, others}, writerCount: 1, keysPerWriter: 4800, valueBytes: valueBytes}
+	load := overloadSettings{hardware: []simnet.Hardware{first, others, others}, writerCount: writerCount, keysPerWriter: 4800 / writerCount, valueBytes: valueBytes}
 	return runOverload(drawn, load, Options{}).Err
 }
 
@@ -123,7 +123,11 @@ func TestSpikeSavesMostOfTheCapacityOfTwoNodesWithSlowFlushes(t *testing.T) {
 	slowDisk, slowFlush := fastHardware, fastHardware
 	slowDisk.DiskBytesPerSecond = 10 << 20
 	slowFlush.SyncTime, slowFlush.KibibyteTime = 400*millisecond, 100*microsecond
-	require.NoError(t, runUnevenOverload(1, slowDisk, slowFlush, 3000))
+	require.NoError(t, runUnevenOverload(1, slowDisk, slowFlush, 1, 3000))
+	slowDisk.DiskBytesPerSecond = 4 << 20
+	for seed := range uint64(4) {
+		require.NoError(t, runUnevenOverload(seed, slowDisk, slowFlush, 12, 1000), "seed %d", seed)
+	}
 }
 
 // The two nodes with slow disks ask to be avoided, since the third one's disk is faster.
@@ -132,6 +136,6 @@ func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
 	slowLink, slowDisk := fastHardware, fastHardware
 	slowLink.LinkBytesPerSecond, slowDisk.DiskBytesPerSecond = 10_000_000/8, 10<<20
 	for seed := range uint64(8) {
-		require.NoError(t, runUnevenOverload(seed, slowLink, slowDisk, 1000), "seed %d", seed)
+		require.NoError(t, runUnevenOverload(seed, slowLink, slowDisk, 1, 1000), "seed %d", seed)
 	}
 }
