@@ -13,6 +13,9 @@ Its window was full and its latency 1 s, and writes waited for it while the othe
 **Failed attempt.** At first the chosen voter also had to be clearly slower. Then the hardware of seed 1004, two disks with flushes of 400 ms beside one of 4 MiB/s, failed 8 of 16 seeds:
 its closed loop rose from 65 to 200 records/s, and its spike stayed at 80. With the present rule all 16 pass, and the spike saves over 2,000.
 
+**Cost, and what is open.** Of seeds 1000 to 1299, 1018 now fails. Its hardware, one disk with flushes of 400 ms beside two links of 10 Mbit/s, with values of 1 MiB, failed 3 of 16 seeds before the fix and 6 after it.
+The median of the quiet writer's worst latency there rose from 0.8 to 1.9 s, and the highest fell from 4.9 to 2.9 s. The cause was not traced. `TestSpikeWithLargeValuesOnTwoSlowLinksKeepsItsLimits` is expected to fail.
+
 **Wrong guesses.** That the test's capacity, the best of two single seconds, was too high. And that the pause for a lagging voter cost the difference.
 
 **Elsewhere.** A view leaves such a node only after the next voter has answered a probe with a recent barrier.

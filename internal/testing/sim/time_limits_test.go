@@ -139,3 +139,21 @@ func TestSpikeSavesMostOfTheCapacityBesideASlowLink(t *testing.T) {
 		require.NoError(t, runUnevenOverload(seed, slowLink, slowDisk, 1, 1000), "seed %d", seed)
 	}
 }
+
+// It runs seeds until one fails, so its result does not depend on what any one seed does.
+func TestSpikeWithLargeValuesOnTwoSlowLinksKeepsItsLimits(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 100
+	slowFlush, slowLink := fastHardware, fastHardware
+	slowFlush.SyncTime, slowFlush.KibibyteTime, slowLink.LinkBytesPerSecond = 400*millisecond, 100*microsecond, 10_000_000/8
+	load := overloadSettings{
+		hardware: []simnet.Hardware{slowFlush, slowLink, slowLink}, writerCount: 12, keysPerWriter: 400, valueBytes: 3000, largeValueBytes: 1 << 20,
+	}
+	var err error
+	for seed := uint64(0); seed < maxSeedCount && err == nil; seed++ {
+		drawn, _ := drawOverloadSettings(seed)
+		drawn.nodeCount = len(load.hardware)
+		err = runOverload(drawn, load, Options{}).Err
+	}
+	knownissue.Expect(t, "the spike", func(t require.TestingT) { require.NoError(t, err) })
+}
