@@ -19,13 +19,9 @@ type writerHandle = client.Handle[writerAccess]
 type writerAccess struct{ writer *Writer }
 
 // StartFlush fixes the writes that a Writer.Flush covers. The caller must call wait, which is the rest of it.
-func (a writerAccess) StartFlush() (wait func(context.Context) error) {
-	cursor := a.NewCursor()
-	waitForFlush := a.writer.startFlush(cursor)
-	return func(ctx context.Context) error {
-		defer cursor.SettleReports(0)
-		return waitForFlush(ctx)
-	}
+// Later flushes repeat its failures until cursor settles them.
+func (a writerAccess) StartFlush(cursor *client.FlushCursor) (wait func(context.Context) error) {
+	return a.writer.startFlush(cursor)
 }
 
 // FlushCursor is Writer.Flush for the failures of cursor, and ignores whether the writer has stopped.

@@ -1,6 +1,7 @@
 package ringkv_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -15,7 +16,14 @@ func testConcurrentFlushes(t *testing.T, config ringkv.Config) {
 	_, owner := startWriter(t, config, "flush owner")
 	requirePut(t, owner, "flush/foreign", "")
 	_, writer := startWriter(t, config, "flushed")
-	startFlush := client.GetTarget(writer).StartFlush
+	startFlush := func() func(context.Context) error {
+		cursor := client.GetTarget(writer).NewCursor()
+		wait := client.GetTarget(writer).StartFlush(cursor)
+		return func(ctx context.Context) error {
+			defer cursor.SettleReports(0)
+			return wait(ctx)
+		}
+	}
 
 	writer.PutAsync("flush/own", nil)
 	waitBefore := startFlush()

@@ -74,6 +74,11 @@ void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, 
 ringkv_future *bridge_add_done_future(ringkv_future *future);
 /* Orders the items so far by key. */
 void bridge_sort_result(ringkv_future *future);
+/* Adds a reference, for ringkv_free_future. */
+void bridge_retain_future(ringkv_future *future);
+/* Report whether future has more than one reference, and whether ringkv_wait has returned its outcome. */
+int bridge_is_shared(ringkv_future *future);
+int bridge_is_observed(ringkv_future *future);
 void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length);
 
 /* A table is the native copy of a view. One goroutine at a time may call the functions below on it. */

@@ -40,6 +40,7 @@ func (c client) startOperation(operation C.bridge_operation, next request) {
 	go func() {
 		switch operation {
 		case C.BRIDGE_CLOSE:
+			flushReports.settleObserved()
 			next.future.complete(c.Close())
 		case C.BRIDGE_FETCH:
 			items, err := c.GetMany(context.Background(), arguments...)

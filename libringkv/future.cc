@@ -84,6 +84,12 @@ void bridge_set_opened(ringkv_future *future, uintptr_t handle, uint64_t epoch, 
 
 ringkv_future *bridge_add_done_future(ringkv_future *future) { return future->done = new ringkv_future; }
 
+void bridge_retain_future(ringkv_future *future) { future->reference_count++; }
+
+int bridge_is_shared(ringkv_future *future) { return future->reference_count > 1; }
+
+int bridge_is_observed(ringkv_future *future) { return future->is_observed; }
+
 void bridge_complete(ringkv_future *future, ringkv_status status, const char *message, size_t message_length) {
     future->message = std::string_view(message, message_length);
     {

@@ -188,9 +188,10 @@ ringkv_status ringkv_release_with_options(ringkv_writer *writer, ringkv_bytes ke
 ringkv_status ringkv_acquire(ringkv_writer *writer, ringkv_bytes key, int32_t is_forced, ringkv_future **future);
 /* Acquires the keys under prefix that this name owns. The result has their items, in key order. */
 ringkv_status ringkv_load_own_keys(ringkv_writer *writer, ringkv_bytes prefix, ringkv_future **future);
-/* Completes after every earlier write, with the first error among those that no completed flush had covered at
- * this call. So flushes that overlap each report a failure, and none reports a later write's. An acquisition that
- * has a future reports its error only there. With no such error, it fails if the writer was closed or fenced. */
+/* Completes after every earlier write, with the first error among them. It omits the writes of a flush whose outcome
+ * ringkv_wait has returned, so the error of a flush that was freed before that is repeated, also by a close. No
+ * flush reports a later write's failure. An acquisition that has a future reports its error only there.
+ * With no such error, it fails if the writer was closed or fenced. */
 ringkv_status ringkv_flush(ringkv_writer *writer, ringkv_future **future);
 
 /* Commits. Their keys must share one {tag}. One ringkv_get_many, ringkv_take_changes or

@@ -85,11 +85,22 @@ func (w *writer) startOperation(operation C.bridge_operation, next request) {
 	case C.BRIDGE_FLUSH:
 		// The errors that a flush without a future would cover remain for the next one.
 		if next.future.native != nil {
-			w.completeFlush(next.future, internalclient.GetTarget(w.Writer).StartFlush())
+			access := internalclient.GetTarget(w.Writer)
+			flushReports.settleObserved()
+			cursor := access.NewCursor()
+			wait := access.StartFlush(cursor)
+			w.completeFlush(next.future, func(ctx context.Context) error {
+				err := wait(ctx)
+				if err != nil {
+					flushReports.addReport(next.future, cursor)
+				}
+				return err
+			})
 		}
 	case C.BRIDGE_CLOSE_WRITER:
 		// The flush reports the writes that were refused because the client had closed the writer.
 		access := internalclient.GetTarget(w.Writer)
+		flushReports.settleObserved()
 		cursor := access.NewCursor()
 		w.completeFlush(next.future, func(ctx context.Context) error { return cmp.Or(w.Close(), access.FlushCursor(ctx, cursor)) })
 	default:

@@ -152,6 +152,11 @@ static void test_flush(void) {
         CHECK(finish_operation(RINGKV_OK, &acquisition) == RINGKV_NOT_OWNER);
     }
     CHECK(ringkv_acquire(flushed, foreign_key, 0, NULL) == RINGKV_OK && RUN(ringkv_flush, flushed) == RINGKV_NOT_OWNER);
+    /* The puts give the first flush, whose error no call returns, the time to complete. */
+    CHECK(ringkv_put(flushed, foreign_key, value, NULL) == RINGKV_OK && ringkv_flush(flushed, &flushes[0]) == RINGKV_OK);
+    ringkv_free_future(flushes[0]);
+    for (int round = 0; round < 10; round++) CHECK(RUN(ringkv_put, flushed, to_bytes("flush/own"), value) == RINGKV_OK);
+    CHECK(RUN(ringkv_flush, flushed) == RINGKV_NOT_OWNER && RUN(ringkv_flush, flushed) == RINGKV_OK);
     CHECK(ringkv_open_writer(client, "flushed", NULL, &successor) == RINGKV_OK && RUN(ringkv_get_done_future, flushed) == RINGKV_FENCED);
     CHECK(RUN(ringkv_flush, flushed) == RINGKV_FENCED && ringkv_close_writer(flushed) == RINGKV_OK && ringkv_close_writer(successor) == RINGKV_OK);
 }
