@@ -11,3 +11,7 @@
 **Cost.** Such a read does not overlap the other commands of its connection.
 
 **Test.** `TestWideReadReservesMemoryWhileItLoads`.
+
+**Second find,** by the tester of the agent's fixes, a model. Reads inside `MULTI` reserved nothing, and took an agent of 128 MiB to 432 MiB. Plain ones reached 259 MiB, since a key that is loaded needs about twice the estimate.
+A transaction that reads over 4,096 keys now reserves 600 bytes for each, before it takes a lock. Any wide read adds 400 for each key that it loads, and evicts first. The same runs peak at 158 to 176 MiB and 183 to 206 MiB, where narrow reads reach 188 MiB.
+More of them get `OVERLOADED`: up to 11 of 36. The test is `TestWideTransactionReservesMemoryWhileItLoads`.

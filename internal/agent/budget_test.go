@@ -60,6 +60,15 @@ func testKeySetMemory(t *testing.T, config agent.Config) {
 
 func TestWideReadReservesMemoryWhileItLoads(t *testing.T) {
 	t.Parallel()
+	testWideReadReservesMemory(t, "%sPING\r\n", ":20000", "+PONG")
+}
+
+func TestWideTransactionReservesMemoryWhileItLoads(t *testing.T) {
+	t.Parallel()
+	testWideReadReservesMemory(t, "MULTI\r\n%sEXEC\r\n", "+OK", "+QUEUED", "*1", ":20000")
+}
+
+func testWideReadReservesMemory(t *testing.T, commandsFormat string, expectedLines ...string) {
 	const keyCount = 20_000
 	cluster := ringkvtest.Start(t, ringkvtest.Config{})
 	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "agent", WriteTimeout: testTimeout})
@@ -67,9 +76,9 @@ func TestWideReadReservesMemoryWhileItLoads(t *testing.T) {
 	connection.send("SET key 1\r\n")
 	connection.requireLines("+OK")
 	stopNodes(t, cluster)
-	connection.send(fmt.Sprintf("*%d\r\n$6\r\nEXISTS\r\n%sPING\r\n", keyCount+1, strings.Repeat("$3\r\nkey\r\n", keyCount)))
+	connection.send(fmt.Sprintf(commandsFormat, fmt.Sprintf("*%d\r\n$6\r\nEXISTS\r\n%s", keyCount+1, strings.Repeat("$3\r\nkey\r\n", keyCount))))
 	require.Eventually(t, func() bool { return getUsedBytes(t, observer) > 300*keyCount }, testTimeout/2, pollInterval)
 	startNodes(t, cluster)
-	connection.requireLines(":20000", "+PONG")
+	connection.requireLines(expectedLines...)
 	require.Eventually(t, func() bool { return getUsedBytes(t, observer) < 1000 }, testTimeout, pollInterval)
 }

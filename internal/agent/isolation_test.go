@@ -110,3 +110,20 @@ func TestTransactionTimesOutBehindEarlierWrite(t *testing.T) {
 	startNodes(t, cluster)
 	require.Eventually(t, func() bool { return client.Get(t.Context(), "mailbox").Val() == "shield" }, testTimeout, pollInterval)
 }
+
+func TestStalledTransactionDoesNotBlockAnotherReader(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriterName: "zone", WriteTimeout: time.Second})
+	connections := []*rawConnection{connectRaw(t, address), connectRaw(t, address), connectRaw(t, address), connectRaw(t, address)}
+	client := connectRedis(t, redis.Options{Addr: address})
+	require.Eventually(t, func() bool { return client.Exists(t.Context(), "price").Err() == nil }, testTimeout, pollInterval)
+	stopNodes(t, cluster)
+	for index, connection := range connections {
+		connection.send(fmt.Sprintf("MULTI\r\nGET price\r\nSET player/%d 1\r\nEXEC\r\nPING\r\n", index))
+	}
+	for _, connection := range connections {
+		require.Regexp(t, `^\*2 \$-1 -(UNAVAILABLE|UNKNOWN) `, connection.readTransaction(2))
+	}
+	startNodes(t, cluster)
+}

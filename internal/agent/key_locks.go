@@ -15,17 +15,24 @@ import (
 const minCompactionLength = 16
 
 // keyLocks isolates the transactions of the shared writer that read and write. Such a transaction locks its keys, and
-// waits for their earlier writes. Any other write takes a lock only if one of its keys has one, and only to be submitted.
+// waits for their earlier writes. It shares the lock of a key that it only reads.
+// Any other write takes a lock only if one of its keys has one, and only to be submitted.
 // A lock joins the queues of all its keys in one step, so locks cannot deadlock.
 type keyLocks struct {
 	// mutex guards newest. A write that needs no lock holds it for reading until it is in writes.
 	mutex  sync.RWMutex
-	newest map[string]*keyLock
+	newest map[string]newestLocks
 
 	writesMutex sync.Mutex
 	// writes has every incomplete write, and the complete ones since the last compaction.
 	writes           []keyWrite
 	compactionLength int
+}
+
+// newestLocks has the last exclusive lock of a key, or nil, and the shared ones after it. None is released.
+type newestLocks struct {
+	exclusive *keyLock
+	shared    map[*keyLock]struct{}
 }
 
 type keyLock struct {
@@ -40,29 +47,45 @@ type keyWrite struct {
 	future *ringkv.Future
 }
 
+func (n newestLocks) isEmpty() bool { return n.exclusive == nil && len(n.shared) == 0 }
+
 // runIfUnlocked calls run, which must not block, unless one of keys has a lock.
 func (l *keyLocks) runIfUnlocked(keys []string, run func()) (hasRun bool) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if slices.ContainsFunc(keys, func(key string) bool { return l.newest[key] != nil }) {
+	if slices.ContainsFunc(keys, func(key string) bool { return !l.newest[key].isEmpty() }) {
 		return false
 	}
 	run()
 	return true
 }
 
-// acquireLock returns a lock of keys for releaseLock, or nil if ctx ends first.
-func (l *keyLocks) acquireLock(ctx context.Context, keys []string) *keyLock {
-	lock := &keyLock{keys: slices.Clone(keys), released: make(chan struct{})}
+// acquireLock returns a lock for releaseLock, or nil if ctx ends first. It is exclusive for keys, and shared for the other readKeys.
+func (l *keyLocks) acquireLock(ctx context.Context, keys []string, readKeys ...string) *keyLock {
+	lock := &keyLock{keys: slices.Concat(keys, readKeys), released: make(chan struct{})}
 	l.mutex.Lock()
 	if l.newest == nil {
-		l.newest = map[string]*keyLock{}
+		l.newest = map[string]newestLocks{}
 	}
-	for _, key := range keys {
-		if previous := l.newest[key]; previous != nil && previous != lock {
-			lock.predecessors = append(lock.predecessors, previous.released)
+	for index, key := range lock.keys {
+		newest := l.newest[key]
+		if newest.exclusive == lock {
+			continue
 		}
-		l.newest[key] = lock
+		if newest.exclusive != nil {
+			lock.predecessors = append(lock.predecessors, newest.exclusive.released)
+		}
+		switch {
+		case index < len(keys):
+			for reader := range newest.shared {
+				lock.predecessors = append(lock.predecessors, reader.released)
+			}
+			l.newest[key] = newestLocks{exclusive: lock}
+		case newest.shared == nil:
+			l.newest[key] = newestLocks{newest.exclusive, map[*keyLock]struct{}{lock: {}}}
+		default:
+			newest.shared[lock] = struct{}{}
+		}
 	}
 	l.mutex.Unlock()
 	if waitForChannels(ctx, lock.predecessors) {
@@ -80,8 +103,14 @@ func (l *keyLocks) releaseLock(lock *keyLock) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, key := range lock.keys {
-		if l.newest[key] == lock {
+		newest := l.newest[key]
+		if delete(newest.shared, lock); newest.exclusive == lock {
+			newest.exclusive = nil
+		}
+		if newest.isEmpty() {
 			delete(l.newest, key)
+		} else {
+			l.newest[key] = newest
 		}
 	}
 	if close(lock.released); len(l.newest) == 0 {
@@ -141,7 +170,7 @@ func (l *keyLocks) listIncompleteWrites(keys []string) (channels []<-chan struct
 	return channels
 }
 
-// lockKeys returns with a lock of keys, and with the earlier writes of readKeys complete. The
+// lockKeys returns with a lock of keys and readKeys, and with the earlier writes of readKeys complete. The
 // connection must output nothing until unlockKeys, since a client that does not read would keep the lock.
 func (c *connection) lockKeys(keys, readKeys []string) error {
 	locks := &c.server.keyLocks
@@ -149,7 +178,7 @@ func (c *connection) lockKeys(keys, readKeys []string) error {
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	if c.keyLock = locks.acquireLock(ctx, keys); c.keyLock != nil && (len(readKeys) == 0 || waitForChannels(ctx, locks.listIncompleteWrites(readKeys))) {
+	if c.keyLock = locks.acquireLock(ctx, keys, readKeys...); c.keyLock != nil && (len(readKeys) == 0 || waitForChannels(ctx, locks.listIncompleteWrites(readKeys))) {
 		return nil
 	}
 	c.unlockKeys()

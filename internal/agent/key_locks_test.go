@@ -31,3 +31,20 @@ func TestDeleteThatContradictsItsReadIsAnError(t *testing.T) {
 	read.items["mailbox"] = ringkv.Item{Found: true}
 	require.ErrorIs(t, read.checkDeletedKeys(&writes, &ringkv.Future{}), ringkv.ErrOutcomeUnknown)
 }
+
+func TestReadersShareALock(t *testing.T) {
+	var locks keyLocks
+	expired, cancel := context.WithCancel(t.Context())
+	cancel()
+	first, second := locks.acquireLock(expired, []string{"a"}, "price", "a"), locks.acquireLock(expired, []string{"b"}, "price", "price")
+	require.NotNil(t, first)
+	require.NotNil(t, second)
+	require.Nil(t, locks.acquireLock(expired, nil, "a"))
+	locks.releaseLock(second)
+	require.False(t, locks.runIfUnlocked([]string{"price"}, func() {}))
+	require.Nil(t, locks.acquireLock(expired, []string{"price"}))
+	require.Nil(t, locks.acquireLock(expired, nil, "price"), "a reader follows a waiting writer")
+	locks.releaseLock(first)
+	locks.releaseLock(locks.acquireLock(t.Context(), []string{"a", "price"}))
+	require.Empty(t, locks.newest)
+}

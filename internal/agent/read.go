@@ -18,7 +18,8 @@ const (
 	// maxScratchItems bounds the scratch space that a connection keeps between commands.
 	maxScratchItems = 1 << 12
 	// loadedKeyBytes approximates the memory that a read needs for each key while it loads them, apart from the view.
-	loadedKeyBytes = 400
+	// missingKeyBytes is what it needs in addition for a key that is not watched.
+	loadedKeyBytes, missingKeyBytes = 400, 400
 )
 
 // readFormat describes the reply to a read.
@@ -89,7 +90,7 @@ func (c *connection) startRead(format readFormat) error {
 // runWideRead runs by itself, so that its command's reservation can cover its keys until the reply.
 func (c *connection) runWideRead(format readFormat) error {
 	c.finishPendingReplies()
-	if err := c.reserveCommand(int(c.commandBytes) + len(c.keys)*loadedKeyBytes); err != nil {
+	if err := c.reserveWideRead(c.keys, loadedKeyBytes); err != nil {
 		return err
 	}
 	keys := cloneKeys(c.keys)
@@ -97,6 +98,22 @@ func (c *connection) runWideRead(format readFormat) error {
 		return err
 	}
 	return c.outputRead(keys, format)
+}
+
+// reserveWideRead adds bytesPerKey for each of keys to the command's reservation, and more for those that it must load.
+// That may exceed its pool, so the cache makes room first.
+func (c *connection) reserveWideRead(keys []string, bytesPerKey int) error {
+	byteCount := len(keys) * bytesPerKey
+	for _, key := range keys {
+		if !c.server.cache.isWatched(key) {
+			byteCount += missingKeyBytes
+		}
+	}
+	if err := c.reserveCommand(int(c.commandBytes) + byteCount); err != nil {
+		return err
+	}
+	c.server.cache.evictEntries(c.server.cache.getTargetBytes())
+	return nil
 }
 
 func (c *connection) loadKeys(keys []string) error {

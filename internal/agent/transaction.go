@@ -22,6 +22,9 @@ type transaction struct {
 	snapshot snapshot
 }
 
+// snapshotKeyBytes approximates the memory of each key that a transaction reads, in its snapshot and its lock.
+const snapshotKeyBytes = 200
+
 // snapshot is the outcome of one read of the view, for a run of reads. err answers each TTL, and each read of a key that items lacks.
 type snapshot struct {
 	keys  []string
@@ -122,6 +125,11 @@ func (c *connection) runExec([][]byte) error {
 	}
 	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
+	if keys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads)); len(keys) > maxScratchItems {
+		if err := c.reserveWideRead(keys, loadedKeyBytes+snapshotKeyBytes); err != nil {
+			return err
+		}
+	}
 	defer c.releaseReply()
 	leading, commit, trailing, commitError := c.runTransaction(&finished)
 	c.logIfDenied(commitError)
@@ -152,7 +160,7 @@ func (c *connection) runTransaction(finished *transaction) (leading snapshot, co
 	writes := &finished.writes
 	if writer, err := c.getWriter(writes.keys...); err == nil && writer == c.server.writer && len(writes.keys) > 0 {
 		readKeys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads))
-		leading.err = c.lockKeys(slices.Concat(readKeys, writes.keys), readKeys)
+		leading.err = c.lockKeys(writes.keys, readKeys)
 		defer c.unlockKeys()
 	}
 	if leading.err == nil {
