@@ -14,3 +14,6 @@ It runs the commands that it has, answers the next `OVERLOADED`, and closes.
 **Cost.** With the quarter full, a client that has unsent commands and stops reading loses its connection after 5 s, where it had a minute.
 
 **Tests.** `TestAgentLimits/large_pipeline` and `excessive_pipeline`.
+
+**Follow-up.** `excessive_pipeline` failed now and then on a loaded machine, with a reset. The agent closed while the client's input was still arriving, and the reset dropped the last replies.
+It now half-closes, and discards input until the client closes, for at most a minute. The test is `TestAgentLimits/input_after_a_discard`.

@@ -106,6 +106,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	c.executeRequests()
 	c.flushOutput()
+	c.waitForClientClose()
 	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
@@ -120,6 +121,23 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 		c.waitForReopen(serverContext.Done())
 	}
 	c.closeWriter()
+}
+
+// waitForClientClose ends the output of a connection whose input is being discarded, and waits up to sendTimeout for the end
+// of that input. A socket that is closed sooner answers the rest with a reset, which drops the replies that it has not delivered.
+func (c *connection) waitForClientClose() {
+	socket, canHalfClose := c.socket.(interface{ CloseWrite() error })
+	if !canHalfClose || !c.input.isDiscardingRest() || socket.CloseWrite() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, sendTimeout)
+	defer cancel()
+	for c.input.isDiscardingRest() && ctx.Err() == nil {
+		select {
+		case <-c.input.ready:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // executeRequests returns when the input or the connection has ended.

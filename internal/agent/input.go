@@ -228,3 +228,10 @@ func (i *input) isFull() bool {
 	defer i.mutex.Unlock()
 	return !i.isReadingAhead && i.err == nil
 }
+
+// isDiscardingRest reports whether input has been dropped, and its end has yet to come.
+func (i *input) isDiscardingRest() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.hasDiscarded && i.err == nil
+}

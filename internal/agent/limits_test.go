@@ -26,11 +26,12 @@ func TestAgentLimits(t *testing.T) {
 	t.Parallel()
 	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
 	for name, test := range map[string]func(*testing.T, agent.Config){
-		"large pipeline":       testLargePipeline,
-		"excessive pipeline":   testExcessivePipeline,
-		"silent connections":   testSilentConnections,
-		"writes while fenced":  testRefusedWritesAreCounted,
-		"cache of an acquirer": testAcquireKeepsCache,
+		"large pipeline":        testLargePipeline,
+		"excessive pipeline":    testExcessivePipeline,
+		"input after a discard": testInputAfterDiscardKeepsReplies,
+		"silent connections":    testSilentConnections,
+		"writes while fenced":   testRefusedWritesAreCounted,
+		"cache of an acquirer":  testAcquireKeepsCache,
 	} {
 		t.Run(name, func(t *testing.T) {
 			test(t, agent.Config{Client: cluster, WriteTimeout: testTimeout})
@@ -69,6 +70,16 @@ func testExcessivePipeline(t *testing.T, config agent.Config) {
 	require.Positive(t, echoCount)
 	require.Regexp(t, "^-OVERLOADED .*discarded", nextLine)
 	connection.requireClosed()
+}
+
+// A socket that is closed answers input with a reset, which drops its unsent replies.
+func testInputAfterDiscardKeepsReplies(t *testing.T, config agent.Config) {
+	config.MaxBytes, config.WriteTimeout = 16<<20, 500*time.Millisecond
+	connection := connectRaw(t, startAgent(t, config))
+	_, nextLine := connection.sendEchoes(96 << 20 / echoBytes)
+	require.Regexp(t, "^-OVERLOADED .*discarded", nextLine)
+	connection.requireClosed()
+	connection.send(strings.Repeat("PING\r\n", 4<<20))
 }
 
 func testSilentConnections(t *testing.T, config agent.Config) {
