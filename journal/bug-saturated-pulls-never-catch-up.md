@@ -10,14 +10,16 @@ Admission kept the loops saturated, so a page's round trip added more entries th
 
 **Fix.** While a range has completed no pull for 200 ms, and every answering neighbor has further pages or is being resynchronized, the node holds its admission limit at the minimum.
 Writes go on, and each round trip lists many more keys than it admits. For up to 1 s after that, it also waits for a voter that is still behind in its own log.
-The first version did not: two nodes caught up, resumed at full rate, and left the third behind. The test showed that after an unrelated change. The runs below are of that version.
+The first version did not: two nodes caught up, resumed at full rate, and left the third behind. The test showed that after an unrelated change. The last row below is of the final version, and the other two "after" of the first.
 
-| real processes, load average 90 to 140 | highest lag of a node, sampled every 4 s | time for the load |
+| real processes, load average 50 to 140 | highest lag of a node, sampled every 4 s | time for the load |
 |---|---|---|
 | 10.56 million keys, before | over 150 s, at the end | 244 s |
 | The same, after | 1.45 s | 254 s |
 | 4.8 million keys, each node paused once for 2 s, before | 3.5 s | 160 s |
 | The same, after | 0.97 s | 129 s |
+| 10.56 million keys on a quieter machine, before | 98 s on one node, 48 s on a second | 163 s |
+| The same, after | 0.83 s | 152 s |
 
 Each row is one run on a shared machine, so the times show only that the cost is not large. Lag can still pass 1 s briefly under such a load.
 
