@@ -20,6 +20,4 @@ The last writers are two generations of 100,000 hashes of 64 bits. A connection 
 **Cost.** A contended write waits for two round trips and 0.2 ms, at most once in 10 ms for each connection, and longer while its client streams. The generations take up to 7 MB.
 A client that half-closes at once is refused a key that another connection wrote at any time since its last check.
 
-**Not changed.** After a full close the first failed reply ends the connection, as in Redis, and its remaining commands do not run. None was acknowledged, and on TCP the reset can discard them before the agent reads them. The manual had promised that they run.
-
 **Tests.** `TestCloseBehindAFullWindowIsFound`, `TestDelayedPipelineLosesOnlyItsContendedWrite`, `TestWriteBeforeTheAcceptCountsAsLater`, `TestOwnWritesDisplaceNoNeededStamp`, `TestForgottenStampsRefuseOnlyAClosedConnection`.

@@ -34,6 +34,8 @@ type connection struct {
 	rawSocket    syscall.Conn
 	input        *input
 	directWriter *directWriter
+	// drainTimer is nil until a send finds that the client has closed the connection, and then ends it.
+	drainTimer *time.Timer
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
 	hasNewInput  bool
 	delayedInput delayedInput
@@ -106,7 +108,9 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	c.executeRequests()
 	c.flushOutput()
-	c.waitForClientClose()
+	if c.waitForClientClose(); c.drainTimer != nil {
+		c.drainTimer.Stop()
+	}
 	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
@@ -237,7 +241,7 @@ func (c *connection) sendLargeValue(value []byte) {
 }
 
 func (c *connection) sendBytes(bytes []byte) {
-	if len(bytes) == 0 {
+	if len(bytes) == 0 || c.drainTimer != nil {
 		return
 	}
 	if bytes = c.directWriter.writePrefix(bytes); len(bytes) == 0 {
@@ -248,7 +252,11 @@ func (c *connection) sendBytes(bytes []byte) {
 	if err == nil {
 		_, err = c.socket.Write(bytes)
 	}
-	if c.input.endSend(); err != nil {
+	if c.input.endSend(); errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		// The commands that have arrived still run. The timeout keeps an outage from delaying the lapse of a crashed client's lease.
+		c.server.writeOrder.collectHangups(c.id)
+		c.drainTimer = time.AfterFunc(c.server.config.WriteTimeout, c.cancel)
+	} else if err != nil {
 		c.cancel()
 	}
 }

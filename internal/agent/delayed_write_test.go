@@ -1,6 +1,10 @@
 package agent_test
 
 import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
@@ -27,4 +31,27 @@ func TestDelayedWriteOfClosedConnection(t *testing.T) {
 	knownissue.Expect(t, "the delayed write was applied", func(t require.TestingT) {
 		require.Equal(t, "new", value, "the delayed write was applied")
 	})
+}
+
+func TestClosedConnectionRunsItsCommands(t *testing.T) {
+	t.Parallel()
+	const keyCount = 2000
+	path := filepath.Join(t.TempDir(), "s")
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, ListenAddress: "unix:" + path, WriterName: "zone", WriteTimeout: testTimeout})
+	var (
+		commands strings.Builder
+		keys     []string
+	)
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint("closed/", index))
+		fmt.Fprintf(&commands, "SET %s 1\r\n", keys[index])
+	}
+	closed, err := net.Dial("unix", path)
+	require.NoError(t, err)
+	_, err = closed.Write([]byte(commands.String()))
+	require.NoError(t, err)
+	require.NoError(t, closed.Close())
+	client := connectRedis(t, redis.Options{Addr: address})
+	require.Eventually(t, func() bool { return client.Exists(t.Context(), keys...).Val() == keyCount }, testTimeout, 10*pollInterval)
 }
