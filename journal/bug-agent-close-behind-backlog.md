@@ -15,9 +15,11 @@ The check and the submission are one step under a mutex. Before, the later write
 
 The last writers are two generations of 100,000 hashes of 64 bits. A connection verifies once in each generation, and a closed one keeps the generations that it found, so its own writes displace nothing.
 
+Without `--writer` the same check covers `RKV.OPEN`, which had none: a delayed one fenced the later writer, and its own writes followed.
+
 **Rejected.** Advancing `verifiedAt` at each long wait for input: a second loss within one pipeline looks the same. Refusing the write when reading ahead is full: a healthy bulk load would fail on any key that a pool had written.
 
 **Cost.** A contended write waits for two round trips and 0.2 ms, at most once in 10 ms for each connection, and longer while its client streams. The generations take up to 7 MB.
 A client that half-closes at once is refused a key that another connection wrote at any time since its last check.
 
-**Tests.** `TestCloseBehindAFullWindowIsFound`, `TestDelayedPipelineLosesOnlyItsContendedWrite`, `TestWriteBeforeTheAcceptCountsAsLater`, `TestOwnWritesDisplaceNoNeededStamp`, `TestForgottenStampsRefuseOnlyAClosedConnection`.
+**Tests.** `TestCloseBehindAFullWindowIsFound`, `TestDelayedPipelineLosesOnlyItsContendedWrite`, `TestDelayedOpenDoesNotFenceALaterOne`, `TestWriteBeforeTheAcceptCountsAsLater`, `TestOwnWritesDisplaceNoNeededStamp`, `TestForgottenStampsRefuseOnlyAClosedConnection`.

@@ -87,7 +87,7 @@ type server struct {
 	writerNames writerNames
 	writeOrder  writeOrder
 	keyLocks    keyLocks
-	// writeStamps is nil except on TCP with Config.WriterName.
+	// writeStamps is nil except on TCP. It has keys with Config.WriterName, and otherwise the names of RKV.OPEN.
 	writeStamps *writeStamps
 	cache       *cache
 	budget      *budget
@@ -148,9 +148,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer s.writeOrder.hangups.close()
 	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
 	if listener.Addr().Network() == "tcp" {
-		if s.tlsConfig = credentials.GetServerTLS(); config.WriterName != "" {
-			s.writeStamps = &writeStamps{}
-		}
+		s.tlsConfig, s.writeStamps = credentials.GetServerTLS(), &writeStamps{}
 	}
 
 	config.Client.Logger = config.Logger

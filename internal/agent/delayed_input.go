@@ -69,7 +69,7 @@ func (g *stampGenerations) findContendedKey(keys []string, connectionID int64, s
 	return "", false
 }
 
-// delayedInput orders the writes of a TCP connection under a shared writer.
+// delayedInput orders the writes of a TCP connection under a shared writer, or else its RKV.OPEN commands, which fence such writes.
 //
 // TCP delivers a close after the input that precedes it, which a retransmission or a full window can delay. So at
 // any time after verifiedAt the client may have sent a command, closed after a timeout, and written again on another connection.
@@ -92,8 +92,8 @@ func (s *server) newDelayedInput(socket net.Conn) delayedInput {
 	return delayedInput{socket: stream, verifiedAt: max(time.Since(s.startedAt)-age, 0)}
 }
 
-// stampWrite calls submit, which must not block, unless its write of connection.keys may be older than another connection's.
-func (c *connection) stampWrite(submit func()) error {
+// stampWrite calls submit, which must not block, unless its write of names may be older than another connection's.
+func (c *connection) stampWrite(kind targetKind, names []string, submit func()) error {
 	input, shared := &c.delayedInput, c.server.writeStamps
 	if input.socket == nil {
 		submit()
@@ -106,20 +106,30 @@ func (c *connection) stampWrite(submit func()) error {
 		if input.verifiedAt < stamps[1].start {
 			return errors.New("other connections wrote too many keys to remember after this one may have sent the command and closed")
 		}
-		if key, isFound := stamps.findContendedKey(c.keys, c.id, input.verifiedAt); isFound {
-			return fmt.Errorf("another connection wrote the key %.64q after this one may have sent the command and closed", key)
+		if key, isFound := stamps.findContendedKey(names, c.id, input.verifiedAt); isFound {
+			return fmt.Errorf("another connection used the %s %.64q after this one may have sent the command and closed", kind, key)
 		}
 	} else if now-input.verifiedAt >= minClientTimeout {
 		// A new generation needs a verification too, or the connection's own writes could displace the stamps that it needs.
-		if _, isFound := shared.generations.findContendedKey(c.keys, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
+		if _, isFound := shared.generations.findContendedKey(names, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
 			return errUnverifiedWrite
 		}
 	}
-	for _, key := range c.keys {
+	for _, key := range names {
 		shared.generations.addStamp(key, writeStamp{c.id, now})
 	}
 	submit()
 	return nil
+}
+
+// stampVerifiedWrite is stampWrite for a caller that may block, and orders its writes of name itself.
+func (c *connection) stampVerifiedWrite(kind targetKind, name string) error {
+	for {
+		if err := c.stampWrite(kind, []string{name}, func() {}); !errors.Is(err, errUnverifiedWrite) {
+			return err
+		}
+		c.verifyOpen()
+	}
 }
 
 // verifyOpen reads ahead until the client has no backlog, and sets verifiedAt, or stampsAtClose if a close follows that input.

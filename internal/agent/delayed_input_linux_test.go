@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"testing"
@@ -34,12 +33,7 @@ func newPausedConnection(t *testing.T, acceptDelay time.Duration) (*connection, 
 }
 
 func (c *connection) stampKey(key string) error {
-	c.keys = []string{key}
-	err := c.stampWrite(func() {})
-	for ; errors.Is(err, errUnverifiedWrite); err = c.stampWrite(func() {}) {
-		c.verifyOpen()
-	}
-	return err
+	return c.stampVerifiedWrite(targetKey, key)
 }
 
 func TestCloseBehindAFullWindowIsFound(t *testing.T) {

@@ -75,3 +75,20 @@ func TestDelayedPipelineLosesOnlyItsContendedWrite(t *testing.T) {
 	delayed.requireLines("*0", "*0", "-ERR another connection")
 	requireReply(t, client, "new", "GET", "foreign/0")
 }
+
+func TestDelayedOpenDoesNotFenceALaterOne(t *testing.T) {
+	t.Parallel()
+	const retransmissionTimeout = 200 * time.Millisecond
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout})
+	delayed, current := connectRaw(t, address), connectRaw(t, address)
+	delayed.requireReplyLine("PING", "+PONG")
+	current.requireReplyLine("RKV.OPEN zone", "+OK")
+	current.requireReplyLine("SET gold new", "+OK")
+	time.Sleep(retransmissionTimeout)
+	delayed.corkSocket()
+	delayed.send("RKV.OPEN zone\r\nSET gold old\r\n")
+	require.NoError(t, delayed.CloseWrite())
+	delayed.requireLines("-ERR another connection", "-")
+	current.requireReplyLine("SET silver new", "+OK")
+}

@@ -197,7 +197,7 @@ func (c *connection) submitSharedWrite(submit func() []*ringkv.Future) (err erro
 	locks := &c.server.keyLocks
 	run := func() {
 		var stampError error
-		orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(func() { locks.addWrites(c.keys, submit()) }) })
+		orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(targetKey, c.keys, func() { locks.addWrites(c.keys, submit()) }) })
 		err = cmp.Or(orderError, stampError)
 	}
 	isLocked := c.keyLock != nil

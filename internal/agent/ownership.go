@@ -72,6 +72,9 @@ func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
 	}
+	if err := c.stampVerifiedWrite(targetWriterName, entry.name); err != nil {
+		return nil, nil, err
+	}
 	if err := c.orderWrite(targetWriterName, []string{entry.name}, func() {}); err != nil {
 		return nil, nil, err
 	}
