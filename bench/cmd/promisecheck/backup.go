@@ -62,7 +62,11 @@ func (l *workload) checkBackup(random *rand.Rand, export interval) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	defer cancel()
 	if err := destination.runInterrupted(ctx, random, "import", l.getBackupPath()); err != nil {
-		l.history.addViolation("backup-command", "", "%v", err)
+		check := "backup"
+		if ctx.Err() != nil {
+			check = "backup-command"
+		}
+		l.history.addViolation(check, "", "%v", err)
 		return
 	}
 	// The scan must reflect the import, which another client wrote.

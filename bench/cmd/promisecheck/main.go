@@ -131,8 +131,8 @@ func main() {
 
 // timingChecks assume that a call, a command or a delivery completes within a time limit.
 var timingChecks = []string{
-	"healthy-lag", "healthy-lapse", "late-lapse", "late-done", "late-expiry", "convergence", "view-convergence", "recovery",
-	"leave", "replace", "maintenance", "backup-command", "final-read", "orphan", "coverage",
+	"healthy-lag", "healthy-lapse", "late-lapse", "late-done", "late-expiry", "convergence", "view-lag", "recovery",
+	"leave", "replace", "maintenance", "backup-command", "final-read", "coverage",
 }
 
 // hasFailed reports whether violations fail a run. With isSafetyOnly, those of timingChecks do not.
@@ -196,7 +196,7 @@ func runScenario(c *cluster) string {
 	stopWriters()
 	h.addEvent("faults healed and writes stopped")
 	healTime := time.Now()
-	isConverged := waitForConvergence(load)
+	isConverged := waitForConvergence(load, "convergence", convergenceTimeout) || c.isSafetyOnly && waitForConvergence(load, "divergence", 6*convergenceTimeout)
 	convergenceTime := time.Since(healTime)
 	export, exportError := waitForExport()
 	if isConverged {
@@ -226,9 +226,9 @@ func runScenario(c *cluster) string {
 	return fmt.Sprintf("faults=%v convergence=%.1fs", faults.counts, convergenceTime.Seconds())
 }
 
-// waitForConvergence waits until every write is complete, and the cluster is healthy with identical replicas.
-func waitForConvergence(load *workload) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), convergenceTimeout)
+// waitForConvergence waits until every write is complete, and the cluster is healthy with identical replicas. After timeout it reports check.
+func waitForConvergence(load *workload, check string, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	writersDone := make(chan struct{})
 	go func() {
@@ -245,7 +245,7 @@ func waitForConvergence(load *workload) bool {
 		}
 		sleepUntilDone(ctx, 200*time.Millisecond)
 	}
-	load.history.addViolation("convergence", "", "writes incomplete or replicas not identical after %v; status: %v; verify: %v", convergenceTimeout,
+	load.history.addViolation(check, "", "writes incomplete or replicas not identical after %v; status: %v; verify: %v", timeout,
 		load.runCommand(context.Background(), "status", "--wait", "--timeout", "10s"), load.runCommand(context.Background(), "verify", "--quick"))
 	return false
 }

@@ -182,7 +182,11 @@ func (l *workload) checkFinalState() {
 		for _, key := range view.keys {
 			item := l.readView(view, key)
 			if id := l.history.getValueID(item); id != finalValues[key] || view.changedValues[key] != id || item.Lag >= time.Second {
-				l.history.addViolation("view-convergence", key, "%s has value %d with lag %v, and %d by Changes; expected %d",
+				check := "view-convergence"
+				if item.Lag >= time.Second {
+					check = "view-lag"
+				}
+				l.history.addViolation(check, key, "%s has value %d with lag %v, and %d by Changes; expected %d",
 					view.name, id, item.Lag, view.changedValues[key], finalValues[key])
 			}
 		}

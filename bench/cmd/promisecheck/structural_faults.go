@@ -200,8 +200,7 @@ func (f *injector) corruptFile(random *rand.Rand, directory string) {
 func (f *injector) waitUntilHealthy(lost *process) bool {
 	f.gate.Lock()
 	defer f.gate.Unlock()
-	f.overrideWaits(lost)
-	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", "30s")
+	err := f.runCommand(context.Background(), "status", "--wait", "--timeout", formatTimeout(f.overrideWaits(lost)))
 	// The first verify may find a corrupt value, and start its repair.
 	if deadline := time.Now().Add(convergenceTimeout); err == nil && f.hasCorruption {
 		for err = f.runCommand(context.Background(), "verify"); err != nil && time.Now().Before(deadline); {
@@ -228,7 +227,7 @@ func (f *injector) checkDepartures() {
 	}
 	for _, address := range addresses {
 		if !slices.Contains(f.getAddresses(), address) {
-			f.history.addViolation("leave", "", "status lists %s after it left", address)
+			f.history.addViolation("departed-node", "", "status lists %s after it left", address)
 		}
 	}
 }
@@ -250,18 +249,25 @@ func (f *injector) runMaintenance(ctx context.Context, random *rand.Rand, node *
 func (f *injector) runWithoutFaults(departed *process, arguments ...string) error {
 	f.gate.Lock()
 	defer f.gate.Unlock()
-	if departed != nil && departed.isStopped.Load() {
-		f.overrideWaits(departed)
+	if departed != nil && !departed.isStopped.Load() {
+		departed = nil
 	}
+	deadline := f.overrideWaits(departed)
 	f.recordFault(arguments[0] + "-retry")
 	// A restarted node needs a moment to listen, and a command fails at once if none does.
 	time.Sleep(time.Second)
-	return f.runCommand(context.Background(), append(arguments, "--timeout", (convergenceTimeout-time.Second).String())...)
+	return f.runCommand(context.Background(), append(arguments, "--timeout", formatTimeout(deadline))...)
+}
+
+func formatTimeout(deadline time.Time) string {
+	return max(time.Until(deadline), time.Millisecond).String()
 }
 
 // overrideWaits does what the manual asks of an operator when restarted nodes wait for lost, which is dead or has lost its disk.
 // It restarts only the nodes for which status names lost and advises the override. The caller holds gate. lost may be nil.
-func (f *injector) overrideWaits(lost *process) {
+// deadline is convergenceTimeout after the call, or after its last override.
+func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
+	deadline = time.Now().Add(convergenceTimeout)
 	const flag = "--skip-disk-verification"
 	// The waits of ranges show only once the controller has a leader.
 	for roundCount := 0; lost != nil && roundCount < 2; roundCount++ {
@@ -279,14 +285,16 @@ func (f *injector) overrideWaits(lost *process) {
 			})
 		})
 		if len(waiting) == 0 {
-			return
+			break
 		}
 		f.recordFault("trust-directory", waiting...)
 		for _, node := range waiting {
 			f.stopNode(node, syscall.SIGTERM)
 			f.startNode(node, flag)
 		}
+		deadline = time.Now().Add(convergenceTimeout)
 	}
+	return deadline
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
