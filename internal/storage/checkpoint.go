@@ -293,7 +293,7 @@ func (w *checkpointWriter) syncFrames(done func()) {
 
 func (w *checkpointWriter) publish() {
 	s := w.store
-	w.runWrite(func() error { return wal.WriteRoot(s.directory, w.file, w.description) }, func() {
+	w.runWrite(func() error { return wal.WriteRoot(s.directory, w.description, w.file.WriteDurableAt) }, func() {
 		s.checkpoints.durable, s.checkpoints.phase, s.checkpoints.isRequired = w.description, checkpointIdle, false
 		s.checkpoints.completedCount++
 		s.scheduleMaintenance()

@@ -2,10 +2,14 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/storage/wal"
+	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 func TestSlowDiskTakesABacklogInLargeSyncs(t *testing.T) {
@@ -25,4 +29,27 @@ func TestSlowDiskTakesABacklogInLargeSyncs(t *testing.T) {
 	h.killProcess(false, 1)
 	h.recoverStore()
 	h.checkContents()
+}
+
+// On a disk with serial flushes, each further sync delays a commit by a flush.
+func TestSealingASegmentTakesOneSync(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20})
+	h.putValue("first", 600_000)
+	h.waitUntilDurable()
+	h.world.RunFor(time.Second)
+	sealed := h.store.log.GetActive()
+	syncCount := 0
+	h.disk.SetFault(func(operation vfs.Operation, path string) error {
+		if strings.HasSuffix(path, sealed.ID.GetName()) && operation == vfs.OperationSync {
+			syncCount++
+		}
+		return nil
+	})
+	h.putValue("second", 600_000)
+	h.waitUntilDurable()
+	h.world.RunFor(time.Second)
+	require.Equal(t, 1, syncCount)
+	isSealed, err := readFooter(&wal.FrameScanner{Directory: h.store.directory}, sealed.ID, sealed.File, func(wal.Root, []byte) {})
+	require.NoError(t, err)
+	require.True(t, isSealed)
 }

@@ -152,11 +152,11 @@ type Root struct {
 	FrameCount, KeyCount uint64
 }
 
-// WriteRoot durably writes description. The frames that it describes must be durable.
-func WriteRoot(d *datadir.Directory, target *datadir.File, description Root) error {
+// WriteRoot passes the frame of description to write.
+func WriteRoot(d *datadir.Directory, description Root, write func(buffer []byte, offset int64) error) error {
 	body := appendNumbers(nil, uint64(description.Offset), description.FirstSequence, description.NextSequence,
 		uint64(description.FirstSegment), description.Head, description.FrameCount, description.KeyCount)
-	return WriteFrame(d, FrameHeader{Kind: FrameRoot, FileID: description.FileID}, body, target.WriteDurableAt)
+	return WriteFrame(d, FrameHeader{Kind: FrameRoot, FileID: description.FileID}, body, write)
 }
 
 // ReadRoot returns the root of source, with a zero fileID if it has no intact one.

@@ -258,7 +258,8 @@ func (w *Writer) activateSegment(id segment.ID) {
 	w.operations, w.spareOperations = w.spareOperations[:0], nil
 }
 
-// writeFooter lets a restart skip the values of sealed. Without a footer, it reads them.
+// writeFooter lets a restart skip the values of sealed. Without an intact footer and root, it reads them.
+// So the two need no order and share one sync: on a disk with serial flushes, each sync delays a commit by a flush.
 func (w *Writer) writeFooter(sealed *segment.Segment, description Root, operations []byte) {
 	header := FrameHeader{Kind: FrameFooter, FileID: description.FileID, Offset: description.Offset}
 	stepBytes := w.config.Segments.GetStepBytes()
@@ -274,10 +275,10 @@ func (w *Writer) writeFooter(sealed *segment.Segment, description Root, operatio
 		}); err != nil {
 			return err
 		}
-		if err := sealed.File.Sync(); err != nil {
+		if err := WriteRoot(w.directory, description, sealed.File.WriteAt); err != nil {
 			return err
 		}
-		return WriteRoot(w.directory, sealed.File, description)
+		return sealed.File.Sync()
 	}, func(err error) {
 		if err != nil && !vfs.IsNoSpace(err) {
 			w.executor.Fail("write the footer of "+sealed.ID.GetName(), err)
