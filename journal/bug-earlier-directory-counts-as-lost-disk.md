@@ -7,7 +7,7 @@ A voted, and B dropped 50 of 50 saved writes once its volume was back.
 
 **Cause.** Any holder with a ring and a disk ID that the ring did not admit counted as having lost its disk.
 
-**Fix.** A node that gives up its disk tells its neighbors the ID with which that directory was last admitted. It counts only if that is the ID in the ring.
+**Fix.** A node that gives up its disk tells its neighbors the ID with which that directory was last admitted. It counts only if that is the ID in the ring. That rule [was not enough](bug-corrupt-holder-counts-as-lost.md), and has been removed.
 
 **Cost.** A restarted node waits for the override beside a holder of `544aa63` that has given up its disk, or one that was restored from before its last admission.
 

@@ -19,7 +19,6 @@ A removal cannot end without it, so B never becomes a learner while it alone has
 |---|---|
 | A full pull, up to the head of its log | A sync under way may still save a record for which A's earlier process voted |
 | A full pull of C, whose cursor in B's log has passed an end that B named after A's start (`relay.go`) | One broken link must not stop a range |
-| B has given up the very disk that the ring admits | It has found that disk outdated or corrupt, and has nothing to return. No other directory counts: its volume may be unmounted |
 | `recover --accept-data-loss` has given B up | B can never return with its disk |
 | B has left the range | The drain put its writes on both remaining voters. A pulls those again if it had not pulled B |
 | `--skip-disk-verification` | The operator vouches for the disk. Reachable holders are still pulled |
@@ -32,7 +31,8 @@ The holder stores it within 200 ms. The controller no longer takes one voter of 
 **Wrong guesses.**
 
 - That a pulled holder stays pulled in later epochs. The incoming voter of a swap can get a write from the outgoing one after A has pulled it.
-- That a restarted outgoing voter may never count for the incoming one. One detected rollback and one crash then needed an operator. It now counts in place of a lost disk.
+- That a restarted outgoing voter may never count for the incoming one. One detected rollback and one crash then needed an operator. It now counts in place of a disk that a recovery has abandoned.
+- That a holder which has [given up its disk](bug-corrupt-holder-counts-as-lost.md) has nothing to return.
 - That a learner's `IsCaughtUp` shows that this process made the copy. A pause replaces its source and clears the flag, and a node that had never restarted then waited.
 - That a holder would be suspected while A awaits its witness. A sent it no request, so a holder that paused after its hello, or received nothing, counted as reachable, and `status` named nobody (3 of 10,000 seeds).
 
@@ -40,7 +40,7 @@ The holder stores it within 200 ms. The controller no longer takes one voter of 
 
 A range waits when one of its nodes restarts while another is dead, cut off from both others or on an empty disk, and not yet removed (3 s and a drain). So 5 nodes no longer resume by themselves
 after a power loss that one does not survive. A node that cannot fit what it missed into its headroom waits for space. `status` names the awaited node and the override.
-A rolling restart, a single crash and a restart beside a removed node do not wait. Wire format 4 has four new messages; beside older nodes there is no relay.
+A rolling restart, a single crash and a restart beside a removed node do not wait. Wire format 4 has three new messages; beside older nodes there is no relay.
 
 ## Tests
 

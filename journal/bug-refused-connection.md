@@ -28,6 +28,8 @@ With 5, a restart waits while two others are absent. An excluded replica returns
 
 **Tests.** `TestRefusedConnectionDoesNotShowThatAReplicaHasStopped`, and the others of `exclusions_test.go`. The simulator's partitions now also reject connections.
 
+`TestReplicaOfThreeRestartsBesideARemovedSilentNode` is the expected failure for the silent machine. An earlier exclusion would trade it for [another wait](bug-excluded-replica-cannot-return.md).
+
 ## Open: a virtual machine that is restored with its memory
 
 The process does not restart, so it keeps its trust. If the only node that saw its later writes is absent, it serves old values with the third voter.

@@ -27,7 +27,7 @@ func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string
 	slices.Sort(addresses)
 	switch awaited := strings.Join(slices.Compact(addresses), " and "); {
 	case awaited != "":
-		return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to return any saved writes that its disk lacks: start or reconnect %[2]s; %[3]s",
+		return fmt.Sprintf("node %[1]s has restarted, and waits for %[2]s to return any saved writes that its disk lacks: start or reconnect %[2]s with its intact data directory; %[3]s",
 			address, awaited, describeOverride(address))
 	case slices.ContainsFunc(waits, func(wait wire.DiskWait) bool { return wait.NeedsSpace }):
 		return fmt.Sprintf("node %s has restarted, and is too full to fetch the writes that its disk lacks: free disk space or raise --memory-bytes; %s",
@@ -36,6 +36,3 @@ func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string
 		return ""
 	}
 }
-
-// GetAdmittedDiskID returns the disk ID with which the data directory was last admitted, or zero.
-func (c *Controller) GetAdmittedDiskID() uint64 { return c.identity.DiskID }

@@ -195,7 +195,6 @@ func (n *Node) applyRing() {
 		return
 	}
 	n.id = n.controller.FindSelf(n.ring, n.identity.DiskID)
-	n.replica.SetAdmittedDiskID(n.controller.GetAdmittedDiskID())
 	n.replica.SetRing(n.ring, n.id, n.identity.DiskID)
 	n.feed.HandleRing()
 }

@@ -19,7 +19,6 @@ func (h peerHandler) HandleOpen(neighbor *peer.Peer) {
 	// The ring goes first: a witness confirms a disk only under its own ring or a later one.
 	neighbor.OfferRing(neighbor.Link.Hello.RingVersion)
 	h.voter.HandleOpen(neighbor)
-	h.announceFormerDisk(neighbor)
 	neighbor.Link.Send(&neighbor.Witness)
 	h.engine.RestartPulls()
 }
@@ -53,8 +52,6 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		neighbor.Link.Space = *m
 	case *wire.Witness:
 		h.handleWitness(neighbor, m)
-	case *wire.FormerDisk:
-		neighbor.Link.FormerDiskID = m.DiskID
 	case *wire.RelayRequest:
 		h.handleRelayRequest(neighbor, m)
 	case *wire.RelayReply:

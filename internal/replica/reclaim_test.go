@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -97,4 +98,26 @@ func TestReturningLearnerDropsBeforeItCopies(t *testing.T) {
 		return c.nodes[3].isCaughtUp()
 	})
 	require.Equal(t, c.listSaved(1), c.listSaved(3))
+}
+
+func TestVoterFreesItsFullIndexAfterDeletes(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.memoryBytes = 4 << 20
+	c.startNode(3, c.cutPower(3))
+	c.nodes[3].replica.ConfirmDisk()
+	c.waitUntilCaughtUp(3)
+	prefix, full := fmt.Sprintf("%0500d/", 0), c.nodes[3].store
+	var generations []uint64
+	for missedCount := 0; missedCount < 2000; {
+		generations = append(generations, c.put(1, fmt.Sprint(prefix, len(generations)), testValue))
+		if full.IsIndexFull() {
+			missedCount++
+		}
+	}
+	c.rewriteKeys(prefix, generations[:len(generations)-100], nil)
+	c.world.RunFor(2 * time.Minute)
+	isFullAsVoter := full.IsIndexFull()
+	c.demoteThirdVoter()
+	c.waitUntil("the learner frees its index", func() bool { return !full.IsIndexFull() })
+	knownissue.Expect(t, "stays full", func(t require.TestingT) { require.False(t, isFullAsVoter, "the index stays full") })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -84,4 +85,25 @@ func TestSoleVoterDeletesOnlyAKeyThatNoLearnerHolds(t *testing.T) {
 	require.Equal(t, []string{"sole/0"}, sole.DeleteUnreadableKeys([]string{"intact/0", "shared/0", "sole/0"}))
 	c.waitUntilCaughtUp(3)
 	require.Len(t, c.listSaved(3), 2001)
+}
+
+// Node 3 was removed from the range before node 2 died.
+func TestLastLiveVoterOfTwoListsItsUnreadableKey(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.cutPower(3)
+	c.appendSaved("sole/", 1, value, 1, 2)
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}})
+	c.startNode(1, c.cutPower(1))
+	survivor := c.nodes[1].replica
+	survivor.ConfirmDisk()
+	c.waitUntilCaughtUp(1, 2)
+	c.cutPower(2)
+	c.corruptValues(1, value)
+	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{4}})
+	c.world.RunFor(30 * time.Second)
+	require.False(t, c.nodes[4].isCaughtUp())
+	keys := survivor.ListUnreadableKeys()
+	c.changeRange(ring.Range{Epoch: 4, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{4}})
+	c.waitUntil("a sole voter lists the key", func() bool { return len(survivor.ListUnreadableKeys()) == 1 })
+	knownissue.Expect(t, "is not listed", func(t require.TestingT) { require.Equal(t, []string{"sole/0"}, keys, "the key is not listed") })
 }

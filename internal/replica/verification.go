@@ -29,7 +29,6 @@ import (
 type verification struct {
 	isConfirmedByController bool
 	confirmedAt             time.Duration
-	admittedDiskID          uint64
 	nextRelay               time.Duration
 	isWaitLogged            bool
 }
@@ -39,15 +38,6 @@ func (r *Replica) ConfirmDisk() {
 	r.verification.isConfirmedByController, r.verification.confirmedAt = true, r.node.Loop.Now()
 	r.markActive()
 	r.checkVerification()
-}
-
-// SetAdmittedDiskID records the disk ID with which the data directory was last admitted. It precedes SetRing.
-func (r *Replica) SetAdmittedDiskID(diskID uint64) { r.verification.admittedDiskID = diskID }
-
-func (r *Replica) announceFormerDisk(neighbor *peer.Peer) {
-	if former := r.verification.admittedDiskID; former != 0 && former != r.diskID && neighbor.Link.GetFormatVersion() >= wire.FormatVersion4 {
-		neighbor.Link.Send(&wire.FormerDisk{DiskID: former})
-	}
 }
 
 func (r *Replica) handleWitness(neighbor *peer.Peer, witness *wire.Witness) {
@@ -172,12 +162,10 @@ func (r *Replica) hasRestoredWrites(state *role.Range) bool {
 	return isRestored
 }
 
-// hasLostDisk reports whether node id has nothing to return: a recovery has abandoned its disk, or it has found the very directory
-// that the ring admits corrupt or outdated. With any other directory, empty or not, its volume may yet be mounted.
+// hasLostDisk reports whether a recovery has abandoned the disk of node id. That the node has given up its disk does not count:
+// a corrupt directory may still hold the only other copy of a write, and an outdated one may be a copy of an intact one.
 func (r *Replica) hasLostDisk(id ring.NodeID) bool {
-	current, holder := r.node.Ring, r.node.Peers.Find(id)
-	hasGivenUpDisk := holder != nil && holder.IsOpen() && current.IsAdmitted(id, holder.Link.FormerDiskID)
-	return (hasGivenUpDisk || current.IsAdmitted(id, placement.AbandonedDiskID)) && r.maySkipAbsentWitnesses()
+	return r.node.Ring.IsAdmitted(id, placement.AbandonedDiskID) && r.maySkipAbsentWitnesses()
 }
 
 // isAbsent also holds for a holder that sends a hello with each dial, and receives nothing.

@@ -122,7 +122,6 @@ func (*InspectHealth) Kind() Kind          { return 118 }
 func (*InspectHealthReply) Kind() Kind     { return 119 }
 func (*RelayRequest) Kind() Kind           { return 130 }
 func (*RelayReply) Kind() Kind             { return 131 }
-func (*FormerDisk) Kind() Kind             { return 132 }
 func (*ExtendedRaftEnvelope) Kind() Kind   { return 148 }
 func (*DiskWaits) Kind() Kind              { return 149 }
 
@@ -222,7 +221,6 @@ var constructors = [256]func() Message{
 	119: newMessage[InspectHealthReply],
 	130: newMessage[RelayRequest],
 	131: newMessage[RelayReply],
-	132: newMessage[FormerDisk],
 	148: newMessage[ExtendedRaftEnvelope],
 	149: newMessage[DiskWaits],
 }

@@ -45,15 +45,6 @@ func (m *RelayReply) Transcode(c *Codec) {
 	c.Position(&m.End)
 }
 
-// FormerDisk follows the PeerHello of a node that has found its data directory corrupt or outdated. It needs format version 4.
-type FormerDisk struct {
-	// DiskID is the one with which that directory was last admitted.
-	DiskID uint64
-}
-
-// Transcode implements Message.
-func (m *FormerDisk) Transcode(c *Codec) { Integer(c, &m.DiskID) }
-
 // DiskWaits precedes each Heartbeat of a node that does not trust its disk in every range, from format version 4.
 type DiskWaits struct {
 	Ranges []DiskWait `json:"ranges"`

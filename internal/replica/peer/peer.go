@@ -60,8 +60,6 @@ type Link struct {
 	HasVerifiedPosition bool
 	// HasCheckedWitness says that the neighbor's wire.Witness has arrived, and HasSentPosition that this process has since replaced it.
 	HasCheckedWitness, HasSentPosition bool
-	// FormerDiskID is that of the neighbor's wire.FormerDisk, or zero.
-	FormerDiskID uint64
 	// AssumedRuns is the last such message, or nil.
 	AssumedRuns *wire.AssumedRuns
 	// KeptWriters collects the parts of a wire.WriterFloor.

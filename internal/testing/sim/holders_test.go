@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -105,6 +106,26 @@ func TestRestoredNodeWaitsForAHolderThatRunsOnAnEarlierDirectory(t *testing.T) {
 	})
 }
 
+// B starts on a copy of its present directory, and gives that up when C exposes it as outdated.
+func TestRestoredNodeWaitsForAHolderThatHasGivenUpACopyOfItsDirectory(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		outdated, diskID := snapshot{contents: s.b.disk.Clone()}, s.b.node.GetReport().DiskID
+		saved := s.rollBackUnwitnessedWrite()
+		s.stopNode(s.b, killProcess)
+		volume := s.b.disk.Memory
+		s.replaceDisk(s.b, outdated.restoreContents())
+		s.Heal()
+		s.startNodesExcept(nil)
+		require.Equal(s.t, []*machine{s.a}, s.listWaitingNodes(s.b))
+		require.NotEqual(s.t, diskID, s.b.node.GetReport().DiskID)
+		s.requireNoQuorum(s.a, s.c)
+		s.replaceDisk(s.b, volume)
+		s.startNode(s.b)
+		s.requireFinalContent(saved.Content)
+	})
+}
+
 // A reaches B only through C.
 func TestRestoredNodeIsCheckedByAHolderThatItCannotReach(t *testing.T) {
 	runDirected(t, 6, func(s *scenario) {
@@ -163,4 +184,26 @@ func TestRangeResumesAfterRestartsWhileALinkToTheLeaderIsDown(t *testing.T) {
 		s.startNodesExcept(nil)
 		s.saveThroughClient(s.startWriter("second"), history.Force, s.key)
 	})
+}
+
+// The other two cannot rule out that one of them has lost a write of which the corrupt directory has the only other copy.
+func TestRangesResumeAfterAFullStopThatCorruptsOneDirectory(t *testing.T) {
+	t.Parallel()
+	waitingCount := 0
+	require.NoError(t, runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
+		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: c.machines[0], b: c.machines[1], c: c.machines[2]}
+		s.createKey()
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		diskID := s.a.node.GetReport().DiskID
+		for _, m := range s.machines {
+			s.stopNode(m, killProcess)
+		}
+		require.NoError(t, s.a.disk.corruptValue(s.key))
+		s.startNodesExcept(nil)
+		waitingCount = len(s.listWaitingNodes(s.a))
+		require.NotEqual(t, diskID, s.a.node.GetReport().DiskID)
+		s.overrideWaits(s.a)
+		s.waitUntilHealthy()
+	}).Err)
+	knownissue.Expect(t, "wait for the operator", func(t require.TestingT) { require.Zero(t, waitingCount, "nodes wait for the operator") })
 }

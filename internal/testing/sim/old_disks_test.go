@@ -96,6 +96,9 @@ func TestControllerWitnessesARollbackWhoseOnlyNeighborIsDead(t *testing.T) {
 		s.advanceTime(2 * s.settings.node.Controller.DemoteAfter)
 		require.NotEqual(s.t, diskID, s.a.node.GetReport().DiskID)
 		s.startNode(s.b)
+		s.Heal()
+		require.Contains(s.t, s.listWaitingNodes(s.a), s.b)
+		s.overrideWaits(s.a)
 		s.requireFinalContent(saved.Content)
 	})
 }
@@ -224,6 +227,9 @@ func TestRestoredDirectoryPullsTheOutgoingVoterOfASwap(t *testing.T) {
 		s.startNode(s.c)
 		s.startNode(s.a)
 		s.advanceTime(6 * s.settings.node.Replica.RequestTimeout)
+		// If C has exposed the rollback, it waits for the disk that A has given up.
+		s.Heal()
+		s.overrideWaits(s.a)
 		s.requireFinalContent(saved.Content)
 	})
 }

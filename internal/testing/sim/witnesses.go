@@ -29,7 +29,7 @@ func (f *injector) countAbsentMembers() (count int) {
 }
 
 // hasAbsentDisk reports whether an operator cannot bring back the disk that the ring names for the node at address.
-// A node has no ID on an empty disk, or on an outdated one from before its move. A backup may also be from before the last admission.
+// A node has no ID on an empty disk, or on an outdated one from before its move. One that has found its disk corrupt or outdated has a new disk ID.
 func (f *injector) hasAbsentDisk(address string) bool {
 	member := f.ring.FindNodeByAddress(address)
 	if member == nil {
@@ -37,7 +37,7 @@ func (f *injector) hasAbsentDisk(address string) bool {
 	}
 	m := f.findMachineByID(member.ID)
 	return m.isRetired || m == f.brokenMachine && !f.isBrokenMachineReachable ||
-		m.isRunning() && (m.node.GetID() == 0 || m.node.GetController().GetAdmittedDiskID() != member.DiskID)
+		m.isRunning() && (m.node.GetID() == 0 || m.node.GetReport().DiskID != member.DiskID)
 }
 
 // overrideWitnessWaits follows the advice of status until the run ends, but only while a node or its disk is absent. A wait

@@ -1,0 +1,12 @@
+# Open: the witness of an undetected rollback costs the controller its leader
+
+**Found by** the tester of known losses, a model, on real processes.
+
+**How it shows.** Of three replicas, A is rolled back unnoticed, and works with C. When B returns, no leader remains, although all three run.
+
+**Cause.** B exposes A, which gives up its disk. B has committed entries that the log of A and C contradicts, so it discards its replica. C alone is no majority.
+
+**Not fixed.** Both logs have committed entries that the other lacks, so any choice loses confirmed commands. That choice is left to `recover --accept-data-loss`.
+The rollback goes unnoticed only by the override, or when a virtual machine is [restored with its memory](bug-refused-connection.md).
+
+**Test.** `TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns`, expected to fail.
