@@ -16,6 +16,6 @@ A corrupt checkpoint already had that effect, as the same tester found. `TestRan
 The writes on a corrupt directory are still not fetched, so the override loses them if another disk was rolled back.
 
 Two directed tests had a rollback of A and a power loss of the other holder resolve by themselves. That holder cannot tell this from the second case above, so they now follow the advice of `status`.
-The simulator's operator does the same for a disk that was given up.
+The operators of the simulator and of promisecheck do the same for a disk that was given up.
 
 **Test.** `TestRestoredNodeWaitsForAHolderThatHasGivenUpACopyOfItsDirectory`.

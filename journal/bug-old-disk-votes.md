@@ -38,7 +38,7 @@ The holder stores it within 200 ms. The controller no longer takes one voter of 
 
 ## Cost
 
-A range waits when one of its nodes restarts while another is dead, cut off from both others or on an empty disk, and not yet removed (3 s and a drain). So 5 nodes no longer resume by themselves
+A range waits when one of its nodes restarts while another is dead, cut off from both others or on an empty, corrupt or outdated disk (also one from before its move to another address), and not yet removed (3 s and a drain). So 5 nodes no longer resume by themselves
 after a power loss that one does not survive. A node that cannot fit what it missed into its headroom waits for space. `status` names the awaited node and the override.
 A rolling restart, a single crash and a restart beside a removed node do not wait. Wire format 4 has three new messages; beside older nodes there is no relay.
 

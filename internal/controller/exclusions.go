@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -16,7 +17,7 @@ import (
 // and its partner B agree beforehand to ignore the Raft messages of C, and neither stops until the other has durably withdrawn.
 // While B keeps the exclusion that A finds on its own disk, no later state of A has worked with C, and B attests in its place.
 //
-// C then returns only with the help of both, so they exclude it only if it seems dead rather than cut off.
+// C then returns only with the help of both, so they exclude it only if it seems dead or has lost its ranges.
 // journal/bug-refused-connection.md has the reasons.
 type exclusions struct {
 	replica *raftReplica
@@ -156,13 +157,21 @@ func (e *exclusions) startExclusionIfDue(others []uint64) {
 	}
 }
 
-// seemsDead reports whether this replica leads, and id has refused its connections or been silent for Config.ReplaceAfter.
+// seemsDead reports whether this replica leads, and id has refused its connections, lost its ranges or been silent for Config.ReplaceAfter.
 // A wrong result costs only availability.
 func (e *exclusions) seemsDead(id uint64) bool {
 	r := e.replica
 	peer, timeout := r.witnesses.getPeer(id), r.getElectionTimeout()
 	silence := r.config.Loop.Now() - max(peer.accountedAt, e.followingAt)
-	return r.isTicking && (silence >= r.config.ReplaceAfter || silence >= timeout && r.witnesses.isRecent(peer.refusedAt, timeout))
+	return r.isTicking && (silence >= r.config.ReplaceAfter || silence >= timeout && (r.witnesses.isRecent(peer.refusedAt, timeout) || e.isDemoted(id)))
+}
+
+// isDemoted reports whether the node of replica id is down, and votes in no range.
+func (e *exclusions) isDemoted(id uint64) bool {
+	applied := e.replica.state
+	node := applied.findReplica(id).Node
+	return applied.Placement.Members[node].IsDown &&
+		!slices.ContainsFunc(applied.Placement.Ring.Ranges, func(current ring.Range) bool { return current.HasVoter(node) })
 }
 
 func (e *exclusions) endExclusion(number uint64) {

@@ -152,3 +152,17 @@ func TestEndedExclusionAttestsToNoDisk(t *testing.T) {
 		require.False(t, rolledBack.controller.replica.witnesses.isVerified)
 	})
 }
+
+// A paused process answers nothing and refuses no connection, like a machine without power.
+func TestReplicaOfThreeRestartsBesideARemovedSilentNode(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, silent, restarted, _ := startClusterOfThree(t, seed)
+		silent.process.Pause()
+		c.world.RunFor(10 * time.Second)
+		require.Zero(t, c.countVotingSlots(silent))
+		restarted.crash()
+		c.world.RunFor(10 * time.Second)
+		restarted.start()
+		c.openWriter("zone")
+	})
+}

@@ -34,19 +34,6 @@ func TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns(t *te
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
-// A paused process answers nothing and refuses no connection, like a machine without power.
-func TestReplicaOfThreeRestartsBesideARemovedSilentNode(t *testing.T) {
-	c, silent, restarted, _ := startClusterOfThree(t, 1)
-	silent.process.Pause()
-	c.world.RunFor(testReplaceAfter / 2)
-	require.Zero(t, c.countVotingSlots(silent))
-	restarted.crash()
-	c.world.RunFor(5 * time.Second)
-	restarted.start()
-	hasLeader := c.world.RunUntil(2*testReplaceAfter, c.hasLeader)
-	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
-}
-
 func TestExcludedReplicaReturnsAfterASecondOneHasDied(t *testing.T) {
 	c, excluded, _, second := startClusterOfThree(t, 1)
 	excluded.process.Kill()

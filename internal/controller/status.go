@@ -244,7 +244,7 @@ func (l *leader) describeOtherDisk(node *nodeRecord, isVoter bool) string {
 	if other != nil && !isVoter && !node.liveness.isExpired && node.session.heartbeat.Node != node.id {
 		reason = fmt.Sprintf("may have exchanged addresses with %s, so it waits until that node runs, or for %v", other.Address, l.config.ReplaceAfter)
 	}
-	return "runs with an empty or outdated data directory, and " + reason + ": if its volume is not mounted, mount it and restart the node"
+	return "runs with an empty, corrupt or outdated data directory, and " + reason + ": if its volume is not mounted, mount it and restart the node"
 }
 
 // describeImpairment returns why a reporting node counts as down.

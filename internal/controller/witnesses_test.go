@@ -156,7 +156,7 @@ func TestIntactDisksReturnAfterAStartOnEmptyOnes(t *testing.T) {
 		}
 		c.world.RunFor(30 * time.Second)
 		require.Contains(t, fmt.Sprint(c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStatus}).Cluster.Problems),
-			"node "+affected[0].address+" runs with an empty or outdated data directory")
+			"node "+affected[0].address+" runs with an empty, corrupt or outdated data directory")
 		for _, node := range affected {
 			node.process.Kill()
 			node.durableDisk = volumes[node]

@@ -72,13 +72,13 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		f.history.addViolation(kind, "", "%s at %v: %v", node.address, f.history.getTime(), err)
 		return false
 	}
-	if kind != "wipe" && kind != "corrupt" {
+	if kind != "wipe" && kind != "corrupt" && kind != "restore" {
 		node = nil
 	}
 	return f.waitForRecovery(ctx, random, kind, node)
 }
 
-// waitForRecovery waits for a healthy cluster. lost, unless nil, is the node whose data directory the fault has destroyed.
+// waitForRecovery waits for a healthy cluster. lost, unless nil, is the node whose data directory the fault has destroyed or rolled back.
 func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, kind string, lost *process) bool {
 	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
 	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy(lost)

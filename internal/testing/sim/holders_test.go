@@ -27,7 +27,7 @@ func (s *scenario) listWaitingNodes(holder *machine) (waiting []*machine) {
 	s.requireThat("a status from the leader", func() bool { return status != nil })
 	for _, problem := range status.Problems {
 		if match := holderWaitPattern.FindStringSubmatch(problem); match != nil {
-			require.Equal(s.t, holder.address, match[2], problem)
+			require.Equal(s.t, holder.advertisedAddress, match[2], problem)
 			waiting = append(waiting, s.findAdvertiser(match[1]))
 		}
 	}
@@ -206,4 +206,24 @@ func TestRangesResumeAfterAFullStopThatCorruptsOneDirectory(t *testing.T) {
 		s.waitUntilHealthy()
 	}).Err)
 	knownissue.Expect(t, "wait for the operator", func(t require.TestingT) { require.Zero(t, waitingCount, "nodes wait for the operator") })
+}
+
+// B's backup names its earlier address, so that B has no ID once it has given up that disk.
+func TestRestartedNodeWaitsForAHolderThatWasRolledBackToBeforeItsMove(t *testing.T) {
+	runDirected(t, 6, func(s *scenario) {
+		_, next := s.createKey()
+		backup := snapshot{contents: s.b.disk.Clone()}
+		s.moveMachines([]*machine{s.b}, []string{"moved:1"})
+		s.startNode(s.b)
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		s.waitUntilHealthy()
+		saved := s.saveWrite(s.a, firstWriter, history.Put, next)
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		s.stopNode(s.a, killProcess)
+		s.replaceDisk(s.b, backup.restoreContents())
+		s.startNodesExcept(nil)
+		require.Equal(s.t, []*machine{s.a}, s.listWaitingNodes(s.b))
+		s.overrideWaits(s.b)
+		s.requireFinalContent(saved.Content)
+	})
 }

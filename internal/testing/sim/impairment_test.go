@@ -79,9 +79,9 @@ func TestVoterWhoseConnectionsStallLateIsReplaced(t *testing.T) {
 			return isPullReply && (from == stalled || to == stalled)
 		})
 		isReplaced = c.RunUntil(4*c.settings.node.Controller.ReplaceAfter, func() bool {
-			return slices.ContainsFunc(c.ring.Nodes, func(member ring.Node) bool { return member.State == ring.NodeReplaced })
+			return c.ring.FindNodeByAddress(stalled).State == ring.NodeReplaced
 		})
 	})
 	require.NoError(t, result.Err)
-	knownissue.Expect(t, "no node was replaced", func(t require.TestingT) { require.True(t, isReplaced, "no node was replaced") })
+	knownissue.Expect(t, "was not replaced", func(t require.TestingT) { require.True(t, isReplaced, "the stalled node was not replaced") })
 }

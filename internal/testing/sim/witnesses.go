@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -73,8 +74,14 @@ func (f *injector) overrideWitnessWait(target *machine) {
 	}
 }
 
+// overrideHolderWait leaves a wait for a node that holds no range in place, which fails the run as a lack of progress.
 func (f *injector) overrideHolderWait(target *machine, awaited []string) {
-	if target != nil && target != f.brokenMachine && slices.ContainsFunc(awaited, f.hasAbsentDisk) {
+	isAbsentHolder := func(address string) bool {
+		return f.hasAbsentDisk(address) && slices.ContainsFunc(f.ring.Ranges, func(current ring.Range) bool {
+			return slices.Contains(slices.Concat(current.Voters, current.Previous), f.ring.FindNodeByAddress(address).ID)
+		})
+	}
+	if target != nil && target != f.brokenMachine && slices.ContainsFunc(awaited, isAbsentHolder) {
 		f.restartWithOverride(target)
 	}
 }
