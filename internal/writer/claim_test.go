@@ -37,6 +37,19 @@ func TestExpiredKeyIsWritableAfterItsVoterRestarted(t *testing.T) {
 	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
 }
 
+func TestKeyIsWritableAfterItsDeleteOfUnknownOutcomeWasPurged(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	// The delete is saved, and the purge of another key's forced acquisition raises the slot's floor before the retry.
+	const floor = record.DisplacementGap + 6
+	c.loseNextReply(true, func() { *c.getRegister("k") = register{promise: floor, floor: floor} })
+	requireOnly(t, c.run(w, "delete k").Err, writer.ErrOutcomeUnknown)
+	err := c.run(w, "put k b").Err
+	require.NoError(t, c.run(w, "acquire k").Err)
+	require.NoError(t, c.run(w, "put k b").Err)
+	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey(t *testing.T) {
 	c, w := startWriter(t)
 	require.NoError(t, c.run(w, "put k a").Err)
