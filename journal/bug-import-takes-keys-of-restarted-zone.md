@@ -16,3 +16,6 @@ Before it changes a key of another owner, it checks that owner, acquires the key
 **Two more faults,** found in this fix by the ownership tester, a model. A key that had no owner at the second read was taken by force all the same, so a player who logged out and in lost a save.
 And the first error cancelled up to 511 other keys between their acquisition and their release, which left them with the import's name.
 Now only a key with a checked owner is forced, and its value must be the one that was read. A started key is always finished, so an interrupt can take a timeout longer. `TestImportBesideLoginsLosesNoSaveAndLocksNoKey` shows both.
+
+A third tester, a model, showed that a zone's forced acquisition in that window keeps the value. It leaves a second gap in the generation, for which the import now releases the key unchanged and fails:
+`TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile`. That zone has still lost the key, and must acquire it again. Only an acquisition that names the expected owner could avoid that.

@@ -200,3 +200,35 @@ func TestImportBesideLoginsLosesNoSaveAndLocksNoKey(t *testing.T) {
 		require.NoError(t, client.Close())
 	}
 }
+
+func TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile(t *testing.T) {
+	t.Parallel()
+	const keyCount = 3000
+	cluster, ctx := startCluster(t, 3, ""), t.Context()
+	cluster.writeKeys("stopped", keyCount)
+	waitUntil(t, "the zone has stopped", func() bool {
+		return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`)
+	})
+	cluster.requireConvergence()
+	var entries []backup.Entry
+	for index := range keyCount {
+		entries = append(entries, backup.Entry{Key: "data/" + strconv.Itoa(index), Value: []byte("restored")})
+	}
+	config, client := cluster.newImportConfig("", true)
+	require.NoError(t, config.Destination.CheckEntries(ctx, entries))
+	require.NoError(t, config.Destination.CheckCluster(ctx))
+	zone, result := cluster.openWriter("running"), make(chan error, 1)
+	go func() { result <- config.Destination.WriteEntries(ctx, entries) }()
+	// The zone takes the last key once the import has taken the first, and so has read all owners.
+	for owner := "stopped"; owner == "stopped" && len(result) == 0; {
+		item, err := client.Get(ctx, entries[0].Key)
+		require.NoError(t, err)
+		owner = item.Owner
+	}
+	acquired, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
+	require.NoError(t, err)
+	<-result
+	current, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
+	require.NoError(t, err)
+	require.Equal(t, acquired.Value, current.Value)
+}

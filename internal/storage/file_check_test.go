@@ -175,3 +175,19 @@ func TestDiskWithoutSpaceForLargerCheckpointsIsCleaned(t *testing.T) {
 	require.True(t, h.store.IsDiskFull())
 	h.waitUntil(func() bool { return !h.store.IsDiskFull() })
 }
+
+func TestScrubOfLargeValuesKeepsToItsShareOfTheMemory(t *testing.T) {
+	h := startHarness(t, 1, Config{MemoryBytes: 64 << 20})
+	for number := range 12 {
+		h.putValue(string(rune('a'+number)), 4<<20)
+		h.waitUntilDurable()
+	}
+	isDone, highestCount := false, 0
+	pass := h.store.newScrubber(index.AllSlots, func(ScrubResult) { isDone = true })
+	pass.startSteps()
+	h.waitUntil(func() bool {
+		highestCount = max(highestCount, pass.stepCount)
+		return isDone
+	})
+	require.InDelta(t, 2, highestCount, 1)
+}

@@ -13,6 +13,8 @@ const (
 	// While the log is idle, a requested scrub keeps idleScrubSteps steps outstanding, each idleStepFactor times the usual size.
 	idleScrubSteps, idleStepFactor = 16, 4
 	maxScrubStepKeys               = 512
+	// It starts a further step only while its values take under 1/scrubMemoryDivisor of Config.MemoryBytes. A read buffer takes as much again.
+	scrubMemoryDivisor = 16
 	// scrubIdleTime is how long after the last entry the log counts as idle.
 	scrubIdleTime = time.Second
 	// Otherwise a requested scrub reads up to about 150 MB/s, and the background one always 1 MB/s.
@@ -32,6 +34,8 @@ type scrubber struct {
 	// stepCount counts the steps that are reading or in their delay.
 	stepCount  int
 	isPlanning bool
+	// readingBytes is the size of the values that are being read.
+	readingBytes int64
 	// lastHead has been the end of the log since lastHeadAt, which is zero if that is the start of the scrub.
 	lastHead   uint64
 	lastHeadAt time.Duration
@@ -117,7 +121,7 @@ func (c *scrubber) startSteps() {
 	if delay == 0 {
 		maxStepCount, sizeFactor = idleScrubSteps, idleStepFactor
 	}
-	for !c.isPlanning && c.stepCount < maxStepCount && !c.order.isAtEnd() && (c.isCanceled == nil || !c.isCanceled()) {
+	for !c.isPlanning && c.stepCount < maxStepCount && c.readingBytes <= c.store.config.MemoryBytes/scrubMemoryDivisor && !c.order.isAtEnd() && (c.isCanceled == nil || !c.isCanceled()) {
 		if c.isPlanning = c.order.needsPlan(); c.isPlanning {
 			c.order.buildPlan(func() {
 				c.isPlanning = false
@@ -138,7 +142,9 @@ func (c *scrubber) runStep(reads []segment.Read, delay time.Duration) {
 	s := c.store
 	c.stepCount++
 	buffer := s.reader.AssignBuffer(reads)
+	c.readingBytes += int64(len(buffer))
 	s.readInFileOrder(reads, func() {
+		c.readingBytes -= int64(len(buffer))
 		s.reader.ReleaseBuffer(buffer)
 		c.result.CorruptKeys = append(c.result.CorruptKeys, s.reportCorruptValues(reads)...)
 		s.executor.RunAfter(delay, func() {

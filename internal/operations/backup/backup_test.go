@@ -388,3 +388,25 @@ func TestExportReportsAnEarlierCutAlsoIfItHadNoKey(t *testing.T) {
 		require.Equal(t, isResumed, summary.HasEarlierCut)
 	}
 }
+
+// countingDestination counts the entries that it is asked to check.
+type countingDestination struct {
+	*memoryDestination
+	checkedCount int
+}
+
+func (d *countingDestination) CheckEntries(_ context.Context, entries []Entry) error {
+	d.checkedCount += len(entries)
+	return nil
+}
+
+func TestResumedImportNeedsSpaceOnlyForWhatItWillWrite(t *testing.T) {
+	path, _ := createBackup(t, generateEntries(9, 20), 3)
+	destination := &countingDestination{memoryDestination: &memoryDestination{remainingPageCount: 2}}
+	_, err := importEntries(t, path, 2, destination)
+	require.ErrorIs(t, err, errInterrupted)
+	destination.remainingPageCount, destination.checkedCount = unlimited, 0
+	_, err = importEntries(t, path, 2, destination)
+	require.NoError(t, err)
+	require.Equal(t, 3, destination.checkedCount)
+}

@@ -73,7 +73,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 	if err != nil {
 		return err
 	}
-	owners, digests, err := d.findDisplacedOwners(ctx, entries)
+	owners, states, err := d.findDisplacedOwners(ctx, entries)
 	if err == nil {
 		err = d.checkLiveWriters(ctx, owners)
 	}
@@ -85,7 +85,7 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		acquired []Entry
 	)
 	err = d.visitEntries(ctx, entries, func(ctx context.Context, writer *ringkv.Writer, entry Entry) error {
-		digest, isDisplacing := digests[entry.Key]
+		read, isDisplacing := states[entry.Key]
 		if !isDisplacing {
 			return acquireAndWrite(ctx, writer, entry)
 		}
@@ -95,8 +95,9 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if acquired = append(acquired, entry); item.Found && xxh3.Hash(item.Value) != digest {
-			return errors.New("another writer has saved it during the import, and must acquire it again")
+		// Each forced acquisition leaves one gap.
+		if acquired = append(acquired, entry); item.Found && xxh3.Hash(item.Value) != read.digest || item.Version.Generation >= read.generation+2*record.DisplacementGap {
+			return errors.New("another writer has taken it during the import, and must acquire it again")
 		}
 		return nil
 	})
@@ -124,10 +125,13 @@ func (d *clusterDestination) displaceOwners(ctx context.Context, entries []Entry
 	return errors.Join(err, finishError)
 }
 
-// findDisplacedOwners returns the other names that own keys of entries now, and a digest of the value of each such key.
-func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []Entry) (owners map[string]bool, digests map[string]uint64, err error) {
+// displacedState is the generation of a key, and a digest of its value, when its owner was checked.
+type displacedState struct{ generation, digest uint64 }
+
+// findDisplacedOwners returns the other names that own keys of entries now, and the state of each such key.
+func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []Entry) (owners map[string]bool, states map[string]displacedState, err error) {
 	var mutex sync.Mutex
-	owners, digests = map[string]bool{}, map[string]uint64{}
+	owners, states = map[string]bool{}, map[string]displacedState{}
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, _ time.Duration) error {
 		if existing.Owner == "" || existing.Owner == d.getWriterName(entry) {
 			return nil
@@ -137,10 +141,10 @@ func (d *clusterDestination) findDisplacedOwners(ctx context.Context, entries []
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		owners[existing.Owner], digests[entry.Key] = true, xxh3.Hash(existing.Value)
+		owners[existing.Owner], states[entry.Key] = true, displacedState{existing.Version.Generation, xxh3.Hash(existing.Value)}
 		return nil
 	})
-	return owners, digests, err
+	return owners, states, err
 }
 
 // checkNewAdoptions returns an error if one of owners has an adoption that known lacks.

@@ -75,10 +75,32 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		return Summary{}, err
 	}
 	summary := Summary{FileBytes: info.Size()}
+	progress := progressFile{
+		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased},
+		path:           config.Path + ProgressSuffix, logger: config.Logger,
+	}
+	// The check reports a file that is damaged.
+	if isRecent(progress.path, config.MaxResumeAge) {
+		if read, err := visitPages(ctx, config, file, info.Size(), func(context.Context, []Entry, fileState) error { return nil }); err == nil {
+			progress.FileChecksum = read.checksum
+			progress.load()
+		}
+	}
+	// The keys before the interruption may have been written since. Those that were not need no space.
+	filterUnsaved := func(ctx context.Context, entries []Entry, state fileState) ([]Entry, error) {
+		if state.offset > progress.Offset {
+			return entries, nil
+		}
+		return config.Destination.FilterUnsavedEntries(ctx, entries)
+	}
 	checked, err := visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(state.offset, 2*info.Size())
 		summary.KeyCount += uint64(len(entries))
-		return config.Destination.CheckEntries(ctx, entries)
+		unsaved, err := filterUnsaved(ctx, entries, state)
+		if err != nil {
+			return err
+		}
+		return config.Destination.CheckEntries(ctx, unsaved)
 	})
 	if err == nil {
 		err = checkBeforeWrites(ctx, config.Destination, config.PageTimeout, config.Prefix, summary.KeyCount)
@@ -86,28 +108,14 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w; nothing was imported", config.Path, err)
 	}
-	progress := progressFile{
-		importProgress: importProgress{Cluster: config.Cluster, FileChecksum: checked.checksum, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased},
-		path:           config.Path + ProgressSuffix, logger: config.Logger,
-	}
-	if isRecent(progress.path, config.MaxResumeAge) {
-		progress.load()
-	}
+	progress.FileChecksum = checked.checksum
 	_, err = visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(info.Size()+state.offset, 2*info.Size())
-		if state.offset <= progress.Offset {
-			// The keys may have been written since the interruption.
-			unsaved, err := config.Destination.FilterUnsavedEntries(ctx, entries)
-			if err != nil {
-				return err
-			}
-			summary.ResumedKeyCount += uint64(len(entries) - len(unsaved))
-			entries = unsaved
+		unsaved, err := filterUnsaved(ctx, entries, state)
+		if summary.ResumedKeyCount += uint64(len(entries) - len(unsaved)); err != nil || len(unsaved) == 0 {
+			return err
 		}
-		if len(entries) == 0 {
-			return nil
-		}
-		if err := config.Destination.WriteEntries(ctx, entries); err != nil {
+		if err := config.Destination.WriteEntries(ctx, unsaved); err != nil {
 			return err
 		}
 		return progress.save(state.offset)
