@@ -15,7 +15,7 @@ Clients with the old addresses read stale values with a lag of 2 ms, and had wri
 - A leader that has most members, or the same Raft group, says that its refusal is final. The node then stops at once, where it waited 6 s, and stores the reason.
   Without that, each restart by a supervisor would let the abandoned nodes serve until the next probe.
 
-**What remains.** Two sides that cannot reach each other cannot know of each other. After they can, the earlier one serves for up to about 6 s, because the evidence must last for two probes.
+**What remains.** Two sides that cannot reach each other cannot know of each other. After they can, the earlier one serves [until the next probe](bug-abandoned-nodes-serve-after-partition.md).
 
 **Cost.** One connection attempt every 3 s to each abandoned address, for the life of the cluster. The placement has a new field, `AbandonedAddresses`.
 

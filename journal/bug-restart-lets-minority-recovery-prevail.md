@@ -23,3 +23,5 @@ The recovered leader decides by the same evidence: a grace period that was renew
 **Also.** The remaining side's `status` advised starting the stopped nodes with their directories, which they refuse. Its leader now notes which members answered from a later group, replicates that with their outage, and advises an empty directory.
 
 **Tests.** `TestRestartDoesNotLetRecoveryOfMinorityPrevail`, `TestFormerLeaderDoesNotStopRecovery`, `TestLostNodesThatStartTogetherDoNotStopTheirRecovery`, `TestStatusDoesNotAdviseStartingSeparatedNodes`.
+
+The age of the process was later [replaced by that of its leader](bug-late-leader-stops-recovery.md).

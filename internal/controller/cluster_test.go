@@ -66,6 +66,7 @@ type testNode struct {
 	isIndexFull       bool
 	isCopyStalled     bool
 	invalidationCount int
+	clientRefusal     string
 	failure           error
 }
 
@@ -181,6 +182,8 @@ func (n *testNode) InvalidateDisk(error) {
 	n.controller.ReportNow()
 }
 
+func (n *testNode) SetClientRefusal(reason string) { n.clientRefusal = reason }
+
 func (n *testNode) Fail(cause error) {
 	n.failure = cause
 	n.cluster.world.After(0, n.process.Kill)
@@ -200,7 +203,7 @@ func (n *testNode) start() {
 	n.process = n.cluster.world.StartProcess(n.address)
 	n.process.Hardware = n.cluster.hardware
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
-	n.epochSeenAt = map[uint64]time.Duration{}
+	n.epochSeenAt, n.clientRefusal = map[uint64]time.Duration{}, ""
 	n.appendEntries(n.process.Random().Uint64(), 0)
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),

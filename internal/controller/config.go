@@ -76,6 +76,8 @@ type Host interface {
 	// InvalidateDisk reports evidence of a rollback. The node durably takes a new
 	// disk ID, and then calls [Controller.ReportNow].
 	InvalidateDisk(cause error)
+	// SetClientRefusal closes the connections of clients, and refuses new ones with reason. An empty reason accepts them again.
+	SetClientRefusal(reason string)
 	// Fail stops the process. The controller has closed itself.
 	Fail(cause error)
 }

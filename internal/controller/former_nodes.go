@@ -39,8 +39,9 @@ func (l *leader) probeFormerNodes() {
 // probeFormerNode asks before it announces this leader, since the address may now belong to another cluster.
 func (l *leader) probeFormerNode(address string, node *formerNode, finish func()) {
 	c := l.replica.controller
+	node.nextProbeAt = l.config.Loop.Now() + l.config.DemoteAfter
 	handleReply := func(reply *wire.InspectReply, err error) {
-		node.isProbing, node.nextProbeAt = false, l.config.Loop.Now()+l.config.DemoteAfter
+		node.isProbing = false
 		l.checkForEarlierGroup(&node.conflictSince, reply)
 		if !l.isStopped && err == nil && reply.ClusterID == l.getRing().ClusterID && reply.RingVersion < l.getPlacement().IncarnationVersion {
 			callNode(c, address, l.newAnnouncement(), l.config.DemoteAfter, func(*wire.InspectReply, error) {})

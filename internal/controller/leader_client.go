@@ -40,11 +40,13 @@ type leaderClient struct {
 	leaderHeardAt     time.Duration
 	confirmedDiskID   uint64
 	isReportScheduled bool
-	// graceEndsAt is zero until the node's Raft group is known to have had a leader in a process that had not just started.
+	// graceEndsAt is one grace period after the last reply of an established leader to this node or to a replica that it asked, or zero.
 	graceEndsAt time.Duration
 	// leaderHeardSince is the first reply after the last time without a leader.
 	leaderHeardSince time.Duration
 	isAskingForGrace bool
+	// suspensionTimer is set while the node refuses clients because of a recovery.
+	suspensionTimer eventloop.Timer
 }
 
 // leaderLink is a connection to a node that may be the leader.

@@ -18,24 +18,20 @@ import (
 // conflictName holds the reason why the node's side has stopped for good.
 const conflictName = "controller/conflict"
 
-// conflictGraceMultiple times Config.DemoteAfter is how long a side that had a leader may be without one, as during a restart,
-// and still prevail over a recovery by a minority.
-const conflictGraceMultiple = 10
-
 const keptDirectoryAdvice = "keep the data directory, which may hold saved writes that the other nodes lack; to rejoin them, start this node with another, empty one"
 
 const abandonedConflict = "ringkv recover gave this node up as lost, and the cluster has gone on without it"
 
 // CheckRing reports whether the host may adopt next. It may not if next follows a recovery that has abandoned this
-// disk, which also stops a node that has just started, or has replaced the Raft group whose leader the node still hears.
+// disk, which also suspends a node without an established leader, or has replaced the Raft group whose leader the node still hears.
 func (c *Controller) CheckRing(next *ring.Ring) bool {
 	current := c.config.Host.GetRing()
 	if current == nil || current.Incarnation == next.Incarnation {
 		return true
 	}
 	isAbandoned := current.FindNodeByDisk(c.diskID) != nil && next.FindNodeByDisk(c.diskID) == nil
-	if isAbandoned && c.hasJustStarted() {
-		c.config.Loop.Defer(func() { c.client.stopUnlessGroupHasRun(abandonedConflict, next.Version) })
+	if isAbandoned {
+		c.config.Loop.Defer(func() { c.client.suspendNode(abandonedConflict, next.Version) })
 	}
 	return !isAbandoned && !c.client.followsOtherGroup(next.Version)
 }
@@ -46,59 +42,9 @@ func (c *Controller) failAsSeparated(conflict string) {
 	}
 }
 
-// hasJustStarted reports whether the leader of a later Raft group may not have announced itself to this process yet.
-// Lost nodes that start again together may elect a leader first, which must not count against their recovery.
-func (c *Controller) hasJustStarted() bool {
-	return c.client.isAskingForGrace || c.client.graceEndsAt == 0 && c.config.Loop.Now()-c.startedAt < 3*c.config.DemoteAfter
-}
-
-// renewGrace follows a reply of a leader. One that has resumed from a pause, and has no majority, does not last long enough.
-func (l *leaderClient) renewGrace() {
-	now := l.config.Loop.Now()
-	if now-l.leaderHeardAt > 2*l.config.DemoteAfter {
-		l.leaderHeardSince = now
-	}
-	if !l.controller.hasJustStarted() && now-l.leaderHeardSince > 2*l.config.DemoteAfter {
-		l.graceEndsAt = now + conflictGraceMultiple*l.config.DemoteAfter
-	}
-}
-
-func (l *leaderClient) getRemainingGrace() time.Duration {
-	return max(0, l.graceEndsAt-l.config.Loop.Now())
-}
-
-// stopUnlessGroupHasRun stops a node that has just started and has met the recovery of ringVersion. It goes on
-// if a controller replica shows that its own Raft group has been running, so that only this node has restarted.
-func (l *leaderClient) stopUnlessGroupHasRun(conflict string, ringVersion uint64) {
-	c := l.controller
-	if l.isAskingForGrace || c.isClosed {
-		return
-	}
-	var addresses []string
-	own := l.config.Host.GetRing()
-	if own != nil && placement.GetGroup(own.Version) != placement.GetGroup(ringVersion) {
-		for _, id := range own.Controllers {
-			addresses = append(addresses, c.ResolveAddress(id))
-		}
-	}
-	l.isAskingForGrace = true
-	c.inspectNodes(addresses, &wire.Inspect{}, func(results []inspection) {
-		l.isAskingForGrace = false
-		for _, result := range results {
-			if reply := result.reply; result.err == nil && reply.RemainingGrace > 0 && reply.ClusterID == own.ClusterID &&
-				placement.GetGroup(reply.RingVersion) == placement.GetGroup(own.Version) {
-				l.graceEndsAt = max(l.graceEndsAt, l.config.Loop.Now()+reply.RemainingGrace)
-			}
-		}
-		if l.graceEndsAt == 0 {
-			c.failAsSeparated(conflict)
-		}
-	})
-}
-
-// getLeaderRingVersion returns the ring version of a leader that was heard recently. It is zero if there is none, or if the node has just started.
+// getLeaderRingVersion returns the ring version of an established leader that was heard recently, or zero.
 func (l *leaderClient) getLeaderRingVersion() uint64 {
-	if l.link == nil || l.config.Loop.Now()-l.link.heardAt > l.getLinkTimeout() || l.controller.hasJustStarted() {
+	if l.link == nil || l.config.Loop.Now()-l.link.heardAt > l.getLinkTimeout() || !l.hasEstablishedLeader() {
 		return 0
 	}
 	return l.link.ringVersion
@@ -131,10 +77,9 @@ func (l *leaderClient) handleConflict(redirect *wire.Redirect) {
 		return
 	}
 	l.retryLater(leaderCandidate{}, fmt.Errorf("%w: %s", ErrSeparated, redirect.Conflict))
-	switch isEarlier := redirect.RingVersion > c.getRingVersion(); {
-	case isEarlier && c.hasJustStarted():
-		l.stopUnlessGroupHasRun(redirect.Conflict, redirect.RingVersion)
-	case c.hasLostLeader() && (!isEarlier || l.getRemainingGrace() == 0):
+	if redirect.RingVersion > c.getRingVersion() {
+		l.suspendNode(redirect.Conflict, redirect.RingVersion)
+	} else if c.hasLostLeader() {
 		c.failAsSeparated(redirect.Conflict)
 	}
 }
@@ -166,41 +111,47 @@ func (c *Controller) loadConflict() error {
 func (l *leader) prevailsOver(ringVersion uint64) bool {
 	current := l.getRing()
 	return ringVersion < current.Version &&
-		(placement.GetGroup(ringVersion) == placement.GetGroup(current.Version) || 2*l.countReportingMembers() > len(current.Nodes))
+		(placement.GetGroup(ringVersion) == placement.GetGroup(current.Version) || 2*l.countRecentMembers() > len(current.Nodes))
 }
 
-func (l *leader) countReportingMembers() (reportingCount int) {
+// countRecentMembers counts the members that have been up on this side within the grace period, so that a restart changes nothing.
+func (l *leader) countRecentMembers() (recentCount int) {
+	// A new leader knows of no longer outage than ReplaceAfter.
+	maxDowntime := min(l.config.getConflictGrace(), l.config.ReplaceAfter)
 	for _, member := range l.getRing().Nodes {
-		if l.detector.isReporting(l.getRecord(member.ID)) {
-			reportingCount++
+		node := l.getRecord(member.ID)
+		if l.detector.isReporting(node) ||
+			member.DiskID != placement.AbandonedDiskID && node.conflictSince == 0 && l.detector.getDowntime(node) < maxDowntime {
+			recentCount++
 		}
 	}
-	return reportingCount
+	return recentCount
 }
 
-// hasEarlierGroupGoneOn reports whether the sender of reply has recently had a lasting leader of an earlier Raft group, while this group existed.
+// hasEarlierGroupGoneOn reports whether the sender of reply has recently had an established leader of an earlier Raft group, while this group existed.
 func (l *leader) hasEarlierGroupGoneOn(reply *wire.InspectReply) bool {
-	heardAt := l.config.Loop.Now() + reply.RemainingGrace - conflictGraceMultiple*l.config.DemoteAfter
+	heardAt := l.config.Loop.Now() + reply.RemainingGrace - l.config.getConflictGrace()
 	return placement.GetGroup(reply.RingVersion) < placement.GetGroup(l.getRing().Version) && reply.RemainingGrace > 0 && heardAt > l.replica.firstLeaderAt
 }
 
 // checkForEarlierGroup takes the reply of a node that does not report, which may be nil. If the node keeps following the
-// leader of an earlier Raft group, this leader stops that node if most members report here, and else its own side.
+// leader of an earlier Raft group, this leader stops that node if it has most members, and else its own side.
 func (l *leader) checkForEarlierGroup(conflictSince *time.Duration, reply *wire.InspectReply) {
 	current, now := l.getRing(), l.config.Loop.Now()
 	if l.isStopped || reply == nil || reply.ClusterID != current.ClusterID || !l.hasEarlierGroupGoneOn(reply) {
 		*conflictSince = 0
 		return
 	}
-	// The delay lets this side's members report to a new leader, and the other side's leader see whom it loses.
-	if *conflictSince = cmp.Or(*conflictSince, now); now-*conflictSince < l.config.DemoteAfter {
-		return
-	}
+	*conflictSince = cmp.Or(*conflictSince, now)
 	if l.prevailsOver(reply.RingVersion) {
 		conflict := fmt.Sprintf("ringkv recover gave this node up as lost, and %d of %d nodes follow the restarted controller at %s",
-			l.countReportingMembers(), len(current.Nodes), l.config.Address)
+			l.countRecentMembers(), len(current.Nodes), l.config.Address)
 		request := &wire.Inspect{ClusterID: current.ClusterID, RingVersion: current.Version, Conflict: conflict}
 		callNode(l.replica.controller, reply.Address, request, l.config.DemoteAfter, func(*wire.InspectReply, error) {})
+		return
+	}
+	// The delay lets this side's members report to a new leader, and the other side's leader see whom it loses.
+	if now-*conflictSince < l.config.DemoteAfter {
 		return
 	}
 	conflict := fmt.Sprintf("ringkv recover restarted the controller for this node without node %s, which has gone on under an earlier one", reply.Address)

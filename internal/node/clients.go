@@ -19,6 +19,8 @@ type clientSet struct {
 	// ids holds the Hello.ClientID of the connections that have one.
 	ids          map[eventloop.Connection]uint64
 	refusedCount uint64
+	// refusalReason, unless empty, is why the node accepts only operator commands.
+	refusalReason string
 }
 
 func (s *clientSet) add(connection eventloop.Connection, id uint64) {
@@ -58,6 +60,17 @@ func (n *Node) GetClientID(connection eventloop.Connection) uint64 { return n.cl
 // GetRefusedClientCount returns the number of connections that Config.MaxClients has refused.
 func (n *Node) GetRefusedClientCount() uint64 { return n.clients.refusedCount }
 
+func (n *Node) setClientRefusal(reason string) {
+	if n.clients.refusalReason = reason; reason == "" {
+		return
+	}
+	for _, connection := range slices.Clone(n.clients.connections) {
+		if n.clients.ids[connection] != 0 {
+			n.refuse(connection, &wire.Refusal{Reason: reason})
+		}
+	}
+}
+
 func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 	var clusterID uint64
 	if n.ring != nil {
@@ -68,6 +81,10 @@ func (n *Node) handleHello(connection eventloop.Connection, hello *wire.Hello) {
 		return
 	}
 	if hello.IsCheckOnly {
+		return
+	}
+	if n.clients.refusalReason != "" && hello.ClientID != 0 {
+		n.refuse(connection, &wire.Refusal{Reason: n.clients.refusalReason})
 		return
 	}
 	if limit := n.config.MaxClients; limit > 0 && len(n.clients.ids) >= limit && hello.ClientID != 0 && n.clients.ids[connection] == 0 {

@@ -66,6 +66,8 @@ func (h host) IsFullyFenced(owner record.Writer, isFenced bool) bool {
 
 func (h host) ConfirmDisk() { h.replica.ConfirmDisk() }
 
+func (h host) SetClientRefusal(reason string) { h.setClientRefusal(reason) }
+
 func (h host) Fail(cause error) {
 	if !h.isStopped {
 		h.stop()

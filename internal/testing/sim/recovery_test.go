@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -38,5 +40,34 @@ func TestAbandonedNodesKeepTheirData(t *testing.T) {
 		s.requireThat("its start with an empty disk", isolated.isRunning)
 		s.ignoredMachine = nil
 		s.requireFinalContent(saved.Content)
+	})
+}
+
+// The other lost machine answers nothing, so the returning node waits for it before it exits.
+func TestAbandonedNodeRefusesClientsUntilItExits(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		s.stopNode(s.a, losePower)
+		s.stopNode(s.b, losePower)
+		s.isolateMachine(s.b)
+		var result *wire.CommandReply
+		s.operator.receiver = s.c
+		s.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) { result = reply })
+		s.requireThat("the recovery", func() bool { return result != nil })
+		s.operator.receiver = nil
+
+		s.startNode(s.a)
+		var replies []wire.Message
+		connection := s.operator.process.Dial(s.a.address, &eventloop.HandlerFuncs{
+			OnMessage: func(message wire.Message) { replies = append(replies, message) }, OnClose: func(error) {},
+		})
+		connection.Send(&wire.Hello{ClientID: 1})
+		s.requireThat("the refusal of the open connection", func() bool {
+			return slices.ContainsFunc(replies, eventloop.IsType[*wire.Refusal]) || !s.a.isRunning()
+		})
+		require.True(s.t, s.a.isRunning(), "the node served the connection until its exit")
+		var reply wire.Message
+		s.operator.sendRequest(s.a.address, &wire.Hello{ClientID: 2}, func(message wire.Message) { reply = message })
+		s.requireThat("the exit of the abandoned node", func() bool { return !s.a.isRunning() })
+		require.IsType(s.t, &wire.Refusal{}, reply)
 	})
 }

@@ -1,0 +1,144 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+)
+
+func (n *testNode) isServingClients() bool { return n.isRunning() && n.clientRefusal == "" }
+
+// requireNoServiceUntilExit runs until all of nodes have exited, and fails if one serves clients before that.
+func (c *testCluster) requireNoServiceUntilExit(nodes []*testNode) {
+	c.t.Helper()
+	require.True(c.t, c.world.RunUntil(time.Minute, func() bool {
+		require.False(c.t, slices.ContainsFunc(nodes, (*testNode).isServingClients), "an abandoned node serves clients")
+		return !slices.ContainsFunc(nodes, (*testNode).isRunning)
+	}))
+	c.requireSeparated(nodes, 0)
+}
+
+// The two are a majority of the earlier Raft group, and elect a leader when they return. The shorter absence is within their grace period.
+func TestLeaderElectedAfterTheReturnDoesNotStopRecovery(t *testing.T) {
+	for _, isPaused := range []bool{true, false} {
+		for _, delay := range []time.Duration{2 * time.Second, 45 * time.Second} {
+			t.Run(fmt.Sprintf("paused=%t,delay=%v", isPaused, delay), func(t *testing.T) {
+				runSeeds(t, func(t *testing.T, seed uint64) {
+					c := startHealthyCluster(t, seed, 3)
+					c.world.RunFor(20 * time.Second)
+					survivor := c.nodes[seed%3]
+					lost := c.listNodes(func(node *testNode) bool { return node != survivor })
+					for _, node := range lost {
+						if isPaused {
+							node.process.Pause()
+						} else {
+							c.world.Partition([]string{node.address}, listAddresses(c.listNodes(func(other *testNode) bool { return other != node })))
+						}
+					}
+					c.recoverThrough(survivor)
+					c.world.RunFor(delay)
+					c.world.Heal()
+					for _, node := range lost {
+						node.process.Resume()
+					}
+					c.world.RunFor(5 * time.Second)
+					c.requireNoServiceUntilExit(lost)
+					c.world.RunFor(time.Minute)
+					require.True(t, survivor.isServingClients())
+				})
+			})
+		}
+	}
+}
+
+// One controller replica of the earlier group stays silent, so the request for its grace period times out.
+func TestRestartedAbandonedNodesRefuseClients(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 5)
+		survivor, silent, returning := c.nodes[0], c.nodes[1], c.nodes[2:]
+		silent.process.Pause()
+		for _, node := range returning {
+			node.crash()
+		}
+		c.recoverThrough(survivor)
+		for range 3 {
+			for _, node := range returning {
+				node.start()
+				// A neighbor sends its ring when the node connects.
+				node.process.After(time.Millisecond, func() { node.AdoptRing(survivor.GetRing()) })
+			}
+			c.world.RunFor(10 * time.Millisecond)
+			c.requireNoServiceUntilExit(returning)
+			c.world.RunFor(time.Second)
+		}
+		require.True(t, survivor.isServingClients())
+	})
+}
+
+// The recovered side has 3 of 5 members, one of which is down when the partition ends.
+func TestRecoveredMajorityPrevailsDuringRestart(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, abandoned, recovered := recoverInPartition(t, seed, 2)
+		c.world.RunFor(20 * time.Second)
+		restarted := recovered[seed%3]
+		restarted.process.Kill()
+		c.world.Heal()
+		c.world.RunFor(10 * time.Second)
+		c.requireSeparated(abandoned, 0)
+		restarted.start()
+		c.world.RunFor(time.Minute)
+		require.Equal(t, listAddresses(recovered), listAddresses(c.listNodes((*testNode).isServingClients)))
+	})
+}
+
+func TestMembersThatStayDownDoNotCountForRecoveredSide(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, abandoned, recovered := recoverInPartition(t, seed, 2)
+		c.world.RunFor(20 * time.Second)
+		recovered[seed%3].process.Kill()
+		c.world.RunFor(40 * time.Second)
+		c.world.Heal()
+		c.world.RunFor(20 * time.Second)
+		require.Equal(t, listAddresses(abandoned), listAddresses(c.listNodes((*testNode).isRunning)))
+	})
+}
+
+// The restart costs the bare majority its leader, so its nodes refuse clients until the minority has exited.
+func TestEarlierGroupServesClientsAfterMinorityHasExited(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 5)
+		majority, minority, restarted := c.nodes[:3], c.nodes[3:], c.nodes[seed%3]
+		c.world.Partition(listAddresses(minority), listAddresses(majority))
+		c.world.RunFor(20 * time.Second)
+		c.recoverThrough(minority[0])
+		c.world.RunFor(5 * time.Second)
+		restarted.process.Kill()
+		c.world.RunFor(5 * time.Second)
+		restarted.start()
+		c.world.Heal()
+		c.world.RunFor(20 * time.Second)
+		require.Equal(t, listAddresses(majority), listAddresses(c.listNodes((*testNode).isServingClients)))
+	})
+}
+
+// The partition ends at each phase of the leader's probes.
+func TestAbandonedNodesStopServingWhenThePartitionEnds(t *testing.T) {
+	var longest time.Duration
+	for phase := range 6 {
+		c, abandoned, recovered := recoverInPartition(t, 1, 3)
+		c.leaveThrough(recovered[0], abandoned...)
+		c.world.RunFor(time.Duration(phase) * time.Second)
+		c.world.Heal()
+		healedAt := c.world.Now()
+		require.True(t, c.world.RunUntil(3*time.Second, func() bool { return !slices.ContainsFunc(abandoned, (*testNode).isServingClients) }))
+		longest = max(longest, c.world.Now()-healedAt)
+	}
+	knownissue.Expect(t, "served clients", func(t require.TestingT) {
+		require.Less(t, longest, 100*time.Millisecond, "abandoned nodes served clients after the partition")
+	})
+}
