@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // TestAgentStaysNearItsMemoryLimit offers an agent several times its limit through each kind of buffer.
@@ -92,4 +93,26 @@ func TestAgentStaysNearItsMemoryLimit(t *testing.T) {
 			require.Less(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes))
 		})
 	}
+}
+
+// One command may exceed its pool, so the excess does not depend on how connections interleave.
+func TestWideReadStaysWithinTheAgentsMemoryLimit(t *testing.T) {
+	skipUnderRaceDetector(t)
+	// The manual adds 30 MiB for the program and 1 MiB for a connection to --max-bytes.
+	const keyCount, maxPeakBytes = 150_000, (16 + 30 + 1) << 20
+	address := allocateAddresses(1)[0]
+	agent := startCluster(t, 3, "").run("agent", "--listen", address, "--max-bytes", "16MiB", "--write-timeout", "1m")
+	defer agent.kill()
+	agent.waitForLog("agent is ready")
+	client := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: 2 * time.Minute})
+	defer client.Close()
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint(index)
+	}
+	if err := client.Exists(t.Context(), keys...).Err(); err != nil {
+		require.ErrorContains(t, err, "OVERLOADED")
+	}
+	peakBytes := agent.GetUsage().MaxResidentBytes
+	knownissue.Expect(t, "peak memory", func(t require.TestingT) { require.LessOrEqual(t, peakBytes, int64(maxPeakBytes), "peak memory") })
 }

@@ -87,7 +87,7 @@ type server struct {
 	writerNames writerNames
 	writeOrder  writeOrder
 	keyLocks    keyLocks
-	// writeStamps is nil except on TCP. It has keys with Config.WriterName, and otherwise the names of RKV.OPEN.
+	// writeStamps is nil except on TCP.
 	writeStamps *writeStamps
 	cache       *cache
 	budget      *budget

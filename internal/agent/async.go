@@ -19,6 +19,8 @@ type asyncWrites struct {
 	isUnconfirmed bool
 	// hasUnsettledReport is set from a failed flush until the client has evidently received its reply.
 	hasUnsettledReport bool
+	// unreceivedFailure is the write failure in such a reply. Each flush repeats it, since a client that has timed out discards that reply.
+	unreceivedFailure error
 
 	mutex sync.Mutex
 	// incomplete has the last write of each key, until its callback has run.
@@ -31,6 +33,7 @@ func disableTracking(options *client.WriterOptions) { options.IsUntracked = true
 // setWriter makes the connection write with writer, whose RKV.SETASYNC failures are in failures.
 func (c *connection) setWriter(writer *ringkv.Writer, failures *client.FailureLog) {
 	c.writer, c.async.failures, c.async.cursor = writer, failures, failures.NewCursor(client.Source(c.id))
+	c.async.unreceivedFailure = nil
 }
 
 // runSetAsync replies once the write is queued. RKV.FLUSH reports a later failure.
@@ -131,10 +134,11 @@ func (c *connection) runFlush([][]byte) error {
 // settleReports takes next as the receipt of the earlier flush replies, if the client has been delivered all output.
 // No input may have been unread before next, since a pipelined command is no receipt. Nor is QUIT, which may follow a timeout.
 func (c *connection) settleReports(next request) {
-	if len(next.arguments) == 0 || parseKeyword(next.arguments[0]) == "QUIT" || len(c.output.bytes) > 0 {
+	if _, undeliveredBytes := getQueueLengths(c.rawSocket); len(next.arguments) == 0 || len(c.output.bytes)+undeliveredBytes > 0 {
 		return
 	}
-	if _, undeliveredBytes := getQueueLengths(c.rawSocket); undeliveredBytes == 0 && !c.server.writeOrder.hasHungUp(c.id) {
+	c.async.unreceivedFailure = nil
+	if parseKeyword(next.arguments[0]) != "QUIT" && !c.server.writeOrder.hasHungUp(c.id) {
 		c.async.cursor.SettleReports(0)
 		c.async.hasUnsettledReport = false
 	}
@@ -146,11 +150,17 @@ func (c *connection) hasUnreadInput() bool {
 	return unreadBytes > 0 || c.input.hasBuffered()
 }
 
-// flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the connection has not been given.
+// flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the client may not have received.
 func (c *connection) flushAsyncWrites() (err error) {
 	ctx, cancel := c.newCallContext()
 	defer cancel()
+	coveredSequence := c.async.cursor.GetCoveredSequence()
 	c.runBlockingCall(func() { err = client.GetTarget(c.writer).FlushCursor(ctx, c.async.cursor) })
+	// A flush that has timed out covers nothing, so the next one needs no copy of its error.
+	if c.async.cursor.GetCoveredSequence() != coveredSequence {
+		c.async.unreceivedFailure = cmp.Or(c.async.unreceivedFailure, err)
+	}
+	err = cmp.Or(err, c.async.unreceivedFailure)
 	c.async.isUnconfirmed = c.async.isUnconfirmed && err != nil
 	return err
 }

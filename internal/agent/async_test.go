@@ -13,6 +13,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -26,6 +27,7 @@ func TestAsyncWrites(t *testing.T) {
 		"flush after a reconnect":     testFlushAfterReconnect,
 		"flush after a crash":         testFlushAfterCrash,
 		"flush after a lost reply":    testFlushAfterLostReply,
+		"flush before the last reply": testFlushBeforePreviousReply,
 		"quit":                        testQuitFlushes,
 		"reopen":                      testReopenKeepsWrites,
 		"reopen after a fence":        testReopenAfterFence,
@@ -97,7 +99,7 @@ func testFlushAfterLostReply(t *testing.T, config agent.Config) {
 			broken.queueRefusedWrite()
 			broken.requireReplyLine(commands, "-NOTOWNER")
 			if commands != "RKV.FLUSH" {
-				broken.requireLines("+OK")
+				broken.requireLines("-NOTOWNER")
 			}
 			for range 2 {
 				connectWriter().requireReplyLine("RKV.FLUSH", "-")
@@ -105,6 +107,30 @@ func testFlushAfterLostReply(t *testing.T, config agent.Config) {
 			running.stop()
 		}
 	}
+}
+
+// A client that times out and keeps its connection discards the first reply.
+func testFlushBeforePreviousReply(t *testing.T, config agent.Config) {
+	connection := connectRaw(t, startAgent(t, config))
+	connection.queueRefusedWrite()
+	connection.send("RKV.FLUSH\r\nPING\r\nRKV.FLUSH\r\n")
+	connection.requireLines("-NOTOWNER", "+PONG", "-NOTOWNER")
+	connection.requireReplyLine("RKV.FLUSH", "+OK")
+}
+
+func TestFlushAfterADiscardedReplyFails(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	_, err := openWriter(t, cluster, "other").Put(t.Context(), "foreign", nil)
+	require.NoError(t, err)
+	connection := connectRaw(t, startAgent(t, agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout}))
+	connection.queueRefusedWrite()
+	// The client's library reads this reply after its caller has timed out.
+	connection.requireReplyLine("RKV.FLUSH", "-NOTOWNER")
+	connection.send("RKV.FLUSH\r\n")
+	reply, err := connection.reader.ReadString('\n')
+	require.NoError(t, err)
+	knownissue.Expect(t, "+OK", func(t require.TestingT) { require.Contains(t, reply, "-NOTOWNER") })
 }
 
 // A crash leaves the state that the running agent has.

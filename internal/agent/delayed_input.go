@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -34,7 +35,7 @@ type writeStamps struct {
 // stampGenerations has the current generation, and then the previous one.
 type stampGenerations [2]struct {
 	start time.Duration
-	// stamps is indexed by the hash of a key.
+	// stamps is indexed by hashTarget.
 	stamps map[uint64]writeStamp
 }
 
@@ -43,7 +44,15 @@ type writeStamp struct {
 	writtenAt    time.Duration
 }
 
-func (g *stampGenerations) addStamp(key string, stamp writeStamp) {
+// hashTarget keeps a writer name apart from the key with the same bytes.
+func hashTarget(kind targetKind, name string) uint64 {
+	if kind == targetWriterName {
+		return ^xxh3.HashString(name)
+	}
+	return xxh3.HashString(name)
+}
+
+func (g *stampGenerations) addStamp(kind targetKind, key string, stamp writeStamp) {
 	if len(g[0].stamps) == maxGenerationKeys {
 		g[1] = g[0]
 		g[0].start, g[0].stamps = stamp.writtenAt, nil
@@ -51,13 +60,13 @@ func (g *stampGenerations) addStamp(key string, stamp writeStamp) {
 	if g[0].stamps == nil {
 		g[0].stamps = map[uint64]writeStamp{}
 	}
-	g[0].stamps[xxh3.HashString(key)] = stamp
+	g[0].stamps[hashTarget(kind, key)] = stamp
 }
 
 // findContendedKey returns one of keys that a connection other than connectionID was the last to write, at or after since.
-func (g *stampGenerations) findContendedKey(keys []string, connectionID int64, since time.Duration) (key string, isFound bool) {
+func (g *stampGenerations) findContendedKey(kind targetKind, keys []string, connectionID int64, since time.Duration) (key string, isFound bool) {
 	for _, key := range keys {
-		hash := xxh3.HashString(key)
+		hash := hashTarget(kind, key)
 		stamp, isStamped := g[0].stamps[hash]
 		if !isStamped {
 			stamp, isStamped = g[1].stamps[hash]
@@ -69,7 +78,7 @@ func (g *stampGenerations) findContendedKey(keys []string, connectionID int64, s
 	return "", false
 }
 
-// delayedInput orders the writes of a TCP connection under a shared writer, or else its RKV.OPEN commands, which fence such writes.
+// delayedInput orders the writes of a TCP connection, and its RKV.OPEN commands, which fence writes.
 //
 // TCP delivers a close after the input that precedes it, which a retransmission or a full window can delay. So at
 // any time after verifiedAt the client may have sent a command, closed after a timeout, and written again on another connection.
@@ -106,17 +115,17 @@ func (c *connection) stampWrite(kind targetKind, names []string, submit func()) 
 		if input.verifiedAt < stamps[1].start {
 			return errors.New("other connections wrote too many keys to remember after this one may have sent the command and closed")
 		}
-		if key, isFound := stamps.findContendedKey(names, c.id, input.verifiedAt); isFound {
+		if key, isFound := stamps.findContendedKey(kind, names, c.id, input.verifiedAt); isFound {
 			return fmt.Errorf("another connection used the %s %.64q after this one may have sent the command and closed", kind, key)
 		}
 	} else if now-input.verifiedAt >= minClientTimeout {
 		// A new generation needs a verification too, or the connection's own writes could displace the stamps that it needs.
-		if _, isFound := shared.generations.findContendedKey(names, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
+		if _, isFound := shared.generations.findContendedKey(kind, names, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
 			return errUnverifiedWrite
 		}
 	}
 	for _, key := range names {
-		shared.generations.addStamp(key, writeStamp{c.id, now})
+		shared.generations.addStamp(kind, key, writeStamp{c.id, now})
 	}
 	submit()
 	return nil
@@ -124,8 +133,20 @@ func (c *connection) stampWrite(kind targetKind, names []string, submit func()) 
 
 // stampVerifiedWrite is stampWrite for a caller that may block, and orders its writes of name itself.
 func (c *connection) stampVerifiedWrite(kind targetKind, name string) error {
+	return c.repeatUntilVerified(func() error { return c.stampWrite(kind, []string{name}, func() {}) })
+}
+
+// submitOrderedWrite calls submit, which must not block, if both orderWrite and stampWrite allow a write of connection.keys.
+func (c *connection) submitOrderedWrite(submit func()) error {
+	var stampError error
+	orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(targetKey, c.keys, submit) })
+	return cmp.Or(orderError, stampError)
+}
+
+// repeatUntilVerified calls write again after verifyOpen, while it returns errUnverifiedWrite.
+func (c *connection) repeatUntilVerified(write func() error) error {
 	for {
-		if err := c.stampWrite(kind, []string{name}, func() {}); !errors.Is(err, errUnverifiedWrite) {
+		if err := write(); !errors.Is(err, errUnverifiedWrite) {
 			return err
 		}
 		c.verifyOpen()

@@ -22,7 +22,7 @@ func newPausedConnection(t *testing.T, acceptDelay time.Duration) (*connection, 
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = remote.Close() })
 	time.Sleep(acceptDelay)
-	s.writeStamps.generations.addStamp("before the accept", writeStamp{2, time.Since(s.startedAt)})
+	s.writeStamps.generations.addStamp(targetKey, "before the accept", writeStamp{2, time.Since(s.startedAt)})
 	socket, err := s.writeOrder.acceptConnection(1, listener.Accept)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
@@ -44,7 +44,7 @@ func TestCloseBehindAFullWindowIsFound(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, remote.Close())
 	time.Sleep(minClientTimeout)
-	c.server.writeStamps.generations.addStamp("contended", writeStamp{2, time.Since(c.server.startedAt)})
+	c.server.writeStamps.generations.addStamp(targetKey, "contended", writeStamp{2, time.Since(c.server.startedAt)})
 	require.False(t, waitForHangup(c.delayedInput.socket))
 	require.ErrorContains(t, c.stampKey("contended"), "another connection")
 }
@@ -59,7 +59,7 @@ func TestOwnWritesDisplaceNoNeededStamp(t *testing.T) {
 	c, remote := newPausedConnection(t, 0)
 	require.NoError(t, remote.CloseWrite())
 	time.Sleep(minClientTimeout)
-	c.server.writeStamps.generations.addStamp("contended", writeStamp{2, time.Since(c.server.startedAt)})
+	c.server.writeStamps.generations.addStamp(targetKey, "contended", writeStamp{2, time.Since(c.server.startedAt)})
 	for index := range 3 * maxGenerationKeys {
 		require.NoError(t, c.stampKey(fmt.Sprint(index)))
 	}
@@ -71,7 +71,7 @@ func TestForgottenStampsRefuseOnlyAClosedConnection(t *testing.T) {
 		c, remote := newPausedConnection(t, 0)
 		time.Sleep(minClientTimeout)
 		for index := range 2*maxGenerationKeys + 1 {
-			c.server.writeStamps.generations.addStamp(fmt.Sprint(index), writeStamp{2, time.Since(c.server.startedAt)})
+			c.server.writeStamps.generations.addStamp(targetKey, fmt.Sprint(index), writeStamp{2, time.Since(c.server.startedAt)})
 		}
 		if isClosed {
 			require.NoError(t, remote.Close())

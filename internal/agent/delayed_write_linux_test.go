@@ -92,3 +92,23 @@ func TestDelayedOpenDoesNotFenceALaterOne(t *testing.T) {
 	delayed.requireLines("-ERR another connection", "-")
 	current.requireReplyLine("SET silver new", "+OK")
 }
+
+func TestDelayedWriteOfAnotherNameIsRefused(t *testing.T) {
+	t.Parallel()
+	const retransmissionTimeout = 200 * time.Millisecond
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout})
+	delayed, current := connectRaw(t, address), connectRedis(t, redis.Options{Addr: address})
+	delayed.requireReplyLine("RKV.OPEN first", "+OK")
+	requireReply(t, current, "OK", "RKV.OPEN", "second")
+	requireReply(t, current, "OK", "RKV.RELEASE", "gold", "new")
+	requireReply(t, current, "OK", "SET", "deleted", "new")
+	requireReply(t, current, 1, "DEL", "deleted")
+	time.Sleep(retransmissionTimeout)
+	delayed.corkSocket()
+	// The key "second" is not the writer name that the other connection has opened.
+	delayed.send("SET deleted old\r\nRKV.ACQUIRE gold\r\nRKV.RELEASE gold old\r\nSET second own\r\n")
+	require.NoError(t, delayed.CloseWrite())
+	delayed.requireLines("-ERR another connection", "-ERR another connection", "-ERR another connection", "+OK")
+	requireReply(t, current, []any{"new", nil, "own"}, "MGET", "gold", "deleted", "second")
+}

@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -195,11 +194,7 @@ func (c *connection) unlockKeys() {
 // submitSharedWrite calls submit for connection.keys, after the transactions that have locked any of them.
 func (c *connection) submitSharedWrite(submit func() []*ringkv.Future) (err error) {
 	locks := &c.server.keyLocks
-	run := func() {
-		var stampError error
-		orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(targetKey, c.keys, func() { locks.addWrites(c.keys, submit()) }) })
-		err = cmp.Or(orderError, stampError)
-	}
+	run := func() { err = c.submitOrderedWrite(func() { locks.addWrites(c.keys, submit()) }) }
 	isLocked := c.keyLock != nil
 	for {
 		if c.keyLock != nil {

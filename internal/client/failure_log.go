@@ -166,6 +166,9 @@ func (c *FlushCursor) GetLastSequence() uint64 {
 	return c.log.lastSequence
 }
 
+// GetCoveredSequence returns the sequence of the last write that ReportFailures has covered.
+func (c *FlushCursor) GetCoveredSequence() uint64 { return c.sequence }
+
 // ReportFailures advances the cursor over the writes up to lastSequence, which must be complete.
 // It returns the first failure of its own source among them, or else the first of any.
 // Those of its own source stay unsettled until SettleReports, since the result may not reach it.
