@@ -30,6 +30,8 @@ func (d *draft) advanceRange(current *ring.Range) {
 		d.advanceAddition(current)
 	case len(current.Voters) == ring.ReplicaCount && d.findFailedVoter(current.Voters) != 0:
 		d.startRemoval(current)
+	case len(current.Voters) == ring.ReplicaCount && d.findSurplusVoter(current) != 0:
+		d.removeVoter(current, d.findSurplusVoter(current))
 	case len(current.Voters) == ring.ReplicaCount:
 		d.prepareSwap(current)
 	case len(current.Voters) > 0:
@@ -71,32 +73,15 @@ func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 	return sorted[2]
 }
 
-// listInOtherRacks returns those of ids that share a rack with none of voters.
-func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
-	return FilterIDs(ids, func(id ring.NodeID) bool {
-		rack := d.Ring.FindNode(id).Rack
-		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return d.Ring.FindNode(voter).Rack == rack })
-	})
-}
-
-// awaitsOtherRack reports whether a Target node that shares no rack with voters can get a
-// copy of current. The range then takes no second voter from a rack, which would stop it
-// if that rack failed. Two voters in distinct racks recover from that through a learner.
-func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool {
-	return slices.ContainsFunc(d.listInOtherRacks(current.Target, voters), func(id ring.NodeID) bool {
-		if d.getHealth(id) != healthGood || current.HasVoter(id) {
-			return false
-		}
-		size, _ := d.estimateSize(current.Span)
-		return slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumSizesByNode(ListHolders)[id].add(size))
-	})
-}
-
 func (d *draft) startRemoval(current *ring.Range) {
 	if removed := d.findFailedVoter(current.Voters); removed != 0 {
-		current.Previous, current.Voters = current.Voters, removeID(current.Voters, removed)
-		d.renewEpoch(current)
+		d.removeVoter(current, removed)
 	}
+}
+
+func (d *draft) removeVoter(current *ring.Range, id ring.NodeID) {
+	current.Previous, current.Voters = current.Voters, removeID(current.Voters, id)
+	d.renewEpoch(current)
 }
 
 func (d *draft) advanceRemoval(current *ring.Range) {
@@ -126,6 +111,11 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 	}
 }
 
+// hasQuorum reports whether enough voters of current are not known to be down.
+func (d *draft) hasQuorum(current *ring.Range) bool {
+	return len(FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) >= ring.QuorumSize
+}
+
 // canJoin reports whether a learner may become a voter. One in maintenance may
 // only if the range has no quorum without it.
 func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
@@ -133,7 +123,7 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 	case healthGood:
 		return true
 	case healthMaintenance:
-		return len(FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })) < ring.QuorumSize
+		return !d.hasQuorum(current)
 	default:
 		return false
 	}
@@ -141,14 +131,16 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 
 func (d *draft) startAddition(current *ring.Range) {
 	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
+	if len(candidates) > 0 && d.hasQuorum(current) && d.awaitsOtherRack(current, current.Voters) {
+		candidates = d.listInOtherRacks(candidates, current.Voters)
+	}
 	// A removed voter returns only if its successor cannot join.
 	targeted := FilterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
 	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
 		if len(targeted) > 0 {
 			candidates = targeted
 		}
-		spread := d.listInOtherRacks(candidates, current.Voters)
-		if len(spread) > 0 || d.awaitsOtherRack(current, current.Voters) {
+		if spread := d.listInOtherRacks(candidates, current.Voters); len(spread) > 0 {
 			candidates = spread
 		}
 		targeted = nil

@@ -1,0 +1,69 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// A rack with two voters of a range saves writes alone, and loses them when it fails. So if Target spans
+// three racks, a rack has two voters only while the range has no quorum otherwise.
+
+// listInOtherRacks returns those of ids that share a rack with none of voters.
+func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
+	return FilterIDs(ids, func(id ring.NodeID) bool {
+		rack := d.Ring.FindNode(id).Rack
+		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return d.Ring.FindNode(voter).Rack == rack })
+	})
+}
+
+// countRacks returns the number of failure domains among ids.
+func (d *draft) countRacks(ids []ring.NodeID) (rackCount int) {
+	isCounted := map[string]bool{}
+	for _, id := range ids {
+		if rack := d.Ring.FindNode(id).Rack; rack == "" || !isCounted[rack] {
+			isCounted[rack] = true
+			rackCount++
+		}
+	}
+	return rackCount
+}
+
+// listAwaitedNodes returns the Target nodes of current that do not vote, and share no rack with voters.
+func (d *draft) listAwaitedNodes(current *ring.Range, voters []ring.NodeID) []ring.NodeID {
+	return FilterIDs(d.listInOtherRacks(current.Target, voters), func(id ring.NodeID) bool { return !current.HasVoter(id) })
+}
+
+// canGetCopy reports whether node id is healthy, and has a copy of current or the capacity for one.
+func (d *draft) canGetCopy(id ring.NodeID, current *ring.Range) bool {
+	size, _ := d.estimateSize(current.Span)
+	return d.getHealth(id) == healthGood &&
+		(slices.Contains(current.Learners, id) || d.hasCapacity(id, d.sumSizesByNode(ListHolders)[id].add(size)))
+}
+
+// awaitsOtherRack reports whether the node that joins voters must share no rack with them. Voters that
+// already share a rack wait only for a node that can get a copy.
+func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool {
+	return slices.ContainsFunc(d.listAwaitedNodes(current, voters), func(id ring.NodeID) bool {
+		return d.countRacks(voters) == len(voters) || d.canGetCopy(id, current)
+	})
+}
+
+// findSurplusVoter returns the one of three voters that is outside Target and gives its rack a quorum, or zero.
+// It returns zero too if the other two are not current, or if a swap may replace it.
+func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
+	if slices.Equal(current.Voters, current.Target) || d.countRacks(current.Voters) != ring.QuorumSize {
+		return 0
+	}
+	maySwapIn := func(id ring.NodeID) bool { return d.getHealth(id) == healthUnknown || d.canGetCopy(id, current) }
+	for _, id := range current.Voters {
+		staying := removeID(current.Voters, id)
+		if slices.Contains(current.Target, id) || d.countRacks(staying) != ring.QuorumSize || !d.areCurrent(staying, current) {
+			continue
+		}
+		if awaited := d.listAwaitedNodes(current, staying); len(awaited) > 0 && !slices.ContainsFunc(awaited, maySwapIn) {
+			return id
+		}
+	}
+	return 0
+}
