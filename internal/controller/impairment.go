@@ -68,7 +68,12 @@ func (d *impairmentDetector) forgetNode(id ring.NodeID) {
 func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 	node := d.silentNodes[id]
 	node.isProbing = true
-	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: probePadding}, d.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
+	timeout := d.config.getHeartbeatInterval()
+	if node.isUnreachable {
+		// A probe takes three round trips, and nothing else ends this state.
+		timeout = d.config.DemoteAfter
+	}
+	callNode(d.controller, d.controller.ResolveAddress(id), &wire.Inspect{Padding: probePadding}, timeout, func(reply *wire.InspectReply, err error) {
 		node.isProbing = false
 		switch {
 		case d.silentNodes[id] != node:

@@ -30,3 +30,24 @@ func TestNodeWhoseLargePacketsAreLostDoesNotLead(t *testing.T) {
 		}
 	})
 }
+
+// The faulty node's own request for a vote stalls the connection on which it must answer that of the other survivor.
+func TestNodeWhoseLargePacketsAreLostCountsTowardAMajority(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 3)
+		c.world.RunFor(3 * time.Second)
+		faulty := c.listFollowers()[0]
+		var codec wire.Codec
+		c.world.HoldMessages(func(from, _ string, message wire.Message) bool {
+			return from == faulty.address && len(codec.Encode(nil, message)) > 1400
+		})
+		for range 5 {
+			leader := c.getLeader()
+			leader.process.Kill()
+			require.NotEqual(t, faulty.address, c.getLeader().address)
+			c.world.RunFor(5 * time.Second)
+			leader.start()
+			c.world.RunFor(10 * time.Second)
+		}
+	})
+}

@@ -30,3 +30,16 @@ func (r *raftReplica) padMessages(messages []*raftpb.Message) {
 		}
 	}
 }
+
+// closeStalledConnection takes a message from replica id, and closes the connection to it if a request for a vote is overdue.
+// The padding of that request may have stalled the connection, which must still carry this replica's own vote.
+func (p *raftPeers) closeStalledConnection(id uint64, received *raftpb.Message) {
+	switch connection := p.connections[id]; {
+	case connection.voteRequestedAt == 0:
+	case received.GetType() == raftpb.MsgVoteResp || received.GetType() == raftpb.MsgPreVoteResp:
+		connection.voteRequestedAt = 0
+		p.connections[id] = connection
+	case p.replica.config.Loop.Now()-connection.voteRequestedAt > p.replica.getElectionTimeout()/ticksPerElectionTimeout:
+		p.closeConnections(func(other uint64) bool { return other == id })
+	}
+}

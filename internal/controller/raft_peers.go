@@ -50,6 +50,8 @@ type raftConnection struct {
 	dialedAt time.Duration
 	// isConfirmed means that the peer has echoed token.
 	isConfirmed bool
+	// voteRequestedAt is the time of the oldest request for a vote that has no response, or zero.
+	voteRequestedAt time.Duration
 }
 
 func newRaftPeers(replica *raftReplica) raftPeers {
@@ -74,6 +76,10 @@ func (p *raftPeers) findAddress(id uint64) string {
 
 func (p *raftPeers) sendMessage(message *raftpb.Message) {
 	p.sendEnvelope(&wire.RaftEnvelope{To: message.GetTo(), Payload: encodeProto(message)})
+	if connection, exists := p.connections[message.GetTo()]; exists && isVoteRequest(message) {
+		connection.voteRequestedAt = cmp.Or(connection.voteRequestedAt, p.replica.config.Loop.Now())
+		p.connections[message.GetTo()] = connection
+	}
 }
 
 func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
@@ -140,11 +146,12 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	if isFresh {
 		p.replica.witnesses.recordAttestation(envelope)
 	}
+	message := &raftpb.Message{}
+	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
+	p.closeStalledConnection(envelope.From, message)
 	if needsWriteCounters := !isFresh && !p.replica.witnesses.isVerified; needsWriteCounters || envelope.NeedsWriteCounters {
 		p.sendEnvelope(&wire.RaftEnvelope{To: envelope.From, NeedsWriteCounters: needsWriteCounters})
 	}
-	message := &raftpb.Message{}
-	hasMessage := len(envelope.Payload) > 0 && proto.Unmarshal(envelope.Payload, message) == nil
 	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
 	p.replica.witnesses.recordWriteCounters(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
 	p.replica.witnesses.exclusions.handleEnvelope(envelope, isFresh)

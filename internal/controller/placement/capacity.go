@@ -2,6 +2,7 @@ package placement
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 )
@@ -62,6 +63,18 @@ func (d *draft) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node)
 		}
 	}
 	return nil
+}
+
+// awaitsSizes reports whether a node or a range lacks a report that is about to arrive, as after a change of leader or of epoch.
+// planIfCapacityAllows would take the node's capacity as unlimited, and the range as empty.
+func (d *draft) awaitsSizes() bool {
+	isUnknown := func(node ring.Node) bool {
+		return d.Members[node.ID].isPlanned() && d.getHealth(node.ID) == healthUnknown
+	}
+	return slices.ContainsFunc(d.Ring.Nodes, isUnknown) || slices.ContainsFunc(d.base.Ring.Ranges, func(committed ring.Range) bool {
+		_, isKnown := d.estimateSize(committed.Span)
+		return !isKnown && len(d.listLiveNodes(committed.Voters)) > 0
+	})
 }
 
 // estimateSize returns the data in span, in proportion to the reports for the

@@ -54,3 +54,30 @@ func TestEmptyDiskGetsItsCopyPastTheLimitForClients(t *testing.T) {
 	m.setIndexPercent(105)
 	m.requireHealthy()
 }
+
+// A new leader continues the timer of the stopped node, and has the reports of only some others.
+func TestNoReplacementBeforeTheSizesAreReported(t *testing.T) {
+	for name, hideSizes := range map[string]func(*Observation){
+		"no session":    func(observed *Observation) { *observed = Observation{} },
+		"earlier epoch": func(observed *Observation) { observed.Report.Ranges = nil },
+	} {
+		m := newPlacementModel(t, 1, 6, 0)
+		m.setIndexPercent(140)
+		m.stopNode(1, true)
+		m.settle()
+		inputs := &Inputs{Nodes: map[ring.NodeID]Observation{1: m.getNode(1).Observation}}
+		for id := ring.NodeID(2); id <= 6; id++ {
+			observed := m.getNode(id).Observation
+			if name != "no session" || id == 2 {
+				hideSizes(&observed)
+			}
+			if name == "no session" && id != 2 {
+				observed.Report.Usage.IndexLimitBytes *= 10
+			}
+			inputs.Nodes[id] = observed
+		}
+		if change, _ := Decide(m.current, inputs); change != nil {
+			require.False(t, change.Members[1].IsReplaced, name)
+		}
+	}
+}

@@ -277,7 +277,7 @@ func (d *draft) applyAssignments(assignments []ring.Assignment) {
 	d.Ring.Ranges = ranges
 }
 
-// replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too many are silent,
+// replaceExpiredNodes gives away the arcs of nodes that stayed silent, unless too many are silent or their rack is needed,
 // and of those that a recovery has abandoned. It changes nothing if a disk or an index would fill.
 func (d *draft) replaceExpiredNodes() {
 	var abandoned, expired []ring.NodeID
@@ -304,7 +304,10 @@ func (d *draft) replaceExpiredNodes() {
 	if ExceedsSilentLimit(silentCount, nodeCount) {
 		expired = nil
 	}
-	if expired = append(abandoned, expired...); len(expired) == 0 {
+	if len(expired) > 0 {
+		expired = d.listReplaceableNodes(expired, abandoned)
+	}
+	if expired = append(abandoned, expired...); len(expired) == 0 || d.awaitsSizes() {
 		return
 	}
 	d.planIfCapacityAllows(func() { d.replaceNodes(expired) })

@@ -67,3 +67,19 @@ func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
 	}
 	return 0
 }
+
+// listReplaceableNodes returns expired, without the nodes of racks that would vanish from the plan
+// if that left it fewer than three. abandoned are replaced in any case.
+func (d *draft) listReplaceableNodes(expired, abandoned []ring.NodeID) []ring.NodeID {
+	var remaining []ring.NodeID
+	for _, node := range d.Ring.Nodes {
+		if d.Members[node.ID].isPlanned() && !slices.Contains(expired, node.ID) && !slices.Contains(abandoned, node.ID) {
+			remaining = append(remaining, node.ID)
+		}
+	}
+	if d.countRacks(remaining) >= ring.ReplicaCount || d.countRacks(slices.Concat(remaining, expired)) < ring.ReplicaCount {
+		return expired
+	}
+	needed := d.listInOtherRacks(expired, remaining)
+	return FilterIDs(expired, func(id ring.NodeID) bool { return !slices.Contains(needed, id) })
+}

@@ -60,6 +60,20 @@ func TestSpareOfFullNodeVotesInClusterOfTwoRacks(t *testing.T) {
 	m.requireRunningVoters(3)
 }
 
+func TestThirdRackIsNotReplaced(t *testing.T) {
+	m := newPlacementModel(t, 1, 6, 3)
+	down := m.listRackNodes("rack2")
+	for _, id := range down {
+		m.stopNode(id, true)
+	}
+	m.settleInDistinctRacks()
+	m.requireRunningVoters(2)
+	m.getNode(down[0]).start()
+	m.settleInDistinctRacks()
+	require.Equal(t, ring.NodeReplaced, m.current.Ring.FindNode(down[1]).State)
+	m.requireHealthy()
+}
+
 func TestFourthRackIsReplaced(t *testing.T) {
 	m := newPlacementModel(t, 1, 8, 4)
 	for _, id := range m.listRackNodes("rack2") {
@@ -107,4 +121,30 @@ func TestSpareSharesRackOnlyWhileRangeLacksQuorum(t *testing.T) {
 	}
 	m.settleInDistinctRacks()
 	m.requireHealthy()
+}
+
+func TestNoSpareThatWouldFillAnIndex(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	m.setIndexPercent(80)
+	m.setDiskFull(true, 1)
+	m.settle()
+	for _, node := range m.nodes {
+		require.LessOrEqual(t, node.Report.Usage.IndexBytes, node.Report.Usage.IndexLimitBytes)
+	}
+	m.setIndexPercent(70)
+	m.requireRunningVoters(3)
+}
+
+func TestRestartBesideDeadNodeFillsNoIndex(t *testing.T) {
+	m := newPlacementModel(t, 1, 6, 0)
+	m.setIndexPercent(82)
+	m.stopNode(1, false)
+	m.settle()
+	m.stopNode(2, false)
+	m.settle()
+	m.getNode(2).start()
+	m.settle()
+	for _, node := range m.nodes {
+		require.LessOrEqual(t, node.Report.Usage.IndexBytes, node.Report.Usage.IndexLimitBytes)
+	}
 }

@@ -85,3 +85,32 @@ func TestVoterWhoseConnectionsStallLateIsReplaced(t *testing.T) {
 	require.NoError(t, result.Err)
 	knownissue.Expect(t, "was not replaced", func(t require.TestingT) { require.True(t, isReplaced, "the stalled node was not replaced") })
 }
+
+// A simulated connection has no handshake, so the test delays each probe by the three round trips of a link with 200 ms each way.
+func TestRestartedNodeVotesAgainOverASlowLink(t *testing.T) {
+	t.Parallel()
+	runSlowDiskScenario(t, 3, func(c *cluster) {
+		c.stopNode(c.machines[2], killProcess)
+		c.advanceTime(10 * time.Second)
+		isProbe := func(message wire.Message) bool {
+			request, isInspect := message.(*wire.Inspect)
+			return isInspect && request.Padding != ""
+		}
+		sentAt := map[[2]string]time.Duration{}
+		c.OnSend = func(from, to string, message wire.Message) {
+			if isProbe(message) {
+				sentAt[[2]string{from, to}] = c.Now()
+			}
+		}
+		c.startNode(c.machines[2])
+		for range 300 {
+			c.HoldMessages(func(from, to string, message wire.Message) bool {
+				return isProbe(message) && c.Now()-sentAt[[2]string{from, to}] < 1200*millisecond
+			})
+			c.advanceTime(100 * millisecond)
+		}
+		for _, current := range c.machines[0].node.GetRing().Ranges {
+			require.Len(t, current.Voters, ring.ReplicaCount)
+		}
+	})
+}

@@ -13,6 +13,7 @@ import (
 // These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.
 var (
 	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has .*, and waits for .* to confirm that .* once with --skip-disk-verification`)
+	unreplacedPattern  = regexp.MustCompile(`^node (\S+) is down and is not replaced`)
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
 )
 
@@ -56,6 +57,8 @@ func (f *injector) overrideWitnessWaits() {
 						f.overrideWitnessWait(f.findAdvertiser(match[1]))
 					} else if match := holderWaitPattern.FindStringSubmatch(problem); match != nil {
 						f.overrideHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
+					} else if match := unreplacedPattern.FindStringSubmatch(problem); match != nil {
+						f.removeLastNodeOfRack(match[1])
 					}
 				}
 			}
@@ -83,6 +86,16 @@ func (f *injector) overrideHolderWait(target *machine, awaited []string) {
 	}
 	if target != nil && target != f.brokenMachine && slices.ContainsFunc(awaited, isAbsentHolder) {
 		f.restartWithOverride(target)
+	}
+}
+
+// removeLastNodeOfRack runs leave for a destroyed node whose rack has no other, since the controller does not replace that.
+func (f *injector) removeLastNodeOfRack(address string) {
+	member := f.ring.FindNodeByAddress(address)
+	if member != nil && member.Rack != "" && !slices.ContainsFunc(f.ring.Nodes, func(other ring.Node) bool {
+		return other.Rack == member.Rack && !f.findMachineByID(other.ID).isRetired
+	}) {
+		f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: address}, func(*wire.CommandReply) {})
 	}
 }
 
