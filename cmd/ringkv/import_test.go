@@ -227,7 +227,9 @@ func TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile(t *testing.T) 
 	}
 	acquired, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
 	require.NoError(t, err)
-	<-result
+	if err := <-result; err != nil {
+		require.ErrorContains(t, err, entries[keyCount-1].Key)
+	}
 	current, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
 	require.NoError(t, err)
 	require.Equal(t, acquired.Value, current.Value)
