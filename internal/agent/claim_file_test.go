@@ -29,6 +29,7 @@ func TestRestartedAgentDoesNotCreateASoldKey(t *testing.T) {
 		require.NoError(t, err)
 	}
 	launchAgent(t, config).stop()
+	config.ShouldTakeOver = true
 	connection = connectRaw(t, startAgent(t, config))
 	for _, key := range lostKeys {
 		connection.requireReplyLine("SET "+key+" 2", "-NOTOWNER")
@@ -36,4 +37,19 @@ func TestRestartedAgentDoesNotCreateASoldKey(t *testing.T) {
 	for _, key := range []string{"kept", "expired", "presence", "new"} {
 		connection.requireReplyLine("SET "+key+" 2", "+OK")
 	}
+}
+
+func TestTakeOverIgnoresTheClaimsOfAnEarlierEpoch(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	config := agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), ShouldTakeOver: true}
+	running := launchAgent(t, config)
+	connectRaw(t, running.address).requireReplyLine("RKV.RELEASE key 1", "+OK")
+	running.stop()
+	successor := openWriter(t, cluster, "zone")
+	_, err := successor.Acquire(t.Context(), "key")
+	require.NoError(t, err)
+	_, err = successor.Delete(t.Context(), "key")
+	require.NoError(t, err)
+	connectRaw(t, startAgent(t, config)).requireReplyLine("SET key 2", "+OK")
 }

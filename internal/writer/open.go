@@ -179,6 +179,10 @@ func (o *opening) handleEpoch(message wire.Message) {
 	}
 	switch d := o.dispatcher; reply.Status {
 	case wire.StatusOK:
+		if !o.options.IsConditional {
+			// The controller has accepted the guard, so SeenEpoch is the name's previous epoch, or zero.
+			o.options.ExpectedEpoch = o.request.Guard.SeenEpoch
+		}
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
 		if o.writer.HasLease() {

@@ -24,7 +24,7 @@ type Options struct {
 	MaxCachedKeys int
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
-	// OnClose, if set, is called on the loop when an opened writer closes. Its argument can be the InheritedClaims of a conditional open.
+	// OnClose, if set, is called on the loop when an opened writer closes. Its argument can be the InheritedClaims of the name's next open.
 	OnClose         func(*ClaimSnapshot)
 	InheritedClaims *ClaimSnapshot
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
