@@ -15,7 +15,7 @@ The cluster became healthy by itself, with 50 of 50 writes lost. The same happen
 A corrupt checkpoint already had that effect, as the same tester found. `TestRangesResumeAfterAFullStopThatCorruptsOneDirectory` is the expected failure.
 The writes on a corrupt directory are still not fetched, so the override loses them if another disk was rolled back.
 
-Two directed tests had a rollback of A and a power loss of the other holder resolve by themselves. That holder cannot tell this from the second case above, so they now follow the advice of `status`.
+Two directed tests, and `TestRestoredDirectoryFormsNoQuorumWithAStaleNode`, had a rollback of A and a restart of the other holder resolve by themselves. That holder cannot tell this from the second case above, so they now follow the advice of `status`.
 The operators of the simulator and of promisecheck do the same for a disk that was given up.
 
 **Test.** `TestRestoredNodeWaitsForAHolderThatHasGivenUpACopyOfItsDirectory`.

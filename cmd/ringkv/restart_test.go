@@ -57,7 +57,20 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
 	require.Contains(t, c.run("status").requireSuccess(), "node "+restored.address+" has restarted, and waits for "+witness.address)
 
+	// The witness exposes the copy. It has restarted too, and the original directory may have a write that its own lacks.
 	c.startNode(witness)
+	waitUntil(t, "status names the wait of the witness", func() bool {
+		status := c.run("status")
+		status.waitForExit()
+		return regexp.MustCompile("waits for " + restored.address + " to return .* restart " + witness.address + " once with --skip-disk-verification").MatchString(status.stdout.String())
+	})
+	read = c.run("get", "--timeout", "2s", "key")
+	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
+
+	// The stale node waits too, unless it pulled the copy before that was exposed.
+	c.stopNodes(witness, stale)
+	c.startNode(witness, "--skip-disk-verification")
+	c.startNode(stale, "--skip-disk-verification")
 	c.requireConvergence()
 	require.Equal(t, "new\n", c.run("get", "key").requireSuccess())
 }
