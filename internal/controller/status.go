@@ -220,8 +220,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	case !node.HasAnswered:
 		return "did not answer with a confirmed disk"
 	case record.session.usage.UnreadableKeyCount > 0:
-		return "is the only replica of keys whose values it cannot read, so no other node can copy their ranges: " +
-			"ringkv recover lists them, and --accept-data-loss deletes them"
+		return "is the only running replica of keys whose values it cannot read, so no other node can copy their ranges: " +
+			"start any voter that is down; otherwise ringkv recover lists them, and --accept-data-loss deletes them"
 	case node.IsDiskFull:
 		return "has a full disk: free space, or add a node"
 	case node.IsIndexFull:

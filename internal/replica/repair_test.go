@@ -11,7 +11,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -102,8 +101,10 @@ func TestLastLiveVoterOfTwoListsItsUnreadableKey(t *testing.T) {
 	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{4}})
 	c.world.RunFor(30 * time.Second)
 	require.False(t, c.nodes[4].isCaughtUp())
-	keys := survivor.ListUnreadableKeys()
+	require.Equal(t, []string{"sole/0"}, survivor.ListUnreadableKeys())
+	require.Empty(t, survivor.DeleteUnreadableKeys([]string{"sole/0"}), "node 2 may return with the value")
 	c.changeRange(ring.Range{Epoch: 4, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{4}})
 	c.waitUntil("a sole voter lists the key", func() bool { return len(survivor.ListUnreadableKeys()) == 1 })
-	knownissue.Expect(t, "is not listed", func(t require.TestingT) { require.Equal(t, []string{"sole/0"}, keys, "the key is not listed") })
+	require.Equal(t, []string{"sole/0"}, survivor.DeleteUnreadableKeys([]string{"sole/0"}))
+	c.waitUntilCaughtUp(4)
 }

@@ -239,7 +239,7 @@ func (r *Replica) HandleCorruptValue(key string) { r.engine.HandleCorruptValue(k
 // ListUnreadableKeys returns the keys whose values keep a range from getting a second voter.
 func (r *Replica) ListUnreadableKeys() []string { return r.engine.ListUnreadableKeys() }
 
-// DeleteUnreadableKeys deletes and returns those of keys that ListUnreadableKeys would return.
+// DeleteUnreadableKeys deletes and returns those of keys that ListUnreadableKeys would return, where this node is the sole voter.
 func (r *Replica) DeleteUnreadableKeys(keys []string) []string {
 	return r.engine.DeleteUnreadableKeys(keys)
 }

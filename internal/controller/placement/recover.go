@@ -126,7 +126,7 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 	var lostNodes []ring.NodeID
 	for index := range d.Ring.Ranges {
 		current := &d.Ring.Ranges[index]
-		if old := &before.Ranges[index]; HasLostQuorum(current, d.mayBeRunning) {
+		if old := &before.Ranges[index]; HasLostQuorum(current, d.mayBeRunning) || d.isBlockedByUnreadableKey(current) {
 			recovered, hasIntactSource := d.restartRange(current, old, before, liveNodes)
 			recovery.Ranges = append(recovery.Ranges, recovered)
 			for _, node := range d.Ring.Nodes {
@@ -159,6 +159,14 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 }
 
 func (d *draft) mayBeRunning(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }
+
+// isBlockedByUnreadableKey reports whether one of the two voters of current is down, and the other reports
+// a value that it cannot give to a learner. Only a sole voter may delete that key.
+func (d *draft) isBlockedByUnreadableKey(current *ring.Range) bool {
+	running := FilterIDs(current.Voters, d.mayBeRunning)
+	return len(current.Voters) == ring.QuorumSize && !current.IsChanging() && len(running) == 1 &&
+		d.getObservation(running[0]).Report.Usage.UnreadableKeyCount > 0
+}
 
 // restartRange gives current to the running nodes with the best copies. It was old, in the ring before, until the recovery admitted new disks.
 func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNodes []ring.NodeID) (recovered wire.RecoveredRange, hasIntactSource bool) {

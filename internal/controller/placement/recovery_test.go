@@ -69,3 +69,24 @@ func TestRecoveryAbandonsOnlyTheSilentHolders(t *testing.T) {
 		require.Equal(t, node.ID == 2 || node.ID == 3, node.DiskID == AbandonedDiskID, "node %d", node.ID)
 	}
 }
+
+func TestRecoveryAbandonsTheDownVoterOfTwoOnlyForAnUnreadableKey(t *testing.T) {
+	blocked := wire.NodeReport{Usage: wire.NodeUsage{UnreadableKeyCount: 1}}
+	for name, test := range map[string]struct {
+		reports           map[ring.NodeID]wire.NodeReport
+		expectedVoters    []ring.NodeID
+		expectedAddresses []string
+	}{
+		"unreadable key":      {map[ring.NodeID]wire.NodeReport{1: blocked, 3: {}, 4: {}}, []ring.NodeID{1}, []string{"2"}},
+		"readable keys":       {map[ring.NodeID]wire.NodeReport{1: {}, 3: {}, 4: {}}, []ring.NodeID{1, 2}, nil},
+		"both voters running": {map[ring.NodeID]wire.NodeReport{1: blocked, 2: {}, 3: {}, 4: {}}, []ring.NodeID{1, 2}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			next := recoverOneRange(t, ring.Range{Voters: []ring.NodeID{1, 2}, Target: []ring.NodeID{1, 2, 3}}, test.reports)
+			require.Equal(t, test.expectedAddresses, next.LastRecovery.AbandonedAddresses)
+			for _, recovered := range next.Ring.Ranges {
+				require.Equal(t, test.expectedVoters, recovered.Voters)
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -19,8 +20,13 @@ const (
 // upon such keys one after another, so it goes on until no range has a sole voter, or none turns up for a while.
 // A dry run only lists those known now.
 func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey func(key string)) error {
+	maxVoterCount := 1
+	if isDryRun {
+		// One of two voters lists the keys that it would delete once the recovery has abandoned the other.
+		maxVoterCount = ring.QuorumSize
+	}
 	for deadline := time.Now().Add(unreadableKeyTimeout); time.Now().Before(deadline); {
-		addresses := c.listSoleVoters(ctx)
+		addresses := c.listVoters(ctx, maxVoterCount)
 		// A node that does not answer has deleted nothing, and ringkv status reports it.
 		listings, _ := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.UnreadableKeysReply, error) {
 			return callWithTimeout[*wire.UnreadableKeysReply](ctx, c, address, &wire.UnreadableKeys{})
@@ -34,7 +40,9 @@ func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey 
 				if reply, err = callWithTimeout[*wire.UnreadableKeysReply](ctx, c, addresses[index], &wire.UnreadableKeys{KeysToDelete: reply.Keys}); err != nil {
 					return fmt.Errorf("delete the unreadable keys: %w; the outcome is unknown, and the node logs each key that it deletes", err)
 				}
-				deadline = time.Now().Add(unreadableKeyTimeout)
+				if len(reply.Keys) > 0 {
+					deadline = time.Now().Add(unreadableKeyTimeout)
+				}
 			}
 			for _, key := range reply.Keys {
 				onKey(key)
@@ -47,18 +55,20 @@ func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey 
 	return nil //nolint:nilerr // The end of ctx only ends the wait for further keys.
 }
 
-// listSoleVoters returns the addresses of the running nodes that are the only voter of a range.
-func (c *Client) listSoleVoters(ctx context.Context) (addresses []string) {
+// listVoters returns the addresses of the running voters of the ranges that have at most maxVoterCount voters.
+func (c *Client) listVoters(ctx context.Context, maxVoterCount int) (addresses []string) {
 	current, _ := c.GetRing(ctx)
 	if current == nil {
 		return nil
 	}
 	for _, listed := range current.Ranges {
-		if len(listed.Voters) != 1 {
+		if len(listed.Voters) > maxVoterCount {
 			continue
 		}
-		if voter := current.FindNode(listed.Voters[0]); voter.State.IsRunning() && !slices.Contains(addresses, voter.Address) {
-			addresses = append(addresses, voter.Address)
+		for _, id := range listed.Voters {
+			if voter := current.FindNode(id); voter.State.IsRunning() && !slices.Contains(addresses, voter.Address) {
+				addresses = append(addresses, voter.Address)
+			}
 		}
 	}
 	return addresses

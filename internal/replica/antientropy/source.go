@@ -214,7 +214,7 @@ func (e *Engine) answerFetch(requester ring.NodeID, served *rangeState, fetch *w
 				*destination = records[index].Value
 			}
 		}
-		if served.hasSoleVoter() {
+		if served.isLastReachableVoter() || len(served.unreadable) > 0 {
 			served.recordReads(requester, records, errs)
 		}
 		done(replyBytes)

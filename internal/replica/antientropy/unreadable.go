@@ -23,6 +23,13 @@ func (state *rangeState) hasSoleVoter() bool {
 	return state.CanVote() && len(state.Voters) == 1 && !state.IsChanging()
 }
 
+// isLastReachableVoter reports whether this node is the sole voter, or one of two with the other unreachable.
+// In the second case it only lists its unreadable keys, and a recovery that abandons the other makes it the sole voter.
+func (state *rangeState) isLastReachableVoter() bool {
+	return state.hasSoleVoter() ||
+		state.CanVote() && len(state.Voters) == ring.QuorumSize && !state.IsChanging() && !state.OtherVoters[0].IsReachable()
+}
+
 // recordReads notes which of records, whose values learner lacks, could not be read. errs is that of [storage.Store.BorrowValues].
 func (state *rangeState) recordReads(learner ring.NodeID, records []record.Record, errs []error) {
 	failedKeys := map[string]bool{}
@@ -44,12 +51,12 @@ func (state *rangeState) recordReads(learner ring.NodeID, records []record.Recor
 // isUnreadable reports whether every running learner has asked in vain for a value of key. One that has not may hold an intact copy.
 func (e *Engine) isUnreadable(state *rangeState, key string) bool {
 	learners := state.unreadable[key]
-	return len(learners) > 0 && state.hasSoleVoter() && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
+	return len(learners) > 0 && state.isLastReachableVoter() && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
 		return e.node.Ring.FindNode(id).State.IsRunning() && !slices.Contains(learners, id)
 	})
 }
 
-// ListUnreadableKeys returns, sorted, the known keys that keep a range from getting a second voter.
+// ListUnreadableKeys returns, sorted, the known keys that keep a range from getting a second running voter.
 func (e *Engine) ListUnreadableKeys() (keys []string) {
 	for _, state := range e.ranges {
 		keys = slices.AppendSeq(keys, maps.Keys(state.unreadable))
@@ -59,13 +66,13 @@ func (e *Engine) ListUnreadableKeys() (keys []string) {
 	return keys[:min(len(keys), maxUnreadableKeys)]
 }
 
-// DeleteUnreadableKeys saves a tombstone for each of keys that is still unreadable, and returns those.
+// DeleteUnreadableKeys saves a tombstone for each of keys that is still unreadable in a range with a sole voter, and returns those.
 func (e *Engine) DeleteUnreadableKeys(keys []string) (deleted []string) {
 	for _, key := range keys {
 		slot := ring.HashKey(key)
 		state := role.FindSlot(e.ranges, slot)
 		held, exists := e.store.Get(key)
-		if state == nil || !exists || !e.isUnreadable(state, key) {
+		if state == nil || !exists || !state.hasSoleVoter() || !e.isUnreadable(state, key) {
 			continue
 		}
 		newest := held.GetNewest()
