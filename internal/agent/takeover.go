@@ -8,10 +8,15 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // maxWriterPollDuration exceeds the second for which the controller holds a poll.
 const maxWriterPollDuration = 3 * time.Second
+
+// maxAdoptionWait ends the wait of RKV.ADOPT without PARTIAL for a last voter. It is below the 3 s after which
+// common clients give up on a reply, since a repeated command would omit the keys of that reply.
+const maxAdoptionWait = 2 * time.Second
 
 // writerStateNames has the last element of an event under WITHSTATE.
 var writerStateNames = map[ringkv.WriterState]string{
@@ -107,7 +112,7 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	writer, err := c.getWriter()
+	adopter, err := c.getWriter()
 	if err == nil {
 		err = c.checkWriterName(name)
 	}
@@ -119,9 +124,18 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 		partialError error
 	)
 	c.runBlockingCall(func() {
-		for item, itemError := range client.GetTarget(writer).Adopt(c.ctx, name, epoch, c.identity) {
-			if partialError = itemError; itemError == nil {
+		deadline := time.Now().Add(maxAdoptionWait)
+		for item, itemError := range client.GetTarget(adopter).Adopt(c.ctx, name, epoch, c.identity, voterPollInterval) {
+			switch {
+			case itemError == nil:
 				keys = append(keys, item.Key)
+			case !errors.Is(itemError, writer.ErrAwaitingVoter):
+				partialError = itemError
+			case allowsPartial:
+				partialError = writer.MarkUnknown(itemError)
+				return
+			case time.Now().After(deadline):
+				return
 			}
 		}
 	})

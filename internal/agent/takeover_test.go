@@ -12,6 +12,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -176,4 +177,56 @@ func TestPartialAdoptionReturnsEachKeyOnce(t *testing.T) {
 		require.True(t, time.Now().Before(deadline), "the adoption is incomplete after a minute")
 	}
 	require.ElementsMatch(t, expected, adopted)
+}
+
+func TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"RKV.OWNED", "RKV.ADOPT"} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+			config := agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses()}, WriteTimeout: 1500 * time.Millisecond, WriterName: "zone", ShouldTakeOver: true}
+			zone := openWriter(t, config.Client, "zone")
+			putValue(t, zone, "key", "1")
+			if command == "RKV.ADOPT" {
+				config.WriterName = "rescuer"
+			}
+			startTime := time.Now()
+			client := connectRedis(t, redis.Options{Addr: startAgent(t, config), ReadTimeout: time.Minute})
+			require.NoError(t, cluster.StopNode(0))
+			var keys []any
+			for cursor, isComplete := any("0"), false; !isComplete; {
+				arguments := []any{command, cursor}
+				if command == "RKV.ADOPT" {
+					arguments = []any{command, "zone", zone.Epoch(), "PARTIAL"}
+				}
+				page, err := client.Do(t.Context(), arguments...).Slice()
+				require.Less(t, time.Since(startTime), 2*time.Minute, "the last error is %v", err)
+				if err != nil {
+					// A loaded machine can exceed WriteTimeout, which ends the cursor.
+					require.Regexp(t, "^(UNAVAILABLE|UNKNOWN)", err.Error())
+					cursor, keys = "0", nil
+					continue
+				}
+				cursor, keys = page[0], append(keys, page[1].([]any)...)
+				isComplete = cursor == nil || cursor == "0"
+			}
+			require.Equal(t, []any{"key"}, keys)
+			if time.Since(startTime) < 8*time.Second {
+				require.Equal(t, 2, min(countVoters(t, config.Client.Addresses[1]), countVoters(t, config.Client.Addresses[2])))
+			}
+		})
+	}
+}
+
+// countVoters returns the most voters that a range has in the ring of the node at address.
+func countVoters(t *testing.T, address string) (voterCount int) {
+	operator := admin.NewClient([]string{address}, nil)
+	defer operator.Close()
+	current, err := operator.GetRing(t.Context())
+	require.NoError(t, err)
+	for _, placement := range current.Ranges {
+		voterCount = max(voterCount, len(placement.Voters))
+	}
+	return voterCount
 }

@@ -38,7 +38,8 @@ func (w *Writer) Adopt(target record.Writer, permissions Permissions, timeout ti
 			done(nil, MarkUnknown(err))
 			return
 		}
-		cancelStep = w.listSelection(keySelection{owners: owners, spans: allSlots}, timeout, func(keys []string, err error) { done(keys, MarkUnknown(err)) })
+		selection := keySelection{owners: owners, spans: allSlots, allVotersDeadline: w.allVotersDeadline}
+		cancelStep = w.listSelection(selection, timeout, func(keys []string, err error) { done(keys, MarkUnknown(err)) })
 	})
 	return func(cause error) { cancelStep(cause) }
 }
@@ -80,9 +81,18 @@ func (w *Writer) mergeAdoptions(received record.Adoptions) {
 	for _, adoption := range received {
 		isReceived[adoption] = true
 	}
+	previousCount := len(w.listOwnAdoptedOwners())
 	w.adoptions = append(slices.DeleteFunc(slices.Clone(w.adoptions), func(known record.Adoption) bool {
 		return known.Owner != w.identity.Name || isReceived[known]
 	}), received...)
+	if len(w.listOwnAdoptedOwners()) > previousCount {
+		w.extendAllVotersDeadline()
+	}
+}
+
+// listOwnAdoptedOwners is listAdoptedOwners for all that the writer's name has adopted.
+func (w *Writer) listOwnAdoptedOwners() []record.Writer {
+	return listAdoptedOwners(w.adoptions, func(adoption record.Adoption) bool { return adoption.Owner == w.identity.Name })
 }
 
 // listAdoptedOwners returns the name and last epoch of each of adoptions that isIncluded accepts, oldest first.

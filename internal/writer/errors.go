@@ -20,6 +20,10 @@ var (
 	ErrInvalid        = errors.New("invalid argument")
 )
 
+// ErrAwaitingVoter is no failure. A scan or an adoption with a poll interval yields it while it has the keys of
+// every range's quorum and waits for a last voter, and then continues.
+var ErrAwaitingVoter = errors.New("a replica that may hold further keys has not answered, and is not removed yet")
+
 // NotOwnerError is an ErrNotOwner for which phase 1 has read the key's newest record.
 type NotOwnerError struct {
 	// Key is set if the operation has several.

@@ -32,9 +32,11 @@ type keySelection struct {
 	lacksAdoptedOwners bool
 	// unfenced, unless zero, is the last of owners, and the listing must not fence it.
 	unfenced record.Writer
-	// allVotersDeadline ends the time in which the writer's own name needs the list of every voter. One that does not answer may hold
+	// allVotersDeadline ends the time in which a range needs the list of every voter. One that does not answer may hold
 	// a predecessor's unsaved create, which a recovery would save after the scan, and which the voter's removal discards.
 	allVotersDeadline time.Duration
+	// voterTimeout is that of ListMissingKeys.
+	voterTimeout time.Duration
 }
 
 // listing collects a selection from a quorum of every range. The ranges proceed independently.
@@ -58,6 +60,9 @@ type rangeListing struct {
 	ownerIndex    int
 	cursors       []listCursor
 	completeCount int
+	// needsRepetition is set once the range has passed an owner without a late voter's list. It then
+	// completes all owners with a quorum, and lists them again with isRepeated, which waits for every voter.
+	needsRepetition, isRepeated bool
 }
 
 // listCursor is the progress of one voter's list.
@@ -79,13 +84,20 @@ type listCursor struct {
 // gets the keys of the ranges that are complete, and a *MissingRangesError for the others. A range that
 // lacks only the last voter's list gives its keys and is not in Spans, but ListMissingKeys lists it again.
 func (w *Writer) ListKeys(prefix string, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	deadline := w.createdAt + removalWaitMultiple*w.dispatcher.config.FenceTimeout
-	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: deadline}, timeout, done)
+	return w.listSelection(keySelection{owners: []record.Writer{{}}, prefix: prefix, spans: allSlots, lacksAdoptedOwners: true, allVotersDeadline: w.allVotersDeadline}, timeout, done)
+}
+
+// extendAllVotersDeadline follows each event that gives the writer the keys of another: its open, and an adoption.
+func (w *Writer) extendAllVotersDeadline() {
+	w.allVotersDeadline = w.dispatcher.loop.Now() + removalWaitMultiple*w.dispatcher.config.FenceTimeout
 }
 
 // ListMissingKeys repeats, for the missing ranges only, the ListKeys or Adopt that ended with missing.
-func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
-	return w.listSelection(missing.selection, timeout, done)
+// voterTimeout, unless zero, also ends it once every range has the lists of a quorum.
+func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout, voterTimeout time.Duration, done func(keys []string, err error)) (cancel func(cause error)) {
+	selection := missing.selection
+	selection.voterTimeout = voterTimeout
+	return w.listSelection(selection, timeout, done)
 }
 
 func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
@@ -154,7 +166,7 @@ func (l *listing) finish(err error) {
 					continue
 				}
 				overlap := ring.Span{First: max(span.First, listed.First), Last: min(span.Last, listed.Last)}
-				if missing.selection.spans = append(missing.selection.spans, overlap); listed.completeCount < ring.QuorumSize {
+				if missing.selection.spans = append(missing.selection.spans, overlap); l.lacksQuorum(listed) {
 					missing.Spans = append(missing.Spans, overlap)
 				}
 			}
@@ -167,8 +179,8 @@ func (l *listing) finish(err error) {
 // and repeats refused and lost requests.
 func (l *listing) requestMissingPages() {
 	d := l.writer.dispatcher
-	if l.done != nil {
-		l.ranges = slices.DeleteFunc(l.ranges, l.hasEnoughLists)
+	if l.done != nil && l.writer.stopCause == nil {
+		l.skipLateVoters()
 	}
 	switch {
 	case l.done == nil:
@@ -182,7 +194,8 @@ func (l *listing) requestMissingPages() {
 	case d.loop.Now()-l.progressAt > l.timeout && l.lacksAdoptedOwners:
 		l.finish(fmt.Errorf("%w: the controller has not decided an earlier Adopt within %v", session.ErrUnavailable, l.timeout))
 		return
-	case d.loop.Now()-l.progressAt > l.timeout:
+	case d.loop.Now()-l.progressAt > l.timeout,
+		l.voterTimeout > 0 && d.loop.Now()-l.progressAt > l.voterTimeout && !slices.ContainsFunc(l.ranges, l.lacksQuorum):
 		l.finish(d.session.Explain(fmt.Errorf("%w: no quorum within %v", session.ErrUnavailable, l.timeout)))
 		return
 	}
@@ -193,8 +206,7 @@ func (l *listing) requestMissingPages() {
 		}
 	}
 	if w := l.writer; l.lacksAdoptedOwners && w.resolveAdoptions() {
-		adopted := listAdoptedOwners(w.adoptions, func(adoption record.Adoption) bool { return adoption.Owner == w.identity.Name })
-		l.owners, l.lacksAdoptedOwners = append(adopted, l.owners...), false
+		l.owners, l.lacksAdoptedOwners = append(w.listOwnAdoptedOwners(), l.owners...), false
 	}
 	for index := 0; index < len(l.ranges) && !l.lacksAdoptedOwners; index++ {
 		l.requestRangePages(l.ranges[index])
@@ -255,12 +267,47 @@ func (l *listing) listFollowingOwners(listed *rangeListing) []record.Writer {
 	return following
 }
 
-// hasEnoughLists reports whether listed is complete. Only the last owner can become so without a further page.
+// hasEnoughLists reports whether listed is complete.
 func (l *listing) hasEnoughLists(listed *rangeListing) bool {
-	needsAll := l.owners[listed.ownerIndex] == record.Writer{} && l.writer.dispatcher.loop.Now() < l.allVotersDeadline
-	return listed.completeCount >= ring.QuorumSize && (!needsAll || !slices.ContainsFunc(listed.cursors, func(cursor listCursor) bool {
+	if listed.needsRepetition || !l.awaitsAllVoters() {
+		return listed.completeCount >= ring.QuorumSize || listed.isRepeated
+	}
+	return listed.completeCount >= ring.QuorumSize && !slices.ContainsFunc(listed.cursors, func(cursor listCursor) bool {
 		return !cursor.isComplete && cursor.node != listed.Joining
-	}))
+	})
+}
+
+// lacksQuorum reports whether the range of listed lacks the lists of a quorum for any owner.
+func (l *listing) lacksQuorum(listed *rangeListing) bool {
+	return !listed.isRepeated && (listed.completeCount < ring.QuorumSize || listed.getNextOwnerIndex() < len(l.owners))
+}
+
+func (l *listing) awaitsAllVoters() bool { return l.writer.dispatcher.loop.Now() < l.allVotersDeadline }
+
+// skipLateVoters advances the ranges whose wait for a last voter has ended, or would delay the keys of further owners.
+func (l *listing) skipLateVoters() {
+	for _, listed := range slices.Clone(l.ranges) {
+		if listed.completeCount >= ring.QuorumSize && l.lacksQuorum(listed) {
+			listed.needsRepetition = true
+		}
+		if l.hasEnoughLists(listed) {
+			l.advanceRange(listed)
+		}
+	}
+}
+
+// advanceRange replaces listed, which is complete, by the listing of its range's next owner, if there is one.
+func (l *listing) advanceRange(listed *rangeListing) {
+	l.removeRange(listed)
+	ownerIndex, isRepeated := listed.getNextOwnerIndex(), listed.isRepeated
+	if ownerIndex >= len(l.owners) && listed.needsRepetition {
+		ownerIndex, isRepeated = 0, true
+	}
+	if ownerIndex < len(l.owners) && (!isRepeated || l.awaitsAllVoters()) {
+		next := l.addRange(listed.Range, ownerIndex)
+		next.needsRepetition, next.isRepeated = listed.needsRepetition && !isRepeated, isRepeated
+		l.requestRangePages(next)
+	}
 }
 
 // getNextOwnerIndex skips the owners for which every voter with a complete list has no record.
@@ -303,9 +350,7 @@ func (l *listing) handlePage(listed *rangeListing, cursor *listCursor, reply *wi
 	}
 	cursor.isComplete = true
 	if listed.completeCount++; l.hasEnoughLists(listed) {
-		if l.removeRange(listed); listed.getNextOwnerIndex() < len(l.owners) {
-			l.requestRangePages(l.addRange(listed.Range, listed.getNextOwnerIndex()))
-		}
+		l.advanceRange(listed)
 	}
 	if len(l.ranges) == 0 {
 		l.finish(nil)

@@ -69,8 +69,8 @@ type Writer struct {
 	lastSequence uint64
 	pendingCount int
 	flushes      []*Flush
-	// createdAt is when the writer got its epoch.
-	createdAt time.Duration
+	// allVotersDeadline is keySelection.allVotersDeadline for ListKeys and Adopt.
+	allVotersDeadline time.Duration
 	// isOpened is set once OpenWriter has returned the writer.
 	isOpened bool
 	// stopCause fails all operations once the writer is fenced or closed.
@@ -84,7 +84,8 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
 	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
-	writer.stopped, writer.checks, writer.createdAt = make(chan struct{}), newExpiryChecks(), dispatcher.loop.Now()
+	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
+	writer.extendAllVotersDeadline()
 	writer.restoreClaims(options.InheritedClaims)
 	writer.options.InheritedClaims = nil
 	dispatcher.writers = append(dispatcher.writers, writer)

@@ -32,11 +32,24 @@ func (s *scenario) hasUnlistedKey(list func(zone *client, done func(keys []strin
 	return s.getState(s.b).Saved.IsLive() && !slices.Contains(listed, s.key)
 }
 
+func useDefaultWriterTimeouts(drawn *settings) {
+	drawn.writer.FenceTimeout, drawn.writer.RequestTimeout = time.Second, 10*time.Second
+}
+
+func TestAdoptionWaitsForTheRemovalOfASilentVoter(t *testing.T) {
+	runDirectedSeeds(t, 6, 3, useDefaultWriterTimeouts, func(s *scenario) {
+		rescuer := s.startWriter("rescuer")
+		// The wait that follows the rescuer's open has ended.
+		s.advanceTime(9 * time.Second)
+		require.False(s.t, s.hasUnlistedKey(func(zone *client, done func([]string)) {
+			s.Block(s.a.address, rescuer.address)
+			rescuer.adoptWriter(zone.writer.GetIdentity(), done)
+		}))
+	})
+}
+
 func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
-	useDefaults := func(drawn *settings) {
-		drawn.writer.FenceTimeout, drawn.writer.RequestTimeout = time.Second, 10*time.Second
-	}
-	runDirectedSeeds(t, 6, 3, useDefaults, func(s *scenario) {
+	runDirectedSeeds(t, 6, 3, useDefaultWriterTimeouts, func(s *scenario) {
 		require.False(s.t, s.hasUnlistedKey(func(_ *client, done func([]string)) {
 			restarted := s.startWriter("zone")
 			s.Block(s.a.address, restarted.address)
@@ -45,6 +58,7 @@ func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
 	})
 }
 
+// In the first case the voter's removal takes longer than the wait, which is a multiple of the drawn FenceTimeout.
 func TestAdoptionOmitsNoLateCreate(t *testing.T) {
 	runList := func(adjust func(*settings), list func(s *scenario) bool) (hasUnlistedKey bool) {
 		drawn := drawDirectedSettings(1, 3)

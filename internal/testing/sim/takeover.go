@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -42,7 +44,17 @@ func (cl *client) adoptWriter(target record.Writer, done func(keys []string)) *h
 	call := &history.Adoption{Adopter: cl.writer.GetIdentity(), Target: target, Start: c.Now(), End: history.Never}
 	c.history.Adoptions = append(c.history.Adoptions, call)
 	cl.openCount++
-	cl.writer.Adopt(target, writer.Permissions{}, c.settings.writer.RequestTimeout, func(keys []string, err error) {
+	adopter, timeout := cl.writer, c.settings.writer.RequestTimeout
+	var (
+		keys          []string
+		handleListing func(listed []string, err error)
+	)
+	handleListing = func(listed []string, err error) {
+		keys = slices.Compact(slices.Sorted(slices.Values(append(keys, listed...))))
+		if missing, isMissing := errors.AsType[*writer.MissingRangesError](err); isMissing && len(missing.Spans) == 0 {
+			adopter.ListMissingKeys(missing, timeout, 0, handleListing)
+			return
+		}
 		cl.openCount--
 		call.End, call.IsWon, call.Keys = c.Now(), err == nil, keys
 		c.logf("%s adopted %v of %v as %v: %v", cl.address, keys, target, call.Adopter, err)
@@ -50,6 +62,7 @@ func (cl *client) adoptWriter(target record.Writer, done func(keys []string)) *h
 			c.counts[Adoptions]++
 			done(keys)
 		}
-	})
+	}
+	adopter.Adopt(target, writer.Permissions{}, timeout, handleListing)
 	return call
 }

@@ -111,9 +111,10 @@ func TestNewLeaderEndsLeaseOfDeadWriter(t *testing.T) {
 	})
 }
 
-// The create is pending at one voter that the adoption's listing does not reach.
+// The create is pending at one voter that the adoption's listing does not reach, and that stays a voter past the listing's wait.
 func TestLateCreateBelongsToAdopter(t *testing.T) {
-	runDirected(t, 3, func(s *scenario) {
+	keepVoter := func(drawn *settings) { drawn.node.Controller.DemoteAfter += 8 * drawn.writer.FenceTimeout }
+	runDirectedSeeds(t, unstagedSeedCount, 3, keepVoter, func(s *scenario) {
 		zone, rescuer := s.startWriter("zone").writer.GetIdentity(), s.startWriter("rescuer")
 		version := s.acquireVersion(s.a, zone)
 		s.blockOutput(s.a, s.b, s.c)
