@@ -53,3 +53,26 @@ func TestTakeOverIgnoresTheClaimsOfAnEarlierEpoch(t *testing.T) {
 	require.NoError(t, err)
 	connectRaw(t, startAgent(t, config)).requireReplyLine("SET key 2", "+OK")
 }
+
+func TestReconnectedClientDoesNotCreateASoldKey(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address, buyer := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout}), openWriter(t, cluster, "buyer")
+	connection := connectRaw(t, address)
+	for _, command := range []string{"RKV.OPEN seller LEASE 60000", "SET sold 1", "SET presence 1 EPHEMERAL"} {
+		connection.requireReplyLine(command, "+OK")
+	}
+	_, err := buyer.Acquire(t.Context(), "sold", ringkv.Force())
+	require.NoError(t, err)
+	_, err = buyer.Delete(t.Context(), "sold")
+	require.NoError(t, err)
+	for _, shouldClose := range []bool{true, false} {
+		if shouldClose {
+			require.NoError(t, connection.Close())
+		}
+		connection = connectRaw(t, address)
+		connection.requireReplyLine("RKV.OPEN seller LEASE 60000", "+OK")
+		connection.requireReplyLine("SET sold 2", "-NOTOWNER")
+		connection.requireReplyLine("SET presence 2 EPHEMERAL", "+OK")
+	}
+}

@@ -63,8 +63,8 @@ func (w *Writer) snapshotClaims() *ClaimSnapshot {
 
 // restoreClaims ignores a snapshot, which may be nil, unless the writer directly follows the one that made it.
 // A conditional open also succeeds after a tool's, and keeps the claims, which refuse a key that the tool may have deleted.
-func (w *Writer) restoreClaims(snapshot *ClaimSnapshot) {
-	if snapshot == nil || snapshot.Epoch != w.options.ExpectedEpoch || snapshot.Incarnation != w.dispatcher.session.GetRing().Incarnation {
+func (w *Writer) restoreClaims(snapshot *ClaimSnapshot, previousEpoch uint64) {
+	if snapshot == nil || snapshot.Epoch != previousEpoch || snapshot.Incarnation != w.dispatcher.session.GetRing().Incarnation {
 		return
 	}
 	w.evictedKeys = &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}

@@ -17,6 +17,7 @@ func putAfterCleanRestart(t *testing.T, timer writer.Timer, meanwhile func(*scri
 	predecessor := c.openWriter("zone", writer.Options{Lease: time.Hour, OnClose: func(snapshot *writer.ClaimSnapshot) { successor.InheritedClaims = snapshot }})
 	require.NoError(t, c.runOperation(predecessor, &writer.Operation{Kind: writer.KindPut, Key: "k", Value: []byte("a"), Timer: timer}).Err)
 	predecessor.Close()
+	c.startClient("restarted", writer.Config{})
 	meanwhile(c)
 	successor.ExpectedEpoch = predecessor.GetIdentity().Epoch
 	return c.run(c.openWriter("zone", successor), "put k b").Err

@@ -17,6 +17,7 @@ func TestReopenedWriterDoesNotCreateAKeyThatItsPredecessorLost(t *testing.T) {
 	c, predecessor := startWriter(t)
 	require.NoError(t, c.run(predecessor, "put k a").Err)
 	c.deleteAndPurge("k")
+	c.startClient("restarted", writer.Config{})
 	err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err
 	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
 		require.Error(t, err, "the put created the key")
@@ -101,6 +102,7 @@ func TestSnapshotPassesOnlyValidClaims(t *testing.T) {
 			require.NoError(t, c.runOperation(predecessor, put).Err)
 			predecessor.Close()
 			c.deleteAndPurge("k")
+			c.startClient("restarted", writer.Config{})
 			test.change(successor.InheritedClaims)
 			successor.ExpectedEpoch = predecessor.GetIdentity().Epoch
 			require.ErrorIs(t, c.run(c.openWriter("zone", successor), "put k b").Err, test.expectedError)

@@ -35,6 +35,8 @@ type scriptedCluster struct {
 	registers map[string]*register
 	epochs    map[string]uint64
 	lastEpoch uint64
+	// issuedEpochs has the controller's epoch of each name, where epochs has the fences.
+	issuedEpochs map[string]uint64
 	// window is what the nodes grant in each WriteReply.
 	window int
 	// writes holds every Write that a node has received.
@@ -65,10 +67,11 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 	t.Helper()
 	voters := []ring.NodeID{1, 2, 3}
 	c := &scriptedCluster{
-		t:         t,
-		world:     simnet.NewWorld(simnet.Config{Seed: 1}),
-		registers: map[string]*register{},
-		epochs:    map[string]uint64{},
+		t:            t,
+		world:        simnet.NewWorld(simnet.Config{Seed: 1}),
+		registers:    map[string]*register{},
+		epochs:       map[string]uint64{},
+		issuedEpochs: map[string]uint64{},
 		ring: &ring.Ring{ClusterID: 7, Version: 1, Incarnation: 1, Controllers: voters, Ranges: []ring.Range{
 			{Span: ring.Span{Last: ring.SlotCount - 1}, Epoch: 1, Voters: voters, Target: voters},
 		}},
@@ -80,12 +83,17 @@ func newScriptedCluster(t *testing.T, config writer.Config) *scriptedCluster {
 		c.nodes = append(c.nodes, node)
 		c.ring.Nodes = append(c.ring.Nodes, ring.Node{ID: id, Address: address, State: ring.NodeUp, DiskID: uint64(id)})
 	}
-	client := c.world.StartProcess("client")
+	c.startClient("client", config)
+	return c
+}
+
+// startClient replaces session and dispatcher by those of a new process.
+func (c *scriptedCluster) startClient(address string, config writer.Config) {
+	client := c.world.StartProcess(address)
 	c.session = session.New(session.Config{Loop: client, Network: client, Addresses: []string{"node1:7000"}})
 	config.Loop, config.Session = client, c.session
 	c.dispatcher = writer.NewDispatcher(config)
 	c.runUntil(func() bool { return c.session.GetRing() != nil })
-	return c
 }
 
 func (c *scriptedCluster) runUntil(isDone func() bool) {
@@ -187,7 +195,12 @@ func (n *scriptedNode) HandleMessage(connection eventloop.Connection, message wi
 		connection.Send(&wire.RingUpdate{Version: c.ring.Version, Ring: c.ring})
 		return
 	case *wire.GuardedOpenWriter:
+		if current := c.issuedEpochs[message.Name]; message.Guard.SeenEpoch != current {
+			reply = &wire.OpenWriterReply{RequestID: message.RequestID, Status: wire.StatusPreempted, Epoch: current}
+			break
+		}
 		c.lastEpoch++
+		c.issuedEpochs[message.Name] = c.lastEpoch
 		reply = &wire.OpenWriterReply{RequestID: message.RequestID, Epoch: c.lastEpoch}
 	case *wire.Command:
 		if message.Action != wire.ActionCloseWriter {

@@ -97,6 +97,7 @@ type Dispatcher struct {
 	unannouncedNodes []ring.NodeID
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
 	interruptedOpens []wire.GuardedOpenWriter
+	closedClaims     closedClaims
 	// withdrawals holds those of failed opens, oldest first.
 	withdrawals []*withdrawal
 	stats       Stats

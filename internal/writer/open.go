@@ -281,6 +281,7 @@ func (o *opening) checkFences() {
 		o.finish(nil, MarkUnknown(cause))
 	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
 		o.writer.isOpened = true
+		o.writer.inheritClaims(o.request.Guard.SeenEpoch)
 		o.finish(o.writer, nil)
 	}
 }

@@ -73,6 +73,8 @@ type Writer struct {
 	allVotersDeadline time.Duration
 	// isOpened is set once OpenWriter has returned the writer.
 	isOpened bool
+	// hasSuccessor is set once a later writer has inherited the claims.
+	hasSuccessor bool
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 	// stopped is closed once stopCause is set, and never before.
@@ -86,7 +88,7 @@ func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) 
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
 	writer.extendAllVotersDeadline()
-	writer.restoreClaims(options.InheritedClaims)
+	writer.restoreClaims(options.InheritedClaims, options.ExpectedEpoch)
 	writer.options.InheritedClaims = nil
 	dispatcher.writers = append(dispatcher.writers, writer)
 	dispatcher.scheduleEpochChecks()
@@ -191,6 +193,7 @@ func (w *Writer) Close() {
 	if w.isOpened && w.options.OnClose != nil {
 		w.options.OnClose(w.snapshotClaims())
 	}
+	w.retainClaims()
 	w.keys, w.idleKeys, w.evictedKeys = map[string]*keyState{}, list[keyState]{}, newEvictedKeys()
 	for _, node := range d.session.GetRing().Nodes {
 		if d.session.IsConnected(node.ID) {

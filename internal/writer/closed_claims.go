@@ -1,0 +1,89 @@
+package writer
+
+import (
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+const (
+	// maxClosedClaimBytes bounds closedClaims, and so the time that one snapshot of it takes on the loop.
+	maxClosedClaimBytes = 4 << 20
+	// These are about the memory of a closedWriter, of a StoredClaim and of a string without its bytes.
+	closedWriterBytes, storedClaimBytes, stringHeaderBytes = 192, 24, 16
+)
+
+// closedClaims holds the claims of the writers that closed last, for the next writer of each name in the same client.
+// A program keeps its state when it reopens a name, as a client of the agent does after each reconnect.
+type closedClaims struct {
+	// writers is ordered oldest first.
+	writers   []closedWriter
+	byteCount int
+}
+
+type closedWriter struct {
+	identity  record.Writer
+	snapshot  *ClaimSnapshot
+	byteCount int
+}
+
+// takeSnapshot removes and returns the claims of identity, or returns nil.
+func (c *closedClaims) takeSnapshot(identity record.Writer) *ClaimSnapshot {
+	index := slices.IndexFunc(c.writers, func(closed closedWriter) bool { return closed.identity == identity })
+	if index < 0 {
+		return nil
+	}
+	taken := c.writers[index]
+	c.writers, c.byteCount = slices.Delete(c.writers, index, index+1), c.byteCount-taken.byteCount
+	return taken.snapshot
+}
+
+// snapshotBoundedClaims returns nil for a tool, and if the writer has no key or its claims exceed maxClosedClaimBytes.
+func (w *Writer) snapshotBoundedClaims() (snapshot *ClaimSnapshot, byteCount int) {
+	claimCount := len(w.keys)
+	for _, set := range w.evictedKeys.listSets() {
+		claimCount += len(set)
+	}
+	byteCount = closedWriterBytes + len(w.identity.Name) + claimCount*storedClaimBytes
+	for _, check := range w.checks.byHash {
+		if byteCount += stringHeaderBytes + len(check.key); byteCount > maxClosedClaimBytes {
+			break
+		}
+	}
+	if claimCount == 0 || byteCount > maxClosedClaimBytes || w.options.IsTool {
+		return nil, 0
+	}
+	return w.snapshotClaims(), byteCount
+}
+
+// retainClaims adds the claims of a closing writer to closedClaims, and drops the oldest that no longer fit.
+func (w *Writer) retainClaims() {
+	if !w.isOpened || w.hasSuccessor || w.dispatcher.isClosed {
+		return
+	}
+	c := &w.dispatcher.closedClaims
+	if snapshot, byteCount := w.snapshotBoundedClaims(); snapshot != nil {
+		c.writers, c.byteCount = append(c.writers, closedWriter{w.identity, snapshot, byteCount}), c.byteCount+byteCount
+	}
+	for c.byteCount > maxClosedClaimBytes {
+		c.byteCount -= c.writers[0].byteCount
+		c.writers[0], c.writers = closedWriter{}, c.writers[1:]
+	}
+}
+
+// inheritClaims restores the claims of the name's writer with previousEpoch, if that was one of this client.
+// It follows the fence, after which that writer saves no further record.
+func (w *Writer) inheritClaims(previousEpoch uint64) {
+	d, predecessor := w.dispatcher, record.Writer{Name: w.identity.Name, Epoch: previousEpoch}
+	if w.options.IsTool {
+		return
+	}
+	snapshot := d.closedClaims.takeSnapshot(predecessor)
+	for _, other := range d.writers {
+		if other.identity == predecessor {
+			other.hasSuccessor = true
+			snapshot, _ = other.snapshotBoundedClaims()
+		}
+	}
+	w.restoreClaims(snapshot, previousEpoch)
+}

@@ -1,0 +1,62 @@
+package writer_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+func TestWriterInheritsTheClaimsOfItsPredecessorInTheSameClient(t *testing.T) {
+	c, w := startWriter(t)
+	for _, operation := range []string{"put sold a", "release moved a", "put kept a", "put deleted a", "delete deleted"} {
+		require.NoError(t, c.run(w, operation).Err)
+	}
+	c.deleteAndPurge("sold")
+	c.deleteAndPurge("moved")
+	for _, shouldClose := range []bool{true, false, true} {
+		if shouldClose {
+			w.Close()
+		}
+		w = c.openWriter("zone", writer.Options{})
+		requireOnly(t, c.run(w, "put sold b").Err, writer.ErrNotOwner)
+	}
+	requireOnly(t, c.run(w, "put moved b").Err, writer.ErrNotOwner)
+	for _, operation := range []string{"put kept b", "put deleted b", "put new b", "acquire sold", "put sold b"} {
+		require.NoError(t, c.run(w, operation).Err)
+	}
+}
+
+func TestWriterInheritsNoClaimsAfterAnotherOpenOfItsName(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "release k a").Err)
+	w.Close()
+	tool := c.openWriter("zone", writer.Options{IsTool: true})
+	require.NoError(t, c.run(tool, "acquire k").Err)
+	require.NoError(t, c.run(tool, "delete k").Err)
+	require.NoError(t, c.run(c.openWriter("zone", writer.Options{IsConditional: true, ExpectedEpoch: w.GetIdentity().Epoch}), "put k b").Err)
+}
+
+func TestClaimsOfClosedWritersAreBounded(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	// The claim on a key with a TTL holds the key, so each takes about 1 KiB of the 4 MiB.
+	for index, keyCount := range []int{2500, 2500, 5000} {
+		name := fmt.Sprint("zone", index)
+		w := c.openWriter(name, writer.Options{})
+		for keyIndex := range keyCount {
+			key := fmt.Sprint(name, strings.Repeat("k", 1000), keyIndex)
+			require.NoError(t, c.runOperation(w, &writer.Operation{Kind: writer.KindPut, Key: key, Timer: writer.Timer{TTL: time.Hour}}).Err)
+		}
+		require.NoError(t, c.run(w, "put "+name+" a").Err)
+		c.deleteAndPurge(name)
+		w.Close()
+	}
+	for index, isRetained := range []bool{false, true, false} {
+		name := fmt.Sprint("zone", index)
+		require.Equal(t, isRetained, c.run(c.openWriter(name, writer.Options{}), "put "+name+" b").Err != nil, name)
+	}
+}
