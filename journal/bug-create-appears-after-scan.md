@@ -13,7 +13,16 @@ My first version held back all keys of such a range, so that an `RKV.OWNED` that
 
 **Cost.** A restart within about 3 s of a node's failure ends with that node's removal. If only the client cannot reach a voter, it takes 8 s. In a healthy cluster a scan follows the slowest of three voters.
 
-**What remains.** `Adopt` does not wait, since that would delay the takeover of a failed machine past its target. A voter that stays, but is silent or cannot reach the others, can still hold such a create.
+**Adoptions.** At first `Adopt` did not wait, nor did a scan for the names that its writer had adopted. With the adoption 0.2 s after the cut, 18 keys appeared in one of three runs, and 4 to 23 after each of three `RKV.ADOPT`.
+Now each new adoption starts the 8 s again, for every listed name. A range with several names and a late voter first lists them all at a quorum, and then again at all voters. A first version always listed twice, which doubled the requests in a healthy cluster.
+No key appeared in three runs of `Adopt` and two of `RKV.ADOPT PARTIAL`, which asks for a repetition while it waits.
+`Adopt` took 3.1 to 4.3 s there instead of 1.3 to 1.6 s. Its first keys come up to 1 s later, so a shorter context needs a repeated call, and C gets all keys at the end.
+
+`RKV.ADOPT` without `PARTIAL` waits only 2 s, and keys still appeared in two of three runs. Common clients give up after 3 s, and a repeated command would omit the saved keys of the lost reply.
+
+**What remains.** That case, and a context that ends first. A voter that stays, but is silent or cannot reach the others, can also still hold such a create.
+No client can close that gap: the quorum's answers are the same with and without the create, and a listing must end while one voter is down.
 The complete fix is a mark at the scan's quorum that makes recoveries, pulls and phase 1 discard the record. I did not build it: a wrong discard loses a saved write, where this bug only shows an unacknowledged one.
 
-**Tests.** `TestScanWaitsForTheRemovalOfASilentVoter`. `TestAdoptionOmitsNoLateCreate` is expected to fail.
+**Tests.** `TestScanWaitsForTheRemovalOfASilentVoter`, `TestAdoptionWaitsForTheRemovalOfASilentVoter`, `TestListingAwaitsTheLastVoterForEveryAdoptedName` and `TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter`.
+`TestLateCreateBelongsToAdopter` now delays the voter's removal by the length of the wait, since the create would otherwise be gone. `TestAdoptionOmitsNoLateCreate` is expected to fail.

@@ -10,7 +10,12 @@
 
 **Cost.** After a failure, the later flushes of the same pipeline fail too, although their own writes may be saved.
 
-**What remains.** If the reply arrives, the library discards it, and the repetition follows, the agent sees the same bytes as from a client that has handled the error. That client needs its `OK`.
-Only an acknowledgement in the command could separate them, and every present client would have to send it.
+**What remains.** The reply arrives, the library discards it, and the repetition gets `OK`. The agent cannot fix that within its promises.
+
+*Proof.* Client A reads the error, drops the key and flushes again. Client B's library discards the error, and B flushes again. Both send the same bytes, and can do so at the same times, since the agent does not know B's timeout.
+So both get the same reply. The manual of `544aa63` promises A an `OK`, since no write has failed "since the last flush", and B needs the error.
+
+An error that lasts until the key is written again never ends for A, which does not own the key. One that lasts until an acknowledgement fails every later flush of every released client.
+Repeating only the errors of slow flushes does not cover a reply that the network or the client delayed.
 
 **Tests.** `TestAsyncWrites/flush_before_the_last_reply`. `flush_after_a_lost_reply` expected `OK` from its second pipelined command, and now expects the error. `TestFlushAfterADiscardedReplyFails` is expected to fail.

@@ -1,13 +1,17 @@
-# `RKV.OWNED` ends before its wait for a silent voter (open)
+# `RKV.OWNED` ended before its wait for a silent voter
 
 **Found by** the tester of claims and delayed writes, a model.
 
-**How it showed.** With one voter unreachable, `RKV.OWNED` ended with success after `--write-timeout`, 5 s, although a new writer's scan waits 8 s for that voter's list or removal.
-If the removal takes longer than the timeout, a create that only that voter holds can appear after the scan. It was never acknowledged.
+**How it showed.** With one voter unreachable, `RKV.OWNED` ended with success after `--write-timeout`, 5 s, although a new writer's scan [waits 8 s](bug-create-appears-after-scan.md) for that voter's list or removal.
+On real processes with a timeout of 1.2 s, 18 to 24 unacknowledged creates appeared after each of three scans.
 
-**Cause.** The command's deadline cancels the scan. A scan that has the keys of a quorum in every range then ends without an error.
+**Cause.** The command's deadline cancelled the scan. A scan that had the keys of a quorum in every range then ended without an error. A `Config.Timeout` under 7 s ended the wait of `Writer.Scan` likewise.
 
-**Rejected.** An error at the deadline: a zone's restart would fail whenever one node of three is down. A second scan under the same cursor: it lists every key twice, or needs a set of them.
-The fix left to try is a cursor that goes on waiting between commands, but still reports a range without a quorum at the deadline.
+**Fix.** While only a last voter is missing, the command replies after 0.5 s with a cursor and a page that may be empty, as `SCAN` allows. The next command goes on waiting.
+A deadline that cancels the scan is now always an error, and `Config.Timeout` no longer ends the wait. In three further scans no key appeared.
 
-**Test.** The second case of `TestAdoptionOmitsNoLateCreate`, which is expected to fail, ends the listing early in the simulator.
+**Rejected.** Only an error at the deadline: a zone's restart would fail whenever it cannot reach one node.
+
+**Cost.** Each of those commands lists the affected ranges again, for at most 8 s.
+
+**Tests.** `TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter` and `TestListingAwaitsTheLastVoterForEveryAdoptedName`.

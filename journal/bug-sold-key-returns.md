@@ -42,10 +42,15 @@ An agent's application can outlive the agent. So a clean stop writes the claims 
 
 ## What stays open
 
-Exact answers for ever need a record of each sale or each expiry, for as long as a former owner may return. With n keys gone, a store must tell any subset of sold ones from new ones, which takes memory
-that grows with n. A filter of fixed size would in time refuse every new key. So three cases are known issues:
+No design keeps all three of these promises: `Put` creates a key that its name never had, it refuses one that the name lost, and space is bounded by the live data.
 
-- Any other reopened writer has no memory. A log of an agent's claims would cost a local sync for each new key, and not survive its machine. Refusing at the buyer's tombstone would cover only its 10 s. Refusing at a floor of 10,000 would refuse every new key of the slot.
+*Proof.* Take n keys. For a subset S, let the name write and release the keys of S, and a buyer acquire and delete them. No live data remains, so the nodes and the client together hold at most B bits, whatever n is.
+With n > B, two subsets leave the same state. A key that is in only one of them must be refused after that history and created after the other, but gets the same answer in both.
+
+The proof covers a writer that stays open, and so also one in a new process. A filter of fixed size only moves the error: in time it refuses every new key, which breaks programs that never sell one.
+A larger bound postpones the error and does not remove it. So three cases are known issues:
+
+- Any other writer in a new process has no memory; one [in the same process](bug-reopened-writer-forgets-claims.md) has. A log of an agent's claims would cost a local sync for each new key, and not survive its machine. Refusing at the buyer's tombstone would cover only its 10 s. Refusing at a floor of 10,000 would refuse every new key of the slot.
 - A writer keeps at least the last `MaxCachedKeys`, or 65,536, keys that it released or lost. Before, evictions of other keys were enough to forget one.
 - A voter keeps at least its last 262,144 expiries, in memory. Without the entry, the writer refuses.
 
