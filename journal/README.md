@@ -3,11 +3,16 @@
 Each file records one design decision or one series of runs: the problem, the options with their numbers, and the wrong guesses. A file describes the code of its time,
 and [Architecture](../docs/architecture.md) describes today's. The last column marks the decisions that a later one has superseded.
 
+## Bugs
+
+Each bug found since `544aa63` has a file `bug-*.md`, named for its symptom: who found it, how it showed, its cause, the attempts, the fix with its cost, and its test.
+The title of one that is [still open](../README.md#known-issues), or was not reproduced, says so.
+
 ## Writes and ownership
 
 | file | subject | superseded |
 |---|---|---|
-| [ownership.md](ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | |
+| [ownership.md](ownership.md) | A Paxos register for each key, and how a writer remembers lost keys | Its guesses why a key is gone, by [bug-sold-key-returns.md](bug-sold-key-returns.md) |
 | [proposal-runs.md](proposal-runs.md) | Proposals in runs, saved at any two voters | |
 | [origins.md](origins.md) | Origins and hedges by measured latency | |
 | [hedging.md](hedging.md) | The first hedging of writes | Its health levels, budget and failover accounting, by [origins.md](origins.md) |
@@ -66,7 +71,7 @@ and [Architecture](../docs/architecture.md) describes today's. The last column m
 | [controller.md](controller.md) | A deterministic Raft group | Its check of a rolled-back replica, by [old-disks.md](old-disks.md) |
 | [placement.md](placement.md) | Arcs, racks and balance | Its steps of a planned move, by [planned-moves.md](planned-moves.md) |
 | [planned-moves.md](planned-moves.md) | Swaps that keep a quorum | |
-| [old-disks.md](old-disks.md) | Witnesses of a rolled-back disk | |
+| [old-disks.md](old-disks.md) | Witnesses of a rolled-back disk | Its substitutes for an absent node, by [bug-old-disk-votes.md](bug-old-disk-votes.md) and [bug-refused-connection.md](bug-refused-connection.md) |
 | [identity.md](identity.md) | Node IDs and changing addresses | |
 | [impaired-voters.md](impaired-voters.md) | Demoting a voter with a hung disk or a cut link | |
 | [drain.md](drain.md) | A graceful shutdown | |
