@@ -39,9 +39,15 @@ func TestUnacquiredKeysOutlastLaterAdoptions(t *testing.T) {
 	_, rescuer := startWriter(t, config, "rescuer")
 	requireKeys(t, keys[:1], rescuer.Adopt(t.Context(), "zone", zone.Epoch()), 1)
 
-	client, collector := startWriter(t, config, "collector")
+	// A reply lists all adoptions of its adopter, so a single one would make the test quadratic.
+	client, _ := startWriter(t, config, "collector")
 	cycleLongNames(t, client, 800, func(target *ringkv.Writer) error {
-		_, err := takeKeys(collector.Adopt(t.Context(), target.Name(), target.Epoch()), 0)
+		collector, err := client.OpenWriter(t.Context(), "collector"+strings.TrimLeft(target.Name(), "<"))
+		if err != nil {
+			return err
+		}
+		defer collector.Close()
+		_, err = takeKeys(collector.Adopt(t.Context(), target.Name(), target.Epoch()), 0)
 		return err
 	})
 	_, zone = startWriter(t, config, "zone")
