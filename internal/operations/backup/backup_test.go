@@ -410,3 +410,15 @@ func TestResumedImportNeedsSpaceOnlyForWhatItWillWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 3, destination.checkedCount)
 }
+
+// The rename would replace the link, and leave the old backup at its target.
+func TestExportRefusesASymbolicLink(t *testing.T) {
+	entries := generateEntries(10, 20)
+	path, _ := createBackup(t, entries, 5)
+	for _, target := range []string{path, path + ".absent"} {
+		link := target + ".link"
+		require.NoError(t, os.Symlink(target, link))
+		_, err := exportEntries(t, link, 1, &memorySource{entries[:3], 5, unlimited})
+		require.ErrorContains(t, err, "is a symbolic link to "+target)
+	}
+}

@@ -78,6 +78,9 @@ func checkRegularFile(path string) error {
 // checkReplaceable accepts no file at path, an empty one, or a backup of clusterID. The backup of another
 // cluster may be all that is left of it, and a scheduled export of its empty successor must not replace it.
 func checkReplaceable(path string, clusterID uint64) error {
+	if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a symbolic link to %s, which would not get the backup: name the file itself", path, target)
+	}
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
 		return nil
 	}

@@ -155,5 +155,8 @@ func TestSpikeWithLargeValuesOnTwoSlowLinksKeepsItsLimits(t *testing.T) {
 		drawn.nodeCount = len(load.hardware)
 		err = runOverload(drawn, load, Options{}).Err
 	}
+	if err != nil {
+		require.Regexp(t, "the spike saved|latency in the spike", err.Error())
+	}
 	knownissue.Expect(t, "the spike", func(t require.TestingT) { require.NoError(t, err) })
 }
