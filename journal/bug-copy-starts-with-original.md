@@ -1,15 +1,27 @@
-# Open: copies that start with their originals form a second cluster
+# Copies that started with their originals formed a second cluster
 
 **Found by** the tester of restarts, a model, on real processes.
 
-**How it shows.** Three nodes stop, and their directories are copied. All six processes start together, the copies on other addresses, and no packet is dropped.
+**How it showed.** Three nodes stopped, and their directories were copied. All six processes started together, the copies on other addresses, and no packet was dropped.
 In 8 of 47 attempts a healthy side lacked saved keys, and in 8 more the cluster stayed unwritable.
 
-**Cause.** Only a leader tells a copy from a node that has moved, and only while it has a session with the original. Until then, each node follows the process that first states an ID (`recordAddress`).
-So two disjoint triples each attest their disks and elect a leader. The controller's simulation confirms that: 79 of 200 seeds ended with two leaders that commit, and 10 with none.
+**Cause.** Only a leader told a copy from a node that had moved, and only while it had a session with the original. Without one, each node follows the process that first states an ID (`recordAddress`).
+So two disjoint triples each attested their disks and elected a leader. The controller's simulation confirmed that: 79 of 200 seeds ended with two leaders that commit, and 10 with none.
 
-**Design.** A node that starts at another address than its ring has for it first inspects that address, for longer than a process takes to start, and answers nobody meanwhile.
-If its own disk answers from there, it exits. That delays every move, and misses an original that starts later or has moved too: the copies are then a cluster that has moved.
-To close that, a move needs a fact that `cp` does not copy, such as an operator's confirmation, or the identity of the directory's file system and inode.
+**Fix.** A directory stores the address of its last start, and the inode number and birth time of its `format` file, which no file-level copy preserves.
+If both have changed, the node exits before it states its ID, unless `--moved-from` names the stored address. So a flag that stays in a configuration confirms no copy of the moved node.
+A block-level snapshot keeps the inode. So a node on a new address also inspects the address in its ring for up to 2 s, and exits if its own disk ID answers.
+No message changed. Both checks are in `internal/server`, so the simulator does not run them.
 
-**Test.** `TestCopiesThatStartWithTheirOriginalsFormNoSecondCluster`, expected to fail.
+**First attempt.** The inspection alone. It missed originals that started 5 s later.
+
+**Cost.** A move that both copies the files and changes the address needs the flag. So does a directory of an earlier release whose first start with this one is at a new address.
+A start on a new address takes 2 s longer, unless another disk answers at the former one. Without birth times the change time is used, so a `chown` then counts as a copy.
+
+**Open.** Block-level snapshots still form a second cluster if the originals do not answer within those 2 s: with copied ext4 images, each side lacked the other's key.
+The checks also pass copies that first start at their originals' addresses, if either side moves later.
+Such a node sees the same disk and the same replies as one whose volume has moved, which is promised to need no flag. No rule can accept one and refuse the other.
+Requiring `--moved-from` for every new address would refuse both, and stop each node whose address changes at a restart.
+
+**Tests.** `TestCopiesThatStartWithTheirOriginalsFormNoSecondCluster`, now on real processes, `TestMovedFromConfirmsOnlyOneMove`, `TestConfirmedCopyIsRefusedWhileItsOriginalAnswers`,
+`TestDirectoryOfAnEarlierReleaseNeedsAConfirmationOnlyForItsFirstMove`. `TestOriginalsThatStartAfterTheirVolumeSnapshotsFormNoSecondCluster` is expected to fail.

@@ -26,7 +26,7 @@ node and stop it.`,
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			config.JoinAddresses = splitList(config.JoinAddresses...)
-			trimPadding(&config.ListenAddress, &config.AdvertiseAddress, &config.HTTPAddress, &config.Rack)
+			trimPadding(&config.ListenAddress, &config.AdvertiseAddress, &config.FormerAddress, &config.HTTPAddress, &config.Rack)
 			if config.ReplaceAfter == 0 {
 				return errors.New("--replace-after is 0, expected a positive duration")
 			}
@@ -58,6 +58,8 @@ node and stop it.`,
 		"time for which client requests collect into one batch, which saves CPU and adds half of it to latency (default: 0 to 3ms, by load)")
 	flags.BoolVar(&config.IsDiskTrusted, "skip-disk-verification", false,
 		"start without waiting for absent nodes to confirm --data-dir or to return its writes; an outdated copy or snapshot then loses saved writes")
+	flags.StringVar(&config.FormerAddress, "moved-from", "",
+		"former `HOST:PORT` of a node whose --data-dir was copied here; confirms that the original directory never starts again")
 	addCredentialsFlag(flags, &credentialsPath)
 	addInsecureFlag(flags, &config.IsInsecure)
 	logging.register(flags)
@@ -76,7 +78,7 @@ func runNode(ctx context.Context, config server.Config) error {
 	running, err := server.Start(ctx, config)
 	restoreGCPercent()
 	if errors.Is(err, context.Canceled) {
-		config.Logger.Info("stopped before the data directory was converted")
+		config.Logger.Info("stopped before the node had started")
 		return nil
 	} else if err != nil {
 		return err

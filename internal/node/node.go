@@ -44,6 +44,9 @@ type Config struct {
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
 	MaxClients int
 	Logger     *slog.Logger
+	// CheckStoredNode, if set, gets the entry of this disk in the stored ring, or nil, before the node sends anything.
+	// It may block, and its error fails New.
+	CheckStoredNode func(store *storage.Store, stored *ring.Node) error
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
 	// GetCredentialExpiry, if set, gives the time that status shows. It must not block.
@@ -107,7 +110,10 @@ func New(config Config) (*Node, error) {
 	if n.store, err = storage.Open(storageConfig); err != nil {
 		return nil, err
 	}
-	if err := n.loadMetadata(); err != nil {
+	if err = n.loadMetadata(); err == nil && config.CheckStoredNode != nil {
+		err = config.CheckStoredNode(n.store, n.findStoredNode())
+	}
+	if err != nil {
 		_ = n.store.Close() // Nothing was written, and err has the cause.
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
@@ -153,6 +159,13 @@ func (n *Node) loadMetadata() error {
 	var err error
 	n.ring, err = ReadStoredRing(n.store)
 	return err
+}
+
+func (n *Node) findStoredNode() *ring.Node {
+	if n.ring == nil {
+		return nil
+	}
+	return n.ring.FindNodeByDisk(n.identity.DiskID)
 }
 
 // ReadStoredRing returns the last ring that the node of store adopted, or nil if it has not joined a cluster.

@@ -16,6 +16,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/node"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/replica"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/security"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/transport"
@@ -45,6 +46,8 @@ type Config struct {
 	ClusterID uint64
 	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
 	IsDiskTrusted bool
+	// FormerAddress confirms that DataDirectory was moved from the node at that address, and that its source never starts again.
+	FormerAddress string
 
 	ReplaceAfter      time.Duration
 	LogRetentionBytes int64
@@ -132,6 +135,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		MaxClients:          s.descriptors.clientCount,
 		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:             replica.Config{Admission: s.memory.admission},
+		CheckStoredNode:     func(store *storage.Store, stored *ring.Node) error { return s.checkLocation(ctx, store, stored) },
 		OnFailure:           s.reportFailure,
 		OnWrite:             recorder.writes.AddRecord,
 		GetCredentialExpiry: s.config.Credentials.GetLoadedExpiry,

@@ -35,6 +35,8 @@ type process struct {
 	isPersistent bool
 	// hasJoined is set once the cluster is known to have listed the node.
 	hasJoined bool
+	// formerAddress is that from which the data directory was last moved, or empty.
+	formerAddress string
 }
 
 // cluster is a set of node processes on loopback.
@@ -94,11 +96,12 @@ func (c *cluster) createNode() *process {
 	return &process{Process: created, address: created.Addresses[0], isPersistent: c.isSoak && created.Index < 2}
 }
 
-// addNode starts a node. Unless movedDirectory is empty, the node takes over that data directory.
-func (c *cluster) addNode(movedDirectory string) *process {
+// addNode starts a node. Unless source is nil, the node takes over its data directory.
+func (c *cluster) addNode(source *process) *process {
 	node := c.createNode()
-	if movedDirectory != "" {
-		moveDirectory(movedDirectory, node.DataDirectory)
+	if source != nil {
+		moveDirectory(source.DataDirectory, node.DataDirectory)
+		node.formerAddress = source.address
 	}
 	c.startNode(node)
 	c.mutex.Lock()
@@ -149,6 +152,10 @@ func (c *cluster) startNode(node *process, extraFlags ...string) {
 	flags := []string{"--replace-after", c.replaceAfter.String(), "--log-retention-bytes", c.logRetentionBytes, "--cache-bytes", "4MiB"}
 	if c.hasOverload {
 		flags = append(flags, "--memory-bytes", "256MiB")
+	}
+	// Between volumes, mv copies the files. Any other move must work with no flag.
+	if node.formerAddress != "" && (c.hasSlowDisks || c.hasFullDisks) {
+		flags = append(flags, "--moved-from", node.formerAddress)
 	}
 	node.Command = slices.Concat([]string{c.binary}, location.ListArguments(c.getAddresses(), flags...), extraFlags)
 	node.isStopped.Store(false)

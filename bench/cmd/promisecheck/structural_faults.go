@@ -34,7 +34,7 @@ func (f *injector) pickStructuralFault(random *rand.Rand) string {
 func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand) bool {
 	kind := f.pickStructuralFault(random)
 	if kind == "join" {
-		f.recordFault(kind, f.addNode(""))
+		f.recordFault(kind, f.addNode(nil))
 		return true
 	}
 	if kind == "exchange" {
@@ -89,7 +89,7 @@ func (f *injector) moveNode(ctx context.Context, random *rand.Rand, node *proces
 	f.stopNode(node, syscall.SIGKILL)
 	sleepUntilDone(ctx, getRandomDuration(random, 4*time.Second))
 	node.isDeparted.Store(true)
-	moved := f.addNode(node.DataDirectory)
+	moved := f.addNode(node)
 	moved.hasJoined = true
 	f.history.addEvent("moved %s to %s", node.address, moved.address)
 }
@@ -112,7 +112,9 @@ func (f *injector) exchangeAddresses(ctx context.Context, random *rand.Rand) boo
 		moveDirectory(node.DataDirectory, node.DataDirectory+".exchanged")
 	}
 	for index, node := range nodes {
-		moveDirectory(nodes[(index+1)%len(nodes)].DataDirectory+".exchanged", node.DataDirectory)
+		source := nodes[(index+1)%len(nodes)]
+		moveDirectory(source.DataDirectory+".exchanged", node.DataDirectory)
+		node.formerAddress = source.address
 	}
 	for _, node := range nodes {
 		sleepUntilDone(ctx, getRandomDuration(random, 500*time.Millisecond))

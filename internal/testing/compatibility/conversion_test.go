@@ -92,3 +92,20 @@ func TestDirectoryIsConvertedOnlyOnceTheClusterIsUpgraded(t *testing.T) {
 	}, waitTimeout, 10*time.Millisecond)
 	require.NotContains(t, problems, "--")
 }
+
+func TestDirectoryOfAnEarlierReleaseNeedsAConfirmationOnlyForItsFirstMove(t *testing.T) {
+	lockAddresses(t)
+	directory := getDataDirectory(extractNodes(t, "testdata/v2"), 0)
+	startAndClose := func(address, formerAddress string) error {
+		node, err := server.Start(t.Context(), server.Config{
+			DataDirectory: directory, ListenAddress: address, FormerAddress: formerAddress, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			return err
+		}
+		return node.Close()
+	}
+	require.ErrorContains(t, startAndClose(nodeAddresses[1], ""), "--moved-from "+nodeAddresses[0])
+	require.NoError(t, startAndClose(nodeAddresses[1], nodeAddresses[0]))
+	require.NoError(t, startAndClose(nodeAddresses[2], ""))
+}
