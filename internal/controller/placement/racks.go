@@ -10,23 +10,50 @@ import (
 // three racks, a rack has two voters only while the range has no quorum otherwise.
 
 // listInOtherRacks returns those of ids that share a rack with none of voters.
-func (d *draft) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
+func (p *Placement) listInOtherRacks(ids, voters []ring.NodeID) []ring.NodeID {
 	return FilterIDs(ids, func(id ring.NodeID) bool {
-		rack := d.Ring.FindNode(id).Rack
-		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return d.Ring.FindNode(voter).Rack == rack })
+		rack := p.Ring.FindNode(id).Rack
+		return rack == "" || !slices.ContainsFunc(voters, func(voter ring.NodeID) bool { return p.Ring.FindNode(voter).Rack == rack })
 	})
 }
 
 // countRacks returns the number of failure domains among ids.
-func (d *draft) countRacks(ids []ring.NodeID) (rackCount int) {
+func (p *Placement) countRacks(ids []ring.NodeID) (rackCount int) {
 	isCounted := map[string]bool{}
 	for _, id := range ids {
-		if rack := d.Ring.FindNode(id).Rack; rack == "" || !isCounted[rack] {
+		if rack := p.Ring.FindNode(id).Rack; rack == "" || !isCounted[rack] {
 			isCounted[rack] = true
 			rackCount++
 		}
 	}
 	return rackCount
+}
+
+// HasUnplannedRackQuorum reports whether two voters of current share a rack, although its Target spans three.
+func (p *Placement) HasUnplannedRackQuorum(current *ring.Range) bool {
+	return p.countRacks(current.Voters) < len(current.Voters) && p.countRacks(current.Target) == ring.ReplicaCount
+}
+
+// mustYieldToOtherRack reports whether the learner id must not join the one or two voters of current because of its rack.
+// The range then waits for a node of another rack, even if it has no quorum meanwhile.
+func (d *draft) mustYieldToOtherRack(id ring.NodeID, current *ring.Range) bool {
+	running := FilterIDs(current.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })
+	switch {
+	case len(d.listInOtherRacks([]ring.NodeID{id}, running)) > 0:
+		return false
+	case d.hasQuorum(current) && d.awaitsOtherRack(current, running):
+		return true
+	case d.countRacks(current.Target) < ring.ReplicaCount:
+		return false
+	}
+	// A node of unknown health soon reports or counts as down.
+	alternatives := FilterIDs(current.Learners, func(learner ring.NodeID) bool { return d.canJoin(learner, current) })
+	for _, node := range d.Ring.Nodes {
+		if d.getHealth(node.ID) == healthUnknown && !current.HasVoter(node.ID) {
+			alternatives = append(alternatives, node.ID)
+		}
+	}
+	return len(d.listInOtherRacks(alternatives, running)) > 0 || d.hasSpareInOtherRack(current, running)
 }
 
 // listAwaitedNodes returns the Target nodes of current that do not vote, and share no rack with voters.
@@ -50,18 +77,20 @@ func (d *draft) awaitsOtherRack(current *ring.Range, voters []ring.NodeID) bool 
 }
 
 // findSurplusVoter returns the one of three voters that is outside Target and gives its rack a quorum, or zero.
-// It returns zero too if the other two are not current, or if a swap may replace it.
+// It returns zero too if the other two are not current, or if a swap may replace it. Three voters
+// of one rack lose one only for a spare from another.
 func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
-	if slices.Equal(current.Voters, current.Target) || d.countRacks(current.Voters) != ring.QuorumSize {
+	if slices.Equal(current.Voters, current.Target) || d.countRacks(current.Voters) == ring.ReplicaCount {
 		return 0
 	}
 	maySwapIn := func(id ring.NodeID) bool { return d.getHealth(id) == healthUnknown || d.canGetCopy(id, current) }
 	for _, id := range current.Voters {
 		staying := removeID(current.Voters, id)
-		if slices.Contains(current.Target, id) || d.countRacks(staying) != ring.QuorumSize || !d.areCurrent(staying, current) {
+		if slices.Contains(current.Target, id) || d.countRacks(staying) != d.countRacks(current.Voters) || !d.areCurrent(staying, current) {
 			continue
 		}
-		if awaited := d.listAwaitedNodes(current, staying); len(awaited) > 0 && !slices.ContainsFunc(awaited, maySwapIn) {
+		if awaited := d.listAwaitedNodes(current, staying); len(awaited) > 0 && !slices.ContainsFunc(awaited, maySwapIn) &&
+			(d.countRacks(staying) == ring.QuorumSize || d.HasUnplannedRackQuorum(current) && d.hasSpareInOtherRack(current, staying)) {
 			return id
 		}
 	}
@@ -70,16 +99,16 @@ func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
 
 // listReplaceableNodes returns expired, without the nodes of racks that would vanish from the plan
 // if that left it fewer than three. abandoned are replaced in any case.
-func (d *draft) listReplaceableNodes(expired, abandoned []ring.NodeID) []ring.NodeID {
+func (p *Placement) listReplaceableNodes(expired, abandoned []ring.NodeID) []ring.NodeID {
 	var remaining []ring.NodeID
-	for _, node := range d.Ring.Nodes {
-		if d.Members[node.ID].isPlanned() && !slices.Contains(expired, node.ID) && !slices.Contains(abandoned, node.ID) {
+	for _, node := range p.Ring.Nodes {
+		if p.Members[node.ID].isPlanned() && !slices.Contains(expired, node.ID) && !slices.Contains(abandoned, node.ID) {
 			remaining = append(remaining, node.ID)
 		}
 	}
-	if d.countRacks(remaining) >= ring.ReplicaCount || d.countRacks(slices.Concat(remaining, expired)) < ring.ReplicaCount {
+	if p.countRacks(remaining) >= ring.ReplicaCount || p.countRacks(slices.Concat(remaining, expired)) < ring.ReplicaCount {
 		return expired
 	}
-	needed := d.listInOtherRacks(expired, remaining)
+	needed := p.listInOtherRacks(expired, remaining)
 	return FilterIDs(expired, func(id ring.NodeID) bool { return !slices.Contains(needed, id) })
 }

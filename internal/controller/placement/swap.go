@@ -34,7 +34,8 @@ func (d *draft) findOutgoingVoter(current *ring.Range, successor ring.NodeID) (o
 		if len(d.listInOtherRacks([]ring.NodeID{successor}, staying)) > 0 {
 			return id, true
 		}
-		if !d.awaitsOtherRack(current, staying) {
+		isLastOutsideRack := d.HasUnplannedRackQuorum(current) && d.countRacks(staying) < d.countRacks(current.Voters)
+		if !isLastOutsideRack && !d.awaitsOtherRack(current, staying) {
 			outgoing = cmp.Or(outgoing, id)
 		}
 	}

@@ -130,10 +130,7 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 }
 
 func (d *draft) startAddition(current *ring.Range) {
-	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) })
-	if len(candidates) > 0 && d.hasQuorum(current) && d.awaitsOtherRack(current, current.Voters) {
-		candidates = d.listInOtherRacks(candidates, current.Voters)
-	}
+	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) && !d.mustYieldToOtherRack(id, current) })
 	// A removed voter returns only if its successor cannot join.
 	targeted := FilterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
 	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
@@ -158,7 +155,7 @@ func (d *draft) advanceAddition(current *ring.Range) {
 	switch joining := current.Joining; {
 	case d.getHealth(joining) == healthUnknown:
 		return
-	case !d.canJoin(joining, current):
+	case !d.canJoin(joining, current), d.mustYieldToOtherRack(joining, current):
 	case d.isCaughtUp(joining, current):
 		current.Voters, current.Learners = addID(current.Voters, joining), removeID(current.Learners, joining)
 	default:
