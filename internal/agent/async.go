@@ -5,10 +5,14 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
 )
+
+// inputPollInterval is how long hasUnreadInput yields to the goroutine that reads ahead.
+const inputPollInterval = 20 * time.Microsecond
 
 // asyncWrites follows the writes of a connection's RKV.SETASYNC, which outlive their replies.
 type asyncWrites struct {
@@ -144,10 +148,20 @@ func (c *connection) settleReports(next request) {
 	}
 }
 
-// hasUnreadInput reports whether the kernel, or reading ahead, holds input of the connection.
+// hasUnreadInput reports whether input, or its end, has arrived that connection.Read has not returned. Neither TLS nor a read
+// in progress reveals what it holds, so it reads ahead until that yields input or finds the kernel's queue empty.
 func (c *connection) hasUnreadInput() bool {
-	unreadBytes, _ := getQueueLengths(c.rawSocket)
-	return unreadBytes > 0 || c.input.hasBuffered()
+	for c.input.readAhead(); ; time.Sleep(inputPollInterval) {
+		// The checks follow the direction of the input, so input that moves between them is not missed.
+		unreadBytes, _ := getQueueLengths(c.rawSocket)
+		isBlocked := c.rawSocket.isReadBlocked.Load()
+		if unreadBytes > 0 || c.input.hasBuffered() || c.input.hasEnded() {
+			return true
+		}
+		if isBlocked {
+			return false
+		}
+	}
 }
 
 // flushAsyncWrites waits for the writer's earlier writes, and returns a failure that the client may not have received.

@@ -31,7 +31,7 @@ type connection struct {
 	cancel context.CancelFunc
 	socket net.Conn
 	// rawSocket is socket without TLS.
-	rawSocket    syscall.Conn
+	rawSocket    *observedSocket
 	input        *input
 	directWriter *directWriter
 	// drainTimer is nil until a send finds that the client has closed the connection, and then ends it.
@@ -87,7 +87,8 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	delayed := s.newDelayedInput(socket)
-	secured, counted, identity, err := s.secureSocket(ctx, socket)
+	observed := newObservedSocket(socket)
+	secured, counted, identity, err := s.secureSocket(ctx, observed)
 	if err != nil {
 		// A client that only connects and leaves is a port probe.
 		if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && ctx.Err() == nil {
@@ -97,7 +98,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
 	defer stopExpiryTimer()
-	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: socket.(syscall.Conn), counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
+	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: observed, counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
 	c.setWriter(s.writer, &s.failures)
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
 	c.output.writeLargeValue = c.sendLargeValue
