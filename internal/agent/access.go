@@ -57,17 +57,18 @@ func (s *server) secureSocket(ctx context.Context, socket net.Conn) (net.Conn, *
 }
 
 // cancelAtExpiry calls cancel when the certificate of socket's TLS client expires, unless stop is called first.
-func (s *server) cancelAtExpiry(socket net.Conn, cancel context.CancelFunc) (stop func()) {
+// The first call of stop reports whether it has expired.
+func (s *server) cancelAtExpiry(socket net.Conn, cancel context.CancelFunc) (stop func() (hasExpired bool)) {
 	secured, isTLS := socket.(*tls.Conn)
 	if !isTLS {
-		return func() {}
+		return func() bool { return false }
 	}
 	certificate := secured.ConnectionState().PeerCertificates[0]
 	timer := time.AfterFunc(time.Until(certificate.NotAfter), func() {
 		s.config.Logger.Warn("closing a connection whose credential has expired", "client", socket.RemoteAddr(), "credential", certificate.Subject.CommonName)
 		cancel()
 	})
-	return func() { timer.Stop() }
+	return func() bool { return !timer.Stop() }
 }
 
 // authenticate accepts any password if the agent has none, as Redis's default user does.

@@ -97,7 +97,6 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 		return
 	}
 	stopExpiryTimer := s.cancelAtExpiry(secured, cancel)
-	defer stopExpiryTimer()
 	c := &connection{server: s, ctx: ctx, cancel: cancel, socket: secured, rawSocket: observed, counted: counted, identity: identity, slot: slot, id: id, delayedInput: delayed}
 	c.setWriter(s.writer, &s.failures)
 	c.pipeline = pipeline{pool: &s.budget.pipelines, expectedValueBytes: ringkv.MaxValueBytes}
@@ -112,6 +111,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	if c.waitForClientClose(); c.drainTimer != nil {
 		c.drainTimer.Stop()
 	}
+	isClosedByAgent := stopExpiryTimer() || c.isKeyExhausted()
 	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
@@ -122,7 +122,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	c.stopTracking()
 	c.closeSubscription()
 	c.hasEndedWithoutQuit.Store(!c.hasQuit)
-	if c.drainWriter(serverContext); c.isKeyExhausted() && !c.hasQuit {
+	if c.drainWriter(serverContext); isClosedByAgent && !c.hasQuit {
 		c.waitForReopen(serverContext.Done())
 	}
 	c.closeWriter()

@@ -201,6 +201,27 @@ func TestSecuredAgent(t *testing.T) {
 		requireReply(t, successor, []any{[]any{"zone", int64(1), int64(1)}}, "RKV.WRITERS", "zone")
 		requireReply(t, successor, "OK", "RKV.OPEN", "zone", "IFEPOCH", 1)
 	})
+	t.Run("credential expiry", func(t *testing.T) {
+		address, log := startLoggedAgent(t)
+		authority, err := security.LoadAuthority(filepath.Join(directory, security.AuthorityFileName))
+		require.NoError(t, err)
+		require.NoError(t, authority.Issue(filepath.Join(directory, "expiring.pem"), security.Identity{Role: security.RoleOperator}, security.IssueOptions{Validity: 10 * time.Second}))
+		socket := connectAs(t, address, "expiring.pem")
+		reply, err := callCommand(socket, "RKV.OPEN renewed LEASE 60000")
+		require.NoError(t, err)
+		require.Equal(t, "+OK\r\n", reply)
+		successor := connectRedis(t, redis.Options{Addr: address, TLSConfig: loadClientTLS(t, filepath.Join(directory, "writer.pem"))})
+		events, err := successor.Do(t.Context(), "RKV.WRITERS", "renewed", "BLOCK", 1).Slice()
+		require.NoError(t, err)
+		epoch := events[0].([]any)[1]
+		require.Equal(t, []any{[]any{"renewed", epoch, int64(1)}}, events)
+
+		_, err = socket.Read(make([]byte, 1))
+		require.Error(t, err)
+		log.requireLine(t, "credential has expired")
+		requireReply(t, successor, []any{}, "RKV.WRITERS", "renewed", "BLOCK", 2000)
+		requireReply(t, successor, "OK", "RKV.OPEN", "renewed", "IFEPOCH", epoch)
+	})
 }
 
 // loadClientTLS uses the credential at path, and the authority in its directory.
