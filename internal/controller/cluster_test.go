@@ -52,9 +52,15 @@ type testNode struct {
 	advertisedAddress string
 	joinAddresses     []string
 	expectedClusterID uint64
-	process           *simnet.Process
-	controller        *Controller
-	router            eventloop.Router
+	rack              string
+	// indexLimitBytes and diskBytes are not reported if zero. Each slot takes one byte of both.
+	indexLimitBytes, diskBytes int64
+	// isAccepting makes it report that it reaches the other voters of its ranges.
+	isAccepting bool
+
+	process    *simnet.Process
+	controller *Controller
+	router     eventloop.Router
 
 	disk, durableDisk testDisk
 	unsynced          []func(*testDisk)
@@ -140,6 +146,7 @@ func (n *testNode) GetReport() Report {
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}
+	report.Usage = wire.NodeUsage{IndexLimitBytes: n.indexLimitBytes, RangeIndexBytes: map[uint64]int64{}}
 	self := n.disk.ring.FindNodeByDisk(n.disk.id)
 	for _, current := range n.disk.ring.Ranges {
 		if self != nil && (current.HasVoter(self.ID) || slices.Contains(current.Learners, self.ID)) {
@@ -148,8 +155,18 @@ func (n *testNode) GetReport() Report {
 			}
 			isCaughtUp := !n.isCopyStalled && n.process.Now()-n.epochSeenAt[current.Epoch] >= testCopyTime
 			report.Ranges = append(report.Ranges, RangeReport{Epoch: current.Epoch, IsCaughtUp: isCaughtUp})
+			if n.isAccepting && current.HasVoter(self.ID) {
+				others := slices.DeleteFunc(slices.Clone(current.Voters), func(id ring.NodeID) bool { return id == self.ID })
+				report.Accepting = append(report.Accepting, wire.AcceptingRange{Span: current.Span, ReachedVoters: others})
+			}
+			if n.indexLimitBytes > 0 {
+				byteCount := int64(current.CountSlots())
+				report.Ranges[len(report.Ranges)-1].StoredBytes, report.Usage.RangeIndexBytes[current.Epoch] = byteCount, byteCount
+				report.StoredBytes += byteCount
+			}
 		}
 	}
+	report.FreeBytes, report.Usage.IndexBytes = n.diskBytes-report.StoredBytes, report.StoredBytes
 	return report
 }
 
@@ -208,7 +225,7 @@ func (n *testNode) start() {
 	config := Config{
 		Loop: n.process, Network: n.process, Store: n, Host: n, Address: cmp.Or(n.advertisedAddress, n.address),
 		JoinAddresses: n.joinAddresses, ReplaceAfter: testReplaceAfter, SnapshotEntryCount: 8, IsDiskTrusted: n.isDiskTrusted,
-		ClusterID: n.expectedClusterID,
+		ClusterID: n.expectedClusterID, Rack: n.rack,
 	}
 	if os.Getenv("RINGKV_TEST_LOG") != "" {
 		config.Logger = slog.New(slog.NewTextHandler(n, &slog.HandlerOptions{Level: slog.LevelDebug}))

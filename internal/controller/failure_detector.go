@@ -103,6 +103,8 @@ func (d *failureDetector) updateLiveness(current *placement.Placement, nodes map
 		case node.id == 0 && node.session == nil && d.hasTimedOut(node):
 			delete(nodes, key)
 		case node.id == 0 || flags.IsReplaced:
+		case flags.IsDown && d.getDowntime(node) >= min(graceMultiple*d.config.DemoteAfter, d.config.ReplaceAfter):
+			// An outage that has outlasted a grace period is no evidence about the next failure.
 		case flags.IsDown || d.isSuspected(node):
 			nodeCount, suspectCount = nodeCount+1, suspectCount+1
 		default:

@@ -48,9 +48,9 @@ type leader struct {
 	removalStartedAt map[uint64]time.Duration
 	membership       membershipPhase
 
-	isSavingPositions, isSavingOutages, isRaisingFormatVersion bool
-	status                                                     statusRounds
-	isStopped                                                  bool
+	isSavingPositions, isSavingOutages, isSavingCapacities, isRaisingFormatVersion bool
+	status                                                                         statusRounds
+	isStopped                                                                      bool
 }
 
 // membershipPhase is the progress of the last change to the Raft group.
@@ -211,6 +211,7 @@ func (l *leader) handleTick() {
 	l.probeFormerNodes()
 	l.savePositions()
 	l.saveOutages()
+	l.saveCapacities()
 	l.fences.scheduleStep()
 	l.fences.forgetEndedNames()
 	// The periodic decision covers what no event announces, such as freed disk space.
@@ -292,7 +293,7 @@ func (l *leader) collectInputs() *placement.Inputs {
 	inputs := &placement.Inputs{
 		Nodes: make(map[ring.NodeID]placement.Observation, len(l.nodes)), Replicas: l.replica.state.Replicas,
 		StalledEpochs: map[uint64]bool{}, MaxCopiesPerNode: l.config.MaxCopiesPerNode,
-		IsChangingMembership: l.membership != membershipSettled,
+		IsChangingMembership: l.membership != membershipSettled, Capacities: maps.Clone(l.replica.state.Capacities),
 	}
 	isRecovering := false
 	for _, queued := range l.commands {

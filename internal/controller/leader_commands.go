@@ -68,10 +68,22 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	case command.Action == wire.ActionLeave && node != nil:
 		reply.Message = "moving the controller replica"
 		if reply.RemainingSlots = placement.CountInvolvedSlots(l.getRing(), node.ID); reply.RemainingSlots > 0 {
-			reply.Message = fmt.Sprintf("%d slots remain to be handed off", reply.RemainingSlots)
+			reply.Message = fmt.Sprintf("%d slots remain to be handed off", reply.RemainingSlots) + l.describeLeaveBlocker(node.ID)
 		}
 	}
 	reply.IsDone = reply.Message == ""
+}
+
+// describeLeaveBlocker returns a clause that names a stopped node which a range of the leaving voter id waits for, or "".
+func (l *leader) describeLeaveBlocker(id ring.NodeID) string {
+	for _, current := range l.getRing().Ranges {
+		for _, other := range current.Target {
+			if current.HasVoter(id) && l.getPlacement().Members[other].IsDown {
+				return fmt.Sprintf("; slots %d-%d wait for node %s, which is down: see ringkv status", current.First, current.Last, l.getRing().FindNode(other).Address)
+			}
+		}
+	}
+	return ""
 }
 
 // findInitBlocker returns what a new cluster still lacks, or "".

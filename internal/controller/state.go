@@ -21,6 +21,8 @@ type state struct {
 	Replicas      []placement.Replica  `json:"Replicas"`
 	// Positions holds the last durable log position that each node reported.
 	Positions map[ring.NodeID]diskPosition `json:"Positions"`
+	// Capacities holds the last that each member reported. It is empty before format version 4.
+	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
 	// Outages omits the members that can vote. It is empty before format version 4.
 	Outages         map[ring.NodeID]outage `json:"Outages,omitempty"`
 	LastWriterEpoch uint64                 `json:"LastWriterEpoch"`
@@ -57,6 +59,8 @@ type entry struct {
 	FormatVersion   uint8             `json:"FormatVersion,omitempty"`
 	// UnusedAdoptions has the name and last epoch of adoptions that cover no record of any voter.
 	UnusedAdoptions []storedWriter `json:"UnusedAdoptions,omitempty"`
+	// Capacities has those that have changed.
+	Capacities map[ring.NodeID]placement.Capacity `json:"Capacities,omitempty"`
 }
 
 // listWriterNames returns the names whose entries e may alter.
@@ -77,13 +81,17 @@ func (e *entry) listWriterNames() (names []string) {
 }
 
 func newState(initial *placement.Placement) *state {
-	return &state{Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Outages: map[ring.NodeID]outage{}, Writers: map[string]writerEntry{}}
+	return &state{
+		Placement: initial, Positions: map[ring.NodeID]diskPosition{}, Outages: map[ring.NodeID]outage{}, Writers: map[string]writerEntry{},
+		Capacities: map[ring.NodeID]placement.Capacity{},
+	}
 }
 
 // clone returns a copy that later entries do not change. No entry modifies the elements of a slice.
 func (s *state) clone() *state {
 	copied := *s
 	copied.Positions, copied.Outages, copied.Writers = maps.Clone(s.Positions), maps.Clone(s.Outages), maps.Clone(s.Writers)
+	copied.Capacities = maps.Clone(s.Capacities)
 	return &copied
 }
 
@@ -108,6 +116,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		for _, id := range change.Placement.Delta.RemovedNodes {
 			delete(s.Positions, id)
 			delete(s.Outages, id)
+			delete(s.Capacities, id)
 		}
 	}
 	for id, position := range change.Positions {
@@ -116,6 +125,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 		}
 	}
 	s.applyOutages(change.Outages)
+	s.applyCapacities(change.Capacities)
 	for _, writer := range change.EndedWriters {
 		if s.FormatVersion >= wire.FormatVersion3 {
 			s.applyEpochEnd(writer, change.EndCause)

@@ -155,6 +155,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 	for index := range l.getRing().Ranges {
 		rangesByEpoch[l.getRing().Ranges[index].Epoch] = &l.getRing().Ranges[index]
 	}
+	keptForRack := l.listNodesKeptForRack()
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if answer := l.findAnswer(node.ID); answer != nil {
@@ -173,7 +174,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 			}
 		}
 		node.IsSeparated = l.getRecord(node.ID).isSeparated || l.getRing().IsAdmitted(node.ID, placement.AbandonedDiskID)
-		if problem := l.findNodeProblem(node, neededNodes[node.ID]); problem != "" {
+		if problem := l.findNodeProblem(node, neededNodes[node.ID], slices.Contains(keptForRack, node.ID)); problem != "" {
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
 	}
@@ -189,7 +190,7 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 	return problems
 }
 
-func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
+func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack bool) string {
 	switch record := l.getRecord(node.ID); {
 	case l.detector.isReporting(record) && !l.isAdmitted(record.session):
 		return l.describeOtherDisk(record, node.SlotCount > 0)
@@ -213,6 +214,10 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	case node.State == ring.NodeDown && isNeeded:
 		return "is down, and holds a range that cannot save writes: start it with its data directory"
 	case node.State == ring.NodeDown && record.liveness.isExpired && l.detector.getDowntime(record) > l.config.ReplaceAfter+l.config.DemoteAfter:
+		if isKeptForRack {
+			return fmt.Sprintf("is down and is not replaced, because fewer than %d racks would remain: start it, add a node in rack %q or in a new one, "+
+				"or run ringkv leave %s to accept two replicas in one rack", ring.ReplicaCount, node.Rack, node.Address)
+		}
 		return fmt.Sprintf("is down and is not replaced, because over %d%% of the nodes are silent, fewer than %d would remain, "+
 			"or a disk or an index would fill: start it, or add a node", placement.MaxSilentPercent, ring.ReplicaCount)
 	case node.State == ring.NodeDown:
@@ -235,6 +240,25 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded bool) string {
 	default:
 		return ""
 	}
+}
+
+// listNodesKeptForRack returns the expired nodes that stay in the plan because fewer than three racks would remain.
+func (l *leader) listNodesKeptForRack() []ring.NodeID {
+	if l.getPlacement().CountPlannedNodes() <= ring.ReplicaCount {
+		return nil
+	}
+	var expired, abandoned []ring.NodeID
+	for _, node := range l.getRing().Nodes {
+		if node.DiskID == placement.AbandonedDiskID {
+			abandoned = append(abandoned, node.ID)
+		} else if node.State == ring.NodeDown && l.getRecord(node.ID).liveness.isExpired {
+			expired = append(expired, node.ID)
+		}
+	}
+	replaceable := l.getPlacement().ListReplaceableNodes(expired, abandoned)
+	return placement.FilterIDs(expired, func(id ring.NodeID) bool {
+		return l.getRing().FindNode(id).Rack != "" && !slices.Contains(replaceable, id)
+	})
 }
 
 // describeOtherDisk returns why the ring does not admit the disk with which node reports.
@@ -266,10 +290,13 @@ func (l *leader) describeImpairment(node *nodeRecord) string {
 
 // describeRanges adds the reports to the ranges of cluster, and returns their problems.
 func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string) {
-	var lostQuorumCount, degradedCount, movingCount, laggingCount int
+	var lostQuorumCount, degradedCount, movingCount, laggingCount, rackQuorumCount int
 	ranges := l.getRing().Ranges
 	for index := range ranges {
 		current := &ranges[index]
+		if l.getPlacement().HasUnplannedRackQuorum(current) {
+			rackQuorumCount++
+		}
 		switch areVotersCurrent := l.describeRange(current, &cluster.Ranges[index]); {
 		case placement.HasLostQuorum(current, func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }):
 			lostQuorumCount++
@@ -288,6 +315,7 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 	}
 	addProblem(lostQuorumCount, "have lost their quorum and refuse writes: start their nodes; if those are lost permanently, run ringkv recover --accept-data-loss")
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
+	addProblem(rackQuorumCount, "have two voters in one rack, whose loss would lose saved writes, until a node of another rack can vote")
 	addProblem(movingCount, "are being moved")
 	addProblem(laggingCount, "have a voter that did not answer or has not caught up")
 	return problems

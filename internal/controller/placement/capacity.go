@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -24,25 +25,54 @@ func (s dataSize) add(other dataSize) dataSize {
 	return dataSize{s.valueBytes + other.valueBytes, s.indexBytes + other.indexBytes}
 }
 
+// Capacity is the most that a node's disk and index can hold. A field is zero if it is unknown.
+type Capacity struct {
+	DiskBytes  int64 `json:"DiskBytes"`
+	IndexBytes int64 `json:"IndexBytes"`
+}
+
+// GetCapacity returns the capacity of the node that made report.
+func GetCapacity(report *wire.NodeReport) Capacity {
+	capacity := Capacity{IndexBytes: report.Usage.IndexLimitBytes}
+	if report.FreeBytes > 0 || report.IsDiskFull {
+		capacity.DiskBytes = report.StoredBytes + max(1, report.FreeBytes)
+	}
+	return capacity
+}
+
+func (d *draft) getCapacity(id ring.NodeID) Capacity {
+	if observed := d.getObservation(id); observed.IsReporting {
+		return GetCapacity(&observed.Report)
+	}
+	return d.inputs.Capacities[id]
+}
+
 // hasCapacity reports whether the node can hold data of size in all.
 func (d *draft) hasCapacity(id ring.NodeID, size dataSize) bool {
-	observed := d.getObservation(id)
-	if !observed.IsReporting {
-		return true
-	}
-	report := &observed.Report
-	return !report.IsFull() && d.fitsIndex(id, size, copiedIndexPercent) &&
-		(report.FreeBytes <= 0 || d.estimateDiskBytes(id, size) <= (report.StoredBytes+report.FreeBytes)/100*maxFillPercent)
+	diskBytes := d.getCapacity(id).DiskBytes
+	return !d.getObservation(id).Report.IsFull() && d.fitsIndex(id, size, copiedIndexPercent) &&
+		(diskBytes == 0 || d.estimateDiskBytes(id, size) <= diskBytes/100*maxFillPercent)
 }
 
 // estimateDiskBytes adds to the values of size what the node's checkpoint files would grow by.
 func (d *draft) estimateDiskBytes(id ring.NodeID, size dataSize) int64 {
-	return size.valueBytes + max(0, size.indexBytes-d.getObservation(id).Report.Usage.IndexBytes)*checkpointPercent/100
+	indexBytes := d.getObservation(id).Report.Usage.IndexBytes
+	if !d.getObservation(id).IsReporting {
+		// An absent node keeps the ranges of its target.
+		indexBytes = 0
+		for _, committed := range d.base.Ring.Ranges {
+			if slices.Contains(committed.Target, id) {
+				kept, _ := d.estimateSize(committed.Span)
+				indexBytes += kept.indexBytes
+			}
+		}
+	}
+	return size.valueBytes + max(0, size.indexBytes-indexBytes)*checkpointPercent/100
 }
 
 // fitsIndex reports whether size is within percent of the node's index limit, or the limit is unknown.
 func (d *draft) fitsIndex(id ring.NodeID, size dataSize, percent int64) bool {
-	limitBytes := d.getObservation(id).Report.Usage.IndexLimitBytes
+	limitBytes := d.getCapacity(id).IndexBytes
 	return limitBytes <= 0 || size.indexBytes <= limitBytes*percent/100
 }
 
@@ -66,7 +96,7 @@ func (d *draft) planIfCapacityAllows(removeNodes func()) (overfilled *ring.Node)
 }
 
 // awaitsSizes reports whether a node or a range lacks a report that is about to arrive, as after a change of leader or of epoch.
-// planIfCapacityAllows would take the node's capacity as unlimited, and the range as empty.
+// planIfCapacityAllows would take the range as empty, and before format version 4 the node's capacity as unlimited.
 func (d *draft) awaitsSizes() bool {
 	isUnknown := func(node ring.Node) bool {
 		return d.Members[node.ID].isPlanned() && d.getHealth(node.ID) == healthUnknown
@@ -74,6 +104,22 @@ func (d *draft) awaitsSizes() bool {
 	return slices.ContainsFunc(d.Ring.Nodes, isUnknown) || slices.ContainsFunc(d.base.Ring.Ranges, func(committed ring.Range) bool {
 		_, isKnown := d.estimateSize(committed.Span)
 		return !isKnown && len(d.listLiveNodes(committed.Voters)) > 0
+	})
+}
+
+// awaitsNeighborSizes reports whether a range of a node that shares a target with id lacks a report that is about to arrive.
+// Unlike awaitsSizes, it ignores distant ranges, one of which is always changing during a move in a large cluster.
+func (d *draft) awaitsNeighborSizes(id ring.NodeID) bool {
+	isNeighbor := map[ring.NodeID]bool{}
+	for _, committed := range d.base.Ring.Ranges {
+		for _, other := range committed.Target {
+			isNeighbor[other] = isNeighbor[other] || slices.Contains(committed.Target, id)
+		}
+	}
+	return slices.ContainsFunc(d.base.Ring.Ranges, func(committed ring.Range) bool {
+		_, isKnown := d.estimateSize(committed.Span)
+		return !isKnown && slices.ContainsFunc(committed.Target, func(other ring.NodeID) bool { return isNeighbor[other] }) &&
+			slices.ContainsFunc(committed.Voters, func(voter ring.NodeID) bool { return !d.Members[voter].IsDown })
 	})
 }
 

@@ -81,3 +81,14 @@ func TestNoReplacementBeforeTheSizesAreReported(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaveWaitsUntilTheSizesAreReported(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 0)
+	m.setIndexPercent(80)
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: []wire.Command{
+		{Action: wire.ActionLeave, Address: m.getNode(1).Address, Token: wire.CommandToken{RingVersion: m.current.Ring.Version}},
+	}}
+	change, replies := Decide(m.current, inputs)
+	require.Equal(t, wire.StatusUnavailable, replies[0].Status)
+	require.Nil(t, change, "the token must stay valid for the next attempt")
+}

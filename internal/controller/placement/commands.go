@@ -43,6 +43,10 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 			command.Address, ring.ReplicaCount)
 	case command.Token.RingVersion < current.MinTokenVersion:
 		return wire.NewFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
+	case isLeave && current.isPlanned() && d.awaitsNeighborSizes(node.ID):
+		// The client repeats the command, with the same token.
+		d.Members[node.ID] = current
+		return wire.NewFailure(wire.StatusUnavailable, "node %s cannot leave until its neighbors have reported the sizes of their ranges", command.Address)
 	case isLeave:
 		startLeave := func() {
 			d.updateMember(node.ID, func(flags *Member) { flags.IsLeaving, flags.IsInMaintenance = true, false })

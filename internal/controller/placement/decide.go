@@ -41,6 +41,8 @@ type Observation struct {
 // Inputs is everything, beside the current placement, that decides the next.
 type Inputs struct {
 	Nodes map[ring.NodeID]Observation
+	// Capacities has the last that each member reported to any leader.
+	Capacities map[ring.NodeID]Capacity
 	// Joining holds the reporting nodes that ask to join, in any order.
 	Joining  []Observation
 	Replicas []Replica
@@ -305,7 +307,7 @@ func (d *draft) replaceExpiredNodes() {
 		expired = nil
 	}
 	if len(expired) > 0 {
-		expired = d.listReplaceableNodes(expired, abandoned)
+		expired = d.ListReplaceableNodes(expired, abandoned)
 	}
 	if expired = append(abandoned, expired...); len(expired) == 0 || d.awaitsSizes() {
 		return

@@ -97,9 +97,9 @@ func (d *draft) findSurplusVoter(current *ring.Range) ring.NodeID {
 	return 0
 }
 
-// listReplaceableNodes returns expired, without the nodes of racks that would vanish from the plan
+// ListReplaceableNodes returns expired, without the nodes of racks that would vanish from the plan
 // if that left it fewer than three. abandoned are replaced in any case.
-func (p *Placement) listReplaceableNodes(expired, abandoned []ring.NodeID) []ring.NodeID {
+func (p *Placement) ListReplaceableNodes(expired, abandoned []ring.NodeID) []ring.NodeID {
 	var remaining []ring.NodeID
 	for _, node := range p.Ring.Nodes {
 		if p.Members[node.ID].isPlanned() && !slices.Contains(expired, node.ID) && !slices.Contains(abandoned, node.ID) {

@@ -1,0 +1,15 @@
+# `status` gave wrong reasons for a rack that is not replaced
+
+**Found by** the membership tester, a model, on real processes.
+
+**How it showed.** With one rack of three down, `status` gave three reasons, none of which applied, and advised adding a node, which helps only in a third rack. A `leave` of a running node waited without a reason.
+
+**Cause.** The message was older than the [rule that keeps three racks](bug-two-voters-in-one-rack.md).
+
+**Fix.** `status` asks the placement's own rule, and names the three remedies. It also counts the ranges that have two voters in one rack against their target. A waiting `leave` names the stopped node that it needs.
+
+**Not changed.** That `leave`, and a `maintenance start`, still wait for a third rack. Voters change one at a time, so the successor would first have to vote beside the leaving node, and their rack could save writes alone.
+
+**Cost.** None.
+
+**Tests.** `TestStatusAndLeaveExplainRackOutage`, `TestStatusCountsRangesWithTwoVotersInOneRack`.
