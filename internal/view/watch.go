@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// ErrFull reports a watch that would take a view past Options.MaxBytes.
+// ErrFull reports a watch that would take a view past Options.MaxBytes, or the overflow of a view.
 var ErrFull = errors.New("view is full")
 
 var errViewClosed = fmt.Errorf("view is %w", session.ErrClosed)
@@ -27,7 +28,7 @@ func checkKeys(keys ...string) error {
 func (v *View) rejectWatch(keys []string, done func(error)) bool {
 	err := checkKeys(keys...)
 	if v.isClosed {
-		err = errViewClosed
+		err = cmp.Or(v.Err(), errViewClosed)
 	}
 	if err != nil {
 		v.loop.Defer(func() { done(err) })
@@ -121,6 +122,7 @@ func (v *View) SetOnUnwatch(callback func(name string, isPrefix bool)) { v.onUnw
 func (v *View) removeUnwatchedEntry(found *lookup) {
 	v.reportUnwatch(found.entry.getKey(), false)
 	v.removeEntry(found)
+	v.changes.removeKey(found.entry.getKey())
 	v.reportUnwatch(found.entry.getKey(), false)
 }
 
