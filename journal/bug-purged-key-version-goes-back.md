@@ -13,4 +13,12 @@ No value returns, and a key that is created again has a higher version than any 
   and another key of the slot can be created in between with a lower generation. Its version would then go back, with a value. A key that never existed would also lose its documented 0.0.
 - *Give every deleted key 0.0 at once.* The step back would then follow every delete, and a program that waits for the version that `Delete` returned would wait for ever.
 
+**Built and withdrawn.** The client and each view remembered the version of every tombstone that they had seen, and returned it for an absent key. The test below passed, but the answer became worse.
+If another writer creates and deletes the key again between two reads, the second read had version 1.2 and a lag of 13 ms, 20 s after 2.1 was saved. That understates the lag, and a program that waits for the later version or for 0.0 waits for ever.
+`TestPurgedKeyDoesNotReadAsAnEarlierTombstone` shows it.
+
+**Why no client can fix it.** After the purge, a replica's answer is the same whether or not the key was created and deleted again. No nonzero version that the client knows is right in both cases.
+A replica that answers 0.0 for every key that never existed, and more for every deleted one, stores the set of all deleted keys, which has no bound.
+So a fix must give up either bounded storage or the released meaning of 0.0, "the key has no record".
+
 **Test.** `TestVersionOfADeletedKeyNeverGoesBack`, which is expected to fail.
