@@ -226,11 +226,13 @@ func corruptValue(t *testing.T, directory string, value []byte) {
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
-		if offset := bytes.Index(data, value); offset >= 0 {
+		// A slow write can be stored twice in one segment.
+		for offset := bytes.Index(data, value); offset >= 0; offset = bytes.Index(data, value) {
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
 			require.NoError(t, err)
 			offset += len(value) / 2
-			_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
+			data[offset] = ^data[offset]
+			_, err = file.WriteAt(data[offset:offset+1], int64(offset))
 			require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 			corruptedCount++
 		}

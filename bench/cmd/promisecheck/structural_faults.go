@@ -280,7 +280,8 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
 		// A controller of 5 replicas needs no override.
 		mayControllerWait := len(members) <= 3 && lost.isStopped.Load()
-		waiting := slices.DeleteFunc(members, func(node *process) bool {
+		// A node that status names has joined, whatever hasJoined says.
+		waiting := slices.DeleteFunc(f.getMembers(), func(node *process) bool {
 			return !slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
 				return strings.Contains(line, "restart "+node.address+" once with "+flag) && strings.Contains(line, lost.address) &&
 					(mayControllerWait || strings.Contains(line, "to return any saved writes"))
