@@ -75,6 +75,7 @@ func (p *raftPeers) findAddress(id uint64) string {
 }
 
 func (p *raftPeers) sendMessage(message *raftpb.Message) {
+	p.replica.storage.attachTermLeaders(message)
 	p.sendEnvelope(&wire.RaftEnvelope{To: message.GetTo(), Payload: encodeProto(message)})
 	if connection, exists := p.connections[message.GetTo()]; exists && isVoteRequest(message) {
 		connection.voteRequestedAt = cmp.Or(connection.voteRequestedAt, p.replica.config.Loop.Now())
@@ -165,13 +166,17 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 		return fmt.Errorf("controller leader at %s knows that this node stored Raft entry %d, but its log ends at %d",
 			envelope.Sender.Address, message.GetCommit(), lastIndex)
 	}
-	if message.GetTerm() >= p.replica.node.BasicStatus().GetTerm() && p.replica.storage.conflictsWithCommitted(message) {
-		// Raft would reject this leader's appends for ever, and the leader would repeat them without delay.
+	hasCurrentTerm := message.GetTerm() >= p.replica.node.BasicStatus().GetTerm()
+	if hasCurrentTerm && (p.replica.storage.conflictsWithCommitted(message) || p.replica.storage.hasOtherTermLeader(message)) {
+		// Raft would reject this leader's appends for ever or, in a term with two leaders, append them to another history.
 		p.replica.config.Logger.Error("discarding the controller replica: the leader lacks a committed entry, "+
 			"so another replica's disk was rolled back unnoticed", "leader", envelope.Sender.Address)
 		p.replica.controller.discardReplica()
 		p.replica.controller.ReportNow()
 		return nil
+	}
+	if hasCurrentTerm {
+		p.replica.storage.recordTermLeaders(decodeTermLeaders(message)...)
 	}
 	p.replica.stepMessage(message)
 	return nil

@@ -252,6 +252,7 @@ func (r *raftReplica) handleRaftChange() {
 	if isLeader != r.isTicking {
 		r.isTicking = isLeader
 		if timeout := r.getElectionTimeout(); isLeader {
+			r.storage.recordTermLeaders(termLeader{Term: status.GetTerm(), ProcessID: r.peers.processID})
 			r.setTimer(timeout / ticksPerElectionTimeout)
 		} else {
 			r.stopLeader()

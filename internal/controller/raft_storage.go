@@ -34,6 +34,8 @@ type raftHeader struct {
 	WriteCount    uint64              `json:"WriteCount"`
 	WriteCounters []wire.WriteCounter `json:"Stamps"`
 	Exclusion     storedExclusion     `json:"Exclusion,omitzero"`
+	// TermLeaders is sorted by term. It lacks the terms that an earlier release led.
+	TermLeaders []termLeader `json:"TermLeaders,omitempty"`
 }
 
 // raftStorage keeps the Raft log in memory and in the store's metadata.

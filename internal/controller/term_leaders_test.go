@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// Two replicas elect a leader, and are then both rolled back, so no witness remains and the next leader gets the same term.
+// One of them later returns with its original disk, whose entries have the terms and indexes of other entries.
+func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
+	reusedTermCount := 0
+	for seed := range uint64(20) {
+		c, stale, original, other := startClusterOfThree(t, seed)
+		stale.process.Kill()
+		c.world.RunFor(10 * time.Second)
+		backups := map[*testNode]testDisk{}
+		for _, node := range []*testNode{original, other} {
+			node.process.Kill()
+			backups[node] = node.durableDisk.clone()
+			node.start()
+		}
+		c.openWriter("first-history")
+		originalTerm := original.controller.replica.storage.header.Term
+		original.process.Kill()
+		other.process.Kill()
+		originalDisk := original.durableDisk.clone()
+
+		clear(c.rings)
+		original.wipeDisk()
+		other.durableDisk = backups[other]
+		// The empty node never reports to the leader, so the original replica stays in the group.
+		c.world.HoldMessages(func(from, _ string, message wire.Message) bool {
+			_, isHeartbeat := message.(*wire.Heartbeat)
+			return isHeartbeat && from == original.address
+		})
+		for _, node := range c.nodes {
+			node.start()
+		}
+		c.world.RunFor(5 * time.Second)
+		require.Positive(t, c.sendCommand(other, wire.Command{Action: wire.ActionOpenWriter, Name: "second-history"}).Epoch)
+		if stale.controller.replica.storage.header.Term != originalTerm {
+			continue
+		}
+		reusedTermCount++
+
+		original.process.Kill()
+		c.world.HoldMessages(nil)
+		original.durableDisk = originalDisk
+		original.start()
+		require.True(t, c.world.RunUntil(time.Second, func() bool { return original.controller.replica != nil }))
+		replicaID := original.controller.replicaID
+		c.world.RunFor(20 * time.Second)
+		require.NoError(t, original.failure, "seed %d", seed)
+		require.True(t, original.controller.replicaID != replicaID || stale.controller.replica == nil, "seed %d: replicas of both histories remain in one group", seed)
+		c.recoverThrough(original)
+		c.openWriter("zone")
+	}
+	require.GreaterOrEqual(t, reusedTermCount, 10)
+}
