@@ -77,6 +77,7 @@ func (l *leaderClient) start() {
 	// Nodes that start together divide themselves among the join addresses.
 	l.attemptCount = l.config.Loop.Random().IntN(max(1, len(l.config.JoinAddresses)))
 	l.connect(l.chooseCandidate())
+	l.borrowGrace()
 }
 
 func (l *leaderClient) stop() {

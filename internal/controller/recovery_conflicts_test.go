@@ -162,3 +162,19 @@ func TestFormerLeaderDoesNotStopRecovery(t *testing.T) {
 		})
 	}
 }
+
+// No process of the majority is old enough to have an established leader of its own.
+func TestRollingRestartDoesNotLetRecoveryOfMinorityPrevail(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, majority, _ := recoverInPartition(t, seed, 0)
+		c.world.RunFor(10 * time.Second)
+		for _, node := range majority {
+			node.process.Kill()
+			node.start()
+			c.world.RunFor(1500 * time.Millisecond)
+		}
+		c.world.Heal()
+		c.world.RunFor(time.Minute)
+		require.Equal(t, listAddresses(majority), listAddresses(c.listNodes((*testNode).isServingClients)))
+	})
+}

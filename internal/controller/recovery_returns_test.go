@@ -126,18 +126,36 @@ func TestEarlierGroupServesClientsAfterMinorityHasExited(t *testing.T) {
 	})
 }
 
-// The partition ends at each phase of the leader's probes.
-func TestAbandonedNodesStopServingWhenThePartitionEnds(t *testing.T) {
-	var longest time.Duration
-	for phase := range 6 {
+// measureServiceAfterPartition ends a partition at each phase of the leader's probes, and returns the longest time for which abandoned
+// nodes then served clients. Unless isRejecting, the partition only delays the dial of the open probe, which completes when it ends.
+func measureServiceAfterPartition(t *testing.T, isRejecting bool) (longest time.Duration) {
+	for phase := range 12 {
 		c, abandoned, recovered := recoverInPartition(t, 1, 3)
 		c.leaveThrough(recovered[0], abandoned...)
-		c.world.RunFor(time.Duration(phase) * time.Second)
+		if isRejecting {
+			c.world.Heal()
+			for _, source := range recovered {
+				for _, target := range abandoned {
+					c.world.Reject(source.address, target.address)
+					c.world.Reject(target.address, source.address)
+				}
+			}
+			// The earlier leader then announces itself as rarely as the recovered one probes.
+			c.world.RunFor(testReplaceAfter)
+		}
+		c.world.RunFor(time.Duration(phase) * time.Second / 2)
 		c.world.Heal()
 		healedAt := c.world.Now()
-		require.True(t, c.world.RunUntil(3*time.Second, func() bool { return !slices.ContainsFunc(abandoned, (*testNode).isServingClients) }))
+		require.True(t, c.world.RunUntil(time.Minute, func() bool { return !slices.ContainsFunc(abandoned, (*testNode).isServingClients) }))
 		longest = max(longest, c.world.Now()-healedAt)
 	}
+	return longest
+}
+
+func TestAbandonedNodesStopServingWhenThePartitionEnds(t *testing.T) {
+	require.LessOrEqual(t, measureServiceAfterPartition(t, false), 3*time.Second)
+	longest := measureServiceAfterPartition(t, true)
+	require.LessOrEqual(t, longest, 4*time.Second, "expected at most one probe interval and one tick")
 	knownissue.Expect(t, "served clients", func(t require.TestingT) {
 		require.Less(t, longest, 100*time.Millisecond, "abandoned nodes served clients after the partition")
 	})

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -76,6 +78,27 @@ func (l *leaderClient) endSuspension() {
 	}
 }
 
+// borrowGrace makes a starting controller replica take over the grace periods of the others, or a rolling restart would end them all.
+// It takes each answer as it arrives, since the next replica may restart before a silent one has timed out.
+func (l *leaderClient) borrowGrace() {
+	c, own, requestedAt := l.controller, l.config.Host.GetRing(), l.config.Loop.Now()
+	if own == nil || !slices.Contains(own.Controllers, c.identity.Node) {
+		return
+	}
+	for _, id := range own.Controllers {
+		callNode(c, c.ResolveAddress(id), &wire.Inspect{}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+			if err == nil && isInGroupOf(own, reply) {
+				l.graceEndsAt = max(l.graceEndsAt, requestedAt+reply.RemainingGrace)
+			}
+		})
+	}
+}
+
+// isInGroupOf reports whether the sender of reply has the cluster and the Raft group of own.
+func isInGroupOf(own *ring.Ring, reply *wire.InspectReply) bool {
+	return reply.ClusterID == own.ClusterID && placement.GetGroup(reply.RingVersion) == placement.GetGroup(own.Version)
+}
+
 // requestGrace takes over the longest grace period of the node's controller replicas, and stops the node if none is left.
 func (l *leaderClient) requestGrace(conflict string, ringVersion uint64) {
 	c, own, requestedAt := l.controller, l.config.Host.GetRing(), l.config.Loop.Now()
@@ -90,8 +113,7 @@ func (l *leaderClient) requestGrace(conflict string, ringVersion uint64) {
 		l.isAskingForGrace = false
 		var longest time.Duration
 		for _, result := range results {
-			if reply := result.reply; result.err == nil && reply.ClusterID == own.ClusterID &&
-				placement.GetGroup(reply.RingVersion) == placement.GetGroup(own.Version) {
+			if reply := result.reply; result.err == nil && isInGroupOf(own, reply) {
 				longest = max(longest, reply.RemainingGrace)
 			}
 		}
