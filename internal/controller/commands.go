@@ -46,6 +46,8 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 		done(wire.NewFailure(wire.StatusInvalid, "the command has %d bytes, expected at most %d", byteCount, byteLimit))
 	case command.Action == wire.ActionFindAdoptedRecords:
 		c.findAdoptedRecords(command, done)
+	case command.Action == wire.ActionDescribeDiskWait:
+		done(wire.CommandReply{IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits)})
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)
 	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":

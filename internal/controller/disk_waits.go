@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -14,12 +15,16 @@ func describeOverride(address string) string {
 		"restart %[1]s once with --skip-disk-verification", address)
 }
 
-// describeDiskWaits returns why the restarted node at address does not vote, or "" if it needs no operator.
 func (l *leader) describeDiskWaits(address string, waits []wire.DiskWait) string {
+	return describeDiskWaits(l.getRing(), address, waits)
+}
+
+// describeDiskWaits returns why the restarted node at address does not vote, or "" if it needs no operator.
+func describeDiskWaits(current *ring.Ring, address string, waits []wire.DiskWait) string {
 	var addresses []string
 	for _, wait := range waits {
 		for _, id := range wait.AbsentNodes {
-			if absent := l.getRing().FindNode(id); absent != nil {
+			if absent := current.FindNode(id); absent != nil {
 				addresses = append(addresses, absent.Address)
 			}
 		}

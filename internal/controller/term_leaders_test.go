@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -56,7 +57,10 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		c.world.RunFor(20 * time.Second)
 		require.NoError(t, original.failure, "seed %d", seed)
 		require.True(t, original.controller.replicaID != replicaID || stale.controller.replica == nil, "seed %d: replicas of both histories remain in one group", seed)
-		c.recoverThrough(original)
+		if !c.hasLeader() {
+			require.Contains(t, c.sendCommand(stale, statusCommand).Cluster.Problems, health.DescribeLostReplica(original.address))
+			c.recoverThrough(original)
+		}
 		c.openWriter("zone")
 	}
 	require.GreaterOrEqual(t, reusedTermCount, 10)

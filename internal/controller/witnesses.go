@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -19,7 +20,7 @@ import (
 //
 //   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
-//   - Of 3 replicas, the one with which it had agreed to ignore the third. See exclusions.
+//   - The rest of a majority with which it had agreed to ignore the others. See exclusions.
 //
 // journal/old-disks.md has the reasons.
 type witnesses struct {
@@ -52,6 +53,8 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
+	// keptExclusionNumber is that of the last exclusion of this replica that it was seen to keep.
+	keptExclusionNumber uint64
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
 	accountedAt time.Duration
@@ -278,7 +281,7 @@ func (w *witnesses) describeWait() string {
 		r.config.Address, awaited, describeOverride(r.config.Address))
 }
 
-// collectWaits passes report the wait of each controller replica that has one, as its answer arrives.
+// collectWaits passes report the wait or the loss of each controller replica, as its answer arrives.
 func (c *Controller) collectWaits(report func(problem string)) {
 	current := c.config.Host.GetRing()
 	if current == nil {
@@ -286,8 +289,13 @@ func (c *Controller) collectWaits(report func(problem string)) {
 	}
 	for _, id := range current.Controllers {
 		callNode(c, c.ResolveAddress(id), &wire.Inspect{}, c.config.getHeartbeatInterval(), func(reply *wire.InspectReply, err error) {
-			if err == nil && reply.ClusterID == current.ClusterID && reply.Wait != "" {
+			switch {
+			case err != nil || reply.ClusterID != current.ClusterID:
+			case reply.Wait != "":
 				report(reply.Wait)
+			// A node with a newer ring may have left the group in an ordinary change.
+			case reply.AppliedIndex == 0 && current.IsAdmitted(id, reply.DiskID) && reply.RingVersion <= current.Version:
+				report(health.DescribeLostReplica(reply.Address))
 			}
 		})
 	}

@@ -207,7 +207,8 @@ func (r *Replica) logDiskWait() {
 	for _, wait := range r.ListDiskWaits() {
 		if !r.verification.isWaitLogged && (len(wait.AbsentNodes) > 0 || wait.NeedsSpace) {
 			r.verification.isWaitLogged = true
-			r.config.Logger.Warn("waiting to fetch the writes that the data directory may lack; ringkv status has the remedy",
+			r.config.Logger.Warn("waiting to fetch the writes that the data directory may lack: start the absent nodes, or free space; "+
+				"if that is impossible and this disk was not restored from a copy or snapshot, restart this node once with --skip-disk-verification",
 				"absent_nodes", wait.AbsentNodes, "needs_space", wait.NeedsSpace)
 		}
 	}

@@ -213,7 +213,7 @@ func TestRolesAllowOnlyTheirKinds(t *testing.T) {
 	}{
 		{&wire.RingUpdate{}, allRoles[:1]}, {&wire.Suspicion{}, allRoles[:1]}, {&wire.RaftEnvelope{}, allRoles[:1]},
 		{&wire.Command{Action: wire.ActionStatus}, allRoles}, {&wire.InspectHealth{}, allRoles}, {&wire.SnapshotCommand{}, allRoles[:2]},
-		{&wire.Command{Action: wire.ActionWatchWriters}, allRoles},
+		{&wire.Command{Action: wire.ActionWatchWriters}, allRoles}, {&wire.Command{Action: wire.ActionDescribeDiskWait}, allRoles},
 		{&wire.Command{Action: wire.ActionLeave}, allRoles[:2]}, {&wire.Command{}, allRoles[:2]}, {&wire.Scrub{}, allRoles[:2]}, {&wire.InspectWriters{}, allRoles[:2]},
 		{&wire.CloseWriter{Writer: record.Writer{Name: "zone"}}, allRoles[:3]},
 		{&wire.Hello{}, allRoles}, {&wire.Read{}, allRoles}, {&wire.FeedPull{}, allRoles},

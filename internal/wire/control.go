@@ -97,6 +97,8 @@ const (
 	ActionInit Action = "init"
 	// ActionStatus sets CommandReply.Cluster.
 	ActionStatus Action = "status"
+	// ActionDescribeDiskWait sets CommandReply.Message to why the receiver does not vote after its restart, if that needs an operator. It needs format version 4.
+	ActionDescribeDiskWait Action = "describe-disk-wait"
 	// ActionLeave moves the arc of the node at Address away. It is done when the node is removed.
 	ActionLeave Action = "leave"
 	// ActionStartMaintenance is done when the node at Address is safe to stop.

@@ -170,6 +170,10 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		return current.IsWritable
 	})
 	removeNeedlessAdvice(status, silentNodes)
+	// A leader before format version 4 reports no format version, and knows of no disk waits.
+	if status.Leader != "" && status.FormatVersion == 0 {
+		status.Problems = append(c.collectDiskWaits(ctx, unproven, silentNodes), status.Problems...)
+	}
 	if status.Leader == "" && len(answers.otherDiskAddresses) > 0 {
 		addOtherDiskProblems(status, answers.otherDiskAddresses, len(reports)+len(refusals))
 	}
@@ -182,6 +186,30 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters, lacksDirectory))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
+}
+
+// collectDiskWaits asks the running voters of unwritable why they do not vote. Nodes of earlier releases answer with an error.
+func (c *Client) collectDiskWaits(ctx context.Context, unwritable []*wire.RangeStatus, silentNodes map[string]bool) []string {
+	var voters []string
+	for _, current := range unwritable {
+		voters = append(voters, current.Voters...)
+	}
+	slices.Sort(voters)
+	voters = slices.DeleteFunc(slices.Compact(voters), func(address string) bool { return silentNodes[address] })
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	waits := make([]string, len(voters))
+	var group sync.WaitGroup
+	for index, address := range voters {
+		group.Go(func() {
+			reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait})
+			if err == nil && reply.Status == wire.StatusOK {
+				waits[index] = reply.Message
+			}
+		})
+	}
+	group.Wait()
+	return slices.DeleteFunc(waits, func(wait string) bool { return wait == "" })
 }
 
 // addOtherDiskProblems says of the nodes at addresses what a leader would. runningCount is the number of other nodes that run.
@@ -205,12 +233,16 @@ func removeNeedlessAdvice(status *wire.ClusterStatus, silentNodes map[string]boo
 		return len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !silentNodes[address] }))
 	}
 	var controllers []string
+	lostReplicaCount := 0
 	for _, member := range status.Nodes {
 		if member.IsController {
 			controllers = append(controllers, member.Address)
+			if silentNodes[member.Address] || slices.Contains(status.Problems, health.DescribeLostReplica(member.Address)) {
+				lostReplicaCount++
+			}
 		}
 	}
-	mayNeedRecovery := 2*countSilent(controllers) >= len(controllers)
+	mayNeedRecovery := 2*lostReplicaCount >= len(controllers)
 	if status.Leader != "" {
 		mayNeedRecovery = slices.ContainsFunc(status.Ranges, func(current wire.RangeStatus) bool {
 			// A change also needs a quorum of the previous voters, which a status does not list.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/controller/placement"
+	"github.com/helmsgate/ringkv/internal/operations/health"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -95,4 +96,42 @@ func TestStatusDoesNotAdviseStartingSeparatedNodes(t *testing.T) {
 	defer client.Close()
 	client.completeStatus(t.Context(), status)
 	require.Contains(t, status.Problems[0], "lack a usable data directory")
+}
+
+func TestStatusAsksVotersForDiskWaitsUnderAnOlderLeader(t *testing.T) {
+	const wait = "node a has restarted, and waits for b to return any saved writes that its disk lacks: restart a once with --skip-disk-verification"
+	newNode := func(id ring.NodeID, reply wire.CommandReply) *scriptedNode {
+		return &scriptedNode{health: wire.InspectHealthReply{ClusterID: 1, Node: id}, answerCommand: func(*wire.Command) wire.CommandReply { return reply }}
+	}
+	addresses, _ := startScriptedNodes(t, newNode(1, wire.CommandReply{IsDone: true, Message: wait}),
+		newNode(2, wire.NewFailure(wire.StatusInvalid, "unknown action")), newNode(3, wire.CommandReply{IsDone: true}))
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	// A leader that reports its format version has listed the waits itself.
+	for _, status := range []*wire.ClusterStatus{{}, {FormatVersion: wire.FormatVersion3}} {
+		status.ClusterID, status.Leader, status.Ranges = 1, addresses[1], []wire.RangeStatus{{Voters: addresses}, {Voters: addresses}}
+		for index, address := range addresses {
+			status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address})
+		}
+		client.completeStatus(t.Context(), status)
+		if status.FormatVersion == 0 {
+			require.Equal(t, []string{wait}, status.Problems[1:])
+		} else {
+			require.Empty(t, status.Problems[1:])
+		}
+	}
+}
+
+func TestRecoveryIsAdvisedIfMostRunningNodesHaveLostTheirReplicas(t *testing.T) {
+	for lostCount := 1; lostCount <= 2; lostCount++ {
+		status := &wire.ClusterStatus{
+			Problems: []string{"no leader: if they are lost, run ringkv recover --accept-data-loss"},
+			Nodes:    []wire.NodeStatus{{Address: "a", IsController: true}, {Address: "b", IsController: true}, {Address: "c", IsController: true}},
+		}
+		for _, node := range status.Nodes[:lostCount] {
+			status.Problems = append(status.Problems, health.DescribeLostReplica(node.Address))
+		}
+		removeNeedlessAdvice(status, map[string]bool{})
+		require.Equal(t, lostCount == 2, strings.Contains(status.Problems[0], "ringkv recover"))
+	}
 }

@@ -1,0 +1,6 @@
+package health
+
+// DescribeLostReplica returns the line of a status for the running node at address, which the ring lists as a controller replica.
+func DescribeLostReplica(address string) string {
+	return "node " + address + " runs without a voting controller replica, and only a leader can give it one"
+}
