@@ -7,6 +7,6 @@
 **Cause.** B exposes A, which gives up its disk. B has committed entries that the log of A and C contradicts, so it discards its replica. C alone is no majority.
 
 **Not fixed.** Both logs have committed entries that the other lacks, so any choice loses confirmed commands. That choice is left to `recover --accept-data-loss`.
-The rollback goes unnoticed only by the override, or when a virtual machine is [restored with its memory](bug-refused-connection.md).
+The rollback goes unnoticed only by the override, when [its witnesses have lost their disks too](bug-term-with-two-leaders.md), or when a virtual machine is [restored with its memory](bug-refused-connection.md).
 
 **Test.** `TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns`, expected to fail.
