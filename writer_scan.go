@@ -24,7 +24,7 @@ const maxRangeDelay = time.Second
 //
 // The keys come in key order, except that those of a range that is over a second late come last. If a range has no
 // quorum for Config.Timeout, the sequence ends with an ErrUnavailable that names it. Any other error ends it at once.
-// For 8 s after OpenWriter or an adoption, its end also waits until a silent replica answers or is removed, or ctx ends.
+// For 8 s after OpenWriter or an adoption, its end also waits until a silent replica answers or is removed.
 func (w *Writer) Scan(ctx context.Context, prefix string) iter.Seq2[Item, error] {
 	return w.scanKeys(ctx, prefix, nil, 0)
 }
@@ -184,8 +184,8 @@ func (s *keyScan) yieldKeys(ctx context.Context, list func(timeout time.Duration
 	switch {
 	case errors.Is(err, errScanStopped):
 		return nil
-	case err == nil && len(s.missing.Spans) == 0 && late != nil && s.pollInterval > 0:
-		return writer.InterruptedError{Cause: ctx.Err()}
+	case err == nil && len(s.missing.Spans) == 0 && late != nil:
+		return fmt.Errorf("%w: %s", writer.InterruptedError{Cause: ctx.Err()}, writer.ErrAwaitingVoter.Error())
 	case err != nil || len(s.missing.Spans) == 0:
 		return err
 	case ctx.Err() != nil:

@@ -9,7 +9,7 @@
 **Fix.** A voter that the controller has removed returns as a learner, and drops such records: with the scan 0.4 s after the cut 37 keys appeared, and with 9 s none did.
 So in the first 8 s of a writer, a scan needs the list of every voter, which a removal also satisfies. After that time the controller is not going to remove the voter, and a quorum has to do, or one cut link would block every restart.
 
-My first version held back all keys of such a range, so that an `RKV.OWNED` that timed out returned none. Now the quorum's keys come after at most 1 s, and only the end of the scan waits, at most until its context ends.
+My first version held back all keys of such a range, so that an `RKV.OWNED` that timed out returned none. Now the quorum's keys come after at most 1 s, and only the end of the scan waits. If its context ends first, it fails with `ErrUnavailable` after those keys, and can be repeated.
 
 **Cost.** A restart within about 3 s of a node's failure ends with that node's removal. If only the client cannot reach a voter, it takes 8 s. In a healthy cluster a scan follows the slowest of three voters.
 
@@ -20,7 +20,7 @@ No key appeared in three runs of `Adopt` and two of `RKV.ADOPT PARTIAL`, which a
 
 `RKV.ADOPT` without `PARTIAL` waits only 2 s, and keys still appeared in two of three runs. Common clients give up after 3 s, and a repeated command would omit the saved keys of the lost reply.
 
-**What remains.** That case, and a context that ends first. A voter that stays, but is silent or cannot reach the others, can also still hold such a create.
+**What remains.** That case. A voter that stays, but is silent or cannot reach the others, can also still hold such a create.
 No client can close that gap: the quorum's answers are the same with and without the create, and a listing must end while one voter is down.
 The complete fix is a mark at the scan's quorum that makes recoveries, pulls and phase 1 discard the record. I did not build it: a wrong discard loses a saved write, where this bug only shows an unacknowledged one.
 

@@ -12,7 +12,7 @@ Found by the writer tester, the clients tester and the tester of known wrong ans
 | A put or commit whose reply was lost for longer than its TTL ended as unknown, and blamed another owner | Its own expiry was not recognized | `TestWriteIsSavedIfItExpiredBeforeItsReplyWasLost` |
 
 **Fix.** [One rule](bug-sold-key-returns.md) decides the first five, and lists the cost. A saved put can only be removed by force, or by its TTL. So a put whose key shows no gap was not saved,
-and is sent again. With a TTL that holds until half of it has passed. The tombstone of an ephemeral value now counts as an expiry.
+and is sent again. With a TTL that holds until [almost all of it](bug-create-with-ttl-ends-early.md) has passed. The tombstone of an ephemeral value now counts as an expiry.
 A tombstone with the write's own expiry ID completes it, because a TTL runs only once its record is saved.
 
 **What stays.** A put ends with `ErrOutcomeUnknown` if its reply is lost and it may itself have expired and been purged, or if the gap of another key hides its fate. Repeating it could undo a later owner's delete.

@@ -17,6 +17,6 @@ In a commit, the outcome was unknown and the repetition succeeded, so the item w
 | Another absence, if the value had a timer and later generations exist | Has an unknown outcome |
 | Any other absence, which only this delete can have caused | Succeeds as at first |
 
-**Cost.** After a delete of unknown outcome that was saved, a gap in the key's slot makes the next `Put` ask for `Acquire`.
+**Cost.** After a delete of unknown outcome that was saved, a gap in the key's slot makes the next `Put` ask for `Acquire`, unless the writer [gets a proof](bug-own-delete-looks-like-a-sale.md).
 
 **Tests.** `internal/testing/sim/deletes_test.go`. The simulator's seller now also tries to delete sold keys.

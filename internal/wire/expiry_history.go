@@ -30,10 +30,13 @@ func (m *ReadExpiries) Transcode(c *Codec) {
 type ReadExpiriesReply struct {
 	RequestID uint64
 	Expired   []KeyGeneration
+	// Deleted has the generations that ended with a saved delete of their writer, whose tombstone is purged.
+	Deleted []KeyGeneration
 }
 
 // Transcode implements Message.
 func (m *ReadExpiriesReply) Transcode(c *Codec) {
 	Integer(c, &m.RequestID)
 	List(c, &m.Expired, transcodeKeyGeneration)
+	List(c, &m.Deleted, transcodeKeyGeneration)
 }

@@ -13,7 +13,11 @@ import (
 // its open, and a later one either is its own or fences it. journal/takeover.md has the reasons.
 
 // resolveOwner returns header with the owner that the writer's adoptions give it.
+// No adoption keeps a name from the ephemeral values of its predecessor, which only await their expiry.
 func (w *Writer) resolveOwner(header record.Header) record.Header {
+	if header.IsEphemeral && header.Owner.Name == w.identity.Name {
+		return header
+	}
 	if name := w.adoptions.ResolveOwner(header.Owner); name != header.Owner.Name {
 		header.Owner = record.Writer{Name: name}
 	}

@@ -88,6 +88,11 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 		if held.isSet() && held.isPermanent() {
 			key.claim.foreignGeneration = held.generation + record.DisplacementGap
 		}
+		if held.isSet() && w.checks.find(key.name) == nil {
+			// No value can expire, so only this delete can end the claim. The check stops if it finds the value instead.
+			key.claim.generation = sent.Version.Generation
+			w.startCheck(key.name, record.Version{Generation: held.generation}, 0)
+		}
 		return
 	case !held.isSet():
 	case held.isPermanent() && sent.Owner.Name != "" && sent.Expiry.TTL == 0:

@@ -98,7 +98,7 @@ type Dispatcher struct {
 	// interruptedOpens holds the most recent conditional opens that were cancelled, oldest first.
 	interruptedOpens []wire.GuardedOpenWriter
 	closedClaims     closedClaims
-	// withdrawals holds those of failed opens, oldest first.
+	// withdrawals holds those of closed writers and failed opens, oldest first.
 	withdrawals []*withdrawal
 	stats       Stats
 	isClosed    bool

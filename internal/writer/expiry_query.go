@@ -7,7 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// queryExpiries ends the claims on those of keys, which share placement, whose last record a voter remembers having expired.
+// queryExpiries ends the claims on those of keys, which share placement, whose last record a voter remembers as expired, or as a saved delete.
 // It calls done, never before it returns, once all voters have answered or a single key is decided, or after FenceTimeout.
 func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()) {
 	d := w.dispatcher
@@ -32,19 +32,33 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 		d.sendRequest(id, func(requestID uint64) wire.Message {
 			return &wire.ReadExpiries{RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Keys: queried}
 		}, func(message wire.Message) {
-			var expired []wire.KeyGeneration
+			var expired, deleted []wire.KeyGeneration
 			if reply, isReply := message.(*wire.ReadExpiriesReply); isReply {
-				expired = reply.Expired
+				expired, deleted = reply.Expired, reply.Deleted
 			}
 			for _, ended := range expired {
 				w.applyExpiry(ended)
 			}
-			if remainingCount--; remainingCount == 0 || len(expired) == len(keys) {
+			for _, ended := range deleted {
+				w.applyDelete(ended)
+			}
+			if remainingCount--; remainingCount == 0 || len(expired)+len(deleted) == len(keys) {
 				timer.Stop()
 				finish()
 			}
 		})
 	}
+}
+
+// applyDelete follows the proof that a generation of the writer has ended with a saved delete.
+func (w *Writer) applyDelete(ended wire.KeyGeneration) {
+	if w.findClaim(ended.Key).generation != ended.Generation {
+		return
+	}
+	if key := w.keys[ended.Key]; key != nil && key.queue != nil && slices.Contains(key.queue.releaseGenerations, ended.Generation) {
+		key.queue.isDeleteSaved = true
+	}
+	w.endClaim(ended.Key)
 }
 
 // applyExpiry follows the proof that the last record of a generation of the writer has expired.

@@ -19,7 +19,7 @@ const (
 	openHedgeDelay = 250 * time.Millisecond
 	// minConnectDelay is the first wait for a connection to any node.
 	minConnectDelay = 500 * time.Microsecond
-	// maxInterruptedOpens bounds Dispatcher.interruptedOpens and Dispatcher.withdrawals.
+	// maxInterruptedOpens bounds Dispatcher.interruptedOpens and the withdrawals of opens without an epoch.
 	maxInterruptedOpens = 256
 	// controlRetryDelay is the wait before a refused OpenWriter, Fence or ListOwned is repeated.
 	controlRetryDelay = 50 * time.Millisecond

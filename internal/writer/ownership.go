@@ -173,8 +173,8 @@ func (q *keyQueue) isRemovableOnlyByForce(sent *record.Record, sentAt time.Durat
 	}
 	d := q.writer.dispatcher
 	outdatedCount, _ := d.countOutdatedVoters(q.key.slot)
-	// Half of the TTL leaves room for any difference between the clocks' rates.
-	return outdatedCount == 0 && (sent.Expiry.TTL == 0 || d.loop.Now()-sentAt < sent.Expiry.TTL/2)
+	// The margin of 1/32 of the TTL far exceeds the 0.1% by which two clocks' rates may differ.
+	return outdatedCount == 0 && (sent.Expiry.TTL == 0 || d.loop.Now()-sentAt < sent.Expiry.TTL-sent.Expiry.TTL/32)
 }
 
 // isOwnRecord reports whether newest is a record of the writer, or of the batch's release or delete, or a recovery's copy of one.
@@ -194,7 +194,7 @@ func (q *keyQueue) canRepeatDelete(reply *wire.PrepareReply) bool {
 	ownedGeneration := getOwnedGeneration(reply)
 	mayBeSold := (q.key.isLive || q.key.claim.isSet()) && ownedGeneration >= q.replacedGeneration+record.DisplacementGap
 	mayHaveExpired := q.key.isLive && q.key.expiryID != 0 && ownedGeneration > q.firstVersion.Generation
-	return !mayBeSold && !mayHaveExpired
+	return q.isDeleteSaved || !mayBeSold && !mayHaveExpired
 }
 
 // wasTakenSince reports whether another writer may have taken by force a record of the writer in generation or a later one.

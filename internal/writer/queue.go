@@ -45,6 +45,8 @@ type keyQueue struct {
 	absenceCount int
 	// isConfirmingRefusal is set while phase 1 is repeated before a refusal.
 	isConfirmingRefusal bool
+	// isDeleteSaved is set once a voter has reported that it purged the batch's own tombstone.
+	isDeleteSaved bool
 	// expiredGeneration is a generation of the writer whose last record is known to have expired, or zero.
 	expiredGeneration uint64
 
@@ -162,7 +164,7 @@ func (q *keyQueue) assignVersions(kept *Operation, now time.Duration) {
 
 func (q *keyQueue) clearBatch() {
 	q.batchTail, q.batchID, q.uncertainCount, q.absenceCount, q.record = nil, 0, 0, 0, record.Record{}
-	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal = nil, nil, false
+	q.prefixes, q.releaseGenerations, q.isConfirmingRefusal, q.isDeleteSaved = nil, nil, false, false
 }
 
 // startNextBatch starts on the operations that remain. A generation is kept only after a
@@ -223,10 +225,15 @@ func (q *keyQueue) failBatch(cause error) {
 		return
 	}
 	last := q.findBatchTail()
+	_, isLost := errors.AsType[*NotOwnerError](cause)
+	// The phase 1 of this round may have read the key before a later operation was submitted.
+	for isLost && last != q.head && last.sequence > q.round {
+		last = last.previous
+	}
 	if q.uncertainCount > 0 {
 		q.writer.applyUncertain(q.key, q.record.Header, q.firstVersion.Generation)
 		// A resumption changes neither value nor name, so it does not matter whether it preceded the loss.
-		if _, isLost := errors.AsType[*NotOwnerError](cause); !isLost || last.Kind != KindResume {
+		if !isLost || last.Kind != KindResume {
 			cause = newUnknownError(cause)
 		}
 	}

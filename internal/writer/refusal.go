@@ -36,7 +36,8 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		return outcomeRetry
 	}
 	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal {
-		if !newest.IsLive() && ownerName == "" && !q.key.claim.isPermanent() && q.isDisplaced(reply) {
+		mayHaveEndedUnsold := !q.key.claim.isPermanent() || q.uncertainCount > 0 && q.isDeleting()
+		if !newest.IsLive() && ownerName == "" && mayHaveEndedUnsold && q.isDisplaced(reply) {
 			q.awaitExpiryQuery()
 			return outcomeWait
 		}

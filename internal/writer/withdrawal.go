@@ -7,18 +7,31 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// maxUnreportedCloses exceeds the writers that the controller can hold open. No further one opens while it is unreachable.
+const maxUnreportedCloses = 1 << 17
+
 // withdrawal repeats the wire.ActionCloseWriter of a closed writer or a failed open until the controller has applied it.
 type withdrawal struct {
-	name   string
-	cancel func(cause error)
+	name     string
+	hasEpoch bool
+	cancel   func(cause error)
 }
 
-// withdrawOpen sends command until it is answered. Past maxInterruptedOpens, it abandons the oldest withdrawal.
+// withdrawOpen sends command until it is answered. Past its limit, it abandons the oldest withdrawal of the same kind.
 func (d *Dispatcher) withdrawOpen(command wire.Command) {
-	if len(d.withdrawals) >= maxInterruptedOpens {
-		d.withdrawals[0].cancel(session.ErrOverloaded)
+	added, limit := &withdrawal{name: command.Writer.Name, hasEpoch: command.Writer.Epoch != 0}, maxInterruptedOpens
+	if added.hasEpoch {
+		limit = maxUnreportedCloses
 	}
-	added := &withdrawal{name: command.Writer.Name}
+	for _, pending := range slices.Backward(d.withdrawals) {
+		if pending.hasEpoch != added.hasEpoch {
+			continue
+		}
+		if limit--; limit == 0 {
+			pending.cancel(session.ErrOverloaded)
+			break
+		}
+	}
 	d.withdrawals = append(d.withdrawals, added)
 	added.cancel = d.runCommand(command, openHedgeDelay, func(*wire.CommandReply, error) {
 		d.withdrawals = slices.DeleteFunc(d.withdrawals, func(other *withdrawal) bool { return other == added })

@@ -59,6 +59,8 @@ type expirer struct {
 	// requestTimeout is that of the start of the pass.
 	requestTimeout time.Duration
 	history        expiryHistory
+	// purgedDeletes is history for the tombstones that writers have saved.
+	purgedDeletes expiryHistory
 }
 
 // expireKeys takes one step of a pass, and starts a batch of expiries.

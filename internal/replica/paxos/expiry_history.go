@@ -23,24 +23,44 @@ func hashExpiry(incarnation uint64, ended wire.KeyGeneration) uint64 {
 	return xxh3.HashStringSeed(ended.Key, ended.Generation^incarnation*0x9e3779b97f4a7c15)
 }
 
+func (h *expiryHistory) addHash(hash uint64) {
+	if h.recent == nil || len(h.recent) >= minRememberedExpiries {
+		h.older, h.recent = h.recent, map[uint64]struct{}{}
+	}
+	h.recent[hash] = struct{}{}
+}
+
+func (h *expiryHistory) hasHash(hash uint64) bool {
+	_, isRecent := h.recent[hash]
+	_, isOlder := h.older[hash]
+	return isRecent || isOlder
+}
+
+func (v *Voter) hashTombstone(key string, tombstone record.Header) uint64 {
+	return hashExpiry(v.node.Ring.Incarnation, wire.KeyGeneration{Key: key, Generation: tombstone.GetOwnedGeneration()})
+}
+
 // rememberExpiry follows the save of tombstone, which this voter has proposed for key.
 func (v *Voter) rememberExpiry(key string, tombstone record.Header) {
-	history := &v.expirer.history
-	if history.recent == nil || len(history.recent) >= minRememberedExpiries {
-		history.older, history.recent = history.recent, map[uint64]struct{}{}
-	}
-	history.recent[hashExpiry(v.node.Ring.Incarnation, wire.KeyGeneration{Key: key, Generation: tombstone.GetOwnedGeneration()})] = struct{}{}
+	v.expirer.history.addHash(v.hashTombstone(key, tombstone))
 	v.stats.Expiries++
+}
+
+// RememberDelete precedes the purge of key. It keeps the proof of a writer's delete, whose reply may have been lost.
+func (v *Voter) RememberDelete(key string) {
+	if held, _ := v.store.Get(key); held.Saved.Deleted && !held.Saved.Version.IsZero() && !held.Saved.IsExpiry() {
+		v.expirer.purgedDeletes.addHash(v.hashTombstone(key, held.Saved))
+	}
 }
 
 // HandleReadExpiries answers from memory.
 func (v *Voter) HandleReadExpiries(connection eventloop.Connection, request *wire.ReadExpiries) {
 	reply := &wire.ReadExpiriesReply{RequestID: request.RequestID}
 	for _, queried := range request.Keys[:min(len(request.Keys), record.MaxCommitKeys)] {
-		hash := hashExpiry(request.Incarnation, queried)
-		_, isRecent := v.expirer.history.recent[hash]
-		if _, isOlder := v.expirer.history.older[hash]; isRecent || isOlder {
+		if hash := hashExpiry(request.Incarnation, queried); v.expirer.history.hasHash(hash) {
 			reply.Expired = append(reply.Expired, queried)
+		} else if v.expirer.purgedDeletes.hasHash(hash) {
+			reply.Deleted = append(reply.Deleted, queried)
 		}
 	}
 	connection.Send(reply)

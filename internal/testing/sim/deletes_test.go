@@ -78,3 +78,35 @@ func TestRepeatedDeleteReportsTheValueThatItDeleted(t *testing.T) {
 		})
 	}
 }
+
+// startWriterBesideASoldKey returns the owner of s.key, whose slot's floor has the gap of another key's sale.
+func (s *scenario) startWriterBesideASoldKey() *client {
+	owner, soldKey := s.startWriter("first"), s.settings.keys[1]
+	s.saveThroughClient(owner, history.Put, s.key)
+	s.saveThroughClient(owner, history.Put, soldKey)
+	s.forceAndDelete(s.startWriter("buyer"), soldKey)
+	s.requireThat("the purge of the sold key", func() bool {
+		ownKey := s.key
+		defer func() { s.key = ownKey }()
+		s.key = soldKey
+		return s.getState(s.a).Saved.Version.IsZero() && s.getState(s.b).Saved.Version.IsZero() && s.getState(s.c).Saved.Version.IsZero()
+	})
+	s.saveThroughClient(owner, history.Put, s.key)
+	return owner
+}
+
+func TestDeleteBesideASoldKeySucceedsAfterItsPurge(t *testing.T) {
+	runAdjusted(t, useLongPurgeDelay, func(s *scenario) {
+		owner := s.startWriterBesideASoldKey()
+		s.holdReplies(owner)
+		result := s.runDelete(owner, s.settings.keys[:1], func() {
+			owner.process.Pause()
+			s.awaitPurge(s.a, s.b, s.c)
+			owner.process.Resume()
+		})
+		s.saveThroughClient(owner, history.Put, s.key)
+		require.NoError(s.t, result.Err)
+		require.True(s.t, result.WasLive)
+		require.Equal(s.t, history.Refused, s.awaitOutcome(owner.submitWrite(history.Put, s.settings.keys[1], 0)))
+	})
+}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
-	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 // hasUnlistedKey leaves a create of the name "zone" pending at one voter that is cut off, and heals that once list has
@@ -58,40 +56,19 @@ func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
 	})
 }
 
-// In the first case the voter's removal takes longer than the wait, which is a multiple of the drawn FenceTimeout.
+// The voter's removal takes longer than the wait, which is a multiple of the drawn FenceTimeout.
 func TestAdoptionOmitsNoLateCreate(t *testing.T) {
-	runList := func(adjust func(*settings), list func(s *scenario) bool) (hasUnlistedKey bool) {
-		drawn := drawDirectedSettings(1, 3)
-		adjust(&drawn)
-		result := runScenario(drawn, Options{}, func(c *cluster) {
-			s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
-			voters := c.listVoters(s.key)
-			s.a, s.b, s.c = voters[0], voters[1], voters[2]
-			hasUnlistedKey = list(s)
-		})
-		require.NoError(t, result.Err)
-		return hasUnlistedKey
-	}
-	isUnlistedByAdoption := runList(func(*settings) {}, func(s *scenario) bool {
+	hasUnlistedKey := false
+	result := runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
+		s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
+		voters := c.listVoters(s.key)
+		s.a, s.b, s.c = voters[0], voters[1], voters[2]
 		rescuer := s.startWriter("rescuer")
-		return s.hasUnlistedKey(func(zone *client, done func([]string)) {
+		hasUnlistedKey = s.hasUnlistedKey(func(zone *client, done func([]string)) {
 			s.Block(s.a.address, rescuer.address)
 			rescuer.adoptWriter(zone.writer.GetIdentity(), done)
 		})
 	})
-	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, isUnlistedByAdoption, "a key appeared after the adoption") })
-
-	isUnlistedByScan := runList(func(drawn *settings) { drawn.writer.FenceTimeout = time.Second }, func(s *scenario) bool {
-		return s.hasUnlistedKey(func(_ *client, done func([]string)) {
-			restarted := s.startWriter("zone")
-			s.Block(s.a.address, restarted.address)
-			// The timeout precedes the voter's removal. Writer.Scan reports success if no span is missing.
-			restarted.writer.ListKeys("", 100*millisecond, func(keys []string, err error) {
-				if missing, isMissing := errors.AsType[*writer.MissingRangesError](err); err == nil || isMissing && len(missing.Spans) == 0 {
-					done(keys)
-				}
-			})
-		})
-	})
-	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, isUnlistedByScan, "a key appeared after the scan") })
+	require.NoError(t, result.Err)
+	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, hasUnlistedKey, "a key appeared after the adoption") })
 }
