@@ -127,7 +127,8 @@ func testGrowingPrefix(t *testing.T, config agent.Config) {
 	require.Eventually(t, func() bool { return getUsedBytes(t, client) < 2*valueBytes }, testTimeout, pollInterval)
 	require.Regexp(t, `^OVERLOADED .*"growing/" outgrew`, client.Do(t.Context(), "RKV.CHANGES", "BLOCK", 0).Err(), "the error lasts")
 	requireErrorCode(t, client, "OVERLOADED", "RKV.WATCH", "growing/")
-	requireReply(t, client, value, "GET", "growing/11")
+	// A read may lag the last put of another client.
+	waitForValue(t, client, "growing/11", value)
 	require.Len(t, bystander.Do(t.Context(), "RKV.CHANGES").Val(), 1, "neither the drop nor the failed load affects a smaller prefix")
 
 	for index := range 9 {
