@@ -147,6 +147,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer s.writeOrder.hangups.close()
 	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
+	s.writeOrder.hasSharedWriter = config.WriterName != ""
 	if listener.Addr().Network() == "tcp" {
 		s.tlsConfig, s.writeStamps = credentials.GetServerTLS(), &writeStamps{}
 	}
@@ -219,6 +220,7 @@ func (s *server) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 			s.changes.runMaintenance()
 			s.keyLocks.runMaintenance()
+			s.writeOrder.runMaintenance()
 		case <-s.overflowed:
 		case <-ctx.Done():
 		}

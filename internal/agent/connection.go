@@ -39,6 +39,8 @@ type connection struct {
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
 	hasNewInput  bool
 	delayedInput delayedInput
+	// waiting is the state of the current write in writeOrder.
+	waiting waitingWrite
 	// slot is pinned once the connection is authenticated.
 	slot *connlimit.Slot
 	// counted and identity are nil without TLS.

@@ -3,9 +3,8 @@ package agent
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,19 +24,16 @@ const (
 // errUnverifiedWrite means that a write must be repeated after verifyOpen.
 var errUnverifiedWrite = errors.New("the write needs a check that its connection is open")
 
-// writeStamps records which connection last wrote each of the recent keys. All its times are the agent's uptime.
-type writeStamps struct {
-	// mutex is held from the check of a write until it is submitted.
-	mutex       sync.Mutex
-	generations stampGenerations
-}
-
-// stampGenerations has the current generation, and then the previous one.
-type stampGenerations [2]struct {
+// writeStamps records which connection last wrote each of the recent keys, in the current generation
+// and then the previous one. All its times are the agent's uptime.
+type writeStamps [2]struct {
 	start time.Duration
 	// stamps is indexed by hashTarget.
-	stamps map[uint64]writeStamp
+	stamps map[uint64]targetStamps
 }
+
+// targetStamps has a target's last write, and the last that has ended and may have been applied.
+type targetStamps struct{ submitted, applied writeStamp }
 
 type writeStamp struct {
 	connectionID int64
@@ -52,30 +48,29 @@ func hashTarget(kind targetKind, name string) uint64 {
 	return xxh3.HashString(name)
 }
 
-func (g *stampGenerations) addStamp(kind targetKind, key string, stamp writeStamp) {
+// addStamp records the submission of a write, and returns the generation that has it.
+func (g *writeStamps) addStamp(hash uint64, stamp writeStamp) map[uint64]targetStamps {
 	if len(g[0].stamps) == maxGenerationKeys {
 		g[1] = g[0]
 		g[0].start, g[0].stamps = stamp.writtenAt, nil
 	}
-	if g[0].stamps == nil {
-		g[0].stamps = map[uint64]writeStamp{}
-	}
-	g[0].stamps[hashTarget(kind, key)] = stamp
+	setEntry(&g[0].stamps, hash, targetStamps{stamp, g[0].stamps[hash].applied})
+	return g[0].stamps
 }
 
-// findContendedKey returns one of keys that a connection other than connectionID was the last to write, at or after since.
-func (g *stampGenerations) findContendedKey(kind targetKind, keys []string, connectionID int64, since time.Duration) (key string, isFound bool) {
-	for _, key := range keys {
-		hash := hashTarget(kind, key)
-		stamp, isStamped := g[0].stamps[hash]
-		if !isStamped {
-			stamp, isStamped = g[1].stamps[hash]
-		}
-		if isStamped && stamp.connectionID != connectionID && stamp.writtenAt >= since {
-			return key, true
-		}
+// isLater reports whether s is the write of a connection other than connectionID, at or after since.
+func (s writeStamp) isLater(connectionID int64, since time.Duration) bool {
+	return s != writeStamp{} && s.connectionID != connectionID && s.writtenAt >= since
+}
+
+// findLaterWrite reports whether the last submitted write of a target is later, as for writeStamp.isLater,
+// and whether the last that may have been applied is. g may be nil.
+func (g *writeStamps) findLaterWrite(hash uint64, connectionID int64, since time.Duration) (isSubmitted, isApplied bool) {
+	if g == nil {
+		return false, false
 	}
-	return "", false
+	current, previous := g[0].stamps[hash], g[1].stamps[hash]
+	return cmp.Or(current.submitted, previous.submitted).isLater(connectionID, since), cmp.Or(current.applied, previous.applied).isLater(connectionID, since)
 }
 
 // delayedInput orders the writes of a TCP connection, and its RKV.OPEN commands, which fence writes.
@@ -88,7 +83,7 @@ type delayedInput struct {
 	// verifiedAt is the last uptime at which the client had evidently not closed the connection.
 	verifiedAt time.Duration
 	// stampsAtClose is nil until verifyOpen finds the close. writeOrder has the writes after that.
-	stampsAtClose *stampGenerations
+	stampsAtClose *writeStamps
 }
 
 func (s *server) newDelayedInput(socket net.Conn) delayedInput {
@@ -101,46 +96,27 @@ func (s *server) newDelayedInput(socket net.Conn) delayedInput {
 	return delayedInput{socket: stream, verifiedAt: max(time.Since(s.startedAt)-age, 0)}
 }
 
-// stampWrite calls submit, which must not block, unless its write of names may be older than another connection's.
-func (c *connection) stampWrite(kind targetKind, names []string, submit func()) error {
+// checkStamps returns errUnverifiedWrite if a write of names at the uptime now depends on whether the
+// connection is open, and another error if it has closed and the stamps that it needs are gone.
+func (c *connection) checkStamps(kind targetKind, names []string, now time.Duration) error {
 	input, shared := &c.delayedInput, c.server.writeStamps
-	if input.socket == nil {
-		submit()
-		return nil
+	isContended := func(name string) bool {
+		isSubmitted, _ := shared.findLaterWrite(hashTarget(kind, name), c.id, input.verifiedAt)
+		return isSubmitted
 	}
-	shared.mutex.Lock()
-	defer shared.mutex.Unlock()
-	now := time.Since(c.server.startedAt)
-	if stamps := input.stampsAtClose; stamps != nil {
-		if input.verifiedAt < stamps[1].start {
+	switch {
+	case input.socket == nil:
+	case input.stampsAtClose != nil:
+		if input.verifiedAt < input.stampsAtClose[1].start {
 			return errors.New("other connections wrote too many keys to remember after this one may have sent the command and closed")
 		}
-		if key, isFound := stamps.findContendedKey(kind, names, c.id, input.verifiedAt); isFound {
-			return fmt.Errorf("another connection used the %s %.64q after this one may have sent the command and closed", kind, key)
-		}
-	} else if now-input.verifiedAt >= minClientTimeout {
+	case now-input.verifiedAt >= minClientTimeout:
 		// A new generation needs a verification too, or the connection's own writes could displace the stamps that it needs.
-		if _, isFound := shared.generations.findContendedKey(kind, names, c.id, input.verifiedAt); isFound || input.verifiedAt < shared.generations[0].start {
+		if input.verifiedAt < shared[0].start || slices.ContainsFunc(names, isContended) {
 			return errUnverifiedWrite
 		}
 	}
-	for _, key := range names {
-		shared.generations.addStamp(kind, key, writeStamp{c.id, now})
-	}
-	submit()
 	return nil
-}
-
-// stampVerifiedWrite is stampWrite for a caller that may block, and orders its writes of name itself.
-func (c *connection) stampVerifiedWrite(kind targetKind, name string) error {
-	return c.repeatUntilVerified(func() error { return c.stampWrite(kind, []string{name}, func() {}) })
-}
-
-// submitOrderedWrite calls submit, which must not block, if both orderWrite and stampWrite allow a write of connection.keys.
-func (c *connection) submitOrderedWrite(submit func()) error {
-	var stampError error
-	orderError := c.orderWrite(targetKey, c.keys, func() { stampError = c.stampWrite(targetKey, c.keys, submit) })
-	return cmp.Or(orderError, stampError)
 }
 
 // repeatUntilVerified calls write again after verifyOpen, while it returns errUnverifiedWrite.
@@ -172,8 +148,5 @@ func (c *connection) verifyOpen() {
 		}
 	}
 	c.server.writeOrder.collectHangups(c.id)
-	shared := c.server.writeStamps
-	shared.mutex.Lock()
-	defer shared.mutex.Unlock()
-	input.stampsAtClose = new(shared.generations)
+	c.server.writeOrder.runLocked(func() { input.stampsAtClose = new(*c.server.writeStamps) })
 }

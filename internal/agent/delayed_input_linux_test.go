@@ -22,7 +22,7 @@ func newPausedConnection(t *testing.T, acceptDelay time.Duration) (*connection, 
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = remote.Close() })
 	time.Sleep(acceptDelay)
-	s.writeStamps.generations.addStamp(targetKey, "before the accept", writeStamp{2, time.Since(s.startedAt)})
+	s.addForeignStamp("before the accept")
 	socket, err := s.writeOrder.acceptConnection(1, listener.Accept)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
@@ -33,7 +33,14 @@ func newPausedConnection(t *testing.T, acceptDelay time.Duration) (*connection, 
 }
 
 func (c *connection) stampKey(key string) error {
-	return c.stampVerifiedWrite(targetKey, key)
+	return c.runOrderedCall(targetKey, key, func() error { return nil })
+}
+
+// addForeignStamp records a saved write of key by another connection.
+func (s *server) addForeignStamp(key string) {
+	write := orderedWrite{hash: hashTarget(targetKey, key), stamp: writeStamp{2, time.Since(s.startedAt)}}
+	write.stamps = s.writeStamps.addStamp(write.hash, write.stamp)
+	s.writeOrder.settleWrite(write, nil)
 }
 
 func TestCloseBehindAFullWindowIsFound(t *testing.T) {
@@ -44,7 +51,7 @@ func TestCloseBehindAFullWindowIsFound(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, remote.Close())
 	time.Sleep(minClientTimeout)
-	c.server.writeStamps.generations.addStamp(targetKey, "contended", writeStamp{2, time.Since(c.server.startedAt)})
+	c.server.addForeignStamp("contended")
 	require.False(t, waitForHangup(c.delayedInput.socket))
 	require.ErrorContains(t, c.stampKey("contended"), "another connection")
 }
@@ -59,7 +66,7 @@ func TestOwnWritesDisplaceNoNeededStamp(t *testing.T) {
 	c, remote := newPausedConnection(t, 0)
 	require.NoError(t, remote.CloseWrite())
 	time.Sleep(minClientTimeout)
-	c.server.writeStamps.generations.addStamp(targetKey, "contended", writeStamp{2, time.Since(c.server.startedAt)})
+	c.server.addForeignStamp("contended")
 	for index := range 3 * maxGenerationKeys {
 		require.NoError(t, c.stampKey(fmt.Sprint(index)))
 	}
@@ -71,7 +78,7 @@ func TestForgottenStampsRefuseOnlyAClosedConnection(t *testing.T) {
 		c, remote := newPausedConnection(t, 0)
 		time.Sleep(minClientTimeout)
 		for index := range 2*maxGenerationKeys + 1 {
-			c.server.writeStamps.generations.addStamp(targetKey, fmt.Sprint(index), writeStamp{2, time.Since(c.server.startedAt)})
+			c.server.addForeignStamp(fmt.Sprint(index))
 		}
 		if isClosed {
 			require.NoError(t, remote.Close())

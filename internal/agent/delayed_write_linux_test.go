@@ -112,3 +112,105 @@ func TestDelayedWriteOfAnotherNameIsRefused(t *testing.T) {
 	delayed.requireLines("-ERR another connection", "-ERR another connection", "-ERR another connection", "+OK")
 	requireReply(t, current, []any{"new", nil, "own"}, "MGET", "gold", "deleted", "second")
 }
+
+// requirePending sends command, and returns once the agent has run it: the agent sends earlier replies when it starts to wait.
+func (c *rawConnection) requirePending(command string) {
+	c.t.Helper()
+	c.requireReplyLine("PING\r\n"+command, "+PONG")
+}
+
+func TestPendingWriteOfAnotherNameDoesNotFollowALaterOne(t *testing.T) {
+	t.Parallel()
+	const keyCount = 50
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriteTimeout: testTimeout})
+	formatCommands := func(format, prefix string) string {
+		commands := make([]string, keyCount)
+		for index := range commands {
+			commands[index] = fmt.Sprintf(format, fmt.Sprint(prefix, index))
+		}
+		return strings.Join(commands, "\r\n")
+	}
+	connections := map[string][2]*rawConnection{}
+	for _, command := range []string{"SET", "RKV.SETASYNC"} {
+		connections[command] = [2]*rawConnection{connectRaw(t, address), connectRaw(t, address)}
+		for index, connection := range connections[command] {
+			connection.requireReplyLine(fmt.Sprint("RKV.OPEN ", command, index), "+OK")
+		}
+	}
+	stopNodes(t, cluster)
+	for command, pair := range connections {
+		pair[0].requirePending(formatCommands(command+" %s older", command))
+		require.NoError(t, pair[0].Close())
+		pair[1].requirePending(formatCommands("DEL %s", command))
+	}
+	startNodes(t, cluster)
+	reader := connectRedis(t, redis.Options{Addr: address})
+	for command, pair := range connections {
+		// RKV.OPEN waits for the writes of the closed connection.
+		requireReply(t, reader, "OK", "RKV.OPEN", command+"0")
+		for index := range keyCount {
+			reply, err := pair[1].reader.ReadString('\n')
+			require.NoError(t, err)
+			if !strings.HasPrefix(reply, "-NOTOWNER") {
+				require.Equal(t, ":0\r\n", reply)
+				requireReply(t, reader, nil, "GET", fmt.Sprint(command, index))
+			}
+		}
+	}
+}
+
+func TestHalfClosedConnectionsWithDisjointKeysAreNotRefused(t *testing.T) {
+	t.Parallel()
+	const connectionCount, keyCount = 100, 100
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "loader", WriteTimeout: testTimeout})
+	stopNodes(t, cluster)
+	loaders := make([]*rawConnection, connectionCount)
+	for index := range loaders {
+		// The SCAN delays the writes until every connection has half-closed.
+		var commands strings.Builder
+		commands.WriteString("SCAN 0 MATCH blocker\r\n")
+		for keyIndex := range keyCount {
+			fmt.Fprintf(&commands, "SET %d/%d 1\r\n", index, keyIndex)
+		}
+		loaders[index] = connectRaw(t, address)
+		loaders[index].send(commands.String())
+		require.NoError(t, loaders[index].CloseWrite())
+	}
+	startNodes(t, cluster)
+	for _, loader := range loaders {
+		require.NoError(t, loader.SetDeadline(time.Now().Add(testTimeout)))
+		loader.requireLines("*2", "$1", "0", "*0")
+		for range keyCount {
+			loader.requireLines("+OK")
+		}
+	}
+}
+
+func TestRefusedCommandDoesNotBlockAHalfClosedConnection(t *testing.T) {
+	t.Parallel()
+	const retransmissionTimeout, contenderCount = 200 * time.Millisecond, 8
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	address := startAgent(t, agent.Config{Client: cluster, WriteTimeout: testTimeout})
+	owner, other := connectRaw(t, address), connectRaw(t, address)
+	owner.send("RKV.OPEN owner\r\nSET player initial\r\nSET polled initial\r\n")
+	owner.requireLines("+OK", "+OK", "+OK")
+	other.requireReplyLine("RKV.OPEN other", "+OK")
+	other.requireReplyLine("RKV.ACQUIRE player", "-NOTOWNER")
+	other.requireReplyLine("RKV.OPEN owner IFEPOCH 1000000", "-FENCED")
+	// A refused write must not hide the saved one before it.
+	other.requireReplyLine("RKV.RELEASE released new", "+OK")
+	other.requireReplyLine("SET released refused", "-NOTOWNER")
+	// At any time, one of these has a pending acquisition.
+	for index := range contenderCount {
+		contender := connectRaw(t, address)
+		contender.requireReplyLine(fmt.Sprint("RKV.OPEN contender-", index), "+OK")
+		contender.send(strings.Repeat("RKV.ACQUIRE polled\r\n", 2000))
+	}
+	time.Sleep(retransmissionTimeout)
+	owner.corkSocket()
+	owner.send("RKV.RELEASE player final\r\nSET polled final\r\nRKV.ACQUIRE released\r\nRKV.OPEN owner\r\n")
+	require.NoError(t, owner.CloseWrite())
+	owner.requireLines("+OK", "+OK", "-ERR another connection", "+OK")
+}

@@ -194,7 +194,13 @@ func (c *connection) unlockKeys() {
 // submitSharedWrite calls submit for connection.keys, after the transactions that have locked any of them.
 func (c *connection) submitSharedWrite(submit func() []*ringkv.Future) (err error) {
 	locks := &c.server.keyLocks
-	run := func() { err = c.submitOrderedWrite(func() { locks.addWrites(c.keys, submit()) }) }
+	run := func() {
+		err = c.submitOrderedWrite(func() []*ringkv.Future {
+			futures := submit()
+			locks.addWrites(c.keys, futures)
+			return futures
+		})
+	}
 	isLocked := c.keyLock != nil
 	for {
 		if c.keyLock != nil {

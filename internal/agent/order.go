@@ -1,17 +1,21 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"sync"
 	"syscall"
+	"time"
+
+	"github.com/helmsgate/ringkv"
 )
 
 const (
-	// maxSupersededTargets bounds drainingConnection.superseded. The draining connections share it equally.
+	// maxSupersededTargets bounds writeOrder.superseded.
 	maxSupersededTargets = 1 << 18
 	// backlogID stands for the connections that the listener has yet to accept. Their clients may have closed them too.
 	backlogID = 0
@@ -31,24 +35,44 @@ type writeOrder struct {
 	// active holds the IDs of the connections that are not draining.
 	active map[int64]struct{}
 	// draining holds the connections whose client has hung up, in the order of that event.
-	draining []*drainingConnection
-	// mutex guards the fields of those.
+	draining []drainingConnection
+	// hangupCount counts the additions to draining.
+	hangupCount int64
+	// hasSharedWriter is set under --writer.
+	hasSharedWriter bool
+
+	// mutex guards the rest, and server.writeStamps. Its holder also holds membership for reading.
 	mutex sync.Mutex
+	// superseded holds, by hashTarget, what has been written since the first hang-up in draining.
+	superseded map[uint64]targetRanks
+	// forgottenRank is the highest that was removed from superseded to bound it.
+	forgottenRank writeRank
+	pending       pendingWrites
 }
 
 type drainingConnection struct {
-	id int64
-	// superseded holds what other connections have written since the hang-up.
-	superseded    map[writeTarget]struct{}
-	hasOverflowed bool
+	id   int64
+	rank writeRank
 }
 
-// writeTarget is a key, or a writer name that RKV.OPEN takes.
-type writeTarget struct {
-	kind targetKind
-	name string
+// writeRank places a write among the hang-ups. Those of a draining connection have the rank of its
+// hang-up. Any other ranks above the hang-ups so far, and below the later ones.
+type writeRank struct {
+	hangupCount int64
+	// connectionID orders the connections that have hung up in one backlog. It is zero for an active connection.
+	connectionID int64
 }
 
+func (r writeRank) compare(other writeRank) int {
+	return cmp.Or(cmp.Compare(r.hangupCount, other.hangupCount), cmp.Compare(r.connectionID, other.connectionID))
+}
+
+func (r writeRank) isAfter(other writeRank) bool { return r.compare(other) > 0 }
+
+// targetRanks has the highest rank of a target's writes, and of those that have ended and may have been applied.
+type targetRanks struct{ submitted, applied writeRank }
+
+// targetKind says whether a target is a key, or a writer name that RKV.OPEN takes.
 type targetKind string
 
 const (
@@ -71,8 +95,7 @@ func (o *writeOrder) acceptConnection(id int64, accept func() (net.Conn, error))
 	ids := o.hangups.takeEvents()
 	if index := o.findDraining(backlogID); index >= 0 && slices.Contains(ids, id) {
 		// The client may have hung up at any time since the backlog formed.
-		backlog := o.draining[index]
-		o.draining = slices.Insert(o.draining, index, &drainingConnection{id: id, superseded: maps.Clone(backlog.superseded), hasOverflowed: backlog.hasOverflowed})
+		o.draining = slices.Insert(o.draining, index, drainingConnection{id, writeRank{o.draining[index].rank.hangupCount, id}})
 		delete(o.active, id)
 	}
 	if o.addDraining(ids); !slices.Contains(ids, backlogID) {
@@ -84,7 +107,7 @@ func (o *writeOrder) acceptConnection(id int64, accept func() (net.Conn, error))
 func (o *writeOrder) removeConnection(id int64) {
 	o.membership.Lock()
 	defer o.membership.Unlock()
-	delete(o.active, id)
+	o.removeActive(id)
 	o.removeDraining(id)
 }
 
@@ -105,25 +128,67 @@ func (o *writeOrder) hasHungUp(id int64) bool {
 }
 
 func (o *writeOrder) findDraining(id int64) int {
-	return slices.IndexFunc(o.draining, func(other *drainingConnection) bool { return other.id == id })
+	return slices.IndexFunc(o.draining, func(other drainingConnection) bool { return other.id == id })
+}
+
+func (o *writeOrder) removeActive(id int64) {
+	delete(o.active, id)
+	if _, isWriting := o.pending.writingIDs[id]; isWriting {
+		o.pending.isAbandonedStale = true
+	}
 }
 
 func (o *writeOrder) addDraining(ids []int64) {
 	for _, id := range ids {
 		if _, isActive := o.active[id]; isActive || id == backlogID && o.findDraining(id) < 0 {
-			delete(o.active, id)
-			o.draining = append(o.draining, &drainingConnection{id: id, superseded: map[writeTarget]struct{}{}})
+			o.removeActive(id)
+			rank := writeRank{o.hangupCount, id}
+			if id == backlogID {
+				rank.connectionID = math.MaxInt64
+			}
+			o.draining = append(o.draining, drainingConnection{id, rank})
+			o.hangupCount++
 		}
 	}
 }
 
 func (o *writeOrder) removeDraining(id int64) {
-	o.draining = slices.DeleteFunc(o.draining, func(other *drainingConnection) bool { return other.id == id })
+	if o.draining = slices.DeleteFunc(o.draining, func(other drainingConnection) bool { return other.id == id }); len(o.draining) == 0 {
+		o.superseded = nil
+	}
 }
 
-// orderWrite calls submit, which must not block, unless the connection's client has hung up
-// and another connection has written one of names since.
-func (c *connection) orderWrite(kind targetKind, names []string, submit func()) error {
+// getRank returns the rank of a write of the connection id.
+func (o *writeOrder) getRank(id int64) writeRank {
+	if index := o.findDraining(id); index >= 0 {
+		return o.draining[index].rank
+	}
+	return writeRank{hangupCount: o.hangupCount}
+}
+
+// submitOrderedWrite is orderWrite for connection.keys.
+func (c *connection) submitOrderedWrite(submit func() []*ringkv.Future) error {
+	_, err := c.orderWrite(targetKey, c.keys, submit)
+	return err
+}
+
+// runOrderedCall calls run, which may block, unless orderWrite refuses it. The caller must serialize the calls for name.
+func (c *connection) runOrderedCall(kind targetKind, name string, run func() error) error {
+	var write orderedWrite
+	err := c.repeatUntilVerified(func() (err error) {
+		write, err = c.orderWrite(kind, []string{name}, nil)
+		return err
+	})
+	if err == nil {
+		err = run()
+		c.server.writeOrder.runLocked(func() { c.server.writeOrder.settleWrite(write, err) })
+	}
+	return err
+}
+
+// orderWrite calls submit, which must not block, unless checkStamps or checkConflicts returns an error.
+// If submit is nil, names has one element, and the caller must pass the result to settleWrite.
+func (c *connection) orderWrite(kind targetKind, names []string, submit func() []*ringkv.Future) (orderedWrite, error) {
 	order := &c.server.writeOrder
 	if c.hasNewInput {
 		c.hasNewInput = false
@@ -132,45 +197,67 @@ func (c *connection) orderWrite(kind targetKind, names []string, submit func()) 
 	order.membership.RLock()
 	defer order.membership.RUnlock()
 	order.mutex.Lock()
-	earlier := order.draining
-	ownIndex := order.findDraining(c.id)
-	if ownIndex >= 0 {
-		// A draining connection submits under the mutex, so that no later write comes between.
-		defer order.mutex.Unlock()
-		if err := earlier[ownIndex].checkTargets(kind, names); err != nil {
-			return err
+	defer order.mutex.Unlock()
+	rank, stamp := order.getRank(c.id), writeStamp{c.id, time.Since(c.server.startedAt)}
+	if order.forgottenRank.isAfter(rank) {
+		return orderedWrite{}, errors.New("other connections wrote too many keys to remember after this one stopped sending")
+	}
+	if err := c.checkStamps(kind, names, stamp.writtenAt); err != nil {
+		return orderedWrite{}, err
+	}
+	if c.waiting.done == nil {
+		c.waiting.rank = rank
+	}
+	if err := c.checkConflicts(kind, names, rank, &c.waiting); err != nil {
+		if _, isBlocked := errors.AsType[blockedError](err); isBlocked {
+			order.pending.addWaiting(kind, names, &c.waiting)
 		}
-		earlier = earlier[:ownIndex]
+		return orderedWrite{}, err
 	}
-	for _, other := range earlier {
-		other.addTargets(kind, names, maxSupersededTargets/len(order.draining))
+	writes := make([]orderedWrite, 0, 1)
+	for _, name := range names {
+		write := orderedWrite{hash: hashTarget(kind, name), rank: rank, stamp: stamp}
+		if order.addTarget(write.hash, rank); c.delayedInput.socket != nil {
+			write.stamps = c.server.writeStamps.addStamp(write.hash, stamp)
+		}
+		writes = append(writes, write)
 	}
-	if ownIndex < 0 {
+	var futures []*ringkv.Future
+	switch {
+	case submit == nil:
+		return writes[0], nil
+	case len(order.draining) > 0 || c.delayedInput.socket != nil:
+		// No write that depends on this one may come between its check and its submission.
+		futures = submit()
+	default:
 		order.mutex.Unlock()
+		futures = submit()
+		order.mutex.Lock()
 	}
-	submit()
-	return nil
+	order.addWrites(c.writer, writes, futures)
+	return orderedWrite{}, nil
 }
 
-func (d *drainingConnection) addTargets(kind targetKind, names []string, maxCount int) {
-	d.hasOverflowed = d.hasOverflowed || len(d.superseded)+len(names) > maxCount
-	if d.hasOverflowed {
-		d.superseded = nil
+// addTarget records the submission of a write, if a draining connection ranks below it.
+func (o *writeOrder) addTarget(hash uint64, rank writeRank) {
+	if len(o.draining) == 0 || !rank.isAfter(o.draining[0].rank) || !rank.isAfter(o.forgottenRank) {
 		return
 	}
-	for _, name := range names {
-		d.superseded[writeTarget{kind, name}] = struct{}{}
+	if ranks := o.superseded[hash]; rank.isAfter(ranks.submitted) {
+		setEntry(&o.superseded, hash, targetRanks{rank, ranks.applied})
+	}
+	if len(o.superseded) > maxSupersededTargets {
+		o.forgetOldestTargets()
 	}
 }
 
-func (d *drainingConnection) checkTargets(kind targetKind, names []string) error {
-	if d.hasOverflowed {
-		return errors.New("other connections wrote too many keys to remember after this one stopped sending")
+// forgetOldestTargets removes the targets up to the median rank. At least half of all follow the hang-up of each connection below it.
+func (o *writeOrder) forgetOldestTargets() {
+	sorted := make([]writeRank, 0, len(o.superseded))
+	for _, ranks := range o.superseded {
+		sorted = append(sorted, ranks.submitted)
 	}
-	for _, name := range names {
-		if _, isSuperseded := d.superseded[writeTarget{kind, name}]; isSuperseded {
-			return fmt.Errorf("another connection used the %s %.64q after this one stopped sending", kind, name)
-		}
-	}
-	return nil
+	slices.SortFunc(sorted, writeRank.compare)
+	o.forgottenRank = sorted[len(sorted)/2]
+	maps.DeleteFunc(o.superseded, func(_ uint64, ranks targetRanks) bool { return !ranks.submitted.isAfter(o.forgottenRank) })
 }

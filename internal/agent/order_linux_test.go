@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
 	"strings"
@@ -34,7 +35,7 @@ func TestWriteOfClosedConnectionIsRefused(t *testing.T) {
 			t.Cleanup(func() { _ = socket.Close() })
 		}
 		writeKey := func(id int64, key string) error {
-			return (&connection{server: s, id: id, hasNewInput: true}).orderWrite(targetKey, []string{key}, func() {})
+			return (&connection{server: s, id: id, hasNewInput: true}).runOrderedCall(targetKey, key, func() error { return nil })
 		}
 
 		const liveID, closedID, closedInBacklogID, liveInBacklogID = 1, 2, 3, 4
@@ -58,4 +59,22 @@ func TestWriteOfClosedConnectionIsRefused(t *testing.T) {
 		s.writeOrder.removeConnection(closedInBacklogID)
 		require.Empty(t, s.writeOrder.draining)
 	}
+}
+
+func TestForgottenTargetsRefuseOnlyTheOldestHangups(t *testing.T) {
+	const liveID, earlyID, lateID = 1, 2, 3
+	s := &server{writeOrder: writeOrder{active: map[int64]struct{}{liveID: {}, earlyID: {}, lateID: {}}}}
+	live, early, late := &connection{server: s, id: liveID}, &connection{server: s, id: earlyID}, &connection{server: s, id: lateID}
+	s.writeOrder.addDraining([]int64{earlyID})
+	const firstLateIndex = maxSupersededTargets * 3 / 4
+	for index := range maxSupersededTargets + 1 {
+		if index == firstLateIndex {
+			s.writeOrder.addDraining([]int64{lateID})
+		}
+		require.NoError(t, live.stampKey(fmt.Sprint(index)))
+	}
+	require.LessOrEqual(t, len(s.writeOrder.superseded), maxSupersededTargets)
+	require.ErrorContains(t, early.stampKey("0"), "too many keys")
+	require.NoError(t, late.stampKey("0"))
+	require.ErrorContains(t, late.stampKey(fmt.Sprint(firstLateIndex)), "another connection")
 }

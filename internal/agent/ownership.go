@@ -72,15 +72,12 @@ func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
 	}
-	if err := c.stampVerifiedWrite(targetWriterName, entry.name); err != nil {
-		return nil, nil, err
-	}
-	if err := c.orderWrite(targetWriterName, []string{entry.name}, func() {}); err != nil {
-		return nil, nil, err
-	}
 	options = append(options, c.server.budget.limitWriter, disableTracking, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
-	opened, err := c.server.client.OpenWriter(ctx, entry.name, options...)
-	if err != nil {
+	var opened *ringkv.Writer
+	if err := c.runOrderedCall(targetWriterName, entry.name, func() (err error) {
+		opened, err = c.server.client.OpenWriter(ctx, entry.name, options...)
+		return err
+	}); err != nil {
 		return nil, nil, err
 	}
 	failures := inheritFailures(client.Source(c.id), append(listUnsettledFailures(c.writer, c.async.failures), listUnsettledFailures(c.server.writerNames.getWriter(entry))...))

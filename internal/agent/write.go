@@ -22,7 +22,7 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) e
 	case writer == c.server.writer:
 		err = c.submitSharedWrite(func() []*ringkv.Future { return submit(writer) })
 	default:
-		err = c.repeatUntilVerified(func() error { return c.submitOrderedWrite(func() { submit(writer) }) })
+		err = c.submitNamedWrite(func() []*ringkv.Future { return submit(writer) })
 	}
 	if err != nil && c.ctx.Err() == nil {
 		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)

@@ -1,0 +1,270 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+)
+
+// orderedWrite is the write of one target that writeOrder has allowed.
+type orderedWrite struct {
+	hash  uint64
+	rank  writeRank
+	stamp writeStamp
+	// stamps is the generation that has stamp, or nil except on TCP.
+	stamps map[uint64]targetStamps
+	// future is nil for RKV.OPEN.
+	future *ringkv.Future
+	// isAbandoned is set while pendingWrites.abandoned counts the write.
+	isAbandoned bool
+}
+
+// pendingWrites holds the writes whose outcome writeOrder has yet to record. One writer applies the writes of a key in
+// the order of their submission. Two writers retry independently, so one must wait for the outcome of the other.
+type pendingWrites struct {
+	// writes has the incomplete writes of each writer, and those that have completed since settleWrites. count is their number.
+	writes                  map[*ringkv.Writer][]orderedWrite
+	count, compactionLength int
+	// abandoned counts, by hashTarget, those whose connection has hung up or ended. It is empty under --writer.
+	abandoned map[uint64]abandonedWrites
+	// writingIDs has the connections with writes that it would count. isAbandonedStale is set from the hang-up of one until settleWrites.
+	writingIDs       map[int64]struct{}
+	isAbandonedStale bool
+	// waiting has the oldest write that waits for each target. Later writes wait for that one, so that they cannot starve it.
+	waiting map[uint64]*waitingWrite
+}
+
+type abandonedWrites struct {
+	count int
+	// writer is nil if they have had several.
+	writer *ringkv.Writer
+}
+
+type waitingWrite struct {
+	// rank is that of its first attempt. It waits only for waiting writes of a lower rank, which prevents a deadlock.
+	rank writeRank
+	// done is nil until its first wait, and is closed after its last attempt.
+	done chan struct{}
+}
+
+// blockedError means that a write must be repeated once its channels are closed.
+type blockedError []<-chan struct{}
+
+func (blockedError) Error() string { return "another name's write of the key is incomplete" }
+
+// addWrites records writes of writer. futures has one element for all of them, or one for each.
+func (o *writeOrder) addWrites(writer *ringkv.Writer, writes []orderedWrite, futures []*ringkv.Future) {
+	pending := &o.pending
+	if pending.count >= pending.compactionLength {
+		o.settleWrites()
+	}
+	for index := range writes {
+		writes[index].future = futures[min(index, len(futures)-1)]
+		o.trackAbandonment(writer, &writes[index])
+	}
+	setEntry(&pending.writes, writer, append(pending.writes[writer], writes...))
+	pending.count += len(writes)
+}
+
+func (o *writeOrder) trackAbandonment(writer *ringkv.Writer, write *orderedWrite) {
+	if o.hasSharedWriter || write.isAbandoned {
+		return
+	}
+	if _, isActive := o.active[write.stamp.connectionID]; isActive {
+		setEntry(&o.pending.writingIDs, write.stamp.connectionID, struct{}{})
+		return
+	}
+	entry := o.pending.abandoned[write.hash]
+	if entry.count > 0 && entry.writer != writer {
+		writer = nil
+	}
+	write.isAbandoned = true
+	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer})
+}
+
+// settleWrites records the outcome of the complete writes, removes them, and brings pendingWrites.abandoned up to date.
+func (o *writeOrder) settleWrites() {
+	pending := &o.pending
+	clear(pending.writingIDs)
+	pending.count, pending.isAbandonedStale = 0, false
+	for writer, writes := range pending.writes {
+		incomplete := writes[:0]
+		for _, write := range writes {
+			if isDone, err := client.GetTarget(writer).PeekOutcome(write.future); isDone {
+				o.settleWrite(write, err)
+			} else {
+				o.trackAbandonment(writer, &write)
+				incomplete = append(incomplete, write)
+			}
+		}
+		clear(writes[len(incomplete):])
+		if pending.writes[writer] = incomplete; len(incomplete) == 0 {
+			deleteEntry(&pending.writes, writer)
+		}
+		pending.count += len(incomplete)
+	}
+	pending.compactionLength = max(pending.count+pending.count/2, minCompactionLength)
+}
+
+// settleWrite records that write has ended with err. Only a write that may have been applied supersedes others.
+func (o *writeOrder) settleWrite(write orderedWrite, err error) {
+	if write.isAbandoned {
+		if entry := o.pending.abandoned[write.hash]; entry.count > 1 {
+			o.pending.abandoned[write.hash] = abandonedWrites{entry.count - 1, entry.writer}
+		} else {
+			deleteEntry(&o.pending.abandoned, write.hash)
+		}
+	}
+	if err != nil && !errors.Is(err, ringkv.ErrOutcomeUnknown) {
+		return
+	}
+	if ranks, isKnown := o.superseded[write.hash]; isKnown && write.rank.isAfter(ranks.applied) {
+		o.superseded[write.hash] = targetRanks{ranks.submitted, write.rank}
+	}
+	if stamps, isKnown := write.stamps[write.hash]; isKnown && write.stamp.writtenAt >= stamps.applied.writtenAt {
+		write.stamps[write.hash] = targetStamps{stamps.submitted, write.stamp}
+	}
+}
+
+// runLocked calls run with the locks that the state of the writes needs.
+func (o *writeOrder) runLocked(run func()) {
+	o.membership.RLock()
+	defer o.membership.RUnlock()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	run()
+}
+
+// runMaintenance frees what the last writes have left.
+func (o *writeOrder) runMaintenance() { o.runLocked(o.settleWrites) }
+
+// checkConflicts returns an error if a write of names may be older than another connection's,
+// or a blockedError if it must first wait for a write of another name. The caller holds the locks of writeOrder.
+func (c *connection) checkConflicts(kind targetKind, names []string, rank writeRank, waiting *waitingWrite) error {
+	order, input := &c.server.writeOrder, &c.delayedInput
+	if order.pending.isAbandonedStale {
+		order.settleWrites()
+	}
+	var candidates map[uint64]string
+	for _, name := range names {
+		hash := hashTarget(kind, name)
+		if other := order.pending.waiting[hash]; other != nil && waiting.rank.isAfter(other.rank) {
+			return blockedError{other.done}
+		}
+		abandoned := order.pending.abandoned[hash]
+		isSubmitted, _ := input.stampsAtClose.findLaterWrite(hash, c.id, input.verifiedAt)
+		if isSubmitted || order.superseded[hash].submitted.isAfter(rank) || abandoned.count > 0 && abandoned.writer != c.writer {
+			setEntry(&candidates, hash, name)
+		}
+	}
+	if candidates == nil {
+		return nil
+	}
+	order.settleWrites()
+	for hash, name := range candidates {
+		if _, isApplied := input.stampsAtClose.findLaterWrite(hash, c.id, input.verifiedAt); isApplied || order.superseded[hash].applied.isAfter(rank) {
+			return newSupersededError(kind, name)
+		}
+	}
+	return c.checkPendingWrites(candidates, rank)
+}
+
+// checkPendingWrites is the part of checkConflicts for the incomplete writes of keys, which is indexed by hashTarget.
+func (c *connection) checkPendingWrites(keys map[uint64]string, rank writeRank) error {
+	var blockers blockedError
+	for writer, writes := range c.server.writeOrder.pending.writes {
+		for _, write := range writes {
+			key, isListed := keys[write.hash]
+			if !isListed || write.stamp.connectionID == c.id {
+				continue
+			}
+			isLater := write.rank.isAfter(rank) || c.delayedInput.stampsAtClose != nil && write.stamp.isLater(c.id, c.delayedInput.verifiedAt)
+			if writer == c.writer && isLater {
+				return newSupersededError(targetKey, key)
+			}
+			if writer != c.writer && (isLater || write.isAbandoned) {
+				blockers = append(blockers, write.future.Done())
+			}
+		}
+	}
+	if blockers == nil {
+		return nil
+	}
+	return blockers
+}
+
+func newSupersededError(kind targetKind, name string) error {
+	return fmt.Errorf("another connection used the %s %.64q after this one may have sent the command and closed", kind, name)
+}
+
+// addWaiting makes later writes of names wait for waiting.
+func (p *pendingWrites) addWaiting(kind targetKind, names []string, waiting *waitingWrite) {
+	if waiting.done == nil {
+		waiting.done = make(chan struct{})
+	}
+	for _, name := range names {
+		if hash := hashTarget(kind, name); p.waiting[hash] == nil || p.waiting[hash].rank.isAfter(waiting.rank) {
+			setEntry(&p.waiting, hash, waiting)
+		}
+	}
+}
+
+// endWait follows the last attempt of a write of connection.keys that has returned a blockedError.
+func (c *connection) endWait() {
+	order := &c.server.writeOrder
+	order.runLocked(func() {
+		for _, key := range c.keys {
+			if hash := hashTarget(targetKey, key); order.pending.waiting[hash] == &c.waiting {
+				deleteEntry(&order.pending.waiting, hash)
+			}
+		}
+	})
+	close(c.waiting.done)
+	c.waiting = waitingWrite{}
+}
+
+// submitNamedWrite calls submit for connection.keys under a name of RKV.OPEN, after the writes of other names that it must wait for.
+func (c *connection) submitNamedWrite(submit func() []*ringkv.Future) error {
+	attemptWrite := func() error { return c.submitOrderedWrite(submit) }
+	err := c.repeatUntilVerified(attemptWrite)
+	blockers, isBlocked := errors.AsType[blockedError](err)
+	if !isBlocked {
+		return err
+	}
+	// The connection's own writes are cancelled at their deadline only while it waits for their replies.
+	// No write may wait for it meanwhile, since its client may not read them.
+	c.endWait()
+	c.finishPendingReplies()
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	for ctx.Err() == nil && isBlocked {
+		err = c.repeatUntilVerified(attemptWrite)
+		blockers, isBlocked = errors.AsType[blockedError](err)
+		waitForChannels(ctx, blockers)
+	}
+	if c.waiting.done != nil {
+		c.endWait()
+	}
+	if isBlocked {
+		return fmt.Errorf("%w: %s after %v", ringkv.ErrUnavailable, blockers.Error(), c.server.config.WriteTimeout)
+	}
+	return err
+}
+
+// setEntry creates *entries if it is nil.
+func setEntry[K comparable, V any](entries *map[K]V, key K, value V) {
+	if *entries == nil {
+		*entries = map[K]V{}
+	}
+	(*entries)[key] = value
+}
+
+// deleteEntry frees *entries once it is empty, since a map never shrinks.
+func deleteEntry[K comparable, V any](entries *map[K]V, key K) {
+	if delete(*entries, key); len(*entries) == 0 {
+		*entries = nil
+	}
+}
