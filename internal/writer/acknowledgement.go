@@ -23,6 +23,10 @@ func (d *Dispatcher) newAcknowledgement() *acknowledgement {
 
 func (a *acknowledgement) completeOperations() {
 	for _, operation := range a.operations {
+		if operation.isDone && !operation.mayHaveOwnRecord {
+			// It was cancelled, and a later operation's record stands for it. So it counts as not applied.
+			continue
+		}
 		a.result.Version = operation.version
 		a.writer.completeOperation(operation, a.result)
 		a.result.WasLive = operation.Kind != KindDelete

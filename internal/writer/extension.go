@@ -82,7 +82,7 @@ func (q *keyQueue) extendBatch(now time.Duration) {
 	q.batchTail, q.batchID = last, q.writer.newSequence()
 	q.setRecord(last.Value, false, last.IsCompressed)
 	q.assignVersions(prefix.tail, now)
-	prefix.nextVersion = q.record.Version
+	prefix.nextVersion, prefix.tail.mayHaveOwnRecord = q.record.Version, true
 	q.prefixes = append(q.prefixes, prefix)
 	q.startRound()
 }

@@ -90,6 +90,8 @@ type Operation struct {
 	buffer *valueBuffer
 	// isSuperseded marks an operation whose Value counts in Dispatcher.supersededBytes, or is freed if isValueFreed.
 	isSuperseded, isValueFreed bool
+	// mayHaveOwnRecord marks the tail of a batchPrefix, unless the last phase 1 has shown that its record was not saved.
+	mayHaveOwnRecord bool
 	// isSaved marks an operation that has left its queue and awaits Config.OnSaved.
 	isSaved bool
 	isDone  bool

@@ -77,6 +77,9 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 	} else if q.isBatchUnsaved(reply) {
 		q.key.isLive = newest.IsLive()
 	}
+	for _, prefix := range q.prefixes {
+		prefix.tail.mayHaveOwnRecord = q.uncertainCount != 0 && !q.isBatchUnsaved(reply)
+	}
 	invariant.Check(reply.Generation >= newest.Version.Generation, "key %q got generation %d, below its version %v", q.key.name, reply.Generation, newest.Version)
 	q.key.version = record.Version{Generation: reply.Generation}
 	q.key.isGrouped, q.prepared, q.wasPreparedAbsent = newest.Grouped, newest.Version, !newest.IsLive() && newest.Owner.Name == ""

@@ -112,3 +112,18 @@ func TestEveryCloseIsReportedAfterAnOutage(t *testing.T) {
 	c.nodes[0].After(100*time.Millisecond, func() { isAvailable = true })
 	c.runUntil(func() bool { return len(closedNames) == len(writers) })
 }
+
+func TestCancelledPutLeavesNoValueForItsSuccessorToFind(t *testing.T) {
+	c, w := startWriter(t)
+	var (
+		errs   []error
+		result *writer.Result
+	)
+	cancelled := submitToKey(w, writer.KindPut, &errs)
+	w.Submit(&writer.Operation{Kind: writer.KindPut, Key: "k", Handler: writer.HandlerFunc(func(received writer.Result) { result = &received })})
+	c.loseNextReply(false, func() { w.Cancel(cancelled, session.ErrUnavailable) })
+	c.runUntil(func() bool { return result != nil })
+	requireOnly(t, errs[0], writer.ErrOutcomeUnknown)
+	require.NoError(t, result.Err)
+	require.False(t, result.WasLive)
+}
