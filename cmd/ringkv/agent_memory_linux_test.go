@@ -116,3 +116,26 @@ func TestWideReadStaysWithinTheAgentsMemoryLimit(t *testing.T) {
 	peakBytes := agent.GetUsage().MaxResidentBytes
 	knownissue.Expect(t, "peak memory", func(t require.TestingT) { require.LessOrEqual(t, peakBytes, int64(maxPeakBytes), "peak memory") })
 }
+
+func TestSmallQueuedWritesStayWithinTheAgentsMemoryLimit(t *testing.T) {
+	skipUnderRaceDetector(t)
+	// The manual adds 30 MiB for the program and 1 MiB for a connection to --max-bytes.
+	const maxPeakBytes = (64 + 30 + 1) << 20
+	cluster, address := startCluster(t, 3, ""), allocateAddresses(1)[0]
+	agent := cluster.run("agent", "--listen", address, "--max-bytes", "64MiB", "--writer", "agent", "--state-dir", t.TempDir(), "--write-timeout", "1s")
+	defer agent.kill()
+	agent.waitForLog("agent is ready")
+	client := redis.NewClient(&redis.Options{Addr: address, MaxRetries: -1, ReadTimeout: waitTimeout})
+	defer client.Close()
+	for _, node := range cluster.nodes {
+		node.kill()
+	}
+	var err error
+	writeCount := 0
+	for ; err == nil; writeCount++ {
+		err = client.Do(t.Context(), "RKV.SETASYNC", writeCount, "1").Err()
+	}
+	require.ErrorContains(t, err, "OVERLOADED")
+	require.Greater(t, writeCount, 10_000)
+	require.LessOrEqual(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes))
+}

@@ -73,6 +73,8 @@ type Config struct {
 
 	// initialEncryptedBytes counts toward the usage limit of every TLS connection. Only tests set it.
 	initialEncryptedBytes int64
+	// supersededTargetLimit is writeOrder.targetLimit. Only tests set it.
+	supersededTargetLimit int
 }
 
 // server is the state that all connections share.
@@ -147,7 +149,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer s.writeOrder.hangups.close()
 	s.writeOrder.active, s.writerNames.entries = map[int64]struct{}{}, map[string]*writerName{}
-	s.writeOrder.hasSharedWriter = config.WriterName != ""
+	s.writeOrder.hasSharedWriter, s.writeOrder.targetLimit = config.WriterName != "", config.supersededTargetLimit
 	if listener.Addr().Network() == "tcp" {
 		s.tlsConfig, s.writeStamps = credentials.GetServerTLS(), &writeStamps{}
 	}

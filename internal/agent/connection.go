@@ -41,6 +41,8 @@ type connection struct {
 	delayedInput delayedInput
 	// waiting is the state of the current write in writeOrder.
 	waiting waitingWrite
+	// excessTargetCount counts toward maxExcessTargets.
+	excessTargetCount int
 	// slot is pinned once the connection is authenticated.
 	slot *connlimit.Slot
 	// counted and identity are nil without TLS.
@@ -175,7 +177,9 @@ func (c *connection) executeRequests() {
 		if len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)
 		}
-		c.releaseCommand()
+		if c.releaseCommand(); c.commandBytes == 0 {
+			c.waitForEarlierHangups()
+		}
 	}
 }
 

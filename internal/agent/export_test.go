@@ -6,3 +6,6 @@ import "github.com/helmsgate/ringkv/internal/transport"
 func (c *Config) LimitEncryptedBytes(byteCount int64) {
 	c.initialEncryptedBytes = transport.MaxEncryptedBytes - byteCount
 }
+
+// LimitSupersededTargets replaces maxSupersededTargets with targetCount.
+func (c *Config) LimitSupersededTargets(targetCount int) { c.supersededTargetLimit = targetCount }

@@ -40,6 +40,8 @@ type writeOrder struct {
 	hangupCount int64
 	// hasSharedWriter is set under --writer.
 	hasSharedWriter bool
+	// targetLimit, unless zero, replaces maxSupersededTargets.
+	targetLimit int
 
 	// mutex guards the rest, and server.writeStamps. Its holder also holds membership for reading.
 	mutex sync.Mutex
@@ -51,8 +53,9 @@ type writeOrder struct {
 }
 
 type drainingConnection struct {
-	id   int64
-	rank writeRank
+	id       int64
+	rank     writeRank
+	progress *drainProgress
 }
 
 // writeRank places a write among the hang-ups. Those of a draining connection have the rank of its
@@ -95,7 +98,7 @@ func (o *writeOrder) acceptConnection(id int64, accept func() (net.Conn, error))
 	ids := o.hangups.takeEvents()
 	if index := o.findDraining(backlogID); index >= 0 && slices.Contains(ids, id) {
 		// The client may have hung up at any time since the backlog formed.
-		o.draining = slices.Insert(o.draining, index, drainingConnection{id, writeRank{o.draining[index].rank.hangupCount, id}})
+		o.draining = slices.Insert(o.draining, index, newDrainingConnection(id, writeRank{o.draining[index].rank.hangupCount, id}))
 		delete(o.active, id)
 	}
 	if o.addDraining(ids); !slices.Contains(ids, backlogID) {
@@ -146,15 +149,22 @@ func (o *writeOrder) addDraining(ids []int64) {
 			if id == backlogID {
 				rank.connectionID = math.MaxInt64
 			}
-			o.draining = append(o.draining, drainingConnection{id, rank})
+			o.draining = append(o.draining, newDrainingConnection(id, rank))
 			o.hangupCount++
 		}
 	}
 }
 
 func (o *writeOrder) removeDraining(id int64) {
-	if o.draining = slices.DeleteFunc(o.draining, func(other drainingConnection) bool { return other.id == id }); len(o.draining) == 0 {
+	index := o.findDraining(id)
+	if index < 0 {
+		return
+	}
+	close(o.draining[index].progress.done)
+	if o.draining = slices.Delete(o.draining, index, index+1); len(o.draining) == 0 {
 		o.superseded = nil
+	} else if index == 0 && o.isHalfFull() {
+		o.removeUnneededTargets()
 	}
 }
 
@@ -222,6 +232,7 @@ func (c *connection) orderWrite(kind targetKind, names []string, submit func() [
 		}
 		writes = append(writes, write)
 	}
+	c.countDrainingWrite(len(names))
 	var futures []*ringkv.Future
 	switch {
 	case submit == nil:
@@ -246,7 +257,7 @@ func (o *writeOrder) addTarget(hash uint64, rank writeRank) {
 	if ranks := o.superseded[hash]; rank.isAfter(ranks.submitted) {
 		setEntry(&o.superseded, hash, targetRanks{rank, ranks.applied})
 	}
-	if len(o.superseded) > maxSupersededTargets {
+	if len(o.superseded) > o.getTargetLimit() {
 		o.forgetOldestTargets()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -77,4 +78,23 @@ func TestForgottenTargetsRefuseOnlyTheOldestHangups(t *testing.T) {
 	require.ErrorContains(t, early.stampKey("0"), "too many keys")
 	require.NoError(t, late.stampKey("0"))
 	require.ErrorContains(t, late.stampKey(fmt.Sprint(firstLateIndex)), "another connection")
+}
+
+func TestStalledHangupDelaysLaterOnesOnlyOnce(t *testing.T) {
+	const stalledID, secondID, thirdID = 1, 2, 3
+	s := &server{writeOrder: writeOrder{active: map[int64]struct{}{stalledID: {}, secondID: {}, thirdID: {}}, targetLimit: 4}}
+	order := &s.writeOrder
+	order.addDraining([]int64{stalledID, secondID, thirdID})
+	for index, id := range []int64{secondID, thirdID, thirdID} {
+		require.NoError(t, (&connection{server: s, id: id}).stampKey(fmt.Sprint(index)))
+	}
+	require.Nil(t, order.findPredecessor(stalledID))
+	require.NotNil(t, order.findPredecessor(thirdID))
+	order.waitForPredecessors(t.Context(), secondID, time.Millisecond)
+	require.Nil(t, order.findPredecessor(thirdID))
+
+	order.removeConnection(stalledID)
+	require.Len(t, order.superseded, 2)
+	require.NotNil(t, order.findPredecessor(thirdID))
+	require.ErrorContains(t, (&connection{server: s, id: secondID}).stampKey("1"), "another connection")
 }

@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"sync/atomic"
+	"time"
+)
+
+// maxExcessTargets is how many targets a draining connection adds to a half-full writeOrder.superseded before it waits.
+// So a short pipeline never waits, and DefaultMaxConnections together fill only a quarter of the table.
+const maxExcessTargets = 16
+
+// drainProgress is the state of a draining connection that later ones wait for.
+type drainProgress struct {
+	// done is closed when the connection has ended.
+	done       chan struct{}
+	writeCount atomic.Int64
+	// isStalled is set from a timeout without a write until the next write.
+	isStalled atomic.Bool
+}
+
+func newDrainingConnection(id int64, rank writeRank) drainingConnection {
+	return drainingConnection{id, rank, &drainProgress{done: make(chan struct{})}}
+}
+
+func (o *writeOrder) getTargetLimit() int { return cmp.Or(o.targetLimit, maxSupersededTargets) }
+
+func (o *writeOrder) isHalfFull() bool { return len(o.superseded) >= o.getTargetLimit()/2 }
+
+// removeUnneededTargets removes the targets that no draining connection ranks below.
+func (o *writeOrder) removeUnneededTargets() {
+	maps.DeleteFunc(o.superseded, func(_ uint64, ranks targetRanks) bool { return !ranks.submitted.isAfter(o.draining[0].rank) })
+}
+
+// countDrainingWrite follows a write of targetCount targets. The caller holds the locks of writeOrder.
+func (c *connection) countDrainingWrite(targetCount int) {
+	order := &c.server.writeOrder
+	if index := order.findDraining(c.id); index == 0 {
+		order.draining[0].progress.writeCount.Add(1)
+		order.draining[0].progress.isStalled.Store(false)
+	} else if index > 0 && order.isHalfFull() {
+		c.excessTargetCount += targetCount
+	}
+}
+
+// findPredecessor returns the connection that the draining connection id must wait for, or nil.
+func (o *writeOrder) findPredecessor(id int64) (predecessor *drainProgress) {
+	o.runLocked(func() {
+		if o.isHalfFull() && o.draining[0].id != id && !o.draining[0].progress.isStalled.Load() {
+			predecessor = o.draining[0].progress
+		}
+	})
+	return predecessor
+}
+
+// waitForPredecessors returns once findPredecessor finds none, or ctx ends. One that submits no write for timeout is stalled.
+func (o *writeOrder) waitForPredecessors(ctx context.Context, id int64, timeout time.Duration) {
+	for predecessor := o.findPredecessor(id); predecessor != nil && ctx.Err() == nil; predecessor = o.findPredecessor(id) {
+		writeCount := predecessor.writeCount.Load()
+		select {
+		case <-time.After(timeout):
+			predecessor.isStalled.Store(predecessor.writeCount.Load() == writeCount)
+		case <-predecessor.done:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForEarlierHangups keeps a half-closed connection from overflowing writeOrder.superseded, which would refuse the writes of
+// those that hung up before it. The first of them adds nothing to that table, and never waits. Nor does a connection within a
+// command or transaction, whose locks or memory the first could need, or one that is fully closed, whose drainTimer runs.
+func (c *connection) waitForEarlierHangups() {
+	if c.excessTargetCount < maxExcessTargets {
+		return
+	}
+	c.excessTargetCount = 0
+	order := &c.server.writeOrder
+	if c.drainTimer != nil || order.findPredecessor(c.id) == nil {
+		return
+	}
+	if c.delayedInput.socket != nil && c.delayedInput.stampsAtClose == nil {
+		// The writes of other connections could displace the stamps during the wait.
+		c.verifyOpen()
+	}
+	c.finishPendingReplies()
+	if c.flushOutput(); c.drainTimer == nil {
+		order.waitForPredecessors(c.ctx, c.id, c.server.config.WriteTimeout)
+	}
+}

@@ -1,0 +1,51 @@
+package agent_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/ringkvtest"
+)
+
+// startLoader sends firstCommand and keyCount writes under prefix, and half-closes.
+func startLoader(t *testing.T, address, firstCommand, prefix string, keyCount int) *rawConnection {
+	t.Helper()
+	var commands strings.Builder
+	commands.WriteString(firstCommand + "\r\n")
+	for index := range keyCount {
+		fmt.Fprintf(&commands, "SET %s/%d 1\r\n", prefix, index)
+	}
+	loader := connectRaw(t, address)
+	loader.send(commands.String())
+	require.NoError(t, loader.CloseWrite())
+	return loader
+}
+
+func TestHalfClosedConnectionsPastTheKeyLimitAreNotRefused(t *testing.T) {
+	t.Parallel()
+	const connectionCount, keyCount = 8, 1000
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	config := agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "loader", WriteTimeout: testTimeout}
+	config.LimitSupersededTargets(keyCount / 2)
+	address := startAgent(t, config)
+	stopNodes(t, cluster)
+	loaders := make([]*rawConnection, connectionCount)
+	for index := range loaders {
+		// The SCAN delays the writes until every connection has half-closed.
+		loaders[index] = startLoader(t, address, "SCAN 0 MATCH blocker", fmt.Sprint(index), keyCount)
+	}
+	startNodes(t, cluster)
+	for _, loader := range loaders {
+		require.NoError(t, loader.SetDeadline(time.Now().Add(testTimeout)))
+		loader.requireLines("*2", "$1", "0", "*0")
+		for range keyCount {
+			loader.requireLines("+OK")
+		}
+	}
+}
