@@ -71,6 +71,8 @@ type connection struct {
 	// hasEndedWithoutQuit makes the lease of RKV.OPEN count as lapsed, since the client may have crashed.
 	hasEndedWithoutQuit atomic.Bool
 	hasQuit             bool
+	// shouldKeepLease leaves that lease running when the agent stops, since the client may be alive.
+	shouldKeepLease atomic.Bool
 	// tracker is nil until CLIENT TRACKING ON.
 	tracker *tracker
 
@@ -115,7 +117,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	if c.waitForClientClose(); c.drainTimer != nil {
 		c.drainTimer.Stop()
 	}
-	isClosedByAgent := stopExpiryTimer() || c.isKeyExhausted()
+	isClosedByAgent := stopExpiryTimer() || c.isKeyExhausted() || serverContext.Err() != nil
 	c.async.cursor.SettleReports(client.ForeignFailureRetention)
 	cancel()
 	c.cancelPendingReplies()
@@ -128,6 +130,7 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	c.hasEndedWithoutQuit.Store(!c.hasQuit)
 	if c.drainWriter(serverContext); isClosedByAgent && !c.hasQuit {
 		c.waitForReopen(serverContext.Done())
+		c.shouldKeepLease.Store(c.lease != 0 && serverContext.Err() != nil)
 	}
 	c.closeWriter()
 }

@@ -72,7 +72,9 @@ func (c *connection) openWriter(entry *writerName, options []ringkv.WriterOption
 	case <-ctx.Done():
 		return nil, nil, fmt.Errorf("%w: another connection is still opening the writer %.64q", ringkv.ErrUnavailable, entry.name)
 	}
-	options = append(options, c.server.budget.limitWriter, disableTracking, func(options *client.WriterOptions) { options.HasCrashed = c.hasEndedWithoutQuit.Load })
+	options = append(options, c.server.budget.limitWriter, disableTracking, func(options *client.WriterOptions) {
+		options.HasCrashed, options.ShouldKeepLease = c.hasEndedWithoutQuit.Load, c.shouldKeepLease.Load
+	})
 	var opened *ringkv.Writer
 	if err := c.runOrderedCall(targetWriterName, entry.name, func() (err error) {
 		opened, err = c.server.client.OpenWriter(ctx, entry.name, options...)

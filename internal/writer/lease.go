@@ -40,6 +40,9 @@ func (w *Writer) newRenewalCommand() wire.Command {
 }
 
 func (w *Writer) newCloseCommand() wire.Command {
+	if w.isOpened && w.options.ShouldKeepLease != nil && w.options.ShouldKeepLease() {
+		return w.newRenewalCommand()
+	}
 	return wire.Command{
 		Action: wire.ActionCloseWriter, Writer: w.identity, IsUnused: !w.isOpened, IsStopped: w.isOpened, IsLapse: w.options.HasCrashed != nil && w.options.HasCrashed(),
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	IsTool  bool
 	// HasCrashed, if set, is called on the loop when the writer closes. True makes watchers see a lapse of its lease instead.
 	HasCrashed func() bool
+	// ShouldKeepLease, if set, is called before HasCrashed. True replaces the report of the close with a last renewal of the lease.
+	ShouldKeepLease func() bool
 }
 
 // Writer writes under one name and epoch.
