@@ -269,6 +269,7 @@ func WithErrorHandler(handler func(key string, err error)) WriterOption {
 
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
 // ErrOverloaded. The default is 256 MiB. Each write counts 256 bytes beyond its key and value.
+// That is too little: a write takes about 450 bytes beyond them, and each key with writes about 750 more.
 // Values that later writes have replaced may take a sixteenth more.
 func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }

@@ -69,8 +69,8 @@ func (o *writeOrder) waitForPredecessors(ctx context.Context, id int64, timeout 
 }
 
 // waitForEarlierHangups keeps a half-closed connection from overflowing writeOrder.superseded, which would refuse the writes of
-// those that hung up before it. The first of them adds nothing to that table, and never waits. Nor does a connection within a
-// command or transaction, whose locks or memory the first could need, or one that is fully closed, whose drainTimer runs.
+// those that hung up before it. The first of them adds nothing to that table, and never waits. Nor does a connection that holds
+// locks or command memory, which the first could need, or one that is fully closed, whose drainTimer runs.
 func (c *connection) waitForEarlierHangups() {
 	if c.excessTargetCount < maxExcessTargets {
 		return

@@ -17,7 +17,7 @@ import (
 type Options struct {
 	// MaxPendingBytes (256 MiB) bounds the operations that Reserve admits.
 	MaxPendingBytes int64
-	// SharedPendingBytes, if set, counts the same bytes for several writers.
+	// SharedPendingBytes, if set, counts the same bytes for several writers, and sharedOperationBytes and sharedQueueBytes too.
 	SharedPendingBytes *atomic.Int64
 	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
 	// A write to any other key runs phase 1 first.
@@ -44,6 +44,14 @@ type Options struct {
 	// ShouldKeepLease, if set, is called before HasCrashed. True replaces the report of the close with a last renewal of the lease.
 	ShouldKeepLease func() bool
 }
+
+const (
+	// sharedOperationBytes is the memory of an incomplete operation beyond OperationOverheadBytes: the rest
+	// of its future, that future's channel, its smallest value buffer, and the caller's records of it.
+	sharedOperationBytes = 512
+	// sharedQueueBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
+	sharedQueueBytes = 768
+)
 
 // Writer writes under one name and epoch.
 type Writer struct {
@@ -109,8 +117,16 @@ func (w *Writer) Reserve(operation *Operation) error {
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
 	}
 	operation.reservedBytes = int32(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount + operation.estimateSharedBytes())
 	return nil
+}
+
+// estimateSharedBytes returns what o adds to Options.SharedPendingBytes from Reserve until Submit, which finds out whether its keys need queues.
+func (o *Operation) estimateSharedBytes() int64 {
+	if o.commit != nil {
+		return int64(sharedOperationBytes + len(o.commit.members)*sharedQueueBytes)
+	}
+	return sharedOperationBytes + sharedQueueBytes
 }
 
 // AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
@@ -125,6 +141,11 @@ func (w *Writer) AddPendingBytes(byteCount int64) {
 func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	w.pendingCount++
+	sharedBytes := int64(sharedOperationBytes)
+	if operation.reservedBytes > 0 {
+		sharedBytes -= operation.estimateSharedBytes()
+	}
+	w.options.SharedPendingBytes.Add(sharedBytes)
 	if operation.commit != nil {
 		w.submitCommit(operation.commit)
 	} else if queue := w.enqueueOperation(operation); queue != nil {
@@ -147,6 +168,7 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	}
 	key.link.unlink()
 	queue := w.dispatcher.freeQueues.TakeObject()
+	w.options.SharedPendingBytes.Add(sharedQueueBytes)
 	queue.writer, queue.key, key.queue = w, key, queue
 	w.activeQueues.pushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)
@@ -255,6 +277,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.isDone = true
 	w.pendingCount--
+	w.options.SharedPendingBytes.Add(-sharedOperationBytes)
 	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
