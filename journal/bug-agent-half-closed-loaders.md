@@ -9,6 +9,6 @@
 **Fix.** One table has each key once, with the rank of its last write among the hang-ups. The same run saves every key, as do 200 clients with 100 keys and 32 with 8,000.
 
 **Cost.** The table is still bounded. Past 262,144 keys it drops at least its older half, and the connections that need those are refused: 30% of the writes of 32 clients with 20,000 keys each.
-Making later connections wait instead was not tried, since a client that reads no replies would delay them all.
+[A second fix](bug-agent-large-half-closed-loaders.md) makes later connections wait instead.
 
 **Tests.** `TestHalfClosedConnectionsWithDisjointKeysAreNotRefused`, and `TestForgottenTargetsRefuseOnlyTheOldestHangups` for the bound.
