@@ -18,14 +18,13 @@ import (
 const DefaultViewMaxBytes = 1 << 30
 
 // ErrViewFull means that a watch would take a view past ViewConfig.MaxBytes, or a node past its limit of watched keys.
-// From [View.Err] it means that writes have outgrown the view.
 var ErrViewFull = view.ErrFull
 
 // ViewConfig configures a View.
 type ViewConfig struct {
 	// MaxBytes is the memory past which Watch and WatchPrefix fail. A view never
-	// evicts, so later writes to watched keys can take it further: past 1.5 times MaxBytes
-	// it stops, as [View.Err] describes. The default is DefaultViewMaxBytes.
+	// evicts, so later writes to watched keys can take it further. The default is
+	// DefaultViewMaxBytes.
 	MaxBytes int64
 	// OnChange, if set, is called after each change becomes readable, the first load of
 	// an existing key included. It runs on the client's callback goroutine, and may block
@@ -148,7 +147,7 @@ func (v *View) Scan(prefix string) iter.Seq[Item] {
 // A completed pass shows no part of a commit. If one arrives during the pass, a key with a {tag} may
 // be yielded as it was when the pass began, and is then yielded again by the next.
 //
-// From the first call on, the view remembers each changed key until it is yielded. Deleted ones count against ViewConfig.MaxBytes.
+// From the first call on, the view remembers each changed key until it is yielded.
 func (v *View) Changes() iter.Seq[Item] { return convertItems(v.core.Changes()) }
 
 func convertItems(items iter.Seq[view.Item]) iter.Seq[Item] {
@@ -171,11 +170,6 @@ func (v *View) Lag() time.Duration { return v.core.GetLag() }
 
 // GetBytes returns the memory that counts against ViewConfig.MaxBytes.
 func (v *View) GetBytes() int64 { return v.core.GetBytes() }
-
-// Err returns nil, or an ErrViewFull once writes have taken the view past 1.5 times ViewConfig.MaxBytes. The view has
-// then stopped permanently: it keeps its contents with growing Lag, and watches fail with that error. A key that its
-// client writes afterwards reads as not loaded, as do the absent keys of a prefix that covers it. Close the view and create another.
-func (v *View) Err() error { return v.core.Err() }
 
 // Close unwatches everything, and drops the queued calls of OnChange.
 // Watches in progress, and later ones, fail with ErrClosed.

@@ -1,21 +1,20 @@
-# Writes took a view past `MaxBytes` without bound
+# Writes take a view past `MaxBytes` (open)
 
 **Found by** the project itself, which documented it, and shown by a tester of the known answers, a model.
 
-**How it showed.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. Another, whose program had called `Changes` once, kept 21.5 MB of deleted keys. The C library's set of changes had no bound either.
+**How it shows.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. Another, whose program had called `Changes` once, kept 21.5 MB of deleted keys. The agent has its own bound for both.
 
-**Cause.** Only a watch checked the limit, since only a watch could return an error.
+**Cause.** Only a watch checks the limit, since only a watch can return an error.
 
-**Fix.** Past 1.5 times `MaxBytes`, a view first fails its incomplete watches, and then ends its streams permanently. It keeps its contents with growing lag, and `View.Err`, watches, `ringkv_take_changes` and `ringkv watch` report the cause.
-The margin is for programs that watch until `ErrViewFull`, whose views the next write would otherwise stop. A key that the client writes afterwards is unloaded, so no write waits and no read misses an own write.
-Changed keys without an entry count in `GetBytes`, and unwatched keys leave the set. The agent keeps its own bound.
+**Built and undone** (`5e97816`). Past 1.5 times `MaxBytes`, a view stopped for good, and a new `View.Err` said why. The 4 MiB view then held 6.3 MB. The tester of that change, a model, showed that it was worse than the bug:
 
-**Rejected.**
+- A program that followed the manual, which allows the growth, got only a growing lag. Tombstones alone ended a `ringkv watch` of 500 small keys.
+- Two concurrent watches of one oversized value stopped a view without any write.
+- So did a reconciliation, which adds the new keys before it removes the purged ones, although the live data never passed the limit.
 
-- *Drop the largest prefix, as the agent does.* A program that mirrors the view would keep stale keys with a low lag.
-- *Pause, and resume when there is room.* The view cannot see the deletes that would make room, and its client's commits would wait for it.
-- *Close the view.* Local reads must always be served.
+**Rejected on paper.**
 
-**Cost.** A view that used to grow past that size now stops, and the program must create another. Tombstones count for their 10 s, so a burst of deletes can stop a small view.
+- *Drop the largest prefix, as the agent does.* `Changes` and `OnChange` have no way to say so, and a program that mirrors the view would keep stale keys with no sign.
+- *Stop following at the limit, so that `Lag` grows.* No answer is wrong, but the view cannot see the deletes that would make room, and its client's commits wait for it.
 
-**Tests.** `TestWritesKeepAViewWithinMaxBytes`, `TestUncollectedChangesStayWithinMaxBytes` and the others in `internal/view/overflow_test.go`. For C, `test_overflow` and `test_removed_keys_are_bounded`.
+**Tests.** `TestWritesKeepAViewWithinMaxBytes` and `TestUncollectedChangesStayWithinMaxBytes`, which are expected to fail.

@@ -85,10 +85,6 @@ void bridge_complete(ringkv_future *future, ringkv_status status, const char *me
 bridge_table *bridge_create_table(int64_t max_bytes);
 /* Makes every key unwatched. The memory is freed with the table's last reader. */
 void bridge_close_table(bridge_table *table);
-/* Makes ringkv_take_changes fail once it has returned the remaining changes. */
-void bridge_mark_overflowed(bridge_table *table);
-/* Once the removed keys among the changes exceed max_bytes, drops the unwatched ones. Returns 0 if over half of max_bytes remains then. */
-int bridge_limit_changes(bridge_table *table);
 /* Returns the clock of the watermarks, which never runs slower than true time. */
 int64_t bridge_read_clock(void);
 /* watermarks has BRIDGE_BUCKET_COUNT times, or INT64_MAX for a bucket with no readable key. Lower

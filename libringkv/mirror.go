@@ -7,7 +7,6 @@ import "C"
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -78,31 +77,12 @@ func (m *mirror) publishChanges() {
 	if m.table == nil {
 		return
 	}
-	hasOverflowed := m.core.Err() != nil
-	if hasOverflowed {
-		m.removeUnloadedPrefixes()
-	}
 	m.computeWatermarks()
 	if len(m.changedKeys) > 0 {
 		C.bridge_lower_watermarks(m.table, &m.watermarks[0])
 		m.publishEntries()
 	}
 	C.bridge_set_watermarks(m.table, &m.watermarks[0])
-	if hasOverflowed {
-		C.bridge_mark_overflowed(m.table)
-	} else if C.bridge_limit_changes(m.table) == 0 {
-		m.core.StopFollowing(fmt.Errorf("%w and has stopped: deleted keys that ringkv_take_changes has not returned exceed half of max_bytes", ringkv.ErrViewFull))
-	}
-}
-
-// removeUnloadedPrefixes precedes the removal of the keys that an overflowed view has unloaded, which must not read as absent.
-func (m *mirror) removeUnloadedPrefixes() {
-	for prefix := range m.prefixReferences {
-		if !m.core.HasLoadedPrefix(prefix) {
-			delete(m.prefixReferences, prefix)
-			C.bridge_set_prefix(m.table, getStringData(prefix), C.size_t(len(prefix)), 0)
-		}
-	}
 }
 
 // computeWatermarks gives each bucket the oldest watermark of its partitions, on the table's clock.
@@ -168,9 +148,6 @@ func (m *mirror) publishEntry(key string, bucket C.uint32_t) {
 func (m *mirror) countPrefixReference(prefix string, delta int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if delta > 0 && !m.core.HasLoadedPrefix(prefix) {
-		return
-	}
 	previousCount := m.prefixReferences[prefix]
 	count := max(previousCount+delta, 0)
 	if m.prefixReferences[prefix] = count; count == 0 {

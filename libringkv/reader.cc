@@ -288,7 +288,6 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     *count = 0;
     if (is_refused(reader)) return report_refusal(reader);
     bridge_table &table = *reader->table;
-    const bool has_overflowed = table.has_overflowed;
     if (!table.is_tracking_changes) start_tracking_changes(table);
     reader->batches.clear();
     reader->changes.clear();
@@ -300,9 +299,6 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
         collect_changes(*reader, now, check);
     } while (check.reread_items(changes.data(), changes.size(), now));
     changes.erase(std::remove_if(changes.begin(), changes.end(), is_unwatched), changes.end());
-    if (has_overflowed && changes.empty()) {
-        return report_error(RINGKV_OVERLOADED, "the view has stopped: writes, or deleted keys that ringkv_take_changes had not returned, outgrew its max_bytes");
-    }
     *items = reader->changes.data();
     *count = reader->changes.size();
     return RINGKV_OK;

@@ -107,10 +107,7 @@ int64_t ringkv_get_ttl(ringkv_future *future);
 
 /* Views. The watches and unwatches of one key, or of one prefix, apply in call order. */
 
-/* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB.
- * The view stops permanently once writes take it past 1.5 times max_bytes, or deleted keys that ringkv_take_changes has
- * not returned fill max_bytes. It keeps its contents with growing lag, and watches and ringkv_take_changes fail with
- * RINGKV_OVERLOADED. A key that its client writes afterwards is not watched, nor are the absent keys of a prefix that covers it. */
+/* Past max_bytes of keys and values, watches fail with RINGKV_OVERLOADED. 0 selects 1 GiB. */
 ringkv_status ringkv_open_view(ringkv_client *client, int64_t max_bytes, ringkv_view **view);
 /* Unwatches everything. Readers must still be closed, before or after. */
 void ringkv_close_view(ringkv_view *view);

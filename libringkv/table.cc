@@ -35,9 +35,6 @@ bool insert_record(CellArray &cells, uint64_t tag, Record *record) {
     return cells.get_cell(index).tag.exchange(tag) == 0;
 }
 
-// Approximates the memory of a removed key in a ChangeBatch: two copies and a node of the set.
-size_t count_removed_bytes(std::string_view key) { return 2 * key.size() + 64; }
-
 uint64_t draw_seed() {
     std::random_device device;
     return std::uniform_int_distribution<uint64_t>()(device) | 1;
@@ -78,7 +75,7 @@ void submit_change(bridge_table &table, StagedChange change) {
 
 }  // namespace
 
-bridge_table::bridge_table(size_t max_view_bytes) : hash_seed(draw_seed()), reclaimer(max_view_bytes + kReservationMarginBytes), max_bytes(max_view_bytes) {
+bridge_table::bridge_table(size_t max_reserved_bytes) : hash_seed(draw_seed()), reclaimer(max_reserved_bytes) {
     for (auto &watermark : watermarks) watermark = kNoWatermark;
     resize_cells();
     std::lock_guard lock(registry.mutex);
@@ -163,7 +160,6 @@ void bridge_table::track_change(std::string_view key, const Record *previous, Re
     std::lock_guard lock(changes_mutex);
     const bool is_listed = previous != nullptr ? previous->batch_number == batch_number : !batch.removed_keys.empty() && batch.removed_keys.erase(std::string(key)) > 0;
     if (!is_listed && !is_changed) return;
-    if (is_listed && previous == nullptr) batch.removed_bytes -= count_removed_bytes(key);
     if (!is_listed) {
         batch.key_bytes.insert(batch.key_bytes.end(), key.begin(), key.end());
         batch.key_lengths.push_back(key.size());
@@ -172,42 +168,11 @@ void bridge_table::track_change(std::string_view key, const Record *previous, Re
         record->batch_number = batch_number;
     } else {
         batch.removed_keys.emplace(key);
-        batch.removed_bytes += count_removed_bytes(key);
     }
 }
-
-bool bridge_table::has_covering_prefix(std::string_view key) {
-    for (size_t length = 0; length <= key.size(); length++) {
-        const std::string_view prefix = key.substr(0, length);
-        if (prefix_counts[length] > 0 && find_cell(hash_key(prefix) | kTagPrefix, prefix) != nullptr) return true;
-    }
-    return false;
-}
-
-int bridge_limit_changes(bridge_table *table) {
-    std::lock_guard write_lock(table->write_mutex);
-    std::lock_guard changes_lock(table->changes_mutex);
-    ChangeBatch &batch = table->batch;
-    if (batch.removed_bytes <= table->max_bytes) return 1;
-    const ChangeBatch previous = std::exchange(batch, {});
-    const char *next = previous.key_bytes.data();
-    for (size_t length : previous.key_lengths) {
-        const std::string key(std::exchange(next, next + length), length);
-        if (previous.removed_keys.count(key) > 0) {
-            if (!table->has_covering_prefix(key)) continue;
-            batch.removed_keys.insert(key);
-            batch.removed_bytes += count_removed_bytes(key);
-        }
-        batch.key_bytes.insert(batch.key_bytes.end(), key.begin(), key.end());
-        batch.key_lengths.push_back(length);
-    }
-    return batch.removed_bytes <= table->max_bytes / 2;
-}
-
-void bridge_mark_overflowed(bridge_table *table) { table->has_overflowed = true; }
 
 bridge_table *bridge_create_table(int64_t max_bytes) {
-    auto table = std::make_shared<bridge_table>(static_cast<size_t>(max_bytes));
+    auto table = std::make_shared<bridge_table>(static_cast<size_t>(max_bytes) + kReservationMarginBytes);
     table->self = table;
     return table.get();
 }

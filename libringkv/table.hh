@@ -44,8 +44,6 @@ struct ChangeBatch {
     std::vector<uint16_t> key_lengths;
     // Those of the keys that have no record to hold the batch's number.
     std::unordered_set<std::string> removed_keys;
-    // The memory of removed_keys, with their part of key_bytes.
-    size_t removed_bytes = 0;
 };
 
 struct Cell {
@@ -72,7 +70,7 @@ struct StagedChange {
 }  // namespace ringkv
 
 struct bridge_table {
-    explicit bridge_table(size_t max_view_bytes);
+    explicit bridge_table(size_t max_reserved_bytes);
     ~bridge_table();
 
     // Returns the tag of key, with bucket 0.
@@ -88,7 +86,6 @@ struct bridge_table {
     void resize_cells();
     // Lists key in the open batch if is_changed. Either record may be NULL.
     void track_change(std::string_view key, const ringkv::Record *previous, ringkv::Record *record, bool is_changed);
-    bool has_covering_prefix(std::string_view key);
 
     // Readers load the fields of this group.
     std::atomic<ringkv::CellArray *> cells{nullptr};
@@ -119,9 +116,6 @@ struct bridge_table {
     std::mutex changes_mutex;
     ringkv::ChangeBatch batch;
     uint64_t batch_number = 1;
-    const size_t max_bytes;
-    // Set after the last change of a view that has stopped.
-    std::atomic<bool> has_overflowed{false};
 
     // The reference of the Go half, until bridge_close_table.
     std::shared_ptr<bridge_table> self;

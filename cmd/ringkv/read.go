@@ -187,9 +187,6 @@ func printChanges(ctx context.Context, view *ringkv.View, isJSON bool) error {
 		if err := output.Flush(); err != nil {
 			return err
 		}
-		if err := view.Err(); err != nil {
-			return fmt.Errorf("%w: raise --max-bytes", err)
-		}
 		if lag := view.Lag(); (lag > maxHealthyLag) != isStale {
 			isStale = !isStale
 			fmt.Fprintln(stderr, "lag", lag.Round(time.Millisecond))

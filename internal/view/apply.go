@@ -60,8 +60,6 @@ func (p *partition) applyRecords(data []byte) (err error) {
 func (p *partition) receiveRecord(saved *record.Record, presence wire.ValuePresence, keyTag tag) error {
 	p.supersedePendingValues(saved)
 	switch {
-	case p.view.isOverflowing():
-		return ErrFull
 	case presence == wire.ValueOmitted:
 		p.confirmStaged(saved.Key)
 	case presence == wire.ValueIncluded && p.mustStage(saved):
@@ -238,7 +236,6 @@ func (v *View) refreshKey(key string, done func()) {
 	keyTag := computeTag(key)
 	requestID := v.findPartition(keyTag).queueRefresh(key)
 	v.addWaiter(&waiter{
-		writtenKeys: []string{key},
 		isReady: func() bool {
 			p := v.findPartition(keyTag)
 			return p.isEmpty() || p.isVerifiedThrough(requestID)

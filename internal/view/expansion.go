@@ -1,7 +1,6 @@
 package view
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -17,9 +16,8 @@ const (
 // expansionLimit bounds the growth that Options.OnChange reports too late: one update can hold gigabytes
 // of highly compressed values, and the records of commits are reported only once all are published.
 type expansionLimit struct {
-	// maxBytes is zero if there is no limit.
-	maxBytes int64
-	// onRefusal is nil until SetExpansionLimit.
+	// maxBytes is zero until SetExpansionLimit.
+	maxBytes  int64
 	onRefusal func(stagedBytes map[string]int64)
 	// decodingBytes is the size of the values that are being decoded off the loop.
 	decodingBytes  int64
@@ -28,10 +26,8 @@ type expansionLimit struct {
 
 // SetExpansionLimit makes a stream fail, and start again later, instead of adding such values to a view that holds
 // over maxBytes. onRefusal then gets the sizes of the stream's unpublished records, and must have some keys unwatched.
-// The caller takes over the bound on the view's size, so the view never overflows.
 func (v *View) SetExpansionLimit(maxBytes int64, onRefusal func(stagedBytes map[string]int64)) {
 	v.expansion.maxBytes, v.expansion.onRefusal = maxBytes, onRefusal
-	v.growthLimit = 0
 }
 
 func isHighlyCompressed(saved *record.Record) bool {
@@ -66,12 +62,6 @@ func (p *partition) refusesExpansion(saved *record.Record) bool {
 		p.view.expansion.uncheckedBytes = 0
 		return false
 	}
-	if p.view.expansion.onRefusal == nil {
-		if !p.view.hasUnwatchedStagedRecord() {
-			p.view.refusedBytes = size
-		}
-		return true
-	}
 	stagedBytes := map[string]int64{}
 	for _, staged := range p.stagedRecords {
 		if staged.decoded != nil {
@@ -81,11 +71,4 @@ func (p *partition) refusesExpansion(saved *record.Record) bool {
 	p.view.refusedBytes = size
 	p.view.expansion.onRefusal(stagedBytes)
 	return true
-}
-
-// hasUnwatchedStagedRecord reports whether a stream has staged a record that was in transit when its watch ended.
-func (v *View) hasUnwatchedStagedRecord() bool {
-	return slices.ContainsFunc(v.partitions, func(p *partition) bool {
-		return slices.ContainsFunc(p.stagedRecords, func(staged stagedRecord) bool { return !v.isCovering(staged.Key) })
-	})
 }

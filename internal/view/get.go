@@ -75,7 +75,7 @@ func (o *operation) acceptRecord(saved *record.Record, watermark time.Duration) 
 func (o *operation) updateViews(saved *record.Record) {
 	for _, v := range o.reader.views {
 		// The record must not reach a view without the rest of a commit.
-		if !saved.Version.IsZero() && !v.isOverflowing() && !v.mayFollowCommit(saved) {
+		if !saved.Version.IsZero() && !v.mayFollowCommit(saved) {
 			v.applyOverlay(saved, o.startTime)
 		}
 	}

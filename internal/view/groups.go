@@ -203,9 +203,6 @@ func (p *partition) applyStaged(staged *stagedRecord) {
 // the previous version of one may also lack the commit that wrote or deleted it, so done waits for its stream.
 func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duration, done func()) {
 	r.recordOwnWrite(records[0].Key)
-	for index := range records {
-		r.unloadWrittenKey(records[index].Key)
-	}
 	remainingCount := 1
 	finishView := func() {
 		if remainingCount--; remainingCount == 0 {
@@ -216,7 +213,7 @@ func (r *Reader) HandleOwnCommit(records []record.Record, startTime time.Duratio
 		covered := slices.DeleteFunc(slices.Clone(records), func(saved record.Record) bool { return !v.isCovering(saved.Key) })
 		switch {
 		case len(covered) == 0:
-		case v.isOverflowing() || slices.ContainsFunc(covered, func(saved record.Record) bool { return !v.hasPrevious(&saved, startTime) }):
+		case slices.ContainsFunc(covered, func(saved record.Record) bool { return !v.hasPrevious(&saved, startTime) }):
 			remainingCount++
 			v.awaitCommit(covered, finishView)
 		default:
@@ -258,12 +255,7 @@ func (v *View) awaitCommit(records []record.Record, done func()) {
 		// A source sends a group at once if a load waits for it.
 		v.findPartition(keyTag).queueRefresh(records[0].Key)
 	}
-	keys := make([]string, len(records))
-	for index := range records {
-		keys[index] = records[index].Key
-	}
 	v.addWaiter(&waiter{
-		writtenKeys: keys,
 		isReady: func() bool {
 			watermark := v.findPartition(keyTag).getWatermark()
 			return watermark != noWatermark && watermark > savedTime ||
@@ -289,7 +281,7 @@ type changePass struct {
 
 func (v *View) startChangePass() (pass changePass) {
 	pass.sequence = v.groupLock.runRead(func() {
-		v.changes.add(&v.table, pass.keys...)
+		v.changes.add(pass.keys...)
 		pass = changePass{keys: v.changes.takeAll(), startTime: v.loop.Now()}
 		for _, key := range pass.keys {
 			if !ring.HasTag(key) {

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,5 +22,39 @@ func TestVersionOfADeletedKeyNeverGoesBack(t *testing.T) {
 	require.False(t, purged.Found)
 	knownissue.Expect(t, "went back", func(t require.TestingT) {
 		require.GreaterOrEqual(t, purged.Version.Compare(deleted.Version), 0, "the version went back")
+	})
+}
+
+func TestWritesKeepAViewWithinMaxBytes(t *testing.T) {
+	const maxBytes = 50_000
+	c := startDefaultClient(t, feed.Config{})
+	v := c.reader.NewView(Options{MaxBytes: maxBytes})
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	c.putKeys("k/", 1000, make([]byte, 1000))
+	c.World.RunFor(time.Second)
+	knownissue.Expect(t, "past its limit", func(t require.TestingT) {
+		require.LessOrEqual(t, v.GetBytes(), int64(2*maxBytes), "the view is past its limit")
+	})
+}
+
+func TestUncollectedChangesStayWithinMaxBytes(t *testing.T) {
+	const maxBytes = 50_000
+	c := startDefaultClient(t, feed.Config{})
+	v := c.reader.NewView(Options{MaxBytes: maxBytes})
+	require.NoError(t, c.watchPrefix(v, "k/"))
+	require.Empty(t, formatItems(v.Changes()))
+	for round := range 20 {
+		for _, key := range c.putKeys("k/"+strings.Repeat("x", 500+round), 20, nil) {
+			c.Delete(key, "")
+		}
+		c.World.RunFor(11 * time.Second)
+	}
+	require.Zero(t, v.GetBytes())
+	keyBytes := 0
+	for item := range v.Changes() {
+		keyBytes += len(item.Key)
+	}
+	knownissue.Expect(t, "past its limit", func(t require.TestingT) {
+		require.LessOrEqual(t, keyBytes, 2*maxBytes, "the set of changes is past its limit")
 	})
 }

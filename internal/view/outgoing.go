@@ -47,7 +47,7 @@ func (p *partition) closeOutgoing() {
 func (p *partition) handleOutgoingUpdate(update *wire.StreamUpdate) {
 	v := p.view
 	records, isUsable := p.parseOverlays(update.Records)
-	if update.Status != wire.StatusOK || !isUsable || v.isOverflowing() {
+	if update.Status != wire.StatusOK || !isUsable {
 		p.closeOutgoing()
 		return
 	}

@@ -194,7 +194,11 @@ func (v *View) releasePrefix(watch *prefixWatch) {
 	delete(v.prefixes.watchesByPrefix, prefix)
 	v.waiters.unblockWaiters(watchTarget{name: prefix, isPrefix: true})
 	v.prefixes.lengths.Remove(prefix)
-	v.unloadPrefix(prefix)
+	if loaded := v.loadedPrefixes.lookUp(prefix); loaded.entry != nil {
+		loaded.shard.remove(loaded.index)
+		v.prefixes.loadedLengths.Remove(prefix)
+		v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
+	}
 	for _, p := range v.listPartitions(watch.span) {
 		p.absenceTime = max(p.absenceTime, watch.absenceTime)
 		delete(p.listings, watch)
@@ -241,17 +245,6 @@ func (v *View) publishPrefix(watch *prefixWatch) {
 	v.prefixes.loadedLengths.Add(watch.prefix)
 	v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
 	v.loadedPrefixes.insert(computeTag(watch.prefix), newAbsentEntry(watch.prefix, 0), keyState{})
-}
-
-// unloadPrefix undoes publishPrefix, and reports whether prefix was loaded.
-func (v *View) unloadPrefix(prefix string) bool {
-	loaded := v.loadedPrefixes.lookUp(prefix)
-	if loaded.entry != nil {
-		loaded.shard.remove(loaded.index)
-		v.prefixes.loadedLengths.Remove(prefix)
-		v.loadedPrefixLengths.Store(new(v.prefixes.loadedLengths.GetList()))
-	}
-	return loaded.entry != nil
 }
 
 // listing is the state of one prefix in a partition that has not finished listing it.

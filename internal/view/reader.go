@@ -98,8 +98,6 @@ type Reader struct {
 	ownWriteClocks []uint64
 
 	views []*View
-	// overflowedViews are open, and not in views.
-	overflowedViews []*View
 	// orderedView is set by View.OrderPlainReads.
 	orderedView        *View
 	partitionsByStream map[uint64]*partition
@@ -191,10 +189,9 @@ func (r *Reader) HandleOwnWrite(saved record.Record, startTime time.Duration, do
 		return
 	}
 	r.recordOwnWrite(saved.Key)
-	r.unloadWrittenKey(saved.Key)
 	var undecided []*View
 	for _, v := range r.views {
-		if v.isOverflowing() && v.isCovering(saved.Key) || !v.applyOverlay(&saved, startTime) {
+		if !v.applyOverlay(&saved, startTime) {
 			undecided = append(undecided, v)
 		}
 	}

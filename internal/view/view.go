@@ -28,7 +28,7 @@ type Item struct {
 
 // Options configures a View.
 type Options struct {
-	// MaxBytes is the size past which a watch fails. At 1.5 times that size the view overflows. Zero means no limit.
+	// MaxBytes is the size past which a watch fails. Zero means no limit.
 	MaxBytes int64
 	// OnChange, if set, runs on the loop right after a change becomes readable. Of
 	// the View's methods it may call only those that are safe on any goroutine, except ReadItems and Changes.
@@ -37,7 +37,7 @@ type Options struct {
 
 // View is an in-memory copy of the watched keys.
 //
-// Get, ReadItem, ReadItems, Scan, ScanKeys, Changes, GetLag, GetBytes, HasLoadedPrefix and Err are safe on any
+// Get, ReadItem, ReadItems, Scan, ScanKeys, Changes, GetLag and GetBytes are safe on any
 // goroutine, provided that the loop's Now is. The other methods may be called
 // only on the loop.
 type View struct {
@@ -54,8 +54,6 @@ type View struct {
 	changes    changeSet
 	groupLock  groupLock
 	onUnwatch  atomic.Pointer[func(name string, isPrefix bool)]
-	// overflowError is set by StopFollowing.
-	overflowError atomic.Pointer[error]
 
 	reader    *Reader
 	options   Options
@@ -70,8 +68,6 @@ type View struct {
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
 	expansion              expansionLimit
-	// growthLimit, unless zero, is the size past which the view overflows.
-	growthLimit int64
 	// refusedBytes is the size at which a stream failed for that limit, until checkWaiters has seen it.
 	refusedBytes int64
 	// commitWaiterCount counts the waiters of awaitCommit.
@@ -86,7 +82,6 @@ func (r *Reader) NewView(options Options) *View {
 	v := &View{loop: r.loop, reader: r, options: options, isClosed: r.isClosed}
 	v.sendTask, v.waiters.blocked = eventloop.NewTask(r.loop, v.sendRequests), map[watchTarget][]*waiter{}
 	v.waiters.revocations = map[watchTarget][]revocation{}
-	v.setGrowthLimit()
 	v.reset()
 	if !v.isClosed {
 		r.views = append(r.views, v)
@@ -102,7 +97,6 @@ func (v *View) reset() {
 	v.loadedPrefixes.clear()
 	v.table.clear()
 	v.totalBytes.Store(0)
-	v.changes.takeAll()
 	for index, current := range v.reader.routes {
 		v.partitions = append(v.partitions, newPartition(v, current, index))
 	}
@@ -122,7 +116,6 @@ func (v *View) SetTick(tickTime, interval time.Duration) {
 // Close unwatches everything, and fails the watches in progress.
 func (v *View) Close() {
 	v.stop()
-	v.reader.overflowedViews = slices.DeleteFunc(v.reader.overflowedViews, func(other *View) bool { return other == v })
 	var removed []string
 	if len(v.observers) > 0 {
 		removed = v.listKeys(func(*entry) bool { return true })
@@ -272,12 +265,12 @@ func (v *View) GetLag() time.Duration {
 }
 
 // GetBytes returns the memory that counts against Options.MaxBytes.
-func (v *View) GetBytes() int64 { return v.totalBytes.Load() + v.changes.retainedBytes.Load() }
+func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
 
 // insertEntry adds an entry whose key the view lacks.
 func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyState) lookup {
 	p.entryCount++
-	v.addBytes(added.getBytes())
+	v.totalBytes.Add(added.getBytes())
 	inserted := v.table.insert(keyTag, added, state)
 	if state.referenceCount == 0 {
 		v.updateMembership(&inserted)
@@ -288,7 +281,7 @@ func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyStat
 
 func (v *View) replaceEntry(found *lookup, replacement *entry) {
 	if difference := replacement.getBytes() - found.entry.getBytes(); difference != 0 {
-		v.addBytes(difference)
+		v.totalBytes.Add(difference)
 	}
 	found.entry = replacement
 	found.shard.cells[found.index].entry.Store(replacement)
@@ -299,7 +292,6 @@ func (v *View) removeEntry(found *lookup) {
 	v.removeMember(found)
 	found.shard.remove(found.index)
 	v.totalBytes.Add(-found.entry.getBytes())
-	v.changes.retainKey(found.entry.getKey())
 	p := v.findPartition(found.tag)
 	invariant.Check(p.entryCount > 0, "key %q leaves a partition that counts no entry", found.entry.getKey())
 	p.entryCount--

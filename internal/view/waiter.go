@@ -23,8 +23,6 @@ type waiter struct {
 	err error
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
-	// writtenKeys are those of the own write that waits for the view to reflect it.
-	writtenKeys []string
 	done        func(error)
 }
 
@@ -42,8 +40,6 @@ type waiterSet struct {
 	polled  []*waiter
 	blocked map[watchTarget][]*waiter
 	lastID  uint64
-	// watchCount counts those that are watches.
-	watchCount int
 	// revocations are oldest first.
 	revocations map[watchTarget][]revocation
 }
@@ -60,9 +56,6 @@ func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 	added.element, v.waiters.polled = v.waiters.all.PushBack(added), append(v.waiters.polled, added)
 	v.waiters.lastID++
 	added.id = v.waiters.lastID
-	if added.settle != nil {
-		v.waiters.watchCount++
-	}
 	v.sendTask.Defer()
 	return func(cause error) {
 		if added.element != nil {
@@ -74,9 +67,6 @@ func (v *View) addWaiter(added *waiter) (cancel func(cause error)) {
 // completeWaiter defers the callback, which may call the view.
 func (v *View) completeWaiter(completed *waiter, err error) {
 	v.waiters.all.Remove(completed.element)
-	if completed.settle != nil {
-		v.waiters.watchCount--
-	}
 	if completed.element = nil; completed.blocker != nil {
 		blocked, target := v.waiters.blocked, *completed.blocker
 		if blocked[target] = slices.DeleteFunc(blocked[target], func(other *waiter) bool { return other == completed }); len(blocked[target]) == 0 {
@@ -86,10 +76,6 @@ func (v *View) completeWaiter(completed *waiter, err error) {
 	v.loop.Defer(func() { completed.done(err) })
 	if completed.settle != nil && !v.isClosed {
 		completed.settle(err != nil)
-	}
-	if completed.canOverflow && err != nil {
-		// The refused records may have been those of this watch.
-		v.refusedBytes = 0
 	}
 }
 
@@ -108,6 +94,7 @@ func (v *View) isOverLimit() bool {
 
 // discardStagedRecords restarts the streams whose staged records add to the view, so that the next watch does not fail for them.
 func (v *View) discardStagedRecords() {
+	v.refusedBytes = 0
 	for _, p := range v.partitions {
 		if p.stagedBytes > 0 {
 			p.closeStream()
@@ -126,7 +113,6 @@ func (v *View) checkWaiters() {
 			v.discardStagedRecords()
 		}
 	}
-	v.checkGrowthLimit()
 	v.refusedBytes = 0
 	polled := v.waiters.polled
 	v.waiters.polled = nil

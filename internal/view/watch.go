@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// ErrFull reports a watch that would take a view past Options.MaxBytes, or the overflow of a view.
+// ErrFull reports a watch that would take a view past Options.MaxBytes.
 var ErrFull = errors.New("view is full")
 
 var errViewClosed = fmt.Errorf("view is %w", session.ErrClosed)
@@ -28,7 +27,7 @@ func checkKeys(keys ...string) error {
 func (v *View) rejectWatch(keys []string, done func(error)) bool {
 	err := checkKeys(keys...)
 	if v.isClosed {
-		err = cmp.Or(v.Err(), errViewClosed)
+		err = errViewClosed
 	}
 	if err != nil {
 		v.loop.Defer(func() { done(err) })
@@ -122,7 +121,6 @@ func (v *View) SetOnUnwatch(callback func(name string, isPrefix bool)) { v.onUnw
 func (v *View) removeUnwatchedEntry(found *lookup) {
 	v.reportUnwatch(found.entry.getKey(), false)
 	v.removeEntry(found)
-	v.changes.removeKey(found.entry.getKey())
 	v.reportUnwatch(found.entry.getKey(), false)
 }
 

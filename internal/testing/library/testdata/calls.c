@@ -340,30 +340,6 @@ static void test_signals_and_fork(void) {
     CHECK(waitpid(child, &status, 0) == child && status == 0);
 }
 
-static void test_overflow(void) {
-    ringkv_view *small;
-    ringkv_reader *small_reader;
-    const ringkv_item *changes;
-    size_t count;
-    static const char large_value[20000];
-    const ringkv_bytes large = {large_value, sizeof large_value};
-    CHECK(ringkv_open_view(client, 10000, &small) == RINGKV_OK && ringkv_open_reader(small, &small_reader) == RINGKV_OK);
-    CHECK(RUN(ringkv_watch_prefix, small, to_bytes("c/grown/")) == RINGKV_OK);
-    CHECK(RUN(ringkv_put, writer, to_bytes("c/grown/key"), to_bytes("old")) == RINGKV_OK);
-    CHECK(RUN(ringkv_put, writer, to_bytes("c/grown/large"), large) == RINGKV_OK);
-    CHECK(RUN(ringkv_watch_prefix, small, to_bytes("c/grown/")) == RINGKV_OVERLOADED && strstr(ringkv_get_last_error(), "stopped") != NULL);
-    CHECK(ringkv_take_changes(small_reader, &changes, &count) == RINGKV_OK && count == 2);
-    CHECK(ringkv_take_changes(small_reader, &changes, &count) == RINGKV_OVERLOADED && count == 0);
-    CHECK(ringkv_get(small_reader, to_bytes("c/grown/key"), &item) == RINGKV_OK && is_equal(item.value, "old"));
-    CHECK(ringkv_get(small_reader, to_bytes("c/grown/new"), &item) == RINGKV_OK && !item.is_found);
-    const ringkv_bytes keys[] = {to_bytes("c/grown/new"), to_bytes("c/grown/key")};
-    for (size_t index = 0; index < 2; index++) {
-        CHECK(RUN(ringkv_put, writer, keys[index], to_bytes("new")) == RINGKV_OK && ringkv_get(small_reader, keys[index], &item) == RINGKV_NOT_WATCHED);
-    }
-    ringkv_close_reader(small_reader);
-    ringkv_close_view(small);
-}
-
 static void test_close(void) {
     CHECK(ringkv_put(writer, to_bytes("c/prefix/new"), to_bytes("flushed by close"), NULL) == RINGKV_OK && ringkv_close(client) == RINGKV_OK);
     CHECK(has_value("c/prefix/new", "flushed by close"));
@@ -397,7 +373,6 @@ int main(int argument_count, char **arguments) {
     test_release_deadline();
     test_done(arguments[1]);
     test_commits();
-    test_overflow();
     test_system_calls();
     test_signals_and_fork();
     test_close();

@@ -289,29 +289,6 @@ void test_memory_limit() {
     bridge_close_table(table);
 }
 
-void test_removed_keys_are_bounded(bool is_watched) {
-    constexpr size_t max_bytes = 50'000, key_length = 500;
-    bridge_table *table = bridge_create_table(max_bytes);
-    ringkv_view view{0, table->self};
-    ringkv_reader *reader;
-    const ringkv_item *changes;
-    size_t change_count, removed_count = 0;
-    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK && ringkv_take_changes(reader, &changes, &change_count) == RINGKV_OK);
-    if (is_watched) bridge_set_prefix(table, "k", 1, 1);
-    set_item(table, "live", 1, 1);
-    publish_watermarks(table);
-    do {
-        const std::string key = std::string(key_length, 'k') + std::to_string(removed_count++);
-        set_item(table, key, 1, 1);
-        bridge_remove_key(table, key.data(), key.size());
-        CHECK(table->batch.key_bytes.size() + table->batch.removed_keys.size() * key_length <= max_bytes);
-    } while (bridge_limit_changes(table) && removed_count < 1000);
-    CHECK((removed_count < 1000) == is_watched);
-    CHECK(ringkv_take_changes(reader, &changes, &change_count) == RINGKV_OK && change_count == 1 + (is_watched ? removed_count : 0));
-    ringkv_close_reader(reader);
-    bridge_close_table(table);
-}
-
 }  // namespace
 
 int main(int argument_count, char **) {
@@ -325,6 +302,4 @@ int main(int argument_count, char **) {
     test_constant_groups();
     test_fork_in_group();
     test_memory_limit();
-    test_removed_keys_are_bounded(false);
-    test_removed_keys_are_bounded(true);
 }
