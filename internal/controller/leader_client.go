@@ -319,7 +319,11 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		l.retryLater(link.leaderCandidate, nil)
 		return
 	}
-	if err := l.findRollback(reply); err != nil {
+	if err := l.findRollback(reply); err != nil && reply.DiskID == placement.AbandonedDiskID {
+		// A paused node gets the result of a recovery on its old session. No disk has succeeded its own.
+		l.handleConflict(&wire.Redirect{Conflict: abandonedConflict, RingVersion: reply.RingVersion})
+		return
+	} else if err != nil {
 		l.retryLater(link.leaderCandidate, nil)
 		c.invalidateDisk(err)
 		return

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
@@ -158,5 +159,27 @@ func TestAbandonedNodesStopServingWhenThePartitionEnds(t *testing.T) {
 	require.LessOrEqual(t, longest, 4*time.Second, "expected at most one probe interval and one tick")
 	knownissue.Expect(t, "served clients", func(t require.TestingT) {
 		require.Less(t, longest, 100*time.Millisecond, "abandoned nodes served clients after the partition")
+	})
+}
+
+// The leader sends the recovered ring on the session of the paused node, which reads it when it resumes.
+func TestPausedNodeThatWasAbandonedKeepsItsData(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 6)
+		paused := c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0]
+		index := slices.IndexFunc(c.newest.Ranges, func(current ring.Range) bool {
+			return slices.Contains(current.Voters, paused.controller.identity.Node)
+		})
+		dead := c.listNodes(func(node *testNode) bool {
+			return node != paused && node != c.getLeader() && slices.Contains(c.newest.Ranges[index].Voters, node.controller.identity.Node)
+		})[0]
+		paused.process.Pause()
+		dead.process.Kill()
+		// After a longer pause, the simulated link times out before the reply is read.
+		c.world.RunFor(5 * time.Second)
+		c.recoverThrough(c.getLeader())
+		paused.process.Resume()
+		c.world.RunFor(15 * time.Second)
+		c.requireSeparated([]*testNode{paused}, 0)
 	})
 }
