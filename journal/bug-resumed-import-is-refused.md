@@ -8,9 +8,9 @@
 
 **Fix.** It checks only the entries that the run will write.
 
-That missed the entries with a TTL, which a resumed run always writes again, as the tester of upgrades, a model, showed. Their replaced values do take that space, so the first run now asks for it too.
-Skipping them instead would keep a shorter TTL that someone else had set. The import of that report is now refused before it writes; on volumes that just pass the check, it resumes.
+That missed the entries with a TTL, which a resumed run always wrote again, as the tester of upgrades, a model, showed. Making the first run ask for the space of one repetition failed too:
+the next tester interrupted it twice, and restored over equal values. The progress file now has the first run's start, and an entry is skipped if its remaining TTL fits a write since then.
 
-**Cost.** A resumed import reads its file once more, and the saved keys twice. An import of keys with a TTL needs up to 384 MiB more free space on each node.
+**Cost.** A resumed import reads its file once more, and the saved keys twice.
 
-**Tests.** `TestResumedImportNeedsSpaceOnlyForWhatItWillWrite`, `TestCapacityCheckReservesSpaceForResumingEntriesWithATTL`.
+**Tests.** `TestResumedImportNeedsSpaceOnlyForWhatItWillWrite`, `TestResumedImportSkipsTheKeysWithATTLThatItWrote`.

@@ -70,6 +70,45 @@ func TestResumedImportRestoresKeysThatChangedSinceItsInterruption(t *testing.T) 
 	}
 }
 
+// Writing them again would need disk space that the first run has not asked for.
+func TestResumedImportSkipsTheKeysWithATTLThatItWrote(t *testing.T) {
+	t.Parallel()
+	cluster, path := startCluster(t, 3, ""), filepath.Join(t.TempDir(), "backup")
+	writeKeys := func(ttl time.Duration) {
+		writer := cluster.openWriter("zone")
+		for index := range 200 {
+			writer.PutAsync("data/"+strconv.Itoa(index), []byte("value"), ringkv.TTL(ttl))
+		}
+		require.NoError(t, writer.Close())
+	}
+	writeKeys(2 * time.Hour)
+	cluster.run("export", path).requireSuccess()
+	for _, laterTTL := range []time.Duration{0, time.Hour, 3 * time.Hour} {
+		config, client := cluster.newImportConfig(path, false)
+		ctx, interrupt := context.WithCancel(t.Context())
+		config.OnProgress = func(readBytes, totalBytes int64) {
+			if readBytes > totalBytes*3/4 {
+				interrupt()
+			}
+		}
+		cluster.waitUntilNoWriterIsConnected()
+		_, err := backup.Import(ctx, config)
+		require.ErrorIs(t, err, context.Canceled)
+		require.NoError(t, client.Close())
+		if laterTTL > 0 {
+			writeKeys(laterTTL)
+		}
+		// A read counts only if its lag does not reach back before the start of the import.
+		config, client = cluster.newImportConfig(path, false)
+		cluster.requireConvergence()
+		cluster.waitUntilNoWriterIsConnected()
+		summary, err := backup.Import(t.Context(), config)
+		require.NoError(t, err)
+		require.Equal(t, laterTTL == 0, summary.ResumedKeyCount > 0, "later TTL %v", laterTTL)
+		require.NoError(t, client.Close())
+	}
+}
+
 func TestReleasedImportsDoNotFenceEachOther(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := startCluster(t, 3, ""), t.Context()
@@ -95,9 +134,7 @@ func TestImportSparesAWriterThatStartsAfterItsCheck(t *testing.T) {
 	cluster, ctx := startCluster(t, 3, ""), t.Context()
 	for _, owner := range []string{"", "zone"} {
 		cluster.writeKeys("zone", 1)
-		waitUntil(t, "the zone has stopped", func() bool {
-			return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`)
-		})
+		cluster.waitUntilNoWriterIsConnected()
 		cluster.requireConvergence()
 		config, _ := cluster.newImportConfig("", owner == "")
 		entries := []backup.Entry{{Key: "data/0", Owner: owner, Value: []byte("restored")}}
@@ -206,9 +243,7 @@ func TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile(t *testing.T) 
 	const keyCount = 3000
 	cluster, ctx := startCluster(t, 3, ""), t.Context()
 	cluster.writeKeys("stopped", keyCount)
-	waitUntil(t, "the zone has stopped", func() bool {
-		return !strings.Contains(cluster.run("writer", "list", "--json").requireSuccess(), `"connected": true`)
-	})
+	cluster.waitUntilNoWriterIsConnected()
 	cluster.requireConvergence()
 	var entries []backup.Entry
 	for index := range keyCount {
@@ -233,4 +268,11 @@ func TestImportDoesNotOverwriteAKeyThatAZoneTakesByForceMeanwhile(t *testing.T) 
 	current, err := zone.Acquire(ctx, entries[keyCount-1].Key, ringkv.Force())
 	require.NoError(t, err)
 	require.Equal(t, acquired.Value, current.Value)
+}
+
+func (c *testCluster) waitUntilNoWriterIsConnected() {
+	c.t.Helper()
+	waitUntil(c.t, "no writer is connected", func() bool {
+		return !strings.Contains(c.run("writer", "list", "--json").requireSuccess(), `"connected": true`)
+	})
 }

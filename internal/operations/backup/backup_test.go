@@ -103,7 +103,7 @@ type memoryDestination struct {
 func (*memoryDestination) CheckEntries(context.Context, []Entry) error { return nil }
 func (*memoryDestination) CheckCluster(context.Context) error          { return nil }
 
-func (*memoryDestination) FilterUnsavedEntries(context.Context, []Entry) ([]Entry, error) {
+func (*memoryDestination) FilterUnsavedEntries(context.Context, []Entry, time.Duration) ([]Entry, error) {
 	return nil, nil
 }
 

@@ -88,11 +88,12 @@ func (d *clusterDestination) getWriterName(entry Entry) string {
 	return cmp.Or(entry.Owner, d.releasingName)
 }
 
-// FilterUnsavedEntries implements Destination. It returns each entry with a TTL, whose start it cannot tell.
-func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries []Entry) (unsaved []Entry, err error) {
+// FilterUnsavedEntries implements Destination.
+func (d *clusterDestination) FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) (unsaved []Entry, err error) {
 	var mutex sync.Mutex
 	err = d.readEntries(ctx, entries, func(entry Entry, existing ringkv.Item, ttl time.Duration) error {
-		isSaved := existing.Lag < time.Since(d.startTime) && ttl == 0 && entry.TTL == 0 &&
+		hasSameTTL := (ttl > 0) == (entry.TTL > 0) && entry.TTL-maxAge <= ttl && ttl <= entry.TTL
+		isSaved := existing.Lag < time.Since(d.startTime) && hasSameTTL &&
 			existing.Found != entry.IsAbsent && existing.Owner == entry.Owner && bytes.Equal(existing.Value, entry.Value)
 		if !isSaved {
 			mutex.Lock()

@@ -26,7 +26,8 @@ type Destination interface {
 	// CheckCluster returns an error if the cluster cannot take all the checked entries.
 	CheckCluster(ctx context.Context) error
 	// FilterUnsavedEntries returns those of entries that it cannot show to be stored as they are.
-	FilterUnsavedEntries(ctx context.Context, entries []Entry) ([]Entry, error)
+	// A TTL counts as stored if it has run for at most maxAge.
+	FilterUnsavedEntries(ctx context.Context, entries []Entry, maxAge time.Duration) ([]Entry, error)
 	// WriteEntries returns once all entries are saved. Repeating it is harmless.
 	WriteEntries(ctx context.Context, entries []Entry) error
 }
@@ -57,6 +58,8 @@ type importProgress struct {
 	Prefix       []byte
 	IsReleased   bool
 	Offset       int64
+	// StartTime is that of the first run.
+	StartTime time.Time
 }
 
 // Import checks the whole file at config.Path, and all its entries against the destination, and only then writes its entries.
@@ -76,7 +79,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 	}
 	summary := Summary{FileBytes: info.Size()}
 	progress := progressFile{
-		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased},
+		importProgress: importProgress{Cluster: config.Cluster, Prefix: []byte(config.Prefix), IsReleased: config.IsReleased, StartTime: time.Now()},
 		path:           config.Path + ProgressSuffix, logger: config.Logger,
 	}
 	// The check reports a file that is damaged.
@@ -91,7 +94,7 @@ func Import(ctx context.Context, config ImportConfig) (Summary, error) {
 		if state.offset > progress.Offset {
 			return entries, nil
 		}
-		return config.Destination.FilterUnsavedEntries(ctx, entries)
+		return config.Destination.FilterUnsavedEntries(ctx, entries, time.Since(progress.StartTime))
 	}
 	checked, err := visitPages(ctx, config, file, info.Size(), func(ctx context.Context, entries []Entry, state fileState) error {
 		defer config.OnProgress(state.offset, 2*info.Size())
@@ -181,12 +184,12 @@ type progressFile struct {
 
 // load starts from the stored offset if the stored file, cluster and options match those of p.
 func (p *progressFile) load() {
-	var stored importProgress
+	stored := importProgress{StartTime: p.StartTime}
 	if data, err := os.ReadFile(p.path); err != nil || json.Unmarshal(data, &stored) != nil {
 		return
 	}
 	if stored.Cluster == p.Cluster && stored.FileChecksum == p.FileChecksum && bytes.Equal(stored.Prefix, p.Prefix) && stored.IsReleased == p.IsReleased {
-		p.Offset = stored.Offset
+		p.Offset, p.StartTime = stored.Offset, stored.StartTime
 	}
 }
 

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -47,10 +46,6 @@ func estimateGrowth(entry Entry, owner string, existing ringkv.Item) growth {
 	valueBytes, replacedBytes := getStoredBytes(entry.Value), getStoredBytes(existing.Value)
 	checkpointBytes := storage.EstimateCheckpointBytes(len(entry.Key), len(owner), entry.TTL > 0)
 	added := growth{diskBytes: (valueBytes - replacedBytes) * diskFillPercent / 100, logBytes: replacedBytes + logCheckpointFactor*checkpointBytes}
-	if entry.TTL > 0 && !bytes.Equal(entry.Value, existing.Value) {
-		// A resumed import writes the entry again, and must fit too.
-		added.logBytes += valueBytes + logCheckpointFactor*checkpointBytes
-	}
 	if !existing.Found && existing.Owner == "" {
 		added.diskBytes += checkpointBytes
 		added.indexBytes = storage.EstimateIndexBytes(len(entry.Key), entry.TTL > 0)

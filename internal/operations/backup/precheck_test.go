@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,15 +25,4 @@ func TestCapacityCheckCountsKeysAndTheLog(t *testing.T) {
 	require.ErrorContains(t, destination.checkCapacity(status), "disk space")
 	status.Nodes[0].FreeBytes = 600 << 20
 	require.NoError(t, destination.checkCapacity(status))
-}
-
-// A resumed import writes every entry with a TTL again.
-func TestCapacityCheckReservesSpaceForResumingEntriesWithATTL(t *testing.T) {
-	entry := Entry{Key: "key", Value: make([]byte, 4096), TTL: time.Hour}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(entry.Value)
-	first := estimateGrowth(entry, "zone", ringkv.Item{})
-	resumed := estimateGrowth(entry, "zone", ringkv.Item{Found: true, Owner: "zone", Value: entry.Value})
-	require.Zero(t, resumed.diskBytes)
-	require.GreaterOrEqual(t, resumed.logBytes, int64(len(entry.Value)))
-	require.GreaterOrEqual(t, first.logBytes, resumed.logBytes)
 }
