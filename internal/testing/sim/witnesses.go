@@ -13,7 +13,7 @@ import (
 // These match the advice of a status to override a wait, and capture the waiting node. holderWaitPattern also captures the awaited ones.
 var (
 	witnessWaitPattern = regexp.MustCompile(`^node (\S+) has .*, and waits for .* to confirm that .* once with --skip-disk-verification`)
-	unreplacedPattern  = regexp.MustCompile(`^node (\S+) is down and is not replaced`)
+	unreplacedPattern  = regexp.MustCompile(`^node (\S+) is down and is not replaced, because fewer than \d+ racks .* run ringkv leave`)
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
 )
 
@@ -89,11 +89,11 @@ func (f *injector) overrideHolderWait(target *machine, awaited []string) {
 	}
 }
 
-// removeLastNodeOfRack runs leave for a destroyed node whose rack has no other, since the controller does not replace that.
+// removeLastNodeOfRack runs leave for a destroyed node whose rack has no other that stays, since the controller does not replace that.
 func (f *injector) removeLastNodeOfRack(address string) {
 	member := f.ring.FindNodeByAddress(address)
 	if member != nil && member.Rack != "" && !slices.ContainsFunc(f.ring.Nodes, func(other ring.Node) bool {
-		return other.Rack == member.Rack && !f.findMachineByID(other.ID).isRetired
+		return other.Rack == member.Rack && other.State != ring.NodeLeaving && !f.findMachineByID(other.ID).isRetired
 	}) {
 		f.operator.runCommand(wire.Command{Action: wire.ActionLeave, Address: address}, func(*wire.CommandReply) {})
 	}
