@@ -24,7 +24,7 @@ So the leader proposes an exclusion after 1 s if C's address refuses connections
 **Not built.** Demoting C to a Raft learner does the same with no new message, but the loss of B's disk would then need `recover --accept-data-loss`.
 
 **Cost.** With 3 replicas, a restarted one waits for an absent one that was not yet excluded: if both stopped within about 1 s, or if the absent machine is silent and still a voter of a range.
-With 5, a restart waits while two others are absent and [not yet excluded](bug-restart-beside-two-absent-replicas.md). An excluded replica returns only with both others, or the override. Wire format 4 has one new message, and the replica's header one new field.
+With 5, a restart waits while [two others are absent](bug-restart-beside-two-absent-replicas.md). An excluded replica returns only with both others, or the override. Wire format 4 has one new message, and the replica's header one new field.
 
 **Tests.** `TestRefusedConnectionDoesNotShowThatAReplicaHasStopped`, and the others of `exclusions_test.go`. The simulator's partitions now also reject connections.
 

@@ -1,23 +1,23 @@
-# A restart beside two dead replicas of five stopped the controller
+# Open: a restart beside two dead replicas of five stops the controller
 
 **Found by** the membership tester, a model, on real processes.
 
-**How it showed.** Two nodes of five were dead and removed from every range. After a clean restart of a third, there was no leader, and half of the keys were unwritable until the override.
+**How it shows.** Two nodes of five are dead and removed from every range. After a clean restart of a third, there is no leader, and half of the keys are unwritable until the override.
 
 **Cause.** The restarted A could have formed a majority with the absent D and E, and have been rolled back since. B and C cannot rule that out.
-[Exclusions](bug-refused-connection.md) do so beforehand, but existed only for 3 replicas.
+[Exclusions](bug-refused-connection.md) do so beforehand, but exist only for 3 replicas.
 
-**Fix.** Three replicas of five now exclude the other two, when both meet the conditions for one of three.
+**Failed attempt, reverted.** A, B and C excluded D and E. Each ignored both until one partner had withdrawn or lost its replica, and both partners together attested for D and E.
+The tester of exclusions, a model, found two counterexamples on real processes. `544aa63` passes both.
 
-1. A ignores both D and E. One would not do, since the other could lead all three.
-2. A stops ignoring them only once B or C has durably withdrawn, or has lost its replica. Neither ever returns to an exclusion's number.
-3. So if both B and C keep the exclusion on A's disk after A's start, no later state of A has worked with D or E. Any other majority includes B or C, which attest for themselves.
+1. C dies, and D and E return and work with A and B. A and B are restored to copies from the time of the exclusion, and start with C, which never saw it end.
+   All 200 reads returned old values, and a writer epoch was repeated. The argument had assumed that no partner is rolled back.
+2. B starts once without its volume, so A ends the exclusion and works with D and E. A is restored, and starts with C and with B on its volume. An epoch was repeated.
+   The argument had taken the loss of a replica as permanent.
 
-**Rejected.** Ending only when both partners have withdrawn lets one attest alone, but D could then not replace a dead B.
+It also cost availability: after a third failure, the return of one excluded replica restored no majority.
 
-**Wrong guess.** That each of the three hears the other two. Followers hear only their leader, so they now take the second partner from its proposal.
+**Not built.** Ending an exclusion only once both partners have withdrawn would cover the first case, but D and E could then not replace a dead B.
 
-**Cost.** If B and C both fail and D and E return, the three have no leader until B or C returns, or until the override. Restarted, D and E waited anyway; cut off, they did not.
-A restart still waits beside two silent machines that vote in one range, until `--replace-after`. An exclusion has one more field in wire format 4.
-
-**Tests.** `TestReplicasRestartWhileTwoOfFiveAreDead`, `TestBothExcludedReplicasAreIgnored`, `TestTwoExcludedReplicasFormNoMajorityUntilOnePartnerKnows`, `TestOnePartnerOfTwoAttestsToNoDisk`.
+**Tests.** `TestReplicaRestartsWhileTwoOfFiveAreDead` is expected to fail.
+`TestTwoRestoredReplicasOfFiveFormNoMajorityWithAStaleOne` and `TestReplicaThatRanWithoutItsVolumeHidesNoRollback` are the counterexamples, and fail with the attempt.

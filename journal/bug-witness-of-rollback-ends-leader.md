@@ -9,4 +9,4 @@
 **Not fixed.** Both logs have committed entries that the other lacks, so any choice loses confirmed commands. That choice is left to `recover --accept-data-loss`.
 The rollback goes unnoticed only by the override, when [its witnesses have lost their disks too](bug-term-with-two-leaders.md), or when a virtual machine is [restored with its memory](bug-refused-connection.md).
 
-**Test.** `TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns`, expected to fail.
+**Tests.** `TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns` and `TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks`, both expected to fail.

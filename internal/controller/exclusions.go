@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -19,8 +18,6 @@ import (
 // While B keeps the exclusion that A finds on its own disk, no later state of A has worked with C, and B attests in its place.
 //
 // C then returns only with the help of both, so they exclude it only if it seems dead or has lost its ranges.
-//
-// Three replicas of five ignore both others. Each stops once either partner has withdrawn, so only both partners together attest.
 // journal/bug-refused-connection.md has the reasons.
 type exclusions struct {
 	replica *raftReplica
@@ -34,29 +31,6 @@ type exclusions struct {
 type storedExclusion struct {
 	wire.Exclusion
 	PartnerID uint64 `json:"PartnerID"`
-	// SecondPartnerID is zero with 3 replicas.
-	SecondPartnerID uint64 `json:"SecondPartnerID,omitempty"`
-}
-
-// newStoredExclusion takes one or two partners, and as many sorted excluded replicas.
-func newStoredExclusion(number uint64, partners, excluded []uint64) storedExclusion {
-	stored := storedExclusion{PartnerID: partners[0], Exclusion: wire.Exclusion{Number: number, ExcludedID: excluded[0]}}
-	if len(partners) > 1 {
-		stored.SecondPartnerID, stored.SecondExcludedID = partners[1], excluded[1]
-	}
-	return stored
-}
-
-func listNonzeroIDs(ids ...uint64) []uint64 {
-	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
-}
-
-func listExcluded(exclusion wire.Exclusion) []uint64 {
-	return listNonzeroIDs(exclusion.ExcludedID, exclusion.SecondExcludedID)
-}
-
-func (s storedExclusion) listPartners() []uint64 {
-	return listNonzeroIDs(s.PartnerID, s.SecondPartnerID)
 }
 
 func newExclusions(replica *raftReplica) *exclusions {
@@ -92,10 +66,9 @@ func compareExclusions(first, second wire.Exclusion) int {
 	return cmp.Or(cmp.Compare(first.Number, second.Number), cmp.Compare(getPhase(first), getPhase(second)))
 }
 
-// isKeptBy reports whether partner is the state of a partner of s, with the same exclusion in force.
+// isKeptBy reports whether partner is the state of the partner of s, with the same exclusion in force.
 func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
-	return slices.Contains(s.listPartners(), partner.ReplicaID) &&
-		partner == wire.Exclusion{ReplicaID: partner.ReplicaID, Number: s.Number, ExcludedID: s.ExcludedID, SecondExcludedID: s.SecondExcludedID}
+	return s.ExcludedID != 0 && partner == wire.Exclusion{ReplicaID: s.PartnerID, Number: s.Number, ExcludedID: s.ExcludedID}
 }
 
 // handleEnvelope takes the states in envelope. isFresh says that it was sent after this process started.
@@ -103,7 +76,7 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	own, others := e.getOwn(), e.replica.peers.listOtherVoters()
 	for _, exclusion := range envelope.Exclusions {
 		if isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
-			e.recordKeptExclusion(envelope.From)
+			e.replica.witnesses.getPeer(own.ExcludedID).hasAttested = true
 		}
 		if slices.Contains(others, exclusion.ReplicaID) && compareExclusions(exclusion, e.known[exclusion.ReplicaID]) > 0 {
 			e.known[exclusion.ReplicaID] = exclusion
@@ -112,19 +85,7 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	e.advance()
 }
 
-// recordKeptExclusion notes that partnerID kept this replica's exclusion after this process started.
-// Once every partner has, they attest in place of the excluded replicas.
-func (e *exclusions) recordKeptExclusion(partnerID uint64) {
-	w, own := e.replica.witnesses, e.getOwn()
-	w.getPeer(partnerID).keptExclusionNumber = own.Number
-	if !slices.ContainsFunc(own.listPartners(), func(id uint64) bool { return w.getPeer(id).keptExclusionNumber != own.Number }) {
-		for _, id := range listExcluded(own.Exclusion) {
-			w.getPeer(id).hasAttested = true
-		}
-	}
-}
-
-// handleTimer repeats a withdrawal, and ends it if a partner has lost its replica.
+// handleTimer repeats a withdrawal, and ends it if the partner has lost its replica.
 func (e *exclusions) handleTimer() {
 	r := e.replica
 	if !r.isTicking {
@@ -133,13 +94,11 @@ func (e *exclusions) handleTimer() {
 	e.advance()
 	if own := e.getOwn(); own.IsWithdrawn {
 		r.peers.requestWriteCounters()
-		for _, partnerID := range own.listPartners() {
-			r.witnesses.checkForLostDisk(partnerID, func() {
-				if !r.isStopped && e.getOwn() == own {
-					e.endExclusion(own.Number)
-				}
-			})
-		}
+		r.witnesses.checkForLostDisk(own.PartnerID, func() {
+			if !r.isStopped && e.getOwn() == own {
+				e.endExclusion(own.Number)
+			}
+		})
 	}
 }
 
@@ -156,13 +115,12 @@ func (e *exclusions) advance() {
 		e.startExclusionIfDue(others)
 		return
 	}
-	members := slices.Concat(own.listPartners(), listExcluded(own.Exclusion))
-	hasGroupChanged := len(others) != len(members) || slices.ContainsFunc(members, func(id uint64) bool { return !slices.Contains(others, id) })
-	hasWithdrawn := func(id uint64) bool { return e.known[id].Number >= own.Number && !own.isKeptBy(e.known[id]) }
+	partner := e.known[own.PartnerID]
+	hasGroupChanged := len(others) != 2 || !slices.Contains(others, own.ExcludedID) || !slices.Contains(others, own.PartnerID)
 	switch {
-	case hasGroupChanged, slices.ContainsFunc(own.listPartners(), hasWithdrawn):
+	case hasGroupChanged, partner.Number >= own.Number && !own.isKeptBy(partner):
 		e.endExclusion(own.Number)
-	case !own.IsWithdrawn && slices.ContainsFunc(listExcluded(own.Exclusion), e.isHeard):
+	case !own.IsWithdrawn && e.isHeard(own.ExcludedID):
 		own.IsWithdrawn = true
 		e.storeOwn(own)
 	}
@@ -175,33 +133,27 @@ func (e *exclusions) isHeard(id uint64) bool {
 // startExclusionIfDue answers the withdrawal or the exclusion of one of others or, on the leader, proposes one.
 func (e *exclusions) startExclusionIfDue(others []uint64) {
 	r, number := e.replica, e.getOwn().Number
-	var newest wire.Exclusion
-	for _, id := range others {
-		other := e.known[id]
-		if other.Number > number && other.IsWithdrawn {
-			e.endExclusion(other.Number)
+	for index, partnerID := range others {
+		partner, thirdID := e.known[partnerID], others[len(others)-1-index]
+		if partner.Number > number && partner.IsWithdrawn {
+			e.endExclusion(partner.Number)
 			return
 		}
-		if e.isHeard(id) && compareExclusions(other, newest) > 0 {
-			newest = other
+		// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
+		if len(others) != 2 || !r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 ||
+			!e.isHeard(partnerID) || e.isHeard(thirdID) {
+			continue
 		}
-	}
-	// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
-	if len(others) != 2 && len(others) != 4 || !r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 {
+		next := storedExclusion{PartnerID: partnerID, Exclusion: wire.Exclusion{ExcludedID: thirdID}}
+		if partner.Number > number && partner.ExcludedID == thirdID {
+			next.Number = partner.Number
+		} else if e.seemsDead(thirdID) {
+			next.Number = max(number, partner.Number) + 1
+		} else {
+			continue
+		}
+		e.storeOwn(next)
 		return
-	}
-	// A follower of five need not hear its second partner.
-	excluded, nextNumber := listExcluded(newest), newest.Number
-	if newest.Number <= number || len(excluded) == 0 || slices.Contains(excluded, r.id) || slices.ContainsFunc(excluded, e.isHeard) {
-		excluded = slices.DeleteFunc(slices.Sorted(slices.Values(others)), e.isHeard)
-		nextNumber = max(number, newest.Number) + 1
-		if slices.ContainsFunc(excluded, func(id uint64) bool { return !e.seemsDead(id) }) {
-			return
-		}
-	}
-	partners := slices.DeleteFunc(slices.Clone(others), func(id uint64) bool { return slices.Contains(excluded, id) })
-	if 2*len(excluded) == len(others) && len(partners) == len(excluded) {
-		e.storeOwn(newStoredExclusion(nextNumber, partners, excluded))
 	}
 }
 
@@ -240,10 +192,9 @@ func (e *exclusions) storeOwn(next storedExclusion) {
 	})
 }
 
-// overrideExclusion ends an exclusion whose partners are all absent, for Config.IsDiskTrusted.
+// overrideExclusion ends an exclusion whose partner is absent, for Config.IsDiskTrusted.
 func (e *exclusions) overrideExclusion() {
-	hasAttested := func(id uint64) bool { return e.replica.witnesses.getPeer(id).hasAttested }
-	if own := e.getOwn(); own.ExcludedID != 0 && !slices.ContainsFunc(own.listPartners(), hasAttested) {
+	if own := e.getOwn(); own.ExcludedID != 0 && !e.replica.witnesses.getPeer(own.PartnerID).hasAttested {
 		e.endExclusion(own.Number)
 	}
 }
@@ -254,14 +205,6 @@ func (e *exclusions) describeWait() string {
 	if !own.IsWithdrawn || r.config.Loop.Now()-e.changedAt < r.getElectionTimeout() {
 		return ""
 	}
-	joinAddresses := func(ids []uint64, separator string) string {
-		var addresses []string
-		for _, id := range ids {
-			addresses = append(addresses, r.peers.findAddress(id))
-		}
-		slices.Sort(addresses)
-		return strings.Join(addresses, separator)
-	}
 	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: start %[3]s; %[4]s",
-		r.config.Address, joinAddresses(listExcluded(own.Exclusion), " and "), joinAddresses(own.listPartners(), " or "), describeOverride(r.config.Address))
+		r.config.Address, r.peers.findAddress(own.ExcludedID), r.peers.findAddress(own.PartnerID), describeOverride(r.config.Address))
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -177,106 +176,75 @@ func startClusterOfFive(t *testing.T, seed uint64) (c *testCluster, minority, ma
 	return c, nodes[:2], nodes[2:]
 }
 
-// excludeBehindFirewall rejects the connections between the two sets, and runs until majority has excluded the other.
-func (c *testCluster) excludeBehindFirewall(excluded, majority []*testNode) {
-	for _, node := range majority {
-		for _, other := range excluded {
-			c.world.Reject(node.address, other.address)
-			c.world.Reject(other.address, node.address)
-		}
+// killNodes kills nodes, and runs until their envelopes in flight, which would expose a rollback, are gone.
+func (c *testCluster) killNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.process.Kill()
 	}
 	c.world.RunFor(8 * time.Second)
-	for _, node := range majority {
-		require.Len(c.t, listExcluded(node.controller.replica.storage.header.Exclusion.Exclusion), len(excluded))
+}
+
+func startNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.start()
 	}
 }
 
-func TestReplicasRestartWhileTwoOfFiveAreDead(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, dead, running := startClusterOfFive(t, seed)
-		dead[0].process.Kill()
-		dead[1].process.Kill()
-		c.world.RunFor(8 * time.Second)
-		for _, restarted := range [][]*testNode{running[:1], running[1:2], running[2:], running} {
-			for _, node := range restarted {
-				node.crash()
-			}
-			c.world.RunFor(3 * time.Second)
-			for _, node := range restarted {
-				node.start()
-			}
-			c.openWriter("zone")
-			require.Len(t, c.newest.Controllers, 5)
-		}
-		dead[0].start()
-		dead[1].start()
-		c.waitUntilHealthy(30 * time.Second)
-	})
+// tryOpenWriter allows time for an election, and returns the epoch that node assigns, or zero without a leader.
+func (c *testCluster) tryOpenWriter(node *testNode) uint64 {
+	c.world.RunFor(10 * time.Second)
+	return c.sendCommand(node, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}).Epoch
 }
 
-// Otherwise the partners, which keep the exclusion, would attest to a disk from before that work.
-func TestTwoExcludedReplicasFormNoMajorityUntilOnePartnerKnows(t *testing.T) {
+// The three disks are those of a full stop beside two dead replicas, but those two have witnessed later writes.
+func TestTwoRestoredReplicasOfFiveFormNoMajorityWithAStaleOne(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, majority := startClusterOfFive(t, seed)
-		running, partners := majority[0], majority[1:]
-		c.excludeBehindFirewall(excluded, majority)
+		c, witnesses, majority := startClusterOfFive(t, seed)
+		stale, restored := majority[0], majority[1:]
+		c.killNodes(witnesses...)
+		firstBackup, secondBackup := restored[0].disk.clone(), restored[1].disk.clone()
+		c.killNodes(stale)
+		startNodes(witnesses...)
 		epoch := c.openWriter("zone")
-		for _, node := range partners {
-			node.crash()
-		}
-		c.world.RunFor(5 * time.Second)
-		c.world.Heal()
-		c.requireNoLeader()
-		c.requireProblem("node " + running.address + " has worked without ")
-		switch partner := partners[seed%2]; seed / 2 % 3 {
-		case 0:
-			partner.start()
-		case 1:
-			partner.wipeDisk()
-			partner.start()
-		default:
-			running.restartWithOverride()
-		}
+		c.killNodes(slices.Concat(witnesses, restored)...)
+
+		restored[0].durableDisk, restored[1].durableDisk = firstBackup, secondBackup
+		startNodes(majority...)
+		require.Zero(t, c.tryOpenWriter(stale))
+		startNodes(witnesses...)
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})
 }
 
-// Either of the two could lead a majority with the other and one of the three.
-func TestBothExcludedReplicasAreIgnored(t *testing.T) {
-	c, excluded, majority := startClusterOfFive(t, 1)
-	c.excludeBehindFirewall(excluded, majority)
-	replica := majority[0].controller.replica
-	term := replica.node.BasicStatus().GetTerm()
-	for _, node := range excluded {
-		heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: &node.controller.replicaID, To: &replica.id, Term: new(term + 1)}
-		require.NoError(t, replica.peers.handleEnvelope(&wire.RaftEnvelope{From: heartbeat.GetFrom(), To: replica.id, Payload: encodeProto(heartbeat)}))
-		require.Equal(t, term, replica.node.BasicStatus().GetTerm())
-	}
-}
+// One replica starts once without its volume. With its volume, it has no record of the writes of that time.
+func TestReplicaThatRanWithoutItsVolumeHidesNoRollback(t *testing.T) {
+	for _, nodeCount := range []int{5} {
+		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				c := startHealthyCluster(t, seed, nodeCount)
+				c.world.RunFor(3 * time.Second)
+				offset := int(seed) % nodeCount
+				nodes := slices.Concat(c.nodes[offset:], c.nodes[:offset])
+				witnesses, majority := nodes[:nodeCount/2], nodes[nodeCount/2:]
+				restored, unmounted := majority[0], majority[1]
+				c.killNodes(witnesses...)
+				c.killNodes(majority[1:]...)
+				backup, volume := restored.disk.clone(), unmounted.durableDisk.clone()
+				unmounted.wipeDisk()
+				unmounted.start()
+				startNodes(witnesses...)
+				epoch := c.tryOpenWriter(restored)
+				c.killNodes(c.listNodes((*testNode).isRunning)...)
 
-// One partner has withdrawn and is absent. The other was cut off, and still keeps the exclusion that the old disk has.
-func TestOnePartnerOfTwoAttestsToNoDisk(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, excluded, majority := startClusterOfFive(t, seed)
-		rolledBack, stale, witness := majority[0], majority[1], majority[2]
-		c.excludeBehindFirewall(excluded, majority)
-		backup := rolledBack.disk.clone()
-		stale.process.Kill()
-		c.world.Heal()
-		epoch := c.openWriter("zone")
-		for _, node := range c.listNodes((*testNode).isRunning) {
-			node.process.Kill()
-		}
-		// Envelopes in flight would expose the rollback too.
-		c.world.RunFor(5 * time.Second)
-		rolledBack.durableDisk = backup
-		rolledBack.start()
-		stale.start()
-		c.world.RunFor(20 * time.Second)
-		require.False(t, rolledBack.controller.replica.witnesses.isVerified)
-		for _, node := range []*testNode{witness, excluded[0], excluded[1]} {
-			node.start()
-		}
-		require.Greater(t, c.openWriter("zone"), epoch)
-	})
+				restored.durableDisk, unmounted.durableDisk = backup, volume
+				startNodes(majority...)
+				if nextEpoch := c.tryOpenWriter(restored); nextEpoch != 0 {
+					require.Greater(t, nextEpoch, epoch)
+					epoch = nextEpoch
+				}
+				startNodes(witnesses...)
+				require.Greater(t, c.openWriter("zone"), epoch)
+			})
+		})
+	}
 }

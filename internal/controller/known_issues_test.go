@@ -44,3 +44,55 @@ func TestExcludedReplicaReturnsAfterASecondOneHasDied(t *testing.T) {
 	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
+
+func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
+	c, dead, running := startClusterOfFive(t, 1)
+	c.killNodes(dead...)
+	c.openWriter("zone")
+	c.killNodes(running[0])
+	running[0].start()
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}
+
+// The dead member keeps the format version below the one that exclusions need.
+func TestReplicaRestartsBesideADeadOneDuringAnUpgrade(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	restarted, dead := c.nodes[1], c.nodes[2]
+	dead.process.FormatVersion = wire.FormatVersion3
+	c.repeatUntilDone(c.newInitCommand())
+	c.world.RunFor(3 * time.Second)
+	require.EqualValues(t, wire.FormatVersion3, c.waitUntilHealthy(time.Second).FormatVersion)
+	c.killNodes(dead)
+	c.openWriter("zone")
+	c.killNodes(restarted)
+	restarted.start()
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}
+
+// No override is involved: the only witness of one rollback runs on an old directory too, and later on its original.
+func TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks(t *testing.T) {
+	c, stale, witness, rolledBack := startClusterOfThree(t, 1)
+	c.killNodes(stale)
+	c.killNodes(witness, rolledBack)
+	witnessBackup, rolledBackBackup := witness.durableDisk.clone(), rolledBack.durableDisk.clone()
+	startNodes(witness, rolledBack)
+	for range 3 {
+		c.openWriter("first-history")
+	}
+	c.killNodes(witness, rolledBack)
+	original := witness.durableDisk.clone()
+
+	clear(c.rings)
+	witness.durableDisk, rolledBack.durableDisk = witnessBackup, rolledBackBackup
+	startNodes(c.nodes...)
+	c.openWriter("second-history")
+	c.killNodes(witness)
+	witness.durableDisk = original
+	witness.start()
+	c.world.RunFor(20 * time.Second)
+	require.Equal(t, 1, rolledBack.invalidationCount)
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}

@@ -156,7 +156,7 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
 	p.replica.witnesses.recordWriteCounters(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
 	p.replica.witnesses.exclusions.handleEnvelope(envelope, isFresh)
-	if !p.replica.witnesses.verifyOwnState() || !hasMessage || slices.Contains(listExcluded(p.replica.storage.header.Exclusion.Exclusion), envelope.From) {
+	if !p.replica.witnesses.verifyOwnState() || !hasMessage || envelope.From == p.replica.storage.header.Exclusion.ExcludedID {
 		return nil
 	}
 	if isVoteRequest(message) && !p.replica.witnesses.allowsCandidate(message.GetLogTerm(), message.GetIndex()) {

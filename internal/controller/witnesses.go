@@ -20,7 +20,7 @@ import (
 //
 //   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
-//   - The rest of a majority with which it had agreed to ignore the others. See exclusions.
+//   - Of 3 replicas, the one with which it had agreed to ignore the third. See exclusions.
 //
 // journal/old-disks.md has the reasons.
 type witnesses struct {
@@ -53,8 +53,6 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
-	// keptExclusionNumber is that of the last exclusion of this replica that it was seen to keep.
-	keptExclusionNumber uint64
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
 	accountedAt time.Duration

@@ -1,15 +1,13 @@
 package wire
 
-// Exclusion is the durable state of a controller replica in its agreement with the rest of a bare majority to ignore the others.
+// Exclusion is the durable state of a controller replica in its agreement with a second one to ignore the third.
 type Exclusion struct {
 	ReplicaID uint64 `json:"ReplicaID"`
 	// Number never falls. Under one number, an exclusion is in force, then withdrawn, and then ended.
 	Number uint64 `json:"Number"`
 	// ExcludedID is the replica that ReplicaID ignores, or zero once the exclusion has ended.
 	ExcludedID uint64 `json:"ExcludedID"`
-	// SecondExcludedID is the other ignored replica of 5, and is greater than ExcludedID. It is zero with 3.
-	SecondExcludedID uint64 `json:"SecondExcludedID,omitempty"`
-	// IsWithdrawn says that ReplicaID no longer relies on the exclusion, and keeps it only for its partners.
+	// IsWithdrawn says that ReplicaID no longer relies on the exclusion, and keeps it only for the second replica.
 	IsWithdrawn bool `json:"IsWithdrawn"`
 }
 
@@ -23,7 +21,6 @@ func (m *ExtendedRaftEnvelope) Transcode(c *Codec) {
 		Integer(c, &exclusion.ReplicaID)
 		Integer(c, &exclusion.Number)
 		Integer(c, &exclusion.ExcludedID)
-		Integer(c, &exclusion.SecondExcludedID)
 		c.Flags(&exclusion.IsWithdrawn)
 	})
 }
