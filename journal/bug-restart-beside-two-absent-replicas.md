@@ -15,7 +15,7 @@ The tester of exclusions, a model, found two counterexamples on real processes. 
 2. B starts once without its volume, so A ends the exclusion and works with D and E. A is restored, and starts with C and with B on its volume. An epoch was repeated.
    The argument had taken the loss of a replica as permanent.
 
-It also cost availability: after a third failure, the return of one excluded replica restored no majority.
+With or without it, the return of one of three dead replicas restores no majority.
 
 **Not built.** Ending an exclusion only once both partners have withdrawn would cover the first case, but D and E could then not replace a dead B.
 
