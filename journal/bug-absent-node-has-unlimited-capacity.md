@@ -11,7 +11,7 @@ A `leave` that had just been refused was accepted while the receiving node resta
 
 **Rejected.** Waiting for every absent node would keep two dead neighbors from leaving. The leader's memory alone is lost when its own rack fails.
 
-**Cost.** One Raft entry when a node's limit changes, or its disk's capacity by 1/16. Dead nodes leave one at a time, so the `leave` of one is refused if its dead neighbor lacks the capacity: add nodes first.
+**Cost.** One Raft entry when a node's limit changes, or its disk's capacity by 1/16. Dead nodes leave one at a time, so the `leave` of one is refused if its dead neighbor lacks the capacity. That [kept a dead rack from leaving](bug-dead-rack-cannot-leave.md).
 The capacities are replicated from format version 4.
 
 **Tests.** `TestAbsentNodeGainsNoMoreThanItsCapacity`, `TestLeaveWaitsUntilTheSizesAreReported`.

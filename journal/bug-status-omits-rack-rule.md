@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestStatusAndLeaveExplainRackOutage`, `TestStatusCountsRangesWithTwoVotersInOneRack`.
+**Tests.** `TestStatusAndLeaveExplainRackOutage`, `TestStatusCountsRangesWithTwoVotersInOneRack`. `TestLeaveAndMaintenanceFinishDuringRackOutage` is expected to fail.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -107,4 +108,19 @@ func TestStatusCountsRangesWithTwoVotersInOneRack(t *testing.T) {
 	}
 	c.world.RunFor(30 * time.Second)
 	c.waitForProblem("ranges have two voters in one rack")
+}
+
+func TestLeaveAndMaintenanceFinishDuringRackOutage(t *testing.T) {
+	runDuringOutage := func(action wire.Action) wire.CommandReply {
+		c := startClusterOfThreeRacks(t, 1, 0, 0)
+		c.crashRackWithOneReplica()
+		c.world.RunFor(2 * testReplaceAfter)
+		command := wire.Command{Action: action, Address: c.findRunningFollower().address}
+		require.Equal(t, wire.StatusOK, c.runCommand(command).Status)
+		c.world.RunFor(2 * testReplaceAfter)
+		return c.runCommand(command)
+	}
+	leave, maintenance := runDuringOutage(wire.ActionLeave), runDuringOutage(wire.ActionStartMaintenance)
+	knownissue.Expect(t, "which is down", func(t require.TestingT) { require.True(t, leave.IsDone, leave.Message) })
+	knownissue.Expect(t, "fewer than 2 running voters", func(t require.TestingT) { require.True(t, maintenance.IsDone, maintenance.Message) })
 }

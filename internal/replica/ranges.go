@@ -152,7 +152,7 @@ func (r *Replica) dropForeignSlots() {
 			slices.Contains(descriptor.Learners, r.node.ID) || slices.Contains(descriptor.Target, r.node.ID):
 			retained = append(retained, descriptor.Span)
 		case !slices.ContainsFunc(r.retainedSpans, descriptor.Overlaps):
-		case len(descriptor.Voters) < ring.ReplicaCount:
+		case len(descriptor.Voters) < ring.ReplicaCount && !r.isSurplusInRack(descriptor):
 			// A spare copy is useful until the range is whole again.
 			retained = append(retained, descriptor.Span)
 		case last >= 0 && foreign[last].Last+1 == descriptor.First:
@@ -165,4 +165,14 @@ func (r *Replica) dropForeignSlots() {
 		r.node.Store.DropSpan(span)
 	}
 	r.retainedSpans = retained
+}
+
+// isSurplusInRack reports whether descriptor has two running voters, one of them in this node's rack, and no change under way.
+// Such a range may wait indefinitely for a third rack, and this node cannot be its third voter meanwhile.
+func (r *Replica) isSurplusInRack(descriptor *ring.Range) bool {
+	current := r.node.Ring
+	rack := current.FindNode(r.node.ID).Rack
+	return rack != "" && len(descriptor.Voters) == ring.QuorumSize && !descriptor.IsChanging() &&
+		slices.ContainsFunc(descriptor.Voters, func(id ring.NodeID) bool { return current.FindNode(id).Rack == rack }) &&
+		!slices.ContainsFunc(descriptor.Voters, func(id ring.NodeID) bool { return !current.FindNode(id).State.IsRunning() })
 }

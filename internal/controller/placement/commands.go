@@ -39,27 +39,62 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 	switch {
 	case isLeave && current.IsLeaving, !isLeave && current.IsInMaintenance == isStart:
 	case isLeave && current.isPlanned() && d.CountPlannedNodes() <= ring.ReplicaCount:
-		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first",
-			command.Address, ring.ReplicaCount)
+		return newTooFewNodesFailure(command.Address)
 	case command.Token.RingVersion < current.MinTokenVersion:
 		return wire.NewFailure(wire.StatusInvalid, "node %s joined, or got another command, after this one began; see ringkv status", command.Address)
 	case isLeave && current.isPlanned() && d.awaitsNeighborSizes(node.ID):
 		// The client repeats the command, with the same token.
 		d.Members[node.ID] = current
 		return wire.NewFailure(wire.StatusUnavailable, "node %s cannot leave until its neighbors have reported the sizes of their ranges", command.Address)
+	case isLeave && current.isPlanned():
+		return d.applyLeave(node)
 	case isLeave:
-		startLeave := func() {
-			d.updateMember(node.ID, func(flags *Member) { flags.IsLeaving, flags.IsInMaintenance = true, false })
-		}
 		// A node that is replaced already has no data to pass on.
-		if !current.isPlanned() {
-			startLeave()
-		} else if overfilled := d.planIfCapacityAllows(startLeave); overfilled != nil {
-			return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: its keys would fill the disk or the index of node %s; add a node first",
-				command.Address, overfilled.Address)
-		}
+		d.startLeaves(node.ID)
 	default:
-		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance = isStart })
+		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.HasDeferredLeave = isStart, false })
 	}
 	return wire.CommandReply{IsDone: true}
+}
+
+// applyLeave takes node out of the plan if the others have the capacity. The nodes of a dead rack may fit only if they
+// leave together, since each passes its keys to the rest of its rack. So a leave that would fill a down node is deferred until that node's.
+func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
+	isDown, group := d.Members[node.ID].IsDown, []ring.NodeID{node.ID}
+	for _, other := range d.Ring.Nodes {
+		if flags := d.Members[other.ID]; isDown && flags.HasDeferredLeave && flags.isPlanned() {
+			group = addID(group, other.ID)
+		}
+	}
+	var overfilled *ring.Node
+	if d.CountPlannedNodes()-len(group) >= ring.ReplicaCount {
+		if overfilled = d.planIfCapacityAllows(func() { d.startLeaves(group...) }); overfilled == nil {
+			return wire.CommandReply{IsDone: true}
+		}
+	}
+	switch {
+	case len(group) > 1 && d.planIfCapacityAllows(func() { d.startLeaves(node.ID) }) == nil:
+		return wire.CommandReply{IsDone: true}
+	case overfilled == nil:
+		return newTooFewNodesFailure(node.Address)
+	case isDown && d.Members[overfilled.ID].IsDown:
+		d.updateMember(node.ID, func(flags *Member) { flags.HasDeferredLeave = true })
+		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave alone: its keys would fill the disk or the index of node %s, which is down too; "+
+			"run ringkv leave %[2]s to remove them together, or first add a node in their rack", node.Address, overfilled.Address)
+	default:
+		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: its keys would fill the disk or the index of node %s; add a node first",
+			node.Address, overfilled.Address)
+	}
+}
+
+func (d *draft) startLeaves(ids ...ring.NodeID) {
+	for _, id := range ids {
+		d.updateMember(id, func(flags *Member) {
+			flags.IsLeaving, flags.IsInMaintenance, flags.HasDeferredLeave = true, false, false
+		})
+	}
+}
+
+func newTooFewNodesFailure(address string) wire.CommandReply {
+	return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave: fewer than %d nodes would remain; add a node first", address, ring.ReplicaCount)
 }

@@ -212,6 +212,7 @@ func (d *draft) updateNode(node *ring.Node) {
 	d.updateMember(node.ID, func(flags *Member) {
 		isImpaired := d.impaired[node.ID]
 		flags.IsDown, flags.IsImpaired, flags.IsReplaced = isImpaired, isImpaired, isImpaired && flags.IsReplaced
+		flags.HasDeferredLeave = isImpaired && flags.HasDeferredLeave
 	})
 	if node.Address != observed.Address {
 		d.moveNode(node, observed.Address)

@@ -41,6 +41,7 @@ type placementModel struct {
 	// isStalled keeps nodes from catching up.
 	isStalled     bool
 	StalledEpochs map[uint64]bool
+	capacities    map[ring.NodeID]Capacity
 }
 
 func getSampleSlot(sample int) ring.Slot { return ring.Slot(sample*ring.SlotCount/sampleCount + 77) }
@@ -83,7 +84,9 @@ func (m *placementModel) stopNode(id ring.NodeID, IsExpired bool) {
 	node.IsReporting, node.IsSilent, node.IsExpired = false, true, IsExpired
 }
 
-func (node *modelNode) start() { node.IsReporting, node.IsSilent, node.IsExpired = true, false, false }
+func (node *modelNode) start() {
+	node.IsReporting, node.IsSteady, node.IsSilent, node.IsExpired = true, true, false, false
+}
 
 func (m *placementModel) isIntact(id ring.NodeID) bool {
 	return m.getNode(id).Report.DiskID == m.current.Ring.FindNode(id).DiskID
@@ -167,7 +170,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		}
 	}
 	m.saveWrites()
-	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: commands, MaxCopiesPerNode: testCopyLimit, StalledEpochs: m.StalledEpochs}
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: commands, MaxCopiesPerNode: testCopyLimit, StalledEpochs: m.StalledEpochs, Capacities: m.capacities}
 	for address, node := range m.nodes {
 		if member := m.current.Ring.FindNodeByAddress(address); member != nil {
 			inputs.Nodes[member.ID] = node.Observation

@@ -44,6 +44,9 @@ type Member struct {
 	IsReplaced      bool `json:"IsReplaced"`
 	// IsImpaired means that the node reports, and IsDown because of its disk or a cut link.
 	IsImpaired bool `json:"IsImpaired,omitempty"`
+	// HasDeferredLeave means that the node is down, and that its leave would have filled another node that is down.
+	// It leaves together with that node.
+	HasDeferredLeave bool `json:"HasDeferredLeave,omitempty"`
 	// PreviousArc is what a replaced node takes back if it returns.
 	PreviousArc ring.Arc `json:"PreviousArc"`
 	// MinTokenVersion is the lowest token with which a command may still change the node.

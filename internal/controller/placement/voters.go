@@ -39,8 +39,18 @@ func (d *draft) advanceRange(current *ring.Range) {
 	}
 	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool {
 		return id == current.Joining || slices.Contains(current.Target, id) ||
-			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown
+			len(current.Voters) < ring.ReplicaCount && d.getHealth(id) != healthDown && !d.isSurplusLearner(id, current)
 	})
+}
+
+// isSurplusLearner reports whether the two voters of current run steadily, and the learner id may not join them because of its rack.
+// Its copy would occupy disk and index space for as long as the third rack is down.
+func (d *draft) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
+	steadyVoters := FilterIDs(d.listLiveNodes(current.Voters), func(voter ring.NodeID) bool {
+		observed := d.getObservation(voter)
+		return observed.IsSteady && !observed.IsSuspected && (observed.Report.IsFull() || d.isCaughtUp(voter, current))
+	})
+	return len(current.Previous) == 0 && len(steadyVoters) == ring.QuorumSize && d.mustYieldToOtherRack(id, current)
 }
 
 func (d *draft) isCaughtUp(id ring.NodeID, current *ring.Range) bool {

@@ -1,0 +1,16 @@
+# A dead rack could not leave
+
+**Found by** the racks tester, a model, on real processes. It was a regression of [another fix](bug-absent-node-has-unlimited-capacity.md).
+
+**How it showed.** Six nodes in three racks at 55%, with one rack dead. The `leave` of each dead node was refused because it would fill the other, although the four remaining nodes had the capacity.
+
+**Cause.** The capacity check saw one `leave` at a time, and the first gives the rack's whole share to the other dead node.
+
+**Fix.** That `leave` is still refused, but the controller records it (`HasDeferredLeave`), and the error names the next command. The `leave` of another down node is then planned and checked together with the recorded ones.
+The node's return, or a change of its maintenance state, clears the record.
+
+**Rejected.** Skipping the check for a down receiver would fill its index if it returned instead of leaving.
+
+**Cost.** The first `leave` exits with an error, where `544aa63` succeeded. A replica of `544aa63` ignores the record, so during an upgrade the command may need repeating.
+
+**Tests.** `TestNodesOfDeadRackLeaveTogether`, `TestDeadRackLeavesOnlyIfTheOtherRacksHaveTheCapacity`, `TestReturnOrMaintenanceCancelsDeferredLeave`.
