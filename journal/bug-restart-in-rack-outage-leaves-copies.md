@@ -10,9 +10,12 @@ A node also kept a copy without a role until then.
 
 **Fix.** The controller removes such a learner once both voters have reported for as long as a node may be silent (`isSurplusLearner`).
 A node deletes a copy without a role if two voters run, one of them in its rack (`isSurplusInRack`). Both also apply to a spare that has lost its vote.
+The index releases the slots that such a deletion empties.
 
-**Failed attempt.** The controller's rule alone passed the placement model. On real processes the index stayed at 88%.
+**Failed attempts.** The controller's rule alone passed the placement model. On real processes the index stayed at 88%.
+With the node's rule too, emptied slots still took up to 11% of a small index, and one range got its spare from the wrong rack.
 
 **Cost.** A later failure copies the range from the start, and its writes wait for that. `recover` has one copy fewer if both voters are lost. A restart still occupies the space for a few seconds.
+A slot with a generation floor keeps its 160 bytes.
 
-**Tests.** `TestRestartDuringRackOutageLeavesNoLearner`, `TestSpareThatLosesItsVoteDuringRackOutageDropsItsCopy`, `TestFormerLearnerFreesItsCopyOnlyInRackOfRunningVoter`.
+**Tests.** `TestRestartDuringRackOutageLeavesNoLearner`, `TestSpareThatLosesItsVoteDuringRackOutageDropsItsCopy`, `TestFormerLearnerFreesItsCopyOnlyInRackOfRunningVoter`, `TestDropSpanFreesTheIndexSpaceOfItsSlots`.

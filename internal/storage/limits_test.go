@@ -248,3 +248,21 @@ func TestPastShortageDoesNotMakeTheDiskFull(t *testing.T) {
 		h.waitUntilDurable()
 	}
 }
+
+func TestDropSpanFreesTheIndexSpaceOfItsSlots(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 64 << 20})
+	const floor = 7
+	for range 2 {
+		for number := range 5000 {
+			h.store.AppendPromise(fmt.Sprint(number), floor+1)
+		}
+		h.store.RaiseFloor(ring.HashKey("1"), floor)
+		h.store.DropSpan(ring.Span{First: 0, Last: ring.SlotCount - 1})
+		// This key returns before the sweep reaches its slot.
+		h.store.AppendPromise("0", floor+1)
+		h.world.RunFor(time.Second)
+		require.Equal(t, 1, h.store.GetSlotSummary(ring.HashKey("0")).KeyCount)
+		require.EqualValues(t, floor, h.store.GetFloor(ring.HashKey("1")))
+		require.Less(t, h.store.GetStats().IndexBytes, int64(10*IndexSlotBytes))
+	}
+}

@@ -318,14 +318,20 @@ func (x *Index) HideSpan(span ring.Span) {
 	})
 }
 
-// FindDroppedCell returns a hidden cell, or zero if none is left.
+// FindDroppedCell returns a hidden cell, or zero if none is left. It releases the slots that have become empty.
 func (x *Index) FindDroppedCell() CellID {
 	for last := len(x.droppedSlots) - 1; last >= 0; last-- {
-		slot := x.slots.findSlot(x.droppedSlots[last])
+		number := x.droppedSlots[last]
+		slot := x.slots.findSlot(number)
 		if leaf := slot.dropped[0].getLastLeaf(); leaf != nil {
 			return leaf.ids[len(leaf.ids)-1]
 		}
 		slot.dropped, x.droppedSlots = slices.Delete(slot.dropped, 0, 1), x.droppedSlots[:last]
+		if len(slot.dropped) == 0 && slot.summary.KeyCount == 0 && slot.floor == 0 {
+			// Queued changes point into the slot's page.
+			x.applySetChanges()
+			x.slots.releaseSlot(number)
+		}
 	}
 	return 0
 }

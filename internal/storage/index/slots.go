@@ -94,6 +94,15 @@ func (t *slotTable) ensureSlot(slot ring.Slot) *slotState {
 	return t.findSlot(slot)
 }
 
+// releaseSlot undoes ensureSlot for a slot with no cell and no floor.
+func (t *slotTable) releaseSlot(slot ring.Slot) {
+	*t.findSlot(slot) = slotState{}
+	t.usedCount--
+	if t.usedSlots[slot/slotsPerPage] &^= 1 << (slot % slotsPerPage); t.usedSlots[slot/slotsPerPage] == 0 {
+		t.pages[slot/slotsPerPage] = nil
+	}
+}
+
 func (t *slotTable) getFloor(slot ring.Slot) uint64 {
 	if state := t.findSlot(slot); state != nil {
 		return state.floor
