@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -128,7 +129,13 @@ func testGrowingPrefix(t *testing.T, config agent.Config) {
 	require.Regexp(t, `^OVERLOADED .*"growing/" outgrew`, client.Do(t.Context(), "RKV.CHANGES", "BLOCK", 0).Err(), "the error lasts")
 	requireErrorCode(t, client, "OVERLOADED", "RKV.WATCH", "growing/")
 	// A read may lag the last put of another client.
-	waitForValue(t, client, "growing/11", value)
+	lastValue, err := client.Get(t.Context(), "growing/11").Result()
+	for deadline := time.Now().Add(testTimeout); errors.Is(err, redis.Nil) && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+		lastValue, err = client.Get(t.Context(), "growing/11").Result()
+	}
+	require.NoError(t, err)
+	require.Equal(t, value, lastValue)
 	require.Len(t, bystander.Do(t.Context(), "RKV.CHANGES").Val(), 1, "neither the drop nor the failed load affects a smaller prefix")
 
 	for index := range 9 {
