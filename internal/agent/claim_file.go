@@ -19,6 +19,8 @@ import (
 type claimFile struct {
 	path   string
 	logger *slog.Logger
+	// epochBeforeFailedOpen is that of the agent's last writer if a start was interrupted since, or zero.
+	epochBeforeFailedOpen uint64
 	// snapshot is set when the writer closes.
 	snapshot *writer.ClaimSnapshot
 }
@@ -33,6 +35,8 @@ func (f *claimFile) applyOptions(options *client.WriterOptions) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		options.InheritedClaims = nil
 		f.logger.Warn("the keys that the previous run lost are unknown", "path", f.path, "error", err)
+	} else if inherited := options.InheritedClaims; inherited != nil {
+		inherited.PrecedesFailedOpen = inherited.Epoch == f.epochBeforeFailedOpen
 	}
 }
 

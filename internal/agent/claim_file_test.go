@@ -1,6 +1,9 @@
 package agent_test
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -75,4 +78,26 @@ func TestReconnectedClientDoesNotCreateASoldKey(t *testing.T) {
 		connection.requireReplyLine("SET sold 2", "-NOTOWNER")
 		connection.requireReplyLine("SET presence 2 EPHEMERAL", "+OK")
 	}
+}
+
+func TestTakeOverKeepsTheClaimsAfterAnInterruptedStart(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	config := agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir(), ShouldTakeOver: true}
+	running, buyer := launchAgent(t, config), openWriter(t, cluster, "buyer")
+	connectRaw(t, running.address).requireReplyLine("SET sold 1", "+OK")
+	running.stop()
+	_, err := buyer.Acquire(t.Context(), "sold", ringkv.Force())
+	require.NoError(t, err)
+	_, err = buyer.Delete(t.Context(), "sold")
+	require.NoError(t, err)
+
+	// An interrupted start leaves a retry_id in the epoch file, and the name at an unused epoch.
+	paths, err := filepath.Glob(filepath.Join(config.StateDirectory, "epoch-*.json"))
+	require.NoError(t, err)
+	contents, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(paths[0], bytes.Replace(contents, []byte("{"), []byte(`{"retry_id":1,`), 1), 0o600))
+	require.NoError(t, openWriter(t, cluster, "zone").Close())
+	connectRaw(t, startAgent(t, config)).requireReplyLine("SET sold 2", "-NOTOWNER")
 }

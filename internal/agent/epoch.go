@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -22,6 +23,8 @@ type epochFile struct {
 	WriterName    string `json:"writer"`
 	ListenAddress string `json:"listen"`
 	Epoch         uint64 `json:"epoch"`
+	// LastOpenedEpoch is the last Epoch other than zero.
+	LastOpenedEpoch uint64 `json:"last_opened_epoch,omitempty"`
 	// RetryID is set from before an open until its epoch is stored. Epoch is zero if that open has no condition.
 	RetryID uint64 `json:"retry_id,omitempty"`
 	// MayHaveLostWrites is set from the start of an agent until it stops with every RKV.SETASYNC saved or reported.
@@ -63,12 +66,15 @@ func (f *epochFile) loadEpoch() error {
 		return fmt.Errorf("%s holds no valid epoch: if no other process serves %q, start once with --take-over", f.path, f.WriterName)
 	}
 	f.Epoch, f.RetryID, f.MayHaveLostWrites = stored.Epoch, stored.RetryID, stored.MayHaveLostWrites
+	if f.LastOpenedEpoch = cmp.Or(stored.Epoch, stored.LastOpenedEpoch); stored.RetryID != 0 {
+		f.claims.epochBeforeFailedOpen = f.LastOpenedEpoch
+	}
 	return nil
 }
 
 // storeEpoch returns once epoch, retryID and MayHaveLostWrites are durable.
 func (f *epochFile) storeEpoch(epoch, retryID uint64) error {
-	f.Epoch, f.RetryID = epoch, retryID
+	f.Epoch, f.RetryID, f.LastOpenedEpoch = epoch, retryID, cmp.Or(epoch, f.LastOpenedEpoch)
 	contents, err := json.Marshal(f)
 	if err != nil {
 		return err

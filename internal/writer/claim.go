@@ -1,7 +1,10 @@
 package writer
 
 import (
+	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -34,6 +37,14 @@ func (c claim) isSet() bool { return c.generation != 0 }
 func (c claim) isPermanent() bool { return c.foreignGeneration <= ephemeralForeignGeneration }
 
 func (c claim) isReleased() bool { return c.foreignGeneration == c.generation+1 }
+
+// allowRemoval returns c for a value that may be gone without another owner, so that only a forced acquisition shows one.
+func (c claim) allowRemoval() claim {
+	if c.isSet() && c.isPermanent() {
+		c.foreignGeneration = c.generation + record.DisplacementGap
+	}
+	return c
+}
 
 // isDisplaced reports whether another owner may have followed the claim, given that its record is gone
 // and that no writer has had the key in a generation above ownedGeneration.
@@ -85,8 +96,8 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 	switch {
 	case sent.Deleted && sent.Owner.Name == "":
 		// The writer's own tombstone is below the gap. One above it may be that of an owner that preceded the delete.
-		if held.isSet() && held.isPermanent() {
-			key.claim.foreignGeneration = held.generation + record.DisplacementGap
+		if key.claim = held.allowRemoval(); held.isSet() {
+			w.addFinalGenerations(key, sent.Version.Generation)
 		}
 		if held.isSet() && w.checks.find(key.name) == nil {
 			// No value can expire, so only this delete can end the claim. The check stops if it finds the value instead.
@@ -102,9 +113,23 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 	default:
 		added.foreignGeneration = min(added.foreignGeneration, held.foreignGeneration)
 	}
+	delete(w.checks.finalGenerations, xxh3.HashString(key.name))
 	if key.claim = added; sent.Expiry.TTL > 0 || w.checks.find(key.name) != nil {
 		// The first answer tells which record is the newest, and its deadline.
 		w.startCheck(key.name, sent.Version, 0)
+	}
+}
+
+// addFinalGenerations follows a delete of unknown outcome that leads the queue of key, and was last sent in sentGeneration.
+func (w *Writer) addFinalGenerations(key *keyState, sentGeneration uint64) {
+	hash := xxh3.HashString(key.name)
+	generations := slices.Concat(w.checks.finalGenerations[hash], []uint64{key.claim.generation, sentGeneration})
+	if key.queue != nil {
+		generations = append(generations, key.queue.releaseGenerations...)
+	}
+	slices.Sort(generations)
+	if generations = slices.Compact(generations); len(generations) > 1 {
+		w.checks.finalGenerations[hash] = generations[max(0, len(generations)-maxFinalGenerations):]
 	}
 }
 

@@ -1,7 +1,7 @@
 package writer
 
 import (
-	"cmp"
+	"maps"
 
 	"github.com/zeebo/xxh3"
 
@@ -10,11 +10,15 @@ import (
 
 // ClaimSnapshot is what a closed writer knew of its keys, for the next writer of its name. An agent stores it, so the fields keep their names.
 type ClaimSnapshot struct {
-	// Epoch is that of the closed writer. Its generations hold only in Incarnation.
-	Epoch, Incarnation     uint64
+	// Epoch is that of the closed writer.
+	Epoch uint64
+	// PrecedesFailedOpen means that a later epoch may be that of an open that returned no writer.
+	PrecedesFailedOpen     bool
 	Owned, Lost, OlderLost []StoredClaim
 	// ExpiringKeys have a value with a TTL whose end the writer has not seen.
 	ExpiringKeys []string
+	// FinalGenerations is expiryChecks.finalGenerations.
+	FinalGenerations map[uint64][]uint64
 }
 
 // StoredClaim is the claim on the key with KeyHash.
@@ -26,7 +30,7 @@ func appendClaim(stored []StoredClaim, hash uint64, held claim) []StoredClaim {
 	if !held.isSet() || held.foreignGeneration == ephemeralForeignGeneration {
 		return stored
 	}
-	return append(stored, StoredClaim{hash, held.generation, cmp.Or(held.foreignGeneration, held.generation+record.DisplacementGap)})
+	return append(stored, StoredClaim{hash, held.generation, held.allowRemoval().foreignGeneration})
 }
 
 func listStoredClaims(sets ...claimSet) (stored []StoredClaim) {
@@ -49,7 +53,7 @@ func newClaimSet(stored []StoredClaim) claimSet {
 func (w *Writer) snapshotClaims() *ClaimSnapshot {
 	e := w.evictedKeys
 	snapshot := &ClaimSnapshot{
-		Epoch: w.identity.Epoch, Incarnation: w.dispatcher.session.GetRing().Incarnation,
+		Epoch: w.identity.Epoch, FinalGenerations: maps.Clone(w.checks.finalGenerations),
 		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
 	}
 	for name, key := range w.keys {
@@ -61,13 +65,14 @@ func (w *Writer) snapshotClaims() *ClaimSnapshot {
 	return snapshot
 }
 
-// restoreClaims ignores a snapshot, which may be nil, unless the writer directly follows the one that made it.
+// restoreClaims ignores a snapshot, which may be nil, unless the writer may directly follow the one that made it.
 // A conditional open also succeeds after a tool's, and keeps the claims, which refuse a key that the tool may have deleted.
 func (w *Writer) restoreClaims(snapshot *ClaimSnapshot, previousEpoch uint64) {
-	if snapshot == nil || snapshot.Epoch != previousEpoch || snapshot.Incarnation != w.dispatcher.session.GetRing().Incarnation {
+	if snapshot == nil || snapshot.Epoch != previousEpoch && !snapshot.PrecedesFailedOpen {
 		return
 	}
 	w.evictedKeys = &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}
+	maps.Copy(w.checks.finalGenerations, snapshot.FinalGenerations)
 	for _, key := range snapshot.ExpiringKeys {
 		w.startCheck(key, record.Version{Generation: w.findClaim(key).generation}, 0)
 	}

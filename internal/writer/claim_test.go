@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/session"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -90,10 +93,9 @@ func TestSnapshotPassesOnlyValidClaims(t *testing.T) {
 		change        func(*writer.ClaimSnapshot)
 		expectedError error
 	}{
-		"direct successor":  {false, func(*writer.ClaimSnapshot) {}, writer.ErrNotOwner},
-		"ephemeral value":   {true, func(*writer.ClaimSnapshot) {}, nil},
-		"other epoch":       {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch++ }, nil},
-		"other incarnation": {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Incarnation++ }, nil},
+		"direct successor": {false, func(*writer.ClaimSnapshot) {}, writer.ErrNotOwner},
+		"ephemeral value":  {true, func(*writer.ClaimSnapshot) {}, nil},
+		"other epoch":      {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch++ }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, successor := newScriptedCluster(t, writer.Config{}), writer.Options{IsConditional: true}
@@ -107,5 +109,65 @@ func TestSnapshotPassesOnlyValidClaims(t *testing.T) {
 			successor.ExpectedEpoch = predecessor.GetIdentity().Epoch
 			require.ErrorIs(t, c.run(c.openWriter("zone", successor), "put k b").Err, test.expectedError)
 		})
+	}
+}
+
+func TestSoldKeyIsNotCreatedAgainAfterARecovery(t *testing.T) {
+	for _, shouldReopen := range []bool{false, true} {
+		c := newScriptedCluster(t, writer.Config{})
+		w := c.openWriter("zone", writer.Options{MaxCachedKeys: 2})
+		for _, key := range []string{"evicted-sold", "evicted-lost", "sold", "lost"} {
+			require.NoError(t, c.run(w, "put "+key+" a").Err)
+		}
+		c.deleteAndPurge("evicted-sold")
+		c.deleteAndPurge("sold")
+		*c.getRegister("evicted-lost"), *c.getRegister("lost") = register{}, register{}
+		if shouldReopen {
+			w.Close()
+		}
+		c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
+		if shouldReopen {
+			w = c.openWriter("zone", writer.Options{})
+		}
+		for _, prefix := range []string{"", "evicted-"} {
+			requireOnly(t, c.run(w, "put "+prefix+"sold b").Err, writer.ErrNotOwner)
+			require.NoError(t, c.run(w, "put "+prefix+"lost b").Err)
+		}
+	}
+}
+
+func TestKeyIsWritableWhicheverOfItsUnknownDeletesWasSaved(t *testing.T) {
+	const deleteCount, floor = 3, record.DisplacementGap + 9
+	for savedIndex := range deleteCount {
+		c, w := startWriter(t)
+		require.NoError(t, c.run(w, "put k a").Err)
+		var saved wire.KeyGeneration
+		for index := range deleteCount {
+			isSent := false
+			c.intercept = func(node *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+				write, isWrite := message.(*wire.Write)
+				if isSent = isSent || isWrite; isWrite && index == savedIndex {
+					require.Equal(t, wire.StatusOK, node.applyWrite(write))
+					saved = wire.KeyGeneration{Key: "k", Generation: write.Record.Version.Generation}
+				}
+				return isWrite
+			}
+			started := c.submit(w, "delete k")
+			c.runUntil(func() bool { return isSent })
+			w.Cancel(&started.operation, session.ErrUnavailable)
+			require.ErrorIs(t, started.Err, writer.ErrOutcomeUnknown)
+		}
+		// The tombstone is purged, and so is a sold key of its slot.
+		*c.getRegister("k") = register{promise: floor, floor: floor}
+		c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+			query, isQuery := message.(*wire.ReadExpiries)
+			if isQuery && slices.Contains(query.Keys, saved) {
+				connection.Send(&wire.ReadExpiriesReply{RequestID: query.RequestID, Deleted: []wire.KeyGeneration{saved}})
+			}
+			return isQuery
+		}
+		require.NoError(t, c.run(w, "put k b").Err, "delete %d was saved", savedIndex)
+		c.deleteAndPurge("k")
+		requireOnly(t, c.run(c.openWriter("zone", writer.Options{}), "put k c").Err, writer.ErrNotOwner)
 	}
 }

@@ -23,6 +23,7 @@ type closedClaims struct {
 
 type closedWriter struct {
 	identity  record.Writer
+	epochRun  *epochRun
 	snapshot  *ClaimSnapshot
 	byteCount int
 }
@@ -45,6 +46,9 @@ func (w *Writer) snapshotBoundedClaims() (snapshot *ClaimSnapshot, byteCount int
 		claimCount += len(set)
 	}
 	byteCount = closedWriterBytes + len(w.identity.Name) + claimCount*storedClaimBytes
+	for _, generations := range w.checks.finalGenerations {
+		byteCount += (1 + len(generations)) * storedClaimBytes
+	}
 	for _, check := range w.checks.byHash {
 		if byteCount += stringHeaderBytes + len(check.key); byteCount > maxClosedClaimBytes {
 			break
@@ -63,7 +67,7 @@ func (w *Writer) retainClaims() {
 	}
 	c := &w.dispatcher.closedClaims
 	if snapshot, byteCount := w.snapshotBoundedClaims(); snapshot != nil {
-		c.writers, c.byteCount = append(c.writers, closedWriter{w.identity, snapshot, byteCount}), c.byteCount+byteCount
+		c.writers, c.byteCount = append(c.writers, closedWriter{w.identity, w.epochRun, snapshot, byteCount}), c.byteCount+byteCount
 	}
 	for c.byteCount > maxClosedClaimBytes {
 		c.byteCount -= c.writers[0].byteCount
@@ -71,9 +75,38 @@ func (w *Writer) retainClaims() {
 	}
 }
 
-// inheritClaims restores the claims of the name's writer with previousEpoch, if that was one of this client.
+// findPredecessorEpoch returns the highest earlier epoch of the writer's epochRun whose claims no writer has inherited, or zero.
+func (w *Writer) findPredecessorEpoch() (epoch uint64) {
+	for _, other := range w.dispatcher.writers {
+		if other.epochRun == w.epochRun && other.isOpened && !other.hasSuccessor && other.identity.Epoch < w.identity.Epoch {
+			epoch = max(epoch, other.identity.Epoch)
+		}
+	}
+	for _, closed := range w.dispatcher.closedClaims.writers {
+		if closed.epochRun == w.epochRun && closed.identity.Epoch < w.identity.Epoch {
+			epoch = max(epoch, closed.identity.Epoch)
+		}
+	}
+	return epoch
+}
+
+// claimIncompleteWrites adds the claims of the batches and commits that may have been saved.
+func (w *Writer) claimIncompleteWrites() {
+	for _, q := range w.activeQueues.listElements() {
+		switch {
+		case q.head == nil || q.uncertainCount == 0:
+		case q.head.commit != nil:
+			q.head.commit.applyUncertain(w)
+		default:
+			w.applyUncertain(q.key, q.record.Header, q.firstVersion.Generation)
+		}
+	}
+}
+
+// inheritClaims restores the claims of the name's previous writer, if that was one of this client.
 // It follows the fence, after which that writer saves no further record.
-func (w *Writer) inheritClaims(previousEpoch uint64) {
+func (w *Writer) inheritClaims() {
+	previousEpoch := w.findPredecessorEpoch()
 	d, predecessor := w.dispatcher, record.Writer{Name: w.identity.Name, Epoch: previousEpoch}
 	if w.options.IsTool {
 		return
@@ -82,6 +115,7 @@ func (w *Writer) inheritClaims(previousEpoch uint64) {
 	for _, other := range d.writers {
 		if other.identity == predecessor {
 			other.hasSuccessor = true
+			other.claimIncompleteWrites()
 			snapshot, _ = other.snapshotBoundedClaims()
 		}
 	}

@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -59,4 +62,54 @@ func TestClaimsOfClosedWritersAreBounded(t *testing.T) {
 		name := fmt.Sprint("zone", index)
 		require.Equal(t, isRetained, c.run(c.openWriter(name, writer.Options{}), "put "+name+" b").Err != nil, name)
 	}
+}
+
+func TestClaimsOutlastFailedOpens(t *testing.T) {
+	for name, test := range map[string]struct{ isEpochReplyLost, shouldClose bool }{
+		"no fence": {false, false}, "no fence after a close": {false, true}, "no reply": {true, false}, "no reply after a close": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, w := startWriter(t)
+			require.NoError(t, c.run(w, "put sold a").Err)
+			if c.deleteAndPurge("sold"); test.shouldClose {
+				w.Close()
+			}
+			for range 2 {
+				isStalled := false
+				c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+					_, isDropped := message.(*wire.Fence)
+					if open, isOpen := message.(*wire.GuardedOpenWriter); isOpen && test.isEpochReplyLost && open.Guard.SeenEpoch == c.lastEpoch {
+						c.lastEpoch++
+						c.issuedEpochs[open.Name], isDropped = c.lastEpoch, true
+					}
+					isStalled = isStalled || isDropped
+					return isDropped
+				}
+				cancel := c.dispatcher.OpenWriter("zone", writer.Options{}, func(_ *writer.Writer, err error) { require.Error(t, err) })
+				c.runUntil(func() bool { return isStalled })
+				c.world.RunUntil(10*time.Millisecond, func() bool { return false })
+				cancel(session.ErrUnavailable)
+			}
+			c.intercept = nil
+			requireOnly(t, c.run(c.openWriter("zone", writer.Options{}), "put sold b").Err, writer.ErrNotOwner)
+		})
+	}
+}
+
+func TestWriterInheritsClaimsOnIncompleteWrites(t *testing.T) {
+	c, w := startWriter(t)
+	c.intercept = func(node *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		write, isWrite := message.(*wire.Write)
+		if isWrite {
+			node.applyWrite(write)
+		}
+		return isWrite
+	}
+	put := c.submit(w, "put sold a")
+	c.runUntil(func() bool { return c.getValue("sold") == "a" })
+	successor := c.openWriter("zone", writer.Options{})
+	require.False(t, put.isDone)
+	c.intercept = nil
+	c.deleteAndPurge("sold")
+	requireOnly(t, c.run(successor, "put sold b").Err, writer.ErrNotOwner)
 }

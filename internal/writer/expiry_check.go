@@ -20,6 +20,8 @@ const (
 	maxChecksPerStep, stepsPerCheckDelay = record.MaxCommitKeys, 4000
 	// idleStepsPerCheckDelay sets the longest time between two steps.
 	idleStepsPerCheckDelay = 16
+	// maxFinalGenerations bounds the finalGenerations of one key.
+	maxFinalGenerations = 32
 )
 
 // expiryCheck is the next read of a key with a TTL. It outlasts the eviction of its key.
@@ -36,24 +38,28 @@ type expiryChecks struct {
 	queue *btree.BTreeG[*expiryCheck]
 	// byHash has the index of a claimSet, so that a forgotten claim finds its check.
 	byHash map[uint64]*expiryCheck
+	// finalGenerations holds, for a claim whose last records are deletes of unknown outcome, each generation
+	// that may be that of the last saved one. An entry lasts until the claim ends or a value is sent.
+	finalGenerations map[uint64][]uint64
 	// timer is set while queue is not empty.
 	timer eventloop.Timer
 }
 
 func newExpiryChecks() expiryChecks {
-	return expiryChecks{byHash: map[uint64]*expiryCheck{}, queue: btree.NewBTreeGOptions(func(a, b *expiryCheck) bool {
+	return expiryChecks{byHash: map[uint64]*expiryCheck{}, finalGenerations: map[uint64][]uint64{}, queue: btree.NewBTreeGOptions(func(a, b *expiryCheck) bool {
 		return a.queuedAt < b.queuedAt || a.queuedAt == b.queuedAt && a.key < b.key
 	}, btree.Options{NoLocks: true})}
-}
-
-func (c *expiryChecks) clear() {
-	c.queue.Clear()
-	clear(c.byHash)
 }
 
 func (c *expiryChecks) find(key string) *expiryCheck { return c.byHash[xxh3.HashString(key)] }
 
 func (c *expiryChecks) remove(hash uint64) {
+	delete(c.finalGenerations, hash)
+	c.dequeueCheck(hash)
+}
+
+// dequeueCheck ends the reads of a key whose claim remains.
+func (c *expiryChecks) dequeueCheck(hash uint64) {
 	if check := c.byHash[hash]; check != nil {
 		c.queue.Delete(check)
 		delete(c.byHash, hash)
@@ -85,7 +91,7 @@ func (w *Writer) startCheck(key string, version record.Version, ttl time.Duratio
 
 // stopCheck removes the check of key, if it has one.
 func (w *Writer) stopCheck(key string) {
-	if len(w.checks.byHash) > 0 {
+	if len(w.checks.byHash)+len(w.checks.finalGenerations) > 0 {
 		w.checks.remove(xxh3.HashString(key))
 	}
 }
@@ -158,9 +164,9 @@ func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecid
 	case isOwn && saved.Expiry.TTL > 0:
 		w.startCheck(check.key, check.version, saved.Expiry.TTL)
 	case isOwn || !held.isSet():
-		w.stopCheck(check.key)
+		w.checks.dequeueCheck(xxh3.HashString(check.key))
 	case saved.Version.IsZero() || held.isDisplaced(saved.GetOwnedGeneration()):
-		w.stopCheck(check.key)
+		w.checks.dequeueCheck(xxh3.HashString(check.key))
 		return true
 	default:
 		w.endClaim(check.key)

@@ -3,6 +3,9 @@ package writer
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -11,9 +14,17 @@ import (
 // It calls done, never before it returns, once all voters have answered or a single key is decided, or after FenceTimeout.
 func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()) {
 	d := w.dispatcher
-	queried := make([]wire.KeyGeneration, len(keys))
+	queried := make([]wire.KeyGeneration, 0, len(keys))
 	for index, key := range keys {
-		queried[index] = wire.KeyGeneration{Key: key, Generation: w.findClaim(key).generation}
+		generations := w.listFinalGenerations(key)
+		if len(queried)+len(generations) > record.MaxCommitKeys {
+			// A voter answers no more in one request.
+			w.queryExpiries(placement, keys[:index], func() { w.queryExpiries(placement, keys[index:], done) })
+			return
+		}
+		for _, generation := range generations {
+			queried = append(queried, wire.KeyGeneration{Key: key, Generation: generation})
+		}
 	}
 	finish := func() {
 		if callback := done; callback != nil {
@@ -42,7 +53,7 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 			for _, ended := range deleted {
 				w.applyDelete(ended)
 			}
-			if remainingCount--; remainingCount == 0 || len(expired)+len(deleted) == len(keys) {
+			if remainingCount--; remainingCount == 0 || len(keys) == 1 && len(expired)+len(deleted) > 0 {
 				timer.Stop()
 				finish()
 			}
@@ -50,9 +61,17 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 	}
 }
 
+// listFinalGenerations returns the generations whose expiry or saved delete ends the claim on key.
+func (w *Writer) listFinalGenerations(key string) []uint64 {
+	if generations := w.checks.finalGenerations[xxh3.HashString(key)]; generations != nil {
+		return generations
+	}
+	return []uint64{w.findClaim(key).generation}
+}
+
 // applyDelete follows the proof that a generation of the writer has ended with a saved delete.
 func (w *Writer) applyDelete(ended wire.KeyGeneration) {
-	if w.findClaim(ended.Key).generation != ended.Generation {
+	if !slices.Contains(w.listFinalGenerations(ended.Key), ended.Generation) {
 		return
 	}
 	if key := w.keys[ended.Key]; key != nil && key.queue != nil && slices.Contains(key.queue.releaseGenerations, ended.Generation) {
@@ -63,7 +82,7 @@ func (w *Writer) applyDelete(ended wire.KeyGeneration) {
 
 // applyExpiry follows the proof that the last record of a generation of the writer has expired.
 func (w *Writer) applyExpiry(ended wire.KeyGeneration) {
-	if w.findClaim(ended.Key).generation != ended.Generation {
+	if !slices.Contains(w.listFinalGenerations(ended.Key), ended.Generation) {
 		return
 	}
 	if key := w.keys[ended.Key]; key != nil && key.queue != nil {

@@ -38,14 +38,18 @@ func (w *Writer) applySaved(key *keyState, saved *record.Record, operation *Oper
 }
 
 // forgetGenerations makes every key run phase 1 again, after versions may have gone back.
+// The claims stay, since the recovery may have lost nothing of their ranges.
 func (w *Writer) forgetGenerations() {
 	for w.idleKeys.length > 0 {
-		w.removeKey(w.idleKeys.getFirst())
+		w.evictKey(w.idleKeys.getFirst())
 	}
-	w.evictedKeys = newEvictedKeys()
-	w.checks.clear()
+	for _, set := range w.evictedKeys.listSets() {
+		for hash, held := range set {
+			set[hash] = held.allowRemoval()
+		}
+	}
 	for _, queue := range w.activeQueues.listElements() {
-		queue.key.version, queue.key.claim, queue.expiredGeneration = record.Version{}, claim{}, 0
+		queue.key.version, queue.key.claim, queue.expiredGeneration = record.Version{}, queue.key.claim.allowRemoval(), 0
 		queue.startRound()
 	}
 }

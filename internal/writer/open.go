@@ -37,6 +37,8 @@ type opening struct {
 	connectDelay time.Duration
 	// isSent is set once a request has been sent, and isUnguarded once a node of format version 2 has got one.
 	isSent, isUnguarded bool
+	// countingRun has counted request as unanswered, or is nil.
+	countingRun *epochRun
 
 	writer        *Writer
 	fenceDeadline time.Duration
@@ -155,6 +157,7 @@ func (o *opening) requestEpoch() {
 	}
 	request := o.request
 	o.isSent = true
+	o.countRequest()
 	d.sendRequest(id, func(requestID uint64) wire.Message {
 		if request.RequestID = requestID; d.session.GetFormatVersion(id) < wire.FormatVersion3 {
 			o.isUnguarded = true
@@ -185,6 +188,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 		}
 		o.writer = newWriter(d, record.Writer{Name: o.request.Name, Epoch: reply.Epoch}, o.options)
 		o.writer.adoptions = reply.Adoptions
+		o.writer.epochRun = o.joinEpochRun(reply.Epoch)
 		if o.writer.HasLease() {
 			o.writer.scheduleRenewal()
 		}
@@ -193,11 +197,13 @@ func (o *opening) handleEpoch(message wire.Message) {
 		o.fenceStates = map[ring.NodeID]fenceState{}
 		o.sendFences()
 	case wire.StatusPreempted:
+		o.countRefusal(reply.Epoch)
 		o.request.OpenID, o.request.Guard.SeenEpoch = d.drawID(), reply.Epoch
 		o.requestEpoch()
 	case wire.StatusNoSpace:
 		o.finish(nil, fmt.Errorf("%w: the controller holds the maximum of open and retired writer names; close some, or use a name that it holds", session.ErrTooLarge))
 	case wire.StatusFenced:
+		o.countRefusal(reply.Epoch)
 		o.finish(nil, o.newFencedError(reply.Epoch))
 	case wire.StatusDenied:
 		o.finish(nil, fmt.Errorf("%w: the credential does not cover this writer name", session.ErrDenied))
@@ -281,7 +287,7 @@ func (o *opening) checkFences() {
 		o.finish(nil, MarkUnknown(cause))
 	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
 		o.writer.isOpened = true
-		o.writer.inheritClaims(o.request.Guard.SeenEpoch)
+		o.writer.inheritClaims()
 		o.finish(o.writer, nil)
 	}
 }

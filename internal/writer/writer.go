@@ -85,6 +85,8 @@ type Writer struct {
 	isOpened bool
 	// hasSuccessor is set once a later writer has inherited the claims.
 	hasSuccessor bool
+	// epochRun contains the writer's epoch. It is nil for a tool.
+	epochRun *epochRun
 	// stopCause fails all operations once the writer is fenced or closed.
 	stopCause error
 	// stopped is closed once stopCause is set, and never before.
