@@ -15,6 +15,7 @@ That alone made every restart in a cluster of 3 wait while one node was dead, ho
 1. The leader proposes to ignore C's Raft messages, and its partner follows. Each stores that under a number that never falls.
 2. One that hears from C stores a withdrawal, and still ignores C. It stops only once it knows that its partner has durably withdrawn too. C passes these states on, in case their own link is down.
 3. A restarted A whose disk has exclusion *n*, and whose partner still keeps *n*, cannot have worked with C since that state of its disk. It needs no word from C.
+   A partner that has [restarted too](bug-exclusion-outlives-full-stop.md) does not count.
 
 An exclusion also ends if the group changes, if the partner runs without its replica, and by `--skip-disk-verification` while the partner is absent.
 

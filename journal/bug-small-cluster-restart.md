@@ -1,4 +1,4 @@
-# After a full stop, a cluster of 3 or 4 waited for a dead node
+# Open: after a full stop, a cluster of 3 or 4 waits for a dead node
 
 **Found by** the replication tester, a model. The manual had it as an exception.
 
@@ -6,10 +6,11 @@
 
 **Cause.** A controller of 3 replicas needed each as a witness.
 
-**Fix, where the node was dead before the stop.** The other two replicas have [excluded](bug-refused-connection.md) it, and restart by themselves.
+**Failed attempt, where the node was dead before the stop.** The other two replicas had [excluded](bug-refused-connection.md) it, and restarted by themselves.
+That [let restored disks pass](bug-exclusion-outlives-full-stop.md), so they now restart without it only one at a time.
 
 **Cost, where it dies in the stop.** The wait stays. That node may be the only other [holder](bug-old-disk-votes.md) of a write that a restarted disk has lost, so its ranges must wait in a cluster of any size.
 A fourth node as the controller's witness would free only the quarter of the keys that the dead node does not hold, and was not built.
 
-**Tests.** `TestRestartBesideARemovedNodeDoesNotWait` and `TestReplicasRestartWhileTheThirdIsDead`. `TestThreeReplicasWaitForTheAbsentOneAfterATotalStop` and
+**Tests.** `TestTwoReplicasOfThreeRestartTogetherBesideAnExcludedOne` is expected to fail. `TestThreeReplicasWaitForTheAbsentOneAfterATotalStop` and
 `TestRangesWaitForADeadNodeAfterAPowerLossUntilTheOverride` show the wait and its end.

@@ -17,12 +17,16 @@ import (
 // and its partner B agree beforehand to ignore the Raft messages of C, and neither stops until the other has durably withdrawn.
 // While B keeps the exclusion that A finds on its own disk, no later state of A has worked with C, and B attests in its place.
 //
+// A also stops if B's node runs without its replica, of which B's disk has no record. So a restarted B attests only once A has taken part in Raft again.
+//
 // C then returns only with the help of both, so they exclude it only if it seems dead or has lost its ranges.
 // journal/bug-refused-connection.md has the reasons.
 type exclusions struct {
 	replica *raftReplica
 	// known has the newest state of each replica, which all pass on. This replica's own is durable.
 	known map[uint64]wire.Exclusion
+	// unconfirmed is the exclusion that was in force on the disk at the start, until it is published in known.
+	unconfirmed storedExclusion
 	// changedAt is the last change of the stored state, and followingAt the last check at which this replica was no leader.
 	changedAt, followingAt time.Duration
 }
@@ -36,7 +40,9 @@ type storedExclusion struct {
 func newExclusions(replica *raftReplica) *exclusions {
 	now := replica.config.Loop.Now()
 	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, changedAt: now, followingAt: now}
-	if own := e.getOwn(); own.Number != 0 {
+	if own := e.getOwn(); own.ExcludedID != 0 && !own.IsWithdrawn {
+		e.unconfirmed = own
+	} else if own.Number != 0 {
 		e.known[replica.id] = own.Exclusion
 	}
 	return e
@@ -83,6 +89,10 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 		}
 	}
 	e.advance()
+	// Only a verified replica sends Raft messages, so the partner's write counters in envelope are not rolled back.
+	if isFresh && len(envelope.Payload) > 0 && envelope.From == e.unconfirmed.PartnerID && e.getOwn() == e.unconfirmed {
+		e.known[e.replica.id], e.unconfirmed = e.unconfirmed.Exclusion, storedExclusion{}
+	}
 }
 
 // handleTimer repeats a withdrawal, and ends it if the partner has lost its replica.

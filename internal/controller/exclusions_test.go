@@ -29,6 +29,13 @@ func (n *testNode) restartWithOverride() {
 	n.start()
 }
 
+// startOnceWithOverride leaves later starts without the override.
+func (n *testNode) startOnceWithOverride() {
+	n.isDiskTrusted = true
+	n.start()
+	n.isDiskTrusted = false
+}
+
 // The other two replicas run behind a firewall that rejects the connections of the stale one.
 func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
@@ -64,13 +71,23 @@ func TestReplicasRestartWhileTheThirdIsDead(t *testing.T) {
 			dead.process.Pause()
 			c.world.RunFor(testReplaceAfter + 4*time.Second)
 		}
-		for _, restarted := range [][]*testNode{{first}, {second}, {first, second}} {
+		for _, restarted := range [][]*testNode{{first}, {second}, {first, second}, {first}, {second}} {
 			for _, node := range restarted {
 				node.crash()
 			}
 			c.world.RunFor(time.Minute)
 			for _, node := range restarted {
 				node.start()
+			}
+			// The disks after a full stop are those of TestReplicaThatRanWithoutItsVolumeHidesNoRollback.
+			if len(restarted) == 2 {
+				require.Zero(t, c.tryOpenWriter(first))
+				for _, node := range restarted {
+					c.requireProblem("node " + node.address + " has restarted, and waits for " + dead.address)
+					node.crash()
+					node.startOnceWithOverride()
+					c.world.RunFor(5 * time.Second)
+				}
 			}
 			c.openWriter("zone")
 		}
@@ -218,7 +235,7 @@ func TestTwoRestoredReplicasOfFiveFormNoMajorityWithAStaleOne(t *testing.T) {
 
 // One replica starts once without its volume. With its volume, it has no record of the writes of that time.
 func TestReplicaThatRanWithoutItsVolumeHidesNoRollback(t *testing.T) {
-	for _, nodeCount := range []int{5} {
+	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {
 			runSeeds(t, func(t *testing.T, seed uint64) {
 				c := startHealthyCluster(t, seed, nodeCount)
@@ -243,6 +260,11 @@ func TestReplicaThatRanWithoutItsVolumeHidesNoRollback(t *testing.T) {
 					epoch = nextEpoch
 				}
 				startNodes(witnesses...)
+				// Of 3 replicas, two are lost: one is rolled back, and the empty directory has replaced the other.
+				if nodeCount == 3 {
+					c.requireNoLeader()
+					c.recoverThrough(witnesses[0])
+				}
 				require.Greater(t, c.openWriter("zone"), epoch)
 			})
 		})

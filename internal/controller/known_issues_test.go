@@ -55,6 +55,16 @@ func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
+func TestTwoReplicasOfThreeRestartTogetherBesideAnExcludedOne(t *testing.T) {
+	c, excluded, first, second := startClusterOfThree(t, 1)
+	c.killNodes(excluded)
+	c.openWriter("zone")
+	c.killNodes(first, second)
+	startNodes(first, second)
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}
+
 // The dead member keeps the format version below the one that exclusions need.
 func TestReplicaRestartsBesideADeadOneDuringAnUpgrade(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
@@ -71,13 +81,14 @@ func TestReplicaRestartsBesideADeadOneDuringAnUpgrade(t *testing.T) {
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
-// No override is involved: the only witness of one rollback runs on an old directory too, and later on its original.
+// No override hides the rollbacks: the only witness of one runs on an old directory too, and later on its original.
 func TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks(t *testing.T) {
 	c, stale, witness, rolledBack := startClusterOfThree(t, 1)
 	c.killNodes(stale)
 	c.killNodes(witness, rolledBack)
 	witnessBackup, rolledBackBackup := witness.durableDisk.clone(), rolledBack.durableDisk.clone()
-	startNodes(witness, rolledBack)
+	witness.startOnceWithOverride()
+	rolledBack.startOnceWithOverride()
 	for range 3 {
 		c.openWriter("first-history")
 	}

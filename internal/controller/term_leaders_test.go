@@ -22,7 +22,7 @@ func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 		for _, node := range []*testNode{original, other} {
 			node.process.Kill()
 			backups[node] = node.durableDisk.clone()
-			node.start()
+			node.startOnceWithOverride()
 		}
 		c.openWriter("first-history")
 		originalTerm := original.controller.replica.storage.header.Term

@@ -148,6 +148,15 @@ func TestRestartBesideARemovedNodeDoesNotWait(t *testing.T) {
 				s.stopNode(s.c, killProcess)
 				s.awaitRemoval(s.c)
 				s.advanceTime(s.settings.node.Controller.DemoteAfter)
+				// After a full stop, a controller of 3 replicas waits for all of them.
+				if nodeCount < largeControllerCount {
+					for index, m := range s.listMachines(func(m *machine) bool { return m != s.c }) {
+						s.stopNode(m, losePower)
+						s.startNode(m)
+						s.saveThroughClient(s.startWriter(fmt.Sprint("restart-", index)), history.Force, s.key)
+					}
+					return
+				}
 				for _, m := range s.machines {
 					s.stopNode(m, losePower)
 				}
