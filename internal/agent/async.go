@@ -23,6 +23,8 @@ type asyncWrites struct {
 	isUnconfirmed bool
 	// hasUnsettledReport is set from a failed flush until the client has evidently received its reply.
 	hasUnsettledReport bool
+	// mayBeReceipt is set while the connection waits for a command, if no input has preceded the output since such a flush.
+	mayBeReceipt bool
 	// unreceivedFailure is the write failure in such a reply. Each flush repeats it, since a client that has timed out discards that reply.
 	unreceivedFailure error
 
@@ -47,7 +49,7 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 		return err
 	}
 	var future *ringkv.Future
-	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+	if err := c.submitPut(options, func(writer *ringkv.Writer) []*ringkv.Future {
 		future = client.GetTarget(writer).PutUncancellable(c.keys[0], arguments[1], options)
 		return []*ringkv.Future{future}
 	}); err != nil {

@@ -41,6 +41,11 @@ type connection struct {
 	delayedInput delayedInput
 	// waiting is the state of the current write in writeOrder.
 	waiting waitingWrite
+	// isPlainPut is set while the current write is a put without a TTL or EPHEMERAL. Two names' plain puts need no order:
+	// once one is saved its name owns the key, so the cluster refuses the other. A write that ends that ownership still waits.
+	isPlainPut bool
+	// timedOutBlocker is the last element of a blockedError that outlasted a wait. Until it is closed, a blocked write fails at once.
+	timedOutBlocker <-chan struct{}
 	// excessTargetCount counts toward maxExcessTargets.
 	excessTargetCount int
 	// slot is pinned once the connection is authenticated.
@@ -165,8 +170,10 @@ func (c *connection) executeRequests() {
 		if c.isAuthenticated {
 			limits = c.server.budget.getRequestLimits()
 		}
-		mayBeReceipt := c.async.hasUnsettledReport && reader.Buffered() == 0 && !c.hasUnreadInput()
+		c.async.mayBeReceipt = c.async.hasUnsettledReport && reader.Buffered() == 0 && !c.hasUnreadInput()
 		next, err := reader.readRequest(limits)
+		mayBeReceipt := c.async.mayBeReceipt
+		c.async.mayBeReceipt = false
 		if errors.Is(err, errProtocol) || errors.Is(err, errInputDiscarded) {
 			c.executeRequest(request{err: err})
 		}
@@ -250,7 +257,17 @@ func (c *connection) sendLargeValue(value []byte) {
 	c.sendBytes(value)
 }
 
+// sendBytes checks asyncWrites.mayBeReceipt again before the last byte. A check before the send would miss
+// input that arrives in between, and one after it could find the command of a client that has read the reply.
 func (c *connection) sendBytes(bytes []byte) {
+	if lastIndex := len(bytes) - 1; c.async.mayBeReceipt && lastIndex > 0 {
+		c.writeSocket(bytes[:lastIndex])
+		c.async.mayBeReceipt, bytes = !c.hasUnreadInput(), bytes[lastIndex:]
+	}
+	c.writeSocket(bytes)
+}
+
+func (c *connection) writeSocket(bytes []byte) {
 	if len(bytes) == 0 || c.drainTimer != nil {
 		return
 	}

@@ -214,3 +214,31 @@ func TestRefusedCommandDoesNotBlockAHalfClosedConnection(t *testing.T) {
 	require.NoError(t, owner.CloseWrite())
 	owner.requireLines("+OK", "+OK", "-ERR another connection", "+OK")
 }
+
+func TestAbandonedWritesOfAFormerOwnerDoNotStallTheOwner(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriteTimeout: 5 * time.Second})
+	owner, former := connectRaw(t, address), connectRaw(t, address)
+	former.send("RKV.OPEN former\r\nSET player initial\r\n")
+	former.requireLines("+OK", "+OK")
+	owner.send("RKV.OPEN owner\r\nRKV.ACQUIRE player FORCE\r\nPING\r\n")
+	for reply := ""; reply != "+PONG\r\n"; {
+		var err error
+		reply, err = owner.reader.ReadString('\n')
+		require.NoError(t, err)
+		require.NotRegexp(t, "^-", reply)
+	}
+	stopNodes(t, cluster)
+	former.requireReplyLine("RKV.SETASYNC player older", "+OK")
+	require.NoError(t, former.Close())
+	owner.requireReplyLine("RKV.SETASYNC player newer", "+OK")
+	// Only the first write that must follow the abandoned one waits for the timeout.
+	owner.send("DEL player\r\nRKV.SETASYNC player expiring PX 1\r\n")
+	for _, expected := range []string{`^-UNAVAILABLE.* incomplete after 5s`, `^-UNAVAILABLE.* incomplete\r`} {
+		reply, err := owner.reader.ReadString('\n')
+		require.NoError(t, err)
+		require.Regexp(t, expected, reply)
+	}
+	startNodes(t, cluster)
+}

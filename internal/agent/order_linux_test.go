@@ -9,15 +9,21 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
 )
 
 // No goroutine reads or accepts here, as in an agent that has just been resumed.
 func TestWriteOfClosedConnectionIsRefused(t *testing.T) {
+	runForEachWriteState(t, testWriteOfClosedConnectionIsRefused)
+}
+
+func testWriteOfClosedConnectionIsRefused(t *testing.T, isComplete bool) {
 	for _, address := range []string{"127.0.0.1:0", "unix:" + filepath.Join(t.TempDir(), "s")} {
 		listener, address, err := openListener(address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
-		s := &server{writeOrder: writeOrder{active: map[int64]struct{}{}}}
+		s := &server{writer: &ringkv.Writer{}, writeOrder: writeOrder{active: map[int64]struct{}{}}}
 		s.writeOrder.hangups, err = newHangupPoller(listener.file)
 		require.NoError(t, err)
 		t.Cleanup(s.writeOrder.hangups.close)
@@ -36,7 +42,7 @@ func TestWriteOfClosedConnectionIsRefused(t *testing.T) {
 			t.Cleanup(func() { _ = socket.Close() })
 		}
 		writeKey := func(id int64, key string) error {
-			return (&connection{server: s, id: id, hasNewInput: true}).runOrderedCall(targetKey, key, func() error { return nil })
+			return (&connection{server: s, id: id, writer: s.writer, hasNewInput: true}).recordWrite(key, isComplete)
 		}
 
 		const liveID, closedID, closedInBacklogID, liveInBacklogID = 1, 2, 3, 4

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
@@ -15,8 +16,11 @@ type orderedWrite struct {
 	stamp writeStamp
 	// stamps is the generation that has stamp, or nil except on TCP.
 	stamps map[uint64]targetStamps
-	// future is nil for RKV.OPEN.
+	// writer and future are nil for RKV.OPEN.
+	writer *ringkv.Writer
 	future *ringkv.Future
+	// isPlainPut is a copy of connection.isPlainPut.
+	isPlainPut bool
 	// isAbandoned is set while pendingWrites.abandoned counts the write.
 	isAbandoned bool
 }
@@ -24,8 +28,8 @@ type orderedWrite struct {
 // pendingWrites holds the writes whose outcome writeOrder has yet to record. One writer applies the writes of a key in
 // the order of their submission. Two writers retry independently, so one must wait for the outcome of the other.
 type pendingWrites struct {
-	// writes has the incomplete writes of each writer, and those that have completed since settleWrites. count is their number.
-	writes                  map[*ringkv.Writer][]orderedWrite
+	// writes has the incomplete writes by hashTarget, oldest first, and those that have completed since settleWrites. count is their number.
+	writes                  map[uint64][]orderedWrite
 	count, compactionLength int
 	// abandoned counts, by hashTarget, those whose connection has hung up or ended. It is empty under --writer.
 	abandoned map[uint64]abandonedWrites
@@ -40,6 +44,8 @@ type abandonedWrites struct {
 	count int
 	// writer is nil if they have had several.
 	writer *ringkv.Writer
+	// blocksPlainPuts is set once any of them was not a plain put.
+	blocksPlainPuts bool
 }
 
 type waitingWrite struct {
@@ -60,15 +66,15 @@ func (o *writeOrder) addWrites(writer *ringkv.Writer, writes []orderedWrite, fut
 	if pending.count >= pending.compactionLength {
 		o.settleWrites()
 	}
-	for index := range writes {
-		writes[index].future = futures[min(index, len(futures)-1)]
-		o.trackAbandonment(writer, &writes[index])
+	for index, write := range writes {
+		write.writer, write.future = writer, futures[min(index, len(futures)-1)]
+		o.trackAbandonment(&write)
+		setEntry(&pending.writes, write.hash, append(pending.writes[write.hash], write))
 	}
-	setEntry(&pending.writes, writer, append(pending.writes[writer], writes...))
 	pending.count += len(writes)
 }
 
-func (o *writeOrder) trackAbandonment(writer *ringkv.Writer, write *orderedWrite) {
+func (o *writeOrder) trackAbandonment(write *orderedWrite) {
 	if o.hasSharedWriter || write.isAbandoned {
 		return
 	}
@@ -76,43 +82,63 @@ func (o *writeOrder) trackAbandonment(writer *ringkv.Writer, write *orderedWrite
 		setEntry(&o.pending.writingIDs, write.stamp.connectionID, struct{}{})
 		return
 	}
-	entry := o.pending.abandoned[write.hash]
+	entry, writer := o.pending.abandoned[write.hash], write.writer
 	if entry.count > 0 && entry.writer != writer {
 		writer = nil
 	}
 	write.isAbandoned = true
-	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer})
+	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer, entry.blocksPlainPuts || !write.isPlainPut})
 }
 
 // settleWrites records the outcome of the complete writes, removes them, and brings pendingWrites.abandoned up to date.
 func (o *writeOrder) settleWrites() {
 	pending := &o.pending
 	clear(pending.writingIDs)
-	pending.count, pending.isAbandonedStale = 0, false
-	for writer, writes := range pending.writes {
-		incomplete := writes[:0]
-		for _, write := range writes {
-			if isDone, err := client.GetTarget(writer).PeekOutcome(write.future); isDone {
-				o.settleWrite(write, err)
-			} else {
-				o.trackAbandonment(writer, &write)
-				incomplete = append(incomplete, write)
-			}
+	previous := pending.writes
+	// A map never shrinks, so a new one replaces it.
+	pending.writes, pending.isAbandonedStale = nil, false
+	for hash, writes := range previous {
+		if incomplete := o.removeCompleteWrites(writes); len(incomplete) > 0 {
+			setEntry(&pending.writes, hash, incomplete)
 		}
-		clear(writes[len(incomplete):])
-		if pending.writes[writer] = incomplete; len(incomplete) == 0 {
-			deleteEntry(&pending.writes, writer)
-		}
-		pending.count += len(incomplete)
 	}
 	pending.compactionLength = max(pending.count+pending.count/2, minCompactionLength)
+}
+
+// settleTarget records the outcome of the complete writes of one target, and removes them.
+func (o *writeOrder) settleTarget(hash uint64) {
+	if incomplete := o.removeCompleteWrites(o.pending.writes[hash]); len(incomplete) > 0 {
+		o.pending.writes[hash] = incomplete
+	} else {
+		deleteEntry(&o.pending.writes, hash)
+	}
+}
+
+// removeCompleteWrites settles the complete elements of writes, and returns the others in the same array.
+func (o *writeOrder) removeCompleteWrites(writes []orderedWrite) []orderedWrite {
+	incomplete := writes[:0]
+	for _, write := range writes {
+		if isDone, err := write.peekOutcome(); isDone {
+			o.settleWrite(write, err)
+			o.pending.count--
+		} else {
+			o.trackAbandonment(&write)
+			incomplete = append(incomplete, write)
+		}
+	}
+	clear(writes[len(incomplete):])
+	return incomplete
+}
+
+func (w *orderedWrite) peekOutcome() (isDone bool, err error) {
+	return client.GetTarget(w.writer).PeekOutcome(w.future)
 }
 
 // settleWrite records that write has ended with err. Only a write that may have been applied supersedes others.
 func (o *writeOrder) settleWrite(write orderedWrite, err error) {
 	if write.isAbandoned {
 		if entry := o.pending.abandoned[write.hash]; entry.count > 1 {
-			o.pending.abandoned[write.hash] = abandonedWrites{entry.count - 1, entry.writer}
+			o.pending.abandoned[write.hash] = abandonedWrites{entry.count - 1, entry.writer, entry.blocksPlainPuts}
 		} else {
 			deleteEntry(&o.pending.abandoned, write.hash)
 		}
@@ -155,44 +181,49 @@ func (c *connection) checkConflicts(kind targetKind, names []string, rank writeR
 		}
 		abandoned := order.pending.abandoned[hash]
 		isSubmitted, _ := input.stampsAtClose.findLaterWrite(hash, c.id, input.verifiedAt)
-		if isSubmitted || order.superseded[hash].submitted.isAfter(rank) || abandoned.count > 0 && abandoned.writer != c.writer {
+		mayBeBlocked := abandoned.count > 0 && abandoned.writer != c.writer && (abandoned.blocksPlainPuts || !c.isPlainPut)
+		if isSubmitted || order.superseded[hash].submitted.isAfter(rank) || mayBeBlocked {
 			setEntry(&candidates, hash, name)
 		}
 	}
 	if candidates == nil {
 		return nil
 	}
-	order.settleWrites()
+	// The incomplete writes are checked first, so that one that completes between the two checks is not missed.
+	blockers, err := c.checkPendingWrites(candidates, rank)
+	if err != nil {
+		return err
+	}
 	for hash, name := range candidates {
+		order.settleTarget(hash)
 		if _, isApplied := input.stampsAtClose.findLaterWrite(hash, c.id, input.verifiedAt); isApplied || order.superseded[hash].applied.isAfter(rank) {
 			return newSupersededError(kind, name)
-		}
-	}
-	return c.checkPendingWrites(candidates, rank)
-}
-
-// checkPendingWrites is the part of checkConflicts for the incomplete writes of keys, which is indexed by hashTarget.
-func (c *connection) checkPendingWrites(keys map[uint64]string, rank writeRank) error {
-	var blockers blockedError
-	for writer, writes := range c.server.writeOrder.pending.writes {
-		for _, write := range writes {
-			key, isListed := keys[write.hash]
-			if !isListed || write.stamp.connectionID == c.id {
-				continue
-			}
-			isLater := write.rank.isAfter(rank) || c.delayedInput.stampsAtClose != nil && write.stamp.isLater(c.id, c.delayedInput.verifiedAt)
-			if writer == c.writer && isLater {
-				return newSupersededError(targetKey, key)
-			}
-			if writer != c.writer && (isLater || write.isAbandoned) {
-				blockers = append(blockers, write.future.Done())
-			}
 		}
 	}
 	if blockers == nil {
 		return nil
 	}
 	return blockers
+}
+
+// checkPendingWrites is the part of checkConflicts for the incomplete writes of keys, which is indexed by hashTarget.
+func (c *connection) checkPendingWrites(keys map[uint64]string, rank writeRank) (blockers blockedError, err error) {
+	for hash, key := range keys {
+		for _, write := range slices.Backward(c.server.writeOrder.pending.writes[hash]) {
+			if isDone, _ := write.peekOutcome(); isDone || write.stamp.connectionID == c.id {
+				continue
+			}
+			isLater := write.rank.isAfter(rank) || c.delayedInput.stampsAtClose != nil && write.stamp.isLater(c.id, c.delayedInput.verifiedAt)
+			if write.writer == c.writer && isLater {
+				return nil, newSupersededError(targetKey, key)
+			}
+			arePlainPuts := write.isPlainPut && c.isPlainPut
+			if write.writer != c.writer && (isLater || write.isAbandoned && !arePlainPuts) {
+				blockers = append(blockers, write.future.Done())
+			}
+		}
+	}
+	return blockers, nil
 }
 
 func newSupersededError(kind targetKind, name string) error {
@@ -236,6 +267,9 @@ func (c *connection) submitNamedWrite(submit func() []*ringkv.Future) error {
 	// The connection's own writes are cancelled at their deadline only while it waits for their replies.
 	// No write may wait for it meanwhile, since its client may not read them.
 	c.endWait()
+	if c.timedOutBlocker != nil && !isClosed(c.timedOutBlocker) {
+		return fmt.Errorf("%w: %s", ringkv.ErrUnavailable, blockers.Error())
+	}
 	c.finishPendingReplies()
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
@@ -249,6 +283,9 @@ func (c *connection) submitNamedWrite(submit func() []*ringkv.Future) error {
 		c.endWait()
 	}
 	if isBlocked {
+		if incomplete := slices.DeleteFunc(blockers, isClosed); len(incomplete) > 0 {
+			c.timedOutBlocker = incomplete[0]
+		}
 		return fmt.Errorf("%w: %s after %v", ringkv.ErrUnavailable, blockers.Error(), c.server.config.WriteTimeout)
 	}
 	return err

@@ -1,0 +1,63 @@
+package agent
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+// newNamedConnections returns two active connections with distinct writers.
+func newNamedConnections() (order *writeOrder, first, second *connection) {
+	s := &server{writeOrder: writeOrder{active: map[int64]struct{}{1: {}, 2: {}}}}
+	return &s.writeOrder, &connection{server: s, id: 1, writer: &ringkv.Writer{}}, &connection{server: s, id: 2, writer: &ringkv.Writer{}}
+}
+
+func TestClosedConnectionWaitsForALaterWriteOfAnotherName(t *testing.T) {
+	for _, isPlainPut := range []bool{false, true} {
+		order, live, closed := newNamedConnections()
+		live.isPlainPut, closed.isPlainPut = isPlainPut, isPlainPut
+		order.addDraining([]int64{closed.id})
+		require.NoError(t, live.recordWrite("contended", false))
+		require.NoError(t, closed.recordWrite("other", false))
+		require.ErrorAs(t, closed.recordWrite("contended", false), new(blockedError))
+	}
+}
+
+func TestOnlyAWriteThatMayBeAppliedSupersedes(t *testing.T) {
+	order, live, closed := newNamedConnections()
+	order.addDraining([]int64{closed.id})
+	for key, outcome := range map[string]error{"unknown": ringkv.ErrOutcomeUnknown, "refused": ringkv.ErrNotOwner} {
+		require.ErrorIs(t, live.runOrderedCall(targetKey, key, func() error { return fmt.Errorf("put: %w", outcome) }), outcome)
+	}
+	require.ErrorContains(t, closed.recordWrite("unknown", false), "another connection")
+	require.NoError(t, closed.recordWrite("refused", false))
+}
+
+func TestWriteWaitsForAnAbandonedOneUnlessBothArePlainPuts(t *testing.T) {
+	for _, isPlainPut := range [][3]bool{{true, true, true}, {false, true, true}, {true, false, true}, {true, true, false}} {
+		order, live, closed := newNamedConnections()
+		for _, closed.isPlainPut = range isPlainPut[:2] {
+			require.NoError(t, closed.recordWrite("contended", false))
+		}
+		order.removeConnection(closed.id)
+		live.isPlainPut = isPlainPut[2]
+		if err := live.recordWrite("contended", false); isPlainPut == [3]bool{true, true, true} {
+			require.NoError(t, err)
+		} else {
+			require.ErrorAs(t, err, new(blockedError), isPlainPut)
+		}
+	}
+}
+
+func TestConflictCheckReadsNoUnrelatedWrite(t *testing.T) {
+	order, live, closed := newNamedConnections()
+	closed.writer, order.hasSharedWriter = live.writer, true
+	order.addDraining([]int64{closed.id})
+	// A check that reads the outcome of one of these writes dereferences nil.
+	order.addWrites(live.writer, []orderedWrite{{hash: hashTarget(targetKey, "other")}, {hash: hashTarget(targetKey, "contended")}}, []*ringkv.Future{nil})
+	require.NoError(t, live.recordWrite("contended", false))
+	require.NotPanics(t, func() { require.ErrorContains(t, closed.recordWrite("contended", false), "another connection") })
+}
