@@ -116,6 +116,7 @@ The title of one that is [still open](../README.md#known-issues), or was not rep
 | [peers.md](peers.md) | Drivers and layouts of Valkey, etcd and NATS | |
 | [final-comparison.md](final-comparison.md) | The second release beside the first and Valkey | |
 | [cost-of-gains.md](cost-of-gains.md) | The second release with TLS, slow disks and other options | |
+| [cost-of-fixes.md](cost-of-fixes.md) | The main job before and after the fixes since `544aa63` | |
 | [secondary-runs.md](secondary-runs.md) | Reads, copies, cleaning and restarts up to `64074c6`, with their targets | |
 | [scale-runs.md](scale-runs.md) | The first release on 60 to 1,000 nodes | |
 | [many-machines.md](many-machines.md) | A comparison with Valkey on separate machines | |

@@ -16,3 +16,5 @@ and is sent again. With a TTL that holds until [almost all of it](bug-create-wit
 A tombstone with the write's own expiry ID completes it, because a TTL runs only once its record is saved.
 
 **What stays.** A put ends with `ErrOutcomeUnknown` if its reply is lost and it may itself have expired and been purged, or if the gap of another key hides its fate. Repeating it could undo a later owner's delete.
+
+Of 100,000 simulator seeds at `be945fd`, one (5081179) had the pattern that stays open: an expiry, a sale of another key of the slot, and the restart of a node.
