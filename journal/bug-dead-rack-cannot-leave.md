@@ -14,3 +14,6 @@ The node's return, or a change of its maintenance state, clears the record.
 **Cost.** The first `leave` exits with an error, where `544aa63` succeeded. A replica of `544aa63` ignores the record, so during an upgrade the command may need repeating.
 
 **Tests.** `TestNodesOfDeadRackLeaveTogether`, `TestDeadRackLeavesOnlyIfTheOtherRacksHaveTheCapacity`, `TestReturnOrMaintenanceCancelsDeferredLeave`.
+
+**Second find.** The tester of that fix, a model, showed that a deferred leave joined the leave of any dead node. One of another rack then removed it unasked, or kept its rack from leaving.
+Deferrals now stay within a rack (`TestDeferredLeaveIgnoresTheLeaveOfAnotherRack`). Nodes without `--rack` count as one rack for this.

@@ -58,11 +58,11 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 }
 
 // applyLeave takes node out of the plan if the others have the capacity. The nodes of a dead rack may fit only if they
-// leave together, since each passes its keys to the rest of its rack. So a leave that would fill a down node is deferred until that node's.
+// leave together, since each passes its keys to the rest of its rack. So a leave that would fill a down node of its rack is deferred until that node's.
 func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 	isDown, group := d.Members[node.ID].IsDown, []ring.NodeID{node.ID}
 	for _, other := range d.Ring.Nodes {
-		if flags := d.Members[other.ID]; isDown && flags.HasDeferredLeave && flags.isPlanned() {
+		if flags := d.Members[other.ID]; isDown && other.Rack == node.Rack && flags.HasDeferredLeave && flags.isPlanned() {
 			group = addID(group, other.ID)
 		}
 	}
@@ -77,7 +77,7 @@ func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 		return wire.CommandReply{IsDone: true}
 	case overfilled == nil:
 		return newTooFewNodesFailure(node.Address)
-	case isDown && d.Members[overfilled.ID].IsDown:
+	case isDown && overfilled.Rack == node.Rack && d.Members[overfilled.ID].IsDown:
 		d.updateMember(node.ID, func(flags *Member) { flags.HasDeferredLeave = true })
 		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave alone: its keys would fill the disk or the index of node %s, which is down too; "+
 			"run ringkv leave %[2]s to remove them together, or first add a node in their rack", node.Address, overfilled.Address)

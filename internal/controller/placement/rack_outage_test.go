@@ -127,3 +127,31 @@ func TestImpairedLastVoterGetsSpare(t *testing.T) {
 		require.Len(t, m.listRunning(m.current.Ring.Ranges[0].Voters), ring.QuorumSize, "the range has no quorum")
 	})
 }
+
+func TestDeferredLeaveIgnoresTheLeaveOfAnotherRack(t *testing.T) {
+	m, down := newRackOutageModel(t, 6, 55)
+	require.Contains(t, m.runCommand(wire.ActionLeave, down[0]).Message, "which is down too")
+	m.stopNode(down[0], false)
+	m.getNode(down[1]).start()
+	for _, node := range m.nodes {
+		node.Report.Usage.IndexLimitBytes *= 10
+	}
+	unrelated := m.listRackNodes("rack1")[0]
+	m.settle()
+	m.stopNode(unrelated, false)
+	m.settle()
+	require.True(t, m.runCommand(wire.ActionLeave, unrelated).IsDone)
+	m.settle()
+	require.NotNil(t, m.current.Ring.FindNode(down[0]))
+}
+
+func TestReturningNodeTakesItsVotesBackDuringRackOutage(t *testing.T) {
+	m, _ := newRackOutageModel(t, 6, 44)
+	stopped := m.listRackNodes("rack1")[0]
+	m.stopNode(stopped, false)
+	m.requireRunningVoters(2)
+	m.getNode(stopped).start()
+	m.requireRunningVoters(2)
+	isVoter := slices.ContainsFunc(m.current.Ring.Ranges, func(current ring.Range) bool { return slices.Contains(current.Voters, stopped) })
+	knownissue.Expect(t, "its spare keeps", func(t require.TestingT) { require.True(t, isVoter, "its spare keeps all votes") })
+}
