@@ -6,9 +6,10 @@
 
 **Cause.** Every write [waited for another name's abandoned writes](bug-agent-pending-write-of-another-name.md), with a new timeout for each command.
 
-**Fix.** A put without options does not wait for an abandoned put without options. Once either is saved its name owns the key, so the cluster refuses the other. Any write that can end that ownership still waits.
-After one such wait has timed out, the connection's blocked writes fail at once, until the write that it waited for ends. The same run takes under 1 ms, and saves all 4 writes.
+**Fix.** After one such wait has timed out, the connection's blocked writes fail at once, until the write that it waited for ends.
 
-**Cost.** Either of two such puts may create an absent key, where the earlier one always did. The other gets `NOTOWNER`.
+**Failed attempt.** A put without options did not wait for an abandoned put without options. That let the older put [create a deleted key again](bug-agent-abandoned-put-recreates-key.md).
 
-**Tests.** `TestAbandonedWritesOfAFormerOwnerDoNotStallTheOwner` and `TestWriteWaitsForAnAbandonedOneUnlessBothArePlainPuts`.
+**Cost.** The connection still stalls for one `--write-timeout`, and the owner's writes of those keys get `UNAVAILABLE` until the abandoned ones end.
+
+**Test.** `TestAbandonedWritesOfAFormerOwnerStallTheOwnerOnlyOnce`.

@@ -49,7 +49,7 @@ func (c *connection) runSetAsync(arguments [][]byte) error {
 		return err
 	}
 	var future *ringkv.Future
-	if err := c.submitPut(options, func(writer *ringkv.Writer) []*ringkv.Future {
+	if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		future = client.GetTarget(writer).PutUncancellable(c.keys[0], arguments[1], options)
 		return []*ringkv.Future{future}
 	}); err != nil {

@@ -41,9 +41,6 @@ type connection struct {
 	delayedInput delayedInput
 	// waiting is the state of the current write in writeOrder.
 	waiting waitingWrite
-	// isPlainPut is set while the current write is a put without a TTL or EPHEMERAL. Two names' plain puts need no order:
-	// once one is saved its name owns the key, so the cluster refuses the other. A write that ends that ownership still waits.
-	isPlainPut bool
 	// timedOutBlocker is the last element of a blockedError that outlasted a wait. Until it is closed, a blocked write fails at once.
 	timedOutBlocker <-chan struct{}
 	// excessTargetCount counts toward maxExcessTargets.

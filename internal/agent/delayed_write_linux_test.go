@@ -215,7 +215,7 @@ func TestRefusedCommandDoesNotBlockAHalfClosedConnection(t *testing.T) {
 	owner.requireLines("+OK", "+OK", "-ERR another connection", "+OK")
 }
 
-func TestAbandonedWritesOfAFormerOwnerDoNotStallTheOwner(t *testing.T) {
+func TestAbandonedWritesOfAFormerOwnerStallTheOwnerOnlyOnce(t *testing.T) {
 	t.Parallel()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
 	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriteTimeout: 5 * time.Second})
@@ -232,10 +232,10 @@ func TestAbandonedWritesOfAFormerOwnerDoNotStallTheOwner(t *testing.T) {
 	stopNodes(t, cluster)
 	former.requireReplyLine("RKV.SETASYNC player older", "+OK")
 	require.NoError(t, former.Close())
-	owner.requireReplyLine("RKV.SETASYNC player newer", "+OK")
 	// Only the first write that must follow the abandoned one waits for the timeout.
-	owner.send("DEL player\r\nRKV.SETASYNC player expiring PX 1\r\n")
-	for _, expected := range []string{`^-UNAVAILABLE.* incomplete after 5s`, `^-UNAVAILABLE.* incomplete\r`} {
+	owner.send("RKV.SETASYNC player newer\r\nSET player newer\r\nDEL player\r\nRKV.SETASYNC player expiring PX 1\r\n")
+	const immediateError = `^-UNAVAILABLE.* incomplete\r`
+	for _, expected := range []string{`^-UNAVAILABLE.* incomplete after 5s`, immediateError, immediateError, immediateError} {
 		reply, err := owner.reader.ReadString('\n')
 		require.NoError(t, err)
 		require.Regexp(t, expected, reply)

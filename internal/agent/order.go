@@ -226,7 +226,7 @@ func (c *connection) orderWrite(kind targetKind, names []string, submit func() [
 	}
 	writes := make([]orderedWrite, 0, 1)
 	for _, name := range names {
-		write := orderedWrite{hash: hashTarget(kind, name), rank: rank, stamp: stamp, isPlainPut: c.isPlainPut}
+		write := orderedWrite{hash: hashTarget(kind, name), rank: rank, stamp: stamp}
 		if order.addTarget(write.hash, rank); c.delayedInput.socket != nil {
 			write.stamps = c.server.writeStamps.addStamp(write.hash, stamp)
 		}

@@ -19,8 +19,6 @@ type orderedWrite struct {
 	// writer and future are nil for RKV.OPEN.
 	writer *ringkv.Writer
 	future *ringkv.Future
-	// isPlainPut is a copy of connection.isPlainPut.
-	isPlainPut bool
 	// isAbandoned is set while pendingWrites.abandoned counts the write.
 	isAbandoned bool
 }
@@ -44,8 +42,6 @@ type abandonedWrites struct {
 	count int
 	// writer is nil if they have had several.
 	writer *ringkv.Writer
-	// blocksPlainPuts is set once any of them was not a plain put.
-	blocksPlainPuts bool
 }
 
 type waitingWrite struct {
@@ -87,7 +83,7 @@ func (o *writeOrder) trackAbandonment(write *orderedWrite) {
 		writer = nil
 	}
 	write.isAbandoned = true
-	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer, entry.blocksPlainPuts || !write.isPlainPut})
+	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer})
 }
 
 // settleWrites records the outcome of the complete writes, removes them, and brings pendingWrites.abandoned up to date.
@@ -138,7 +134,7 @@ func (w *orderedWrite) peekOutcome() (isDone bool, err error) {
 func (o *writeOrder) settleWrite(write orderedWrite, err error) {
 	if write.isAbandoned {
 		if entry := o.pending.abandoned[write.hash]; entry.count > 1 {
-			o.pending.abandoned[write.hash] = abandonedWrites{entry.count - 1, entry.writer, entry.blocksPlainPuts}
+			o.pending.abandoned[write.hash] = abandonedWrites{entry.count - 1, entry.writer}
 		} else {
 			deleteEntry(&o.pending.abandoned, write.hash)
 		}
@@ -181,7 +177,7 @@ func (c *connection) checkConflicts(kind targetKind, names []string, rank writeR
 		}
 		abandoned := order.pending.abandoned[hash]
 		isSubmitted, _ := input.stampsAtClose.findLaterWrite(hash, c.id, input.verifiedAt)
-		mayBeBlocked := abandoned.count > 0 && abandoned.writer != c.writer && (abandoned.blocksPlainPuts || !c.isPlainPut)
+		mayBeBlocked := abandoned.count > 0 && abandoned.writer != c.writer
 		if isSubmitted || order.superseded[hash].submitted.isAfter(rank) || mayBeBlocked {
 			setEntry(&candidates, hash, name)
 		}
@@ -217,8 +213,7 @@ func (c *connection) checkPendingWrites(keys map[uint64]string, rank writeRank) 
 			if write.writer == c.writer && isLater {
 				return nil, newSupersededError(targetKey, key)
 			}
-			arePlainPuts := write.isPlainPut && c.isPlainPut
-			if write.writer != c.writer && (isLater || write.isAbandoned && !arePlainPuts) {
+			if write.writer != c.writer && (isLater || write.isAbandoned) {
 				blockers = append(blockers, write.future.Done())
 			}
 		}

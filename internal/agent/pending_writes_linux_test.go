@@ -16,14 +16,11 @@ func newNamedConnections() (order *writeOrder, first, second *connection) {
 }
 
 func TestClosedConnectionWaitsForALaterWriteOfAnotherName(t *testing.T) {
-	for _, isPlainPut := range []bool{false, true} {
-		order, live, closed := newNamedConnections()
-		live.isPlainPut, closed.isPlainPut = isPlainPut, isPlainPut
-		order.addDraining([]int64{closed.id})
-		require.NoError(t, live.recordWrite("contended", false))
-		require.NoError(t, closed.recordWrite("other", false))
-		require.ErrorAs(t, closed.recordWrite("contended", false), new(blockedError))
-	}
+	order, live, closed := newNamedConnections()
+	order.addDraining([]int64{closed.id})
+	require.NoError(t, live.recordWrite("contended", false))
+	require.NoError(t, closed.recordWrite("other", false))
+	require.ErrorAs(t, closed.recordWrite("contended", false), new(blockedError))
 }
 
 func TestOnlyAWriteThatMayBeAppliedSupersedes(t *testing.T) {
@@ -36,20 +33,12 @@ func TestOnlyAWriteThatMayBeAppliedSupersedes(t *testing.T) {
 	require.NoError(t, closed.recordWrite("refused", false))
 }
 
-func TestWriteWaitsForAnAbandonedOneUnlessBothArePlainPuts(t *testing.T) {
-	for _, isPlainPut := range [][3]bool{{true, true, true}, {false, true, true}, {true, false, true}, {true, true, false}} {
-		order, live, closed := newNamedConnections()
-		for _, closed.isPlainPut = range isPlainPut[:2] {
-			require.NoError(t, closed.recordWrite("contended", false))
-		}
-		order.removeConnection(closed.id)
-		live.isPlainPut = isPlainPut[2]
-		if err := live.recordWrite("contended", false); isPlainPut == [3]bool{true, true, true} {
-			require.NoError(t, err)
-		} else {
-			require.ErrorAs(t, err, new(blockedError), isPlainPut)
-		}
-	}
+func TestWriteWaitsForAnAbandonedWriteOfAnotherName(t *testing.T) {
+	order, live, closed := newNamedConnections()
+	require.NoError(t, closed.recordWrite("contended", false))
+	order.removeConnection(closed.id)
+	require.NoError(t, live.recordWrite("other", false))
+	require.ErrorAs(t, live.recordWrite("contended", false), new(blockedError))
 }
 
 func TestConflictCheckReadsNoUnrelatedWrite(t *testing.T) {

@@ -30,20 +30,13 @@ func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) e
 	return err
 }
 
-// submitPut is submitWrite for a put with options.
-func (c *connection) submitPut(options []ringkv.PutOption, submit func(*ringkv.Writer) []*ringkv.Future) error {
-	c.isPlainPut = len(options) == 0
-	defer func() { c.isPlainPut = false }()
-	return c.submitWrite(submit)
-}
-
 // runSet implements SET key value [EX seconds | PX milliseconds] [EPHEMERAL].
 func (c *connection) runSet(arguments [][]byte) error {
 	options, err := parsePutOptions(arguments[2:])
 	if err != nil {
 		return err
 	}
-	return c.submitPut(options, func(writer *ringkv.Writer) []*ringkv.Future {
+	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
 		futures := []*ringkv.Future{writer.PutAsync(c.keys[0], arguments[1], options...)}
 		c.startWrites(len(arguments[1]), futures, c.outputOK)
 		return futures
