@@ -9,5 +9,6 @@
 **Fix.** The claims and their checks stay, and snapshots hold across incarnations. A writer cannot tell which ranges lost writes, so each claim now refuses only past the gap of a forced acquisition, as an inherited one does. A key that the recovery lost thus stays writable.
 
 **Cost.** A key that the recovery lost needs `Acquire` if another key of its slot was sold since the writer acquired it. So does, in such a slot, a key whose expiry or delete the writer missed before the recovery, since the voters' memory of those holds for one incarnation.
+`TestKeyThatARecoveryLostIsWritableAfterASaleInItsSlot` shows the first case, and is expected to fail.
 
 **Test.** `TestSoldKeyIsNotCreatedAgainAfterARecovery`. It replaces the case "other incarnation" of `TestSnapshotPassesOnlyValidClaims`, which required the bug. The seed passes at `be945fd` with this change.

@@ -101,3 +101,25 @@ func TestTakeOverKeepsTheClaimsAfterAnInterruptedStart(t *testing.T) {
 	require.NoError(t, openWriter(t, cluster, "zone").Close())
 	connectRaw(t, startAgent(t, config)).requireReplyLine("SET sold 2", "-NOTOWNER")
 }
+
+func TestFencedStartRestoresNoOutdatedClaims(t *testing.T) {
+	t.Parallel()
+	cluster := ringkv.Config{Addresses: ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3}).GetAddresses()}
+	config := agent.Config{Client: cluster, WriterName: "zone", WriteTimeout: testTimeout, StateDirectory: t.TempDir()}
+	running := launchAgent(t, config)
+	connectRaw(t, running.address).requireReplyLine("RKV.RELEASE k 1", "+OK")
+	running.stop()
+	standby := openWriter(t, cluster, "zone")
+	_, err := standby.Acquire(t.Context(), "k")
+	require.NoError(t, err)
+	_, err = standby.Delete(t.Context(), "k")
+	require.NoError(t, err)
+
+	for range 2 {
+		running = launchAgent(t, config)
+		connectRaw(t, running.address).requireReplyLine("SET k 2", "-FENCED")
+		running.stop()
+	}
+	config.ShouldTakeOver = true
+	connectRaw(t, startAgent(t, config)).requireReplyLine("SET k 2", "+OK")
+}

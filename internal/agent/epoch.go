@@ -32,6 +32,8 @@ type epochFile struct {
 
 	path   string
 	claims claimFile
+	// hasUnknownOpen is set if an open since LastOpenedEpoch had an unknown outcome, and so may have got an epoch.
+	hasUnknownOpen bool
 }
 
 // newEpochFile creates Config.StateDirectory.
@@ -67,7 +69,7 @@ func (f *epochFile) loadEpoch() error {
 	}
 	f.Epoch, f.RetryID, f.MayHaveLostWrites = stored.Epoch, stored.RetryID, stored.MayHaveLostWrites
 	if f.LastOpenedEpoch = cmp.Or(stored.Epoch, stored.LastOpenedEpoch); stored.RetryID != 0 {
-		f.claims.epochBeforeFailedOpen = f.LastOpenedEpoch
+		f.claims.epochBeforeFailedOpen, f.hasUnknownOpen = f.LastOpenedEpoch, true
 	}
 	return nil
 }

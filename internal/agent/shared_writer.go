@@ -11,6 +11,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/client"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/security"
+	"github.com/helmsgate/ringkv/internal/writer"
 )
 
 var errPreviousRun = fmt.Errorf("%w: the agent has restarted, and an RKV.SETASYNC before that may not be saved", ringkv.ErrOutcomeUnknown)
@@ -39,6 +40,12 @@ func (s *server) openSharedWriter(ctx context.Context, credentials *security.Cre
 	if s.writer, err = s.openStoredName(ctx, file); errors.Is(err, ringkv.ErrFenced) && file.Epoch != 0 {
 		s.config.Logger.Warn("the stored epoch is not the name's", "epoch", file.Epoch, "error", err)
 		s.markFenced()
+		// No open of this agent got an epoch, so a stored RetryID would restore claims that another writer has outdated.
+		if errors.Is(err, writer.ErrNameSuperseded) && !file.hasUnknownOpen {
+			if err := file.storeEpoch(file.Epoch, 0); err != nil {
+				return fmt.Errorf(unwritableFormat, s.config.StateDirectory, err)
+			}
+		}
 		return nil
 	} else if err != nil {
 		return err
@@ -102,9 +109,10 @@ func (s *server) openStoredName(ctx context.Context, file *epochFile) (*ringkv.W
 		options = append(options, ringkv.IfEpoch(file.Epoch), func(options *client.WriterOptions) { options.RetryID = file.RetryID })
 	}
 	for {
-		writer, err := s.client.OpenWriter(ctx, s.config.WriterName, options...)
+		opened, err := s.client.OpenWriter(ctx, s.config.WriterName, options...)
+		file.hasUnknownOpen = file.hasUnknownOpen || errors.Is(err, ringkv.ErrOutcomeUnknown)
 		if file.Epoch == 0 || !errors.Is(err, ringkv.ErrUnavailable) || ctx.Err() != nil {
-			return writer, err
+			return opened, err
 		}
 		s.config.Logger.Warn("still waiting to reopen the writer", "error", err)
 	}

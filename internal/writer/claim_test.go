@@ -171,3 +171,46 @@ func TestKeyIsWritableWhicheverOfItsUnknownDeletesWasSaved(t *testing.T) {
 		requireOnly(t, c.run(c.openWriter("zone", writer.Options{}), "put k c").Err, writer.ErrNotOwner)
 	}
 }
+
+func TestSoldKeyIsRefusedAfterARecoveryLostItsGeneration(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	surviving := *c.getRegister("k")
+	for range 3 {
+		require.NoError(t, c.run(w, "acquire k").Err)
+	}
+	require.Greater(t, c.getRegister("k").newest.Version.Generation, surviving.newest.Version.Generation)
+	*c.getRegister("k") = surviving
+	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
+	c.deleteAndPurge("k")
+	err := c.run(w, "put k b").Err
+	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
+		require.Error(t, err, "the put created the key")
+	})
+}
+
+func TestReopenedWriterRefusesASoldKeyAfterTheControllerWasLost(t *testing.T) {
+	c, predecessor := startWriter(t)
+	require.NoError(t, c.run(predecessor, "put k a").Err)
+	predecessor.Close()
+	clear(c.issuedEpochs)
+	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
+	c.deleteAndPurge("k")
+	err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err
+	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
+		require.Error(t, err, "the put created the key")
+	})
+}
+
+func TestKeyThatARecoveryLostIsWritableAfterASaleInItsSlot(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	// The recovery loses the key, and the purge of another key's forced acquisition raises the slot's floor.
+	const floor = record.DisplacementGap + 6
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
+	err := c.run(w, "put k b").Err
+	require.NoError(t, c.run(w, "acquire k").Err)
+	require.NoError(t, c.run(w, "put k b").Err)
+	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}

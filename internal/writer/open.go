@@ -25,6 +25,9 @@ const (
 	controlRetryDelay = 50 * time.Millisecond
 )
 
+// ErrNameSuperseded accompanies ErrFenced if the controller refuses an open of a name that is in its table.
+var ErrNameSuperseded = errors.New("the name was opened again, retired or adopted")
+
 // opening gets an epoch for a name, and then fences the lower epochs.
 type opening struct {
 	dispatcher *Dispatcher
@@ -218,7 +221,7 @@ func (o *opening) handleEpoch(message wire.Message) {
 func (o *opening) newFencedError(currentEpoch uint64) error {
 	switch {
 	case currentEpoch != 0:
-		return fmt.Errorf("%w: the name was opened again, retired or adopted, and is at epoch %d", ErrFenced, currentEpoch)
+		return fmt.Errorf("%w: %w, and is at epoch %d", ErrFenced, ErrNameSuperseded, currentEpoch)
 	case o.request.IsConditional:
 		return fmt.Errorf("%w: the name is retired, or is not at epoch %d", ErrFenced, o.request.ExpectedEpoch)
 	default:
