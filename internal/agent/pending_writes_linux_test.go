@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // newNamedConnections returns two active connections with distinct writers.
@@ -39,6 +40,35 @@ func TestWriteWaitsForAnAbandonedWriteOfAnotherName(t *testing.T) {
 	order.removeConnection(closed.id)
 	require.NoError(t, live.recordWrite("other", false))
 	require.ErrorAs(t, live.recordWrite("contended", false), new(blockedError))
+}
+
+func TestWritesOfOpenConnectionsDelayNoHalfClosedPipeline(t *testing.T) {
+	const liveID, slowID, pipelineID, targetLimit = 1, 2, 3, 1000
+	s := &server{writeOrder: writeOrder{active: map[int64]struct{}{liveID: {}, slowID: {}, pipelineID: {}}, targetLimit: targetLimit}}
+	live, pipeline := &connection{server: s, id: liveID}, &connection{server: s, id: pipelineID}
+	s.writeOrder.addDraining([]int64{slowID})
+	for index := range targetLimit / 2 {
+		require.NoError(t, live.stampKey(fmt.Sprint("live/", index)))
+	}
+	s.writeOrder.addDraining([]int64{pipelineID})
+	for index := range maxExcessTargets {
+		require.NoError(t, pipeline.stampKey(fmt.Sprint("pipeline/", index)))
+	}
+	mustWait := pipeline.excessTargetCount >= maxExcessTargets && s.writeOrder.findPredecessor(pipelineID) != nil
+	knownissue.Expect(t, "waits for the earlier hang-up", func(t require.TestingT) {
+		require.False(t, mustWait, "the pipeline waits for the earlier hang-up")
+	})
+}
+
+func TestHangupReadsNoWriteOfAnotherConnection(t *testing.T) {
+	order, live, closed := newNamedConnections()
+	// Reading the outcome of this write dereferences nil.
+	order.addWrites(live.writer, []orderedWrite{{hash: hashTarget(targetKey, "queued"), stamp: writeStamp{connectionID: live.id}}}, []*ringkv.Future{nil})
+	require.NoError(t, closed.recordWrite("abandoned", false))
+	order.removeConnection(closed.id)
+	knownissue.Expect(t, "settleWrites", func(t require.TestingT) {
+		require.NotPanics(t, func() { require.NoError(t, live.recordWrite("unrelated", false)) })
+	})
 }
 
 func TestConflictCheckReadsNoUnrelatedWrite(t *testing.T) {
