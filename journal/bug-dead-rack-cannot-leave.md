@@ -1,4 +1,4 @@
-# A dead rack could not leave
+# A dead rack could not leave (partly open)
 
 **Found by** the racks tester, a model, on real processes. It was a regression of [another fix](bug-absent-node-has-unlimited-capacity.md).
 
@@ -17,3 +17,6 @@ The node's return, or a change of its maintenance state, clears the record.
 
 **Second find.** The tester of that fix, a model, showed that a deferred leave joined the leave of any dead node. One of another rack then removed it unasked, or kept its rack from leaving.
 Deferrals now stay within a rack (`TestDeferredLeaveIgnoresTheLeaveOfAnotherRack`). Nodes without `--rack` count as one rack for this.
+
+**Open.** The next tester, a model, showed that with four racks keys also move between racks, so dead nodes of two racks now block each other's `leave`. `544aa63` accepted both.
+The untried design is to store the node that a leave's own plan overfills, and to group leaves along those links. `TestDeadNodesOfTwoRacksLeaveTogether` is the expected failure.

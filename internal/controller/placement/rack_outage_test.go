@@ -155,3 +155,33 @@ func TestReturningNodeTakesItsVotesBackDuringRackOutage(t *testing.T) {
 	isVoter := slices.ContainsFunc(m.current.Ring.Ranges, func(current ring.Range) bool { return slices.Contains(current.Voters, stopped) })
 	knownissue.Expect(t, "its spare keeps", func(t require.TestingT) { require.True(t, isVoter, "its spare keeps all votes") })
 }
+
+func TestDeadNodesOfTwoRacksLeaveTogether(t *testing.T) {
+	m := newPlacementModel(t, 1, 4, 4)
+	for _, rack := range []string{"rack2", "rack2", "rack3", "rack3"} {
+		m.addNode(rack)
+	}
+	m.settle()
+	var largestIndexBytes int64
+	for _, node := range m.nodes {
+		largestIndexBytes = max(largestIndexBytes, node.Report.Usage.IndexBytes)
+	}
+	for _, node := range m.nodes {
+		node.IsSteady, node.Report.Usage.IndexLimitBytes = true, 10*largestIndexBytes
+	}
+	down := slices.Concat(m.listRackNodes("rack0"), m.listRackNodes("rack1"))
+	m.capacities = map[ring.NodeID]Capacity{}
+	for _, id := range down {
+		report := &m.getNode(id).Report
+		report.Usage.IndexLimitBytes = report.Usage.IndexBytes * 100 / 85
+		m.capacities[id] = GetCapacity(report)
+		m.stopNode(id, false)
+	}
+	m.settle()
+	var reply wire.CommandReply
+	for _, id := range down {
+		reply = m.runCommand(wire.ActionLeave, id)
+		m.settle()
+	}
+	knownissue.Expect(t, "add a node first", func(t require.TestingT) { require.Equal(t, 6, m.current.CountPlannedNodes(), reply.Message) })
+}
