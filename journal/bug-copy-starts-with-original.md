@@ -18,10 +18,6 @@ No message changed. Both checks are in `internal/server`, so the simulator does 
 **Cost.** A move that both copies the files and changes the address needs the flag. So does a directory of an earlier release whose first start with this one is at a new address.
 A start on a new address takes 2 s longer, unless another disk answers at the former one. Without birth times the change time is used, so a `chown` then counts as a copy.
 
-**Open.** Block-level snapshots still form a second cluster if the originals do not answer within those 2 s: with copied ext4 images, each side lacked the other's key.
-The checks also pass copies that first start at their originals' addresses, if either side moves later.
-Such a node sees the same disk and the same replies as one whose volume has moved, which is promised to need no flag. No rule can accept one and refuse the other.
-Requiring `--moved-from` for every new address would refuse both, and stop each node whose address changes at a restart.
+**Replaced.** Block-level snapshots passed both checks. [A later fix](bug-snapshots-form-second-cluster.md) removed the fingerprint.
 
-**Tests.** `TestCopiesThatStartWithTheirOriginalsFormNoSecondCluster`, now on real processes, `TestMovedFromConfirmsOnlyOneMove`, `TestConfirmedCopyIsRefusedWhileItsOriginalAnswers`,
-`TestDirectoryOfAnEarlierReleaseNeedsAConfirmationOnlyForItsFirstMove`. `TestOriginalsThatStartAfterTheirVolumeSnapshotsFormNoSecondCluster` is expected to fail.
+**Tests.** `TestCopiesThatStartWithTheirOriginalsFormNoSecondCluster`, now on real processes, `TestMovedFromConfirmsOnlyOneMove` and `TestConfirmedCopyIsRefusedWhileItsOriginalAnswers`.

@@ -23,9 +23,10 @@ func TestNodesRestartOnNewAndExchangedAddresses(t *testing.T) {
 	c.stopNodes(c.nodes...)
 	c.addresses = append([]string{c.addresses[1], c.addresses[0]}, allocateAddresses(2)...)
 	for index, node := range c.nodes {
+		formerAddress := node.address
 		node.address = c.addresses[index]
+		c.startNode(node, "--moved-from", formerAddress)
 	}
-	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	require.Equal(t, expected, c.readAll())
 	members := map[string]ring.NodeID{}

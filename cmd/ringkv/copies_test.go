@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,17 +33,77 @@ func TestCopiesThatStartWithTheirOriginalsFormNoSecondCluster(t *testing.T) {
 	t.Parallel()
 	c := createStoppedCluster(t)
 	copies := copyNodes(t, c.nodes...)
-	requireRefusals := func() {
-		for index, copied := range copies {
-			copied.requireFailure("--moved-from " + c.nodes[index].address)
-		}
-	}
-	// No original answers the first start, and a refused start must not authorize the next.
+	// No original answers the first start, and that start must not authorize the next.
 	c.startNodes(copies...)
-	requireRefusals()
+	for index, copied := range copies {
+		requireWait(t, copied, c.nodes[index].address)
+	}
+	c.stopNodes(copies...)
 	c.startNodes(copies...)
 	c.startNodes(c.nodes...)
-	requireRefusals()
+	requireOneCluster(c, copies)
+}
+
+// requireWait waits until node asks for the confirmation of its move from formerAddress. It fails if the node starts instead.
+func requireWait(t *testing.T, node *testNode, formerAddress string) {
+	t.Helper()
+	waitUntil(t, "the node waits or starts", func() bool {
+		return strings.Contains(node.stderr.String(), "--moved-from "+formerAddress) || strings.Contains(node.stderr.String(), "node started")
+	})
+	require.NotContains(t, node.stderr.String(), "node started")
+}
+
+// requireOneCluster requires that, of each node of c and its copy, one exits, and that the others form a cluster with most originals.
+// On a loaded machine, the last original may start so late that its copy has taken over.
+func requireOneCluster(c *testCluster, copies []*testNode) {
+	c.t.Helper()
+	const refusal = "which is running at"
+	takeoverCount := 0
+	for index, refused := range copies {
+		waitUntil(c.t, "the copy or its original is refused", func() bool {
+			return strings.Contains(refused.stderr.String()+c.nodes[index].stderr.String(), refusal)
+		})
+		if !strings.Contains(refused.stderr.String(), refusal) {
+			c.nodes[index], c.addresses[index], refused = refused, refused.address, c.nodes[index]
+			takeoverCount++
+		}
+		refused.requireFailure(refusal + " " + c.nodes[index].address)
+	}
+	require.LessOrEqual(c.t, takeoverCount, 1)
+	c.requireConvergence()
+	require.Equal(c.t, "value\n", c.run("get", "key").requireSuccess())
+}
+
+// The snapshots get the very files that the cluster ran on, so no attribute of a file exposes them.
+func TestOriginalsThatStartAfterTheirVolumeSnapshotsFormNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	c := createStoppedCluster(t)
+	snapshots, originalAddresses := copyNodes(t, c.nodes...), c.addresses
+	c.addresses = []string{snapshots[0].address, snapshots[1].address, snapshots[2].address}
+	for index, original := range c.nodes {
+		original.directory, snapshots[index].directory = snapshots[index].directory, original.directory
+	}
+	c.startNodes(snapshots...)
+	for index, snapshot := range snapshots {
+		requireWait(t, snapshot, originalAddresses[index])
+	}
+	c.run("status").requireFailure("--moved-from")
+	c.addresses = originalAddresses
+	c.startNodes(c.nodes...)
+	requireOneCluster(c, snapshots)
+}
+
+func TestNodesMoveOneAtATimeWithoutAFlag(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, "")
+	c.run("put", "--writer", "owner", "key", "value").requireSuccess()
+	for index, original := range c.nodes {
+		c.requireConvergence()
+		c.stopNodes(original)
+		c.nodes[index] = copyNodes(t, original)[0]
+		c.addresses[index] = c.nodes[index].address
+		c.startNode(c.nodes[index])
+	}
 	c.requireConvergence()
 	require.Equal(t, "value\n", c.run("get", "key").requireSuccess())
 }
@@ -61,7 +122,8 @@ func TestMovedFromConfirmsOnlyOneMove(t *testing.T) {
 
 	secondCopy := copyNodes(t, c.nodes[0])[0]
 	c.startNode(secondCopy, "--moved-from", originals[0].address)
-	secondCopy.requireFailure("--moved-from " + c.nodes[0].address)
+	requireWait(t, secondCopy, c.nodes[0].address)
+	c.stopNodes(secondCopy)
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	require.Equal(t, "value\n", c.run("get", "key").requireSuccess())

@@ -94,7 +94,7 @@ func (d *devCluster) start(ctx context.Context, children *processGroup) error {
 	for index, address := range nodes {
 		name := "node-" + strconv.Itoa(index)
 		node := localcluster.Node{DataDirectory: filepath.Join(d.directory, name), Address: address, HTTPAddress: pages[index]}
-		if err := children.start(name, address, node.ListArguments(nodes)...); err != nil {
+		if err := children.start(name, address, node.ListArguments(nodes, "--moved-from", server.AnyFormerAddress)...); err != nil {
 			return err
 		}
 	}

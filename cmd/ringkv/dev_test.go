@@ -36,4 +36,13 @@ func TestDevServesAndKeepsDataAcrossRuns(t *testing.T) {
 	second.sendSignal(syscall.SIGTERM)
 	second.requireSuccess()
 	require.NoError(t, server.CheckAddressesFree(addresses...))
+
+	cluster.addresses = allocateAddresses(7)[:1]
+	_, otherPort, err := net.SplitHostPort(cluster.addresses[0])
+	require.NoError(t, err)
+	moved := cluster.run(append(arguments, "--base-port", otherPort)...)
+	moved.waitForOutput("ready")
+	require.Equal(t, "value\n", cluster.run("get", "key").requireSuccess())
+	moved.sendSignal(syscall.SIGTERM)
+	moved.requireSuccess()
 }

@@ -59,7 +59,7 @@ node and stop it.`,
 	flags.BoolVar(&config.IsDiskTrusted, "skip-disk-verification", false,
 		"start without waiting for absent nodes to confirm --data-dir or to return its writes; an outdated copy or snapshot then loses saved writes")
 	flags.StringVar(&config.FormerAddress, "moved-from", "",
-		"former `HOST:PORT` of a node whose --data-dir was copied here; confirms that the original directory never starts again")
+		"former `HOST:PORT` of a node that has moved together with others, or \"any\"; confirms that no other copy of --data-dir ever starts")
 	addCredentialsFlag(flags, &credentialsPath)
 	addInsecureFlag(flags, &config.IsInsecure)
 	logging.register(flags)

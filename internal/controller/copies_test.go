@@ -11,8 +11,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// Until the originals start, block-level snapshots cannot be told from volumes that have moved, so they pass the checks in internal/server.
-func TestOriginalsThatStartAfterTheirVolumeSnapshotsFormNoSecondCluster(t *testing.T) {
+// The copies have moved, one at a time or with --moved-from. The directories that they left behind then see what a cluster sees after a full stop.
+func TestDirectoriesLeftBehindByAMoveFormNoSecondCluster(t *testing.T) {
 	c := startHealthyCluster(t, 1, 3)
 	originals := c.nodes
 	for _, original := range originals {

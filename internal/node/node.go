@@ -44,9 +44,9 @@ type Config struct {
 	// MaxClients, unless zero, limits the connections of clients, which leaves room for those of nodes and operators.
 	MaxClients int
 	Logger     *slog.Logger
-	// CheckStoredNode, if set, gets the entry of this disk in the stored ring, or nil, before the node sends anything.
+	// CheckStoredNode, if set, gets the stored ring, or nil, and the disk ID before the node sends anything.
 	// It may block, and its error fails New.
-	CheckStoredNode func(store *storage.Store, stored *ring.Node) error
+	CheckStoredNode func(stored *ring.Ring, diskID uint64) error
 	// OnFailure is called once if the node cannot go on. The caller must then close it.
 	OnFailure func(error)
 	// GetCredentialExpiry, if set, gives the time that status shows. It must not block.
@@ -111,7 +111,7 @@ func New(config Config) (*Node, error) {
 		return nil, err
 	}
 	if err = n.loadMetadata(); err == nil && config.CheckStoredNode != nil {
-		err = config.CheckStoredNode(n.store, n.findStoredNode())
+		err = config.CheckStoredNode(n.ring, n.identity.DiskID)
 	}
 	if err != nil {
 		_ = n.store.Close() // Nothing was written, and err has the cause.
@@ -159,13 +159,6 @@ func (n *Node) loadMetadata() error {
 	var err error
 	n.ring, err = ReadStoredRing(n.store)
 	return err
-}
-
-func (n *Node) findStoredNode() *ring.Node {
-	if n.ring == nil {
-		return nil
-	}
-	return n.ring.FindNodeByDisk(n.identity.DiskID)
 }
 
 // ReadStoredRing returns the last ring that the node of store adopted, or nil if it has not joined a cluster.

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	conversionProbeInterval = 250 * time.Millisecond
-	conversionLogInterval   = 10 * time.Second
+	startProbeInterval = 250 * time.Millisecond
+	startLogInterval   = 10 * time.Second
 )
 
 // waitForUpgradedCluster returns once the data directory of store may be converted, which the release that wrote it
@@ -28,52 +28,61 @@ func (s *Server) waitForUpgradedCluster(ctx context.Context, store *storage.Stor
 	if storedRing == nil {
 		return err
 	}
-	// The server's own loop is inside storage.Open.
-	loop := transport.NewLoop()
-	defer loop.Close()
-	handler := &conversionHandler{health: wire.InspectHealthReply{ClusterID: storedRing.ClusterID}}
+	handler := &waitHandler{purpose: "convert its data directory", health: &wire.InspectHealthReply{ClusterID: storedRing.ClusterID}}
 	if self := storedRing.FindNodeByAddress(s.config.AdvertiseAddress); self != nil {
 		handler.health.Node = self.ID
 	}
-	handler.setCause(errors.New("it is asking the other nodes for their release"))
+	client := admin.NewClient([]string{s.config.AdvertiseAddress}, s.config.Credentials)
+	defer client.Close()
+	err = s.waitBeforeStart(ctx, handler, "waiting to convert the data directory, which the previous release can still open", func() error {
+		return client.CheckUpgrade(ctx, storedRing, s.config.JoinAddresses, s.config.IsDiskTrusted)
+	})
+	if err == nil {
+		s.config.Logger.Info("converting the data directory to the format of this release", "data_dir", s.config.DataDirectory)
+	}
+	return err
+}
+
+// waitBeforeStart repeats check until it returns nil. Meanwhile it logs logMessage, and handler answers at the listen address.
+func (s *Server) waitBeforeStart(ctx context.Context, handler *waitHandler, logMessage string, check func() error) error {
+	// The server's own loop is inside node.New.
+	loop := transport.NewLoop()
+	defer loop.Close()
+	handler.setCause(errors.New("it is asking the other nodes"))
 	network := transport.NewNetwork(loop, transport.Config{ServerTLS: s.config.Credentials.GetServerTLS(), MaxConnections: s.descriptors.acceptedCount})
 	if _, err := network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(handler, s.config.Logger)); err != nil {
 		return err
 	}
-	client := admin.NewClient([]string{s.config.AdvertiseAddress}, s.config.Credentials)
-	defer client.Close()
-	for logTime := (time.Time{}); ; {
-		cause := client.CheckUpgrade(ctx, storedRing, s.config.JoinAddresses, s.config.IsDiskTrusted)
-		if ctx.Err() != nil {
+	for logTime := (time.Time{}); ; time.Sleep(startProbeInterval) {
+		cause := check()
+		if cause == nil || ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if cause == nil {
-			s.config.Logger.Info("converting the data directory to the format of this release", "data_dir", s.config.DataDirectory)
-			return nil
-		}
-		if handler.setCause(cause); time.Since(logTime) >= conversionLogInterval {
+		if handler.setCause(cause); time.Since(logTime) >= startLogInterval {
 			logTime = time.Now()
-			s.config.Logger.Warn("waiting to convert the data directory, which the previous release can still open", "cause", cause)
+			s.config.Logger.Warn(logMessage, "cause", cause)
 		}
-		time.Sleep(conversionProbeInterval)
 	}
 }
 
-// conversionHandler answers for a node that waits in waitForUpgradedCluster.
-type conversionHandler struct {
-	health  wire.InspectHealthReply
+// waitHandler answers for a node that is in waitBeforeStart.
+type waitHandler struct {
+	// purpose completes "the node waits to".
+	purpose string
+	// health, unless nil, answers wire.InspectHealth.
+	health  *wire.InspectHealthReply
 	refusal atomic.Pointer[wire.Refusal]
 }
 
-func (h *conversionHandler) setCause(cause error) {
+func (h *waitHandler) setCause(cause error) {
 	// With RefusalWrongNode the receiver tries other nodes, and this one again later.
-	h.refusal.Store(&wire.Refusal{Cause: wire.RefusalWrongNode, Reason: fmt.Sprintf("the node waits to convert its data directory: %v", cause)})
+	h.refusal.Store(&wire.Refusal{Cause: wire.RefusalWrongNode, Reason: fmt.Sprintf("the node waits to %s: %v", h.purpose, cause)})
 }
 
 // HandleMessage implements eventloop.Handler.
-func (h *conversionHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
-	if _, isProbe := message.(*wire.InspectHealth); isProbe {
-		connection.Send(&h.health)
+func (h *waitHandler) HandleMessage(connection eventloop.Connection, message wire.Message) {
+	if _, isProbe := message.(*wire.InspectHealth); isProbe && h.health != nil {
+		connection.Send(h.health)
 	} else if hello, isHello := message.(*wire.Hello); !isHello || !hello.IsCheckOnly {
 		connection.Send(h.refusal.Load())
 		connection.Close()
@@ -81,4 +90,4 @@ func (h *conversionHandler) HandleMessage(connection eventloop.Connection, messa
 }
 
 // HandleClose implements eventloop.Handler.
-func (*conversionHandler) HandleClose(eventloop.Connection, error) {}
+func (*waitHandler) HandleClose(eventloop.Connection, error) {}

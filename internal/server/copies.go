@@ -2,85 +2,126 @@ package server
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/storage"
-	"github.com/helmsgate/ringkv/internal/storage/datadir"
-	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+// A data directory that has moved cannot be told from a snapshot whose original starts later. Only one process can listen
+// at an address, so a node that runs where the ring records it is unique. A node at any other address starts only
+// beside a majority of such nodes, which then admit either it or its original. journal/bug-snapshots-form-second-cluster.md has the reasons.
+
+// AnyFormerAddress is the Config.FormerAddress that confirms every move.
+const AnyFormerAddress = "any"
+
 const (
-	locationMetadataName = "node/location"
-	// originalStartTimeout is how much later than its copy an original may start to listen, and still be found.
+	// originalStartTimeout is how much later than its copy an original may start to listen, and still take precedence.
 	originalStartTimeout  = 2 * time.Second
 	originalProbeInterval = 100 * time.Millisecond
 )
 
-// location is where a data directory last ran.
-type location struct {
-	Address string `json:"Address"`
-	// FileFingerprint is that of the format file, which a node only rewrites in place. It is empty for a directory of an earlier release.
-	FileFingerprint string `json:"FileFingerprint"`
+// checkMove returns once the node may state its ID at its advertised address: without a leader, nodes follow any process that does.
+// storedRing is nil if the node has not joined a cluster.
+func (s *Server) checkMove(ctx context.Context, storedRing *ring.Ring, diskID uint64) error {
+	if storedRing == nil {
+		return nil
+	}
+	self := storedRing.FindNodeByDisk(diskID)
+	if self == nil || self.Address == s.config.AdvertiseAddress {
+		return nil
+	}
+	client := admin.NewClient([]string{self.Address}, s.config.Credentials)
+	defer client.Close()
+	if s.config.FormerAddress != self.Address && s.config.FormerAddress != AnyFormerAddress {
+		newest, err := s.waitForUnmovedMajority(ctx, client, storedRing, self)
+		if err != nil {
+			return err
+		}
+		if recorded := newest.FindNodeByDisk(diskID); recorded != nil {
+			self = recorded
+		}
+	}
+	return checkFormerAddress(ctx, client, self)
 }
 
-// checkLocation returns an error if the data directory may be a copy whose original runs at another address, and otherwise
-// stores its location. stored is its entry in its own ring, or nil. The check must precede every other message of the
-// node: without a leader, nodes follow any process that states an ID.
-func (s *Server) checkLocation(ctx context.Context, store *storage.Store, stored *ring.Node) error {
-	fingerprint, err := vfs.GetFileFingerprint(filepath.Join(s.config.DataDirectory, datadir.FormatName))
-	if err != nil {
-		return err
+// waitForUnmovedMajority returns the newest ring that it has seen, once listAwaitedAddresses is empty for that. self is in storedRing.
+func (s *Server) waitForUnmovedMajority(ctx context.Context, client *admin.Client, storedRing *ring.Ring, self *ring.Node) (*ring.Ring, error) {
+	newest := storedRing
+	err := s.waitBeforeStart(ctx, &waitHandler{purpose: "start on a new address"}, "waiting to start on a new address", func() error {
+		var replies map[string]*wire.InspectReply
+		for surveyed := (*ring.Ring)(nil); surveyed != newest; newest = findNewestRing(surveyed, replies) {
+			surveyed = newest
+			addresses := slices.Clone(s.config.JoinAddresses)
+			for _, id := range slices.Concat(listQuorumGroups(surveyed, self.ID)...) {
+				addresses = append(addresses, surveyed.FindNode(id).Address)
+			}
+			replies = client.InspectNodes(ctx, addresses, surveyed.Version)
+		}
+		awaited := listAwaitedAddresses(newest, self.ID, s.config.AdvertiseAddress, replies)
+		if len(awaited) == 0 {
+			return nil
+		}
+		return fmt.Errorf("its data directory is that of %[1]s, and too few nodes answer at their recorded addresses (missing: %[2]s). Start them. "+
+			"If they have moved too or are lost, and no other copy of this directory will ever start, restart this node with --moved-from %[1]s",
+			self.Address, strings.Join(awaited, ", "))
+	})
+	return newest, err
+}
+
+// findNewestRing returns the ring with the highest version of current and those of its cluster in replies.
+func findNewestRing(current *ring.Ring, replies map[string]*wire.InspectReply) *ring.Ring {
+	for _, reply := range replies {
+		if next := reply.Ring; next != nil && next.ClusterID == current.ClusterID && next.Version > current.Version && next.Validate() == nil {
+			current = next
+		}
 	}
-	current := location{Address: s.config.AdvertiseAddress, FileFingerprint: fingerprint}
-	if stored != nil {
-		previous := location{Address: stored.Address}
-		if encoded := store.GetMetadata(locationMetadataName); encoded != nil {
-			if err := json.Unmarshal(encoded, &previous); err != nil {
-				return fmt.Errorf("decode metadata %q: %w", locationMetadataName, err)
+	return current
+}
+
+// listQuorumGroups returns the controller replicas, and the voters of each range in which self votes with another node.
+func listQuorumGroups(current *ring.Ring, self ring.NodeID) [][]ring.NodeID {
+	groups := [][]ring.NodeID{current.Controllers}
+	for _, descriptor := range current.Ranges {
+		if descriptor.HasVoter(self) && len(descriptor.Voters) >= ring.QuorumSize {
+			groups = append(groups, descriptor.Voters)
+		}
+	}
+	return groups
+}
+
+// listAwaitedAddresses returns, for node self at address, the absent members of each quorum group in which no majority answers
+// at the addresses and with the disks that current records. In a group of two with self, the other member suffices. replies is keyed by address.
+func listAwaitedAddresses(current *ring.Ring, self ring.NodeID, address string, replies map[string]*wire.InspectReply) (awaited []string) {
+	if recorded := current.FindNode(self); recorded != nil && recorded.Address == address {
+		return nil
+	}
+	for _, group := range listQuorumGroups(current, self) {
+		var absent []string
+		unmovedCount := 0
+		for _, id := range group {
+			member := current.FindNode(id)
+			if reply := replies[member.Address]; reply != nil && reply.Address == member.Address && reply.DiskID == member.DiskID {
+				unmovedCount++
+			} else if id != self || len(group) == 1 {
+				absent = append(absent, member.Address)
 			}
 		}
-		if err := s.checkMove(previous, current); err != nil {
-			return err
-		}
-		if err := s.checkFormerAddress(ctx, stored); err != nil {
-			return err
+		if 2*unmovedCount <= len(group) {
+			awaited = append(awaited, absent...)
 		}
 	}
-	encoded, err := json.Marshal(current)
-	if err == nil {
-		// A crash keeps a prefix of the mutations, so this is durable before any vote of this process.
-		store.PutMetadata(locationMetadataName, encoded)
-	}
-	return err
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
 }
 
-// checkMove requires the operator's confirmation if both the address and the files have changed.
-func (s *Server) checkMove(previous, current location) error {
-	if previous.Address == current.Address || previous.FileFingerprint == current.FileFingerprint || previous.Address == s.config.FormerAddress {
-		return nil
-	}
-	evidence := "its files have been copied since"
-	if previous.FileFingerprint == "" {
-		evidence = "its previous release did not record whether these are the original files"
-	}
-	return fmt.Errorf("it last ran at %[1]s, not %[2]s, and %[3]s: a copy that runs beside its original loses saved writes. "+
-		"If no other copy of this directory will ever start, start it once with --moved-from %[1]s. To add a node, use an empty directory",
-		previous.Address, current.Address, evidence)
-}
-
-// checkFormerAddress returns an error if stored has another address, and a process answers from there with the same
-// disk ID. That finds the original of a block-level snapshot, whose files have the same fingerprints.
-func (s *Server) checkFormerAddress(ctx context.Context, stored *ring.Node) error {
-	if stored.Address == s.config.AdvertiseAddress {
-		return nil
-	}
-	client := admin.NewClient([]string{stored.Address}, s.config.Credentials)
-	defer client.Close()
+// checkFormerAddress returns an error if a process answers at the address of stored with its disk ID. It must follow the wait for a majority:
+// of the copies and originals that start together, only the copies of the last originals then pass both checks.
+func checkFormerAddress(ctx context.Context, client *admin.Client, stored *ring.Node) error {
 	probeContext, cancel := context.WithTimeout(ctx, originalStartTimeout)
 	defer cancel()
 	for probeContext.Err() == nil {

@@ -46,7 +46,7 @@ type Config struct {
 	ClusterID uint64
 	// IsDiskTrusted lets the node start without waiting for absent witnesses of its disk.
 	IsDiskTrusted bool
-	// FormerAddress confirms that DataDirectory was moved from the node at that address, and that its source never starts again.
+	// FormerAddress confirms that DataDirectory was moved from the node at that address, or at AnyFormerAddress, and that its source never starts again.
 	FormerAddress string
 
 	ReplaceAfter      time.Duration
@@ -135,7 +135,7 @@ func (s *Server) openNode(ctx context.Context) error {
 		MaxClients:          s.descriptors.clientCount,
 		Feed:                feed.Config{Batcher: s.loop, OnDelivery: recorder.deliveries.AddRecord, OnRead: recorder.reads.AddRecord, Limits: s.memory.feed},
 		Replica:             replica.Config{Admission: s.memory.admission},
-		CheckStoredNode:     func(store *storage.Store, stored *ring.Node) error { return s.checkLocation(ctx, store, stored) },
+		CheckStoredNode:     func(stored *ring.Ring, diskID uint64) error { return s.checkMove(ctx, stored, diskID) },
 		OnFailure:           s.reportFailure,
 		OnWrite:             recorder.writes.AddRecord,
 		GetCredentialExpiry: s.config.Credentials.GetLoadedExpiry,

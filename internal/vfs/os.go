@@ -3,7 +3,6 @@
 package vfs
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -76,17 +75,6 @@ func (OS) GetFileID(path string) (FileID, error) {
 	}
 	status, _ := info.Sys().(*syscall.Stat_t)
 	return FileID{device: uint64(status.Dev), inode: status.Ino}, nil //nolint:unconvert // The type of Dev depends on the platform.
-}
-
-// GetFileFingerprint returns a value that differs between the file at path and any file-level copy of it, and that survives
-// a remount and a rename of its directory. A new file system repeats inode numbers, so it includes the birth time.
-// If the file system has none, it includes the change time, which a write or a chown alters too.
-func GetFileFingerprint(path string) (string, error) {
-	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
-		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
-	}
-	return fmt.Sprintf("%d@%d", status.Ino, cmp.Or(getBirthNanoseconds(path), status.Ctim.Nano())), nil
 }
 
 // SyncDirectory implements [FS].

@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"io/fs"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,13 +47,4 @@ func (f *osFile) dropCleanPages() {
 // size, which is larger on virtiofs and other FUSE file systems.
 func getAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail * uint64(status.Frsize))
-}
-
-// getBirthNanoseconds returns the Unix time at which the file at path was created, or zero if that is unknown.
-func getBirthNanoseconds(path string) int64 {
-	var status unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status); err != nil || status.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
 }

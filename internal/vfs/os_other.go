@@ -20,6 +20,3 @@ func (f *osFile) dropCleanPages() {}
 func getAvailableBytes(status *unix.Statfs_t) int64 {
 	return int64(status.Bavail) * int64(status.Bsize)
 }
-
-// getBirthNanoseconds returns zero, for unknown: POSIX has no birth time.
-func getBirthNanoseconds(string) int64 { return 0 }

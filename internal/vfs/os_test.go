@@ -46,19 +46,3 @@ func TestReadOfTruncatedFileUsesAlignedOffsets(t *testing.T) {
 	}))
 	require.Equal(t, append(contents, make([]byte, 2*osBlockBytes-100)...), buffer)
 }
-
-func TestFileFingerprintSurvivesARenameButNotACopy(t *testing.T) {
-	root := t.TempDir()
-	getFingerprint := func(directory string) string {
-		fingerprint, err := GetFileFingerprint(filepath.Join(root, directory, "file"))
-		require.NoError(t, err)
-		return fingerprint
-	}
-	require.NoError(t, os.Mkdir(root+"/original", directoryMode))
-	require.NoError(t, os.WriteFile(root+"/original/file", nil, fileMode))
-	original := getFingerprint("original")
-	require.NoError(t, os.CopyFS(root+"/copied", os.DirFS(root+"/original")))
-	require.NoError(t, os.Rename(root+"/original", root+"/renamed"))
-	require.Equal(t, original, getFingerprint("renamed"))
-	require.NotEqual(t, original, getFingerprint("copied"))
-}

@@ -35,7 +35,7 @@ type process struct {
 	isPersistent bool
 	// hasJoined is set once the cluster is known to have listed the node.
 	hasJoined bool
-	// formerAddress is that from which the data directory was last moved, or empty.
+	// formerAddress is that from which the data directory was last moved in an exchange, or empty.
 	formerAddress string
 }
 
@@ -101,7 +101,6 @@ func (c *cluster) addNode(source *process) *process {
 	node := c.createNode()
 	if source != nil {
 		moveDirectory(source.DataDirectory, node.DataDirectory)
-		node.formerAddress = source.address
 	}
 	c.startNode(node)
 	c.mutex.Lock()
@@ -153,8 +152,8 @@ func (c *cluster) startNode(node *process, extraFlags ...string) {
 	if c.hasOverload {
 		flags = append(flags, "--memory-bytes", "256MiB")
 	}
-	// Between volumes, mv copies the files. Any other move must work with no flag.
-	if node.formerAddress != "" && (c.hasSlowDisks || c.hasFullDisks) {
+	// The move of a single node must work with no flag.
+	if node.formerAddress != "" {
 		flags = append(flags, "--moved-from", node.formerAddress)
 	}
 	node.Command = slices.Concat([]string{c.binary}, location.ListArguments(c.getAddresses(), flags...), extraFlags)
