@@ -1,4 +1,4 @@
-# A half-closed pipeline waits, and is then refused (open)
+# A half-closed pipeline waits, and is then refused
 
 **Found by** the tester of the agent's incomplete writes, a model, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** After 16 keys, `waitForEarlierHangups` [waits for the earlier connection](bug-agent-large-half-closed-loaders.md), although open connections filled the table. They overflow it during the wait.
 
-**Not fixed.** It could wait only if half-closed connections filled the table. That needs a count of their entries, and lets them overflow a table that is nearly full. It was not tried.
+**Fix.** Half-closed connections wait only once their own keys take a quarter of the table. On real processes, 58 such pipelines were saved within 0.17 s each, and 32 large half-closed loaders still had no refusal.
 
-**Test.** `TestWritesOfOpenConnectionsDelayNoHalfClosedPipeline`, expected to fail.
+**Cost.** They can now overflow a table of which open connections have filled over half. That refuses the slow client, which is then past the documented 131,072 keys.
+
+**Test.** `TestWritesOfOpenConnectionsDelayNoHalfClosedPipeline`.

@@ -1,4 +1,4 @@
-# Closing connections slow the agent's writes in an outage (open)
+# Closing connections slow the agent's writes in an outage
 
 **Found by** the tester of the agent's incomplete writes, a model, on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** After each such hang-up, the next write calls `settleWrites`, which rebuilds the map of all incomplete writes under the agent's mutex. Maintenance also does so every second.
 
-**Not fixed.** A hang-up must mark its connection's writes as abandoned before any later write. Reading only those needs an index by connection. It was not tried.
+**Fix.** Each active connection has the set of its writes' targets, and its hang-up settles only those. On real processes the slowest 100 commands took 0.35 s, against 2.3 s before.
 
-**Test.** `TestHangupReadsNoWriteOfAnotherConnection`, expected to fail.
+**Cost.** One set entry for each key with an incomplete write under `RKV.OPEN`. Maintenance still reads every incomplete write once a second, so one command in each second of such an outage waits for about 0.3 s.
+
+**Tests.** `TestHangupReadsNoWriteOfAnotherConnection`, `TestWriteIsAbandonedByAHangupAfterMaintenance`.

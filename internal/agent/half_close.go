@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"maps"
 	"sync/atomic"
 	"time"
 )
@@ -29,9 +28,17 @@ func (o *writeOrder) getTargetLimit() int { return cmp.Or(o.targetLimit, maxSupe
 
 func (o *writeOrder) isHalfFull() bool { return len(o.superseded) >= o.getTargetLimit()/2 }
 
-// removeUnneededTargets removes the targets that no draining connection ranks below.
-func (o *writeOrder) removeUnneededTargets() {
-	maps.DeleteFunc(o.superseded, func(_ uint64, ranks targetRanks) bool { return !ranks.submitted.isAfter(o.draining[0].rank) })
+// isFilledByDraining reports whether draining connections must wait. They always have a quarter of the table: if active connections
+// fill it, a wait prevents no overflow, and only exposes the waiting connection to it.
+func (o *writeOrder) isFilledByDraining() bool {
+	return o.isHalfFull() && o.drainingTargetCount >= o.getTargetLimit()/4
+}
+
+// countDrainingTarget adds delta to drainingTargetCount if rank is that of a draining connection.
+func (o *writeOrder) countDrainingTarget(rank writeRank, delta int) {
+	if rank.connectionID != 0 {
+		o.drainingTargetCount += delta
+	}
 }
 
 // countDrainingWrite follows a write of targetCount targets. The caller holds the locks of writeOrder.
@@ -40,7 +47,7 @@ func (c *connection) countDrainingWrite(targetCount int) {
 	if index := order.findDraining(c.id); index == 0 {
 		order.draining[0].progress.writeCount.Add(1)
 		order.draining[0].progress.isStalled.Store(false)
-	} else if index > 0 && order.isHalfFull() {
+	} else if index > 0 && order.isFilledByDraining() {
 		c.excessTargetCount += targetCount
 	}
 }
@@ -48,7 +55,7 @@ func (c *connection) countDrainingWrite(targetCount int) {
 // findPredecessor returns the connection that the draining connection id must wait for, or nil.
 func (o *writeOrder) findPredecessor(id int64) (predecessor *drainProgress) {
 	o.runLocked(func() {
-		if o.isHalfFull() && o.draining[0].id != id && !o.draining[0].progress.isStalled.Load() {
+		if o.isFilledByDraining() && o.draining[0].id != id && !o.draining[0].progress.isStalled.Load() {
 			predecessor = o.draining[0].progress
 		}
 	})

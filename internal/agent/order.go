@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"net"
 	"slices"
@@ -47,6 +46,8 @@ type writeOrder struct {
 	mutex sync.Mutex
 	// superseded holds, by hashTarget, what has been written since the first hang-up in draining.
 	superseded map[uint64]targetRanks
+	// drainingTargetCount is the number of its targets whose highest rank is that of a draining connection.
+	drainingTargetCount int
 	// forgottenRank is the highest that was removed from superseded to bound it.
 	forgottenRank writeRank
 	pending       pendingWrites
@@ -134,11 +135,13 @@ func (o *writeOrder) findDraining(id int64) int {
 	return slices.IndexFunc(o.draining, func(other drainingConnection) bool { return other.id == id })
 }
 
+// removeActive marks the incomplete writes of the connection id as abandoned.
 func (o *writeOrder) removeActive(id int64) {
 	delete(o.active, id)
-	if _, isWriting := o.pending.writingIDs[id]; isWriting {
-		o.pending.isAbandonedStale = true
+	for hash := range o.pending.activeTargets[id] {
+		o.settleTarget(hash)
 	}
+	deleteEntry(&o.pending.activeTargets, id)
 }
 
 func (o *writeOrder) addDraining(ids []int64) {
@@ -162,9 +165,9 @@ func (o *writeOrder) removeDraining(id int64) {
 	}
 	close(o.draining[index].progress.done)
 	if o.draining = slices.Delete(o.draining, index, index+1); len(o.draining) == 0 {
-		o.superseded = nil
+		o.superseded, o.drainingTargetCount = nil, 0
 	} else if index == 0 && o.isHalfFull() {
-		o.removeUnneededTargets()
+		o.removeTargetsThrough(o.draining[0].rank)
 	}
 }
 
@@ -256,6 +259,8 @@ func (o *writeOrder) addTarget(hash uint64, rank writeRank) {
 	}
 	if ranks := o.superseded[hash]; rank.isAfter(ranks.submitted) {
 		setEntry(&o.superseded, hash, targetRanks{rank, ranks.applied})
+		o.countDrainingTarget(ranks.submitted, -1)
+		o.countDrainingTarget(rank, 1)
 	}
 	if len(o.superseded) > o.getTargetLimit() {
 		o.forgetOldestTargets()
@@ -270,5 +275,15 @@ func (o *writeOrder) forgetOldestTargets() {
 	}
 	slices.SortFunc(sorted, writeRank.compare)
 	o.forgottenRank = sorted[len(sorted)/2]
-	maps.DeleteFunc(o.superseded, func(_ uint64, ranks targetRanks) bool { return !ranks.submitted.isAfter(o.forgottenRank) })
+	o.removeTargetsThrough(o.forgottenRank)
+}
+
+// removeTargetsThrough removes the targets that have no write above rank.
+func (o *writeOrder) removeTargetsThrough(rank writeRank) {
+	for hash, ranks := range o.superseded {
+		if !ranks.submitted.isAfter(rank) {
+			delete(o.superseded, hash)
+			o.countDrainingTarget(ranks.submitted, -1)
+		}
+	}
 }

@@ -31,9 +31,8 @@ type pendingWrites struct {
 	count, compactionLength int
 	// abandoned counts, by hashTarget, those whose connection has hung up or ended. It is empty under --writer.
 	abandoned map[uint64]abandonedWrites
-	// writingIDs has the connections with writes that it would count. isAbandonedStale is set from the hang-up of one until settleWrites.
-	writingIDs       map[int64]struct{}
-	isAbandonedStale bool
+	// activeTargets has, by the ID of an active connection, the hashTarget of each write that abandoned counts after its hang-up.
+	activeTargets map[int64]map[uint64]struct{}
 	// waiting has the oldest write that waits for each target. Later writes wait for that one, so that they cannot starve it.
 	waiting map[uint64]*waitingWrite
 }
@@ -75,7 +74,9 @@ func (o *writeOrder) trackAbandonment(write *orderedWrite) {
 		return
 	}
 	if _, isActive := o.active[write.stamp.connectionID]; isActive {
-		setEntry(&o.pending.writingIDs, write.stamp.connectionID, struct{}{})
+		targets := o.pending.activeTargets[write.stamp.connectionID]
+		setEntry(&targets, write.hash, struct{}{})
+		setEntry(&o.pending.activeTargets, write.stamp.connectionID, targets)
 		return
 	}
 	entry, writer := o.pending.abandoned[write.hash], write.writer
@@ -86,13 +87,12 @@ func (o *writeOrder) trackAbandonment(write *orderedWrite) {
 	setEntry(&o.pending.abandoned, write.hash, abandonedWrites{entry.count + 1, writer})
 }
 
-// settleWrites records the outcome of the complete writes, removes them, and brings pendingWrites.abandoned up to date.
+// settleWrites records the outcome of the complete writes, and removes them.
 func (o *writeOrder) settleWrites() {
 	pending := &o.pending
-	clear(pending.writingIDs)
 	previous := pending.writes
 	// A map never shrinks, so a new one replaces it.
-	pending.writes, pending.isAbandonedStale = nil, false
+	pending.writes, pending.activeTargets = nil, nil
 	for hash, writes := range previous {
 		if incomplete := o.removeCompleteWrites(writes); len(incomplete) > 0 {
 			setEntry(&pending.writes, hash, incomplete)
@@ -166,9 +166,6 @@ func (o *writeOrder) runMaintenance() { o.runLocked(o.settleWrites) }
 // or a blockedError if it must first wait for a write of another name. The caller holds the locks of writeOrder.
 func (c *connection) checkConflicts(kind targetKind, names []string, rank writeRank, waiting *waitingWrite) error {
 	order, input := &c.server.writeOrder, &c.delayedInput
-	if order.pending.isAbandonedStale {
-		order.settleWrites()
-	}
 	var candidates map[uint64]string
 	for _, name := range names {
 		hash := hashTarget(kind, name)

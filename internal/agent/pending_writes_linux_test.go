@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // newNamedConnections returns two active connections with distinct writers.
@@ -55,9 +54,16 @@ func TestWritesOfOpenConnectionsDelayNoHalfClosedPipeline(t *testing.T) {
 		require.NoError(t, pipeline.stampKey(fmt.Sprint("pipeline/", index)))
 	}
 	mustWait := pipeline.excessTargetCount >= maxExcessTargets && s.writeOrder.findPredecessor(pipelineID) != nil
-	knownissue.Expect(t, "waits for the earlier hang-up", func(t require.TestingT) {
-		require.False(t, mustWait, "the pipeline waits for the earlier hang-up")
-	})
+	require.False(t, mustWait, "the pipeline waits for the earlier hang-up")
+
+	for index := range targetLimit / 4 {
+		require.NoError(t, pipeline.stampKey(fmt.Sprint("pipeline/", index)))
+	}
+	require.NotNil(t, s.writeOrder.findPredecessor(pipelineID), "a long pipeline may overflow the table")
+	require.NoError(t, live.stampKey("pipeline/0"))
+	require.Equal(t, targetLimit/4-1, s.writeOrder.drainingTargetCount)
+	s.writeOrder.removeConnection(slowID)
+	require.Zero(t, s.writeOrder.drainingTargetCount)
 }
 
 func TestHangupReadsNoWriteOfAnotherConnection(t *testing.T) {
@@ -65,9 +71,9 @@ func TestHangupReadsNoWriteOfAnotherConnection(t *testing.T) {
 	// Reading the outcome of this write dereferences nil.
 	order.addWrites(live.writer, []orderedWrite{{hash: hashTarget(targetKey, "queued"), stamp: writeStamp{connectionID: live.id}}}, []*ringkv.Future{nil})
 	require.NoError(t, closed.recordWrite("abandoned", false))
-	order.removeConnection(closed.id)
-	knownissue.Expect(t, "settleWrites", func(t require.TestingT) {
-		require.NotPanics(t, func() { require.NoError(t, live.recordWrite("unrelated", false)) })
+	require.NotPanics(t, func() {
+		order.removeConnection(closed.id)
+		require.NoError(t, live.recordWrite("unrelated", false))
 	})
 }
 
@@ -79,4 +85,12 @@ func TestConflictCheckReadsNoUnrelatedWrite(t *testing.T) {
 	order.addWrites(live.writer, []orderedWrite{{hash: hashTarget(targetKey, "other")}, {hash: hashTarget(targetKey, "contended")}}, []*ringkv.Future{nil})
 	require.NoError(t, live.recordWrite("contended", false))
 	require.NotPanics(t, func() { require.ErrorContains(t, closed.recordWrite("contended", false), "another connection") })
+}
+
+func TestWriteIsAbandonedByAHangupAfterMaintenance(t *testing.T) {
+	order, live, closed := newNamedConnections()
+	require.NoError(t, closed.recordWrite("contended", false))
+	order.runMaintenance()
+	order.removeConnection(closed.id)
+	require.ErrorAs(t, live.recordWrite("contended", false), new(blockedError))
 }
