@@ -15,6 +15,8 @@ type Prepare struct {
 	NeedsSaved bool
 	// HasBacklog is as in Write.
 	HasBacklog bool
+	// NeedsGap asks for a record.DisplacementGap above a newest record that has an owner. An earlier build ignores it.
+	NeedsGap bool
 }
 
 // Transcode implements Message.
@@ -24,7 +26,7 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog)
+	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this

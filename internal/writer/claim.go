@@ -24,6 +24,9 @@ type claim struct {
 // ephemeralForeignGeneration is below that of every following owner, as zero is. It marks a value that ends with its writer.
 const ephemeralForeignGeneration = 1
 
+// unknownGeneration replaces a claim.generation that a recovery may have lost. No voter grants it.
+const unknownGeneration = 1 << 62
+
 // newClaim returns the claim of a record that was first sent in firstGeneration, and may be gone without another owner.
 func newClaim(sent record.Header, firstGeneration uint64) claim {
 	if sent.Owner.Name == "" {
@@ -36,6 +39,8 @@ func (c claim) isSet() bool { return c.generation != 0 }
 
 func (c claim) isPermanent() bool { return c.foreignGeneration <= ephemeralForeignGeneration }
 
+func (c claim) isEphemeral() bool { return c.foreignGeneration == ephemeralForeignGeneration }
+
 func (c claim) isReleased() bool { return c.foreignGeneration == c.generation+1 }
 
 // allowRemoval returns c for a value that may be gone without another owner, so that only a forced acquisition shows one.
@@ -44,6 +49,23 @@ func (c claim) allowRemoval() claim {
 		c.foreignGeneration = c.generation + record.DisplacementGap
 	}
 	return c
+}
+
+// widenClaim returns held, the claim on the key with hash, for a recovery that may have returned the key to any earlier record.
+func (w *Writer) widenClaim(hash uint64, held claim) claim {
+	if !held.isSet() {
+		return held
+	}
+	// The surviving record has at least generation 1. Only a forced acquisition follows one that the writer's name owns.
+	widened := claim{held.generation, min(held.allowRemoval().foreignGeneration, 1+record.DisplacementGap)}
+	if w.evictedKeys.hasTransferredKey {
+		widened.foreignGeneration = 2
+	}
+	if w.checks.byHash[hash] == nil && !held.isEphemeral() {
+		// A lost generation is granted again, so an expiry in it would be that of another owner's value.
+		widened.generation = unknownGeneration
+	}
+	return widened
 }
 
 // isDisplaced reports whether another owner may have followed the claim, given that its record is gone
@@ -82,8 +104,10 @@ func (w *Writer) claimSaved(key *keyState, saved record.Header, ttl time.Duratio
 		key.claim = claim{}
 	default:
 		key.claim = newClaim(saved, saved.Version.Generation)
+		w.evictedKeys.hasTransferredKey = w.evictedKeys.hasTransferredKey || saved.Owner.Name == ""
 	}
 	if saved.Expiry.TTL > 0 {
+		w.checks.removeFinalGenerations(key.name)
 		w.startCheck(key.name, saved.Version, ttl)
 	} else {
 		w.stopCheck(key.name)
@@ -113,7 +137,7 @@ func (w *Writer) applyUncertain(key *keyState, sent record.Header, firstGenerati
 	default:
 		added.foreignGeneration = min(added.foreignGeneration, held.foreignGeneration)
 	}
-	delete(w.checks.finalGenerations, xxh3.HashString(key.name))
+	w.checks.removeFinalGenerations(key.name)
 	if key.claim = added; sent.Expiry.TTL > 0 || w.checks.find(key.name) != nil {
 		// The first answer tells which record is the newest, and its deadline.
 		w.startCheck(key.name, sent.Version, 0)
@@ -128,9 +152,8 @@ func (w *Writer) addFinalGenerations(key *keyState, sentGeneration uint64) {
 		generations = append(generations, key.queue.releaseGenerations...)
 	}
 	slices.Sort(generations)
-	if generations = slices.Compact(generations); len(generations) > 1 {
-		w.checks.finalGenerations[hash] = generations[max(0, len(generations)-maxFinalGenerations):]
-	}
+	generations = slices.Compact(generations)
+	w.checks.finalGenerations[hash] = generations[max(0, len(generations)-maxFinalGenerations):]
 }
 
 // findClaim returns the claim on the key name, which may be evicted.

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/zeebo/xxh3"
@@ -12,10 +13,14 @@ import (
 type ClaimSnapshot struct {
 	// Epoch is that of the closed writer.
 	Epoch uint64
+	// Incarnation is that of the ring at the close. It is zero in a file of a build that did not store it.
+	Incarnation uint64
+	// HasTransferredKey is evictedKeys.hasTransferredKey.
+	HasTransferredKey bool
 	// PrecedesFailedOpen means that a later epoch may be that of an open that returned no writer.
 	PrecedesFailedOpen     bool
 	Owned, Lost, OlderLost []StoredClaim
-	// ExpiringKeys have a value with a TTL whose end the writer has not seen.
+	// ExpiringKeys have an ephemeral value, or one with a TTL, whose end the writer has not seen.
 	ExpiringKeys []string
 	// FinalGenerations is expiryChecks.finalGenerations.
 	FinalGenerations map[uint64][]uint64
@@ -24,10 +29,10 @@ type ClaimSnapshot struct {
 // StoredClaim is the claim on the key with KeyHash.
 type StoredClaim struct{ KeyHash, Generation, ForeignGeneration uint64 }
 
-// appendClaim omits an ephemeral value, which ends with its writer. Any other may be deleted under the
-// same name before the next writer opens, so only a forced acquisition can show another owner.
+// appendClaim stores held for a value that may expire, or be deleted under the same name, before the
+// next writer opens. So only a record.DisplacementGap can show another owner.
 func appendClaim(stored []StoredClaim, hash uint64, held claim) []StoredClaim {
-	if !held.isSet() || held.foreignGeneration == ephemeralForeignGeneration {
+	if !held.isSet() {
 		return stored
 	}
 	return append(stored, StoredClaim{hash, held.generation, held.allowRemoval().foreignGeneration})
@@ -51,9 +56,26 @@ func newClaimSet(stored []StoredClaim) claimSet {
 }
 
 func (w *Writer) snapshotClaims() *ClaimSnapshot {
+	snapshot := w.newClaimSnapshot()
+	w.addEphemeralKeys(snapshot, maxClosedClaimBytes)
+	return snapshot
+}
+
+// addEphemeralKeys lets the next writer check the expiry of the cached ephemeral keys that fit in maxBytes, and returns their size.
+func (w *Writer) addEphemeralKeys(snapshot *ClaimSnapshot, maxBytes int) (byteCount int) {
+	for name, key := range w.keys {
+		if keyBytes := stringHeaderBytes + len(name); key.claim.isEphemeral() && byteCount+keyBytes <= maxBytes {
+			snapshot.ExpiringKeys, byteCount = append(snapshot.ExpiringKeys, name), byteCount+keyBytes
+		}
+	}
+	return byteCount
+}
+
+func (w *Writer) newClaimSnapshot() *ClaimSnapshot {
 	e := w.evictedKeys
 	snapshot := &ClaimSnapshot{
 		Epoch: w.identity.Epoch, FinalGenerations: maps.Clone(w.checks.finalGenerations),
+		Incarnation: w.dispatcher.session.GetRing().Incarnation, HasTransferredKey: e.hasTransferredKey,
 		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
 	}
 	for name, key := range w.keys {
@@ -67,13 +89,18 @@ func (w *Writer) snapshotClaims() *ClaimSnapshot {
 
 // restoreClaims ignores a snapshot, which may be nil, unless the writer may directly follow the one that made it.
 // A conditional open also succeeds after a tool's, and keeps the claims, which refuse a key that the tool may have deleted.
+// previousEpoch is below that of the snapshot if the controller has evicted the name, or has lost its epochs in a recovery.
 func (w *Writer) restoreClaims(snapshot *ClaimSnapshot, previousEpoch uint64) {
-	if snapshot == nil || snapshot.Epoch != previousEpoch && !snapshot.PrecedesFailedOpen {
+	if snapshot == nil || previousEpoch > snapshot.Epoch && !snapshot.PrecedesFailedOpen {
 		return
 	}
 	w.evictedKeys = &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}
+	w.evictedKeys.hasTransferredKey = snapshot.HasTransferredKey
 	maps.Copy(w.checks.finalGenerations, snapshot.FinalGenerations)
 	for _, key := range snapshot.ExpiringKeys {
 		w.startCheck(key, record.Version{Generation: w.findClaim(key).generation}, 0)
+	}
+	if cmp.Or(snapshot.Incarnation, 1) != w.dispatcher.session.GetRing().Incarnation {
+		w.forgetGenerations()
 	}
 }

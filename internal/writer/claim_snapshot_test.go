@@ -1,13 +1,17 @@
 package writer_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -30,7 +34,7 @@ func TestCleanRestartRemembersEverySoldKey(t *testing.T) {
 		c.deleteAndPurge("k")
 	})
 	for _, err := range []error{ephemeralError, releasedError} {
-		knownissue.Expect(t, "the put created the key", func(t require.TestingT) { require.Error(t, err, "the put created the key") })
+		requireOnly(t, err, writer.ErrNotOwner)
 	}
 }
 
@@ -42,4 +46,78 @@ func TestKeyThatAToolDeletedIsWritableAfterACleanRestart(t *testing.T) {
 		*c.getRegister("k") = register{promise: floor, floor: floor}
 	})
 	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestToolLeavesAGapWhenItReleasesAKeyThatItHasWritten(t *testing.T) {
+	for _, release := range []string{"release k c", "disown k"} {
+		requireOnly(t, putAfterCleanRestart(t, writer.Timer{}, func(c *scriptedCluster) {
+			tool := c.openWriter("zone", writer.Options{IsTool: true})
+			require.NoError(t, c.run(tool, "put k b").Err)
+			require.NoError(t, c.run(tool, release).Err)
+			c.deleteAndPurge("k")
+		}), writer.ErrNotOwner)
+	}
+}
+
+// The scripted nodes remember no expiry, as after a restart.
+func TestSuccessorSeesTheExpiryOfAnEphemeralKey(t *testing.T) {
+	for _, isNewProcess := range []bool{false, true} {
+		c, options := newScriptedCluster(t, writer.Config{}), writer.Options{}
+		w := c.openWriter("zone", writer.Options{Lease: time.Hour, OnClose: func(snapshot *writer.ClaimSnapshot) { options.InheritedClaims = snapshot }})
+		require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{IsEphemeral: true})).Err)
+		if w.Close(); isNewProcess {
+			c.startClient("restarted", writer.Config{})
+		} else {
+			options.InheritedClaims = nil
+		}
+		// The first check precedes the expiry.
+		headers := []record.Header{c.getRegister("k").newest.Header, {Version: record.Version{Generation: 2, Counter: 1}, Deleted: true}}
+		c.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+			read, isRead := message.(*wire.ReadHeaders)
+			if isRead {
+				connection.Send(&wire.ReadHeadersReply{RequestID: read.RequestID, Headers: headers[:1]})
+				headers = headers[1:]
+			}
+			return isRead
+		}
+		successor := c.openWriter("zone", options)
+		c.world.RunUntil(time.Minute, func() bool { return false })
+		const floor = record.DisplacementGap + 6
+		*c.getRegister("k") = register{promise: floor, floor: floor}
+		require.NoError(t, c.run(successor, "put k b").Err)
+	}
+}
+
+func TestSnapshotWithoutAnIncarnationShowsNoRecovery(t *testing.T) {
+	c, options := newScriptedCluster(t, writer.Config{}), writer.Options{}
+	const floor = record.DisplacementGap + 6
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	w := c.openWriter("zone", writer.Options{OnClose: func(snapshot *writer.ClaimSnapshot) { options.InheritedClaims = snapshot }})
+	require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{TTL: time.Second})).Err)
+	w.Close()
+	c.startClient("restarted", writer.Config{})
+	options.InheritedClaims.Incarnation = 0
+	*c.getRegister("k") = register{promise: floor + 3, floor: floor + 3}
+	require.NoError(t, c.run(c.openWriter("zone", options), "put k b").Err)
+}
+
+func TestNamesOfEphemeralKeysDisplaceNoClaims(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w := c.openWriter("zone", writer.Options{Lease: time.Hour})
+	for index := range 5000 {
+		put := newTimedPut(writer.Timer{IsEphemeral: true})
+		put.Key = fmt.Sprint(strings.Repeat("k", 1000), index)
+		require.NoError(t, c.runOperation(w, put).Err)
+	}
+	require.NoError(t, c.run(w, "put sold a").Err)
+	c.deleteAndPurge("sold")
+	w.Close()
+	requireOnly(t, c.run(c.openWriter("zone", writer.Options{}), "put sold b").Err, writer.ErrNotOwner)
+}
+
+func TestReleaseOfAnApplicationKeepsItsGeneration(t *testing.T) {
+	c, w := startWriter(t)
+	put, release := c.run(w, "put k a"), c.run(w, "release k b")
+	require.NoError(t, release.Err)
+	require.Equal(t, put.Version.Generation, release.Version.Generation)
 }

@@ -94,8 +94,9 @@ func TestSnapshotPassesOnlyValidClaims(t *testing.T) {
 		expectedError error
 	}{
 		"direct successor": {false, func(*writer.ClaimSnapshot) {}, writer.ErrNotOwner},
-		"ephemeral value":  {true, func(*writer.ClaimSnapshot) {}, nil},
-		"other epoch":      {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch++ }, nil},
+		"ephemeral value":  {true, func(*writer.ClaimSnapshot) {}, writer.ErrNotOwner},
+		"other epoch":      {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch-- }, nil},
+		"lost epoch":       {false, func(snapshot *writer.ClaimSnapshot) { snapshot.Epoch++ }, writer.ErrNotOwner},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, successor := newScriptedCluster(t, writer.Config{}), writer.Options{IsConditional: true}
@@ -184,9 +185,7 @@ func TestSoldKeyIsRefusedAfterARecoveryLostItsGeneration(t *testing.T) {
 	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
 	c.deleteAndPurge("k")
 	err := c.run(w, "put k b").Err
-	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
-		require.Error(t, err, "the put created the key")
-	})
+	requireOnly(t, err, writer.ErrNotOwner)
 }
 
 func TestReopenedWriterRefusesASoldKeyAfterTheControllerWasLost(t *testing.T) {
@@ -197,9 +196,7 @@ func TestReopenedWriterRefusesASoldKeyAfterTheControllerWasLost(t *testing.T) {
 	c.publishRing(func(changed *ring.Ring) { changed.Incarnation++ })
 	c.deleteAndPurge("k")
 	err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err
-	knownissue.Expect(t, "the put created the key", func(t require.TestingT) {
-		require.Error(t, err, "the put created the key")
-	})
+	requireOnly(t, err, writer.ErrNotOwner)
 }
 
 func TestKeyThatARecoveryLostIsWritableAfterASaleInItsSlot(t *testing.T) {
@@ -213,4 +210,44 @@ func TestKeyThatARecoveryLostIsWritableAfterASaleInItsSlot(t *testing.T) {
 	require.NoError(t, c.run(w, "acquire k").Err)
 	require.NoError(t, c.run(w, "put k b").Err)
 	knownissue.Expect(t, "to create it again, acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// cancelDelete submits a delete of "k", which is saved if isSaved, cancels it before any reply, and returns its generation.
+func (c *scriptedCluster) cancelDelete(w *writer.Writer, isSaved bool) (generation uint64) {
+	c.intercept = func(node *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		write, isWrite := message.(*wire.Write)
+		if isWrite {
+			if generation = write.Record.Version.Generation; isSaved {
+				require.Equal(c.t, wire.StatusOK, node.applyWrite(write))
+			}
+		}
+		return isWrite
+	}
+	started := c.submit(w, "delete k")
+	c.runUntil(func() bool { return generation != 0 })
+	w.Cancel(&started.operation, session.ErrUnavailable)
+	require.ErrorIs(c.t, started.Err, writer.ErrOutcomeUnknown)
+	c.intercept = nil
+	return generation
+}
+
+func TestEarlierUnknownDeleteEndsNoClaimOnAValueWithATTL(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	c.cancelDelete(w, false)
+	c.rememberEnd("k", c.cancelDelete(w, true), false)
+	require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{TTL: time.Hour})).Err)
+	c.deleteAndPurge("k")
+	requireOnly(t, c.run(w, "put k b").Err, writer.ErrNotOwner)
+}
+
+func TestSuccessorQueriesEveryUnknownDeleteOfItsPredecessor(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	c.cancelDelete(w, false)
+	c.rememberEnd("k", c.cancelDelete(w, true), false)
+	w.Close()
+	const floor = record.DisplacementGap + 9
+	*c.getRegister("k") = register{promise: floor, floor: floor}
+	require.NoError(t, c.run(c.openWriter("zone", writer.Options{}), "put k b").Err)
 }

@@ -57,7 +57,8 @@ func (w *Writer) snapshotBoundedClaims() (snapshot *ClaimSnapshot, byteCount int
 	if claimCount == 0 || byteCount > maxClosedClaimBytes || w.options.IsTool {
 		return nil, 0
 	}
-	return w.snapshotClaims(), byteCount
+	snapshot = w.newClaimSnapshot()
+	return snapshot, byteCount + w.addEphemeralKeys(snapshot, maxClosedClaimBytes-byteCount)
 }
 
 // retainClaims adds the claims of a closing writer to closedClaims, and drops the oldest that no longer fit.

@@ -113,3 +113,25 @@ func TestWriterInheritsClaimsOnIncompleteWrites(t *testing.T) {
 	c.deleteAndPurge("sold")
 	requireOnly(t, c.run(successor, "put sold b").Err, writer.ErrNotOwner)
 }
+
+func TestWriterInheritsClaimsOnAnIncompleteCommit(t *testing.T) {
+	c, w := startWriter(t)
+	c.intercept = func(_ *scriptedNode, _ eventloop.Connection, message wire.Message) bool {
+		_, isWrite := message.(*wire.Write)
+		return isWrite
+	}
+	keys, isDone := []string{"{a}1", "{a}2"}, false
+	commit := &writer.Operation{IsAsync: true, Handler: writer.HandlerFunc(func(writer.Result) { isDone = true })}
+	require.NoError(t, commit.SetMembers([]writer.Operation{{Kind: writer.KindPut, Key: keys[0]}, {Kind: writer.KindPut, Key: keys[1]}}))
+	require.NoError(t, w.Reserve(commit))
+	w.Submit(commit)
+	c.runUntil(func() bool { return len(c.writes) > 0 })
+	successor := c.openWriter("zone", writer.Options{})
+	require.False(t, isDone)
+	c.intercept = nil
+	for _, key := range keys {
+		c.overwrite(key, "a", w.GetIdentity())
+		c.deleteAndPurge(key)
+		requireOnly(t, c.run(successor, "put "+key+" b").Err, writer.ErrNotOwner)
+	}
+}

@@ -229,6 +229,9 @@ func (n *scriptedNode) applyPrepare(prepare *wire.Prepare) *wire.PrepareReply {
 	case !prepare.Writer.CanAcquire(state.newest.Header, prepare.Mode):
 		reply.Status = wire.StatusNotOwner
 	default:
+		if prepare.NeedsGap && state.newest.Owner.Name != "" {
+			state.promise = max(state.promise, state.newest.Version.Generation+record.DisplacementGap-1)
+		}
 		state.promise++
 		reply.Generation = state.promise
 		if prepare.NeedsValue {

@@ -32,11 +32,11 @@ func (d *Dispatcher) findEpochRun(name string) *epochRun {
 
 // countRequest precedes each attempt to get an epoch.
 func (o *opening) countRequest() {
-	if o.countingRun != nil || o.options.IsTool || o.request.Guard.SeenEpoch == 0 {
+	if o.countingRun != nil || o.options.IsTool {
 		return
 	}
-	if run := o.dispatcher.findEpochRun(o.request.Name); run.lastEpoch == o.request.Guard.SeenEpoch {
-		o.countingRun = run
+	if run := o.dispatcher.findEpochRun(o.request.Name); o.request.Guard.SeenEpoch <= run.lastEpoch {
+		o.countingRun, o.countedEpoch = run, run.lastEpoch
 		run.unansweredCount++
 	}
 }
@@ -44,7 +44,7 @@ func (o *opening) countRequest() {
 // countRefusal follows a reply that the name is at currentEpoch. That is attributed to an unanswered open, if
 // there is one: an outdated claim refuses a key until Acquire, whereas a missing one lets a sold key be created again.
 func (o *opening) countRefusal(currentEpoch uint64) {
-	if run := o.countingRun; run != nil && run.lastEpoch == o.request.Guard.SeenEpoch {
+	if run := o.countingRun; run != nil && run.lastEpoch == o.countedEpoch {
 		run.unansweredCount--
 	}
 	o.countingRun = nil
@@ -54,12 +54,13 @@ func (o *opening) countRefusal(currentEpoch uint64) {
 }
 
 // joinEpochRun returns the run of epoch, which the controller has issued after Guard.SeenEpoch.
+// That precedes the run if the controller has evicted the name, or has lost its epochs in a recovery.
 func (o *opening) joinEpochRun(epoch uint64) *epochRun {
 	if o.options.IsTool {
 		return nil
 	}
 	run, previousEpoch := o.dispatcher.findEpochRun(o.request.Name), o.request.Guard.SeenEpoch
-	if previousEpoch == 0 || previousEpoch < run.firstEpoch || previousEpoch > run.lastEpoch {
+	if run.firstEpoch == 0 || previousEpoch > run.lastEpoch {
 		run = &epochRun{firstEpoch: epoch}
 	}
 	run.extendToEpoch(epoch)

@@ -30,6 +30,9 @@ type evictedKeys struct {
 	// listedCount is the size of owned after the last sweep.
 	listedCount int
 	isSweeping  bool
+	// hasTransferredKey is set once the writer has released any key, or has acquired one that a put could not have written.
+	// An earlier record of a claimed key may then be one that another owner can follow without a record.DisplacementGap.
+	hasTransferredKey bool
 }
 
 func (e *evictedKeys) listSets() [4]claimSet {

@@ -58,6 +58,13 @@ func (c *expiryChecks) remove(hash uint64) {
 	c.dequeueCheck(hash)
 }
 
+// removeFinalGenerations follows a value that was sent for key, whose claim no earlier delete ends.
+func (c *expiryChecks) removeFinalGenerations(key string) {
+	if len(c.finalGenerations) > 0 {
+		delete(c.finalGenerations, xxh3.HashString(key))
+	}
+}
+
 // dequeueCheck ends the reads of a key whose claim remains.
 func (c *expiryChecks) dequeueCheck(hash uint64) {
 	if check := c.byHash[hash]; check != nil {
@@ -161,7 +168,7 @@ func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecid
 	isOwn := saved.Owner.Name == w.identity.Name || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
 	switch {
 	case !saved.Version.IsZero() && saved.Version.Compare(check.version) < 0: // The voter is behind.
-	case isOwn && saved.Expiry.TTL > 0:
+	case isOwn && (saved.Expiry.TTL > 0 || saved.IsEphemeral && saved.Owner != w.identity):
 		w.startCheck(check.key, check.version, saved.Expiry.TTL)
 	case isOwn || !held.isSet():
 		w.checks.dequeueCheck(xxh3.HashString(check.key))

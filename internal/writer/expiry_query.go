@@ -76,6 +76,9 @@ func (w *Writer) applyDelete(ended wire.KeyGeneration) {
 	}
 	if key := w.keys[ended.Key]; key != nil && key.queue != nil && slices.Contains(key.queue.releaseGenerations, ended.Generation) {
 		key.queue.isDeleteSaved = true
+	} else if w.checks.finalGenerations[xxh3.HashString(ended.Key)] == nil {
+		// The writer has sent no delete. A recovery has lost the generation, and another owner was granted it.
+		return
 	}
 	w.endClaim(ended.Key)
 }

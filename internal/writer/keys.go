@@ -3,6 +3,8 @@ package writer
 import (
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -45,11 +47,12 @@ func (w *Writer) forgetGenerations() {
 	}
 	for _, set := range w.evictedKeys.listSets() {
 		for hash, held := range set {
-			set[hash] = held.allowRemoval()
+			set[hash] = w.widenClaim(hash, held)
 		}
 	}
 	for _, queue := range w.activeQueues.listElements() {
-		queue.key.version, queue.key.claim, queue.expiredGeneration = record.Version{}, queue.key.claim.allowRemoval(), 0
+		key := queue.key
+		key.version, key.claim, queue.expiredGeneration = record.Version{}, w.widenClaim(xxh3.HashString(key.name), key.claim), 0
 		queue.startRound()
 	}
 }

@@ -40,8 +40,9 @@ type opening struct {
 	connectDelay time.Duration
 	// isSent is set once a request has been sent, and isUnguarded once a node of format version 2 has got one.
 	isSent, isUnguarded bool
-	// countingRun has counted request as unanswered, or is nil.
-	countingRun *epochRun
+	// countingRun has counted request as unanswered, or is nil. Its lastEpoch was countedEpoch then.
+	countingRun  *epochRun
+	countedEpoch uint64
 
 	writer        *Writer
 	fenceDeadline time.Duration

@@ -21,6 +21,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		Mode:        q.head.getMode(),
 		NeedsValue:  q.head.Kind.rewritesNewest(),
 		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
+		NeedsGap:    q.isToolRelease(),
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
@@ -32,9 +33,14 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 	return prepare
 }
 
+// isToolRelease reports whether the leading operation releases a key on which a stopped writer of the name may have a claim.
+func (q *keyQueue) isToolRelease() bool {
+	return q.writer.options.IsTool && (q.head.Kind == KindRelease || q.head.Kind == KindDisown)
+}
+
 // needsNewest reports whether the leading operation must run phase 1 even if the key has a generation.
 func (q *keyQueue) needsNewest() bool {
-	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral
+	return q.head.Kind.rewritesNewest() || q.head.Kind == KindRelease && q.key.isEphemeral || q.isToolRelease()
 }
 
 // handlePrepared starts phase 2 under the generation of reply, which node id sent, or fails the batch.
@@ -67,6 +73,9 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 	if err := q.checkEphemeralOwner(newest); err != nil {
 		q.failBatch(err)
 		return outcomeAdvance
+	}
+	if q.head.Kind == KindAcquire && !q.canPutOver(reply) {
+		q.writer.evictedKeys.hasTransferredKey = true
 	}
 	if q.isConfirmingRefusal = false; newest.Version.IsZero() && !q.isDisplaced(reply) {
 		// Any record that has replaced the writer's own may be pending, and may yet be lost.
@@ -130,8 +139,14 @@ func (q *keyQueue) canWriteOver(reply *wire.PrepareReply) bool {
 		// it then would apply it twice, and could revive a deleted key.
 		return q.isOwnRecord(newest) || q.canRepeatDelete(reply)
 	default:
-		return isOwnName || !q.isDisplaced(reply) && identity.CanAcquire(newest, record.AcquireImplicit)
+		return q.canPutOver(reply)
 	}
+}
+
+// canPutOver reports whether the writer may replace the newest record of reply without an acquisition.
+func (q *keyQueue) canPutOver(reply *wire.PrepareReply) bool {
+	identity, newest := q.writer.identity, q.writer.resolveOwner(reply.Newest)
+	return newest.Owner.Name == identity.Name || !q.isDisplaced(reply) && identity.CanAcquire(newest, record.AcquireImplicit)
 }
 
 // isExpiryOf reports whether newest ended the value with expiryID. An expiry deletes only the newest record of a quorum, so no write lies between.

@@ -143,7 +143,8 @@ func canPrepare(request *wire.Prepare, held record.State, isAfterBarrier bool) b
 // getLeastGeneration returns the generation that request needs to replace newest, or zero if any will do.
 func getLeastGeneration(request *wire.Prepare, newest record.Header) uint64 {
 	owner := newest.Owner
-	if request.Mode != record.AcquireForce || owner.Name == "" || owner.Name == request.Writer.Name {
+	isDisplacing := request.Mode == record.AcquireForce && owner.Name != request.Writer.Name
+	if owner.Name == "" || !isDisplacing && !request.NeedsGap {
 		return 0
 	}
 	return newest.Version.Generation + record.DisplacementGap
