@@ -1,4 +1,4 @@
-# A name that is reopened after the loss of the controller has no claims (open)
+# A name that is reopened after the loss of the controller had no claims
 
 **Found by** the tester of reopenings and recoveries, a model, on real processes. `544aa63` has it too.
 
@@ -7,6 +7,11 @@
 
 **Cause.** The controller has no entry for the name, so the open's `SeenEpoch` is 0. `joinEpochRun` starts a new run, and `restoreClaims` ignores the agent's snapshot.
 
-**Not fixed.** With a previous epoch of 0, the writer could continue the newest run and accept the snapshot. Those claims may be outdated, if another process had the name meanwhile. It was not tried.
+**Fix.** Claims are dropped only if the name's previous epoch is above theirs, which shows another process. A lower one means that the controller has lost or evicted the name.
+That also covers a recovery from an outdated replica. An open without a reply counts toward the run under the same rule.
 
-**Test.** `TestReopenedWriterRefusesASoldKeyAfterTheControllerWasLost`, expected to fail.
+**Cost.** If another process had the name in an epoch that the controller has forgotten, the claims are outdated. A key that it deleted then needs `Acquire`, if it was released or its slot had a sale.
+
+**Tests.** `TestReopenedWriterRefusesASoldKeyAfterTheControllerWasLost` and `TestClaimsOutlastTheControllersLossOfTheirEpoch`.
+The case "other epoch" of `TestSnapshotPassesOnlyValidClaims` had a snapshot from a later epoch, which is this bug. It now has one from an earlier epoch.
+The tester's five cases pass on nine real nodes.

@@ -12,4 +12,4 @@
 
 **Cost.** One more write of the epoch file in a fenced start.
 
-**Test.** `TestFencedStartRestoresNoOutdatedClaims`.
+**Tests.** `TestFencedStartRestoresNoOutdatedClaims` and `TestFencedStartKeepsTheClaimsIfNoOtherProcessIsKnownToHaveHadTheName`.

@@ -12,7 +12,7 @@ On real processes the `SET` now gets `NOTOWNER` 25 s after the sale, and kept, d
 
 **Cost.** Up to 4 MiB in each client, which is about 170,000 claims. A close or reopen copies at most that much on the loop. The oldest writers' claims go first, and a writer with more passes on none.
 
-**What remains.** A new process has no claims, and [no bounded store can supply them](bug-sold-key-returns.md#what-stays-open). Claims on ephemeral values [are not passed on](bug-clean-restart-misjudges-claims.md).
+**What remains.** A new process has no claims, and [no bounded store can supply them](bug-sold-key-returns.md#what-stays-open).
 
 **Tests.** `TestReconnectedClientDoesNotCreateASoldKey`, `TestWriterInheritsTheClaimsOfItsPredecessorInTheSameClient`, `TestWriterInheritsNoClaimsAfterAnotherOpenOfItsName` and `TestClaimsOfClosedWritersAreBounded`.
 `TestReopenedWriterDoesNotCreateAKeyThatItsPredecessorLost` now reopens in a new client, and is expected to fail.

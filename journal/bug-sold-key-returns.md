@@ -38,7 +38,7 @@ and the writer asks for it (`ReadExpiries`) before it refuses. A generation is g
 Two more changes keep the rule's premises true. Every forced acquisition from another name leaves the gap, also an adoption: a fenced owner can still write at a quorum that lacks the fence.
 And a client does not use a forced generation from a node that leaves no gap.
 
-An agent's application can outlive the agent. So a clean stop writes the claims to `--state-dir`, and the writer that directly follows reads them. Claims on ephemeral values are left out.
+An agent's application can outlive the agent. So a clean stop writes the claims to `--state-dir`, and the writer that directly follows reads them.
 
 ## What stays open
 
@@ -53,6 +53,13 @@ A larger bound postpones the error and does not remove it. So three cases are kn
 - Any other writer in a new process has no memory; one [in the same process](bug-reopened-writer-forgets-claims.md) has. A log of an agent's claims would cost a local sync for each new key, and not survive its machine. Refusing at the buyer's tombstone would cover only its 10 s. Refusing at a floor of 10,000 would refuse every new key of the slot.
 - A writer keeps at least the last `MaxCachedKeys`, or 65,536, keys that it released or lost. Before, evictions of other keys were enough to forget one.
 - A voter keeps at least its last 262,144 expiries, in memory. Without the entry, the writer refuses.
+
+Two attempts turned the first two errors into refusals. Each made its known-issue test pass, and was dropped because it refuses keys that never existed:
+
+| attempt | result |
+|---|---|
+| Without a claim, refuse an absent key whose slot's floor is past the gap | On real processes, one sale made `SET` of a new key of its slot fail. No event lowers a floor |
+| Add forgotten claims to a Bloom filter of 4 MiB, with 8 probes | A writer that only releases new keys, on scripted nodes, was first refused at key 1,169,833, and for 9,645 of its fourth million |
 
 ## Cost
 
