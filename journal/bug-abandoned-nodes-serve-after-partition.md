@@ -10,8 +10,14 @@
 
 **Open.** The time until the next probe remains: up to 3.1 s for a former member in the simulation, and by the timers up to about 6 s for a member past `--replace-after`. A recovered minority serves 3 s longer, before it exits.
 
-**Design.** Faster probes cannot close the gap, since a client may reach the earlier side before the recovered leader does, or throughout the partition. The client must carry the knowledge.
-It would ask every configured address for its ring before it serves, and send the highest Raft group that it has seen in its `Hello`. A node of an earlier group would then be suspended. That changes the protocol and slows each client's start. A client that reaches only the earlier side cannot be protected.
+**Why no rule closes it.** Take two runs with the same partition. In one nobody runs `recover`, so the side with a leader and its quorums must serve. In the other `recover` runs, and the partition ends.
+Until a message from the recovered side arrives, the abandoned nodes and their clients receive the same in both runs, so they serve in both. A rule can only send that message sooner.
+
+| option | why not |
+|---|---|
+| A client with the recovered ring refuses the earlier nodes | It does already: it ignores a lower ring version, and they are no voters in its ring. The clients at risk have never seen that ring |
+| Such a client informs them | It has no request for them, so it would have to probe as the leader does. The client of a recovered minority must not stop the majority either |
+| A client asks every configured address before it serves | That covers no running client, and a silent address would delay each start |
+| Probes every 50 ms | The nodes that a correct `recover` gives up never answer, so the probes would never end. The writes that were acknowledged during the partition are missing either way |
 
 **Test.** `TestAbandonedNodesStopServingWhenThePartitionEnds` has the expected failure for 100 ms. It measures 3.1 s behind a firewall that rejects the probes, and requires 4 s there and 3 s if they are only delayed.
-It has no client, so the design above would need to add one.

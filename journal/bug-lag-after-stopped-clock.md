@@ -13,6 +13,8 @@ The new value is there within 100 ms. A client that is also cut off understates 
 |---|---|
 | Count a forward step of the wall clock | That clock stops too. A step comes later, from NTP or a guest agent, normally after the missed batches. Every other step would report a false lag |
 | Add a source's extrapolation error to the lag | The batches that waited in the socket arrive oldest first, and the oldest shows no error. Watermarks are already capped by it |
+| The VM generation ID | It changes at a restore, and not at a stop |
+| A comparison with the clock of a node | It needs a message. The first read precedes every message, and the first messages already end the wrong answer |
 | Read the host's clock through `ptp_kvm` | It needs a device and a system call in each read, and covers one hypervisor |
 
 **Test.** `TestLagCountsTheTimeForWhichAHypervisorStoppedTheClock`, expected to fail. It also requires that the first messages end the wrong answer.
