@@ -20,9 +20,25 @@ No key appeared in three runs of `Adopt` and two of `RKV.ADOPT PARTIAL`, which a
 
 `RKV.ADOPT` without `PARTIAL` waits only 2 s, and keys still appeared in two of three runs. Common clients give up after 3 s, and a repeated command would omit the saved keys of the lost reply.
 
-**What remains.** That case. A voter that stays, but is silent or cannot reach the others, can also still hold such a create.
-No client can close that gap: the quorum's answers are the same with and without the create, and a listing must end while one voter is down.
-The complete fix is a mark at the scan's quorum that makes recoveries, pulls and phase 1 discard the record. I did not build it: a wrong discard loses a saved write, where this bug only shows an unacknowledged one.
+**Discard by the voters.** No client can close that gap: the quorum's answers are the same with and without the create, and a listing must end while one voter is down.
+So a voter marks a *late create*, in memory and for one range epoch: an ungrouped record of a writer that it has fenced, of which it learns while it can vote and holds no record of the key.
+
+- It refuses the holder's recovery of that record. The third voter grants that if it has accepted the record too.
+- It omits the record from its answer to any other recovery.
+- Its own recovery needs a promise that comes with no record, and then saves a tombstone.
+
+*Invariant.* A record is saved only by two acceptances of its proposal, and a pulled copy is none. An acceptance removes the mark. So the two voters are a phase 1 quorum that would have answered
+"no record" had the pull come later, and Paxos then allows any value. A copy on which a change of voters or a restart relies arrives in another epoch or before the node can vote, and has no mark.
+A lost mark only keeps the value. No message or format changes.
+
+After `RKV.ADOPT` without `PARTIAL` no key appeared in six runs on real processes. In 200 simulated seeds the create was saved in none, and in all without the change.
+
+*Cost.* Barriers wait longer for such a record: in those seeds 155 ms instead of 28 ms in the median, and at most 422 ms instead of 191 ms. If no discard succeeds, and the other two cannot recover it, the wait is 16 recovery delays, or 1.6 s. A view can get a delete of a key that it never had.
+
+**What remains.** The create is kept if one of the two voters is down, suspected or not upgraded, or loses its mark. One voter cannot tell it from a write that the absent one has saved.
+It is also kept if it is part of a commit, follows a tombstone that is not purged, is not discarded in time, or is one of over 4,096 in its range.
+The complete fix is a durable mark at the scan's quorum, written after every listed key is saved and carried through each change of voters. It is not built.
 
 **Tests.** `TestScanWaitsForTheRemovalOfASilentVoter`, `TestAdoptionWaitsForTheRemovalOfASilentVoter`, `TestListingAwaitsTheLastVoterForEveryAdoptedName` and `TestListingsEndOnlyAfterTheRemovalOfAStoppedVoter`.
-`TestLateCreateBelongsToAdopter` now delays the voter's removal by the length of the wait, since the create would otherwise be gone. `TestAdoptionOmitsNoLateCreate` is expected to fail.
+For the discard: `TestAdoptionOmitsNoLateCreate`, `TestScanOmitsNoLateCreateOfAVoterThatIsNotRemoved`, `TestCreateIsDiscardedOnlyIfTwoVotersLackedItAfterTheFence` and `TestVoterIgnoresOnlyAPulledCreateOfAFencedWriter`.
+`TestLateCreateBelongsToAdopter` delays the voter's removal and cuts off the third voter, since the create would otherwise be gone. `TestAdoptionOmitsNoLateCreateIfASecondVoterFails` is expected to fail.

@@ -35,6 +35,7 @@ func (e *Engine) mergeState(state *rangeState, source *wire.KeyState) bool {
 		if !source.Pending.Describes(source.PendingValue) {
 			return false
 		}
+		e.config.WritePath.HandlePulledPending(key, source.Pending)
 		state.AppendPending(record.Record{Key: key, Header: source.Pending, Value: source.PendingValue})
 	}
 	if !exists || source.Promise > held.Promise {

@@ -114,6 +114,7 @@ type rangeState struct {
 	expiries expiryBatch
 	// recoveryBackoffs has only keys that had a pending record, or another voter's recovery, at the last tick.
 	recoveryBackoffs map[string]recoveryBackoff
+	lateCreates      map[string]lateCreate
 }
 
 // outbox holds the proposals of one range that one voter has not been sent.
@@ -150,7 +151,7 @@ func (v *Voter) HasClientWrites() bool {
 // HandleRanges adopts the ranges of the node.
 func (v *Voter) HandleRanges() {
 	role.UpdateStates(&v.ranges, v.node.Ranges, func(current *role.Range) *rangeState {
-		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}}
+		state := &rangeState{Range: current, proposed: wire.ProposalRun{LogEpoch: v.store.GetHead().LogEpoch}, lateCreates: map[string]lateCreate{}}
 		for _, neighbor := range current.OtherVoters {
 			state.outboxes = append(state.outboxes, &outbox{peer: neighbor})
 		}

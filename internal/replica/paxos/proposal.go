@@ -44,6 +44,8 @@ type proposal struct {
 	// acceptorRecord is the first accepting voter's newest record, if newer than the origin's.
 	acceptorRecord *record.Record
 	acceptorFloor  uint64
+	// needsAbsence counts a promise that comes with a record as a rejection.
+	needsAbsence bool
 }
 
 // maxSpareProposals covers the batches of a saturated node.
@@ -258,7 +260,7 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 		p := v.findProposal(vote.ID)
 		switch {
 		case p == nil:
-		case vote.IsAccepted:
+		case vote.IsAccepted && (!p.needsAbsence || vote.NewestRecord == nil):
 			p.acceptedCount++
 			if p.acceptedCount == 1 {
 				p.acceptorRecord, p.acceptorFloor = vote.NewestRecord, vote.GenerationFloor

@@ -31,6 +31,7 @@ func (v *Voter) recoverRecords(state *rangeState, now time.Duration) {
 		held, _ := v.store.Get(key)
 		return len(held.Pending) == 0 && now >= backoff.yieldedUntil
 	})
+	v.trimLateCreates(state, now)
 	if !state.Barriers.HasUnsettled() || v.checkOrigin(state) != wire.StatusOK {
 		return
 	}
@@ -77,7 +78,10 @@ func (v *Voter) recoverKey(state *rangeState, key string) {
 		v.recoverCommit(state, key)
 		return
 	}
-	v.recoveringKeys[key] = true
+	if v.recoveringKeys[key] = true; v.isDiscardable(state, key) {
+		v.discardCreate(state, key)
+		return
+	}
 	v.proposePromise(state, key, record.Writer{}, true, func(result prepareResult) {
 		if result.status != wire.StatusOK || result.newest.Version.IsZero() || result.newest.IsIntent() {
 			v.endRecovery(state, key, result.status)

@@ -122,6 +122,15 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		v.queueVote(vote)
 		return
 	}
+	if received.Proposer.Name == "" {
+		v.markLateCreate(state, key, received.Record.Header)
+	}
+	isDiscardable := received.Proposer.Name == "" && v.isDiscardable(state, key)
+	if isDiscardable && received.Record.Version == state.lateCreates[key].version {
+		// The third voter grants this recovery if it has accepted the record.
+		v.queueVote(vote)
+		return
+	}
 	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)
 		v.sources.setSource(v.store.GetHead().Entry, proposalSource{logEpoch: originLogEpoch, id: received.ID})
@@ -130,7 +139,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
-	if newest.Version.Compare(received.Record.Version) <= 0 {
+	if isDiscardable || newest.Version.Compare(received.Record.Version) <= 0 {
 		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))
 		v.queueVote(vote)
 		return

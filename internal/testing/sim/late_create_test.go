@@ -57,8 +57,7 @@ func TestScanWaitsForTheRemovalOfASilentVoter(t *testing.T) {
 }
 
 // The voter's removal takes longer than the wait, which is a multiple of the drawn FenceTimeout.
-func TestAdoptionOmitsNoLateCreate(t *testing.T) {
-	hasUnlistedKey := false
+func hasUnlistedKeyAfterAdoption(t *testing.T, afterAdoption func(*scenario)) (hasUnlistedKey bool) {
 	result := runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
 		s := &scenario{cluster: c, t: t, key: c.settings.keys[0]}
 		voters := c.listVoters(s.key)
@@ -66,9 +65,35 @@ func TestAdoptionOmitsNoLateCreate(t *testing.T) {
 		rescuer := s.startWriter("rescuer")
 		hasUnlistedKey = s.hasUnlistedKey(func(zone *client, done func([]string)) {
 			s.Block(s.a.address, rescuer.address)
-			rescuer.adoptWriter(zone.writer.GetIdentity(), done)
+			rescuer.adoptWriter(zone.writer.GetIdentity(), func(keys []string) {
+				afterAdoption(s)
+				done(keys)
+			})
 		})
 	})
 	require.NoError(t, result.Err)
+	return hasUnlistedKey
+}
+
+func TestAdoptionOmitsNoLateCreate(t *testing.T) {
+	require.False(t, hasUnlistedKeyAfterAdoption(t, func(*scenario) {}))
+}
+
+func TestAdoptionOmitsNoLateCreateIfASecondVoterFails(t *testing.T) {
+	hasUnlistedKey := hasUnlistedKeyAfterAdoption(t, func(s *scenario) { s.stopNode(s.c, losePower) })
 	knownissue.Expect(t, "a key appeared", func(t require.TestingT) { require.False(t, hasUnlistedKey, "a key appeared after the adoption") })
+}
+
+func TestScanOmitsNoLateCreateOfAVoterThatIsNotRemoved(t *testing.T) {
+	keepVoter := func(drawn *settings) {
+		drawn.node.Controller.DemoteAfter += 8 * drawn.writer.FenceTimeout
+		drawn.writer.RequestTimeout += 8 * drawn.writer.FenceTimeout
+	}
+	runDirectedSeeds(t, unstagedSeedCount, 3, keepVoter, func(s *scenario) {
+		require.False(s.t, s.hasUnlistedKey(func(_ *client, done func([]string)) {
+			restarted := s.startWriter("zone")
+			s.Block(s.a.address, restarted.address)
+			restarted.listKeys("", done)
+		}))
+	})
 }

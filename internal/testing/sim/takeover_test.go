@@ -129,7 +129,10 @@ func TestLateCreateBelongsToAdopter(t *testing.T) {
 		require.Empty(s.t, adoption.Keys)
 		reopened := s.startWriter("zone")
 		s.Heal()
+		// Together with c, b would discard the create.
+		s.isolateMachine(s.c)
 		s.requireThat("the recovery of the create", func() bool { return s.getContent(s.getState(s.b).Saved) == late.Content })
+		s.Heal()
 
 		for _, kind := range []history.Kind{history.Resume, history.Acquire, history.Put} {
 			require.Equal(s.t, history.Refused, s.awaitOutcome(reopened.submitWrite(kind, s.key, 0)))

@@ -35,7 +35,7 @@ var mutations = []mutation{
 	// The write path.
 	newMutation("origin-acknowledges-before-sync", "replica/paxos/proposal.go", "p.acceptedCount > 0 && p.ID <= v.durableID", "p.acceptedCount > 0"),
 	newMutation("voter-accepts-before-sync", "replica/paxos/exchange.go", "v.store.Sync(v.syncCallback)", "v.loop.Defer(v.syncCallback)"),
-	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted:", "case true:"),
+	newMutation("rejection-counts-as-acceptance", "replica/paxos/proposal.go", "case vote.IsAccepted &&", "case true &&"),
 	disableCondition("voter-ignores-promise", "replica/paxos/vote.go", "proposed.Version.Generation < lookup.State.Promise"),
 	newMutation("generation-is-granted-twice", "replica/paxos/vote.go", "received.Promise <= held.Promise", "received.Promise < held.Promise"),
 	disableCondition("phase-one-ignores-voter-record", "replica/paxos/proposal.go", "p.acceptorRecord != nil"),

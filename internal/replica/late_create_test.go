@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+)
+
+func TestCreateIsDiscardedOnlyIfTwoVotersLackedItAfterTheFence(t *testing.T) {
+	for name, test := range map[string]struct{ isFenced, isAcceptedTwice, isDiscarded bool }{
+		"late": {true, false, true}, "not fenced": {false, false, false}, "accepted twice": {true, true, false},
+	} {
+		for _, canOriginRecover := range []bool{false, true} {
+			c := startCluster(t, Config{})
+			write := c.buildWrite("k", c.prepare(1, "k", testWriter, record.AcquireImplicit).Generation, 1, testValue)
+			c.world.Block(getAddress(1), getAddress(2))
+			c.world.Block(getAddress(1), getAddress(3))
+			// A voter starts no recovery of a record that bypasses its write path.
+			if canOriginRecover {
+				c.client.Dial(getAddress(1), c).Send(write)
+			} else {
+				c.nodes[1].store.AppendPending(write.Record)
+			}
+			c.waitUntil("a pending record", func() bool {
+				held, _ := c.nodes[1].store.Get("k")
+				return len(held.Pending) > 0
+			})
+			for _, n := range c.nodes[2:4] {
+				if test.isFenced {
+					n.replica.voter.FenceWriters([]record.Writer{{Name: testWriter.Name, Epoch: testWriter.Epoch + 1}})
+				}
+			}
+			if c.world.RunFor(time.Second); test.isAcceptedTwice {
+				c.nodes[3].store.AppendPending(write.Record)
+			}
+			c.world.Heal()
+			for _, n := range c.nodes[1:4] {
+				c.waitUntil("a saved record", func() bool { return !c.getSaved(n.id, "k").Version.IsZero() })
+				require.Equal(t, test.isDiscarded, c.getSaved(n.id, "k").Deleted, "%s, canOriginRecover %v", name, canOriginRecover)
+			}
+		}
+	}
+}
+
+func TestRecoveryAwaitsNoDiscardWhileTheThirdVoterIsDown(t *testing.T) {
+	c := startCluster(t, Config{})
+	write := c.buildWrite("k", c.prepare(1, "k", testWriter, record.AcquireImplicit).Generation, 1, testValue)
+	c.nodes[2].replica.voter.FenceWriters([]record.Writer{{Name: testWriter.Name, Epoch: testWriter.Epoch + 1}})
+	c.cutPower(3)
+	c.world.RunFor(time.Second)
+	c.nodes[1].store.AppendPending(write.Record)
+	c.world.RunFor(time.Second)
+	require.True(t, c.getSaved(2, "k").IsLive())
+}
+
+func TestVotersGrantASuccessorsPhase1ForALateCreate(t *testing.T) {
+	c, successor := startCluster(t, Config{}), record.Writer{Name: testWriter.Name, Epoch: testWriter.Epoch + 1}
+	write := c.buildWrite("k", c.prepare(1, "k", testWriter, record.AcquireImplicit).Generation, 1, testValue)
+	for _, n := range c.nodes[1:4] {
+		n.replica.voter.FenceWriters([]record.Writer{successor})
+	}
+	c.nodes[1].store.AppendPending(write.Record)
+	for _, n := range c.nodes[2:4] {
+		n.replica.voter.HandlePulledPending("k", write.Record.Header)
+	}
+	require.Equal(t, testValue, c.prepare(1, "k", successor, record.AcquireImplicit).Value)
+}
