@@ -46,3 +46,21 @@ func TestFormerLearnerFreesItsCopyOnlyInRackOfRunningVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerLearnerKeepsItsCopyUnlessTheRangeHasTwoSettledVoters(t *testing.T) {
+	for _, descriptor := range []ring.Range{
+		{Epoch: 3, Voters: []ring.NodeID{2}},
+		{Epoch: 3, Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}, Joining: 3},
+	} {
+		c := startCluster(t, Config{})
+		c.put(1, "k", testValue)
+		c.demoteThirdVoter()
+		c.nodes[4].replica.ConfirmDisk()
+		c.waitUntilCaughtUp(4)
+		next := *c.ring
+		next.Nodes = slices.Clone(next.Nodes)
+		next.Nodes[1].Rack, next.Nodes[3].Rack, c.ring = "b", "b", &next
+		c.changeRange(descriptor)
+		require.Len(t, c.listSaved(4), 1, "%+v", descriptor)
+	}
+}

@@ -42,3 +42,13 @@ func TestSpareKeepsItsCopyUntilBothVotersAreCaughtUpOrFull(t *testing.T) {
 	m.settle()
 	require.Zero(t, m.countSpareLearners())
 }
+
+func TestSpareKeepsItsCopyWhileAVoterIsSuspected(t *testing.T) {
+	m, _ := newRackOutageModel(t, 6, 44)
+	suspected := m.getNode(m.listRackNodes("rack1")[0])
+	suspected.IsReporting, suspected.IsSuspected, suspected.IsSteady = false, true, false
+	m.settle()
+	suspected.start()
+	m.settle()
+	require.NotZero(t, m.countSpareLearners())
+}
