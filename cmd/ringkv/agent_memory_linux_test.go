@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // TestAgentStaysNearItsMemoryLimit offers an agent several times its limit through each kind of buffer.
@@ -113,8 +112,9 @@ func TestWideReadStaysWithinTheAgentsMemoryLimit(t *testing.T) {
 	if err := client.Exists(t.Context(), keys...).Err(); err != nil {
 		require.ErrorContains(t, err, "OVERLOADED")
 	}
-	peakBytes := agent.GetUsage().MaxResidentBytes
-	knownissue.Expect(t, "peak memory", func(t require.TestingT) { require.LessOrEqual(t, peakBytes, int64(maxPeakBytes), "peak memory") })
+	// About the widest read that the agent admits. Its keys do not fit in the view.
+	require.NoError(t, client.Exists(t.Context(), keys[:28_000]...).Err())
+	require.LessOrEqual(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes), "peak memory")
 }
 
 func TestSmallQueuedWritesStayWithinTheAgentsMemoryLimit(t *testing.T) {

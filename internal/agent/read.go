@@ -17,9 +17,10 @@ const (
 	maxFetchKeys = 32
 	// maxScratchItems bounds the scratch space that a connection keeps between commands.
 	maxScratchItems = 1 << 12
-	// loadedKeyBytes approximates the memory that a read needs for each key while it loads them, apart from the view.
-	// missingKeyBytes is what it needs in addition for a key that is not watched.
-	loadedKeyBytes, missingKeyBytes = 400, 400
+	// maxLoadKeys bounds the keys that a read loads at once, each of which takes about loadingKeyBytes meanwhile.
+	maxLoadKeys, loadingKeyBytes = 1 << 12, 600
+	// readKeyBytes approximates the memory that a read needs for each key until its reply, apart from the key's bytes and the view.
+	readKeyBytes = 200
 )
 
 // readFormat describes the reply to a read.
@@ -90,7 +91,7 @@ func (c *connection) startRead(format readFormat) error {
 // runWideRead runs by itself, so that its command's reservation can cover its keys until the reply.
 func (c *connection) runWideRead(format readFormat) error {
 	c.finishPendingReplies()
-	if err := c.reserveWideRead(c.keys, loadedKeyBytes); err != nil {
+	if err := c.reserveWideRead(c.keys, readKeyBytes); err != nil {
 		return err
 	}
 	keys := cloneKeys(c.keys)
@@ -100,14 +101,16 @@ func (c *connection) runWideRead(format readFormat) error {
 	return c.outputRead(keys, format)
 }
 
-// reserveWideRead adds bytesPerKey for each of keys to the command's reservation, and more for those that it must load.
-// That may exceed its pool, so the cache makes room first.
+// reserveWideRead adds bytesPerKey for each of keys to the command's reservation, and the memory of one load.
+// That may exceed its pool, up to the size of a reply, so the cache makes room first.
 func (c *connection) reserveWideRead(keys []string, bytesPerKey int) error {
-	byteCount := len(keys) * bytesPerKey
+	byteCount := maxLoadKeys * loadingKeyBytes
 	for _, key := range keys {
-		if !c.server.cache.isWatched(key) {
-			byteCount += missingKeyBytes
-		}
+		byteCount += bytesPerKey + len(key)
+	}
+	_, prefixBytes := c.server.changes.findLargestPrefix(nil)
+	if maxBytes := min(c.server.budget.replies.maxBytes, max(c.server.budget.maxBytes-prefixBytes, minReplyBytes)); int64(byteCount) > maxBytes {
+		return fmt.Errorf("%w: a read of %d keys needs %d bytes, and its share of --max-bytes is %d: read fewer keys at once", ringkv.ErrOverloaded, len(keys), byteCount, maxBytes)
 	}
 	if err := c.reserveCommand(int(c.commandBytes) + byteCount); err != nil {
 		return err
@@ -120,7 +123,12 @@ func (c *connection) loadKeys(keys []string) error {
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	return c.server.cache.loadKeys(ctx, keys)
+	for part := range slices.Chunk(keys, maxLoadKeys) {
+		if err := c.server.cache.loadKeys(ctx, part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func cloneKeys(borrowed []string) []string {

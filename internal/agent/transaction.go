@@ -23,7 +23,7 @@ type transaction struct {
 }
 
 // snapshotKeyBytes approximates the memory of each key that a transaction reads, in its snapshot and its lock.
-const snapshotKeyBytes = 200
+const snapshotKeyBytes = 400
 
 // snapshot is the outcome of one read of the view, for a run of reads. err answers each TTL, and each read of a key that items lacks.
 type snapshot struct {
@@ -126,7 +126,7 @@ func (c *connection) runExec([][]byte) error {
 	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
 	if keys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads)); len(keys) > maxScratchItems {
-		if err := c.reserveWideRead(keys, loadedKeyBytes+snapshotKeyBytes); err != nil {
+		if err := c.reserveWideRead(keys, readKeyBytes+snapshotKeyBytes); err != nil {
 			return err
 		}
 	}
