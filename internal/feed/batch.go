@@ -141,7 +141,7 @@ func (f *Feed) addUpdate(selected *selection) {
 		StreamID: s.id, StartedRequest: s.startedRequest,
 		StreamProgress: wire.StreamProgress{
 			CompletedRequest: s.completedRequest, Watermark: c.convertTime(watermark),
-			Cursors: f.takeCursors(s, watermark), IsHistoryLost: s.isHistoryLost,
+			Cursors: f.takeCursors(s, watermark), IsHistoryLost: s.isHistoryLost, HasDroppedChanges: s.hasDroppedChanges,
 		},
 		IsStale: c.progressTime-s.barrierStart > f.config.StaleAfter,
 		Records: f.records[selected.start:],

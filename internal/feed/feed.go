@@ -70,7 +70,7 @@ type Config struct {
 	// LargeValueBytes (wire.BulkValueBytes) is the stored size above which small changes overtake a value.
 	LargeValueBytes int
 	// MaxChangedKeys (65,536) limits the unsent changes of one stream. Past it the
-	// stream ends, and the view reconciles.
+	// stream ends, or drops changes after wire.SurviveOverflow, and the view reconciles.
 	MaxChangedKeys int
 	// ReplayLength (65,536) is the number of recent changes kept for views that fail over.
 	ReplayLength int

@@ -33,6 +33,10 @@ func (f *Feed) handleStreamRequest(s *stream, request *wire.StreamRequest) {
 		f.failStream(s, status)
 		return
 	}
+	if request.Operation == wire.SurviveOverflow {
+		s.survivesOverflow = true
+		return
+	}
 	added := &load{StreamRequest: request, stream: s, arrivalTime: f.loop.Now()}
 	f.subscribingLoads.PushBack(added)
 	f.subscribingKeyCount += countSubscriptions(request)

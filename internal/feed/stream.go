@@ -27,6 +27,9 @@ type stream struct {
 	// change that the barrier covers has been queued.
 	barrierStart time.Duration
 	changedKeys  map[string]bool
+	// survivesOverflow is set by wire.SurviveOverflow. Once hasDroppedChanges, droppedBarrierStart is that of the first.
+	survivesOverflow, hasDroppedChanges bool
+	droppedBarrierStart                 time.Duration
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
 
@@ -66,6 +69,9 @@ type purpose struct {
 // getWatermark returns the start of the last barrier whose changes have all been sent.
 func (s *stream) getWatermark() time.Duration {
 	watermark := s.barrierStart
+	if s.hasDroppedChanges {
+		watermark = min(watermark, s.droppedBarrierStart)
+	}
 	if s.groups.hasChange {
 		watermark = min(watermark, s.groups.barrierStart)
 	}
@@ -185,8 +191,7 @@ func (f *Feed) markChanged(s *stream, changed change) {
 	}
 	if queuedCount+s.largeValues.Len() >= f.config.MaxChangedKeys ||
 		f.unsentChangeCount >= f.config.MaxUnsentChanges && queuedCount > f.config.MaxUnsentChanges/f.stats.Streams {
-		f.stats.Overflows++
-		f.failStream(s, wire.StatusOverloaded)
+		f.handleOverflow(s, changed.key)
 		return
 	}
 	changed.barrierStart = s.barrierStart
@@ -194,6 +199,17 @@ func (f *Feed) markChanged(s *stream, changed change) {
 	f.unsentChangeCount++
 	if queuedCount == 0 || queuedCount+1 == f.config.SliceKeys {
 		f.scheduleDelivery(s)
+	}
+}
+
+// handleOverflow ends s, or drops the change of key, for which s has no capacity.
+func (f *Feed) handleOverflow(s *stream, key string) {
+	if !s.hasDroppedChanges {
+		f.stats.Overflows++
+		s.hasDroppedChanges, s.droppedBarrierStart = true, s.barrierStart
+	}
+	if delete(s.changedKeys, key); !s.survivesOverflow {
+		f.failStream(s, wire.StatusOverloaded)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -164,9 +163,7 @@ func TestSlowViewGetsCommitsPastTheBacklogLimit(t *testing.T) {
 	c.World.RunFor(time.Second)
 	c.Commit(goldKey, []byte("new"), offerKey)
 	c.World.RunFor(10 * time.Second)
-	knownissue.Expect(t, "lacks the commit", func(t require.TestingT) {
-		require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
-	})
+	require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
 }
 
 func TestNodeThatHasTakenOverManyKeysStillTakesPrefixes(t *testing.T) {

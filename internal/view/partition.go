@@ -23,6 +23,8 @@ type partition struct {
 	absenceTime time.Duration
 	// cursors are the last wire.StreamProgress.Cursors that held for everything readable.
 	cursors []wire.LogPosition
+	// hasOverflowed is set from an overflow until a stream has reconciled without one.
+	hasOverflowed bool
 
 	stream
 	outgoing outgoingStream
@@ -47,6 +49,8 @@ type stream struct {
 	sentListings []sentListing
 	// pendingValues holds the stream's records that are not yet applied, and any after them, oldest first.
 	pendingValues []*pendingValue
+	// hasDroppedChanges is that of the last wire.StreamProgress.
+	hasDroppedChanges bool
 	stage
 }
 
@@ -194,6 +198,7 @@ func getHeldVersion(found *lookup) record.Version {
 // advanceStream opens or closes the stream as needed, reconciles for up to about remainingKeys, and
 // sends what the window allows.
 func (p *partition) advanceStream(remainingKeys *int) {
+	p.replaceOverflowedStream()
 	switch {
 	case p.isEmpty():
 		invariant.Check(len(p.listings) == 0, "a partition with no prefix has %d listings", len(p.listings))
@@ -240,6 +245,7 @@ func (p *partition) openStream() bool {
 	if p.view.tickInterval > 0 {
 		p.sendTick()
 	}
+	p.requestOverflowSurvival()
 	p.startReconcile()
 	return true
 }
@@ -289,6 +295,10 @@ func (p *partition) handleUpdate(update *wire.StreamUpdate) error {
 
 // applyProgress follows the records that precede progress in the stream.
 func (p *partition) applyProgress(progress *wire.StreamProgress) {
+	if progress.HasDroppedChanges {
+		p.hasDroppedChanges = true
+		p.view.sendTask.Defer()
+	}
 	for p.sentCount > 0 && p.requests[0].RequestID <= progress.CompletedRequest {
 		completed := p.requests[0]
 		p.requests[0] = nil
@@ -317,6 +327,9 @@ func (p *partition) completeRequest(completed *request, isHistoryLost bool) {
 	p.route.failureCount = 0
 	if completed.Barrier != wire.BarrierNone {
 		p.route.recordBarrier(p.source.id, completed.sentClock)
+	}
+	if p.hasDroppedChanges && len(completed.watches) > 0 {
+		p.updateMemberships()
 	}
 	for _, watch := range completed.watches {
 		p.finishListing(watch)

@@ -43,6 +43,8 @@ type reconcile struct {
 	// The first loads of deferredWatches and deferredKeys follow the reconcile, which readable keys wait for.
 	deferredWatches []*prefixWatch
 	deferredKeys    []string
+	// lastRequestID is the last request of the reconcile and of those loads. It is set in phaseFollowing.
+	lastRequestID uint64
 }
 
 func (p *partition) startReconcile() {
@@ -74,6 +76,7 @@ func (p *partition) finishPhase(isHistoryLost bool) {
 	default:
 		p.startPhase(phaseFollowing)
 		p.queueDeferredLoads()
+		p.lastRequestID = p.view.lastRequestID
 	}
 }
 

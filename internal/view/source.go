@@ -169,6 +169,7 @@ func (r *Reader) handleBatch(id ring.NodeID, batch *wire.FeedBatch) {
 }
 
 func (r *Reader) handleStreamUpdate(p *partition, update *wire.StreamUpdate) {
+	p.hasOverflowed = p.hasOverflowed || update.Status == wire.StatusOverloaded || update.HasDroppedChanges
 	switch {
 	case update.Status == wire.StatusOverloaded && p.isVerified() && p.startedRequest != 0:
 		// The view was too slow, which is no fault of the source.

@@ -50,6 +50,8 @@ type StreamProgress struct {
 	Cursors []LogPosition
 	// IsHistoryLost reports that the stream's ListChanges was incomplete.
 	IsHistoryLost bool
+	// HasDroppedChanges reports that the stream has overflowed after SurviveOverflow. Its Watermark stays before those changes.
+	HasDroppedChanges bool
 }
 
 // StreamUpdate is one stream's part of a FeedBatch.
@@ -99,7 +101,7 @@ func transcodeStreamUpdate(c *Codec, update *StreamUpdate) {
 		Integer(c, &cursor.Node)
 		c.Position(&cursor.Position)
 	})
-	c.Flags(&update.IsStale, &update.IsHistoryLost)
+	c.Flags(&update.IsStale, &update.IsHistoryLost, &update.HasDroppedChanges)
 	if !c.isDecoding {
 		c.Bytes(&update.Records)
 	} else if data := c.takeBytes(c.takeVarint()); len(data) > 0 {

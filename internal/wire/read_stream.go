@@ -53,10 +53,13 @@ const (
 	// barrier, are never reported complete, and do not count toward MaxOpenStreamRequests.
 	SubscribeKeys
 	SubscribePrefixes
+	// SurviveOverflow makes a stream whose queue is full drop changes instead of ending, so that its requests complete.
+	// It has no RequestID either, and needs format version 4.
+	SurviveOverflow
 )
 
 // IsValid reports whether o is one of the operations above.
-func (o StreamOperation) IsValid() bool { return o <= SubscribePrefixes }
+func (o StreamOperation) IsValid() bool { return o <= SurviveOverflow }
 
 // HasPrefixes reports whether the Keys of a request with operation o are prefixes.
 func (o StreamOperation) HasPrefixes() bool {
