@@ -147,7 +147,8 @@ func (v *View) Scan(prefix string) iter.Seq[Item] {
 // A completed pass shows no part of a commit. If one arrives during the pass, a key with a {tag} may
 // be yielded as it was when the pass began, and is then yielded again by the next.
 //
-// From the first call on, the view remembers each changed key until it is yielded.
+// From the first call on, the view remembers each changed key until it is yielded. The exception is keys
+// that both entered and left the view since the last call, once they take a quarter of MaxBytes.
 func (v *View) Changes() iter.Seq[Item] { return convertItems(v.core.Changes()) }
 
 func convertItems(items iter.Seq[view.Item]) iter.Seq[Item] {

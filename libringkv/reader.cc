@@ -237,7 +237,7 @@ void start_tracking_changes(bridge_table &table) {
     for (size_t index = 0; index <= cells->mask; index++) {
         __builtin_prefetch(cells->get_cell(index + 2 * kPrefetchCount).record.load(std::memory_order_relaxed));
         Record *record = cells->get_cell(index).record;
-        if (record != nullptr && record->has_version()) table.track_change(record->get_key(), nullptr, record, true);
+        if (record != nullptr && record->has_version()) table.track_change(record->get_key(), nullptr, record, true, table.finished_take_count);
     }
 }
 
@@ -294,10 +294,12 @@ ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **ite
     std::vector<ringkv_item> &changes = reader->changes;
     int64_t now = bridge_read_clock();
     GroupCheck check(*reader);
+    table.started_take_count++;
     // A group that has touched one of the changes may have other keys, which are marked by its end.
     do {
         collect_changes(*reader, now, check);
     } while (check.reread_items(changes.data(), changes.size(), now));
+    table.finished_take_count++;
     changes.erase(std::remove_if(changes.begin(), changes.end(), is_unwatched), changes.end());
     *items = reader->changes.data();
     *count = reader->changes.size();

@@ -140,7 +140,8 @@ ringkv_status ringkv_get(ringkv_reader *reader, ringkv_bytes key, ringkv_item *i
 ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, size_t count, ringkv_item *items);
 /* Returns each watched key that has changed since the last call on this view, once, in its present
  * state. The first call returns every key that has a version. The array and its keys are valid until
- * the reader's next ringkv_take_changes or ringkv_end_tick. It never waits for the network. */
+ * the reader's next ringkv_take_changes or ringkv_end_tick. It never waits for the network.
+ * Keys that both entered and left the view since the last call are omitted once they take a quarter of max_bytes. */
 ringkv_status ringkv_take_changes(ringkv_reader *reader, const ringkv_item **items, size_t *count);
 /* Invalidates the reader's items. Call it after each tick. */
 void ringkv_end_tick(ringkv_reader *reader);

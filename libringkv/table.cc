@@ -67,6 +67,9 @@ void unlock_tables() {
 
 [[maybe_unused]] const int fork_handler_error = pthread_atfork(lock_tables, unlock_tables, unlock_tables);
 
+// Approximates the memory of a removed key in a ChangeBatch.
+size_t compute_removed_bytes(std::string_view key) { return 128 + 2 * key.size(); }
+
 void submit_change(bridge_table &table, StagedChange change) {
     if (table.group_bucket != kUnknownBucket) return table.staged_changes.push_back(std::move(change));
     std::lock_guard lock(table.write_mutex);
@@ -147,18 +150,28 @@ const Record *bridge_table::replace_record(uint64_t tag, std::string_view key, R
 void bridge_table::apply_change(const StagedChange &change) {
     const Record *record = change.record;
     const std::string_view key = record == nullptr ? change.removed_key : record->get_key();
+    const uint64_t earlier_take_count = finished_take_count;
     const Record *previous = replace_record(change.tag, key, change.record);
     if (!is_tracking_changes) return;
     // A value that becomes absent is a change, and a tombstone whose version is forgotten is none.
     // ringkv_take_changes skips a removed key, unless it is under a loaded prefix.
     bool is_changed = previous != nullptr && previous->is_found;
     if (record != nullptr && record->has_version()) is_changed = previous == nullptr || previous->generation != record->generation || previous->counter != record->counter;
-    track_change(key, previous, change.record, is_changed);
+    track_change(key, previous, change.record, is_changed, earlier_take_count);
 }
 
-void bridge_table::track_change(std::string_view key, const Record *previous, Record *record, bool is_changed) {
+void bridge_table::track_change(std::string_view key, const Record *previous, Record *record, bool is_changed, uint64_t earlier_take_count) {
     std::lock_guard lock(changes_mutex);
-    const bool is_listed = previous != nullptr ? previous->batch_number == batch_number : !batch.removed_keys.empty() && batch.removed_keys.erase(std::string(key)) > 0;
+    bool is_listed = previous != nullptr && previous->batch_number == batch_number;
+    // A take that overlaps the change may return record.
+    bool is_unreported = is_listed ? previous->is_unreported : (previous == nullptr || !previous->has_version()) && started_take_count == earlier_take_count;
+    if (previous == nullptr && !batch.removed_keys.empty()) {
+        if (const auto removed = batch.removed_keys.extract(std::string(key))) {
+            is_listed = true;
+            is_unreported = removed.mapped();
+            if (is_unreported) batch.unreported_bytes -= compute_removed_bytes(key);
+        }
+    }
     if (!is_listed && !is_changed) return;
     if (!is_listed) {
         batch.key_bytes.insert(batch.key_bytes.end(), key.begin(), key.end());
@@ -166,14 +179,32 @@ void bridge_table::track_change(std::string_view key, const Record *previous, Re
     }
     if (record != nullptr) {
         record->batch_number = batch_number;
-    } else {
-        batch.removed_keys.emplace(key);
+        record->is_unreported = is_unreported;
+        return;
     }
+    batch.removed_keys.emplace(key, is_unreported);
+    if (is_unreported) batch.unreported_bytes += compute_removed_bytes(key);
+    if (batch.unreported_bytes > max_unreported_bytes) batch.drop_unreported_keys();
+}
+
+void ChangeBatch::drop_unreported_keys() {
+    ChangeBatch kept;
+    const char *next = key_bytes.data();
+    for (uint16_t length : key_lengths) {
+        const std::string key(std::exchange(next, next + length), length);
+        auto removed = removed_keys.extract(key);
+        if (removed && removed.mapped()) continue;
+        kept.removed_keys.insert(std::move(removed));
+        kept.key_bytes.insert(kept.key_bytes.end(), key.begin(), key.end());
+        kept.key_lengths.push_back(length);
+    }
+    *this = std::move(kept);
 }
 
 bridge_table *bridge_create_table(int64_t max_bytes) {
     auto table = std::make_shared<bridge_table>(static_cast<size_t>(max_bytes) + kReservationMarginBytes);
     table->self = table;
+    table->max_unreported_bytes = static_cast<size_t>(max_bytes) / 4;
     return table.get();
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <unordered_map>
 #include <unordered_set>
 
 #include "reclaimer.hh"
@@ -21,6 +22,8 @@ struct Record : Block {
     uint16_t key_length;
     uint8_t owner_length;
     bool is_found;
+    // Whether the key had no version when batch_number first listed it, so that no take has returned one since. Only the writer uses it.
+    bool is_unreported = false;
     // The number of the last ChangeBatch that lists the key. Only the writer uses it.
     uint64_t batch_number = 0;
 
@@ -42,8 +45,12 @@ struct ChangeBatch {
     // The keys, back to back. It is no string, so that moving it keeps their addresses.
     std::vector<char> key_bytes;
     std::vector<uint16_t> key_lengths;
-    // Those of the keys that have no record to hold the batch's number.
-    std::unordered_set<std::string> removed_keys;
+    // Those of the keys that have no record to hold the batch's number, each with its Record::is_unreported.
+    std::unordered_map<std::string, bool> removed_keys;
+    // The memory of the unreported ones.
+    size_t unreported_bytes = 0;
+
+    void drop_unreported_keys();
 };
 
 struct Cell {
@@ -84,8 +91,8 @@ struct bridge_table {
     void begin_publication(uint32_t bucket) { group_stamps[bucket] = ++group_sequence + 1; }
     void end_publication() { ++group_sequence; }
     void resize_cells();
-    // Lists key in the open batch if is_changed. Either record may be NULL.
-    void track_change(std::string_view key, const ringkv::Record *previous, ringkv::Record *record, bool is_changed);
+    // Lists key in the open batch if is_changed. Either record may be NULL. earlier_take_count is finished_take_count from before record was readable.
+    void track_change(std::string_view key, const ringkv::Record *previous, ringkv::Record *record, bool is_changed, uint64_t earlier_take_count);
 
     // Readers load the fields of this group.
     std::atomic<ringkv::CellArray *> cells{nullptr};
@@ -116,6 +123,9 @@ struct bridge_table {
     std::mutex changes_mutex;
     ringkv::ChangeBatch batch;
     uint64_t batch_number = 1;
+    std::atomic<uint64_t> started_take_count{0}, finished_take_count{0};
+    // The limit on ChangeBatch::unreported_bytes.
+    size_t max_unreported_bytes = 0;
 
     // The reference of the Go half, until bridge_close_table.
     std::shared_ptr<bridge_table> self;

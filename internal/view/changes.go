@@ -2,6 +2,8 @@ package view
 
 import (
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ func (v *View) Changes() iter.Seq[Item] {
 			v.changes.add(v.listKeys(func(current *entry) bool { return !current.version.IsZero() })...)
 		}
 		pass := v.startChangePass()
+		defer v.changes.finishPass(pass.id)
 		for index, key := range pass.keys {
 			if item, ok := v.readChange(&pass, key); ok && !yield(item) {
 				v.changes.add(pass.keys[index+1:]...)
@@ -35,6 +38,72 @@ type changeSet struct {
 	mutex     sync.Mutex
 	keys      []string
 	isListed  map[string]bool
+	// keysByPass holds isListed as each running pass took it.
+	keysByPass map[uint64]map[string]bool
+	lastPassID uint64
+	// unreportedKeys holds the keys that have entered the view since the last takeAll, and that no pass can yield before the next.
+	// The value is true for those that have left it again, which take removedBytes.
+	unreportedKeys map[string]bool
+	removedBytes   int64
+}
+
+const (
+	// removedBytesDivisor gives the part of Options.MaxBytes past which the removed ones of changeSet.unreportedKeys are dropped.
+	removedBytesDivisor = 4
+	// changeOverheadBytes approximates the memory of a key in a changeSet, beyond two copies of its bytes.
+	changeOverheadBytes = 128
+)
+
+func computeChangeBytes(key string) int64 { return int64(changeOverheadBytes + 2*len(key)) }
+
+// recordInsertion must run before the entry of key is readable.
+func (s *changeSet) recordInsertion(key string) {
+	if !s.isEnabled.Load() {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unreportedKeys[key] {
+		s.removedBytes -= computeChangeBytes(key)
+	} else if s.isListed[key] {
+		return
+	}
+	for _, isTaken := range s.keysByPass {
+		if isTaken[key] {
+			return
+		}
+	}
+	if s.unreportedKeys == nil {
+		s.unreportedKeys = map[string]bool{}
+	}
+	s.unreportedKeys[strings.Clone(key)] = false
+}
+
+// recordRemoval follows the removal of the entry of key. Past maxBytes, unless that is zero, it first drops
+// and returns the earlier keys that have entered and left the view between two passes.
+func (s *changeSet) recordRemoval(key string, maxBytes int64) (droppedKeys []string) {
+	if !s.isEnabled.Load() {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isUnreported := s.unreportedKeys[key]; !isUnreported {
+		return nil
+	}
+	if maxBytes > 0 && s.removedBytes+computeChangeBytes(key) > maxBytes {
+		s.keys = slices.DeleteFunc(s.keys, func(listed string) bool {
+			if s.unreportedKeys[listed] {
+				delete(s.isListed, listed)
+				droppedKeys = append(droppedKeys, listed)
+			}
+			return s.unreportedKeys[listed]
+		})
+		maps.DeleteFunc(s.unreportedKeys, func(_ string, isRemoved bool) bool { return isRemoved })
+		s.removedBytes = 0
+	}
+	s.unreportedKeys[strings.Clone(key)] = true
+	s.removedBytes += computeChangeBytes(key)
+	return droppedKeys
 }
 
 func (s *changeSet) add(keys ...string) {
@@ -51,12 +120,23 @@ func (s *changeSet) add(keys ...string) {
 	}
 }
 
-func (s *changeSet) takeAll() []string {
+// takeAll starts a pass, which finishPass must end.
+func (s *changeSet) takeAll() (keys []string, passID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	keys := s.keys
-	s.keys, s.isListed = nil, nil
-	return keys
+	if s.keysByPass == nil {
+		s.keysByPass = map[uint64]map[string]bool{}
+	}
+	s.lastPassID++
+	keys, s.keysByPass[s.lastPassID] = s.keys, s.isListed
+	s.keys, s.isListed, s.unreportedKeys, s.removedBytes = nil, nil, nil, 0
+	return keys, s.lastPassID
+}
+
+func (s *changeSet) finishPass(passID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.keysByPass, passID)
 }
 
 // announceChange reports that changed has become readable.

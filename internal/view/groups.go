@@ -272,6 +272,7 @@ func (v *View) awaitCommit(records []record.Record, done func()) {
 
 // changePass is the keys of one pass over Changes.
 type changePass struct {
+	id   uint64
 	keys []string
 	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the groupLock.
 	taggedItems map[string]Item
@@ -282,7 +283,9 @@ type changePass struct {
 func (v *View) startChangePass() (pass changePass) {
 	pass.sequence = v.groupLock.runRead(func() {
 		v.changes.add(pass.keys...)
-		pass = changePass{keys: v.changes.takeAll(), startTime: v.loop.Now()}
+		v.changes.finishPass(pass.id)
+		keys, id := v.changes.takeAll()
+		pass = changePass{id: id, keys: keys, startTime: v.loop.Now()}
 		for _, key := range pass.keys {
 			if !ring.HasTag(key) {
 				continue

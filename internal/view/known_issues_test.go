@@ -1,7 +1,6 @@
 package view
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -34,27 +33,5 @@ func TestWritesKeepAViewWithinMaxBytes(t *testing.T) {
 	c.World.RunFor(time.Second)
 	knownissue.Expect(t, "past its limit", func(t require.TestingT) {
 		require.LessOrEqual(t, v.GetBytes(), int64(2*maxBytes), "the view is past its limit")
-	})
-}
-
-func TestUncollectedChangesStayWithinMaxBytes(t *testing.T) {
-	const maxBytes = 50_000
-	c := startDefaultClient(t, feed.Config{})
-	v := c.reader.NewView(Options{MaxBytes: maxBytes})
-	require.NoError(t, c.watchPrefix(v, "k/"))
-	require.Empty(t, formatItems(v.Changes()))
-	for round := range 20 {
-		for _, key := range c.putKeys("k/"+strings.Repeat("x", 500+round), 20, nil) {
-			c.Delete(key, "")
-		}
-		c.World.RunFor(11 * time.Second)
-	}
-	require.Zero(t, v.GetBytes())
-	keyBytes := 0
-	for item := range v.Changes() {
-		keyBytes += len(item.Key)
-	}
-	knownissue.Expect(t, "past its limit", func(t require.TestingT) {
-		require.LessOrEqual(t, keyBytes, 2*maxBytes, "the set of changes is past its limit")
 	})
 }

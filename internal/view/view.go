@@ -271,6 +271,7 @@ func (v *View) GetBytes() int64 { return v.totalBytes.Load() }
 func (v *View) insertEntry(p *partition, keyTag tag, added *entry, state keyState) lookup {
 	p.entryCount++
 	v.totalBytes.Add(added.getBytes())
+	v.changes.recordInsertion(added.getKey())
 	inserted := v.table.insert(keyTag, added, state)
 	if state.referenceCount == 0 {
 		v.updateMembership(&inserted)
@@ -295,6 +296,9 @@ func (v *View) removeEntry(found *lookup) {
 	p := v.findPartition(found.tag)
 	invariant.Check(p.entryCount > 0, "key %q leaves a partition that counts no entry", found.entry.getKey())
 	p.entryCount--
+	for _, dropped := range v.changes.recordRemoval(found.entry.getKey(), v.options.MaxBytes/removedBytesDivisor) {
+		v.reportUnwatch(dropped, false)
+	}
 	v.reportEntry(found.entry.getKey())
 }
 

@@ -289,6 +289,48 @@ void test_memory_limit() {
     bridge_close_table(table);
 }
 
+void test_removed_keys_are_bounded() {
+    constexpr size_t max_bytes = 50'000, key_length = 500;
+    bridge_table *table = bridge_create_table(max_bytes);
+    ringkv_view view{0, table->self};
+    ringkv_reader *reader;
+    CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK);
+    const ringkv_item *changes;
+    auto take_changes = [&] {
+        size_t change_count;
+        CHECK(ringkv_take_changes(reader, &changes, &change_count) == RINGKV_OK);
+        return change_count;
+    };
+    auto set_and_remove_key = [&](const std::string &key) {
+        set_item(table, key, 2, 2);
+        set_item(table, key, 3, 3);
+        bridge_remove_key(table, key.data(), key.size());
+    };
+    bridge_set_prefix(table, "k", 1, 1);
+    set_item(table, "k/reported", 1, 1);
+    publish_watermarks(table);
+    CHECK(take_changes() == 1);
+    for (size_t round = 0; round < 1000; round++) {
+        set_and_remove_key("k/within the limit");
+        CHECK(table->batch.key_lengths.size() == 1);
+    }
+    CHECK(take_changes() == 1);
+
+    set_and_remove_key("k/reported");
+    set_and_remove_key("k/reported");
+    set_item(table, "k/live", 1, 1);
+    table->started_take_count++;
+    set_and_remove_key("k/during a take");
+    table->finished_take_count++;
+    for (size_t index = 0; index < 1000 || table->batch.unreported_bytes > 0; index++) {
+        set_and_remove_key(std::string(key_length, 'k') + std::to_string(index));
+        CHECK(table->batch.key_bytes.size() + table->batch.removed_keys.size() * key_length <= max_bytes / 3);
+    }
+    CHECK(take_changes() == 3 && !changes[0].is_found && changes[1].is_found && !changes[2].is_found);
+    ringkv_close_reader(reader);
+    bridge_close_table(table);
+}
+
 }  // namespace
 
 int main(int argument_count, char **) {
@@ -302,4 +344,5 @@ int main(int argument_count, char **) {
     test_constant_groups();
     test_fork_in_group();
     test_memory_limit();
+    test_removed_keys_are_bounded();
 }
