@@ -89,6 +89,8 @@ func (p *partition) applyRecord(saved *record.Record, keyTag tag, decoded *entry
 		return nil
 	case !isCurrent && (state == nil || getHeldVersion(&found).IsZero()):
 		return nil
+	case state == nil && saved.Deleted && p.view.expired.contains(saved.Key, saved.Version):
+		return nil
 	}
 
 	if state != nil {
@@ -196,6 +198,9 @@ func (v *View) applyOverlay(saved *record.Record, startTime time.Duration) bool 
 	if found.entry != nil && !found.getState().isObsolete && saved.Version.Compare(found.entry.version) <= 0 {
 		return true
 	}
+	if found.entry == nil && saved.Deleted && v.expired.contains(saved.Key, saved.Version) {
+		return true
+	}
 	p := v.findPartition(found.tag)
 	if p.findAbsenceTime(&found, saved.Key) >= startTime {
 		return false
@@ -269,5 +274,8 @@ func (v *View) expireTombstones(now time.Duration) {
 		}
 		p.absenceTime = max(p.absenceTime, oldest.arrivalTime, state.absenceTime)
 		v.removeEntry(&found)
+		if !oldest.version.IsZero() {
+			v.expired.add(oldest.key, oldest.version, v.options.MaxBytes)
+		}
 	}
 }

@@ -70,7 +70,7 @@ func (v *View) isBehind(key string, version record.Version) bool {
 		held := v.table.lookUp(key).entry
 		return held != nil && (held.isFound() || !held.isVisible())
 	}
-	return v.isCovering(key) && !v.hasVersion(key, version)
+	return v.isCovering(key) && !v.hasVersion(key, version) && !v.expired.contains(key, version)
 }
 
 // hasReached reports whether no read of the view can go back from observed. It removes the versions that the view has reached.

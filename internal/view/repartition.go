@@ -86,6 +86,7 @@ func mergeCursors(left, right []wire.LogPosition) (merged []wire.LogPosition) {
 
 // discardVersions follows a new incarnation. Entries stay readable until reloaded.
 func (v *View) discardVersions() {
+	v.expired = expiredTombstones{}
 	for found := range v.table.listEntries(allSlots) {
 		found.getState().isObsolete = true
 	}

@@ -64,6 +64,7 @@ type View struct {
 	waiters    waiterSet
 	// tombstones queues the purgeable tombstones of keys that only a prefix covers, oldest first.
 	tombstones    []tombstone
+	expired       expiredTombstones
 	lastRequestID uint64
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
@@ -95,6 +96,7 @@ func (v *View) reset() {
 	v.loadedPrefixLengths.Store(new(prefixes.List))
 	v.layout.Store(newLayout(v.reader.routes))
 	v.loadedPrefixes.clear()
+	v.expired = expiredTombstones{}
 	v.table.clear()
 	v.totalBytes.Store(0)
 	for index, current := range v.reader.routes {
