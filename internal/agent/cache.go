@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// entryOverheadBytes approximates the memory of a cacheEntry, which counts toward the limit.
-	entryOverheadBytes = 200
+	// entryOverheadBytes approximates the memory of a cacheEntry, and the free cells that evictions leave in the view's table. It counts toward the limit.
+	entryOverheadBytes = 360
 	// bytesPerUsedFlag is below the size of the smallest entry, so most flags serve one key.
 	bytesPerUsedFlag           = 256
 	minUsedFlags, maxUsedFlags = 1 << 16, 1 << 28
@@ -86,11 +86,17 @@ func (c *cache) appendCachedItems(items []ringkv.Item, keys []string) (_ []ringk
 	for index, key := range keys {
 		if items[len(items)-len(keys)+index].Lag == ringkv.UnwatchedLag {
 			isComplete = false
-		} else if word, flag := c.findUsedFlag(key); word.Load()&flag == 0 {
-			word.Or(flag)
+		} else {
+			c.markUsed(key)
 		}
 	}
 	return items, isComplete
+}
+
+func (c *cache) markUsed(key string) {
+	if word, flag := c.findUsedFlag(key); word.Load()&flag == 0 {
+		word.Or(flag)
+	}
 }
 
 func (c *cache) isWatched(key string) bool {

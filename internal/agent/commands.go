@@ -126,10 +126,7 @@ func (c *connection) dispatchCommand(next request) error {
 	if c.transaction.isOpen() && found.flags&flagImmediate == 0 {
 		return c.queueRequest(next, found.flags)
 	}
-	clear(c.keys)
-	if c.keys = c.keys[:0]; cap(c.keys) > maxScratchItems {
-		c.keys = nil
-	}
+	c.resetKeys()
 	for _, key := range arguments[:min(found.keyCount, len(arguments))] {
 		if len(key) > ringkv.MaxKeyBytes {
 			return fmt.Errorf("%w: key of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, len(key), ringkv.MaxKeyBytes)
@@ -148,6 +145,13 @@ func (c *connection) dispatchCommand(next request) error {
 		return nil
 	}
 	return found.run(c, arguments)
+}
+
+func (c *connection) resetKeys() {
+	clear(c.keys)
+	if c.keys = c.keys[:0]; cap(c.keys) > maxScratchItems {
+		c.keys = nil
+	}
 }
 
 // convertToUpper changes the ASCII letters of word in place.

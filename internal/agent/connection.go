@@ -183,6 +183,7 @@ func (c *connection) executeRequests() {
 		}
 		if len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)
+			c.resetKeys()
 		}
 		if c.releaseCommand(); c.commandBytes == 0 {
 			c.waitForEarlierHangups()

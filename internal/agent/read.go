@@ -20,7 +20,7 @@ const (
 	// maxLoadKeys bounds the keys that a read loads at once, each of which takes about loadingKeyBytes meanwhile.
 	maxLoadKeys, loadingKeyBytes = 1 << 12, 600
 	// readKeyBytes approximates the memory that a read needs for each key until its reply, apart from the key's bytes and the view.
-	readKeyBytes = 200
+	readKeyBytes = 280
 )
 
 // readFormat describes the reply to a read.
@@ -62,7 +62,7 @@ func (c *connection) startRead(format readFormat) error {
 	if c.transaction.state == transactionExecuting {
 		return c.outputFromSnapshot(format)
 	}
-	if len(c.keys) > maxScratchItems && slices.ContainsFunc(c.keys, func(key string) bool { return !c.server.cache.isWatched(key) }) {
+	if len(c.keys) > maxScratchItems {
 		return c.runWideRead(format)
 	}
 	items, isComplete := c.server.cache.appendCachedItems(c.items[:0], c.keys)
@@ -91,6 +91,11 @@ func (c *connection) startRead(format readFormat) error {
 // runWideRead runs by itself, so that its command's reservation can cover its keys until the reply.
 func (c *connection) runWideRead(format readFormat) error {
 	c.finishPendingReplies()
+	for _, key := range c.keys {
+		if c.server.cache.isWatched(key) {
+			c.server.cache.markUsed(key)
+		}
+	}
 	if err := c.reserveWideRead(c.keys, readKeyBytes); err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ const (
 	maxArenaBytes = 128 << 10
 	// argumentOverheadBytes approximates the memory of an argument beyond its bytes.
 	argumentOverheadBytes = 24
+	// argumentReserveBytes is reserved in addition, for its element of connection.keys and the spare capacity of both slices.
+	argumentReserveBytes = 26
 )
 
 // requestLimits bounds one command. Past maxArgumentCount or maxDiscardedBytes the
@@ -194,7 +196,7 @@ func (r *request) admitArgument(reader *requestReader, length int, limits reques
 	case r.byteCount+length > limits.maxCommandBytes:
 		r.err = fmt.Errorf("%w: command exceeds the limit of %d bytes", ringkv.ErrTooLarge, limits.maxCommandBytes)
 	default:
-		r.err = reader.reserve(r.byteCount + length)
+		r.err = reader.reserve(r.byteCount + length + len(r.arguments)*argumentReserveBytes)
 	}
 	return r.err == nil
 }

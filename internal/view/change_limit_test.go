@@ -101,3 +101,12 @@ func TestCopyFromChangesStaysExactPastTheLimit(t *testing.T) {
 		require.Equal(t, expectedKeys, copiedKeys)
 	}
 }
+
+func TestTableShrinksAfterRemovals(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	keys := c.putKeys("{tag}/", 2000, nil)
+	v := c.startView(keys...)
+	v.Unwatch(keys)
+	require.NoError(t, c.watchKeys(v, keys[0]))
+	require.Len(t, v.table.getShard(computeTag(keys[0])).cells, minCellCount)
+}

@@ -71,3 +71,29 @@ func TestSlowViewGetsCommitsPastTheLimitOfCommittedKeys(t *testing.T) {
 		require.Equal(t, "new", readValue(v, goldKey), "the view lacks the commit")
 	})
 }
+
+func TestListingCoversAKeyWhoseDeleteWasDropped(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{CreditBytes: 1, MaxChangedKeys: 2})
+	c.Repartition(1, 0)
+	keys := append(c.putKeys("hot/", 10, nil), c.putKeys("k/", 1, nil)...)
+	v := c.startView(keys...)
+	p := v.partitions[0]
+	p.hasOverflowed = true
+	p.requestOverflowSurvival()
+	c.World.RunFor(10 * time.Millisecond)
+	c.World.HoldMessages(holdPulls)
+	c.putKeys("hot/", 10, nil)
+	c.Delete(keys[10], "")
+	// The reconcile counts as incomplete until this listing is.
+	v.WatchPrefix("k/", func(err error) { require.NoError(t, err) })
+	p.lastRequestID = v.lastRequestID
+	c.waitUntil("the purge", func() bool { return c.Purge(keys[10]) })
+	c.World.RunFor(50 * time.Millisecond)
+	c.World.Heal()
+	c.waitUntil("the listing", func() bool { return v.isPrefixLoaded("k/") })
+	c.Put(keys[10], []byte("new"))
+	c.waitForValue(v, keys[10], "new")
+	listed, _ := v.ListKeys("k/")
+	require.Equal(t, keys[10:], listed)
+	c.waitUntil("a reconcile without an overflow", func() bool { return !p.hasOverflowed })
+}

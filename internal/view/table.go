@@ -170,10 +170,13 @@ func (t *table) prefetchStates(tags []tag) {
 	t.prefetch(tags)
 }
 
+// maxCellsPerEntry is the ratio past which an insertion shrinks its shard.
+const maxCellsPerEntry = 6
+
 // insert adds an entry whose key t lacks.
 func (t *table) insert(keyTag tag, added *entry, state keyState) lookup {
 	s := t.getShard(keyTag)
-	if (s.usedCount+1)*2 > len(s.cells) {
+	if (s.usedCount+1)*2 > len(s.cells) || (s.entryCount+minCellCount)*maxCellsPerEntry < len(s.cells) {
 		s = s.copyWithRoom()
 		t.shards[getShardIndex(keyTag.getSlot())].Store(s)
 	}
