@@ -27,7 +27,7 @@ func (p *partition) replaceOverflowedStream() {
 
 // hasFinishedReconcile includes the deferred first loads, and ignores later requests, of which some may always be open.
 func (p *partition) hasFinishedReconcile() bool {
-	return p.isVerifiedThrough(p.lastRequestID) && (len(p.requests) == 0 || p.requests[0].RequestID > p.lastRequestID) &&
+	return p.phase == phaseFollowing && (len(p.requests) == 0 || p.requests[0].RequestID > p.lastRequestID) &&
 		!slices.ContainsFunc(p.sentListings, func(sent sentListing) bool { return p.listings[sent.watch].requestID <= p.lastRequestID })
 }
 

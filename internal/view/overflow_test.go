@@ -84,8 +84,9 @@ func TestListingCoversAKeyWhoseDeleteWasDropped(t *testing.T) {
 	c.World.HoldMessages(holdPulls)
 	c.putKeys("hot/", 10, nil)
 	c.Delete(keys[10], "")
-	// The reconcile counts as incomplete until this listing is.
 	v.WatchPrefix("k/", func(err error) { require.NoError(t, err) })
+	// A long load stands for the rest of a reconcile.
+	v.Watch(c.putKeys("cold/", 2000, nil), func(err error) { require.NoError(t, err) })
 	p.lastRequestID = v.lastRequestID
 	c.waitUntil("the purge", func() bool { return c.Purge(keys[10]) })
 	c.World.RunFor(50 * time.Millisecond)
@@ -93,6 +94,7 @@ func TestListingCoversAKeyWhoseDeleteWasDropped(t *testing.T) {
 	c.waitUntil("the listing", func() bool { return v.isPrefixLoaded("k/") })
 	c.Put(keys[10], []byte("new"))
 	c.waitForValue(v, keys[10], "new")
+	require.Zero(t, c.reader.GetStats().Reconciles)
 	listed, _ := v.ListKeys("k/")
 	require.Equal(t, keys[10:], listed)
 	c.waitUntil("a reconcile without an overflow", func() bool { return !p.hasOverflowed })
