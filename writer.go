@@ -268,8 +268,8 @@ func WithErrorHandler(handler func(key string, err error)) WriterOption {
 }
 
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
-// ErrOverloaded. The default is 256 MiB. Each write counts 256 bytes beyond its key and value.
-// That is too little: a write takes about 450 bytes beyond them, and each key with writes about 750 more.
+// ErrOverloaded. The default is 256 MiB. Each write counts about 500 bytes beyond its key and the buffer
+// of its value, and each key with writes about 800 more, so the default holds 200,000 small writes of distinct keys.
 // Values that later writes have replaced may take a sixteenth more.
 func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }

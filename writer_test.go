@@ -244,7 +244,7 @@ func testExpiredContext(t *testing.T, config ringkv.Config) {
 func TestWritesWithoutAQuorum(t *testing.T) {
 	cluster := ringkvtest.Start(t, ringkvtest.Config{})
 	config := ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: time.Second}
-	_, writer := startWriter(t, config, "zone", ringkv.WithMaxPendingBytes(1000))
+	_, writer := startWriter(t, config, "zone", ringkv.WithMaxPendingBytes(3500))
 	require.NoError(t, cluster.StopNode(0))
 	requirePut(t, writer, "blocking", "saved on two nodes")
 	require.NoError(t, cluster.StopNode(1))

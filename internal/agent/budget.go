@@ -19,6 +19,8 @@ const (
 	commandBlockBytes = maxArenaBytes
 	// A wait for memory polls at intervals that double from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 100 * time.Microsecond, 5 * time.Millisecond
+	// writeRecordBytes approximates the memory of the agent's own records of an incomplete write.
+	writeRecordBytes = 256
 	// bytesPerCachedKey of Config.MaxBytes let a writer cache one key's version, which takes about a fifth of that.
 	bytesPerCachedKey, minCachedKeys = 1 << 10, 1 << 14
 )
@@ -88,6 +90,7 @@ func (b *budget) getRequestLimits() requestLimits {
 // limitWriter is the ringkv.WriterOption of every writer of the agent.
 func (b *budget) limitWriter(options *client.WriterOptions) {
 	options.SharedPendingBytes, options.CancelsAsyncWrites = &b.writes.usedBytes, true
+	options.CallerBytes = writeRecordBytes
 	options.MaxCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys))
 }
 

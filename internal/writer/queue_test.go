@@ -1,6 +1,7 @@
 package writer_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -179,4 +180,26 @@ func TestCancelledCommitLeavesTheKeysThatWaitForAVoter(t *testing.T) {
 	// A reply resumes the waiting keys before the emptied queues advance.
 	refusePrepare()
 	requireOnly(t, result.Err, session.ErrUnavailable)
+}
+
+func TestReserveAdmitsAnyOperationOnceTheLastIsComplete(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w, isDone := c.openWriter("zone", writer.Options{MaxPendingBytes: 1}), false
+	first := &writer.Operation{Key: "first", Handler: writer.HandlerFunc(func(writer.Result) {
+		require.NoError(t, w.Reserve(&writer.Operation{Key: "second"}))
+		isDone = true
+	})}
+	require.NoError(t, w.Reserve(first))
+	w.Submit(first)
+	c.runUntil(func() bool { return isDone })
+	require.ErrorIs(t, w.Reserve(&writer.Operation{Key: "third"}), session.ErrOverloaded)
+}
+
+func TestReserveLeavesSharedPendingBytesToTheCaller(t *testing.T) {
+	var sharedBytes atomic.Int64
+	w := newScriptedCluster(t, writer.Config{}).openWriter("zone", writer.Options{MaxPendingBytes: 1, SharedPendingBytes: &sharedBytes, CallerBytes: 10_000})
+	for range 2 {
+		require.NoError(t, w.Reserve(&writer.Operation{Key: "key"}))
+	}
+	require.Greater(t, sharedBytes.Load(), int64(20_000))
 }

@@ -36,5 +36,5 @@ func (s *ScanWindow) EstimateBytes() int64 {
 // GetMaxScanWindow bounds the memory of a window that small values have widened, and that then meets large ones. Any goroutine may call it.
 func (w *Writer) GetMaxScanWindow() int {
 	keyCount := w.options.MaxPendingBytes / int64(max(w.largestListedBytes.Load(), minListedBytes))
-	return int(min(max(keyCount, scanHistoryKeys), maxScanWindow))
+	return int(min(max(keyCount, scanHistoryKeys), maxScanWindow, max(w.options.MaxPendingBytes/minListedBytes, minScanWindow)))
 }

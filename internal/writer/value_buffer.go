@@ -59,6 +59,14 @@ func (o *Operation) CopyValue(mayCompress bool) {
 	}
 }
 
+// countValueBytes returns the memory of o.Value.
+func (o *Operation) countValueBytes() int {
+	if o.buffer != nil {
+		return len(o.buffer.data)
+	}
+	return len(o.Value)
+}
+
 // freeValue drops o.Value, which nothing else may refer to.
 func (o *Operation) freeValue() {
 	o.buffer.free()

@@ -17,8 +17,10 @@ import (
 type Options struct {
 	// MaxPendingBytes (256 MiB) bounds the operations that Reserve admits.
 	MaxPendingBytes int64
-	// SharedPendingBytes, if set, counts the same bytes for several writers, and sharedOperationBytes and sharedQueueBytes too.
+	// SharedPendingBytes, if set, counts the same bytes for several writers. The caller then bounds them, and Reserve refuses nothing.
 	SharedPendingBytes *atomic.Int64
+	// CallerBytes is the memory of the caller's own records of each incomplete operation, which counts as pending too.
+	CallerBytes int64
 	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
 	// A write to any other key runs phase 1 first.
 	MaxCachedKeys int
@@ -46,12 +48,15 @@ type Options struct {
 }
 
 const (
-	// sharedOperationBytes is the memory of an incomplete operation beyond OperationOverheadBytes: the rest
-	// of its future, that future's channel, its smallest value buffer, and the caller's records of it.
-	sharedOperationBytes = 512
-	// sharedQueueBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
-	sharedQueueBytes = 768
+	// futureBytes is the memory of an incomplete operation beyond OperationOverheadBytes: the rest of its future, and that future's channel.
+	futureBytes = 192
+	// queueOverheadBytes is the memory of a key that has operations: its keyQueue, keyState and map entry.
+	queueOverheadBytes = 768
 )
+
+func computeQueueBytes(key string) int64 { return int64(queueOverheadBytes + len(key)) }
+
+func (w *Writer) getFutureBytes() int64 { return futureBytes + w.options.CallerBytes }
 
 // Writer writes under one name and epoch.
 type Writer struct {
@@ -72,7 +77,8 @@ type Writer struct {
 	checks      expiryChecks
 
 	activeQueues list[keyQueue]
-	pendingBytes atomic.Int64
+	// queueBytes is the part of pendingBytes for activeQueues.
+	pendingBytes, queueBytes atomic.Int64
 	// largestListedBytes is the stored length of the largest value that a listing may have named.
 	largestListedBytes atomic.Uint32
 	// lastSequence numbers operations, rounds and batches.
@@ -96,7 +102,6 @@ type Writer struct {
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
-	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
 	writer.extendAllVotersDeadline()
@@ -113,29 +118,41 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
-	byteCount := int64(OperationOverheadBytes + len(operation.Key) + len(operation.Value) + operation.commit.countBytes())
-	if total := w.pendingBytes.Add(byteCount); total > w.options.MaxPendingBytes && total > byteCount {
-		w.pendingBytes.Add(-byteCount)
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes() + operation.commit.countBytes())
+	addedBytes := byteCount + w.getFutureBytes() + operation.estimateQueueBytes()
+	// A sole operation is always admitted, also while the queues of complete ones have yet to be released.
+	soleBytes := addedBytes + w.queueBytes.Load()
+	if total := w.AddPendingBytes(addedBytes); total > max(w.options.MaxPendingBytes, soleBytes) && w.options.SharedPendingBytes == nil {
+		w.AddPendingBytes(-addedBytes)
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
 	}
 	operation.reservedBytes = int32(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount + operation.estimateSharedBytes())
 	return nil
 }
 
-// estimateSharedBytes returns what o adds to Options.SharedPendingBytes from Reserve until Submit, which finds out whether its keys need queues.
-func (o *Operation) estimateSharedBytes() int64 {
-	if o.commit != nil {
-		return int64(sharedOperationBytes + len(o.commit.members)*sharedQueueBytes)
+// estimateQueueBytes returns what the keys of o count for from Reserve until Submit, which finds out whether they need queues.
+func (o *Operation) estimateQueueBytes() (total int64) {
+	if o.commit == nil {
+		return computeQueueBytes(o.Key)
 	}
-	return sharedOperationBytes + sharedQueueBytes
+	for index := range o.commit.members {
+		total += computeQueueBytes(o.commit.members[index].Key)
+	}
+	return total
 }
 
-// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
-// that outlives an operation. It may be called from any goroutine.
-func (w *Writer) AddPendingBytes(byteCount int64) {
-	w.pendingBytes.Add(byteCount)
-	w.options.SharedPendingBytes.Add(byteCount)
+// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes, and returns
+// the total. It may be called from any goroutine.
+func (w *Writer) AddPendingBytes(byteCount int64) int64 {
+	if w.options.SharedPendingBytes != nil {
+		w.options.SharedPendingBytes.Add(byteCount)
+	}
+	return w.pendingBytes.Add(byteCount)
+}
+
+func (w *Writer) addQueueBytes(byteCount int64) {
+	w.AddPendingBytes(byteCount)
+	w.queueBytes.Add(byteCount)
 }
 
 // Submit queues operation behind the earlier ones for its key. It is retried until
@@ -143,11 +160,11 @@ func (w *Writer) AddPendingBytes(byteCount int64) {
 func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	w.pendingCount++
-	sharedBytes := int64(sharedOperationBytes)
 	if operation.reservedBytes > 0 {
-		sharedBytes -= operation.estimateSharedBytes()
+		w.AddPendingBytes(-operation.estimateQueueBytes())
+	} else {
+		w.AddPendingBytes(w.getFutureBytes())
 	}
-	w.options.SharedPendingBytes.Add(sharedBytes)
 	if operation.commit != nil {
 		w.submitCommit(operation.commit)
 	} else if queue := w.enqueueOperation(operation); queue != nil {
@@ -170,7 +187,7 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	}
 	key.link.unlink()
 	queue := w.dispatcher.freeQueues.TakeObject()
-	w.options.SharedPendingBytes.Add(sharedQueueBytes)
+	w.addQueueBytes(computeQueueBytes(key.name))
 	queue.writer, queue.key, key.queue = w, key, queue
 	w.activeQueues.pushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)
@@ -279,7 +296,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.isDone = true
 	w.pendingCount--
-	w.options.SharedPendingBytes.Add(-sharedOperationBytes)
+	w.AddPendingBytes(-w.getFutureBytes())
 	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
