@@ -268,8 +268,8 @@ func WithErrorHandler(handler func(key string, err error)) WriterOption {
 }
 
 // WithMaxPendingBytes limits the memory of incomplete writes; further writes fail with
-// ErrOverloaded. The default is 256 MiB. Each write counts about 500 bytes beyond its key and the buffer
-// of its value, and each key with writes about 800 more, so the default holds 200,000 small writes of distinct keys.
+// ErrOverloaded. Each write counts about 450 bytes beyond its key and the buffer of its value, and each key with writes about 800 more.
+// Without this option the limit is 256 MiB, and only 256 of those bytes count, so a million small writes can take over 1 GiB.
 // Values that later writes have replaced may take a sixteenth more.
 func WithMaxPendingBytes(byteCount int64) WriterOption {
 	return func(options *writerOptions) { options.MaxPendingBytes = byteCount }

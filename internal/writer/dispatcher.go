@@ -172,7 +172,7 @@ func (d *Dispatcher) GetStats() Stats {
 	stats := d.stats
 	stats.OutstandingRequests, stats.HedgeDelay = len(d.requests), d.latency.getHedgeDelay()
 	for _, writer := range d.writers {
-		stats.PendingBytes += writer.pendingBytes.Load()
+		stats.PendingBytes += writer.pendingBytes.Load() + writer.overheadBytes.Load()
 	}
 	return stats
 }

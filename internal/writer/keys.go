@@ -87,7 +87,7 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	key.queue = nil
 	queue.activeLink.unlink()
 	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
-	w.addQueueBytes(-computeQueueBytes(key.name))
+	w.addOverheadBytes(-computeQueueBytes(key.name))
 	if key.version.IsZero() && (!key.claim.isSet() || key.claim.isReleased()) {
 		w.evictKey(key)
 		return

@@ -1,7 +1,6 @@
 package writer_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
@@ -195,11 +195,14 @@ func TestReserveAdmitsAnyOperationOnceTheLastIsComplete(t *testing.T) {
 	require.ErrorIs(t, w.Reserve(&writer.Operation{Key: "third"}), session.ErrOverloaded)
 }
 
-func TestReserveLeavesSharedPendingBytesToTheCaller(t *testing.T) {
-	var sharedBytes atomic.Int64
-	w := newScriptedCluster(t, writer.Config{}).openWriter("zone", writer.Options{MaxPendingBytes: 1, SharedPendingBytes: &sharedBytes, CallerBytes: 10_000})
-	for range 2 {
-		require.NoError(t, w.Reserve(&writer.Operation{Key: "key"}))
+func TestDefaultLimitCoversAllMemoryOfSmallWrites(t *testing.T) {
+	c := newScriptedCluster(t, writer.Config{})
+	w, writeCount := c.openWriter("zone", writer.Options{}), 0
+	for w.Reserve(&writer.Operation{Key: "key"}) == nil {
+		writeCount++
 	}
-	require.Greater(t, sharedBytes.Load(), int64(20_000))
+	require.Greater(t, writeCount, 1_000_000, "programs of 544aa63 may queue this many writes before a Flush")
+	knownissue.Expect(t, "pending bytes", func(t require.TestingT) {
+		require.LessOrEqual(t, c.dispatcher.GetStats().PendingBytes, int64(256<<20), "pending bytes")
+	})
 }

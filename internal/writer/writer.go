@@ -15,9 +15,9 @@ import (
 
 // Options configures one Writer. A zero limit selects its default.
 type Options struct {
-	// MaxPendingBytes (256 MiB) bounds the operations that Reserve admits.
+	// MaxPendingBytes bounds the operations that Reserve admits. The default is 256 MiB without their futures and queues.
 	MaxPendingBytes int64
-	// SharedPendingBytes, if set, counts the same bytes for several writers. The caller then bounds them, and Reserve refuses nothing.
+	// SharedPendingBytes, if set, counts all pending memory of several writers.
 	SharedPendingBytes *atomic.Int64
 	// CallerBytes is the memory of the caller's own records of each incomplete operation, which counts as pending too.
 	CallerBytes int64
@@ -77,8 +77,9 @@ type Writer struct {
 	checks      expiryChecks
 
 	activeQueues list[keyQueue]
-	// queueBytes is the part of pendingBytes for activeQueues.
-	pendingBytes, queueBytes atomic.Int64
+	// overheadBytes is the memory of futures and queues. It counts with pendingBytes, unless hasDefaultLimit.
+	pendingBytes, overheadBytes atomic.Int64
+	hasDefaultLimit             bool
 	// largestListedBytes is the stored length of the largest value that a listing may have named.
 	largestListedBytes atomic.Uint32
 	// lastSequence numbers operations, rounds and batches.
@@ -100,10 +101,13 @@ type Writer struct {
 }
 
 func newWriter(dispatcher *Dispatcher, identity record.Writer, options Options) *Writer {
+	hasDefaultLimit := options.MaxPendingBytes == 0
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, 256<<20)
 	options.MaxCachedKeys = cmp.Or(options.MaxCachedKeys, 1<<20)
+	options.SharedPendingBytes = cmp.Or(options.SharedPendingBytes, new(atomic.Int64))
 	writer := &Writer{dispatcher: dispatcher, identity: identity, options: options, keys: map[string]*keyState{}, evictedKeys: newEvictedKeys()}
 	writer.stopped, writer.checks = make(chan struct{}), newExpiryChecks()
+	writer.hasDefaultLimit = hasDefaultLimit
 	writer.extendAllVotersDeadline()
 	writer.restoreClaims(options.InheritedClaims, options.ExpectedEpoch)
 	writer.options.InheritedClaims = nil
@@ -119,14 +123,18 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
 	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes() + operation.commit.countBytes())
-	addedBytes := byteCount + w.getFutureBytes() + operation.estimateQueueBytes()
-	// A sole operation is always admitted, also while the queues of complete ones have yet to be released.
-	soleBytes := addedBytes + w.queueBytes.Load()
-	if total := w.AddPendingBytes(addedBytes); total > max(w.options.MaxPendingBytes, soleBytes) && w.options.SharedPendingBytes == nil {
-		w.AddPendingBytes(-addedBytes)
+	overheadBytes, total := w.getFutureBytes()+operation.estimateQueueBytes(), w.pendingBytes.Add(byteCount)
+	isSoleOperation := total == byteCount
+	if !w.hasDefaultLimit {
+		total += w.overheadBytes.Load() + overheadBytes
+	}
+	if total > w.options.MaxPendingBytes && !isSoleOperation {
+		w.pendingBytes.Add(-byteCount)
 		return fmt.Errorf("%w: %d pending bytes would exceed the limit of %d", session.ErrOverloaded, total, w.options.MaxPendingBytes)
 	}
 	operation.reservedBytes = int32(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
+	w.addOverheadBytes(overheadBytes)
 	return nil
 }
 
@@ -141,18 +149,16 @@ func (o *Operation) estimateQueueBytes() (total int64) {
 	return total
 }
 
-// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes, and returns
-// the total. It may be called from any goroutine.
-func (w *Writer) AddPendingBytes(byteCount int64) int64 {
-	if w.options.SharedPendingBytes != nil {
-		w.options.SharedPendingBytes.Add(byteCount)
-	}
-	return w.pendingBytes.Add(byteCount)
+// AddPendingBytes counts byteCount, which may be negative, against MaxPendingBytes for memory
+// that outlives an operation. It may be called from any goroutine.
+func (w *Writer) AddPendingBytes(byteCount int64) {
+	w.pendingBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
 }
 
-func (w *Writer) addQueueBytes(byteCount int64) {
-	w.AddPendingBytes(byteCount)
-	w.queueBytes.Add(byteCount)
+func (w *Writer) addOverheadBytes(byteCount int64) {
+	w.overheadBytes.Add(byteCount)
+	w.options.SharedPendingBytes.Add(byteCount)
 }
 
 // Submit queues operation behind the earlier ones for its key. It is retried until
@@ -161,9 +167,9 @@ func (w *Writer) Submit(operation *Operation) {
 	operation.sequence, operation.submittedAt = w.newSequence(), w.dispatcher.loop.Now()
 	w.pendingCount++
 	if operation.reservedBytes > 0 {
-		w.AddPendingBytes(-operation.estimateQueueBytes())
+		w.addOverheadBytes(-operation.estimateQueueBytes())
 	} else {
-		w.AddPendingBytes(w.getFutureBytes())
+		w.addOverheadBytes(w.getFutureBytes())
 	}
 	if operation.commit != nil {
 		w.submitCommit(operation.commit)
@@ -187,7 +193,7 @@ func (w *Writer) enqueueOperation(operation *Operation) *keyQueue {
 	}
 	key.link.unlink()
 	queue := w.dispatcher.freeQueues.TakeObject()
-	w.addQueueBytes(computeQueueBytes(key.name))
+	w.addOverheadBytes(computeQueueBytes(key.name))
 	queue.writer, queue.key, key.queue = w, key, queue
 	w.activeQueues.pushBack(&queue.activeLink, queue)
 	queue.pushOperation(operation)
@@ -296,7 +302,7 @@ func (w *Writer) completeOperation(operation *Operation, result Result) {
 	}
 	operation.isDone = true
 	w.pendingCount--
-	w.AddPendingBytes(-w.getFutureBytes())
+	w.addOverheadBytes(-w.getFutureBytes())
 	invariant.Check(w.pendingCount >= 0 && (result.Err != nil || !result.Version.IsZero()), "the %v of key %q completes unsubmitted, or is saved without a version", operation.Kind, operation.Key)
 	if result.Err == nil {
 		w.dispatcher.stats.SavedWrites++
