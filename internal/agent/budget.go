@@ -19,8 +19,8 @@ const (
 	commandBlockBytes = maxArenaBytes
 	// A wait for memory polls at intervals that double from minPollInterval to maxPollInterval.
 	minPollInterval, maxPollInterval = 100 * time.Microsecond, 5 * time.Millisecond
-	// writeRecordBytes approximates the memory of the agent's own records of an incomplete write.
-	writeRecordBytes = 256
+	// writeRecordBytes approximates the memory of the agent's own records of an incomplete write, and its smallest value buffer.
+	writeRecordBytes = 320
 	// bytesPerCachedKey of Config.MaxBytes let a writer cache one key's version, which takes about a fifth of that.
 	bytesPerCachedKey, minCachedKeys = 1 << 10, 1 << 14
 )

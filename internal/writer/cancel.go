@@ -22,20 +22,20 @@ func (q *keyQueue) supersedePrevious(successor *Operation) {
 	if operation == nil || !operation.isCoalescible() || q.isInBatch(operation) || operation.isSuperseded || len(operation.Value) == 0 {
 		return
 	}
-	w.releaseBytes(operation, int32(operation.countValueBytes()))
+	w.releaseBytes(operation, int32(operation.countValueBytes(w)))
 	operation.isSuperseded = true
-	d.supersededBytes += int64(operation.countValueBytes())
+	d.supersededBytes += int64(operation.countValueBytes(w))
 	excessBytes, firstFreed := d.supersededBytes-w.options.MaxPendingBytes/supersededBytesDivisor, operation
 	for excessBytes > 0 && q.canFreeValue(firstFreed.previous) {
 		firstFreed = firstFreed.previous
-		excessBytes -= int64(firstFreed.countValueBytes())
+		excessBytes -= int64(firstFreed.countValueBytes(w))
 	}
 	if excessBytes > 0 {
-		d.freeSupersededValue(operation)
+		w.freeSupersededValue(operation)
 		return
 	}
 	for ; firstFreed != operation; firstFreed = firstFreed.next {
-		d.freeSupersededValue(firstFreed)
+		w.freeSupersededValue(firstFreed)
 	}
 }
 
@@ -43,8 +43,8 @@ func (q *keyQueue) canFreeValue(operation *Operation) bool {
 	return operation != nil && operation.isSuperseded && !operation.isValueFreed && !q.isInBatch(operation)
 }
 
-func (d *Dispatcher) freeSupersededValue(operation *Operation) {
-	d.supersededBytes -= int64(operation.countValueBytes())
+func (w *Writer) freeSupersededValue(operation *Operation) {
+	w.dispatcher.supersededBytes -= int64(operation.countValueBytes(w))
 	operation.freeValue()
 	operation.isValueFreed = true
 }

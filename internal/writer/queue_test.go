@@ -198,7 +198,9 @@ func TestReserveAdmitsAnyOperationOnceTheLastIsComplete(t *testing.T) {
 func TestDefaultLimitCoversAllMemoryOfSmallWrites(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
 	w, writeCount := c.openWriter("zone", writer.Options{}), 0
-	for w.Reserve(&writer.Operation{Key: "key"}) == nil {
+	operation := writer.Operation{Key: "key", Value: []byte("1")}
+	operation.CopyValue(false)
+	for w.Reserve(&operation) == nil {
 		writeCount++
 	}
 	require.Greater(t, writeCount, 1_000_000, "programs of 544aa63 may queue this many writes before a Flush")

@@ -122,7 +122,7 @@ func (w *Writer) GetIdentity() record.Writer { return w.identity }
 // Reserve counts operation against MaxPendingBytes until it completes, or returns
 // ErrOverloaded. It may be called from any goroutine, and Submit must follow.
 func (w *Writer) Reserve(operation *Operation) error {
-	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes() + operation.commit.countBytes())
+	byteCount := int64(OperationOverheadBytes + len(operation.Key) + operation.countValueBytes(w) + operation.commit.countBytes(w))
 	overheadBytes, total := w.getFutureBytes()+operation.estimateQueueBytes(), w.pendingBytes.Add(byteCount)
 	isSoleOperation := total == byteCount
 	if !w.hasDefaultLimit {
