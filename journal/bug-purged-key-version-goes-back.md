@@ -2,7 +2,7 @@
 
 **Found by** the project itself, which documented it, and shown by a tester of the known answers, a model.
 
-**How it shows.** `Client.Get` of a deleted key has version 1.2, and 0.0 after the purge, about 20 s later. A view of its prefix forgets the tombstone after 10 s, and takes it again from a plain read of the same client.
+**How it shows.** `Client.Get` of a deleted key has version 1.2, and 0.0 after the purge, about 20 s later. A view of its prefix forgets the tombstone after 10 s.
 No value returns, and a key that is created again has a higher version than any before.
 
 **Cause.** A tombstone is the only record of a deleted key's version, and keeping each one would let deletes fill the index.
@@ -21,4 +21,8 @@ If another writer creates and deletes the key again between two reads, the secon
 A replica that answers 0.0 for every key that never existed, and more for every deleted one, stores the set of all deleted keys, which has no bound.
 So a fix must give up either bounded storage or the released meaning of 0.0, "the key has no record".
 
-**Test.** `TestVersionOfADeletedKeyNeverGoesBack`, which is expected to fail.
+**Fixed: the repetition.** That argument forces one step back, not several. A view of a prefix took its expired tombstone again from a plain read or a reconcile, so it showed 1.2, 0.0, 1.2, 0.0 and announced the delete twice.
+It now remembers the hashes of at least its last 16,384 expired tombstones, or one for each KiB of `MaxBytes`, and ignores those. That costs up to 2 MiB. In the tester's run each of three readers now goes back once.
+A `Watch` of the key itself, or a plain read that moves to a replica that has yet to purge, can still show the tombstone again.
+
+**Tests.** `TestViewDoesNotShowAnExpiredTombstoneAgain`. `TestVersionOfADeletedKeyNeverGoesBack` is expected to fail.

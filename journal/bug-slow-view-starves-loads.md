@@ -15,7 +15,6 @@ The commit is then at most 0.65 s old in the same run.
 
 **Cost.** A client may have a quarter more in flight during a load. A second source with a slow link can be kept for 30 s.
 
-**Open.** If over 65,536 keys of one stream wait, the stream ends, and the next reconcile overflows too: 150,000 hot keys on 30 Mbit/s gave a commit that was 36 s old, with a truthful lag.
-A higher limit only moves that. A reconcile would have to survive an overflow. `TestSlowViewGetsCommitsPastTheBacklogLimit` shows it.
+A backlog of over 65,536 keys is [another bug](bug-slow-view-overflows-every-reconcile.md).
 
 **Test.** `TestLoadsShareTheCreditOfASlowView`.

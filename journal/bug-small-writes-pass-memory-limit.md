@@ -10,7 +10,11 @@
 
 **Cost.** It holds fewer small writes before it answers `OVERLOADED`: in that run 43,000 of distinct keys, or 87,000 of one.
 
-**Open.** `WithMaxPendingBytes` has the same mistake: 64,000 writes take 74 MiB under a limit of 16 MiB. Its 256 bytes are documented in the released version, and `PutAsync` cannot wait.
-With the true cost, a program that queues 500,000 small writes under the default limit and then flushes could get `ErrOverloaded`. Making a write and its key's queue fit in 256 bytes was not tried.
+**The same mistake in `WithMaxPendingBytes`.** 64,000 writes took 74 MiB under a limit of 16 MiB. The writer now keeps one count for the agent and for that limit, which also
+covers the second copy of a key and the rounding of a value's buffer. That limit admits 13,000 such writes, which take 15 MiB. A scan narrows its window to fit a small limit.
 
-**Tests.** `TestSmallQueuedWritesStayWithinTheAgentsMemoryLimit`. `TestSmallWritesStayWithinMaxPendingBytes` is expected to fail.
+**Open: the default.** With the true cost under the default 256 MiB, a healthy cluster saved only 221,000 of 500,000 small `PutAsync` calls before one `Flush`, and the others got `ErrOverloaded`.
+The released manual promises room for a million, and `PutAsync` cannot wait, so that was worse than the bug and was undone. Without the option, a write still counts 256 bytes, and 900,000 take 1.3 GiB.
+Making a write and its key's queue fit in 256 bytes was not tried.
+
+**Tests.** `TestSmallQueuedWritesStayWithinTheAgentsMemoryLimit`, `TestSmallWritesStayWithinMaxPendingBytes` and `TestOtherWritesStayWithinMaxPendingBytes`. `TestDefaultLimitCoversAllMemoryOfSmallWrites` is expected to fail.

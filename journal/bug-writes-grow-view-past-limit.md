@@ -2,7 +2,7 @@
 
 **Found by** the project itself, which documented it, and shown by a tester of the known answers, a model.
 
-**How it shows.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. Another, whose program had called `Changes` once, kept 21.5 MB of deleted keys. The agent has its own bound for both.
+**How it shows.** A view with a `MaxBytes` of 4 MiB held 102 MB after writes under its prefix. The agent has its own bound. [Uncollected changes](bug-uncollected-changes-have-no-bound.md) are fixed separately.
 
 **Cause.** Only a watch checks the limit, since only a watch can return an error.
 
@@ -17,4 +17,8 @@
 - *Drop the largest prefix, as the agent does.* `Changes` and `OnChange` have no way to say so, and a program that mirrors the view would keep stale keys with no sign.
 - *Stop following at the limit, so that `Lag` grows.* No answer is wrong, but the view cannot see the deletes that would make room, and its client's commits wait for it.
 
-**Tests.** `TestWritesKeepAViewWithinMaxBytes` and `TestUncollectedChangesStayWithinMaxBytes`, which are expected to fail.
+**Why no compatible fix exists.** The released manual says that a view never evicts, that a prefix covers every future key, and that `Get` reads it from memory within a second.
+Random values do not compress, so a view that keeps those promises holds every byte that is written under its prefix. The reader cannot refuse another process's writes.
+Any bound therefore withholds a write from a program that followed that manual. Refusing only new keys does too: the tester's program expects one at 2.3 times `MaxBytes`, and the test below allows twice `MaxBytes`.
+
+**Test.** `TestWritesKeepAViewWithinMaxBytes`, which is expected to fail.

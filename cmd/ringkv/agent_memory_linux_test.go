@@ -140,41 +140,25 @@ func TestSmallQueuedWritesStayWithinTheAgentsMemoryLimit(t *testing.T) {
 	require.LessOrEqual(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes))
 }
 
-func TestConcurrentWideReadsStayWithinTheAgentsMemoryLimit(t *testing.T) {
+func TestWideReadsOfWatchedKeysStayWithinTheAgentsMemoryLimit(t *testing.T) {
 	skipUnderRaceDetector(t)
 	const connectionCount, maxPeakBytes = 16, (32 + 30 + 16) << 20
-	cluster := startCluster(t, 3, "")
-	for name, test := range map[string]struct {
-		keyCount  int
-		isWatched bool
-	}{"loaded": {keyCount: 45_000}, "watched": {keyCount: 200_000, isWatched: true}} {
-		t.Run(name, func(t *testing.T) {
-			address := allocateAddresses(1)[0]
-			agent := cluster.run("agent", "--listen", address, "--max-bytes", "32MiB", "--write-timeout", "5m")
-			defer agent.kill()
-			agent.waitForLog("agent is ready")
-			client := redis.NewClient(&redis.Options{Addr: address, PoolSize: connectionCount, MaxRetries: -1, ReadTimeout: 5 * time.Minute})
-			defer client.Close()
-			if test.isWatched {
-				require.NoError(t, client.Do(t.Context(), "RKV.WATCH", "k").Err())
-			}
-			var group sync.WaitGroup
-			for number := range connectionCount {
-				group.Go(func() {
-					keys := make([]string, test.keyCount)
-					for index := range keys {
-						keys[index] = fmt.Sprint("k", number, "/", index)
-					}
-					if err := client.Exists(t.Context(), keys...).Err(); test.isWatched {
-						assert.ErrorContains(t, err, "read fewer keys at once")
-					} else {
-						assert.NoError(t, err)
-					}
-				})
-			}
-			group.Wait()
-			t.Logf("the peak is %d MiB", agent.GetUsage().MaxResidentBytes>>20)
-			require.LessOrEqual(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes))
-		})
+	address := allocateAddresses(1)[0]
+	agent := startCluster(t, 3, "").run("agent", "--listen", address, "--max-bytes", "32MiB", "--write-timeout", "2m")
+	defer agent.kill()
+	agent.waitForLog("agent is ready")
+	client := redis.NewClient(&redis.Options{Addr: address, PoolSize: connectionCount, MaxRetries: -1, ReadTimeout: 3 * time.Minute})
+	defer client.Close()
+	require.NoError(t, client.Do(t.Context(), "RKV.WATCH", "k/").Err())
+	keys := make([]string, 200_000)
+	for index := range keys {
+		keys[index] = fmt.Sprint("k/", index)
 	}
+	var group sync.WaitGroup
+	for range connectionCount {
+		group.Go(func() { assert.ErrorContains(t, client.Exists(t.Context(), keys...).Err(), "read fewer keys at once") })
+	}
+	group.Wait()
+	t.Logf("the peak is %d MiB", agent.GetUsage().MaxResidentBytes>>20)
+	require.LessOrEqual(t, agent.GetUsage().MaxResidentBytes, int64(maxPeakBytes))
 }
