@@ -25,4 +25,4 @@ took up to 320 bytes for each key and never shrank. A wide read of watched keys 
 **Its cost.** A read has at most about 1,700 short keys for each MiB of `--max-bytes`, and one in `MULTI` 700. The default allows the 262,144 arguments of a command. The cache holds 30% fewer keys with tiny values.
 A read of over 4,096 watched keys also runs by itself, and may wait for memory.
 
-**Tests.** `TestWideReadStaysWithinTheAgentsMemoryLimit`, `TestWideReadsOfWatchedKeysStayWithinTheAgentsMemoryLimit` and `TestTableShrinksAfterRemovals`.
+**Tests.** `TestWideReadStaysWithinTheAgentsMemoryLimit` and `TestTableShrinksAfterRemovals`.
