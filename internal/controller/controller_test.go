@@ -582,7 +582,7 @@ func runRandomFaults(t *testing.T, seed uint64) uint64 {
 		}
 		node.process.Resume()
 	}
-	c.waitUntilHealthy(30 * time.Second)
+	c.waitUntilHealthyAfterDiskLoss(30 * time.Second)
 	require.Greater(t, c.openWriter("zone"), highestEpoch)
 	require.False(t, slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.invalidationCount > 0 }), "no disk was rolled back")
 	return c.world.GetTraceHash()

@@ -5,28 +5,31 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// exclusions lets two replicas of three restart while the third, C, is dead.
+// exclusions lets a replica restart while only a bare majority runs: two of 3 replicas, or three of 5.
 //
-// A restarted replica A must rule out that its lost writes formed a majority with C. No failure of a connection proves that. So A
-// and its partner B agree beforehand to ignore the Raft messages of C, and neither stops until the other has durably withdrawn.
-// While B keeps the exclusion that A finds on its own disk, no later state of A has worked with C, and B attests in its place.
+// A restarted replica A must rule out that its lost writes formed a majority with the absent ones. No failure of a connection proves that.
+// So A and its partners, the rest of the running majority, agree beforehand to ignore the Raft messages of the absent ones.
 //
-// A also stops if B's node runs without its replica, of which B's disk has no record. So a restarted B attests only once A has taken part in Raft again.
+// Invariant: A ends its exclusion only after a partner has durably withdrawn, or a committed entry has changed the group.
+// So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
+// Neither Config.IsDiskTrusted nor an empty node at a partner's address ends it, since the partner may run behind a partition.
 //
-// C then returns only with the help of both, so they exclude it only if it seems dead or has lost its ranges.
-// journal/bug-refused-connection.md has the reasons.
+// An excluded replica then returns only with the help of two others. journal/bug-running-partner-hides-rollback.md has the proofs.
 type exclusions struct {
 	replica *raftReplica
 	// known has the newest state of each replica, which all pass on. This replica's own is durable.
 	known map[uint64]wire.Exclusion
 	// unconfirmed is the exclusion that was in force on the disk at the start, until it is published in known.
 	unconfirmed storedExclusion
+	// attestingPartners has the partners that have kept the stored exclusion at some time since this process started.
+	attestingPartners map[uint64]bool
 	// changedAt is the last change of the stored state, and followingAt the last check at which this replica was no leader.
 	changedAt, followingAt time.Duration
 }
@@ -35,11 +38,33 @@ type exclusions struct {
 type storedExclusion struct {
 	wire.Exclusion
 	PartnerID uint64 `json:"PartnerID"`
+	// SecondPartnerID and SecondExcludedID are zero in a group of 3.
+	SecondPartnerID  uint64 `json:"SecondPartnerID,omitempty"`
+	SecondExcludedID uint64 `json:"SecondExcludedID,omitempty"`
+}
+
+func listNonzeroIDs(ids ...uint64) []uint64 {
+	return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 })
+}
+
+func (s storedExclusion) listPartners() []uint64 {
+	return listNonzeroIDs(s.PartnerID, s.SecondPartnerID)
+}
+
+func (s storedExclusion) listExcluded() []uint64 {
+	return listNonzeroIDs(s.ExcludedID, s.SecondExcludedID)
+}
+
+func (s storedExclusion) isExcluded(id uint64) bool {
+	return id == s.ExcludedID || id == s.SecondExcludedID
 }
 
 func newExclusions(replica *raftReplica) *exclusions {
 	now := replica.config.Loop.Now()
-	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, changedAt: now, followingAt: now}
+	e := &exclusions{replica: replica, known: map[uint64]wire.Exclusion{}, attestingPartners: map[uint64]bool{}, changedAt: now, followingAt: now}
+	for _, exclusion := range replica.storage.header.PeerExclusions {
+		e.known[exclusion.ReplicaID] = exclusion
+	}
 	if own := e.getOwn(); own.ExcludedID != 0 && !own.IsWithdrawn {
 		e.unconfirmed = own
 	} else if own.Number != 0 {
@@ -72,17 +97,17 @@ func compareExclusions(first, second wire.Exclusion) int {
 	return cmp.Or(cmp.Compare(first.Number, second.Number), cmp.Compare(getPhase(first), getPhase(second)))
 }
 
-// isKeptBy reports whether partner is the state of the partner of s, with the same exclusion in force.
+// isKeptBy reports whether partner is the state of a partner of s, with the same exclusion in force.
 func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
-	return s.ExcludedID != 0 && partner == wire.Exclusion{ReplicaID: s.PartnerID, Number: s.Number, ExcludedID: s.ExcludedID}
+	return slices.Contains(s.listPartners(), partner.ReplicaID) && partner.Number == s.Number && partner.ExcludedID == s.ExcludedID && !partner.IsWithdrawn
 }
 
 // handleEnvelope takes the states in envelope. isFresh says that it was sent after this process started.
 func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	own, others := e.getOwn(), e.replica.peers.listOtherVoters()
 	for _, exclusion := range envelope.Exclusions {
-		if isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
-			e.replica.witnesses.getPeer(own.ExcludedID).hasAttested = true
+		if !e.replica.witnesses.isVerified && isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
+			e.recordAttestation(envelope.From)
 		}
 		if slices.Contains(others, exclusion.ReplicaID) && compareExclusions(exclusion, e.known[exclusion.ReplicaID]) > 0 {
 			e.known[exclusion.ReplicaID] = exclusion
@@ -90,25 +115,33 @@ func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	}
 	e.advance()
 	// Only a verified replica sends Raft messages, so the partner's write counters in envelope are not rolled back.
-	if isFresh && len(envelope.Payload) > 0 && envelope.From == e.unconfirmed.PartnerID && e.getOwn() == e.unconfirmed {
+	if isFresh && len(envelope.Payload) > 0 && slices.Contains(e.unconfirmed.listPartners(), envelope.From) &&
+		e.replica.witnesses.isVerified && e.getOwn() == e.unconfirmed {
 		e.known[e.replica.id], e.unconfirmed = e.unconfirmed.Exclusion, storedExclusion{}
 	}
 }
 
-// handleTimer repeats a withdrawal, and ends it if the partner has lost its replica.
+// recordAttestation notes that partnerID keeps the stored exclusion. All partners together attest in place of the excluded replicas.
+func (e *exclusions) recordAttestation(partnerID uint64) {
+	e.attestingPartners[partnerID] = true
+	if own := e.getOwn(); !slices.ContainsFunc(own.listPartners(), func(id uint64) bool { return !e.attestingPartners[id] }) {
+		for _, id := range own.listExcluded() {
+			e.replica.witnesses.getPeer(id).hasAttested = true
+		}
+	}
+}
+
+// handleTimer polls the others while an exclusion is in force or proposed, since two followers otherwise exchange no envelopes.
 func (e *exclusions) handleTimer() {
 	r := e.replica
 	if !r.isTicking {
 		e.followingAt = r.config.Loop.Now()
 	}
 	e.advance()
-	if own := e.getOwn(); own.IsWithdrawn {
+	own := e.getOwn()
+	isProposing := func(id uint64) bool { return e.known[id].Number > own.Number && e.known[id].ExcludedID != 0 }
+	if own.ExcludedID != 0 || slices.ContainsFunc(r.peers.listOtherVoters(), isProposing) {
 		r.peers.requestWriteCounters()
-		r.witnesses.checkForLostDisk(own.PartnerID, func() {
-			if !r.isStopped && e.getOwn() == own {
-				e.endExclusion(own.Number)
-			}
-		})
 	}
 }
 
@@ -125,12 +158,14 @@ func (e *exclusions) advance() {
 		e.startExclusionIfDue(others)
 		return
 	}
-	partner := e.known[own.PartnerID]
-	hasGroupChanged := len(others) != 2 || !slices.Contains(others, own.ExcludedID) || !slices.Contains(others, own.PartnerID)
+	agreedVoters := slices.Concat(own.listPartners(), own.listExcluded())
+	hasGroupChanged := len(others) != len(agreedVoters) || slices.ContainsFunc(others, func(id uint64) bool { return !slices.Contains(agreedVoters, id) })
+	hasWithdrawn := func(id uint64) bool { return e.known[id].Number >= own.Number && !own.isKeptBy(e.known[id]) }
 	switch {
-	case hasGroupChanged, partner.Number >= own.Number && !own.isKeptBy(partner):
+	case hasGroupChanged, slices.ContainsFunc(own.listPartners(), hasWithdrawn):
 		e.endExclusion(own.Number)
-	case !own.IsWithdrawn && e.isHeard(own.ExcludedID):
+	// An unverified replica may run on an outdated copy, while the process of the original keeps the exclusion.
+	case !own.IsWithdrawn && r.witnesses.isVerified && slices.ContainsFunc(own.listExcluded(), e.isHeard):
 		own.IsWithdrawn = true
 		e.storeOwn(own)
 	}
@@ -140,40 +175,50 @@ func (e *exclusions) isHeard(id uint64) bool {
 	return e.replica.witnesses.isRecent(e.replica.witnesses.getPeer(id).accountedAt, e.replica.getElectionTimeout())
 }
 
-// startExclusionIfDue answers the withdrawal or the exclusion of one of others or, on the leader, proposes one.
+// startExclusionIfDue answers the withdrawal or the exclusion of one of others, or proposes one.
 func (e *exclusions) startExclusionIfDue(others []uint64) {
 	r, number := e.replica, e.getOwn().Number
-	for index, partnerID := range others {
-		partner, thirdID := e.known[partnerID], others[len(others)-1-index]
-		if partner.Number > number && partner.IsWithdrawn {
-			e.endExclusion(partner.Number)
+	var heard, silent []uint64
+	for _, id := range slices.Sorted(slices.Values(others)) {
+		switch other := e.known[id]; {
+		case other.Number > number && other.IsWithdrawn:
+			e.endExclusion(other.Number)
 			return
+		case e.isHeard(id):
+			heard = append(heard, id)
+		default:
+			silent = append(silent, id)
 		}
-		// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
-		if len(others) != 2 || !r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 ||
-			!e.isHeard(partnerID) || e.isHeard(thirdID) {
-			continue
-		}
-		next := storedExclusion{PartnerID: partnerID, Exclusion: wire.Exclusion{ExcludedID: thirdID}}
-		if partner.Number > number && partner.ExcludedID == thirdID {
-			next.Number = partner.Number
-		} else if e.seemsDead(thirdID) {
-			next.Number = max(number, partner.Number) + 1
-		} else {
-			continue
-		}
-		e.storeOwn(next)
+	}
+	// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
+	if len(heard) != len(silent) || len(others) != 2 && len(others) != 4 ||
+		!r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 {
 		return
 	}
+	next := storedExclusion{PartnerID: heard[0], Exclusion: wire.Exclusion{ExcludedID: silent[0]}}
+	if len(heard) == 2 {
+		next.SecondPartnerID, next.SecondExcludedID = heard[1], silent[1]
+	}
+	newest := e.known[slices.MaxFunc(heard, func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
+	switch {
+	case newest.Number > number && newest.ExcludedID == next.ExcludedID:
+		next.Number = newest.Number
+	case slices.ContainsFunc(silent, func(id uint64) bool { return !e.seemsDead(id) }):
+		return
+	default:
+		next.Number = max(number, newest.Number) + 1
+	}
+	e.storeOwn(next)
 }
 
-// seemsDead reports whether this replica leads, and id has refused its connections, lost its ranges or been silent for Config.ReplaceAfter.
-// A wrong result costs only availability.
+// seemsDead reports whether the override has skipped id, or else this replica leads, and id has refused its connections, lost its
+// ranges or been silent for twice Config.DemoteAfter. A wrong result costs only availability.
 func (e *exclusions) seemsDead(id uint64) bool {
 	r := e.replica
 	peer, timeout := r.witnesses.getPeer(id), r.getElectionTimeout()
 	silence := r.config.Loop.Now() - max(peer.accountedAt, e.followingAt)
-	return r.isTicking && (silence >= r.config.ReplaceAfter || silence >= timeout && (r.witnesses.isRecent(peer.refusedAt, timeout) || e.isDemoted(id)))
+	return peer.isSkipped ||
+		r.isTicking && (silence >= 2*r.config.DemoteAfter || silence >= timeout && (r.witnesses.isRecent(peer.refusedAt, timeout) || e.isDemoted(id)))
 }
 
 // isDemoted reports whether the node of replica id is down, and votes in no range.
@@ -193,6 +238,7 @@ func (e *exclusions) storeOwn(next storedExclusion) {
 	r := e.replica
 	next.ReplicaID = r.id
 	r.storage.header.Exclusion, e.changedAt = next, r.config.Loop.Now()
+	r.storage.header.PeerExclusions = slices.DeleteFunc(e.listKnown(), func(known wire.Exclusion) bool { return known.ReplicaID == r.id })
 	r.storage.writeHeader()
 	r.config.Store.Sync(func() {
 		if !r.isStopped {
@@ -202,19 +248,13 @@ func (e *exclusions) storeOwn(next storedExclusion) {
 	})
 }
 
-// overrideExclusion ends an exclusion whose partner is absent, for Config.IsDiskTrusted.
-func (e *exclusions) overrideExclusion() {
-	if own := e.getOwn(); own.ExcludedID != 0 && !e.replica.witnesses.getPeer(own.PartnerID).hasAttested {
-		e.endExclusion(own.Number)
-	}
-}
-
 // describeWait returns, for an operator, why this replica ignores one that has returned, or "".
 func (e *exclusions) describeWait() string {
 	r, own := e.replica, e.getOwn()
 	if !own.IsWithdrawn || r.config.Loop.Now()-e.changedAt < r.getElectionTimeout() {
 		return ""
 	}
-	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: start %[3]s; %[4]s",
-		r.config.Address, r.peers.findAddress(own.ExcludedID), r.peers.findAddress(own.PartnerID), describeOverride(r.config.Address))
+	return fmt.Sprintf("node %[1]s has worked without %[2]s, and waits for %[3]s to confirm that %[2]s may return: "+
+		"start or reconnect %[3]s with its intact data directory; if that is impossible, run ringkv recover",
+		r.config.Address, strings.Join(r.peers.listAddresses(own.listExcluded()), " and "), strings.Join(r.peers.listAddresses(own.listPartners()), " or "))
 }

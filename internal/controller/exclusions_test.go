@@ -3,10 +3,12 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -36,6 +38,33 @@ func (n *testNode) startOnceWithOverride() {
 	n.isDiskTrusted = false
 }
 
+// hasLostPartners reports whether the replica of node keeps an exclusion, and no node has the replica of one of its partners any more.
+func (c *testCluster) hasLostPartners(node *testNode) bool {
+	if node.controller.replica == nil {
+		return false
+	}
+	partners := node.controller.replica.storage.header.Exclusion.listPartners()
+	return len(partners) > 0 && !slices.ContainsFunc(c.nodes, func(other *testNode) bool { return slices.Contains(partners, other.controller.replicaID) })
+}
+
+// waitUntilHealthyAfterDiskLoss runs recover only if status advises it and the partners of an exclusion
+// have lost their disks. The recovery must keep every range, node and writer.
+func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
+	c.t.Helper()
+	deadline := c.world.Now() + timeout
+	status := c.repeatCommand(statusCommand, timeout, func(reply wire.CommandReply) bool {
+		return reply.Cluster.IsHealthy ||
+			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, run ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostPartners)
+	})
+	if !status.Cluster.IsHealthy {
+		reply := c.recoverThrough(c.listNodes(c.hasLostPartners)[0])
+		require.Empty(c.t, reply.Recovered)
+		require.Empty(c.t, reply.AbandonedAddresses)
+		require.False(c.t, reply.LosesWriters)
+		c.waitUntilHealthy(deadline - c.world.Now())
+	}
+}
+
 // The other two replicas run behind a firewall that rejects the connections of the stale one.
 func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
@@ -56,7 +85,7 @@ func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
 		c.requireNoLeader()
 
 		witness.start()
-		c.waitUntilHealthy(15 * time.Second)
+		c.waitUntilHealthyAfterDiskLoss(15 * time.Second)
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})
 }
@@ -130,8 +159,12 @@ func TestExcludedReplicaFormsNoMajorityUntilBothOthersKnow(t *testing.T) {
 		case 1:
 			partner.wipeDisk()
 			partner.start()
+			c.requireNoLeader()
+			c.waitUntilHealthyAfterDiskLoss(15 * time.Second)
 		default:
 			running.restartWithOverride()
+			c.requireNoLeader()
+			require.Equal(t, []string{partner.address}, c.recoverThrough(running).AbandonedAddresses)
 		}
 		require.Greater(t, c.openWriter("zone"), epoch)
 	})
@@ -260,10 +293,256 @@ func TestReplicaThatRanWithoutItsVolumeHidesNoRollback(t *testing.T) {
 					epoch = nextEpoch
 				}
 				startNodes(witnesses...)
-				// Of 3 replicas, two are lost: one is rolled back, and the empty directory has replaced the other.
-				if nodeCount == 3 {
+				require.Greater(t, c.openWriter("zone"), epoch)
+			})
+		})
+	}
+}
+
+// The partner keeps running behind a partition, and so keeps its exclusion.
+func TestPartitionedPartnerHidesNoRollback(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, partner, rolledBack := startClusterOfThree(t, seed)
+		c.killNodes(excluded)
+		c.world.Partition([]string{partner.address}, []string{excluded.address, rolledBack.address})
+		c.killNodes(rolledBack)
+		backup := rolledBack.durableDisk.clone()
+		excluded.startOnceWithOverride()
+		rolledBack.startOnceWithOverride()
+		c.world.RunFor(15 * time.Second)
+		require.Zero(t, c.tryOpenWriter(rolledBack), "the partner would attest to a disk without this epoch")
+		c.killNodes(excluded, rolledBack)
+
+		rolledBack.durableDisk = backup
+		c.world.Heal()
+		rolledBack.start()
+		c.openWriter("zone")
+	})
+}
+
+// The process of the original directory may still run, on a machine that has lost the address.
+func TestOtherDirectoryAtThePartnersAddressEndsNoExclusion(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, partner, running := startClusterOfThree(t, seed)
+		c.killNodes(excluded)
+		backup := partner.disk.clone()
+		c.openWriter("zone")
+		c.killNodes(partner)
+		if partner.durableDisk = backup; seed%2 == 0 {
+			partner.wipeDisk()
+		}
+		// The copy hears the excluded replica before the one that exposes it.
+		running.process.Pause()
+		startNodes(partner, excluded)
+		c.world.RunFor(3 * time.Second)
+		running.process.Resume()
+		c.requireNoLeader()
+		require.Contains(t, fmt.Sprint(c.sendCommand(running, statusCommand).Cluster.Problems),
+			"node "+running.address+" has worked without "+excluded.address+", and waits for "+partner.address)
+	})
+}
+
+func getExclusions(node *testNode) *exclusions { return node.controller.replica.witnesses.exclusions }
+
+// restartInIsolation returns the exclusions of a new process of node, which receives no message.
+func (c *testCluster) restartInIsolation(node *testNode) *exclusions {
+	c.killNodes(node)
+	c.world.Partition([]string{node.address}, listAddresses(c.nodes))
+	node.start()
+	c.world.RunFor(2 * time.Second)
+	return getExclusions(node)
+}
+
+// buildEnvelope returns an envelope of senderID, which says that partnerID keeps own.
+func buildEnvelope(own storedExclusion, senderID, partnerID uint64) *wire.RaftEnvelope {
+	return &wire.RaftEnvelope{From: senderID, Exclusions: []wire.Exclusion{{ReplicaID: partnerID, Number: own.Number, ExcludedID: own.ExcludedID}}}
+}
+
+func TestOnlyFreshEnvelopesOfAllPartnersAttestForExcludedReplicas(t *testing.T) {
+	c, dead, running := startClusterOfFive(t, 1)
+	c.killNodes(dead...)
+	restarted := c.restartInIsolation(running[0])
+	own, listAwaitedVoters := restarted.getOwn(), restarted.replica.witnesses.listAwaitedVoters
+	restarted.handleEnvelope(buildEnvelope(own, own.SecondPartnerID, own.SecondPartnerID), true)
+	require.Len(t, listAwaitedVoters(), 4, "one of two partners")
+	restarted.handleEnvelope(buildEnvelope(own, own.PartnerID, own.PartnerID), false)
+	require.Len(t, listAwaitedVoters(), 4, "an envelope from before the start")
+	restarted.handleEnvelope(buildEnvelope(own, own.SecondPartnerID, own.PartnerID), true)
+	require.Len(t, listAwaitedVoters(), 4, "a relayed state")
+	restarted.handleEnvelope(buildEnvelope(own, own.PartnerID, own.PartnerID), true)
+	require.ElementsMatch(t, own.listPartners(), listAwaitedVoters())
+}
+
+func TestRestartedReplicaPublishesItsExclusionOnlyAfterAFreshRaftMessageOfAPartner(t *testing.T) {
+	c, dead, node, _ := startClusterOfThree(t, 1)
+	c.killNodes(dead)
+	restarted := c.restartInIsolation(node)
+	own, payload := restarted.getOwn(), []byte{1}
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an unverified replica")
+	restarted.replica.witnesses.isVerified = true
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, false)
+	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope from before the start")
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.ExcludedID, Payload: payload}, true)
+	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope of the excluded replica")
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID}, true)
+	require.NotContains(t, restarted.listKnown(), own.Exclusion, "an envelope without a Raft message")
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: payload}, true)
+	require.Contains(t, restarted.listKnown(), own.Exclusion)
+}
+
+func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, dead, running := startClusterOfFive(t, seed)
+		for _, node := range dead {
+			if seed%2 == 0 {
+				node.process.Pause()
+			} else {
+				node.process.Kill()
+			}
+		}
+		c.world.RunFor(8 * time.Second)
+		for _, node := range slices.Concat(running, running) {
+			epoch := c.openWriter("zone")
+			c.killNodes(node)
+			node.start()
+			require.Greater(t, c.openWriter("zone"), epoch)
+		}
+	})
+}
+
+// Either excluded replica could otherwise lead the other and the running one, without the partners' knowledge.
+func TestTwoExcludedReplicasFormNoMajorityUntilAPartnerKnows(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, majority := startClusterOfFive(t, seed)
+		c.world.Partition(listAddresses(excluded), listAddresses(majority))
+		epoch := c.tryOpenWriter(majority[0])
+		require.Positive(t, epoch)
+		c.killNodes(majority[1:]...)
+		c.world.Heal()
+		replica := majority[0].controller.replica
+		term := replica.node.BasicStatus().GetTerm()
+		for _, node := range excluded {
+			node.controller.replica.peers.sendMessage(&raftpb.Message{
+				Type: new(raftpb.MsgHeartbeat), From: &node.controller.replicaID, To: &replica.id, Term: new(term + 1),
+			})
+		}
+		c.requireNoLeader()
+		require.Equal(t, term, replica.node.BasicStatus().GetTerm())
+		c.requireProblem("node " + majority[0].address + " has worked without ")
+		majority[1+seed%2].start()
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+// The stale partner runs behind a partition, and keeps the exclusion that the other two have ended.
+func TestRunningPartnerOfFiveHidesNoRollback(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, witnesses, majority := startClusterOfFive(t, seed)
+		stale, restored := majority[0], majority[1:]
+		c.killNodes(witnesses...)
+		c.world.Partition([]string{stale.address}, listAddresses(c.nodes))
+		c.world.RunFor(5 * time.Second)
+		firstBackup, secondBackup := restored[0].disk.clone(), restored[1].disk.clone()
+		startNodes(witnesses...)
+		require.Positive(t, c.tryOpenWriter(restored[0]))
+		c.killNodes(slices.Concat(witnesses, restored)...)
+		stale.process.ResetConnections("")
+
+		restored[0].durableDisk, restored[1].durableDisk = firstBackup, secondBackup
+		c.world.Heal()
+		startNodes(restored...)
+		c.requireNoLeader()
+		require.Zero(t, restored[0].invalidationCount+restored[1].invalidationCount, "the stale partner has no evidence")
+	})
+}
+
+func TestReplicaRestartsBesideTwoSilentNodesOfFour(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 4)
+		c.world.RunFor(3 * time.Second)
+		replicas := c.listFollowers()
+		replicas[0].process.Pause()
+		c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0].process.Pause()
+		c.world.RunFor(testReplaceAfter / 2)
+		c.killNodes(replicas[1])
+		replicas[1].start()
+		require.True(t, c.world.RunUntil(time.Minute, c.hasLeader), "the controller has no leader")
+	})
+}
+
+func TestReplicaRestartsJustAfterTheOverride(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, dead, first, second := startClusterOfThree(t, seed)
+		c.killNodes(dead, first, second)
+		first.startOnceWithOverride()
+		second.startOnceWithOverride()
+		require.True(t, c.world.RunUntil(time.Minute, c.hasLeader))
+		c.killNodes(first)
+		first.start()
+		require.True(t, c.world.RunUntil(time.Minute, c.hasLeader), "the controller has no leader")
+	})
+}
+
+// A follower's proposal that its partner did not accept must end before that partner fails.
+func TestFollowerEndsItsExclusionOfAnotherFollower(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, _, _, _ := startClusterOfThree(t, seed)
+		leader, followers := c.getLeader(), c.listFollowers()
+		getExclusions(followers[0]).storeOwn(storedExclusion{
+			PartnerID: leader.controller.replicaID, Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.replicaID},
+		})
+		c.world.Reject(followers[0].address, followers[1].address)
+		c.world.Reject(followers[1].address, followers[0].address)
+		c.world.RunFor(3 * time.Second)
+		c.world.Heal()
+		c.world.RunFor(3 * time.Second)
+		c.killNodes(leader)
+		c.openWriter("zone")
+	})
+}
+
+// Once the skipped replica has returned, its silence toward another follower is normal.
+func TestOverrideExcludesNoReplicaThatHasReturned(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, absent, first, second := startClusterOfThree(t, seed)
+		c.killNodes(absent, first, second)
+		first.startOnceWithOverride()
+		second.startOnceWithOverride()
+		c.openWriter("zone")
+		absent.start()
+		c.waitUntilHealthy(15 * time.Second)
+		require.False(t, c.world.RunUntil(10*time.Second, func() bool {
+			return getExclusions(first).getOwn().ExcludedID != 0 || getExclusions(second).getOwn().ExcludedID != 0
+		}))
+	})
+}
+
+func TestFourNodesRestartTogetherBesideARemovedNode(t *testing.T) {
+	for _, test := range []struct {
+		name                   string
+		hasReplica, isReplaced bool
+	}{{"without a replica", false, false}, {"with a replaced replica", true, true}, {"with an excluded replica", true, false}} {
+		t.Run(test.name, func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				c := startHealthyCluster(t, seed, 4)
+				c.world.RunFor(3 * time.Second)
+				candidates := c.listNodes(func(node *testNode) bool { return node.controller.GetStats().IsReplica == test.hasReplica })
+				dead := candidates[int(seed)%len(candidates)]
+				c.killNodes(dead)
+				require.Zero(t, c.countVotingSlots(dead))
+				if test.isReplaced {
+					c.world.RunFor(replicaExpiryMultiple * dead.controller.config.DemoteAfter)
+				}
+				isAwaited := slices.Contains(c.newest.Controllers, c.newest.FindNodeByAddress(dead.address).ID)
+				require.Equal(t, test.hasReplica && !test.isReplaced, isAwaited)
+				epoch, running := c.openWriter("zone"), c.listNodes((*testNode).isRunning)
+				c.killNodes(running...)
+				startNodes(running...)
+				if isAwaited {
 					c.requireNoLeader()
-					c.recoverThrough(witnesses[0])
+					c.requireProblem("has restarted, and waits for " + dead.address)
+					dead.start()
 				}
 				require.Greater(t, c.openWriter("zone"), epoch)
 			})

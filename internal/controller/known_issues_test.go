@@ -45,13 +45,14 @@ func TestExcludedReplicaReturnsAfterASecondOneHasDied(t *testing.T) {
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
-func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
-	c, dead, running := startClusterOfFive(t, 1)
-	c.killNodes(dead...)
-	c.openWriter("zone")
-	c.killNodes(running[0])
-	running[0].start()
+func TestExcludedReplicaReturnsAfterASecondOneHasLostItsDisk(t *testing.T) {
+	c, excluded, _, second := startClusterOfThree(t, 1)
+	c.killNodes(excluded)
+	c.killNodes(second)
+	second.wipeDisk()
+	startNodes(excluded, second)
 	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	c.waitUntilHealthyAfterDiskLoss(15 * time.Second)
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
@@ -108,53 +109,23 @@ func TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks(t
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
-// The override ends one partner's exclusion while the other is cut off, and so keeps its own.
-func TestPartitionedPartnerHidesNoRollback(t *testing.T) {
+// The recovery gives up a partner that is only cut off, and so keeps its exclusion.
+func TestPartnerThatARecoveryGaveUpHidesNoRollback(t *testing.T) {
 	c, excluded, partner, rolledBack := startClusterOfThree(t, 1)
 	c.killNodes(excluded)
 	c.world.Partition([]string{partner.address}, []string{excluded.address, rolledBack.address})
-	c.killNodes(rolledBack)
-	backup := rolledBack.durableDisk.clone()
-	excluded.startOnceWithOverride()
-	rolledBack.startOnceWithOverride()
-	c.world.RunFor(15 * time.Second)
+	backup := rolledBack.disk.clone()
+	excluded.start()
+	require.Equal(t, []string{partner.address}, c.recoverThrough(rolledBack).AbandonedAddresses)
 	epoch := c.tryOpenWriter(rolledBack)
 	require.Positive(t, epoch)
 	c.killNodes(excluded, rolledBack)
 
-	clear(c.rings)
 	rolledBack.durableDisk = backup
 	c.world.Heal()
 	rolledBack.start()
-	c.world.RunFor(15 * time.Second)
 	nextEpoch := c.tryOpenWriter(rolledBack)
-	knownissue.Expect(t, "is issued again", func(t require.TestingT) {
-		require.True(t, nextEpoch == 0 || nextEpoch > epoch, "epoch %d is issued again", nextEpoch)
+	knownissue.Expect(t, "follows epoch", func(t require.TestingT) {
+		require.True(t, nextEpoch == 0 || nextEpoch > epoch, "epoch %d follows epoch %d", nextEpoch, epoch)
 	})
-}
-
-// A node that remains a voter is not excluded.
-func TestReplicaRestartsBesideTwoSilentNodesOfFour(t *testing.T) {
-	c := startHealthyCluster(t, 1, 4)
-	c.world.RunFor(3 * time.Second)
-	replicas := c.listNodes(func(node *testNode) bool { return node.controller.replica != nil && node != c.getLeader() })
-	replicas[0].process.Pause()
-	c.listNodes(func(node *testNode) bool { return node.controller.replica == nil })[0].process.Pause()
-	c.world.RunFor(testReplaceAfter / 2)
-	c.killNodes(replicas[1])
-	replicas[1].start()
-	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
-	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
-}
-
-func TestReplicaRestartsJustAfterTheOverride(t *testing.T) {
-	c, dead, first, second := startClusterOfThree(t, 1)
-	c.killNodes(dead, first, second)
-	first.startOnceWithOverride()
-	second.startOnceWithOverride()
-	require.True(t, c.world.RunUntil(time.Minute, c.hasLeader))
-	c.killNodes(first)
-	first.start()
-	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
-	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }

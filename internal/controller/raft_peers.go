@@ -74,6 +74,15 @@ func (p *raftPeers) findAddress(id uint64) string {
 	return p.senderAddresses[id]
 }
 
+// listAddresses returns the addresses of the replicas ids, sorted.
+func (p *raftPeers) listAddresses(ids []uint64) (addresses []string) {
+	for _, id := range ids {
+		addresses = append(addresses, p.findAddress(id))
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
 func (p *raftPeers) sendMessage(message *raftpb.Message) {
 	p.replica.storage.attachTermLeaders(message)
 	p.sendEnvelope(&wire.RaftEnvelope{To: message.GetTo(), Payload: encodeProto(message)})
@@ -156,7 +165,7 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	isFromFollower := message.GetType() == raftpb.MsgHeartbeatResp && message.GetTerm() == p.replica.node.BasicStatus().GetTerm()
 	p.replica.witnesses.recordWriteCounters(envelope, hasMessage && isFromLeader(message), hasMessage && isFromFollower)
 	p.replica.witnesses.exclusions.handleEnvelope(envelope, isFresh)
-	if !p.replica.witnesses.verifyOwnState() || !hasMessage || envelope.From == p.replica.storage.header.Exclusion.ExcludedID {
+	if !p.replica.witnesses.verifyOwnState() || !hasMessage || p.replica.storage.header.Exclusion.isExcluded(envelope.From) {
 		return nil
 	}
 	if isVoteRequest(message) && !p.replica.witnesses.allowsCandidate(message.GetLogTerm(), message.GetIndex()) {

@@ -34,6 +34,8 @@ type raftHeader struct {
 	WriteCount    uint64              `json:"WriteCount"`
 	WriteCounters []wire.WriteCounter `json:"Stamps"`
 	Exclusion     storedExclusion     `json:"Exclusion,omitzero"`
+	// PeerExclusions has the other replicas' states at the last change of Exclusion, so a withdrawal outlasts the disk of its replica.
+	PeerExclusions []wire.Exclusion `json:"PeerExclusions,omitempty"`
 	// TermLeaders is sorted by term. It lacks the terms that an earlier release led.
 	TermLeaders []termLeader `json:"TermLeaders,omitempty"`
 }

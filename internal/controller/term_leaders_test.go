@@ -15,7 +15,12 @@ import (
 func TestReplicaFollowsNoLeaderWhoseLogReusesItsTerm(t *testing.T) {
 	reusedTermCount := 0
 	for seed := range uint64(20) {
-		c, stale, original, other := startClusterOfThree(t, seed)
+		c := newTestCluster(t, seed, 3)
+		stale, original, other := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+		// Format version 3 has no exclusion of stale, which would prevent the second history.
+		stale.process.FormatVersion = wire.FormatVersion3
+		c.repeatUntilDone(c.newInitCommand())
+		c.world.RunFor(3 * time.Second)
 		stale.process.Kill()
 		c.world.RunFor(10 * time.Second)
 		backups := map[*testNode]testDisk{}

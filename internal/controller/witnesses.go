@@ -20,7 +20,7 @@ import (
 //
 //   - Enough other voters to meet every majority that includes it: both others of 3, or 3 of the other 4.
 //   - One up-to-date replica. A replica is up to date while it can rule out that a majority has worked without its knowledge.
-//   - Of 3 replicas, the one with which it had agreed to ignore the third. See exclusions.
+//   - The rest of a bare majority, with which it had agreed to ignore the others. See exclusions.
 //
 // journal/old-disks.md has the reasons.
 type witnesses struct {
@@ -53,6 +53,8 @@ type witnesses struct {
 type witnessState struct {
 	// hasAttested means that it has sent its write counters, or has lost them with its disk, or was excluded.
 	hasAttested bool
+	// isSkipped means that Config.IsDiskTrusted ended the wait for it, and that it has been silent since.
+	isSkipped bool
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
 	accountedAt time.Duration
@@ -115,7 +117,7 @@ func (w *witnesses) recordAttestation(envelope *wire.RaftEnvelope) {
 // recordWriteCounters notes an envelope whose write counters show no rollback. isFromLeader and isFromFollower describe its Raft message.
 func (w *witnesses) recordWriteCounters(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
 	peer, now := w.getPeer(envelope.From), w.replica.config.Loop.Now()
-	peer.accountedAt = now
+	peer.accountedAt, peer.isSkipped = now, false
 	if !w.isVerified && w.allowsLog(envelope.LastTerm, envelope.LastIndex) {
 		w.lastTerm, w.lastIndex = envelope.LastTerm, envelope.LastIndex
 	}
@@ -237,8 +239,10 @@ func (w *witnesses) verifyOwnState() bool {
 	hasEnough := w.hasUpToDateAttestation || hasState && w.countMissingWitnesses() <= 0
 	w.isVerified = hasState && len(w.listAwaitedVoters()) == 0 || hasWaited && (hasEnough || w.replica.config.IsDiskTrusted)
 	w.verifiedAt = w.replica.config.Loop.Now()
-	if w.isVerified && w.replica.config.IsDiskTrusted {
-		w.exclusions.overrideExclusion()
+	if w.isVerified && !hasEnough {
+		for _, id := range w.listAwaitedVoters() {
+			w.getPeer(id).isSkipped = true
+		}
 	}
 	return w.isVerified
 }
@@ -266,11 +270,7 @@ func (w *witnesses) describeWait() string {
 	if w.verifyOwnState() {
 		return w.exclusions.describeWait()
 	}
-	var addresses []string
-	for _, id := range w.listAwaitedVoters() {
-		addresses = append(addresses, r.peers.findAddress(id))
-	}
-	slices.Sort(addresses)
+	addresses := r.peers.listAddresses(w.listAwaitedVoters())
 	awaited := strings.Join(addresses, " and ")
 	if missingCount := w.countMissingWitnesses(); missingCount < len(addresses) {
 		awaited = fmt.Sprintf("%d of %s", missingCount, strings.Join(addresses, ", "))

@@ -79,7 +79,7 @@ func TestReplicaThatMissedCommitsDoesNotAttest(t *testing.T) {
 			c.requireNoLeader()
 
 			witness.start()
-			c.waitUntilHealthy(15 * time.Second)
+			c.waitUntilHealthyAfterDiskLoss(15 * time.Second)
 			require.Greater(t, c.openWriter("zone"), epoch)
 		})
 	}

@@ -139,6 +139,18 @@ func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T
 		s.startNode(successor)
 		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
 		s.startNode(stale)
+		// The successor may have agreed to exclude the stale replica, and only recover replaces its withdrawal.
+		var status *wire.ClusterStatus
+		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
+		s.operator.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
+			status = reply.Cluster
+			return status != nil
+		})
+		s.requireThat("a status", func() bool { return status != nil })
+		require.False(s.t, slices.ContainsFunc(status.Problems, witnessWaitPattern.MatchString), "%v", status.Problems)
+		if slices.ContainsFunc(status.Problems, partnerWaitPattern.MatchString) {
+			s.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) { require.Empty(s.t, reply.Recovered) })
+		}
 		s.requireFinalContent(created.Content)
 	})
 }

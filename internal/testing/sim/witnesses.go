@@ -17,6 +17,9 @@ var (
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
 )
 
+// partnerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the awaited partners.
+var partnerWaitPattern = regexp.MustCompile(`^node \S+ has worked without .*, and waits for (.*) to confirm that .* run ringkv recover`)
+
 // largeControllerCount is the size of a controller that must restart by itself with one replica absent.
 const largeControllerCount = 5
 
@@ -59,6 +62,8 @@ func (f *injector) overrideWitnessWaits() {
 						f.overrideHolderWait(f.findAdvertiser(match[1]), strings.Split(match[2], " and "))
 					} else if match := unreplacedPattern.FindStringSubmatch(problem); match != nil {
 						f.removeLastNodeOfRack(match[1])
+					} else if match := partnerWaitPattern.FindStringSubmatch(problem); match != nil {
+						f.recoverWithoutPartners(strings.Split(match[1], " or "))
 					}
 				}
 			}
@@ -75,6 +80,25 @@ func (f *injector) overrideWitnessWait(target *machine) {
 	default:
 		f.restartWithOverride(target)
 	}
+}
+
+// recoverWithoutPartners runs recover if the disks of all partners are absent. It leaves the wait in place if the dry run
+// would restart a range or give up another node, so the checks of every key still apply.
+func (f *injector) recoverWithoutPartners(partners []string) {
+	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
+	if slices.ContainsFunc(partners, hasDisk) {
+		return
+	}
+	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
+		plan, isReply := message.(*wire.CommandReply)
+		if isReply && plan.RestartAddress != "" && len(plan.Recovered) == 0 && !slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
+			f.commandCount++
+			f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) {
+				f.commandCount--
+				f.repeatLostMaintenanceStop()
+			})
+		}
+	})
 }
 
 // overrideHolderWait leaves a wait for a node that holds no range in place, which fails the run as a lack of progress.
