@@ -28,7 +28,7 @@ type exclusions struct {
 	known map[uint64]wire.Exclusion
 	// unconfirmed is the exclusion that was in force on the disk at the start, until it is published in known.
 	unconfirmed storedExclusion
-	// attestingPartners has the partners that have kept the stored exclusion at some time since this process started.
+	// attestingPartners has the partners that have kept the stored exclusion since this process started. It counts only until the verification.
 	attestingPartners map[uint64]bool
 	// changedAt is the last change of the stored state, and followingAt the last check at which this replica was no leader.
 	changedAt, followingAt time.Duration
@@ -106,7 +106,7 @@ func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
 func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	own, others := e.getOwn(), e.replica.peers.listOtherVoters()
 	for _, exclusion := range envelope.Exclusions {
-		if !e.replica.witnesses.isVerified && isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
+		if isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
 			e.recordAttestation(envelope.From)
 		}
 		if slices.Contains(others, exclusion.ReplicaID) && compareExclusions(exclusion, e.known[exclusion.ReplicaID]) > 0 {

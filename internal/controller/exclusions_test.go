@@ -391,6 +391,44 @@ func TestRestartedReplicaPublishesItsExclusionOnlyAfterAFreshRaftMessageOfAPartn
 	require.Contains(t, restarted.listKnown(), own.Exclusion)
 }
 
+func TestRestartedReplicaPublishesNoExclusionThatItHasEnded(t *testing.T) {
+	c, dead, node, _ := startClusterOfThree(t, 1)
+	c.killNodes(dead)
+	restarted := c.restartInIsolation(node)
+	own := restarted.getOwn()
+	restarted.endExclusion(own.Number)
+	restarted.replica.witnesses.isVerified = true
+	restarted.handleEnvelope(&wire.RaftEnvelope{From: own.PartnerID, Payload: []byte{1}}, true)
+	require.NotContains(t, restarted.listKnown(), own.Exclusion)
+}
+
+func (c *testCluster) hasExclusion() bool {
+	return slices.ContainsFunc(c.nodes, func(node *testNode) bool {
+		return node.isRunning() && node.controller.replica != nil && getExclusions(node).getOwn().ExcludedID != 0
+	})
+}
+
+func TestReturnOfEitherExcludedReplicaEndsTheExclusion(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, dead, _ := startClusterOfFive(t, seed/2)
+		c.killNodes(dead...)
+		require.True(t, c.hasExclusion())
+		dead[seed%2].start()
+		c.world.RunFor(3 * time.Second)
+		require.False(t, c.hasExclusion())
+	})
+}
+
+func TestRestartWithoutTheOverrideExcludesNoBrieflySilentReplica(t *testing.T) {
+	c, _, _, _ := startClusterOfThree(t, 1)
+	followers := c.listFollowers()
+	followers[0].process.Pause()
+	followers[1].process.Kill()
+	followers[1].start()
+	require.False(t, c.world.RunUntil(2*time.Second, c.hasExclusion))
+	require.True(t, followers[1].controller.replica.witnesses.isVerified)
+}
+
 func TestReplicaRestartsWhileTwoOfFiveAreDead(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, dead, running := startClusterOfFive(t, seed)
@@ -489,6 +527,7 @@ func TestFollowerEndsItsExclusionOfAnotherFollower(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, _, _, _ := startClusterOfThree(t, seed)
 		leader, followers := c.getLeader(), c.listFollowers()
+		getExclusions(followers[1]).endExclusion(seed % 2)
 		getExclusions(followers[0]).storeOwn(storedExclusion{
 			PartnerID: leader.controller.replicaID, Exclusion: wire.Exclusion{Number: 1, ExcludedID: followers[1].controller.replicaID},
 		})
@@ -512,9 +551,7 @@ func TestOverrideExcludesNoReplicaThatHasReturned(t *testing.T) {
 		c.openWriter("zone")
 		absent.start()
 		c.waitUntilHealthy(15 * time.Second)
-		require.False(t, c.world.RunUntil(10*time.Second, func() bool {
-			return getExclusions(first).getOwn().ExcludedID != 0 || getExclusions(second).getOwn().ExcludedID != 0
-		}))
+		require.False(t, c.world.RunUntil(10*time.Second, c.hasExclusion))
 	})
 }
 
@@ -536,6 +573,7 @@ func TestFourNodesRestartTogetherBesideARemovedNode(t *testing.T) {
 				}
 				isAwaited := slices.Contains(c.newest.Controllers, c.newest.FindNodeByAddress(dead.address).ID)
 				require.Equal(t, test.hasReplica && !test.isReplaced, isAwaited)
+				require.Equal(t, isAwaited, c.hasExclusion())
 				epoch, running := c.openWriter("zone"), c.listNodes((*testNode).isRunning)
 				c.killNodes(running...)
 				startNodes(running...)

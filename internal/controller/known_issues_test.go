@@ -31,6 +31,8 @@ func TestControllerKeepsALeaderWhenTheWitnessOfAnUndetectedRollbackReturns(t *te
 	c.world.RunFor(10 * time.Second)
 	require.Equal(t, 1, rolledBack.invalidationCount)
 	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	c.recoverThrough(witness)
+	c.openWriter("zone")
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
@@ -106,6 +108,8 @@ func TestControllerKeepsALeaderWhenAnOriginalDirectoryReturnsAfterTwoRollbacks(t
 	c.world.RunFor(20 * time.Second)
 	require.Equal(t, 1, rolledBack.invalidationCount)
 	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	c.recoverThrough(witness)
+	c.openWriter("zone")
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
