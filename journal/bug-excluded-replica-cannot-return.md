@@ -2,7 +2,7 @@
 
 **Found by** the tester of restarts, a model, on real processes.
 
-**How it shows.** C is killed, and B 8 s later. Starting C leaves the cluster without a leader, where `544aa63` resumed. The same holds if C was cut off, and had lost its ranges. Starting B works, and so does the override that `status` names.
+**How it shows.** C is killed, and B 8 s later. Starting C leaves the cluster without a leader, where `544aa63` resumed. The same holds if C was cut off, and had lost its ranges. Starting B works, and so does `recover`, which `status` names.
 
 **Cause.** A and B have [excluded](bug-refused-connection.md) C, and A keeps that until B withdraws too.
 
@@ -10,5 +10,10 @@
 
 **Test.** `TestExcludedReplicaReturnsAfterASecondOneHasDied`, expected to fail.
 
-**Design.** B's exclusion must stop attesting to A once A may have worked with C. So a restarted A would also need C's write counters whenever C answers, and an exclusion would hold only while C is absent for both.
-That is unsafe if C dies again before a rolled-back A starts. A safe form needs a third durable witness of the withdrawal, which a cluster of 3 with one dead node lacks. Either is a change of the protocol.
+**Why the wait is necessary.** A and C see the same in these two histories:
+
+1. B has died, and C returns.
+2. B is cut off, and C returns. Later A and C stop, A starts on a copy from before the partition, and B is reconnected.
+
+For B and the restored A, history 2 is a reboot of A beside a removed node, which must not wait. So they would lack whatever A and C had saved.
+The override [no longer ends this wait](bug-running-partner-hides-rollback.md), for the same reason.

@@ -11,7 +11,7 @@ With A and B both restored to the time of the exclusion, 200 of 200 reads also r
 **Fix.** A restarted replica publishes an exclusion in force only after a fresh Raft message from its partner. Only a verified replica sends one, with write counters that are not rolled back.
 So a replica that kept running still attests to its partner, and two restarted ones do not attest to each other.
 
-**Failed attempt.** Keeping the exclusion when the partner runs without its replica. One lost disk then needed the override although all nodes ran, which failed `TestRandomFaults` and the simulator. It would also miss the second case.
+**Failed attempt.** Keeping the exclusion when the partner runs without its replica. One lost disk then needed the override although all nodes ran, which failed `TestRandomFaults` and the simulator. It would also miss the second case. A [later bug](bug-running-partner-hides-rollback.md) made it necessary as well.
 
 **Cost.** After a stop of both, they [wait for C or the override](bug-small-cluster-restart.md), as in `544aa63`. Their disks are the same as in the two cases above, so no rule can tell them apart.
 

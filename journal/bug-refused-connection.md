@@ -17,15 +17,15 @@ That alone made every restart in a cluster of 3 wait while one node was dead, ho
 3. A restarted A whose disk has exclusion *n*, and whose partner still keeps *n*, cannot have worked with C since that state of its disk. It needs no word from C.
    A partner that has [restarted too](bug-exclusion-outlives-full-stop.md) does not count.
 
-An exclusion also ends if the group changes, if the partner runs without its replica, and by `--skip-disk-verification` while the partner is absent.
+An exclusion also ends if the group changes. At first it also ended [without the partner](bug-running-partner-hides-rollback.md), which was unsafe.
 
 The price of step 3 is that C cannot replace a B that fails before the exclusion has ended. No rule gives both. A restarted C would wait for B anyway, but one that was only cut off would not.
-So the leader proposes an exclusion after 1 s if C's address refuses connections, and otherwise once C has [lost its ranges](bug-restart-beside-removed-silent-node.md) or after `--replace-after`. The refusal now chooses between two safe states.
+So the leader proposes an exclusion after 1 s if C's address refuses connections, and otherwise once C has [lost its ranges](bug-restart-beside-removed-silent-node.md) or after 6 s. The refusal now chooses between two safe states.
 
 **Not built.** Demoting C to a Raft learner does the same with no new message, but the loss of B's disk would then need `recover --accept-data-loss`.
 
 **Cost.** With 3 replicas, a restarted one waits for an absent one that was not yet excluded: if both stopped within about 1 s, or if the absent machine is silent and still a voter of a range.
-With 5, a restart waits while [two others are absent](bug-restart-beside-two-absent-replicas.md). An excluded replica returns only with both others, or the override. Wire format 4 has one new message, and the replica's header one new field.
+Three of 5 [exclude the other two](bug-restart-beside-two-absent-replicas.md). An excluded replica returns only with two others, or by `recover`. Wire format 4 has one new message, and the replica's header one new field.
 
 **Tests.** `TestRefusedConnectionDoesNotShowThatAReplicaHasStopped`, and the others of `exclusions_test.go`. The simulator's partitions now also reject connections.
 

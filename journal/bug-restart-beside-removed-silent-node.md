@@ -8,6 +8,6 @@
 
 **Fix.** The leader also proposes the exclusion once the node is down and votes in no range. That changes when an exclusion starts, and not what it proves.
 
-**Cost.** A node that was only cut off now [needs both others](bug-excluded-replica-cannot-return.md) to return. If a second one fails first, the controller waits for that one or the override.
+**Cost.** A node that was only cut off now [needs both others](bug-excluded-replica-cannot-return.md) to return. If a second one fails first, the controller waits for that one or `recover`.
 
 **Test.** `TestReplicaOfThreeRestartsBesideARemovedSilentNode`.

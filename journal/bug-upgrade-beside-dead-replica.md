@@ -6,10 +6,16 @@
 The override works, until the next restart.
 
 **Cause.** The new release at once stops taking a [refused connection](bug-refused-connection.md) as evidence. The exclusion that replaces it needs format 4, which the dead member blocks.
-Five replicas have [no exclusion](bug-restart-beside-two-absent-replicas.md).
 
 **Not fixed.** Accepting refused connections until format 4 brings back that bug's old values. An exclusion before format 4 is unsafe while a rollback is allowed:
 a replica that returns to `544aa63` would work with the excluded one, while its partner still attests that it has not.
+
+**Why the wait is necessary.** B's messages and A's disk are the same in these two histories:
+
+1. C is dead. A stops on `544aa63`, and starts on the new release.
+2. C runs behind a firewall that rejects B's connections, and that firewall then covers A too. A, still on `544aa63`, commits with C. C stops, and A starts on the new release with a copy from before those commits.
+
+No new rule can keep a process of `544aa63` from working with C. So going on in 1 returns old values in 2.
 
 **Upgrade step.** Start or remove the dead nodes first. On real processes, writes resumed after each restart in all three cases: the dead node of 3 started; a node added and the dead one of 3 removed; two dead nodes of 5 removed.
 
