@@ -277,6 +277,14 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 		time.Sleep(4 * time.Second)
 		output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
 		f.history.addEvent("status: %s", output)
+		// Only recover replaces the withdrawal of a lost partner. Every check still applies afterwards.
+		if slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
+			return strings.Contains(line, " has worked without ") && strings.Contains(line, "waits for "+lost.address+" to confirm")
+		}) {
+			f.history.addEvent("recover without %s: %v", lost.address, f.runCommand(context.Background(), "recover", "--accept-data-loss"))
+			deadline = time.Now().Add(convergenceTimeout)
+			continue
+		}
 		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
 		// A controller of 5 replicas needs no override.
 		mayControllerWait := len(members) <= 3 && lost.isStopped.Load()

@@ -89,6 +89,10 @@ func (f *injector) recoverWithoutPartners(partners []string) {
 	if slices.ContainsFunc(partners, hasDisk) {
 		return
 	}
+	// The command line refuses to give up a node that still answers it, so the operator stops that node first.
+	if broken := f.brokenMachine; broken != nil && broken.isRunning() && !f.isBrokenMachineReachable {
+		f.stopNode(broken, killProcess)
+	}
 	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
 		plan, isReply := message.(*wire.CommandReply)
 		if isReply && plan.RestartAddress != "" && len(plan.Recovered) == 0 && !slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
