@@ -180,7 +180,7 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	loss := "the last writes, if only the lost voters had saved them"
 	if hasIntactSource = len(voters) > 0; !hasIntactSource {
 		var source ring.NodeID
-		source, loss = d.chooseIncompleteCopy(old, liveNodes)
+		source, loss = d.chooseIncompleteCopy(old, before, liveNodes)
 		voters = []ring.NodeID{source}
 	}
 	current.Voters, current.Previous, current.Joining = voters, nil, 0
@@ -196,15 +196,8 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 }
 
 // chooseIncompleteCopy returns the live node with the best copy of a range that has no intact voter, and what it may lack.
-func (d *draft) chooseIncompleteCopy(old *ring.Range, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
-	// A node with a disk that the ring did not admit reports no range, so its whole store stands in for the range.
-	getCopyBytes := func(id ring.NodeID) int64 {
-		observed := d.getObservation(id)
-		if report, exists := FindRangeReport(&observed.Report, old.Epoch); exists {
-			return report.StoredBytes
-		}
-		return observed.Report.StoredBytes
-	}
+func (d *draft) chooseIncompleteCopy(old *ring.Range, before *ring.Ring, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
+	getCopyBytes := func(id ring.NodeID) float64 { return d.estimateCopyBytes(id, old, before) }
 	candidates := d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target))
 	if len(candidates) == 0 {
 		return liveNodes[0], "every key: no live node holds the range"
@@ -214,4 +207,32 @@ func (d *draft) chooseIncompleteCopy(old *ring.Range, liveNodes []ring.NodeID) (
 		return source, "every key: no live node holds the range"
 	}
 	return source, "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+}
+
+// otherDiskWeight makes a learner win against a damaged or outdated disk of about its size, since the learner has the later writes.
+const otherDiskWeight = 0.75
+
+// estimateCopyBytes returns the size of node id's copy of old, which is a range of before.
+func (d *draft) estimateCopyBytes(id ring.NodeID, old *ring.Range, before *ring.Ring) float64 {
+	report := d.getObservation(id).Report
+	if exact, exists := FindRangeReport(&report, old.Epoch); exists {
+		return float64(exact.StoredBytes)
+	}
+	// A node with another disk or ring reports only its whole store. That has three ranges even if the ring has since removed it from some.
+	slotCount := 0
+	for index := range before.Ranges {
+		if slices.Contains(ListInvolvedNodes(&before.Ranges[index]), id) {
+			slotCount += before.Ranges[index].CountSlots()
+		}
+	}
+	slotCount = max(slotCount, min(ring.ReplicaCount*old.CountSlots(), ring.SlotCount))
+	share := float64(report.StoredBytes) * float64(old.CountSlots()) / float64(slotCount)
+	switch {
+	case !before.IsAdmitted(id, report.DiskID):
+		return otherDiskWeight * share
+	case slices.Contains(slices.Concat(old.Voters, old.Previous, old.Learners), id):
+		return share
+	default:
+		return 0
+	}
 }
