@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -25,6 +26,9 @@ func addResumeFlag(command *cobra.Command) *time.Duration {
 // requireBackupFile accepts one path. It refuses "-", which by convention names the standard stream streamName.
 func requireBackupFile(streamName string) cobra.PositionalArgs {
 	return cobra.MatchAll(requireArguments(1, 1), func(_ *cobra.Command, arguments []string) error {
+		if arguments[0] == "" {
+			return errors.New("the argument FILE is empty")
+		}
 		if arguments[0] == "-" {
 			return fmt.Errorf("FILE must be a regular file, not standard %s", streamName)
 		}

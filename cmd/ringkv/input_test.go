@@ -28,6 +28,7 @@ func TestInvalidArguments(t *testing.T) {
 		"either a VALUE":            {"put", "--writer", "w", "key"},
 		`"host" is not HOST:PORT`:   {"status", "--cluster", "host"},
 		"connection refused":        {"leave", unused},
+		"FILE is empty":             {"export", ""},
 		"not standard output":       {"export", "-"},
 		"not standard input":        {"import", "-"},
 		"expected at least 3":       {"dev", "--nodes", "2"},

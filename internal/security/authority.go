@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/vfs"
@@ -169,9 +170,12 @@ func (a *Authority) encodeCredential(identity Identity, options IssueOptions) ([
 	// Every role can be a server, because an agent serves Redis clients with its own credential.
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}
 	for _, host := range slices.Concat([]string{"localhost", "127.0.0.1", "::1"}, options.Hosts) {
-		if address := net.ParseIP(host); address != nil {
+		switch address := net.ParseIP(host); {
+		case address != nil:
 			template.IPAddresses = append(template.IPAddresses, address)
-		} else {
+		case strings.ContainsAny(host, ":/"):
+			return nil, fmt.Errorf("host %q must be a name or an IP address, without a port, brackets or a scheme", host)
+		default:
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}

@@ -180,3 +180,13 @@ func FuzzParseKeyFile(f *testing.F) {
 		}
 	})
 }
+
+func TestHostThatNoClientCouldMatchIsRefused(t *testing.T) {
+	for _, host := range []string{"node.example:7000", "[::1]", "https://node.example", "192.0.2.0/24"} {
+		directory := filepath.Join(t.TempDir(), "credentials")
+		_, err := GenerateCluster(directory, IssueOptions{Hosts: []string{host}})
+		require.ErrorContains(t, err, host)
+		_, err = GenerateCluster(directory, IssueOptions{Hosts: []string{"*.node.example", "2001:db8::1"}})
+		require.NoError(t, err)
+	}
+}

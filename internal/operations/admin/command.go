@@ -102,12 +102,29 @@ func (c *Client) sendCommandTo(ctx context.Context, address string, command wire
 }
 
 // InitCluster forms a cluster from the client's addresses, and waits for them to
-// listen. It fails with ErrRefused if one of them is in a cluster already, or if a cluster looks for
+// listen. It fails with ErrRefused after PinCluster, if one of them is in a cluster already, or if a cluster looks for
 // one during the first minUptime of its process. onProgress may be nil.
 func (c *Client) InitCluster(ctx context.Context, minUptime time.Duration, onProgress ProgressFunc) error {
+	if c.pinnedClusterID != 0 {
+		return c.waitForPinnedCluster(ctx, onProgress)
+	}
 	command := wire.Command{Action: wire.ActionInit, Addresses: c.addresses, ClusterID: rand.Uint64() | 1, MinUptime: minUptime}
 	_, err := c.RunCommand(ctx, command, onProgress)
 	return err
+}
+
+// waitForPinnedCluster returns ErrRefused once IsFormed holds. A new cluster would have another ID, and one with this ID would lack its data.
+func (c *Client) waitForPinnedCluster(ctx context.Context, onProgress ProgressFunc) error {
+	return retryUntilDone(ctx, func() error {
+		if c.IsFormed(ctx) {
+			return fmt.Errorf("init %w: cluster %d is already formed", ErrRefused, c.pinnedClusterID)
+		}
+		err := fmt.Errorf("not every node runs as a member of cluster %d, and init forms no cluster with --cluster-id: check that their volumes are mounted", c.pinnedClusterID)
+		if onProgress != nil {
+			onProgress(0, err.Error())
+		}
+		return err
+	})
 }
 
 // IsFormed reports whether all of the client's addresses are those of members of one cluster.
@@ -132,11 +149,11 @@ func (c *Client) GetStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	return reply.Cluster, nil
 }
 
-// GetHealthyStatus waits for a healthy status. When ctx ends, its error lists the problems.
+// GetHealthyStatus waits for a healthy status. When ctx ends, its error lists the problems and warnings.
 func (c *Client) GetHealthyStatus(ctx context.Context) (status *wire.ClusterStatus, err error) {
 	err = retryUntilDone(ctx, func() (err error) {
 		if status, err = c.GetStatus(ctx); err == nil && !status.IsHealthy {
-			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(status.Problems, "; "))
+			return fmt.Errorf("the cluster is not healthy: %s", strings.Join(slices.Concat(status.Problems, status.Warnings), "; "))
 		}
 		return err
 	})

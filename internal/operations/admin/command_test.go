@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -44,4 +45,22 @@ func TestInitAsksOnlyTheNodeThatFormsTheCluster(t *testing.T) {
 	require.NoError(t, client.InitCluster(t.Context(), 0, nil))
 	loop.Call(func() {})
 	require.Equal(t, slices.Repeat([]string{slices.Min(addresses)}, 3), receivers)
+}
+
+func TestInitFormsNoClusterForAPinnedClient(t *testing.T) {
+	initCount := 0
+	addresses, loop := startScriptedNodes(t, &scriptedNode{answerCommand: func(command *wire.Command) wire.CommandReply {
+		if command.Action == wire.ActionInit {
+			initCount++
+		}
+		return wire.CommandReply{IsDone: true}
+	}})
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	client.PinCluster(7)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	require.ErrorContains(t, client.InitCluster(ctx, 0, func(int, string) { cancel() }), "volumes are mounted")
+	loop.Call(func() {})
+	require.Zero(t, initCount)
 }

@@ -135,3 +135,16 @@ func TestRecoveryIsAdvisedIfMostRunningNodesHaveLostTheirReplicas(t *testing.T) 
 		require.Equal(t, lostCount == 2, strings.Contains(status.Problems[0], "ringkv recover"))
 	}
 }
+
+func TestStatusNamesALeaderOnAnOlderRelease(t *testing.T) {
+	client := NewClient([]string{"leader"}, nil)
+	defer client.Close()
+	status := &wire.ClusterStatus{Leader: "leader", FormatVersion: wire.FormatVersion3, Nodes: []wire.NodeStatus{{Address: "leader"}, {Address: "follower"}}}
+	require.Empty(t, client.listWarnings(status))
+	status.FormatVersion = 0
+	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on leader:")
+	status.Leader = ""
+	client.formatVersions.Store("leader", uint8(wire.FormatVersion))
+	client.formatVersions.Store("follower", uint8(wire.FormatVersion3))
+	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on follower:")
+}
