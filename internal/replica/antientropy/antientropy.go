@@ -136,8 +136,9 @@ type rangeState struct {
 type RangeProgress struct {
 	// IsCaughtUp says that every source was fully pulled in this epoch, durably. In a swap, the incoming
 	// voter needs any two of the previous voters, and each voter that stays needs the other.
+	// The range must also have adopted its sources' deadlines: see awaitsTimers.
 	IsCaughtUp bool
-	// WasCaughtUp says that IsCaughtUp has been true in this epoch. A learner may since have lost its source or its cursor.
+	// WasCaughtUp says that those pulls have once been durable in this epoch. A learner may since have lost its source or its cursor.
 	WasCaughtUp bool
 	// LastFullPull is the start of the last full pull of any source, or zero.
 	LastFullPull time.Duration
@@ -168,11 +169,17 @@ func (e *Engine) GetStats() Stats {
 // GetProgress returns the progress of one of the node's ranges.
 func (e *Engine) GetProgress(current *role.Range) RangeProgress {
 	state := role.FindEpoch(e.ranges, current.Epoch)
-	result := RangeProgress{IsCaughtUp: state.isCaughtUp, WasCaughtUp: state.wasCaughtUp, CopiedBytes: state.copiedBytes}
-	for _, s := range state.streams {
-		result.LastFullPull = max(result.LastFullPull, s.fullPull.Time)
+	return RangeProgress{
+		IsCaughtUp: state.isCaughtUp && !e.awaitsTimers(state), WasCaughtUp: state.wasCaughtUp,
+		LastFullPull: state.getLastFullPull(), CopiedBytes: state.copiedBytes,
 	}
-	return result
+}
+
+func (state *rangeState) getLastFullPull() (start time.Duration) {
+	for _, s := range state.streams {
+		start = max(start, s.fullPull.Time)
+	}
+	return start
 }
 
 // HasPulledPrevious reports whether the incoming voter of a swap has fully pulled a quorum of the previous voters in this epoch.
@@ -331,8 +338,8 @@ func (e *Engine) HandleTick(now, pullInterval time.Duration) {
 			s.isPullDue = s.isPullDue || isPullDue
 			e.startReclaimIfDue(s, now)
 			e.advanceStream(s)
-			e.syncTimers(s)
 		}
+		e.syncTimers(state, now)
 	}
 	e.purgeTombstones(now)
 	if now >= e.nextSlowCheck {

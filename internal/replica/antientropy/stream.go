@@ -132,7 +132,10 @@ func (s *stream) resetConnectionState() {
 	if s.transfer != nil {
 		s.transfer = s.transfer.resetConnectionState()
 	}
-	s.abandonedBatch, s.isPullDue, s.timers.isRequested = nil, true, false
+	if s.timers.pass != nil {
+		s.timers.pass.isWaiting = false
+	}
+	s.abandonedBatch, s.isPullDue = nil, true
 }
 
 // RestartPulls retries at once the streams that a neighbor or this node was not ready for.
@@ -253,7 +256,7 @@ func (e *Engine) startResync(s *stream, cursor record.Position) {
 // discardProgress returns s to phaseProbing, and keeps only a hint for its next transfer.
 func (s *stream) discardProgress() {
 	s.state.resyncCount++
-	s.timers.end, s.timers.isDone = 0, false
+	s.timers = timerSync{}
 	s.resumePoint, s.lastTransfer = s.getResumePoint(), transferNone
 	s.phase, s.cursor, s.heldCursor = phaseProbing, record.Position{}, record.Position{}
 	s.settledCursor, s.settlingCursor = record.Position{}, record.Position{}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+const expiringKeyCount = 200
+
+var testExpiry = record.Expiry{ID: 1, TTL: time.Hour}
+
+// deadlineCluster has keys whose TTL began 10 s ago, and lists one timer in each page.
+type deadlineCluster struct {
+	*testCluster
+	deadlines map[string]time.Duration
+	// pageCounts holds the number of ListTimers that each address has sent.
+	pageCounts map[string]int
+}
+
+func startDeadlineCluster(t *testing.T) *deadlineCluster {
+	c := &deadlineCluster{startCluster(t, Config{BatchKeyCount: 1}), map[string]time.Duration{}, map[string]int{}}
+	for index := range expiringKeyCount {
+		c.putExpiring(fmt.Sprint("key/", index))
+	}
+	c.world.RunFor(10 * time.Second)
+	c.world.OnSend = func(from, _ string, message wire.Message) {
+		if _, isRequest := message.(*wire.ListTimers); isRequest {
+			c.pageCounts[from]++
+		}
+	}
+	return c
+}
+
+func (c *deadlineCluster) putExpiring(key string) {
+	write := c.buildWrite(key, c.prepare(1, key, testWriter, record.AcquireImplicit).Generation, 1, testValue)
+	write.Record.Expiry = testExpiry
+	require.Equal(c.t, wire.StatusOK, c.call(1, write).(*wire.WriteReply).Status)
+	c.deadlines[key] = c.world.Now() + testExpiry.TTL
+}
+
+func (c *deadlineCluster) countLateDeadlines(id ring.NodeID) (lateCount int) {
+	for key, deadline := range c.deadlines {
+		if c.world.Now()+c.nodes[id].store.GetRemainingTTL(key, testExpiry) > deadline+time.Second {
+			lateCount++
+		}
+	}
+	return lateCount
+}
+
+func (c *deadlineCluster) addLearner() {
+	c.changeRange(ring.Range{Epoch: 1, Voters: []ring.NodeID{1, 2, 3}, Learners: []ring.NodeID{4}})
+}
+
+func (c *deadlineCluster) waitForPages(id ring.NodeID, pageCount int) {
+	c.waitUntil("requests for timers", func() bool { return c.pageCounts[getAddress(id)] >= pageCount })
+}
+
+func TestCaughtUpLearnerHasDurableDeadlines(t *testing.T) {
+	for _, losesConnection := range []bool{false, true} {
+		c := startDeadlineCluster(t)
+		c.addLearner()
+		if c.waitForPages(4, expiringKeyCount / 2); losesConnection {
+			c.nodes[4].replica.node.Peers.DisconnectAll()
+		}
+		c.waitUntilCaughtUp(4)
+		c.startNode(4, c.cutPower(4))
+		require.Zero(t, c.countLateDeadlines(4))
+	}
+}
+
+func TestRestartedVotersCatchUpOnlyWithTheDeadlinesOfTheThird(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.cutPower(1)
+	c.cutPower(2)
+	c.world.RunFor(time.Minute)
+	for _, id := range []ring.NodeID{1, 2} {
+		c.startNode(id, c.nodes[id].disk)
+		c.nodes[id].replica.ConfirmDisk()
+	}
+	c.waitUntilCaughtUp(1, 2)
+	require.Zero(t, c.countLateDeadlines(1)+c.countLateDeadlines(2))
+}
+
+func TestLaggingVoterAdoptsDeadlinesOnceWithoutANewEpoch(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.nodes[3].process.Pause()
+	c.putExpiring("missed")
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].process.Resume()
+	c.world.RunFor(10 * time.Second)
+	require.Zero(t, c.countLateDeadlines(3))
+	require.Equal(t, map[string]int{getAddress(3): 2 * len(c.deadlines)}, c.pageCounts)
+}
+
+func TestLagDuringAPassRepeatsItAfterItsEnd(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2, 3}})
+	c.waitForPages(3, expiringKeyCount / 2)
+	c.nodes[3].process.Pause()
+	c.putExpiring("missed")
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].process.Resume()
+	c.world.RunFor(10 * time.Second)
+	require.Zero(t, c.countLateDeadlines(3))
+}
+
+func TestChangeOfVotersInProgressWaitsForNoDeadlines(t *testing.T) {
+	for name, descriptor := range map[string]ring.Range{
+		"removal":  {Epoch: 2, Voters: []ring.NodeID{1, 2}, Previous: []ring.NodeID{1, 2, 3}},
+		"addition": {Epoch: 2, Voters: []ring.NodeID{1, 2, 3}, Learners: []ring.NodeID{4}, Joining: 4},
+	} {
+		c := startDeadlineCluster(t)
+		c.changeRange(descriptor)
+		c.waitUntilCaughtUp(1, 2)
+		require.Less(t, c.pageCounts[getAddress(1)], expiringKeyCount, name)
+	}
+}
+
+// A removal ends within its epoch, and the learner's report of that epoch then starts its addition.
+func TestLearnerWaitsForDeadlinesDuringARemoval(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2}, Previous: []ring.NodeID{1, 2, 3}, Learners: []ring.NodeID{4}})
+	c.waitUntilCaughtUp(4)
+	require.Zero(t, c.countLateDeadlines(4))
+}
+
+func TestFullVoterCatchesUpWithoutDeadlines(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.fillDisk(1, 1)
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2, 3}})
+	c.waitUntilCaughtUp(1)
+	require.True(t, c.nodes[1].replica.node.Ranges[0].IsFull())
+}
+
+func TestResyncOfAVoterWaitsForDeadlinesAgain(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.nodes[3].process.Pause()
+	c.putExpiring("missed")
+	for range 400 {
+		c.put(1, "truncates-the-log", make([]byte, 4000))
+	}
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].process.Resume()
+	c.waitUntil("a resync", func() bool { return !c.nodes[3].isCaughtUp() })
+	c.waitUntilCaughtUp(3)
+	require.Zero(t, c.countLateDeadlines(3))
+}
+
+func TestTimerPassIsPacedOnlyUnderWrites(t *testing.T) {
+	for _, hasWrites := range []bool{false, true} {
+		c := startDeadlineCluster(t)
+		if hasWrites {
+			c.put(1, "recent", testValue)
+		}
+		c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2, 3}})
+		const tickCount, streamCount = 40, 2
+		c.world.RunFor(tickCount * c.nodes[1].replica.config.TickInterval)
+		require.Equal(t, hasWrites, c.pageCounts[getAddress(1)] <= tickCount*streamCount)
+	}
+}
