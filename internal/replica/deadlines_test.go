@@ -66,7 +66,7 @@ func TestCaughtUpLearnerHasDurableDeadlines(t *testing.T) {
 	for _, losesConnection := range []bool{false, true} {
 		c := startDeadlineCluster(t)
 		c.addLearner()
-		if c.waitForPages(4, expiringKeyCount / 2); losesConnection {
+		if c.waitForPages(4, expiringKeyCount/2); losesConnection {
 			c.nodes[4].replica.node.Peers.DisconnectAll()
 		}
 		c.waitUntilCaughtUp(4)
@@ -102,7 +102,7 @@ func TestLaggingVoterAdoptsDeadlinesOnceWithoutANewEpoch(t *testing.T) {
 func TestLagDuringAPassRepeatsItAfterItsEnd(t *testing.T) {
 	c := startDeadlineCluster(t)
 	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2, 3}})
-	c.waitForPages(3, expiringKeyCount / 2)
+	c.waitForPages(3, expiringKeyCount/2)
 	c.nodes[3].process.Pause()
 	c.putExpiring("missed")
 	c.world.RunFor(5 * time.Second)
