@@ -38,11 +38,13 @@ ringkv_status ringkv_wait(ringkv_future *future, int64_t timeout_milliseconds) {
 }
 
 const ringkv_item *ringkv_get_result(ringkv_future *future, size_t *count) {
+    if (count == nullptr) return nullptr;
     *count = future != nullptr && future->status != RINGKV_PENDING ? future->items.size() : 0;
     return *count == 0 ? nullptr : future->items.data();
 }
 
 const ringkv_writer_event *ringkv_get_writer_events(ringkv_future *future, size_t *count) {
+    if (count == nullptr) return nullptr;
     *count = future != nullptr && future->status == RINGKV_OK ? future->writer_events.size() : 0;
     if (*count > 0) future->is_observed = true;
     return *count == 0 ? nullptr : future->writer_events.data();

@@ -73,7 +73,7 @@ ringkv_status ringkv::submit_request(bridge_request request, ringkv_future **fut
         const ringkv_bytes &argument = request.arguments[index];
         bool is_value = index % 3 == 1 && (request.operation == BRIDGE_PUT || request.operation == BRIDGE_RELEASE || request.operation == BRIDGE_COMMIT);
         size_t limit = is_value || request.operation == BRIDGE_CONNECT ? BRIDGE_MAX_VALUE_BYTES : BRIDGE_MAX_KEY_BYTES;
-        if (argument.data == nullptr && argument.length > 0) return report_error(RINGKV_INVALID, "a ringkv_bytes has NULL data and a length that is not 0");
+        if (has_null_data(argument)) return report_null_data();
         if (argument.length > limit) {
             return report_error(RINGKV_TOO_LARGE, (is_value ? "a value of " : "a key, prefix or name of ") + std::to_string(argument.length) +
                                                       " bytes exceeds the limit of " + std::to_string(limit));

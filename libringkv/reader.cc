@@ -262,18 +262,18 @@ void ringkv_close_reader(ringkv_reader *reader) {
 
 ringkv_status ringkv_get(ringkv_reader *reader, ringkv_bytes key, ringkv_item *item) {
     if (item == nullptr) return report_error(RINGKV_INVALID, "item is NULL");
-    if (is_refused(reader)) {
+    if (is_refused(reader) || has_null_data(key)) {
         set_unwatched(key, *item);
-        return report_refusal(reader);
+        return is_refused(reader) ? report_refusal(reader) : report_null_data();
     }
     return read_item(*reader, reader->table->hash_key(to_string_view(key)), key, bridge_read_clock(), *item) ? RINGKV_OK : report_unwatched();
 }
 
 ringkv_status ringkv_get_many(ringkv_reader *reader, const ringkv_bytes *keys, size_t count, ringkv_item *items) {
     if (count > 0 && (keys == nullptr || items == nullptr)) return report_error(RINGKV_INVALID, "keys or items is NULL");
-    if (is_refused(reader)) {
+    if (is_refused(reader) || std::any_of(keys, keys + count, has_null_data)) {
         for (size_t index = 0; index < count; index++) set_unwatched(keys[index], items[index]);
-        return report_refusal(reader);
+        return is_refused(reader) ? report_refusal(reader) : report_null_data();
     }
     int64_t now = bridge_read_clock();
     GroupCheck check(*reader);

@@ -109,7 +109,9 @@ type server struct {
 
 	startedAt   time.Time
 	connections connlimit.Limiter
-	denials     security.DenialLog
+	// connectionCancels has the context.CancelFunc of each connection, by its ID.
+	connectionCancels sync.Map
+	denials           security.DenialLog
 }
 
 // Run serves until ctx ends, and then flushes the writers. It returns an error if the
@@ -255,7 +257,7 @@ func (s *server) acceptConnections(ctx context.Context, listener *listener) {
 			}
 			continue
 		}
-		slot := s.connections.AcquireSlot(s.config.MaxConnections, func() { _ = socket.Close() })
+		slot := s.connections.AcquireSlot(s.config.MaxConnections+s.limitDrainingConnections(id), func() { _ = socket.Close() })
 		if slot == nil {
 			cause := fmt.Errorf("the agent has its limit of %d connections", s.config.MaxConnections)
 			s.denials.LogDenial(s.config.Logger, "connection refused", socket.RemoteAddr(), cause)

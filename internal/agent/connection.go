@@ -93,6 +93,8 @@ type connection struct {
 func (s *server) serveConnection(serverContext context.Context, socket net.Conn, id int64, slot *connlimit.Slot) {
 	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
+	s.connectionCancels.Store(id, cancel)
+	defer s.connectionCancels.Delete(id)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	delayed := s.newDelayedInput(socket)
 	observed := newObservedSocket(socket)

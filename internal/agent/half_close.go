@@ -3,8 +3,12 @@ package agent
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/helmsgate/ringkv"
 )
 
 // maxExcessTargets is how many targets a draining connection adds to a half-full writeOrder.superseded before it waits.
@@ -95,4 +99,57 @@ func (c *connection) waitForEarlierHangups() {
 	if c.flushOutput(); c.drainTimer == nil {
 		order.waitForPredecessors(c.ctx, c.id, c.server.config.WriteTimeout)
 	}
+}
+
+// findEarlierHangup returns the channel that is closed at the end of a connection whose writes rank below rank, or nil.
+func (o *writeOrder) findEarlierHangup(rank writeRank) (done <-chan struct{}) {
+	o.runLocked(func() {
+		if len(o.draining) > 0 && rank.isAfter(o.draining[0].rank) {
+			done = o.draining[0].progress.done
+		}
+	})
+	return done
+}
+
+// waitBeforeAcquiringScan orders a command that acquires keys which it does not name: it waits for the connections that have hung up
+// by now. Without --writer those have other writers, which own none of the keys or are fenced.
+func (c *connection) waitBeforeAcquiringScan() (err error) {
+	order := &c.server.writeOrder
+	if !order.hasSharedWriter {
+		return nil
+	}
+	order.collectHangups()
+	var rank writeRank
+	order.runLocked(func() { rank = order.getRank(c.id) })
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	c.runBlockingCall(func() {
+		for done := order.findEarlierHangup(rank); done != nil; done = order.findEarlierHangup(rank) {
+			if !waitForChannels(ctx, []<-chan struct{}{done}) {
+				err = fmt.Errorf("%w: the commands of a closed connection still run after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
+				return
+			}
+		}
+	})
+	return err
+}
+
+// limitDrainingConnections ends the oldest draining connections past Config.MaxConnections. It returns how many slots those
+// before newID hold, which count beside that limit: in an outage, clients that time out and reconnect would otherwise fill it.
+func (s *server) limitDrainingConnections(newID int64) (slotCount int) {
+	order := &s.writeOrder
+	order.membership.RLock()
+	defer order.membership.RUnlock()
+	for _, draining := range slices.Backward(order.draining) {
+		if draining.id == backlogID || draining.id == newID {
+			continue
+		}
+		if slotCount++; slotCount <= s.config.MaxConnections {
+			continue
+		}
+		if cancel, isServed := s.connectionCancels.Load(draining.id); isServed {
+			cancel.(context.CancelFunc)()
+		}
+	}
+	return min(slotCount, 2*s.config.MaxConnections)
 }

@@ -49,3 +49,44 @@ func TestHalfClosedConnectionsPastTheKeyLimitAreNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestScanOfOwnedKeysFollowsTheWritesOfEarlierHangups(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: testTimeout})
+	current, closed := connectRaw(t, address), connectRaw(t, address)
+	closed.send("SET player 1\r\n")
+	closed.requireLines("+OK")
+	// Each SCAN is a round trip, which delays the release.
+	closed.send(strings.Repeat("SCAN 0 MATCH blocker\r\n", 100) + "RKV.RELEASE player 2\r\n")
+	require.NoError(t, closed.CloseWrite())
+	current.send("RKV.OWNED 0 MATCH player\r\n")
+	current.requireLines("*2", "$1", "0", "*0")
+}
+
+func TestClosedConnectionsKeepNoClientOutInAnOutage(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 4
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{
+		Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: testTimeout, MaxConnections: maxConnections,
+	})
+	stopNodes(t, cluster)
+	var waiting []*rawConnection
+	for index := range 4 * maxConnections {
+		timedOut := connectRaw(t, address)
+		timedOut.send("PING\r\n")
+		timedOut.requireLines("+PONG")
+		if len(waiting) > maxConnections {
+			waiting[0].requireClosed()
+			waiting = waiting[1:]
+		}
+		timedOut.send(fmt.Sprintf("SET %d 1\r\n", index))
+		require.NoError(t, timedOut.CloseWrite())
+		waiting = append(waiting, timedOut)
+	}
+	startNodes(t, cluster)
+	for _, connection := range waiting {
+		connection.requireLines("+OK")
+	}
+}

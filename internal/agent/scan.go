@@ -156,6 +156,9 @@ func (c *connection) runScan(arguments [][]byte) error { return c.scanKeys(argum
 // runScanOwned is SCAN over the keys that the connection's writer owns, which it acquires.
 func (c *connection) runScanOwned(arguments [][]byte) error {
 	writer, err := c.getWriter()
+	if err == nil {
+		err = c.waitBeforeAcquiringScan()
+	}
 	if err != nil {
 		return err
 	}

@@ -116,6 +116,9 @@ func (c *connection) runAdopt(arguments [][]byte) error {
 	if err == nil {
 		err = c.checkWriterName(name)
 	}
+	if err == nil {
+		err = c.waitBeforeAcquiringScan()
+	}
 	if err != nil {
 		return err
 	}

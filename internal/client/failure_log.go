@@ -36,6 +36,8 @@ type failure struct {
 	firstSequence, lastSequence uint64
 	source                      Source
 	err                         error
+	// mergedCount is the number of its writes beyond one.
+	mergedCount int
 	// settledAt is zero until the failure counts as reported, and may be in the future.
 	settledAt time.Time
 }
@@ -56,6 +58,8 @@ type LogPosition struct {
 	log      *FailureLog
 	sequence uint64
 	source   Source
+	// hasFailure is set while the log has the write's failure.
+	hasFailure bool
 }
 
 // AddWrite gives a write the next position. err is its failure, if it has failed already.
@@ -63,7 +67,7 @@ func (l *FailureLog) AddWrite(source Source, err error) LogPosition {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastSequence++
-	position := LogPosition{l, l.lastSequence, source}
+	position := LogPosition{l, l.lastSequence, source, err != nil}
 	if err != nil {
 		l.insertFailure(position, err)
 	}
@@ -71,22 +75,34 @@ func (l *FailureLog) AddWrite(source Source, err error) LogPosition {
 }
 
 // AddFailure records that the write has failed with err.
-func (p LogPosition) AddFailure(err error) {
+func (p *LogPosition) AddFailure(err error) {
 	if p.log != nil {
 		p.log.mutex.Lock()
 		defer p.log.mutex.Unlock()
-		p.log.insertFailure(p, err)
+		p.hasFailure = true
+		p.log.insertFailure(*p, err)
 	}
 }
 
-// RemoveFailure withdraws the write's failure, unless it has been merged with another.
-func (p LogPosition) RemoveFailure() {
-	if p.log != nil {
-		p.log.mutex.Lock()
-		defer p.log.mutex.Unlock()
-		if index, isFound := p.log.findFailure(p.sequence); isFound && p.log.failures[index].lastSequence == p.sequence {
-			p.log.failures = slices.Delete(p.log.failures, index, index+1)
-		}
+// RemoveFailure withdraws the write's failure. A merged entry stays until each of its failures is withdrawn.
+func (p *LogPosition) RemoveFailure() {
+	if !p.hasFailure {
+		return
+	}
+	p.hasFailure = false
+	p.log.mutex.Lock()
+	defer p.log.mutex.Unlock()
+	index, isFound := p.log.findFailure(p.sequence)
+	if !isFound {
+		// Merged entries never overlap, since each merge takes the first two entries.
+		index = slices.IndexFunc(p.log.failures, func(entry failure) bool {
+			return entry.firstSequence <= p.sequence && p.sequence <= entry.lastSequence
+		})
+	}
+	if entry := &p.log.failures[index]; entry.mergedCount > 0 {
+		entry.mergedCount--
+	} else {
+		p.log.failures = slices.Delete(p.log.failures, index, index+1)
 	}
 }
 
@@ -113,6 +129,7 @@ func mergeFailures(older, newer failure) failure {
 		merged.source = NoSource
 	}
 	merged.firstSequence, merged.lastSequence = older.firstSequence, max(older.lastSequence, newer.lastSequence)
+	merged.mergedCount = older.mergedCount + newer.mergedCount + 1
 	return merged
 }
 
@@ -141,7 +158,7 @@ func (l *FailureLog) AddUnsettled(source Source, unsettled UnsettledFailure) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lastSequence++
-	l.insertFailure(LogPosition{l, l.lastSequence, source}, unsettled.Err)
+	l.insertFailure(LogPosition{l, l.lastSequence, source, true}, unsettled.Err)
 	l.failures[len(l.failures)-1].settledAt = unsettled.SettledAt
 }
 

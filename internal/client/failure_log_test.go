@@ -21,7 +21,8 @@ func TestFailureIsSettledByItsSourceOrByRetention(t *testing.T) {
 		first, second := log.NewCursor(1), log.NewCursor(2)
 		firstError, secondError := errors.New("first"), errors.New("second")
 		log.AddWrite(1, firstError)
-		log.AddWrite(2, nil).AddFailure(secondError)
+		position := log.AddWrite(2, nil)
+		position.AddFailure(secondError)
 		time.Sleep(2 * ForeignFailureRetention)
 		require.Equal(t, secondError, reportAll(second))
 		require.NoError(t, reportAll(second))
@@ -47,4 +48,24 @@ func TestFullFailureLogForgetsNoFailure(t *testing.T) {
 	require.Equal(t, failure, early.ReportFailures(earlySequence))
 	require.Error(t, reportAll(early))
 	require.NoError(t, reportAll(early))
+}
+
+func TestMergedFailureIsWithdrawnWithItsLastWrite(t *testing.T) {
+	for _, keptIndex := range []int{-1, 0, 1, 99, 100, 101} {
+		var log FailureLog
+		positions := make([]LogPosition, maxFailures+100)
+		var saved []LogPosition
+		for index := range positions {
+			positions[index] = log.AddWrite(1, errors.New("refused"))
+			saved = append(saved, log.AddWrite(1, nil))
+		}
+		for index := range positions {
+			if saved[index].RemoveFailure(); index != keptIndex {
+				positions[index].RemoveFailure()
+				positions[index].RemoveFailure()
+			}
+		}
+		cursor := log.NewCursor(1)
+		require.Equal(t, keptIndex >= 0, cursor.ReportFailures(cursor.GetLastSequence()) != nil, "keptIndex %d", keptIndex)
+	}
 }

@@ -184,6 +184,9 @@ static void test_null_handles(void) {
     CHECK(ringkv_get_many(NULL, &key, 1, &item) == RINGKV_INVALID && ringkv_get_many(reader, NULL, 1, &item) == RINGKV_INVALID);
     CHECK(ringkv_take_changes(NULL, &changes, &count) == RINGKV_INVALID && count == 0 && ringkv_take_changes(reader, NULL, &count) == RINGKV_INVALID);
     ringkv_end_tick(NULL);
+    ringkv_bytes null_key = {NULL, 3};
+    CHECK(ringkv_get(reader, null_key, &item) == RINGKV_INVALID && ringkv_get_many(reader, &null_key, 1, &item) == RINGKV_INVALID);
+    CHECK(ringkv_get_result(NULL, NULL) == NULL && ringkv_get_writer_events(NULL, NULL) == NULL);
     CHECK(ringkv_get_lag(NULL) == INT64_MAX && ringkv_get_epoch(NULL) == 0);
 }
 
