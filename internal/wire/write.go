@@ -17,6 +17,8 @@ type Prepare struct {
 	HasBacklog bool
 	// NeedsGap asks for a record.DisplacementGap above a newest record that has an owner. An earlier build ignores it.
 	NeedsGap bool
+	// IsReadOnly asks for no promise, but for StatusNotOwner with the origin's saved record and floor after a barrier. An earlier build ignores it.
+	IsReadOnly bool
 }
 
 // Transcode implements Message.
@@ -26,11 +28,12 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap)
+	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap, &m.IsReadOnly)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this
 // request alone, and the client must still check Newest with CanAcquire.
+// With StatusPreempted, it is the origin's last promise if that followed the request's own. An earlier build leaves it zero.
 type PrepareReply struct {
 	RequestID  uint64
 	Status     Status

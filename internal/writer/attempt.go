@@ -116,7 +116,7 @@ func (q *keyQueue) retry(target *origin, status wire.Status) {
 	if q.failureCount <= immediateRetryCount || q.writer.stopCause != nil {
 		q.advance()
 	} else {
-		d.schedule.setDeadline(q, d.loop.Now()+d.drawBackoff(q.failureCount-immediateRetryCount))
+		d.schedule.setDeadline(q, max(q.getContention().retryAt, d.loop.Now()+d.drawBackoff(q.failureCount-immediateRetryCount)))
 	}
 }
 
@@ -138,6 +138,7 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 	incarnation, hasBacklog := d.session.GetRing().Incarnation, target.origin.isFull(sent.lane)
 	if isPrepare {
 		d.stats.Prepares++
+		q.prepareCount++
 		prepare := q.newPrepare(sent.id, incarnation)
 		prepare.HasBacklog = hasBacklog
 		d.session.Send(id, prepare)
@@ -179,6 +180,9 @@ func (q *keyQueue) handleReply(answered *request, reply wire.Message) {
 	}
 	q.attemptCount--
 	q.attempts[slices.Index(q.attempts[:], answered.origin.id)] = q.attempts[q.attemptCount]
+	if isPrepareReply {
+		q.observePromise(prepareReply.Generation)
+	}
 	switch {
 	case status == wire.StatusOK && isWriteReply:
 		q.completeBatch()
@@ -213,6 +217,7 @@ func (q *keyQueue) handleRefusal(answered *request, status wire.Status) {
 			// Another attempt of this round may be what preempted it.
 			return
 		}
+		q.getContention().addPreemption(q.writer.dispatcher.loop, answered.sentAt)
 		q.key.version = record.Version{}
 		q.startRound()
 		if answered.batchID != 0 && q.key.isGrouped && !q.head.Kind.rewritesNewest() {

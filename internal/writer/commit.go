@@ -40,9 +40,10 @@ type commit struct {
 	// isUnapplied says that phase 1 has shown, since the last proposal, that none was applied.
 	isUnapplied bool
 	results     []Result
-	// isChecking is set while checkOwners waits. firstMember is the member that it expects to be refused, or nil.
+	// isChecking is set while checkOwners waits. firstMember, unless nil, is expected to be refused, and runs phase 1 before the others.
 	isChecking  bool
 	firstMember *Operation
+	contention  contention
 }
 
 // commitProposal is the members of a commit under one set of versions.
@@ -102,6 +103,9 @@ func (w *Writer) submitCommit(c *commit) {
 		if queue := w.enqueueOperation(member); queue != nil {
 			started = append(started, queue)
 		}
+		if w.keys[member.Key].isRefused {
+			c.firstMember = member
+		}
 	}
 	if w.stopCause != nil {
 		c.fail(w, w.stopCause)
@@ -131,12 +135,13 @@ func (q *keyQueue) advanceCommit() (isWaiting bool) {
 		return false
 	}
 	w.dispatcher.schedule.clearDeadline(q)
+	if q.head == c.firstMember && !q.key.version.IsZero() {
+		c.firstMember = nil
+		c.resumeMembers(w)
+	}
 	switch {
 	case isSender && c.isSending:
 		c.restart(w)
-	case q.head == c.firstMember && !q.key.version.IsZero():
-		c.firstMember = nil
-		c.resumeMembers(w)
 	case !isSender && !c.isSending && c.areMembersReady(w):
 		c.propose(w)
 	}

@@ -27,6 +27,9 @@ type keyState struct {
 	isLive bool
 	// isGrouped is the flag of that record, and isEphemeral that of the last one that the writer saved.
 	isGrouped, isEphemeral bool
+	// isRefused follows a refusal that has cost a promise, and so may have preempted another writer. Phase 1
+	// then runs only after a read has allowed it. See journal/bug-refused-calls-preempt-writers.md.
+	isRefused bool
 }
 
 // applySaved follows the save of a record for operation, and reports whether the writer keeps the key.
@@ -88,7 +91,7 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	queue.activeLink.unlink()
 	w.dispatcher.freeQueues.ReturnObject(queue, maxFreeObjects)
 	w.addOverheadBytes(-computeQueueBytes(key.name))
-	if key.version.IsZero() && (!key.claim.isSet() || key.claim.isReleased()) {
+	if key.version.IsZero() && !key.isRefused && (!key.claim.isSet() || key.claim.isReleased()) {
 		w.evictKey(key)
 		return
 	}

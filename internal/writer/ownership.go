@@ -22,6 +22,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		NeedsValue:  q.head.Kind.rewritesNewest(),
 		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
 		NeedsGap:    q.isToolRelease(),
+		IsReadOnly:  q.key.isRefused,
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.
@@ -64,15 +65,21 @@ func (q *keyQueue) handlePrepared(id ring.NodeID, reply *wire.PrepareReply) prep
 		q.startRound()
 		return outcomeRetry
 	}
-	if reply.Status != wire.StatusOK || !q.canWriteOver(reply) {
+	if q.isRefusedByNode(reply) || !q.canWriteOver(reply) {
 		return q.refuseBatch(reply, ownerName)
+	}
+	if err := q.checkEphemeralOwner(newest); err != nil {
+		q.key.isRefused = true
+		q.failBatch(err)
+		return outcomeAdvance
+	}
+	if q.key.isRefused = false; reply.Status != wire.StatusOK {
+		// The reply is that of a read.
+		q.startRound()
+		return outcomeAdvance
 	}
 	if outcome, isUnusable := q.checkDisplacementGap(id, reply, ownerName); isUnusable {
 		return outcome
-	}
-	if err := q.checkEphemeralOwner(newest); err != nil {
-		q.failBatch(err)
-		return outcomeAdvance
 	}
 	if q.head.Kind == KindAcquire && !q.canPutOver(reply) {
 		q.writer.evictedKeys.hasTransferredKey = true

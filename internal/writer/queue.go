@@ -61,6 +61,10 @@ type keyQueue struct {
 	sentAt, hedgeAt, extendAt time.Duration
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
+	contention               contention
+	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
+	// prepareCount is the number of Prepares that can have raised it since.
+	basePromise, prepareCount uint64
 	// fullNode is the last node that answered StatusNoSpace for the leading operations, or zero.
 	fullNode ring.NodeID
 
@@ -175,6 +179,7 @@ func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 	}
 	q.clearBatch()
 	q.failureCount, q.fullNode, q.refusers = 0, 0, [len(q.refusers)]ring.NodeID{}
+	q.contention = contention{}
 	q.startRound()
 }
 

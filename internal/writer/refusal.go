@@ -27,6 +27,11 @@ const (
 	outcomeWait
 )
 
+// isRefusedByNode reports whether reply is a refusal, and not a promise or a read from which the writer decides.
+func (q *keyQueue) isRefusedByNode(reply *wire.PrepareReply) bool {
+	return reply.Status != wire.StatusOK && !q.key.isRefused
+}
+
 // refuseBatch fails the leading operations, which may not replace the newest record of reply, unless more evidence may yet allow them.
 func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepareOutcome {
 	newest := reply.Newest
@@ -35,7 +40,7 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		q.startRound()
 		return outcomeRetry
 	}
-	if reply.Status == wire.StatusOK && !q.isConfirmingRefusal {
+	if !q.isRefusedByNode(reply) && !q.isConfirmingRefusal {
 		mayHaveEndedUnsold := !q.key.claim.isPermanent() || q.uncertainCount > 0 && q.isDeleting()
 		if !newest.IsLive() && ownerName == "" && mayHaveEndedUnsold && q.isDisplaced(reply) {
 			q.awaitExpiryQuery()
@@ -58,6 +63,8 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		q.failBatch(errAbsentAfterTTL)
 		return outcomeAdvance
 	}
+	// The other members of a commit have run phase 1, unless checkOwners has prevented that.
+	q.key.isRefused = !q.isRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire
 	q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
 	return outcomeAdvance
 }

@@ -82,6 +82,7 @@ type Voter struct {
 	spareProposals       []*proposal
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
+	ownerDelays          ownerDelays
 	commits              commitState
 	expirer              expirer
 	stages               stageQueue
@@ -130,6 +131,7 @@ func New(config Config) *Voter {
 	v := &Voter{
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
+		ownerDelays: ownerDelays{byKeyHash: map[uint64]ownerDelay{}},
 	}
 	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync

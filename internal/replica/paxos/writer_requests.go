@@ -191,9 +191,14 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			connection.Send(reply)
 			return false
 		}
-		if !canPrepare(request, held, isAfterBarrier) {
+		if request.IsReadOnly || !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true
+		}
+		if v.ownerDelays.delayOwner(request, held, v.loop.Now()) {
+			reply.Status = wire.StatusPreempted
+			connection.Send(reply)
+			return false
 		}
 		v.skipGenerations(request, held.GetNewest())
 		v.acquireGeneration(state, request.Key, request.Writer, request.NeedsValue, request.NeedsSaved, func(result prepareResult) {
@@ -201,6 +206,9 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 				// Only the other voter had the record.
 				v.skipGenerations(request, result.newest.Header)
 				result = prepareResult{status: wire.StatusPreempted}
+			} else if result.status == wire.StatusPreempted {
+				held, _ := v.store.Get(request.Key)
+				result.generation = held.Promise
 			}
 			reply.Status, reply.Generation, reply.Floor = result.status, result.generation, result.floor
 			reply.Newest, reply.Value = result.newest.Header, result.newest.Value
@@ -224,6 +232,8 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			return
 		case request.Writer.IsFencedBy(reply.Newest.Owner):
 			reply.Status = wire.StatusFenced
+		case request.IsReadOnly:
+			reply.Status, reply.Floor = wire.StatusNotOwner, v.store.GetFloor(slot)
 		default:
 			reply.Status = wire.StatusNotOwner
 		}

@@ -1,0 +1,53 @@
+package writer
+
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/eventloop"
+)
+
+const (
+	// contentionFactor times the duration of a preempted request is enough for many writers to take turns.
+	contentionFactor = 32
+	// maxContentionDelay is below the default timeout of a synchronous call.
+	maxContentionDelay = 8 * time.Second
+)
+
+// contention is the backoff of a batch or a commit that other writers preempt. Where an acquisition takes about as long as
+// Config.MaxRetryDelay, writers that retry within that would all preempt each other. See journal/bug-concurrent-acquisitions-livelock.md.
+type contention struct {
+	// lastDuration is that of the preempted request for which retryAt was drawn, with a delay of up to maxDelay.
+	lastDuration, maxDelay, retryAt time.Duration
+	// hasRival says that another proposer's promise has shown since. A writer's own hedges preempt it too.
+	hasRival bool
+}
+
+// addPreemption draws retryAt, the earliest time for the next phase 1, after the preemption of a request that was sent at sentAt.
+// Requests that were sent before the last retryAt share it, which keeps the members of a commit together.
+func (c *contention) addPreemption(loop eventloop.Loop, sentAt time.Duration) {
+	if now := loop.Now(); c.hasRival && c.retryAt <= sentAt {
+		c.hasRival = false
+		// One stall does not lengthen the shorter of two successive requests.
+		duration := min(now-sentAt, c.lastDuration)
+		c.maxDelay = max(c.maxDelay, min(2*(c.maxDelay+duration), contentionFactor*duration, maxContentionDelay))
+		c.lastDuration, c.retryAt = now-sentAt, now+eventloop.DrawDuration(loop, 0, c.maxDelay)
+	}
+}
+
+func (q *keyQueue) getContention() *contention {
+	if c := q.head.commit; c != nil {
+		return &c.contention
+	}
+	return &q.contention
+}
+
+// observePromise notes whether promise, which a node has reported for the key, is too high to result from the Prepares of q and their hedges.
+func (q *keyQueue) observePromise(promise uint64) {
+	isForeign := q.basePromise != 0 && promise > q.basePromise+q.prepareCount
+	if isForeign {
+		q.getContention().hasRival = true
+	}
+	if isForeign || q.basePromise == 0 {
+		q.basePromise, q.prepareCount = promise, uint64(q.attemptCount)
+	}
+}
