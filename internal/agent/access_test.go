@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -121,5 +122,6 @@ func TestTLSClientsAreLimitedByTheirCredentials(t *testing.T) {
 	requireDenied(zone, "SET", "guild/1", "outside the client's prefixes")
 	requireDenied(zone, "SET", "market/1", "outside the agent's prefixes")
 	requireDenied(zone, "DEL", "player/1", "guild/1")
+	requireDenied(zone, slices.Concat([]any{"DEL"}, slices.Repeat([]any{"player/1"}, 40_000), []any{"guild/1"})...)
 	requireReply(t, reader, []any{"saved", nil, nil}, "MGET", "player/1", "guild/1", "market/1")
 }

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// entryOverheadBytes approximates the memory of a cacheEntry, and the free cells that evictions leave in the view's table. It counts toward the limit.
-	entryOverheadBytes = 360
+	// entryOverheadBytes approximates what the view does not count of a key: its cacheEntry, the free cells of both tables, and the garbage collector's headroom.
+	entryOverheadBytes = 512
+	// prefixOverheadBytes approximates the records of one prefix in the view, the feed and the cache.
+	prefixOverheadBytes = 1024
 	// bytesPerUsedFlag is below the size of the smallest entry, so most flags serve one key.
 	bytesPerUsedFlag           = 256
 	minUsedFlags, maxUsedFlags = 1 << 16, 1 << 28
@@ -33,6 +35,10 @@ type cache struct {
 	budget *budget
 
 	missCount, evictionCount atomic.Int64
+	// keyBytes and prefixBytes are the sums of countBytes over keys and prefixes.
+	keyBytes, prefixBytes atomic.Int64
+	// batchCount counts the evictions that have removed an entry from the view.
+	batchCount atomic.Int64
 
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
 	evictionMutex sync.Mutex
@@ -46,6 +52,10 @@ type cache struct {
 	prefixes map[string]*cacheEntry
 	// clock holds the entries that may be evicted, next candidate first.
 	clock list.List
+	// released has the prefixes of clock, in the order of their release.
+	released list.List
+	// heldBytes is the part of prefixBytes that cannot be evicted.
+	heldBytes int64
 }
 
 // cacheEntry owns one reference of the view to a key or a prefix.
@@ -54,10 +64,18 @@ type cacheEntry struct {
 	isPrefix bool
 	// holderCount is the number of connections that hold a prefix.
 	holderCount int
-	// element is nil while the entry is held.
-	element *list.Element
+	// element is nil while the entry is held. releasedElement is that of a prefix in cache.released.
+	element, releasedElement *list.Element
 	// isDropped is set when a held prefix is removed. The entry then owns no reference.
 	isDropped atomic.Bool
+}
+
+// countBytes returns the memory of e that the view does not count. A key has a copy here, and one in the requests of a source change.
+func (e *cacheEntry) countBytes() int64 {
+	if e.isPrefix {
+		return int64(prefixOverheadBytes + 3*len(e.name) + e.holderCount*holderBytes)
+	}
+	return int64(entryOverheadBytes + 2*len(e.name))
 }
 
 func newCache(budget *budget, feed *changeFeed) *cache {
@@ -136,63 +154,12 @@ func (c *cache) addKeys(keys []string) {
 		} else {
 			entry := &cacheEntry{name: key}
 			c.keys[key], entry.element = struct{}{}, c.clock.PushBack(entry)
+			c.keyBytes.Add(entry.countBytes())
 		}
 	}
 	c.mutex.Unlock()
 	if len(duplicates) > 0 {
 		c.unwatchEntries(duplicates, nil)
-	}
-}
-
-// holdPrefix watches prefix until releasePrefix, and evicts other entries to make room.
-func (c *cache) holdPrefix(ctx context.Context, prefix string) (*cacheEntry, error) {
-	err := c.watchPrefix(ctx, prefix)
-	for errors.Is(err, ringkv.ErrViewFull) && !errors.Is(err, view.ErrWatchLimit) && c.evictEntries(c.view.GetBytes()/2) {
-		err = c.watchPrefix(ctx, prefix)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c.mutex.Lock()
-	entry, isDuplicate := c.prefixes[prefix]
-	if !isDuplicate {
-		entry = &cacheEntry{name: prefix, isPrefix: true}
-		c.prefixes[prefix] = entry
-	} else if entry.element != nil {
-		c.clock.Remove(entry.element)
-		entry.element = nil
-	}
-	entry.holderCount++
-	c.mutex.Unlock()
-	if isDuplicate {
-		c.view.UnwatchPrefix(prefix)
-	}
-	return entry, nil
-}
-
-// watchPrefix is View.WatchPrefix. After a failure it invalidates the keys that were readable meanwhile.
-func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
-	err := c.view.WatchPrefix(ctx, prefix)
-	if err != nil {
-		c.feed.handleChange()
-	}
-	return err
-}
-
-// releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted
-// if keepsWatching is set, so that a client that reconnects finds it loaded.
-func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
-	c.mutex.Lock()
-	entry.holderCount--
-	isUnused := entry.holderCount == 0 && !entry.isDropped.Load()
-	if isUnused && keepsWatching {
-		entry.element = c.clock.PushBack(entry)
-	} else if isUnused {
-		delete(c.prefixes, entry.name)
-	}
-	c.mutex.Unlock()
-	if isUnused && !keepsWatching {
-		c.unwatchEntries(nil, []string{entry.name})
 	}
 }
 
@@ -204,37 +171,14 @@ func (c *cache) unwatchEntries(keys, prefixes []string) {
 	c.feed.handleChange()
 }
 
-// dropExcessPrefix drops the largest held prefix if those and their keys in stagedBytes take the view past the limit, and returns it.
-// The view's size would not tell: it includes the loads of other commands, which fail instead.
-func (c *cache) dropExcessPrefix(stagedBytes map[string]int64) (prefix string, isDropped bool) {
-	if c.view.GetBytes() <= c.budget.maxBytes && len(stagedBytes) == 0 {
-		return "", false
-	}
-	prefix, totalBytes := c.feed.findLargestPrefix(stagedBytes)
-	c.mutex.Lock()
-	entry := c.prefixes[prefix]
-	if isDropped = totalBytes > c.budget.maxBytes && entry != nil && entry.holderCount > 0; isDropped {
-		entry.isDropped.Store(true)
-		delete(c.prefixes, prefix)
-	}
-	c.mutex.Unlock()
-	if isDropped {
-		c.feed.handleDrop(entry)
-		c.unwatchEntries(nil, []string{prefix})
-	}
-	return prefix, isDropped
-}
-
-// evictEntries evicts until at most targetBytes are used, and reports whether it evicted any.
-func (c *cache) evictEntries(targetBytes int64) (hasEvicted bool) {
+// evictEntries evicts until at most targetBytes are used.
+func (c *cache) evictEntries(targetBytes int64) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
-	for {
-		entryCount := c.countEntries()
-		if c.view.GetBytes()+int64(entryCount)*entryOverheadBytes <= targetBytes || !c.evictBatch(1+entryCount/evictionBatchDivisor) {
-			return hasEvicted
+	for c.view.GetBytes()+c.keyBytes.Load()+c.prefixBytes.Load() > targetBytes {
+		if !c.evictBatch(1 + c.countEntries()/evictionBatchDivisor) {
+			return
 		}
-		hasEvicted = true
 	}
 }
 
@@ -250,7 +194,11 @@ func (c *cache) evictBatch(batchSize int) bool {
 	keys, prefixes := c.removeBatch(batchSize)
 	c.evictionCount.Add(int64(len(keys)))
 	c.unwatchEntries(keys, prefixes)
-	return len(keys)+len(prefixes) > 0
+	if len(keys)+len(prefixes) == 0 {
+		return false
+	}
+	c.batchCount.Add(1)
+	return true
 }
 
 func (c *cache) removeBatch(batchSize int) (keys, prefixes []string) {
@@ -265,11 +213,12 @@ func (c *cache) removeBatch(batchSize int) (keys, prefixes []string) {
 			c.clock.MoveToBack(entry.element)
 			continue
 		}
-		c.clock.Remove(entry.element)
 		if entry.isPrefix {
-			delete(c.prefixes, entry.name)
+			c.removePrefix(entry)
 			prefixes = append(prefixes, entry.name)
 		} else {
+			c.clock.Remove(entry.element)
+			c.keyBytes.Add(-entry.countBytes())
 			delete(c.keys, entry.name)
 			keys = append(keys, entry.name)
 		}

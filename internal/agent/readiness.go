@@ -43,6 +43,8 @@ func (s *server) runProbes(ctx context.Context) {
 		err := s.probeCluster(ctx)
 		if err == nil {
 			failureCount = 0
+			// During an outage, a client that reconnects could not load them again.
+			s.cache.expireReleasedPrefixes(time.Now())
 			if s.cutOffCause.Swap(nil) != nil {
 				s.config.Logger.Info("the agent reaches the cluster again")
 			}

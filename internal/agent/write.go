@@ -10,6 +10,9 @@ import (
 	"github.com/helmsgate/ringkv/internal/client"
 )
 
+// bytesPerBatchedDelete of the pool for writes allow one command one incomplete delete, which takes a fifth to a half of that.
+const bytesPerBatchedDelete = 8 << 10
+
 // submitWrite calls submit, which must not block, if the connection may write its keys.
 // submit returns one future for all of them, or one for each.
 func (c *connection) submitWrite(submit func(*ringkv.Writer) []*ringkv.Future) error {
@@ -44,11 +47,12 @@ func (c *connection) runSet(arguments [][]byte) error {
 }
 
 func (c *connection) runDelete([][]byte) error {
+	if batchSize := max(int(c.server.budget.writes.maxBytes/bytesPerBatchedDelete), maxPendingReplies); len(c.keys) > batchSize {
+		return c.runWideDelete(batchSize)
+	}
 	return c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
-		futures := make([]*ringkv.Future, len(c.keys))
-		byteCount := 0
-		for index, key := range c.keys {
-			futures[index] = writer.DeleteAsync(key)
+		futures, byteCount := submitDeletes(writer, c.keys), 0
+		for _, key := range c.keys {
 			byteCount += len(key)
 		}
 		c.startWrites(byteCount, futures, func() error {
@@ -57,6 +61,66 @@ func (c *connection) runDelete([][]byte) error {
 		})
 		return futures
 	})
+}
+
+func submitDeletes(writer *ringkv.Writer, keys []string) []*ringkv.Future {
+	futures := make([]*ringkv.Future, len(keys))
+	for index, key := range keys {
+		futures[index] = writer.DeleteAsync(key)
+	}
+	return futures
+}
+
+// runWideDelete runs by itself, with at most batchSize incomplete deletes. A batch that is refused or times out is the last.
+func (c *connection) runWideDelete(batchSize int) error {
+	if _, err := c.getWriter(c.keys...); err != nil {
+		client.GetTarget(c.server.client).RefusedWriteCount.Add(1)
+		return err
+	}
+	c.finishPendingReplies()
+	var (
+		keys         = c.keys
+		outcome      writeOutcome
+		deletedCount int64
+	)
+	defer func() { c.keys = keys }()
+	for c.keys = range slices.Chunk(keys, batchSize) {
+		var futures []*ringkv.Future
+		if err := c.submitWrite(func(writer *ringkv.Writer) []*ringkv.Future {
+			futures = submitDeletes(writer, c.keys)
+			return futures
+		}); err != nil {
+			outcome.addResult(err)
+			break
+		}
+		isInTime := c.waitForWrites(futures)
+		outcome.addFutures(futures)
+		if deletedCount += countDeletedKeys(futures); !isInTime && outcome.firstError != nil {
+			break
+		}
+	}
+	if err := outcome.getError(len(keys)); err != nil {
+		return err
+	}
+	c.reply.writeInteger(deletedCount)
+	return nil
+}
+
+// waitForWrites cancels futures and returns false after Config.WriteTimeout, or when the connection ends.
+func (c *connection) waitForWrites(futures []*ringkv.Future) bool {
+	c.prepareToBlock()
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	pending := pendingReply{futures: futures}
+	for done := pending.getWaitChannel(); done != nil; done = pending.getWaitChannel() {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			pending.cancelWrites()
+			return false
+		}
+	}
+	return true
 }
 
 func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
@@ -68,22 +132,40 @@ func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
 	return deletedCount
 }
 
-// joinWriteErrors waits for the writes of one command. Its error is definite only if
-// none of them can have been applied.
-func joinWriteErrors(futures []*ringkv.Future) error {
-	var firstError error
-	mayBeApplied := false
+// writeOutcome joins the results of the writes of one command.
+type writeOutcome struct {
+	firstError   error
+	mayBeApplied bool
+}
+
+func (o *writeOutcome) addResult(err error) {
+	o.mayBeApplied = o.mayBeApplied || err == nil || errors.Is(err, ringkv.ErrOutcomeUnknown)
+	if o.firstError == nil {
+		o.firstError = err
+	}
+}
+
+// addFutures waits for each of futures.
+func (o *writeOutcome) addFutures(futures []*ringkv.Future) {
 	for _, future := range futures {
 		_, err := future.Wait(context.Background())
-		mayBeApplied = mayBeApplied || err == nil || errors.Is(err, ringkv.ErrOutcomeUnknown)
-		if firstError == nil {
-			firstError = err
-		}
+		o.addResult(err)
 	}
-	if firstError != nil && mayBeApplied && len(futures) > 1 {
-		return fmt.Errorf("%w: some of the %d keys may be deleted: %w", ringkv.ErrOutcomeUnknown, len(futures), firstError)
+}
+
+// getError returns a definite error only if none of the command's writeCount writes can have been applied.
+func (o *writeOutcome) getError(writeCount int) error {
+	if o.firstError != nil && o.mayBeApplied && writeCount > 1 {
+		return fmt.Errorf("%w: some of the %d keys may be deleted: %w", ringkv.ErrOutcomeUnknown, writeCount, o.firstError)
 	}
-	return firstError
+	return o.firstError
+}
+
+// joinWriteErrors waits for the writes of one command, and returns its error.
+func joinWriteErrors(futures []*ringkv.Future) error {
+	var outcome writeOutcome
+	outcome.addFutures(futures)
+	return outcome.getError(len(futures))
 }
 
 func (c *connection) runAcquire(arguments [][]byte) error {

@@ -168,6 +168,9 @@ func (c *Codec) String(value *string) {
 		*value = string(c.takeBytes(c.takeVarint()))
 		return
 	}
+	if c.Buffers != nil {
+		c.buffer = c.Buffers.GrowBuffer(c.buffer, len(*value)+followingFieldBytes)
+	}
 	c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
 }
 
