@@ -21,7 +21,7 @@ const (
 	minPollInterval, maxPollInterval = 100 * time.Microsecond, 5 * time.Millisecond
 	// writeRecordBytes approximates the memory of the agent's own records of an incomplete write, and its smallest value buffer.
 	writeRecordBytes = 320
-	// bytesPerCachedKey of Config.MaxBytes let a writer cache one key's version, which takes about a fifth of that.
+	// bytesPerCachedKey of Config.MaxBytes let the writers cache one key's version, which takes about a fifth of that.
 	bytesPerCachedKey, minCachedKeys = 1 << 10, 1 << 14
 )
 
@@ -91,7 +91,7 @@ func (b *budget) getRequestLimits() requestLimits {
 func (b *budget) limitWriter(options *client.WriterOptions) {
 	options.SharedPendingBytes, options.CancelsAsyncWrites = &b.writes.usedBytes, true
 	options.CallerBytes = writeRecordBytes
-	options.MaxCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys))
+	options.MaxCachedKeys, options.SharesCachedKeys = int(max(b.maxBytes/bytesPerCachedKey, minCachedKeys)), true
 }
 
 func (p *pool) hasCapacity(byteCount int64) bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -75,8 +76,7 @@ func TestCaughtUpLearnerHasDurableDeadlines(t *testing.T) {
 	}
 }
 
-func TestRestartedVotersCatchUpOnlyWithTheDeadlinesOfTheThird(t *testing.T) {
-	c := startDeadlineCluster(t)
+func (c *deadlineCluster) restartTwoVotersAfterAMinute() {
 	c.cutPower(1)
 	c.cutPower(2)
 	c.world.RunFor(time.Minute)
@@ -84,6 +84,18 @@ func TestRestartedVotersCatchUpOnlyWithTheDeadlinesOfTheThird(t *testing.T) {
 		c.startNode(id, c.nodes[id].disk)
 		c.nodes[id].replica.ConfirmDisk()
 	}
+}
+
+func TestRestartedVoterServesNoTTLThatIncludesItsDowntime(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.restartTwoVotersAfterAMinute()
+	c.waitUntil("the voter serves reads", func() bool { return c.nodes[1].replica.GetRangeStatuses()[0].IsServing })
+	knownissue.Expect(t, "late deadlines", func(t require.TestingT) { require.Zero(t, c.countLateDeadlines(1), "late deadlines") })
+}
+
+func TestRestartedVotersCatchUpOnlyWithTheDeadlinesOfTheThird(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.restartTwoVotersAfterAMinute()
 	c.waitUntilCaughtUp(1, 2)
 	require.Zero(t, c.countLateDeadlines(1)+c.countLateDeadlines(2))
 }

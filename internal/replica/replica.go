@@ -190,6 +190,7 @@ func (r *Replica) AddRoutes(router *eventloop.Router) {
 	eventloop.AddRoute(router, r.voter.HandleExtendedListOwned)
 	eventloop.AddRoute(router, r.voter.HandleReadHeaders)
 	eventloop.AddRoute(router, r.voter.HandleReadExpiries)
+	eventloop.AddRoute(router, r.voter.HandleReadHashedKeys)
 	router.AddRoutes(wire.Kind.IsReplication, r.node.Peers.HandleMessage)
 	router.AddRouteForAll(r.node.Peers.HandleMessage, new(wire.RingUpdate), new(wire.Refusal))
 }

@@ -94,6 +94,17 @@ func computeRemainingTTL(state *index.State, expiry record.Expiry, uptime time.D
 	return min(max(1, state.Deadline-uptime), expiry.TTL)
 }
 
+// FindSavedByHash returns the saved record of the key whose xxh3 hash is hash, with what remains of its TTL, or the zero header.
+func (s *Store) FindSavedByHash(hash uint64) record.Header {
+	var lookup index.Lookup
+	if key := s.index.FindKeyByHash(hash); key != "" {
+		s.index.FindKey(key, &lookup)
+	}
+	saved := lookup.State.Saved
+	saved.Expiry.TTL = computeRemainingTTL(&lookup.State, saved.Expiry, s.getUptime())
+	return saved
+}
+
 // GetStartedTimerCount returns the number of TTLs that have begun here since [Open].
 func (s *Store) GetStartedTimerCount() int { return s.uptime.startedCount }
 

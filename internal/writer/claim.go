@@ -61,7 +61,7 @@ func (w *Writer) widenClaim(hash uint64, held claim) claim {
 	if w.evictedKeys.hasTransferredKey {
 		widened.foreignGeneration = 2
 	}
-	if w.checks.byHash[hash] == nil && !held.isEphemeral() {
+	if w.checks.byHash[hash] == nil && w.checks.hashed.findCheck(hash) == nil && !held.isEphemeral() {
 		// A lost generation is granted again, so an expiry in it would be that of another owner's value.
 		widened.generation = unknownGeneration
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
 )
 
 // ClaimSnapshot is what a closed writer knew of its keys, for the next writer of its name. An agent stores it, so the fields keep their names.
@@ -22,12 +23,20 @@ type ClaimSnapshot struct {
 	Owned, Lost, OlderLost []StoredClaim
 	// ExpiringKeys have an ephemeral value, or one with a TTL, whose end the writer has not seen.
 	ExpiringKeys []string
+	// HashedChecks has the further such keys, of which the writer kept only the hash.
+	HashedChecks []StoredCheck
 	// FinalGenerations is expiryChecks.finalGenerations.
 	FinalGenerations map[uint64][]uint64
 }
 
 // StoredClaim is the claim on the key with KeyHash.
 type StoredClaim struct{ KeyHash, Generation, ForeignGeneration uint64 }
+
+// StoredCheck is the hashedCheck of the key with KeyHash.
+type StoredCheck struct {
+	KeyHash uint64
+	Slot    ring.Slot
+}
 
 // appendClaim stores held for a value that may expire, or be deleted under the same name, before the
 // next writer opens. So only a record.DisplacementGap can show another owner.
@@ -84,6 +93,11 @@ func (w *Writer) newClaimSnapshot() *ClaimSnapshot {
 	for _, check := range w.checks.byHash {
 		snapshot.ExpiringKeys = append(snapshot.ExpiringKeys, check.key)
 	}
+	for _, shard := range w.checks.hashed.shards {
+		for _, check := range shard.checks {
+			snapshot.HashedChecks = append(snapshot.HashedChecks, StoredCheck{check.hash, check.getSlot()})
+		}
+	}
 	return snapshot
 }
 
@@ -99,6 +113,9 @@ func (w *Writer) restoreClaims(snapshot *ClaimSnapshot, previousEpoch uint64) {
 	maps.Copy(w.checks.finalGenerations, snapshot.FinalGenerations)
 	for _, key := range snapshot.ExpiringKeys {
 		w.startCheck(key, record.Version{Generation: w.findClaim(key).generation}, 0)
+	}
+	for _, check := range snapshot.HashedChecks {
+		w.startHashedCheck(check.KeyHash, check.Slot, 0)
 	}
 	if cmp.Or(snapshot.Incarnation, 1) != w.dispatcher.session.GetRing().Incarnation {
 		w.forgetGenerations()

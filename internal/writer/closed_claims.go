@@ -9,8 +9,8 @@ import (
 const (
 	// maxClosedClaimBytes bounds closedClaims, and so the time that one snapshot of it takes on the loop.
 	maxClosedClaimBytes = 4 << 20
-	// These are about the memory of a closedWriter, of a StoredClaim and of a string without its bytes.
-	closedWriterBytes, storedClaimBytes, stringHeaderBytes = 192, 24, 16
+	// These are about the memory of a closedWriter, of a StoredClaim, of a StoredCheck and of a string without its bytes.
+	closedWriterBytes, storedClaimBytes, storedCheckBytes, stringHeaderBytes = 192, 24, 16, 16
 )
 
 // closedClaims holds the claims of the writers that closed last, for the next writer of each name in the same client.
@@ -45,7 +45,7 @@ func (w *Writer) snapshotBoundedClaims() (snapshot *ClaimSnapshot, byteCount int
 	for _, set := range w.evictedKeys.listSets() {
 		claimCount += len(set)
 	}
-	byteCount = closedWriterBytes + len(w.identity.Name) + claimCount*storedClaimBytes
+	byteCount = closedWriterBytes + len(w.identity.Name) + claimCount*storedClaimBytes + w.checks.hashed.count*storedCheckBytes
 	for _, generations := range w.checks.finalGenerations {
 		byteCount += (1 + len(generations)) * storedClaimBytes
 	}

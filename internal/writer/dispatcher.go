@@ -89,6 +89,8 @@ type Dispatcher struct {
 	routeRing *ring.Ring
 	// supersededBytes is the size of the values that superseded operations keep.
 	supersededBytes int64
+	// idledKeyCount counts the keys that have become idle since the last limitSharedKeys.
+	idledKeyCount int
 	// checkTimer is set while any request is outstanding.
 	checkTimer eventloop.Timer
 	// hasEpochCheckTimer is set while checkEpochs is scheduled.
@@ -274,6 +276,8 @@ func (d *Dispatcher) HandleMessage(id ring.NodeID, message wire.Message) bool {
 	case *wire.FenceReply:
 		requestID = message.RequestID
 	case *wire.ReadHeadersReply:
+		requestID = message.RequestID
+	case *wire.ReadHashedKeysReply:
 		requestID = message.RequestID
 	case *wire.ReadExpiriesReply:
 		requestID = message.RequestID

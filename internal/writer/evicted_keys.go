@@ -42,13 +42,19 @@ func (e *evictedKeys) listSets() [4]claimSet {
 // findSet returns the hash of key and the set that holds it, or nil.
 func (e *evictedKeys) findSet(key string) (claimSet, uint64) {
 	hash := xxh3.HashString(key)
+	return e.findSetByHash(hash), hash
+}
+
+func (e *evictedKeys) findSetByHash(hash uint64) claimSet {
 	for _, set := range e.listSets() {
 		if set[hash].isSet() {
-			return set, hash
+			return set
 		}
 	}
-	return nil, hash
+	return nil
 }
+
+func (e *evictedKeys) findClaimByHash(hash uint64) claim { return e.findSetByHash(hash)[hash] }
 
 func (e *evictedKeys) findClaim(key string) claim {
 	set, hash := e.findSet(key)

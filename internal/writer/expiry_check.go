@@ -20,11 +20,13 @@ const (
 	maxChecksPerStep, stepsPerCheckDelay = record.MaxCommitKeys, 4000
 	// idleStepsPerCheckDelay sets the longest time between two steps.
 	idleStepsPerCheckDelay = 16
+	// passesPerCheckDelay sets the time between two passes over the hashedChecks.
+	passesPerCheckDelay = 8
 	// maxFinalGenerations bounds the finalGenerations of one key.
 	maxFinalGenerations = 32
 )
 
-// expiryCheck is the next read of a key with a TTL. It outlasts the eviction of its key.
+// expiryCheck is the next read of a key with a TTL. It outlasts the eviction of its key, possibly as a hashedCheck.
 type expiryCheck struct {
 	key string
 	// version is that of the last record that the writer has sent.
@@ -41,7 +43,9 @@ type expiryChecks struct {
 	// finalGenerations holds, for a claim whose last records are deletes of unknown outcome, each generation
 	// that may be that of the last saved one. An entry lasts until the claim ends or a value is sent.
 	finalGenerations map[uint64][]uint64
-	// timer is set while queue is not empty.
+	// hashed has the checks that compactCheck has removed from queue. Their keys are evicted.
+	hashed hashedChecks
+	// timer is set while queue or hashed is not empty.
 	timer eventloop.Timer
 }
 
@@ -56,6 +60,7 @@ func (c *expiryChecks) find(key string) *expiryCheck { return c.byHash[xxh3.Hash
 func (c *expiryChecks) remove(hash uint64) {
 	delete(c.finalGenerations, hash)
 	c.dequeueCheck(hash)
+	c.hashed.removeCheck(hash)
 }
 
 // removeFinalGenerations follows a value that was sent for key, whose claim no earlier delete ends.
@@ -83,22 +88,34 @@ func (c *expiryChecks) requeue(check *expiryCheck) {
 // startCheck gives key a check, or postpones the one that it has, for the record with version, which expires after ttl.
 // A check that is queued too early stays in place, which keeps the renewal of a TTL cheap.
 func (w *Writer) startCheck(key string, version record.Version, ttl time.Duration) {
-	d, check := w.dispatcher, w.checks.find(key)
+	w.scheduleCheck(key, version, w.dispatcher.computeCheckTime(ttl))
+}
+
+func (d *Dispatcher) computeCheckTime(ttl time.Duration) time.Duration {
+	return d.loop.Now() + ttl + d.config.ExpiryCheckDelay
+}
+
+func (w *Writer) scheduleCheck(key string, version record.Version, dueAt time.Duration) {
+	check := w.checks.find(key)
 	if check == nil {
 		check = &expiryCheck{key: key}
 		w.checks.byHash[xxh3.HashString(key)] = check
 	}
-	if check.version, check.dueAt = version, d.loop.Now()+ttl+d.config.ExpiryCheckDelay; check.queuedAt == 0 || check.dueAt < check.queuedAt {
+	if check.version, check.dueAt = version, dueAt; check.queuedAt == 0 || check.dueAt < check.queuedAt {
 		w.checks.requeue(check)
 	}
-	if w.checks.timer == nil {
+	w.startCheckTimer()
+}
+
+func (w *Writer) startCheckTimer() {
+	if d := w.dispatcher; w.checks.timer == nil {
 		w.checks.timer = d.loop.After(d.config.ExpiryCheckDelay/idleStepsPerCheckDelay, w.runChecks)
 	}
 }
 
 // stopCheck removes the check of key, if it has one.
 func (w *Writer) stopCheck(key string) {
-	if len(w.checks.byHash)+len(w.checks.finalGenerations) > 0 {
+	if len(w.checks.byHash)+len(w.checks.finalGenerations)+w.checks.hashed.count > 0 {
 		w.checks.remove(xxh3.HashString(key))
 	}
 }
@@ -132,7 +149,10 @@ func (w *Writer) runChecks() {
 		w.sendChecks(placement, due[:count])
 		due = due[count:]
 	}
-	if w.checks.timer = nil; w.checks.queue.Len() > 0 {
+	if w.sendHashedChecks(w.checks.hashed.takeDueChecks(now, d.config.ExpiryCheckDelay)); w.checks.hashed.nextPassAt <= now {
+		delay = d.config.ExpiryCheckDelay / stepsPerCheckDelay
+	}
+	if w.checks.timer = nil; w.checks.queue.Len()+w.checks.hashed.count > 0 {
 		w.checks.timer = d.loop.After(delay, w.runChecks)
 	}
 }
@@ -164,19 +184,46 @@ func (w *Writer) sendChecks(placement *ring.Range, checks []*expiryCheck) {
 // finishCheck applies saved, a voter's record of the key of check with what remains of its TTL.
 // It reports true if that no longer shows how the writer's value ended.
 func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecided bool) {
-	held := w.findClaim(check.key)
-	isOwn := saved.Owner.Name == w.identity.Name || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
-	switch {
-	case !saved.Version.IsZero() && saved.Version.Compare(check.version) < 0: // The voter is behind.
-	case isOwn && (saved.Expiry.TTL > 0 || saved.IsEphemeral && saved.Owner != w.identity):
+	outcome := w.evaluateCheck(w.findClaim(check.key), check.version, saved)
+	switch outcome {
+	case checkVoterBehind:
+	case checkPostponed:
 		w.startCheck(check.key, check.version, saved.Expiry.TTL)
-	case isOwn || !held.isSet():
+		w.compactCheck(check.key)
+	case checkClaimKept, checkUndecided:
 		w.checks.dequeueCheck(xxh3.HashString(check.key))
-	case saved.Version.IsZero() || held.isDisplaced(saved.GetOwnedGeneration()):
-		w.checks.dequeueCheck(xxh3.HashString(check.key))
-		return true
-	default:
+	case checkClaimEnded:
 		w.endClaim(check.key)
 	}
-	return false
+	return outcome == checkUndecided
+}
+
+// checkOutcome is what a voter's record shows of a writer's value.
+type checkOutcome uint8
+
+const (
+	// checkVoterBehind repeats the check after ExpiryCheckDelay, and checkPostponed after the remaining TTL too.
+	checkVoterBehind checkOutcome = iota
+	checkPostponed
+	// checkClaimKept ends the check, as no value of the writer can expire.
+	checkClaimKept
+	// checkUndecided ends the check. Only a voter's history can show that the value has expired.
+	checkUndecided
+	checkClaimEnded
+)
+
+// evaluateCheck compares saved with the claim held, whose last record had sentVersion.
+func (w *Writer) evaluateCheck(held claim, sentVersion record.Version, saved record.Header) checkOutcome {
+	isOwn := saved.Owner.Name == w.identity.Name || saved.IsLive() && saved.GetOriginalGeneration() == held.generation
+	switch {
+	case !saved.Version.IsZero() && saved.Version.Compare(sentVersion) < 0:
+		return checkVoterBehind
+	case isOwn && (saved.Expiry.TTL > 0 || saved.IsEphemeral && saved.Owner != w.identity):
+		return checkPostponed
+	case isOwn || !held.isSet():
+		return checkClaimKept
+	case saved.Version.IsZero() || held.isDisplaced(saved.GetOwnedGeneration()):
+		return checkUndecided
+	}
+	return checkClaimEnded
 }

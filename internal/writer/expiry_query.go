@@ -32,7 +32,7 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 			callback()
 		}
 	}
-	voters := slices.DeleteFunc(d.listHeaderSources(placement), func(id ring.NodeID) bool { return d.session.GetFormatVersion(id) < wire.FormatVersion4 })
+	voters := d.listHistorySources(placement)
 	remainingCount := len(voters)
 	if remainingCount == 0 {
 		d.loop.Defer(finish)
@@ -59,6 +59,11 @@ func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()
 			}
 		})
 	}
+}
+
+// listHistorySources returns the responsive voters of placement that answer wire.ReadExpiries and wire.ReadHashedKeys.
+func (d *Dispatcher) listHistorySources(placement *ring.Range) []ring.NodeID {
+	return slices.DeleteFunc(d.listHeaderSources(placement), func(id ring.NodeID) bool { return d.session.GetFormatVersion(id) < wire.FormatVersion4 })
 }
 
 // listFinalGenerations returns the generations whose expiry or saved delete ends the claim on key.

@@ -65,6 +65,7 @@ func (w *Writer) addKey(name string) *keyState {
 	key := &keyState{name: strings.Clone(name), slot: ring.HashKey(name)}
 	w.keys[key.name] = key
 	key.claim = w.evictedKeys.take(name)
+	w.expandCheck(key)
 	w.sweepIfDue()
 	return key
 }
@@ -75,6 +76,7 @@ func (w *Writer) evictKey(key *keyState) {
 		w.rememberEvictedKey(key.name, key.claim)
 	}
 	w.removeKey(key)
+	w.compactCheck(key.name)
 }
 
 func (w *Writer) removeKey(key *keyState) {
@@ -98,5 +100,28 @@ func (w *Writer) releaseQueue(queue *keyQueue) {
 	w.idleKeys.pushBack(&key.link, key)
 	if w.idleKeys.length > w.options.MaxCachedKeys {
 		w.evictKey(w.idleKeys.getFirst())
+	}
+	if w.options.SharesCachedKeys {
+		w.dispatcher.limitSharedKeys(w.options.MaxCachedKeys)
+	}
+}
+
+// limitSharedKeys follows a key that has become idle. It evicts the keys beyond maxKeyCount of all writers with
+// SharesCachedKeys, from those that have more than an equal share. It counts them only once in len(d.writers) calls.
+func (d *Dispatcher) limitSharedKeys(maxKeyCount int) {
+	if d.idledKeyCount++; d.idledKeyCount < len(d.writers) {
+		return
+	}
+	d.idledKeyCount = 0
+	keyCount, writerCount := 0, 0
+	for _, w := range d.writers {
+		if w.options.SharesCachedKeys {
+			keyCount, writerCount = keyCount+w.idleKeys.length, writerCount+1
+		}
+	}
+	for _, w := range d.writers {
+		for ; keyCount > maxKeyCount && w.options.SharesCachedKeys && w.idleKeys.length > maxKeyCount/writerCount; keyCount-- {
+			w.evictKey(w.idleKeys.getFirst())
+		}
 	}
 }

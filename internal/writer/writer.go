@@ -24,6 +24,8 @@ type Options struct {
 	// MaxCachedKeys (1,048,576) bounds the idle keys whose generation is remembered.
 	// A write to any other key runs phase 1 first.
 	MaxCachedKeys int
+	// SharesCachedKeys makes MaxCachedKeys also the limit for all writers of the Dispatcher that set it, together.
+	SharesCachedKeys bool
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
 	// OnClose, if set, is called on the loop when an opened writer closes. Its argument can be the InheritedClaims of the name's next open.

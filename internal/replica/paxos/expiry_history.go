@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"encoding/binary"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
@@ -18,9 +20,17 @@ type expiryHistory struct {
 	recent, older map[uint64]struct{}
 }
 
-// hashExpiry includes incarnation, because generations can repeat after a recovery.
 func hashExpiry(incarnation uint64, ended wire.KeyGeneration) uint64 {
-	return xxh3.HashStringSeed(ended.Key, ended.Generation^incarnation*0x9e3779b97f4a7c15)
+	return hashGeneration(incarnation, xxh3.HashString(ended.Key), ended.Generation)
+}
+
+// hashGeneration includes incarnation, because generations can repeat after a recovery.
+func hashGeneration(incarnation, keyHash, generation uint64) uint64 {
+	var encoded [24]byte
+	for index, number := range [...]uint64{incarnation, keyHash, generation} {
+		binary.LittleEndian.PutUint64(encoded[8*index:], number)
+	}
+	return xxh3.Hash(encoded[:])
 }
 
 func (h *expiryHistory) addHash(hash uint64) {
@@ -62,6 +72,23 @@ func (v *Voter) HandleReadExpiries(connection eventloop.Connection, request *wir
 		} else if v.expirer.purgedDeletes.hasHash(hash) {
 			reply.Deleted = append(reply.Deleted, queried)
 		}
+	}
+	connection.Send(reply)
+}
+
+// HandleReadHashedKeys answers from memory, under the conditions of HandleReadHeaders and HandleReadExpiries.
+func (v *Voter) HandleReadHashedKeys(connection eventloop.Connection, request *wire.ReadHashedKeys) {
+	reply := &wire.ReadHashedKeysReply{RequestID: request.RequestID}
+	for _, key := range request.Keys[:min(len(request.Keys), record.MaxCommitKeys)] {
+		if v.expirer.history.hasHash(hashGeneration(request.Incarnation, key.Hash, key.Generation)) {
+			reply.Expired = append(reply.Expired, key)
+		}
+		if state := v.findWriterRange(key.Slot, request.Incarnation); state.canVote() && state.HasReachableQuorum() {
+			reply.Headers = append(reply.Headers, v.store.FindSavedByHash(key.Hash))
+		}
+	}
+	if len(reply.Headers) < len(request.Keys) {
+		reply.Headers = nil
 	}
 	connection.Send(reply)
 }
