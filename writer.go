@@ -280,6 +280,7 @@ func WithMaxPendingBytes(byteCount int64) WriterOption {
 // an extra round trip. An evicted key still costs up to 40 bytes while the name owns it, so
 // that Put never creates a key again that another owner has taken and deleted. A released
 // or lost key is forgotten only after keyCount further ones, and at least 65,536.
+// An evicted key with a TTL costs about 20 bytes more, until it expires.
 func WithMaxCachedKeys(keyCount int) WriterOption {
 	return func(options *writerOptions) { options.MaxCachedKeys = keyCount }
 }
