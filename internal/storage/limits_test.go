@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
@@ -264,5 +265,26 @@ func TestDropSpanFreesTheIndexSpaceOfItsSlots(t *testing.T) {
 		require.Equal(t, 1, h.store.GetSlotSummary(ring.HashKey("0")).KeyCount)
 		require.EqualValues(t, floor, h.store.GetFloor(ring.HashKey("1")))
 		require.Less(t, h.store.GetStats().IndexBytes, int64(10*IndexSlotBytes))
+	}
+}
+
+func TestDropSpanFreesSlotsOfPendingKeysAndDuringReplay(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 1 << 20, MemoryBytes: 64 << 20})
+	const floor = 7
+	for number := range 2000 {
+		h.store.AppendPromise(fmt.Sprint(number), floor+1)
+		appendPending(h.store, h.makeRecord(fmt.Sprint("pending/", number), record.Version{Generation: floor + 1, Counter: 1}, 1))
+	}
+	h.store.RaiseFloor(ring.HashKey("1"), floor)
+	// The second call finds slots whose hidden cells are not yet freed.
+	for range 2 {
+		h.store.DropSpan(ring.Span{First: 0, Last: ring.SlotCount - 1})
+	}
+	for _, phase := range []string{"serving", "replay"} {
+		h.world.RunFor(time.Second)
+		require.EqualValues(t, floor, h.store.GetFloor(ring.HashKey("1")), phase)
+		assert.Less(t, h.store.GetStats().IndexBytes, int64(10*IndexSlotBytes), phase)
+		h.closeStore()
+		require.NoError(t, h.openStore())
 	}
 }

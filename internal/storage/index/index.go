@@ -302,7 +302,7 @@ func (x *Index) RemoveCell(id CellID, state *State) {
 	x.cells.freeCell(id)
 }
 
-// HideSpan makes the keys of span absent, in time proportional to its slots.
+// HideSpan makes the keys of span absent, in time proportional to its slots. It releases those that are empty already.
 func (x *Index) HideSpan(span ring.Span) {
 	x.applySetChanges()
 	x.slots.scanSlots(span, func(number ring.Slot, slot *slotState) bool {
@@ -314,6 +314,7 @@ func (x *Index) HideSpan(span ring.Span) {
 			slot.keys, slot.summary = orderedCells{}, SlotSummary{}
 			x.droppedSlots = append(x.droppedSlots, number)
 		}
+		x.releaseSlotIfEmpty(number, slot)
 		return true
 	})
 }
@@ -327,11 +328,15 @@ func (x *Index) FindDroppedCell() CellID {
 			return leaf.ids[len(leaf.ids)-1]
 		}
 		slot.dropped, x.droppedSlots = slices.Delete(slot.dropped, 0, 1), x.droppedSlots[:last]
-		if len(slot.dropped) == 0 && slot.summary.KeyCount == 0 && slot.floor == 0 {
-			// Queued changes point into the slot's page.
-			x.applySetChanges()
-			x.slots.releaseSlot(number)
-		}
+		x.releaseSlotIfEmpty(number, slot)
 	}
 	return 0
+}
+
+func (x *Index) releaseSlotIfEmpty(number ring.Slot, slot *slotState) {
+	if len(slot.dropped) == 0 && slot.summary.KeyCount == 0 && slot.floor == 0 {
+		// Queued changes point into the slot's page.
+		x.applySetChanges()
+		x.slots.releaseSlot(number)
+	}
 }
