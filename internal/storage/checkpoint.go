@@ -160,7 +160,16 @@ func (c *checkpointer) postponeRoutine() {
 
 // replaceDurable makes a successor of the durable checkpoint due.
 func (c *checkpointer) replaceDurable() {
-	c.minFileID = c.durable.FileID + 1
+	c.replaceFile(c.durable.FileID + 1)
+}
+
+// replaceFile makes checkpoints due until one has overwritten the file of the checkpoints with the parity of number.
+func (c *checkpointer) replaceFile(number uint32) {
+	fileID := c.durable.FileID + 1
+	if fileID%checkpointFileCount != number%checkpointFileCount {
+		fileID++
+	}
+	c.minFileID = max(c.minFileID, fileID)
 	c.store.scheduleMaintenance()
 }
 

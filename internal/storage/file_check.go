@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
@@ -10,8 +12,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
-// fileChecker reads what a start would read: the format file, the durable checkpoint and the log after it. Memory
-// holds all of that except the values, so a new checkpoint replaces whatever is damaged.
+// fileChecker reads what a start would read: the format file, the roots of both checkpoints, the durable checkpoint, and the
+// log before and after it. Memory holds all of that except the values, so new checkpoints replace whatever is damaged.
 type fileChecker struct {
 	store   *Store
 	scanner wal.FrameScanner
@@ -37,8 +39,32 @@ func (s *Store) checkFiles(getDelay func(byteCount int64) time.Duration, done fu
 			if err != nil {
 				c.reportDamage(datadir.FormatName, err)
 			}
-			c.checkRoot()
+			c.checkRootsAreReadable(0)
 		})
+	})
+}
+
+// isBadBlock reports whether the disk has failed the read that returned err.
+func isBadBlock(err error) bool {
+	return err != nil && !errors.Is(err, ErrCorrupt) && !vfs.IsOutOfDescriptors(err)
+}
+
+// checkRootsAreReadable reads the roots of the checkpoint files from number on. A start needs both to find the newer one.
+func (c *fileChecker) checkRootsAreReadable(number uint32) {
+	if number == checkpointFileCount {
+		c.checkRoot()
+		return
+	}
+	source := c.store.checkpoints.files[number]
+	c.runRead(0, func() error {
+		_, err := c.scanner.ReadRoot(source, 0)
+		return err
+	}, func(err error) {
+		if err != nil {
+			c.reportDamage(source.GetName(), err)
+			c.store.checkpoints.replaceFile(number)
+		}
+		c.checkRootsAreReadable(number + 1)
 	})
 }
 
@@ -56,7 +82,9 @@ func (c *fileChecker) runRead(byteCount int64, read func() error, done func(erro
 
 func (c *fileChecker) reportDamage(name string, cause error) {
 	c.store.config.Logger.Error("file is damaged; replacing it from memory", "directory", c.store.config.Directory, "file", name, "cause", cause)
-	c.damagedNames = append(c.damagedNames, name)
+	if !slices.Contains(c.damagedNames, name) {
+		c.damagedNames = append(c.damagedNames, name)
+	}
 }
 
 // readCheckpoint runs read on the file of checked, and then next. If that fails, it goes on to the log.
@@ -129,7 +157,7 @@ func (c *fileChecker) checkSegment(id segment.ID, sequence uint64) {
 	source := s.segments.FindSegment(id)
 	switch {
 	case sequence > c.lastSequence:
-		c.done(c.damagedNames)
+		c.checkSegmentsAreReadable(c.listUncheckedSegments(id))
 	case id > c.lastSegment:
 		c.handleLogDamage(c.lastSegment, fmt.Errorf("%w: frame %d is not intact", ErrCorrupt, sequence))
 	case source == nil || source.File == nil:
@@ -141,6 +169,7 @@ func (c *fileChecker) checkSegment(id segment.ID, sequence uint64) {
 			next, err = c.followSegment(id, file, fileBytes, sequence)
 			return err
 		}, func(err error) {
+			source.HasBadBlock = source.HasBadBlock || isBadBlock(err)
 			if s.segments.EndUse(source); err != nil && id >= s.checkpoints.durable.FirstSegment {
 				c.handleLogDamage(id, err)
 			} else {
@@ -181,4 +210,48 @@ func (c *fileChecker) handleLogDamage(id segment.ID, cause error) {
 	c.reportDamage(id.GetName(), cause)
 	c.store.checkpoints.replaceLog(c.lastSegment)
 	c.done(c.damagedNames)
+}
+
+// listUncheckedSegments returns the retained log segments with no known bad block, and the log segments from next on, which may have no frame yet.
+func (c *fileChecker) listUncheckedSegments(next segment.ID) (ids []segment.ID) {
+	firstReplayed := c.store.checkpoints.durable.FirstSegment
+	for _, listed := range c.store.segments.GetSegments() {
+		isRetained := listed.ID >= c.store.getOldestRetainedSegment(firstReplayed) && listed.ID < firstReplayed
+		if listed.ID.IsLog() && (isRetained && !listed.HasBadBlock || listed.ID >= next) {
+			ids = append(ids, listed.ID)
+		}
+	}
+	return ids
+}
+
+// checkSegmentsAreReadable reads the blocks of ids that a start would read, whatever they contain, and ends the check.
+func (c *fileChecker) checkSegmentsAreReadable(ids []segment.ID) {
+	if len(ids) == 0 {
+		c.done(c.damagedNames)
+		return
+	}
+	s, id := c.store, ids[0]
+	source := s.segments.FindSegment(id)
+	if source == nil || source.File == nil {
+		c.checkSegmentsAreReadable(ids[1:])
+		return
+	}
+	file, fileBytes := source.File, source.FileBytes
+	s.segments.BeginUse(source)
+	c.runRead(fileBytes/4, func() error {
+		isSealed, err := readFooter(&c.scanner, id, file, func(wal.Root, []byte) {})
+		if isSealed || err != nil {
+			return err
+		}
+		return c.scanner.ScanFrames(file, wal.FrameLog, uint32(id), wal.GetRootBytes(s.directory), fileBytes, func(*wal.ScannedFrame) {})
+	}, func(err error) {
+		if err != nil {
+			source.HasBadBlock = true
+			c.reportDamage(id.GetName(), err)
+			// A start skips an unreadable segment that it need not replay.
+			s.checkpoints.replaceLog(id)
+		}
+		s.segments.EndUse(source)
+		c.checkSegmentsAreReadable(ids[1:])
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
+	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
 // repairUntilIntact scrubs and repairs, as verify does, until a scrub finds nothing. It returns the number of damaged files found.
@@ -190,4 +193,107 @@ func TestScrubOfLargeValuesKeepsToItsShareOfTheMemory(t *testing.T) {
 		return isDone
 	})
 	require.InDelta(t, 2, highestCount, 1)
+}
+
+func TestStartAcceptsBadBlockAfterScrubFindsNothing(t *testing.T) {
+	for seed := range uint64(600) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			h := startHarness(t, seed, getSmallConfig(seed))
+			h.runWorkload(5 + h.random.IntN(300))
+			h.waitUntilDurable()
+			h.world.RunFor(time.Second)
+			names, err := h.disk.List("data")
+			require.NoError(t, err)
+			// Half of the bad blocks are roots.
+			blockIndex := h.random.IntN(2) * h.random.IntN(int(h.config.SegmentBytes)/h.disk.GetBlockBytes())
+			h.disk.AddBadBlock("data/"+names[h.random.IntN(len(names))], int64(blockIndex*h.disk.GetBlockBytes()))
+			h.repairUntilIntact()
+			h.killProcess(false, seed)
+			h.recoverStore()
+		})
+	}
+}
+
+// startWithRetainedLog returns a store with two checkpoints, and the last segment that the newer one does not replay.
+func startWithRetainedLog(t *testing.T) (*harness, segment.ID) {
+	h := startHarness(t, 1, Config{SegmentBytes: 4096, LogRetentionBytes: 40_000})
+	for h.store.checkpoints.durable.FileID < checkpointFileCount {
+		h.putValue("key", 300)
+		h.waitUntilDurable()
+	}
+	h.world.RunFor(time.Second)
+	return h, h.store.checkpoints.durable.FirstSegment - segment.IDStep
+}
+
+func TestOneScrubRepairsUnreadableRootOfEitherCheckpoint(t *testing.T) {
+	for number := range checkpointFileCount {
+		h, _ := startWithRetainedLog(t)
+		h.disk.AddBadBlock("data/"+getCheckpointName(number), 0)
+		require.Equal(t, []string{getCheckpointName(number)}, h.runScrub().DamagedFiles)
+		h.world.RunFor(time.Second)
+		h.killProcess(false, 0)
+		h.recoverStore()
+	}
+}
+
+func TestSegmentWithBadBlockIsReportedOnceAndNotReused(t *testing.T) {
+	for _, role := range []string{"retained", "active", "next"} {
+		t.Run(role, func(t *testing.T) {
+			h, retained := startWithRetainedLog(t)
+			for h.store.segments.FindSegment(h.store.log.GetActive().ID+segment.IDStep) == nil {
+				h.putValue("key", 300)
+				h.world.RunFor(time.Second)
+			}
+			active := h.store.log.GetActive().ID
+			id := map[string]segment.ID{"retained": retained, "active": active, "next": active + segment.IDStep}[role]
+			h.disk.AddBadBlock("data/"+id.GetName(), 0)
+			require.Equal(t, []string{id.GetName()}, h.runScrub().DamagedFiles)
+			h.world.RunFor(5 * time.Second)
+			h.checkScrubsWhileFilesAreReused()
+		})
+	}
+}
+
+func TestSegmentWithUnreadableValueIsNotReused(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 4096, LogRetentionBytes: 40_000})
+	intact := h.putValue("unreadable", 300)
+	for h.store.log.GetActive().ID < segment.FirstLogID+2*segment.IDStep {
+		h.putValue("key", 300)
+		h.waitUntilDurable()
+	}
+	var read segment.Read
+	h.store.lookUpValue(intact.Key, intact.Version, &read)
+	file := h.store.segments.FindSegment(read.Location.GetSegmentID()).File
+	h.disk.AddBadBlock("data/"+file.GetName(), h.store.directory.AlignUp(read.Location.GetOffset()))
+	require.Equal(t, []string{intact.Key}, h.runScrub().CorruptKeys)
+	h.store.Repair(intact)
+	h.checkScrubsWhileFilesAreReused()
+	require.Equal(t, read.Location.GetSegmentID().GetName(), file.GetName())
+}
+
+func (h *harness) checkScrubsWhileFilesAreReused() {
+	for range 400 {
+		require.Empty(h.t, h.runScrub().DamagedFiles)
+		h.putValue("key", 300)
+		h.waitUntilDurable()
+	}
+	require.Greater(h.t, h.store.GetStats().RecycledSegmentCount, int64(20))
+}
+
+func TestUnreadableRetainedSegmentOnlyShortensTheRetainedLog(t *testing.T) {
+	h, retained := startWithRetainedLog(t)
+	path, lastEntry := "data/"+retained.GetName(), h.store.segments.FindSegment(retained).LastEntry
+	require.Less(t, h.store.history.GetTruncated(), lastEntry)
+	h.killProcess(false, 0)
+	h.disk.SetFault(func(operation vfs.Operation, faultPath string) error {
+		if operation == vfs.OperationRead && faultPath == path {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	require.ErrorIs(t, h.openStore(), syscall.EMFILE)
+	h.killProcess(false, 0)
+	h.disk.AddBadBlock(path, 0)
+	h.recoverStore()
+	require.Equal(t, lastEntry, h.store.history.GetTruncated())
 }

@@ -106,6 +106,7 @@ func (s *Store) reportCorruptValues(reads []segment.Read) (keys []string) {
 		if read := &reads[position]; read.Err != nil && !vfs.IsOutOfDescriptors(read.Err) && s.isStillHeld(read) {
 			keys = append(keys, read.Key)
 			s.config.Logger.Error("value is unreadable", "key", read.Key, "version", read.Header.Version, "error", read.Err)
+			read.Segment.HasBadBlock = read.Segment.HasBadBlock || isBadBlock(read.Err)
 			// A replay would reject the whole frame around the value, even after its repair.
 			if read.Segment.HasUnreadableValue = true; read.Segment.ID.IsLog() {
 				s.checkpoints.replaceLog(read.Segment.ID)

@@ -157,7 +157,11 @@ func (r *recovery) listLogSegments(first, end segment.ID) []*segment.Segment {
 func (r *recovery) loadRetainedLog() error {
 	end := r.store.checkpoints.durable.FirstSegment
 	for _, source := range r.listLogSegments(r.store.getOldestRetainedSegment(end), end) {
-		if err := r.loadRetainedEntries(source); err != nil {
+		if err := r.loadRetainedEntries(source); isBadBlock(err) {
+			// The checkpoint has the effect of these entries. A neighbor whose cursor precedes them resyncs.
+			r.store.config.Logger.Error("retained log segment is unreadable; truncating the retained log", "file", source.ID.GetName(), "error", err)
+			r.store.history.TruncateThrough(math.MaxUint64)
+		} else if err != nil {
 			return err
 		}
 	}

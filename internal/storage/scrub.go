@@ -47,7 +47,7 @@ type scrubber struct {
 type ScrubResult struct {
 	// CorruptKeys have an unreadable value, and were passed to OnCorruptValue.
 	CorruptKeys []string
-	// DamagedFiles would fail a start. The store replaces them by itself.
+	// DamagedFiles have damage that a start would find. The store replaces them by itself.
 	DamagedFiles []string
 }
 

@@ -192,6 +192,13 @@ func (m *Memory) CorruptByte(seed uint64) (path string, offset int64) {
 	return path, offset
 }
 
+// AddBadBlock makes reads of the block at offset in the file at path fail with EIO, until it is written.
+func (m *Memory) AddBadBlock(path string, offset int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.files[path].badBlocks = append(m.files[path].badBlocks, offset)
+}
+
 func (m *Memory) checkFault(operation Operation, path string) error {
 	if m.fault == nil {
 		return nil

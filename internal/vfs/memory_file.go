@@ -16,6 +16,8 @@ type inode struct {
 	size        int64
 	durableSize int64
 	unsynced    []unsyncedWrite
+	// badBlocks holds the offsets of the blocks whose reads fail.
+	badBlocks []int64
 }
 
 // unsyncedWrite holds what a crash needs to undo and redo a write. Both slices are immutable.
@@ -27,7 +29,7 @@ type unsyncedWrite struct {
 func (n *inode) clone() *inode {
 	clone := *n
 	clone.data = slices.Clone(n.data)
-	clone.unsynced = slices.Clone(n.unsynced)
+	clone.unsynced, clone.badBlocks = slices.Clone(n.unsynced), slices.Clone(n.badBlocks)
 	return &clone
 }
 
@@ -118,6 +120,8 @@ func (f *memoryFile) checkOperation(operation Operation, offset, length int64) e
 		err = syscall.EINVAL
 	case operation != OperationRead && growth > 0 && f.memory.sumSizes()+growth > f.memory.capacityBytes:
 		err = syscall.ENOSPC
+	case operation == OperationRead && slices.ContainsFunc(f.node.badBlocks, matchOffsets(offset, length)):
+		err = syscall.EIO
 	default:
 		return f.memory.checkFault(operation, f.node.path)
 	}
@@ -164,7 +168,15 @@ func (f *memoryFile) extend(operation Operation, offset, length int64) error {
 		return err
 	}
 	f.node.size = max(f.node.size, offset+length)
+	if operation == OperationWrite {
+		f.node.badBlocks = slices.DeleteFunc(f.node.badBlocks, matchOffsets(offset, length))
+	}
 	return nil
+}
+
+// matchOffsets returns a predicate for the length offsets from start on.
+func matchOffsets(start, length int64) func(int64) bool {
+	return func(offset int64) bool { return offset >= start && offset < start+length }
 }
 
 func (f *memoryFile) Sync() error {

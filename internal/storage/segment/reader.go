@@ -205,8 +205,13 @@ func readAdjacentValues(d *datadir.Directory, reads []Read) int {
 		}
 		return err
 	}); err != nil {
+		if count == 1 {
+			reads[0].Err = err
+			return count
+		}
+		// A bad block must fail only the values in it.
 		for index := range reads {
-			reads[index].Err = err
+			readAdjacentValues(d, reads[index:index+1])
 		}
 	}
 	return count

@@ -83,6 +83,8 @@ type Segment struct {
 	CleanAfter time.Duration
 	// HasUnreadableValue says that a read of a live value has failed since the start.
 	HasUnreadableValue bool
+	// HasBadBlock says that the disk has failed a read of the file since the start. The file is then not reused.
+	HasBadBlock bool
 	// IsWriting marks the active log segment and the data segment that the cleaner is filling.
 	IsWriting bool
 

@@ -171,7 +171,10 @@ func (s *Space) RequestFile(target *Segment, done func()) {
 
 // RecycleFile takes the file of a segment that left the table.
 func (s *Space) RecycleFile(empty *Segment) {
-	if empty.File != nil {
+	if empty.HasBadBlock {
+		// A start reads all of the active log segment, also the blocks that the log has not overwritten yet.
+		s.discarded = append(s.discarded, &poolFile{file: empty.File})
+	} else if empty.File != nil {
 		s.recycledCount++
 		s.addToPool(&poolFile{file: empty.File, fileBytes: empty.FileBytes, writtenBytes: empty.FileBytes})
 	}
