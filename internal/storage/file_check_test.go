@@ -246,7 +246,12 @@ func TestSegmentWithBadBlockIsReportedOnceAndNotReused(t *testing.T) {
 			}
 			active := h.store.log.GetActive().ID
 			id := map[string]segment.ID{"retained": retained, "active": active, "next": active + segment.IDStep}[role]
-			h.disk.AddBadBlock("data/"+id.GetName(), 0)
+			// Only the root of a retained segment is read, and the footer of the others does not overwrite their last block.
+			offset := h.config.SegmentBytes - int64(h.disk.GetBlockBytes())
+			if id == retained {
+				offset = 0
+			}
+			h.disk.AddBadBlock("data/"+id.GetName(), offset)
 			require.Equal(t, []string{id.GetName()}, h.runScrub().DamagedFiles)
 			h.world.RunFor(5 * time.Second)
 			h.checkScrubsWhileFilesAreReused()
@@ -296,4 +301,23 @@ func TestUnreadableRetainedSegmentOnlyShortensTheRetainedLog(t *testing.T) {
 	h.disk.AddBadBlock(path, 0)
 	h.recoverStore()
 	require.Equal(t, lastEntry, h.store.history.GetTruncated())
+}
+
+// The unreadable segment may hold a damage operation, which invalidates the earlier entries, and leave no gap in their numbers.
+func TestUnreadableRetainedSegmentWithoutEntriesEndsRetention(t *testing.T) {
+	h, _ := startWithRetainedLog(t)
+	value := h.putValue("repaired", 300)
+	unreadable := h.store.log.GetActive().ID + segment.IDStep
+	for h.store.log.GetActive().ID < unreadable {
+		h.store.Repair(value)
+		h.waitUntilDurable()
+	}
+	h.store.segments.BeginUse(h.store.log.GetActive())
+	h.store.checkpoints.replaceLog(unreadable)
+	h.world.RunFor(5 * time.Second)
+	require.Zero(t, h.store.segments.FindSegment(unreadable).LastEntry)
+	h.disk.AddBadBlock("data/"+unreadable.GetName(), 0)
+	h.killProcess(false, 0)
+	h.recoverStore()
+	require.Equal(t, h.store.GetHead().Entry, h.store.history.GetTruncated())
 }
