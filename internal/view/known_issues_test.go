@@ -35,3 +35,10 @@ func TestWritesKeepAViewWithinMaxBytes(t *testing.T) {
 		require.LessOrEqual(t, v.GetBytes(), int64(2*maxBytes), "the view is past its limit")
 	})
 }
+
+func TestFirstLoadOfATaggedKeyPrecedesComparison(t *testing.T) {
+	isEarly := loadAcrossComparison(t, 20_000, false, "new/{0}")
+	knownissue.Expect(t, "waited for the comparison", func(t require.TestingT) {
+		require.True(t, isEarly, "one key waited for the comparison of 20,000")
+	})
+}

@@ -191,3 +191,40 @@ func TestNodeThatHasTakenOverManyKeysStillTakesPrefixes(t *testing.T) {
 	}
 	require.InDelta(t, 100, acceptedCount, 2)
 }
+
+// loadAcrossComparison watches newKeys just as a view of loadedCount keys loses its source and its cursors.
+// It reports whether the watch completed before the new stream had compared the loaded keys.
+func loadAcrossComparison(t *testing.T, loadedCount int, isCursorOutdated bool, newKeys ...string) (isEarly bool) {
+	c := startSlowClient(t)
+	c.reader.config.RebalanceInterval = time.Hour
+	for _, key := range newKeys {
+		c.Put(key, []byte("new"))
+	}
+	v := c.startView(c.putKeys("loaded/", loadedCount, nil)...)
+	c.writeFor(time.Second, 10*time.Millisecond, v, "loaded/000000")
+	p := v.partitions[0]
+	c.World.Partition([]string{clientAddress}, []string{c.Nodes[p.source.id-1].Address})
+	c.World.RunFor(time.Millisecond)
+	require.NotEmpty(t, p.cursors)
+	for index := range p.cursors {
+		p.cursors[index].Position.LogEpoch++
+	}
+	if !isCursorOutdated {
+		p.cursors = nil
+	}
+	require.NoError(t, c.watchKeys(v, newKeys...))
+	require.Equal(t, "new", readValue(v, newKeys[0]))
+	require.EqualValues(t, 1, c.reader.GetStats().Comparisons)
+	return p.phase != phaseFollowing
+}
+
+func TestOnlySmallFirstLoadPrecedesComparison(t *testing.T) {
+	var keys []string
+	for index := range 1000 {
+		keys = append(keys, fmt.Sprint("new/", index))
+	}
+	for _, isCursorOutdated := range []bool{false, true} {
+		require.True(t, loadAcrossComparison(t, 20_000, isCursorOutdated, keys[:300]...), "300 keys waited for the comparison of 20,000")
+		require.False(t, loadAcrossComparison(t, 20_000, isCursorOutdated, keys...), "the comparison of 20,000 keys waited for 1,000")
+	}
+}

@@ -12,6 +12,10 @@ import (
 // network is probably congested, and the range will return to its source before the barrier.
 const maxReplayAge = time.Second
 
+// minKeysPerEarlyLoad is the least number of a partition's keys for each first load that precedes their comparison.
+// A comparison takes seconds in a large partition, and so few loads add little to it.
+const minKeysPerEarlyLoad = 64
+
 // reconcilePhase is how far a new stream is in bringing its partition up to date. Changes
 // arrive from the second phase on, but the watermark holds only in the last one.
 type reconcilePhase uint8
@@ -41,6 +45,7 @@ type reconcile struct {
 	// awaitedRequestID, unless zero, is the request whose completion ends the phase.
 	awaitedRequestID uint64
 	// The first loads of deferredWatches and deferredKeys follow the reconcile, which readable keys wait for.
+	// minKeysPerEarlyLoad is the exception.
 	deferredWatches []*prefixWatch
 	deferredKeys    []string
 	// lastRequestID is the last request of the reconcile and of those loads. It is set in phaseFollowing.
@@ -61,6 +66,9 @@ func (p *partition) startPhase(phase reconcilePhase) {
 	p.phase, p.nextWatchID, p.nextShardIndex, p.awaitedRequestID = phase, 0, getShardIndex(p.route.span.First), 0
 	if phase == phaseListing {
 		p.view.reader.stats.Comparisons++
+		if len(p.deferredKeys)*minKeysPerEarlyLoad <= p.entryCount {
+			p.queueDeferredKeys()
+		}
 	}
 }
 
@@ -75,23 +83,28 @@ func (p *partition) finishPhase(isHistoryLost bool) {
 		p.startPhase(phaseListing)
 	default:
 		p.startPhase(phaseFollowing)
-		p.queueDeferredLoads()
+		p.queueDeferredKeys()
+		p.queueDeferredWatches()
 		p.lastRequestID = p.view.lastRequestID
 	}
 }
 
-func (p *partition) queueDeferredLoads() {
+func (p *partition) queueDeferredKeys() {
 	for _, key := range p.deferredKeys {
 		if found := p.view.table.lookUp(key); found.entry != nil && !found.entry.isVisible() && found.getState().referenceCount > 0 {
 			p.queueWatch(key, record.Version{})
 		}
 	}
+	p.deferredKeys = nil
+}
+
+func (p *partition) queueDeferredWatches() {
 	for _, watch := range p.deferredWatches {
 		if _, isOpen := p.listings[watch]; isOpen {
 			p.queueListing(wire.ListVersions, watch)
 		}
 	}
-	p.deferredWatches, p.deferredKeys = nil, nil
+	p.deferredWatches = nil
 }
 
 // advanceReconcile takes steps until the phase waits for the source, or remainingKeys is used up.
