@@ -19,6 +19,8 @@ type Prepare struct {
 	NeedsGap bool
 	// IsReadOnly asks for no promise, but for StatusNotOwner with the origin's saved record and floor after a barrier. An earlier build ignores it.
 	IsReadOnly bool
+	// HasPriority says that other writers have preempted this one repeatedly. An earlier build ignores it.
+	HasPriority bool
 }
 
 // Transcode implements Message.
@@ -28,7 +30,7 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap, &m.IsReadOnly)
+	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap, &m.IsReadOnly, &m.HasPriority)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this

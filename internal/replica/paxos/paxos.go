@@ -83,6 +83,7 @@ type Voter struct {
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
 	ownerDelays          ownerDelays
+	reservations         reservations
 	commits              commitState
 	expirer              expirer
 	stages               stageQueue
@@ -131,7 +132,7 @@ func New(config Config) *Voter {
 	v := &Voter{
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
-		ownerDelays: ownerDelays{byKeyHash: map[uint64]ownerDelay{}},
+		ownerDelays: ownerDelays{byKeyHash: map[uint64]ownerDelay{}}, reservations: reservations{},
 	}
 	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync
@@ -206,6 +207,7 @@ func (v *Voter) HandleTick(now time.Duration, wasPaused bool) {
 	v.advanceStages()
 	v.expireInboxes(now)
 	v.expireProposals(now)
+	v.reservations.removeExpired(now)
 	for _, state := range v.ranges {
 		v.recoverRecords(state, now)
 	}

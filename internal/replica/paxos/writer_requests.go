@@ -195,7 +195,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			reply.Newest = held.Saved
 			return true
 		}
-		if v.ownerDelays.delayOwner(request, held, v.loop.Now()) {
+		if now := v.loop.Now(); v.ownerDelays.delayOwner(request, held, now) || !v.reservations.admitPrepare(request, held, now) {
 			reply.Status = wire.StatusPreempted
 			connection.Send(reply)
 			return false

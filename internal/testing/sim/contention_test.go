@@ -125,6 +125,34 @@ func TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition(t *testing.T) {
 	})
 }
 
+func TestRepeatedDeletesDoNotStarveASlowerWriter(t *testing.T) {
+	for _, template := range []writer.Operation{putTemplate, acquireTemplate} {
+		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+			runContention(t, fmt.Sprintf("%v of %d keys", template.Kind, len(keys)), func(c contention) {
+				deleter, slower := c.startWriter("deleter"), c.startWriter("slower")
+				slower.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+				c.repeatCall(deleter, deleteTemplate, keys, 20*millisecond)
+				require.NoError(c.t, c.runCall(slower, template, keys))
+			})
+		}
+	}
+}
+
+func TestAbandonedReservationExpires(t *testing.T) {
+	runContention(t, "1 key", func(c contention) {
+		creator, abandoner, keys := c.startWriter("creator"), c.startWriter("abandoner"), listGroupKeys(1)
+		for _, m := range c.machines {
+			request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: abandoner.writer.GetIdentity(), HasPriority: true}
+			c.operator.sendRequest(m.address, request, func(wire.Message) {})
+		}
+		c.advanceTime(100 * millisecond)
+		call := c.startCall(creator, putTemplate, keys)
+		require.False(c.t, c.RunUntil(500*millisecond, func() bool { return call.isDone }))
+		require.True(c.t, c.RunUntil(time.Second, func() bool { return call.isDone }))
+		require.NoError(c.t, call.err)
+	})
+}
+
 func TestRefusedPutsDoNotPreemptACreate(t *testing.T) {
 	for _, counts := range [][2]int{{1, 1}, {3, 3}, {3, 1}} {
 		keys, deletedKeys := listGroupKeys(counts[0]), listGroupKeys(counts[1])
