@@ -30,6 +30,8 @@ const (
 type budget struct {
 	view     *ringkv.View
 	maxBytes int64
+	// prefixBytes is the sum of cacheEntry.countBytes over the cache's prefixes.
+	prefixBytes atomic.Int64
 	// mutex makes the test and the addition of a reservation one step.
 	mutex sync.Mutex
 
@@ -73,7 +75,9 @@ func (b *budget) getBufferBytes() (byteCount int64) {
 	return byteCount
 }
 
-func (b *budget) getFreeBytes() int64 { return b.maxBytes - b.view.GetBytes() - b.getBufferBytes() }
+func (b *budget) getFreeBytes() int64 {
+	return b.maxBytes - b.view.GetBytes() - b.prefixBytes.Load() - b.getBufferBytes()
+}
 
 // getAvailableReplyBytes returns what one reply can reserve without an eviction, once no other is being sent.
 func (b *budget) getAvailableReplyBytes() int64 {

@@ -35,8 +35,8 @@ type cache struct {
 	budget *budget
 
 	missCount, evictionCount atomic.Int64
-	// keyBytes and prefixBytes are the sums of countBytes over keys and prefixes.
-	keyBytes, prefixBytes atomic.Int64
+	// keyBytes is the sum of countBytes over keys.
+	keyBytes atomic.Int64
 	// batchCount counts the evictions that have removed an entry from the view.
 	batchCount atomic.Int64
 
@@ -54,7 +54,7 @@ type cache struct {
 	clock list.List
 	// released has the prefixes of clock, in the order of their release.
 	released list.List
-	// heldBytes is the part of prefixBytes that cannot be evicted.
+	// heldBytes is the part of budget.prefixBytes that cannot be evicted.
 	heldBytes int64
 }
 
@@ -175,7 +175,7 @@ func (c *cache) unwatchEntries(keys, prefixes []string) {
 func (c *cache) evictEntries(targetBytes int64) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
-	for c.view.GetBytes()+c.keyBytes.Load()+c.prefixBytes.Load() > targetBytes {
+	for c.view.GetBytes()+c.keyBytes.Load()+c.budget.prefixBytes.Load() > targetBytes {
 		if !c.evictBatch(1 + c.countEntries()/evictionBatchDivisor) {
 			return
 		}

@@ -32,7 +32,7 @@ type releasedPrefix struct {
 // insertPrefix adds entry, whose holderCount must not change until removePrefix. The caller holds the mutex.
 func (c *cache) insertPrefix(entry *cacheEntry) {
 	c.prefixes[entry.name] = entry
-	if c.prefixBytes.Add(entry.countBytes()); entry.holderCount > 0 {
+	if c.budget.prefixBytes.Add(entry.countBytes()); entry.holderCount > 0 {
 		c.heldBytes += entry.countBytes()
 	} else {
 		entry.element, entry.releasedElement = c.clock.PushBack(entry), c.released.PushBack(releasedPrefix{entry, time.Now()})
@@ -42,7 +42,7 @@ func (c *cache) insertPrefix(entry *cacheEntry) {
 // removePrefix undoes insertPrefix.
 func (c *cache) removePrefix(entry *cacheEntry) {
 	delete(c.prefixes, entry.name)
-	if c.prefixBytes.Add(-entry.countBytes()); entry.holderCount > 0 {
+	if c.budget.prefixBytes.Add(-entry.countBytes()); entry.holderCount > 0 {
 		c.heldBytes -= entry.countBytes()
 	} else {
 		c.clock.Remove(entry.element)

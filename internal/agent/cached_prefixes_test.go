@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
 )
 
 func formatPrefix(index int) string { return fmt.Sprintf("player/{%04d}/", index) }
@@ -40,7 +41,7 @@ func TestReleasedPrefixesExpire(t *testing.T) {
 	}
 	started.releasePrefix(heldAgain, false)
 	started.evictEntries(0)
-	require.Zero(t, started.prefixBytes.Load())
+	require.Zero(t, started.budget.prefixBytes.Load())
 	require.Zero(t, started.heldBytes)
 	require.Zero(t, started.released.Len())
 }
@@ -54,6 +55,7 @@ func TestPrefixesCountTowardTheMemoryLimit(t *testing.T) {
 	require.NoError(t, started.loadKeys(t.Context(), []string{"key"}))
 	entries := holdPrefixes(t, started, 0, maxCount)
 	require.False(t, started.isWatched("key"))
+	require.Negative(t, started.budget.getFreeBytes(), "buffers get only their minimum")
 	_, err := started.holdPrefix(t.Context(), formatPrefix(maxCount))
 	require.ErrorIs(t, err, ringkv.ErrOverloaded)
 	require.False(t, started.isWatched(formatPrefix(maxCount)))
@@ -68,7 +70,7 @@ func TestPrefixesCountTowardTheMemoryLimit(t *testing.T) {
 		started.releasePrefix(entry, true)
 	}
 	holdPrefixes(t, started, maxCount, 1)
-	require.Less(t, started.prefixBytes.Load(), started.budget.maxBytes)
+	require.Less(t, started.budget.prefixBytes.Load(), started.budget.maxBytes)
 }
 
 func TestGrownPrefixIsDroppedBesideManyOthers(t *testing.T) {
@@ -86,7 +88,23 @@ func TestGrownPrefixIsDroppedBesideManyOthers(t *testing.T) {
 	for _, entry := range others {
 		started.releasePrefix(entry, false)
 	}
-	require.Zero(t, started.prefixBytes.Load())
+	require.Zero(t, started.budget.prefixBytes.Load())
+}
+
+func TestWatchIsRepeatedAfterConcurrentEvictions(t *testing.T) {
+	t.Parallel()
+	started, writer := startCache(t)
+	_, err := writer.Put(t.Context(), "{zone}/large", make([]byte, 2<<20))
+	require.NoError(t, err)
+	// Each failed attempt unwatches the prefix, which stands for another command's eviction.
+	client.GetTarget(started.view).SetOnUnwatch(func(_ string, isPrefix bool) {
+		if isPrefix && started.batchCount.Load() < 2*maxWatchAttempts {
+			started.batchCount.Add(1)
+		}
+	})
+	_, err = started.holdPrefix(t.Context(), "{zone}/")
+	require.ErrorIs(t, err, ringkv.ErrViewFull)
+	require.EqualValues(t, maxWatchAttempts, started.batchCount.Load())
 }
 
 func TestCacheCountsItsCopiesOfLongKeys(t *testing.T) {

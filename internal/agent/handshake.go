@@ -194,7 +194,7 @@ func (s *server) listInfoSections() []infoSection {
 			{"uptime_in_seconds", int64(time.Since(s.startedAt).Seconds())},
 		}},
 		{"Clients", []infoField{{"connected_clients", s.connections.GetCount()}, {"maxclients", s.config.MaxConnections}}},
-		{"Memory", []infoField{{"used_memory", s.cache.view.GetBytes() + s.cache.prefixBytes.Load() + s.budget.getBufferBytes()}, {"maxmemory", s.config.MaxBytes}}},
+		{"Memory", []infoField{{"used_memory", s.cache.view.GetBytes() + s.budget.prefixBytes.Load() + s.budget.getBufferBytes()}, {"maxmemory", s.config.MaxBytes}}},
 		{"Persistence", []infoField{{"loading", 0}}},
 		{"Stats", []infoField{{"keyspace_misses", s.cache.missCount.Load()}, {"evicted_keys", s.cache.evictionCount.Load()}}},
 		{"Replication", []infoField{{"role", "master"}, {"connected_slaves", 0}}},
