@@ -19,7 +19,7 @@ The writers of an agent share one limit of cached keys. Those with more than an 
 | Count checks, and refuse writes at the limit | An agent could then hold only as many keys with a TTL as fit its own memory |
 | List the keys again before their deadlines | Keys with one deadline would all be needed at once |
 
-**What remains.** A claim for each key that the name owns, which [no design avoids](bug-sold-key-returns.md#what-stays-open) without an owner's history at the nodes. The two runs now take 106 to 108 MiB, and 86 to 87.
+**What remains.** A claim for each key that the name owns, which [no design avoids](bug-sold-key-returns.md#what-stays-open) without an owner's history at the nodes. The two runs now take 106 to 108 MiB, and 86 to 87. `TestClaimsDoNotGrowWithOwnedKeys` is expected to fail.
 
 **Cost.** Messages 22 and 23 are new in wire format 4. A check by hash runs up to 0.5 s later. An agent with several busy names runs phase 1 more often.
 
