@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -121,6 +120,6 @@ func TestLeaveAndMaintenanceFinishDuringRackOutage(t *testing.T) {
 		return c.runCommand(command)
 	}
 	leave, maintenance := runDuringOutage(wire.ActionLeave), runDuringOutage(wire.ActionStartMaintenance)
-	knownissue.Expect(t, "which is down", func(t require.TestingT) { require.True(t, leave.IsDone, leave.Message) })
-	knownissue.Expect(t, "fewer than 2 running voters", func(t require.TestingT) { require.True(t, maintenance.IsDone, maintenance.Message) })
+	require.True(t, leave.IsDone, leave.Message)
+	require.True(t, maintenance.IsDone, maintenance.Message)
 }

@@ -52,18 +52,20 @@ func (d *draft) applyNodeCommand(command *wire.Command) wire.CommandReply {
 		// A node that is replaced already has no data to pass on.
 		d.startLeaves(node.ID)
 	default:
-		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.HasDeferredLeave = isStart, false })
+		d.updateMember(node.ID, func(flags *Member) { flags.IsInMaintenance, flags.LeavesWith = isStart, 0 })
 	}
 	return wire.CommandReply{IsDone: true}
 }
 
-// applyLeave takes node out of the plan if the others have the capacity. The nodes of a dead rack may fit only if they
-// leave together, since each passes its keys to the rest of its rack. So a leave that would fill a down node of its rack is deferred until that node's.
+// applyLeave takes node out of the plan if the others have the capacity. Dead nodes may fit only if they
+// leave together, since each passes keys to the others. So a down node's leave that would fill another down node is deferred until that node's.
 func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 	isDown, group := d.Members[node.ID].IsDown, []ring.NodeID{node.ID}
-	for _, other := range d.Ring.Nodes {
-		if flags := d.Members[other.ID]; isDown && other.Rack == node.Rack && flags.HasDeferredLeave && flags.isPlanned() {
-			group = addID(group, other.ID)
+	for index := 0; index < len(group); index++ {
+		for _, other := range d.Ring.Nodes {
+			if flags := d.Members[other.ID]; flags.LeavesWith == group[index] && flags.isPlanned() && other.ID != node.ID {
+				group = append(group, other.ID)
+			}
 		}
 	}
 	var overfilled *ring.Node
@@ -77,8 +79,8 @@ func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 		return wire.CommandReply{IsDone: true}
 	case overfilled == nil:
 		return newTooFewNodesFailure(node.Address)
-	case isDown && overfilled.Rack == node.Rack && d.Members[overfilled.ID].IsDown:
-		d.updateMember(node.ID, func(flags *Member) { flags.HasDeferredLeave = true })
+	case isDown && d.Members[overfilled.ID].IsDown:
+		d.updateMember(node.ID, func(flags *Member) { flags.LeavesWith = overfilled.ID })
 		return wire.NewFailure(wire.StatusInvalid, "node %s cannot leave alone: its keys would fill the disk or the index of node %s, which is down too; "+
 			"run ringkv leave %[2]s to remove them together, or first add a node in their rack", node.Address, overfilled.Address)
 	default:
@@ -87,10 +89,20 @@ func (d *draft) applyLeave(node *ring.Node) wire.CommandReply {
 	}
 }
 
+// cancelDeferredLeaves clears LeavesWith where either node has returned.
+func (d *draft) cancelDeferredLeaves() {
+	for id, flags := range d.Members {
+		if !flags.IsDown || !d.Members[flags.LeavesWith].IsDown {
+			flags.LeavesWith = 0
+			d.Members[id] = flags
+		}
+	}
+}
+
 func (d *draft) startLeaves(ids ...ring.NodeID) {
 	for _, id := range ids {
 		d.updateMember(id, func(flags *Member) {
-			flags.IsLeaving, flags.IsInMaintenance, flags.HasDeferredLeave = true, false, false
+			flags.IsLeaving, flags.IsInMaintenance, flags.LeavesWith = true, false, 0
 		})
 	}
 }

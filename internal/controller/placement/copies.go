@@ -10,6 +10,8 @@ import (
 type copyBudget struct {
 	receiving, sending map[ring.NodeID]int
 	held               map[ring.NodeID]dataSize
+	// planned adds to held what each node is yet to copy. It is nil until a range needs a spare.
+	planned map[ring.NodeID]dataSize
 }
 
 // startCopies makes target nodes learners, within the limits of each node. Ranges
@@ -34,7 +36,7 @@ func (d *draft) startCopies() {
 			}
 		}
 		for _, current := range ranges {
-			d.startRangeCopies(current, &budget)
+			d.decideRange(current, func(current *ring.Range) { d.startRangeCopies(current, &budget) })
 		}
 		if isDegraded {
 			d.startRescueCopies(&budget)
@@ -79,6 +81,9 @@ func (d *draft) canReceive(id ring.NodeID, current *ring.Range, size dataSize, b
 // set of fewer than three, each voter holds every saved write.
 func (d *draft) hasCopySource(current *ring.Range) bool {
 	liveCount := len(d.listLiveNodes(current.Voters))
+	if current.HasVoter(d.findRequiredCutVoter(current)) {
+		liveCount++
+	}
 	return liveCount >= ring.QuorumSize ||
 		liveCount > 0 && len(current.Previous) == 0 && len(current.Voters) < ring.ReplicaCount
 }

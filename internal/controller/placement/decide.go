@@ -30,7 +30,7 @@ type Observation struct {
 	// IsSilent means that the node is to be demoted, and IsExpired that it has been
 	// down for too long: silent, impaired or without its disk. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
-	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.
+	// NeedsSpare means that its disk or index is full, and that it has not voted for as long as a node may be down.
 	NeedsSpare bool
 	// IsIdentifiedByAddress means that its data directory has never been this member's.
 	IsIdentifiedByAddress bool
@@ -76,6 +76,8 @@ type draft struct {
 	needsPlan bool
 	// impaired holds the nodes that report and cannot vote.
 	impaired map[ring.NodeID]bool
+	// cutNodes has, for each end of a cut link, the other ends.
+	cutNodes map[ring.NodeID][]ring.NodeID
 	// hasIssuedToken forces a new ring version, so that a later token is higher.
 	hasIssuedToken bool
 }
@@ -91,6 +93,7 @@ func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 		d.updateNode(&d.Ring.Nodes[index])
 	}
 	d.admitDisks(false)
+	d.cancelDeferredLeaves()
 	replies := make([]wire.CommandReply, len(inputs.Commands))
 	for index := range inputs.Commands {
 		replies[index] = d.applyCommand(&inputs.Commands[index])
@@ -98,7 +101,7 @@ func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 	d.updateTargets()
 	d.replaceExpiredNodes()
 	for index := range d.Ring.Ranges {
-		d.advanceRange(&d.Ring.Ranges[index])
+		d.decideRange(&d.Ring.Ranges[index], d.advanceRange)
 	}
 	d.startCopies()
 	d.mergeRanges()
@@ -114,7 +117,7 @@ func newDraft(current *Placement, inputs *Inputs) *draft {
 	next.Controllers = ListVotingNodes(inputs.Replicas)
 	d.Ring, d.Members = &next, map[ring.NodeID]Member{}
 	maps.Copy(d.Members, current.Members)
-	d.impaired = d.findImpairedNodes()
+	d.impaired, d.cutNodes = d.findImpairedNodes()
 	return d
 }
 
@@ -212,7 +215,6 @@ func (d *draft) updateNode(node *ring.Node) {
 	d.updateMember(node.ID, func(flags *Member) {
 		isImpaired := d.impaired[node.ID]
 		flags.IsDown, flags.IsImpaired, flags.IsReplaced = isImpaired, isImpaired, isImpaired && flags.IsReplaced
-		flags.HasDeferredLeave = isImpaired && flags.HasDeferredLeave
 	})
 	if node.Address != observed.Address {
 		d.moveNode(node, observed.Address)

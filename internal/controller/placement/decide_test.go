@@ -131,6 +131,7 @@ func (m *placementModel) catchUp(id ring.NodeID, current *ring.Range) {
 		sourceCount = ring.QuorumSize
 	}
 	node := m.getNode(id)
+	sources = FilterIDs(sources, func(source ring.NodeID) bool { return !slices.Contains(node.Report.UnreachableNodes, source) })
 	if len(sources) < sourceCount || node.caughtUpEpochs[current.Epoch] {
 		return
 	}

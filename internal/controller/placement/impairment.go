@@ -11,15 +11,15 @@ import (
 // An impaired node reports to the controller and cannot vote. It counts as down, so the rules for a
 // dead node apply: it is demoted only where two live voters remain, and is later replaced.
 
-// findImpairedNodes returns the nodes with a stalled disk, and one end of each cut link.
-func (d *draft) findImpairedNodes() map[ring.NodeID]bool {
-	impaired := map[ring.NodeID]bool{}
+// findImpairedNodes returns the nodes with a stalled disk, and one end of each cut link. cutNodes is the result of listCutLinks.
+func (d *draft) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes map[ring.NodeID][]ring.NodeID) {
+	impaired = map[ring.NodeID]bool{}
 	for _, node := range d.Ring.Nodes {
 		if d.getObservation(node.ID).Report.IsDiskStalled {
 			impaired[node.ID] = true
 		}
 	}
-	cutNodes := d.listCutLinks(impaired)
+	cutNodes = d.listCutLinks(impaired)
 	// Each node in turn is kept unless it is cut from one that was kept, so no node is demoted needlessly. Nodes
 	// with few cuts go first. Among equals, one that is impaired already goes last, which keeps the choice stable.
 	getRank := func(id ring.NodeID) int {
@@ -33,7 +33,36 @@ func (d *draft) findImpairedNodes() map[ring.NodeID]bool {
 		kept[id] = !slices.ContainsFunc(cutNodes[id], func(other ring.NodeID) bool { return kept[other] })
 		impaired[id] = !kept[id]
 	}
-	return impaired
+	return impaired, cutNodes
+}
+
+// findRequiredCutVoter returns the voter that is impaired by a cut link, and without which current cannot be copied, or zero.
+// Two such voters may still save writes together, so neither is returned.
+func (d *draft) findRequiredCutVoter(current *ring.Range) ring.NodeID {
+	voters, requiredCount := current.Voters, ring.QuorumSize
+	if current.IsRemoving() {
+		voters = current.Previous
+	} else if len(current.Previous) == 0 && len(voters) < ring.ReplicaCount {
+		requiredCount = 1
+	}
+	cutVoters := FilterIDs(voters, func(id ring.NodeID) bool { return d.impaired[id] && len(d.cutNodes[id]) > 0 })
+	if len(cutVoters) != 1 || len(d.listLiveNodes(voters)) != requiredCount-1 {
+		return 0
+	}
+	return cutVoters[0]
+}
+
+// decideRange calls decide for current. If current requires an impaired voter, the other ends of
+// that voter's cut links count as down in its place during the call, so that the rules choose nodes that reach it.
+func (d *draft) decideRange(current *ring.Range, decide func(*ring.Range)) {
+	if required := d.findRequiredCutVoter(current); required != 0 {
+		for _, id := range addID(d.cutNodes[required], required) {
+			original := d.Members[id]
+			defer func() { d.Members[id] = original }()
+			d.updateMember(id, func(flags *Member) { flags.IsDown = id != required })
+		}
+	}
+	decide(current)
 }
 
 // listCutLinks returns, for each end of a link between two otherwise usable nodes that one of them reports as cut, the other ends.

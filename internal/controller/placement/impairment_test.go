@@ -64,3 +64,23 @@ func TestImpairedNodesLeaveTwoVoters(t *testing.T) {
 	m.settle()
 	require.Equal(t, []ring.NodeID{2, 3}, m.current.Ring.Ranges[0].Voters)
 }
+
+func TestTwoImpairedVotersThatReachEachOtherGetNoSpare(t *testing.T) {
+	m, _ := newRackOutageModel(t, 12, 10)
+	voters := m.current.Ring.Ranges[0].Voters
+	for _, id := range voters {
+		m.cutLinks(id, removeID(m.listRackNodes(m.getNode(id).Rack), id)[:2]...)
+	}
+	m.settle()
+	require.Subset(t, m.listDownNodes(), voters)
+	require.Subset(t, m.current.Ring.Ranges[0].Target, ListHolders(&m.current.Ring.Ranges[0]))
+}
+
+func TestLastVoterWithStalledDiskIsNoCopySource(t *testing.T) {
+	m, _ := newRackOutageModel(t, 9, 10)
+	voters := m.current.Ring.Ranges[0].Voters
+	m.getNode(voters[0]).Report.IsDiskStalled = true
+	m.stopNode(voters[1], false)
+	m.settle()
+	require.Subset(t, m.current.Ring.Ranges[0].Target, ListHolders(&m.current.Ring.Ranges[0]))
+}

@@ -44,9 +44,8 @@ type Member struct {
 	IsReplaced      bool `json:"IsReplaced"`
 	// IsImpaired means that the node reports, and IsDown because of its disk or a cut link.
 	IsImpaired bool `json:"IsImpaired,omitempty"`
-	// HasDeferredLeave means that the node is down, and that its leave would have filled another node that is down.
-	// It leaves together with that node.
-	HasDeferredLeave bool `json:"HasDeferredLeave,omitempty"`
+	// LeavesWith is the node that this one's leave would have filled, or zero. While both stay down, that node's leave removes both.
+	LeavesWith ring.NodeID `json:"LeavesWith,omitempty"`
 	// PreviousArc is what a replaced node takes back if it returns.
 	PreviousArc ring.Arc `json:"PreviousArc"`
 	// MinTokenVersion is the lowest token with which a command may still change the node.

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -123,9 +122,8 @@ func TestImpairedLastVoterGetsSpare(t *testing.T) {
 	m.stopNode(crashed, false)
 	m.settle()
 	require.True(t, m.current.Members[survivor].IsImpaired)
-	knownissue.Expect(t, "the range has no quorum", func(t require.TestingT) {
-		require.Len(t, m.listRunning(m.current.Ring.Ranges[0].Voters), ring.QuorumSize, "the range has no quorum")
-	})
+	require.Len(t, m.listRunning(m.current.Ring.Ranges[0].Voters), ring.QuorumSize, "the range has no quorum")
+	m.requireDistinctRacks()
 }
 
 func TestDeferredLeaveIgnoresTheLeaveOfAnotherRack(t *testing.T) {
@@ -153,7 +151,10 @@ func TestReturningNodeTakesItsVotesBackDuringRackOutage(t *testing.T) {
 	m.getNode(stopped).start()
 	m.requireRunningVoters(2)
 	isVoter := slices.ContainsFunc(m.current.Ring.Ranges, func(current ring.Range) bool { return slices.Contains(current.Voters, stopped) })
-	knownissue.Expect(t, "its spare keeps", func(t require.TestingT) { require.True(t, isVoter, "its spare keeps all votes") })
+	require.True(t, isVoter, "its spare keeps all votes")
+	for _, current := range m.current.Ring.Ranges {
+		require.Subset(t, current.Target, ListHolders(&current))
+	}
 }
 
 func TestDeadNodesOfTwoRacksLeaveTogether(t *testing.T) {
@@ -183,5 +184,29 @@ func TestDeadNodesOfTwoRacksLeaveTogether(t *testing.T) {
 		reply = m.runCommand(wire.ActionLeave, id)
 		m.settle()
 	}
-	knownissue.Expect(t, "add a node first", func(t require.TestingT) { require.Equal(t, 6, m.current.CountPlannedNodes(), reply.Message) })
+	require.Equal(t, 6, m.current.CountPlannedNodes(), reply.Message)
+}
+
+func TestDeferredLeaveWithoutRacksIgnoresAnUnrelatedLeave(t *testing.T) {
+	m := newPlacementModel(t, 1, 12, 0)
+	target := m.current.Ring.Ranges[0].Target
+	deferred, small, unrelated := target[0], target[1], m.current.Ring.FindRange(ring.SlotCount / 2).Target[0]
+	m.capacities = map[ring.NodeID]Capacity{small: {IndexBytes: m.getNode(small).Report.Usage.IndexBytes}}
+	for _, id := range []ring.NodeID{deferred, small, unrelated} {
+		m.stopNode(id, false)
+		m.settle()
+	}
+	require.Contains(t, m.runCommand(wire.ActionLeave, deferred).Message, "which is down too")
+	m.capacities = nil
+	require.True(t, m.runCommand(wire.ActionLeave, unrelated).IsDone)
+	require.Equal(t, 11, m.current.CountPlannedNodes())
+}
+
+func TestReturnOfTheAwaitedNodeCancelsDeferredLeave(t *testing.T) {
+	m, down := newRackOutageModel(t, 6, 55)
+	require.Contains(t, m.runCommand(wire.ActionLeave, down[0]).Message, "which is down too")
+	m.getNode(down[1]).start()
+	m.settle()
+	m.runCommand(wire.ActionLeave, down[1])
+	require.Equal(t, 6, m.current.CountPlannedNodes())
 }

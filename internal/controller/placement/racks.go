@@ -56,6 +56,36 @@ func (d *draft) mustYieldToOtherRack(id ring.NodeID, current *ring.Range) bool {
 	return len(d.listInOtherRacks(alternatives, running)) > 0 || d.hasSpareInOtherRack(current, running)
 }
 
+// findVoterInRack returns the voter that shares the rack of id, if current has two voters in two racks, or zero.
+func (d *draft) findVoterInRack(id ring.NodeID, current *ring.Range) ring.NodeID {
+	others := d.listInOtherRacks(current.Voters, []ring.NodeID{id})
+	if len(current.Voters) != ring.QuorumSize || len(others) != 1 {
+		return 0
+	}
+	return removeID(current.Voters, others[0])[0]
+}
+
+// findExchangedVoter returns the one of two voters that is to give its vote to the learner id of its rack, or zero.
+// A range that can get a third voter waits for it, and then swaps.
+func (d *draft) findExchangedVoter(id ring.NodeID, current *ring.Range) ring.NodeID {
+	voter := d.findVoterInRack(id, current)
+	isSuccessor := slices.Contains(current.Target, id) && !slices.Contains(current.Target, voter)
+	if voter == 0 || !isSuccessor && !d.Members[voter].IsInMaintenance ||
+		slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), func(awaited ring.NodeID) bool { return d.canGetCopy(awaited, current) }) {
+		return 0
+	}
+	return voter
+}
+
+// canExchange reports whether the learner id can take the vote of findExchangedVoter now. All three nodes must run
+// steadily, and the voter that stays must have space: advanceRemoval would leave the other two as the voters otherwise.
+func (d *draft) canExchange(id ring.NodeID, current *ring.Range) bool {
+	outgoing := d.findExchangedVoter(id, current)
+	return outgoing != 0 && !slices.ContainsFunc(addID(current.Voters, id), func(member ring.NodeID) bool {
+		return !d.getObservation(member).IsSteady || member != outgoing && d.getHealth(member) > healthMaintenance
+	})
+}
+
 // listAwaitedNodes returns the Target nodes of current that do not vote, and share no rack with voters.
 func (d *draft) listAwaitedNodes(current *ring.Range, voters []ring.NodeID) []ring.NodeID {
 	return FilterIDs(d.listInOtherRacks(current.Target, voters), func(id ring.NodeID) bool { return !current.HasVoter(id) })

@@ -10,51 +10,58 @@ import (
 // startRescueCopies gives a learner outside Target to each range that has lost the second of two
 // voters. Its writes would otherwise wait until a failed node returns or is replaced. So does a range whose two voters share a rack,
 // and one whose third node stays full: that node keeps its arc, since it would take it back as soon as it had dropped the data.
+// So does one with a voter in maintenance, if its third node stays down and is not replaced.
 // The learner joins as any other, and is swapped out when the target's nodes are back.
 func (d *draft) startRescueCopies(budget *copyBudget) {
-	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
-	var planned map[ring.NodeID]dataSize
 	for index := range d.Ring.Ranges {
-		current := &d.Ring.Ranges[index]
-		if len(current.Voters) == ring.ReplicaCount || !d.hasCopySource(current) {
-			continue
+		if current := &d.Ring.Ranges[index]; len(current.Voters) < ring.ReplicaCount && d.hasCopySource(current) {
+			d.decideRange(current, func(current *ring.Range) { d.startRescueCopy(current, budget) })
 		}
-		needsSpare := func(id ring.NodeID) bool { return d.getObservation(id).NeedsSpare && !current.HasVoter(id) }
-		canGetCopy := func(id ring.NodeID) bool { return d.canGetCopy(id, current) }
-		lacksQuorum := slices.ContainsFunc(current.Voters, isMissing) ||
-			len(current.Voters) < ring.QuorumSize && !slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), canGetCopy)
-		hasRackQuorum := d.HasUnplannedRackQuorum(current)
-		if !lacksQuorum && !hasRackQuorum && !slices.ContainsFunc(current.Target, needsSpare) {
-			continue
-		}
-		liveVoters := d.listLiveNodes(current.Voters)
-		learners := FilterIDs(current.Learners, func(id ring.NodeID) bool {
-			return d.getHealth(id) == healthGood || lacksQuorum && d.getHealth(id) == healthMaintenance
+	}
+}
+
+func (d *draft) startRescueCopy(current *ring.Range, budget *copyBudget) {
+	isMissing := func(id ring.NodeID) bool { return d.Members[id].IsDown || d.getObservation(id).IsSuspected }
+	needsSpare := func(id ring.NodeID) bool { return d.getObservation(id).NeedsSpare && !current.HasVoter(id) }
+	canGetCopy := func(id ring.NodeID) bool { return d.canGetCopy(id, current) }
+	lacksQuorum := slices.ContainsFunc(current.Voters, isMissing) ||
+		len(current.Voters) < ring.QuorumSize && !slices.ContainsFunc(d.listAwaitedNodes(current, current.Voters), canGetCopy)
+	hasRackQuorum := d.HasUnplannedRackQuorum(current)
+	isExpired := func(id ring.NodeID) bool { return d.getObservation(id).IsExpired && !d.Members[id].IsInMaintenance }
+	liveVoters := d.listLiveNodes(current.Voters)
+	switch staying := FilterIDs(liveVoters, func(id ring.NodeID) bool { return !d.Members[id].IsInMaintenance }); {
+	case lacksQuorum, hasRackQuorum:
+	case len(staying) < len(liveVoters) && slices.ContainsFunc(current.Target, isExpired):
+		liveVoters = staying
+	case !slices.ContainsFunc(current.Target, needsSpare):
+		return
+	}
+	learners := FilterIDs(current.Learners, func(id ring.NodeID) bool {
+		return d.getHealth(id) == healthGood || lacksQuorum && d.getHealth(id) == healthMaintenance
+	})
+	if len(d.listInOtherRacks(learners, liveVoters)) > 0 {
+		return
+	}
+	if budget.planned == nil {
+		budget.planned = d.sumSizesByNode(listHoldersAndTarget)
+	}
+	size, isKnown := d.estimateSize(current.Span)
+	// The rack is chosen before MaxCopiesPerNode applies, since that limit only delays a copy.
+	spares := d.listSpares(current, size, budget.held, budget.planned)
+	if spread := d.listInOtherRacks(spares, liveVoters); len(spread) > 0 || len(learners) > 0 ||
+		!lacksQuorum && (hasRackQuorum || d.awaitsOtherRack(current, current.Voters)) {
+		spares = spread
+	}
+	spares = FilterIDs(spares, func(id ring.NodeID) bool { return budget.receiving[id] < d.inputs.MaxCopiesPerNode })
+	if isKnown && len(spares) > 0 {
+		spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
+			return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.held[a].valueBytes, budget.held[b].valueBytes))
 		})
-		if len(d.listInOtherRacks(learners, liveVoters)) > 0 {
-			continue
-		}
-		if planned == nil {
-			planned = d.sumSizesByNode(listHoldersAndTarget)
-		}
-		size, isKnown := d.estimateSize(current.Span)
-		// The rack is chosen before MaxCopiesPerNode applies, since that limit only delays a copy.
-		spares := d.listSpares(current, size, budget.held, planned)
-		if spread := d.listInOtherRacks(spares, liveVoters); len(spread) > 0 || len(learners) > 0 ||
-			!lacksQuorum && (hasRackQuorum || d.awaitsOtherRack(current, current.Voters)) {
-			spares = spread
-		}
-		spares = FilterIDs(spares, func(id ring.NodeID) bool { return budget.receiving[id] < d.inputs.MaxCopiesPerNode })
-		if isKnown && len(spares) > 0 {
-			spare := slices.MinFunc(spares, func(a, b ring.NodeID) int {
-				return cmp.Or(cmp.Compare(budget.receiving[a], budget.receiving[b]), cmp.Compare(budget.held[a].valueBytes, budget.held[b].valueBytes))
-			})
-			current.Learners = addID(current.Learners, spare)
-			budget.addCopy(spare, current)
-			budget.held[spare] = budget.held[spare].add(size)
-			if !slices.Contains(current.Target, spare) {
-				planned[spare] = planned[spare].add(size)
-			}
+		current.Learners = addID(current.Learners, spare)
+		budget.addCopy(spare, current)
+		budget.held[spare] = budget.held[spare].add(size)
+		if !slices.Contains(current.Target, spare) {
+			budget.planned[spare] = budget.planned[spare].add(size)
 		}
 	}
 }

@@ -16,6 +16,9 @@ import (
 // it has caught up in that epoch too, it becomes a voter, under another.
 //
 // A planned move is a swap instead, which swap.go describes.
+//
+// Exchange: one of two voters gives its vote to a learner of its rack. The last epoch of the addition
+// is also the first of the removal, so in no epoch do both vote. The other voter is in the old and the new quorum.
 
 // advanceRange takes the next step toward three live voters, then toward Target.
 func (d *draft) advanceRange(current *ring.Range) {
@@ -50,7 +53,7 @@ func (d *draft) isSurplusLearner(id ring.NodeID, current *ring.Range) bool {
 		observed := d.getObservation(voter)
 		return observed.IsSteady && !observed.IsSuspected && (observed.Report.IsFull() || d.isCaughtUp(voter, current))
 	})
-	return len(current.Previous) == 0 && len(steadyVoters) == ring.QuorumSize && d.mustYieldToOtherRack(id, current)
+	return len(current.Previous) == 0 && len(steadyVoters) == ring.QuorumSize && d.mustYieldToOtherRack(id, current) && d.findExchangedVoter(id, current) == 0
 }
 
 func (d *draft) isCaughtUp(id ring.NodeID, current *ring.Range) bool {
@@ -110,13 +113,24 @@ func (d *draft) advanceRemoval(current *ring.Range) {
 	if len(current.Previous) < ring.ReplicaCount {
 		return
 	}
-	switch failed := d.findFailedVoter(current.Previous); {
+	hasRackQuorum := func(voters []ring.NodeID) bool {
+		return d.HasUnplannedRackQuorum(&ring.Range{Voters: voters, Target: current.Target})
+	}
+	failed := d.findFailedVoter(current.Previous)
+	if failed != 0 && d.getHealth(failed) == healthMaintenance && hasRackQuorum(removeID(current.Previous, failed)) {
+		failed = 0
+	}
+	switch {
 	case failed != 0 && current.HasVoter(failed):
 		current.Voters = removeID(current.Previous, failed)
 		d.renewEpoch(current)
 	case failed == 0 && d.inputs.StalledEpochs[current.Epoch] && len(d.listLiveNodes(current.Previous)) == ring.ReplicaCount:
 		// The two voters may be cut off from each other, while the third reaches one of them.
-		current.Voters, current.Previous = current.Previous, nil
+		if sameRack := d.findVoterInRack(current.FindOutgoing(), current); sameRack != 0 && hasRackQuorum(current.Previous) {
+			current.Voters = removeID(current.Previous, sameRack)
+		} else {
+			current.Voters, current.Previous = current.Previous, nil
+		}
 		d.renewEpoch(current)
 	}
 }
@@ -140,7 +154,9 @@ func (d *draft) canJoin(id ring.NodeID, current *ring.Range) bool {
 }
 
 func (d *draft) startAddition(current *ring.Range) {
-	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool { return d.canJoin(id, current) && !d.mustYieldToOtherRack(id, current) })
+	candidates := FilterIDs(current.Learners, func(id ring.NodeID) bool {
+		return d.canJoin(id, current) && (!d.mustYieldToOtherRack(id, current) || d.canExchange(id, current))
+	})
 	// A removed voter returns only if its successor cannot join.
 	targeted := FilterIDs(candidates, func(id ring.NodeID) bool { return slices.Contains(current.Target, id) })
 	if len(candidates) > 0 && len(d.listLiveNodes(current.Voters)) >= ring.QuorumSize {
@@ -162,14 +178,21 @@ func (d *draft) startAddition(current *ring.Range) {
 }
 
 func (d *draft) advanceAddition(current *ring.Range) {
-	switch joining := current.Joining; {
+	joining := current.Joining
+	switch mustYield := d.mustYieldToOtherRack(joining, current); {
 	case d.getHealth(joining) == healthUnknown:
 		return
-	case !d.canJoin(joining, current), d.mustYieldToOtherRack(joining, current):
-	case d.isCaughtUp(joining, current):
-		current.Voters, current.Learners = addID(current.Voters, joining), removeID(current.Learners, joining)
-	default:
+	case !d.canJoin(joining, current), mustYield && !d.canExchange(joining, current):
+	case !d.isCaughtUp(joining, current):
 		return
+	case mustYield:
+		staying := removeID(current.Voters, d.findExchangedVoter(joining, current))
+		if !d.isCaughtUp(staying[0], current) {
+			return
+		}
+		current.Previous, current.Voters, current.Learners = addID(current.Voters, joining), addID(staying, joining), removeID(current.Learners, joining)
+	default:
+		current.Voters, current.Learners = addID(current.Voters, joining), removeID(current.Learners, joining)
 	}
 	current.Joining = 0
 	d.renewEpoch(current)
