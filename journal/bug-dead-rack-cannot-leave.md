@@ -1,4 +1,4 @@
-# A dead rack could not leave (partly open)
+# A dead rack could not leave
 
 **Found by** the racks tester, a model, on real processes. It was a regression of [another fix](bug-absent-node-has-unlimited-capacity.md).
 
@@ -18,5 +18,7 @@ The node's return, or a change of its maintenance state, clears the record.
 **Second find.** The tester of that fix, a model, showed that a deferred leave joined the leave of any dead node. One of another rack then removed it unasked, or kept its rack from leaving.
 Deferrals now stay within a rack (`TestDeferredLeaveIgnoresTheLeaveOfAnotherRack`). Nodes without `--rack` count as one rack for this.
 
-**Open.** The next tester, a model, showed that with four racks keys also move between racks, so dead nodes of two racks now block each other's `leave`. `544aa63` accepted both.
-The untried design is to store the node that a leave's own plan overfills, and to group leaves along those links. `TestDeadNodesOfTwoRacksLeaveTogether` is the expected failure.
+**Third find.** The next tester, a model, showed that with four racks keys also move between racks, so dead nodes of two racks blocked each other's `leave`. Without racks, a refused leave still joined an unrelated one.
+The record is now the node that the leave would have filled (`LeavesWith`), and a leave includes only the nodes whose records lead to it. The return of either node clears a record.
+A stored `HasDeferredLeave` is ignored, so that `leave` must be repeated.
+The tests are `TestDeadNodesOfTwoRacksLeaveTogether`, `TestDeferredLeaveWithoutRacksIgnoresAnUnrelatedLeave` and `TestReturnOfTheAwaitedNodeCancelsDeferredLeave`.

@@ -16,8 +16,8 @@ The full node keeps its arc. Replaced, it would either keep its data and miss th
 
 My first timer restarted whenever the node had space. A real node's cleaner frees a little every second, so the timer now runs until the node votes.
 
-**Open.** A node with a full index gets no spare. The choice of a spare checks only its disk, and keys are spread evenly, so the copy would usually fill the next index.
-`status` says what to do, and `TestSparesVoteForNodeWhoseIndexStaysFull` is the expected failure.
+A node with a full index at first got no spare, because the choice of a spare checked only its disk. It now checks the index too, so both get one (`TestSparesVoteForNodeWhoseIndexStaysFull`).
+The copy leaves the spare less index space for new keys.
 The grace period of 15 s after a mass failure is deliberate.
 
 **Cost.** One small Raft entry a second during an outage. The state and its entries have a new field, `Outages`.

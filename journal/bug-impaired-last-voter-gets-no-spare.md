@@ -1,4 +1,4 @@
-# An impaired last voter gets no spare (open)
+# An impaired last voter gets no spare
 
 **Found by** the racks tester, a model, on real processes. `544aa63` has it too.
 
@@ -6,7 +6,11 @@
 
 **Cause.** An impaired node counts as down, so `hasCopySource` finds no source, although some nodes reach it.
 
-**Considered, and not tried.** Preferring the last voter in `findImpairedNodes` would demote every neighbor that it is cut off from, however many.
-Accepting it as a source needs the choice of spares and the rack rules to know which links are cut.
+**Fix.** If a range cannot be copied without one voter that has cut links, that range alone is decided with the other ends of those links as down (`decideRange`).
+The usual rules then choose a spare that reaches the voter, and remove the dead one. With the spare as a source, they replace the impaired voter too.
 
-**Test.** `TestImpairedLastVoterGetsSpare`, expected to fail.
+**Rejected on paper.** Preferring the last voter in `findImpairedNodes` would demote every neighbor that it is cut off from, in all ranges.
+
+**Cost.** If only its own rack reaches the voter, that rack has both votes during the second copy.
+
+**Tests.** `TestImpairedLastVoterGetsSpare`, `TestTwoImpairedVotersThatReachEachOtherGetNoSpare`, `TestLastVoterWithStalledDiskIsNoCopySource`.

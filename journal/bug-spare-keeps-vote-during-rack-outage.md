@@ -1,4 +1,4 @@
-# A spare keeps its votes until a dead rack returns (open)
+# A spare keeps its votes until a dead rack returns
 
 **Found by** the tester of dropped copies, a model, on real processes.
 
@@ -7,6 +7,14 @@ After 15% more keys, 200 of 200 creates failed. `544aa63` started no spare so so
 
 **Cause.** The returning node may not vote beside a voter of its rack, and only a range with three voters can swap one.
 
-**Not fixed.** Adding the returning node first would give that rack a quorum for a moment. It needs a swap for two voters, as a `leave` during such an outage does. None was tried.
+For the same reason, `leave` and `maintenance start` of a running node waited for the dead rack. The membership tester, a model, found that.
 
-**Test.** `TestReturningNodeTakesItsVotesBackDuringRackOutage`, expected to fail.
+**Fix.** An exchange. With the voters A and B, a learner D of B's rack joins as usual. The epoch that would make it the third voter also removes B: the voters are A and D, and the previous ones A, B and D.
+A is in the old and the new quorum. A node that skips a ring version could always see this step, so the protocol is unchanged.
+If the removal stalls, it returns to A and B, and not to all three. A voter in maintenance gets a spare that has the capacity, once the third node has been down for `--replace-after`.
+
+**Rejected on paper.** Adding D first gives its rack a quorum for a moment. A swap with two voters fails the ring's validation on nodes that are not upgraded.
+
+**Cost.** A second copy when the node returns. If A fails or fills before it and D have pulled each other, B and D vote until another rack has a copy, since the range has no quorum otherwise.
+
+**Tests.** `TestReturningNodeTakesItsVotesBackDuringRackOutage`, `TestLeaveAndMaintenanceFinishDuringRackOutage`, and those of `exchange_test.go`.

@@ -8,8 +8,8 @@
 
 **Fix.** `status` asks the placement's own rule, and names the three remedies. It also counts the ranges that have two voters in one rack against their target. A waiting `leave` names the stopped node that it needs.
 
-**Not changed.** That `leave`, and a `maintenance start`, still wait for a third rack. Voters change one at a time, so the successor would first have to vote beside the leaving node, and their rack could save writes alone.
+That `leave`, and a `maintenance start`, now finish by an [exchange](bug-spare-keeps-vote-during-rack-outage.md).
 
 **Cost.** None.
 
-**Tests.** `TestStatusAndLeaveExplainRackOutage`, `TestStatusCountsRangesWithTwoVotersInOneRack`. `TestLeaveAndMaintenanceFinishDuringRackOutage` is expected to fail.
+**Tests.** `TestStatusAndLeaveExplainRackOutage`, `TestStatusCountsRangesWithTwoVotersInOneRack`.
