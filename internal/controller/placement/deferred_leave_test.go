@@ -18,7 +18,7 @@ func TestNodeLeavesAloneIfItsDeferredGroupWouldLeaveTooFewNodes(t *testing.T) {
 	}
 	m.settle()
 	deferred := m.current.Members[down[0]]
-	deferred.HasDeferredLeave = true
+	deferred.LeavesWith = down[1]
 	m.current.Members[down[0]] = deferred
 
 	reply := m.runCommand(wire.ActionLeave, down[1])
