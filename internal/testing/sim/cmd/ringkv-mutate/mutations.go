@@ -83,7 +83,7 @@ var mutations = []mutation{
 	newMutation("empty-volume-condemns-intact-disk", "controller/placement/decide.go", "d.admitDisks(false)", "d.admitDisks(true)"),
 	newMutation("removal-commits-without-full-pull", "controller/placement/voters.go",
 		"d.isCaughtUp(current.Voters[0], current) && d.isCaughtUp(current.Voters[1], current)", "true"),
-	newMutation("learner-joins-without-copy", "controller/placement/voters.go", "case d.isCaughtUp(joining, current):", "case true:"),
+	newMutation("learner-joins-without-copy", "controller/placement/voters.go", "case !d.isCaughtUp(joining, current):", "case false:"),
 	skipStatement("wiped-voter-keeps-voting", "controller/placement/disks.go", "d.removeLostDisk(&d.Ring.Ranges[index], node.ID)"),
 	disableCondition("delayed-command-undoes-later-one", "controller/placement/commands.go", "command.Token.RingVersion < current.MinTokenVersion"),
 
