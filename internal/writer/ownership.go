@@ -182,6 +182,9 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 	if q.isDeleting() && q.expiredGeneration != 0 && q.expiredGeneration == q.replacedGeneration && !q.isOwnRecord(reply.Newest) {
 		return true
 	}
+	if q.isReleasePreemptedByExpiry() {
+		return true
+	}
 	if !reply.Newest.Version.IsZero() {
 		// A recovery copies the newest record of a quorum. It would not have copied an
 		// earlier tombstone if the batch had been saved.
@@ -192,15 +195,25 @@ func (q *keyQueue) isBatchUnsaved(reply *wire.PrepareReply) bool {
 	return !q.isDeleting() && reply.Floor <= q.firstVersion.Generation+1
 }
 
+// isReleasePreemptedByExpiry reports whether the batch is a release whose only generation has ended with the expiry of an earlier record.
+func (q *keyQueue) isReleasePreemptedByExpiry() bool {
+	return q.batchTail.Kind == KindRelease && q.expiredGeneration == q.firstVersion.Generation &&
+		q.record.Version == q.firstVersion && !q.mayHaveExpired(&q.record, q.batchTail.submittedAt)
+}
+
 // isRemovableOnlyByForce reports whether sent, if it was saved after sentAt, is the writer's until another takes it with a record.DisplacementGap.
 func (q *keyQueue) isRemovableOnlyByForce(sent *record.Record, sentAt time.Duration) bool {
 	if sent.Owner.Name == "" {
 		return false
 	}
-	d := q.writer.dispatcher
-	outdatedCount, _ := d.countOutdatedVoters(q.key.slot)
+	outdatedCount, _ := q.writer.dispatcher.countOutdatedVoters(q.key.slot)
+	return outdatedCount == 0 && !q.mayHaveExpired(sent, sentAt)
+}
+
+// mayHaveExpired reports whether the TTL of sent can have passed, if it was saved after sentAt.
+func (q *keyQueue) mayHaveExpired(sent *record.Record, sentAt time.Duration) bool {
 	// The margin of 1/32 of the TTL far exceeds the 0.1% by which two clocks' rates may differ.
-	return outdatedCount == 0 && (sent.Expiry.TTL == 0 || d.loop.Now()-sentAt < sent.Expiry.TTL-sent.Expiry.TTL/32)
+	return sent.Expiry.TTL > 0 && q.writer.dispatcher.loop.Now()-sentAt >= sent.Expiry.TTL-sent.Expiry.TTL/32
 }
 
 // isOwnRecord reports whether newest is a record of the writer, or of the batch's release or delete, or a recovery's copy of one.

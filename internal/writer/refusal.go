@@ -35,6 +35,7 @@ func (q *keyQueue) isRefusedByNode(reply *wire.PrepareReply) bool {
 // refuseBatch fails the leading operations, which may not replace the newest record of reply, unless more evidence may yet allow them.
 func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepareOutcome {
 	newest := reply.Newest
+	mayFollowExpiry := q.uncertainCount > 0 && q.key.expiryID != 0
 	if ownerName != "" && !q.writer.resolveAdoptions() {
 		// The key may be one of an undecided adoption.
 		q.startRound()
@@ -42,7 +43,7 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 	}
 	if !q.isRefusedByNode(reply) && !q.isConfirmingRefusal {
 		mayHaveEndedUnsold := !q.key.claim.isPermanent() || q.uncertainCount > 0 && q.isDeleting()
-		if !newest.IsLive() && ownerName == "" && mayHaveEndedUnsold && q.isDisplaced(reply) {
+		if !newest.IsLive() && ownerName == "" && (mayFollowExpiry || mayHaveEndedUnsold && q.isDisplaced(reply)) {
 			q.awaitExpiryQuery()
 			return outcomeWait
 		}
@@ -55,11 +56,15 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 	}
 	if q.uncertainCount > 0 && newest.Version.IsZero() && q.absenceCount < maxAbsenceCount {
 		// The record may be in flight to, or pending at, a voter that was not in this quorum.
-		q.absenceCount++
+		if q.absenceCount++; q.absenceCount == maxAbsenceCount {
+			// This repeats awaitExpiryQuery, which skips the voters that have not reconnected after a partition.
+			q.isConfirmingRefusal = false
+		}
 		q.startRound()
 		return outcomeRetry
 	}
-	if q.uncertainCount > 0 && q.record.Expiry.TTL > 0 && !q.head.Kind.rewritesNewest() && !newest.IsLive() && ownerName == "" {
+	hasTTL := q.uncertainCount > 0 && q.record.Expiry.TTL > 0
+	if (hasTTL || mayFollowExpiry && q.head.Kind == KindRelease) && !q.head.Kind.rewritesNewest() && !newest.IsLive() && ownerName == "" {
 		q.failBatch(errAbsentAfterTTL)
 		return outcomeAdvance
 	}
