@@ -320,7 +320,7 @@ func (c *Controller) invalidateDisk(cause error) {
 const maxReferrals = 16
 
 func (c *Controller) sendRedirect(connection eventloop.Connection) {
-	redirect := &wire.Redirect{}
+	redirect := &wire.Redirect{HasNoCluster: c.getClusterID() == 0 && c.client.getLeaderAddress() == ""}
 	if c.referralCount++; c.referralCount > maxReferrals/2 {
 		connection.Send(redirect)
 		return

@@ -24,6 +24,7 @@ type leader struct {
 	announcements, ringTransfers *requestWindow
 	formerNodes                  map[string]*formerNode
 	formerNodeProbes             *requestWindow
+	addressProbes                *requestWindow
 	detector                     failureDetector
 	leases                       *leaseTable
 	watches                      *writerWatches
@@ -82,6 +83,7 @@ func newLeader(replica *raftReplica) *leader {
 	l.config.Logger.Info("became the controller leader", "term", replica.appliedTerm, "ring_version", l.getRing().Version)
 	l.announcements, l.ringTransfers = newRequestWindow(l.config), newRequestWindow(l.config)
 	l.formerNodes, l.formerNodeProbes = map[string]*formerNode{}, newRequestWindow(l.config)
+	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
 	for _, node := range l.getRing().Nodes {
@@ -306,7 +308,7 @@ func (l *leader) collectInputs() *placement.Inputs {
 	for key, record := range l.nodes {
 		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {
 			inputs.Nodes[key.id] = observed
-		} else if observed.IsReporting {
+		} else if observed.IsReporting && record.session.isReachable {
 			inputs.Joining = append(inputs.Joining, observed)
 		}
 	}

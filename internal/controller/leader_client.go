@@ -24,6 +24,8 @@ const (
 	maxSearchAttempts = 128
 	// assumedNodeCount is the size of the cluster that a node without a ring allows for.
 	assumedNodeCount = 1024
+	// maxSkippedAddresses is the most join addresses without a member that such a node passes, in one heartbeat interval, before it backs off.
+	maxSkippedAddresses = 16
 )
 
 // leaderClient finds the leader, sends it heartbeats and adopts its rings.
@@ -36,6 +38,8 @@ type leaderClient struct {
 	heartbeatAt time.Duration
 
 	attemptCount, failureCount int
+	// skippedCount counts the attempts without a backoff since a member last answered.
+	skippedCount int
 	// leaderHeardAt is the time of the last reply from a leader, or of the start.
 	leaderHeardAt     time.Duration
 	confirmedDiskID   uint64
@@ -61,6 +65,8 @@ type leaderLink struct {
 	checkedPosition record.Position
 	lastSent        *wire.Heartbeat
 	lastUsage       wire.NodeUsage
+	// reachability is that of the leader's advertised address, which counts as reachable until probes fail.
+	reachability
 }
 
 type leaderCandidate struct {
@@ -118,14 +124,14 @@ func (l *leaderClient) chooseCandidate() leaderCandidate {
 
 func (l *leaderClient) connect(candidate leaderCandidate) {
 	l.stop()
-	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now()}
+	link := &leaderLink{leaderCandidate: candidate, heardAt: l.config.Loop.Now(), reachability: reachability{isReachable: true}}
 	link.connection = l.controller.dialNode(candidate.address, &eventloop.HandlerFuncs{
 		OnMessage: l.handleMessage,
 		OnClose: func(cause error) {
 			if link.session != 0 {
 				l.retryLater(leaderCandidate{address: link.address}, cause)
 			} else {
-				l.retryLater(leaderCandidate{}, cause)
+				l.skipCandidate(cause)
 			}
 		},
 	})
@@ -148,6 +154,18 @@ func (l *leaderClient) retryLater(next leaderCandidate, cause error) {
 		}
 		l.connect(next)
 	})
+}
+
+// skipCandidate leaves an address at which no member runs. The backoff protects the members,
+// so a node without a ring omits it for one pass through its join addresses.
+func (l *leaderClient) skipCandidate(cause error) {
+	if l.config.Host.GetRing() != nil || l.skippedCount >= min(len(l.config.JoinAddresses)-1, maxSkippedAddresses) {
+		l.retryLater(leaderCandidate{}, cause)
+		return
+	}
+	l.stop()
+	l.skippedCount++
+	l.timer = l.config.Loop.After(l.config.getHeartbeatInterval()/maxSkippedAddresses, func() { l.connect(l.chooseCandidate()) })
 }
 
 func (l *leaderClient) drawRetryDelay(next leaderCandidate) time.Duration {
@@ -214,9 +232,9 @@ func isSameProgress(a, b *wire.Heartbeat) bool {
 		})
 }
 
-// isSimilarUsage reports whether two usages have the same ranges, whose index bytes differ by at most 1/1024 of the limit.
+// isSimilarUsage reports whether two usages have the same LeaderProbeError and the same ranges, whose index bytes differ by at most 1/1024 of the limit.
 func isSimilarUsage(a, b *wire.NodeUsage) bool {
-	return a.IndexLimitBytes == b.IndexLimitBytes && maps.EqualFunc(a.RangeIndexBytes, b.RangeIndexBytes, func(x, y int64) bool {
+	return a.IndexLimitBytes == b.IndexLimitBytes && a.LeaderProbeError == b.LeaderProbeError && maps.EqualFunc(a.RangeIndexBytes, b.RangeIndexBytes, func(x, y int64) bool {
 		return max(x-y, y-x) <= b.IndexLimitBytes/1024
 	})
 }
@@ -229,6 +247,9 @@ func (l *leaderClient) sendHeartbeat(onlyIfChanged bool) {
 		return
 	}
 	report.Ranges = slices.Clone(report.Ranges)
+	if !link.isReachable {
+		report.Usage.LeaderProbeError = link.probeErr.Error()
+	}
 	heartbeat := &wire.Heartbeat{
 		ClusterID: cmp.Or(c.getClusterID(), l.config.ClusterID), Node: c.identity.Node, AdmittedDiskID: c.identity.DiskID, Address: l.config.Address, Rack: l.config.Rack,
 		RingVersion: c.getRingVersion(), ReplicaID: c.replicaID,
@@ -283,6 +304,11 @@ func (l *leaderClient) handleAnnouncement(announcement *wire.Inspect) {
 }
 
 func (l *leaderClient) handleRedirect(redirect *wire.Redirect) {
+	if redirect.HasNoCluster {
+		l.skipCandidate(nil)
+		return
+	}
+	l.skippedCount = 0
 	switch {
 	case redirect.Conflict != "":
 		l.handleConflict(redirect)
@@ -364,6 +390,7 @@ func (l *leaderClient) handleReply(reply *wire.HeartbeatReply) {
 		l.sendHeartbeat(false)
 	}
 	if isNewSession {
+		l.probeLeader(link)
 		c.commands.resendCommands()
 	}
 }

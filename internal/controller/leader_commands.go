@@ -111,6 +111,9 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 	isStaying := func(other ring.NodeID) bool {
 		return other != id && !l.getPlacement().Members[other].IsInMaintenance && l.isIntact(l.getRecord(other))
 	}
+	isServing := func(other ring.NodeID) bool {
+		return isStaying(other) && l.findUnreachableProblem(l.getRecord(other)) == ""
+	}
 	for index := range l.getRing().Ranges {
 		current := &l.getRing().Ranges[index]
 		if !slices.Contains(placement.ListHolders(current), id) {
@@ -118,6 +121,9 @@ func (l *leader) findStopBlocker(id ring.NodeID) string {
 		}
 		if len(placement.FilterIDs(current.Voters, isStaying)) < ring.QuorumSize {
 			return fmt.Sprintf("slots %d-%d would have fewer than %d running voters", current.First, current.Last, ring.QuorumSize)
+		}
+		if len(placement.FilterIDs(current.Voters, isServing)) < ring.QuorumSize {
+			return fmt.Sprintf("slots %d-%d would have fewer than %d voters that accept connections: see ringkv status", current.First, current.Last, ring.QuorumSize)
 		}
 		if current.HasVoter(id) || current.Joining == id || slices.Contains(current.Previous, id) {
 			return fmt.Sprintf("waiting for the other voters to take over slots %d-%d", current.First, current.Last)

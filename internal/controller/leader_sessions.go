@@ -79,6 +79,7 @@ type session struct {
 	repliedAt        time.Duration
 	// The node has durably stored the pending fences up to storedFenceSequence.
 	sentFenceSequence, storedFenceSequence uint64
+	reachability
 }
 
 func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }
@@ -253,6 +254,7 @@ func (l *leader) establishSession(open *session, key nodeKey) {
 		delete(l.sessions, node.session.connection)
 	}
 	open.record, node.session, node.lastSession, node.nextAnnouncementAt = node, open, open.number, 0
+	l.probeAddress(open, 0)
 	l.scheduleDecision()
 }
 

@@ -178,12 +178,17 @@ func (l *leader) describeNodes(cluster *wire.ClusterStatus, neededNodes map[ring
 			problems = append(problems, "node "+node.Address+" "+problem)
 		}
 	}
-	joiningCount := 0
+	joiningCount, memberProblemCount := 0, len(problems)
 	for _, node := range l.nodes {
-		if node.id == 0 && l.detector.isReporting(node) {
+		switch {
+		case node.id != 0 || !l.detector.isReporting(node):
+		case !node.session.isReachable:
+			problems = append(problems, "node "+node.joiningAddress+" cannot join, because it "+l.findUnreachableProblem(node))
+		default:
 			joiningCount++
 		}
 	}
+	slices.Sort(problems[memberProblemCount:])
 	if joiningCount > 0 {
 		problems = append(problems, fmt.Sprintf("%d nodes are joining", joiningCount))
 	}
@@ -238,7 +243,7 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 	case node.OverdueKeyCount > 0:
 		return fmt.Sprintf("holds %d keys that are overdue for expiry", node.OverdueKeyCount)
 	default:
-		return ""
+		return l.findUnreachableProblem(record)
 	}
 }
 

@@ -136,6 +136,8 @@ func (m *HeartbeatReply) Transcode(c *Codec) {
 type Redirect struct {
 	// LeaderAddress is empty if the sender knows no leader.
 	LeaderAddress string
+	// HasNoCluster means that the sender has neither joined a cluster nor found a leader.
+	HasNoCluster bool `json:",omitempty"`
 	// Refusal is the leader's reason why the receiver cannot be in its cluster.
 	Refusal string
 	// OriginalAddress, unless empty, is where another process runs with the receiver's node ID and disk ID.

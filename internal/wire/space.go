@@ -26,6 +26,8 @@ type NodeUsage struct {
 	OverdueKeyCount int `json:"overdue_keys"`
 	// CredentialExpiry is zero without credentials.
 	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
+	// LeaderProbeError, unless empty, is why this controller replica cannot connect to the leader's advertised address.
+	LeaderProbeError string `json:"leader_probe_error,omitempty"`
 }
 
 // Transcode implements Message.
