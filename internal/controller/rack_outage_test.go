@@ -88,12 +88,19 @@ func TestCrashAfterRackOutageStartsNoGrace(t *testing.T) {
 }
 
 func TestStatusAndLeaveExplainRackOutage(t *testing.T) {
-	c := startClusterOfThreeRacks(t, 1, 0, 0)
-	down := c.crashRackWithOneReplica()[0]
-	c.world.RunFor(2 * testReplaceAfter)
-	c.waitForProblem(down.address + " is down and is not replaced, because fewer than 3 racks would remain")
-	reply := c.runCommand(wire.Command{Action: wire.ActionLeave, Address: c.findRunningFollower().address})
-	require.Contains(t, reply.Message, "which is down")
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startClusterOfThreeRacks(t, seed, 0, 0)
+		c.crashRackWithOneReplica()
+		c.world.RunFor(2 * testReplaceAfter)
+		// Either node of the rack may expire before the other, and be replaced.
+		downNodes := c.listNodes(func(node *testNode) bool { return c.getState(node) == ring.NodeDown })
+		require.NotEmpty(t, downNodes)
+		for _, down := range downNodes {
+			c.waitForProblem(down.address + " is down and is not replaced, because fewer than 3 racks would remain")
+		}
+		reply := c.runCommand(wire.Command{Action: wire.ActionLeave, Address: c.findRunningFollower().address})
+		require.Contains(t, reply.Message, "which is down")
+	})
 }
 
 func TestStatusCountsRangesWithTwoVotersInOneRack(t *testing.T) {
