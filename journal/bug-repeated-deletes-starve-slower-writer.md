@@ -9,9 +9,12 @@ The simulator shows the same for a put, and for loops that put and delete, or ac
 
 **Fix.** After two preemptions by rivals, a writer sets `HasPriority` in its `Prepare`. While the key has no owner, the origin then refuses each phase 1 without that flag,
 until a later record arrives or 1 s has passed. Writers with priority compete by their backoff, so two commits cannot block each other's members. A refused promise is always safe.
+A reservation at the origin alone failed if the rival used another one, so the writer also sends the other voters a read with that flag (`TestRivalAtAnotherOriginDoesNotStarveASlowerWriter`).
 
 **Result.** The acquisition takes at most 1.3 s, in 32 calls on real processes.
 
 **Cost.** A writer that stops after such a phase 1 delays others by 1 s. An origin reserves at most 4,096 keys.
+
+**Open.** A writer that cannot reach the rival's origin still starves (`TestRepeatedDeletesDoNotStarveAWriterThatCannotReachTheirOrigin`). Not tried: the promise could carry the priority between voters.
 
 **Tests.** `TestRepeatedDeletesDoNotStarveASlowerWriter`, `TestAbandonedReservationExpires` and `TestReservationEndsWithAnOwnerALaterRecordOrItsDuration`.

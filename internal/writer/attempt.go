@@ -141,7 +141,9 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 		q.prepareCount++
 		prepare := q.newPrepare(sent.id, incarnation)
 		prepare.HasBacklog = hasBacklog
-		d.session.Send(id, prepare)
+		if d.session.Send(id, prepare); prepare.HasPriority {
+			q.announcePriority(id, incarnation)
+		}
 		return
 	}
 	sent.batchID = q.batchID

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -49,5 +51,17 @@ func (q *keyQueue) observePromise(promise uint64) {
 	}
 	if isForeign || q.basePromise == 0 {
 		q.basePromise, q.prepareCount = promise, uint64(q.attemptCount)
+	}
+}
+
+// announcePriority reserves the key at the voters other than originID, which a rival may prefer. An earlier version would grant a promise instead.
+func (q *keyQueue) announcePriority(originID ring.NodeID, incarnation uint64) {
+	d := q.writer.dispatcher
+	for _, id := range d.session.GetRing().FindRange(q.key.slot).Voters {
+		if id != originID && d.session.GetFormatVersion(id) >= wire.FormatVersion4 {
+			d.sendRequest(id, func(requestID uint64) wire.Message {
+				return &wire.Prepare{RequestID: requestID, Incarnation: incarnation, Key: q.key.name, Writer: q.writer.identity, IsReadOnly: true, HasPriority: true}
+			}, func(wire.Message) {})
+		}
 	}
 }

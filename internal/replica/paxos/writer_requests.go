@@ -191,6 +191,10 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			connection.Send(reply)
 			return false
 		}
+		if request.IsReadOnly && !isAfterBarrier {
+			// A read with priority announces a phase 1 at another origin.
+			v.reservations.admitPrepare(request, held, v.loop.Now())
+		}
 		if request.IsReadOnly || !canPrepare(request, held, isAfterBarrier) {
 			reply.Newest = held.Saved
 			return true

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -28,14 +29,18 @@ func runContention(t *testing.T, name string, steps func(c contention)) {
 	for seed := uint64(1); seed <= 5; seed++ {
 		t.Run(fmt.Sprintf("%s, seed %d", name, seed), func(t *testing.T) {
 			t.Parallel()
-			drawn := settings{world: simnet.Config{Seed: seed}, nodeCount: 3}
-			drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 1<<20, 3*time.Second
-			require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
-				c.OnDeliver = nil
-				steps(contention{c, t})
-			}).Err)
+			runContentionSeed(t, seed, steps)
 		})
 	}
+}
+
+func runContentionSeed(t *testing.T, seed uint64, steps func(c contention)) {
+	drawn := settings{world: simnet.Config{Seed: seed}, nodeCount: 3}
+	drawn.node.Storage.SegmentBytes, drawn.node.Controller.DemoteAfter = 1<<20, 3*time.Second
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		c.OnDeliver = nil
+		steps(contention{c, t})
+	}).Err)
 }
 
 func newJitteredDelay(roundTrip time.Duration) simnet.Delay {
@@ -136,6 +141,47 @@ func TestRepeatedDeletesDoNotStarveASlowerWriter(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestRivalAtAnotherOriginDoesNotStarveASlowerWriter(t *testing.T) {
+	for index := range ring.ReplicaCount {
+		runContention(t, fmt.Sprint("origin ", index), func(c contention) {
+			rival, slower, keys := c.startWriter("rival"), c.startWriter("slower"), listGroupKeys(1)
+			slower.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+			// Once it has measured every voter, the writer keeps to one origin.
+			for keyIndex := range 30 {
+				require.NoError(c.t, c.runCall(slower, putTemplate, []string{fmt.Sprint("other", keyIndex)}))
+			}
+			call := c.startCall(slower, acquireTemplate, keys)
+			for end := c.Now() + callTimeout; !call.isDone; c.advanceTime(20 * millisecond) {
+				require.Less(c.t, c.Now(), end)
+				request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: rival.writer.GetIdentity()}
+				c.operator.sendRequest(c.machines[index].address, request, func(wire.Message) {})
+			}
+			require.NoError(c.t, call.err)
+		})
+	}
+}
+
+func TestRepeatedDeletesDoNotStarveAWriterThatCannotReachTheirOrigin(t *testing.T) {
+	var isAcquired bool
+	runContentionSeed(t, 1, func(c contention) {
+		deleter, slower, keys := c.startWriter("deleter"), c.startWriter("slower"), listGroupKeys(1)
+		slower.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+		c.OnSend = func(from, to string, message wire.Message) {
+			if _, isPrepare := message.(*wire.Prepare); isPrepare && from == deleter.address {
+				c.OnSend = nil
+				c.Partition([]string{slower.address}, []string{to})
+			}
+		}
+		c.repeatCall(deleter, deleteTemplate, keys, 20*millisecond)
+		c.advanceTime(2 * c.Config.DeadPeerTimeout)
+		call := c.startCall(slower, acquireTemplate, keys)
+		isAcquired = c.RunUntil(callTimeout, func() bool { return call.isDone })
+	})
+	knownissue.Expect(t, "the acquisition is incomplete", func(t require.TestingT) {
+		require.True(t, isAcquired, "the acquisition is incomplete")
+	})
 }
 
 func TestAbandonedReservationExpires(t *testing.T) {
