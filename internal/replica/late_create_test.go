@@ -68,3 +68,32 @@ func TestVotersGrantASuccessorsPhase1ForALateCreate(t *testing.T) {
 	}
 	require.Equal(t, testValue, c.prepare(1, "k", successor, record.AcquireImplicit).Value)
 }
+
+// Node 1 holds the create, and reaches node 2 but not node 3. Node 3 can help to discard it unless it has accepted it.
+func TestLateCreateIsSettledWhileALinkOfItsHolderIsDown(t *testing.T) {
+	for _, isAcceptedTwice := range []bool{false, true} {
+		for offset := time.Duration(0); offset < 200*time.Millisecond; offset += 10 * time.Millisecond {
+			c := startCluster(t, Config{})
+			write := c.buildWrite("k", c.prepare(1, "k", testWriter, record.AcquireImplicit).Generation, 1, testValue)
+			c.world.Block(getAddress(1), getAddress(2))
+			c.world.Block(getAddress(1), getAddress(3))
+			c.client.Dial(getAddress(1), c).Send(write)
+			c.world.RunFor(time.Second + offset)
+			for _, n := range c.nodes[2:4] {
+				n.replica.voter.FenceWriters([]record.Writer{{Name: testWriter.Name, Epoch: testWriter.Epoch + 1}})
+			}
+			c.world.Heal()
+			c.world.Block(getAddress(1), getAddress(3))
+			c.waitUntil("a record at node 2", func() bool {
+				held, _ := c.nodes[2].store.Get("k")
+				return !held.GetNewest().Version.IsZero()
+			})
+			if isAcceptedTwice {
+				c.nodes[3].store.AppendPending(write.Record)
+			}
+			isSettled := c.world.RunUntil(700*time.Millisecond, func() bool { return !c.getSaved(2, "k").Version.IsZero() })
+			require.True(t, isSettled, "isAcceptedTwice %v, offset %v", isAcceptedTwice, offset)
+			require.Equal(t, isAcceptedTwice, c.getSaved(2, "k").IsLive(), "offset %v", offset)
+		}
+	}
+}

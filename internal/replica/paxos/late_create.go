@@ -54,8 +54,13 @@ func (v *Voter) trimLateCreates(state *rangeState, now time.Duration) {
 
 // isDiscardable reports whether this voter holds at most a late create of key, and the third voter can help to discard that.
 func (v *Voter) isDiscardable(state *rangeState, key string) bool {
+	return v.canOmitCreate(state, key) && !state.HasSuspectedVoter()
+}
+
+// canOmitCreate reports whether this voter may answer a recovery of key with no record. The create's holder may be unreachable.
+func (v *Voter) canOmitCreate(state *rangeState, key string) bool {
 	late, exists := state.lateCreates[key]
-	if !exists || v.loop.Now() >= late.deadline || len(state.Voters) < ring.ReplicaCount || state.HasSuspectedVoter() {
+	if !exists || v.loop.Now() >= late.deadline || len(state.Voters) < ring.ReplicaCount {
 		return false
 	}
 	held, _ := v.store.Get(key)
@@ -71,6 +76,10 @@ func (v *Voter) discardCreate(state *rangeState, key string) {
 	p := v.newProposal()
 	p.Proposal, p.slot, p.needsAbsence = wire.Proposal{Promise: generation, Record: record.Record{Key: key}}, ring.HashKey(key), true
 	p.onEnd = func(status wire.Status) {
+		if late, exists := state.lateCreates[key]; exists && p.holderCount == len(state.OtherVoters) {
+			// No voter can help, so further refusals of their recoveries would only delay barriers.
+			state.lateCreates[key] = lateCreate{late.version, v.loop.Now()}
+		}
 		if status != wire.StatusOK {
 			v.endRecovery(state, key, status)
 			return

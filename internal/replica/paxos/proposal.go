@@ -44,8 +44,9 @@ type proposal struct {
 	// acceptorRecord is the first accepting voter's newest record, if newer than the origin's.
 	acceptorRecord *record.Record
 	acceptorFloor  uint64
-	// needsAbsence counts a promise that comes with a record as a rejection.
+	// needsAbsence counts a promise that comes with a record as a rejection, and in holderCount.
 	needsAbsence bool
+	holderCount  int
 }
 
 // maxSpareProposals covers the batches of a saturated node.
@@ -270,7 +271,9 @@ func (v *Voter) countVotes(c *channel, votes []wire.Vote) {
 			}
 		case p.acceptedCount > 0:
 		default:
-			p.outstandingVoteCount--
+			if p.outstandingVoteCount--; vote.IsAccepted {
+				p.holderCount++
+			}
 			// Of two origins that refuse each other's promise, one yields. The third voter may never decide, if its disk hangs.
 			isQuorumUnlikely := p.outstandingVoteCount == 0 || p.state.HasSuspectedVoter() ||
 				p.Promise != 0 && vote.PromisedGeneration > 0 && c.peer.ID < v.node.ID

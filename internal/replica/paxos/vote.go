@@ -125,8 +125,8 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 	if received.Proposer.Name == "" {
 		v.markLateCreate(state, key, received.Record.Header)
 	}
-	isDiscardable := received.Proposer.Name == "" && v.isDiscardable(state, key)
-	if isDiscardable && received.Record.Version == state.lateCreates[key].version {
+	canOmitCreate := received.Proposer.Name == "" && v.canOmitCreate(state, key)
+	if canOmitCreate && !state.HasSuspectedVoter() && received.Record.Version == state.lateCreates[key].version {
 		// The third voter grants this recovery if it has accepted the record.
 		v.queueVote(vote)
 		return
@@ -139,7 +139,7 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		state.yieldRecovery(key, now, 2*v.getRecoveryDelay(now))
 	}
 	newest := record.Record{Key: key, Header: held.GetNewest()}
-	if isDiscardable || newest.Version.Compare(received.Record.Version) <= 0 {
+	if canOmitCreate || newest.Version.Compare(received.Record.Version) <= 0 {
 		vote.IsAccepted, vote.GenerationFloor = true, v.store.GetFloor(ring.HashKey(key))
 		v.queueVote(vote)
 		return
