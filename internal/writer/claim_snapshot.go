@@ -3,6 +3,7 @@ package writer
 import (
 	"cmp"
 	"maps"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -65,40 +66,44 @@ func newClaimSet(stored []StoredClaim) claimSet {
 }
 
 func (w *Writer) snapshotClaims() *ClaimSnapshot {
-	snapshot := w.newClaimSnapshot()
-	w.addEphemeralKeys(snapshot, maxClosedClaimBytes)
+	snapshot, _ := w.newClaimSnapshot(math.MaxInt)
 	return snapshot
 }
 
-// addEphemeralKeys lets the next writer check the expiry of the cached ephemeral keys that fit in maxBytes, and returns their size.
-func (w *Writer) addEphemeralKeys(snapshot *ClaimSnapshot, maxBytes int) (byteCount int) {
-	for name, key := range w.keys {
-		if keyBytes := stringHeaderBytes + len(name); key.claim.isEphemeral() && byteCount+keyBytes <= maxBytes {
-			snapshot.ExpiringKeys, byteCount = append(snapshot.ExpiringKeys, name), byteCount+keyBytes
-		}
-	}
-	return byteCount
-}
-
-func (w *Writer) newClaimSnapshot() *ClaimSnapshot {
+// newClaimSnapshot stores the checks whose keys do not fit in maxKeyBytes by hash. keyBytes omits the keys
+// with finalGenerations, which are always stored, since the proof that a delete was saved needs the key.
+func (w *Writer) newClaimSnapshot(maxKeyBytes int) (snapshot *ClaimSnapshot, keyBytes int) {
 	e := w.evictedKeys
-	snapshot := &ClaimSnapshot{
+	snapshot = &ClaimSnapshot{
 		Epoch: w.identity.Epoch, FinalGenerations: maps.Clone(w.checks.finalGenerations),
 		Incarnation: w.dispatcher.session.GetRing().Incarnation, HasTransferredKey: e.hasTransferredKey,
 		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
 	}
-	for name, key := range w.keys {
-		snapshot.Owned = appendClaim(snapshot.Owned, xxh3.HashString(name), key.claim)
+	addCheck := func(key string) {
+		if byteCount := keyBytes + stringHeaderBytes + len(key); byteCount <= maxKeyBytes {
+			snapshot.ExpiringKeys, keyBytes = append(snapshot.ExpiringKeys, key), byteCount
+		} else {
+			snapshot.HashedChecks = append(snapshot.HashedChecks, StoredCheck{xxh3.HashString(key), ring.HashKey(key)})
+		}
 	}
-	for _, check := range w.checks.byHash {
-		snapshot.ExpiringKeys = append(snapshot.ExpiringKeys, check.key)
+	for hash, check := range w.checks.byHash {
+		if w.checks.finalGenerations[hash] != nil {
+			snapshot.ExpiringKeys = append(snapshot.ExpiringKeys, check.key)
+		} else {
+			addCheck(check.key)
+		}
+	}
+	for name, key := range w.keys {
+		if snapshot.Owned = appendClaim(snapshot.Owned, xxh3.HashString(name), key.claim); key.claim.isEphemeral() {
+			addCheck(name)
+		}
 	}
 	for _, shard := range w.checks.hashed.shards {
 		for _, check := range shard.checks {
 			snapshot.HashedChecks = append(snapshot.HashedChecks, StoredCheck{check.hash, check.getSlot()})
 		}
 	}
-	return snapshot
+	return snapshot, keyBytes
 }
 
 // restoreClaims ignores a snapshot, which may be nil, unless the writer may directly follow the one that made it.

@@ -66,6 +66,7 @@ func TestSuccessorSeesTheExpiryOfAnEphemeralKey(t *testing.T) {
 		w := c.openWriter("zone", writer.Options{Lease: time.Hour, OnClose: func(snapshot *writer.ClaimSnapshot) { options.InheritedClaims = snapshot }})
 		require.NoError(t, c.runOperation(w, newTimedPut(writer.Timer{IsEphemeral: true})).Err)
 		if w.Close(); isNewProcess {
+			c.dispatcher.Close()
 			c.startClient("restarted", writer.Config{})
 		} else {
 			options.InheritedClaims = nil

@@ -7,73 +7,92 @@ import (
 )
 
 const (
-	// maxClosedClaimBytes bounds closedClaims, and so the time that one snapshot of it takes on the loop.
+	// maxClosedClaimBytes bounds the claims of closedClaims, and so the time that one snapshot takes on the loop.
 	maxClosedClaimBytes = 4 << 20
-	// These are about the memory of a closedWriter, of a StoredClaim, of a StoredCheck and of a string without its bytes.
-	closedWriterBytes, storedClaimBytes, storedCheckBytes, stringHeaderBytes = 192, 24, 16, 16
+	// maxClosedKeyBytes bounds their ClaimSnapshot.ExpiringKeys apart, so that a check never displaces a claim.
+	// Each further check is a StoredCheck of 16 bytes, of which a claim has at most one.
+	maxClosedKeyBytes = 4 << 20
+	// These are about the memory of a closedWriter, of a StoredClaim and of a string without its bytes.
+	closedWriterBytes, storedClaimBytes, stringHeaderBytes = 192, 24, 16
 )
 
 // closedClaims holds the claims of the writers that closed last, for the next writer of each name in the same client.
 // A program keeps its state when it reopens a name, as a client of the agent does after each reconnect.
 type closedClaims struct {
 	// writers is ordered oldest first.
-	writers   []closedWriter
-	byteCount int
+	writers                           []*closedWriter
+	byteCount, keyBytes, checkerCount int
 }
 
 type closedWriter struct {
-	identity  record.Writer
-	epochRun  *epochRun
-	snapshot  *ClaimSnapshot
-	byteCount int
+	identity            record.Writer
+	epochRun            *epochRun
+	snapshot            *ClaimSnapshot
+	byteCount, keyBytes int
+	// checker is nil unless it is checking the expiries of snapshot.
+	checker *claimChecker
 }
 
 // takeSnapshot removes and returns the claims of identity, or returns nil.
 func (c *closedClaims) takeSnapshot(identity record.Writer) *ClaimSnapshot {
-	index := slices.IndexFunc(c.writers, func(closed closedWriter) bool { return closed.identity == identity })
+	index := slices.IndexFunc(c.writers, func(closed *closedWriter) bool { return closed.identity == identity })
 	if index < 0 {
 		return nil
 	}
-	taken := c.writers[index]
-	c.writers, c.byteCount = slices.Delete(c.writers, index, index+1), c.byteCount-taken.byteCount
-	return taken.snapshot
+	c.finishChecker(c.writers[index])
+	return c.removeWriter(index).snapshot
 }
 
-// snapshotBoundedClaims returns nil for a tool, and if the writer has no key or its claims exceed maxClosedClaimBytes.
-func (w *Writer) snapshotBoundedClaims() (snapshot *ClaimSnapshot, byteCount int) {
+func (c *closedClaims) removeWriter(index int) *closedWriter {
+	removed := c.writers[index]
+	c.stopChecker(removed)
+	c.writers, c.byteCount, c.keyBytes = slices.Delete(c.writers, index, index+1), c.byteCount-removed.byteCount, c.keyBytes-removed.keyBytes
+	return removed
+}
+
+// storeClaims replaces the snapshot of closed by the claims of source.
+func (c *closedClaims) storeClaims(closed *closedWriter, source *Writer) {
+	c.byteCount, c.keyBytes = c.byteCount-closed.byteCount, c.keyBytes-closed.keyBytes
+	closed.snapshot, closed.keyBytes = source.newClaimSnapshot(maxClosedKeyBytes - c.keyBytes)
+	closed.snapshot.Epoch, closed.byteCount = closed.identity.Epoch, source.computeClaimBytes()
+	c.byteCount, c.keyBytes = c.byteCount+closed.byteCount, c.keyBytes+closed.keyBytes
+}
+
+func (w *Writer) countClaims() int {
 	claimCount := len(w.keys)
 	for _, set := range w.evictedKeys.listSets() {
 		claimCount += len(set)
 	}
-	byteCount = closedWriterBytes + len(w.identity.Name) + claimCount*storedClaimBytes + w.checks.hashed.count*storedCheckBytes
-	for _, generations := range w.checks.finalGenerations {
+	return claimCount
+}
+
+// computeClaimBytes returns what the writer's claims take of maxClosedClaimBytes.
+func (w *Writer) computeClaimBytes() int {
+	byteCount := closedWriterBytes + len(w.identity.Name) + w.countClaims()*storedClaimBytes
+	for hash, generations := range w.checks.finalGenerations {
 		byteCount += (1 + len(generations)) * storedClaimBytes
-	}
-	for _, check := range w.checks.byHash {
-		if byteCount += stringHeaderBytes + len(check.key); byteCount > maxClosedClaimBytes {
-			break
+		if check := w.checks.byHash[hash]; check != nil {
+			byteCount += stringHeaderBytes + len(check.key)
 		}
 	}
-	if claimCount == 0 || byteCount > maxClosedClaimBytes || w.options.IsTool {
-		return nil, 0
-	}
-	snapshot = w.newClaimSnapshot()
-	return snapshot, byteCount + w.addEphemeralKeys(snapshot, maxClosedClaimBytes-byteCount)
+	return byteCount
+}
+
+func (w *Writer) hasInheritableClaims() bool {
+	return !w.options.IsTool && w.countClaims() > 0 && w.computeClaimBytes() <= maxClosedClaimBytes
 }
 
 // retainClaims adds the claims of a closing writer to closedClaims, and drops the oldest that no longer fit.
 func (w *Writer) retainClaims() {
-	if !w.isOpened || w.hasSuccessor || w.dispatcher.isClosed {
+	if !w.isOpened || w.hasSuccessor || w.dispatcher.isClosed || !w.hasInheritableClaims() {
 		return
 	}
-	c := &w.dispatcher.closedClaims
-	if snapshot, byteCount := w.snapshotBoundedClaims(); snapshot != nil {
-		c.writers, c.byteCount = append(c.writers, closedWriter{w.identity, w.epochRun, snapshot, byteCount}), c.byteCount+byteCount
+	c, closed := &w.dispatcher.closedClaims, &closedWriter{identity: w.identity, epochRun: w.epochRun}
+	c.writers = append(c.writers, closed)
+	for c.storeClaims(closed, w); c.byteCount > maxClosedClaimBytes; {
+		c.removeWriter(0)
 	}
-	for c.byteCount > maxClosedClaimBytes {
-		c.byteCount -= c.writers[0].byteCount
-		c.writers[0], c.writers = closedWriter{}, c.writers[1:]
-	}
+	c.startChecker(closed, w)
 }
 
 // findPredecessorEpoch returns the highest earlier epoch of the writer's epochRun whose claims no writer has inherited, or zero.
@@ -116,8 +135,9 @@ func (w *Writer) inheritClaims() {
 	for _, other := range d.writers {
 		if other.identity == predecessor {
 			other.hasSuccessor = true
-			other.claimIncompleteWrites()
-			snapshot, _ = other.snapshotBoundedClaims()
+			if other.claimIncompleteWrites(); other.hasInheritableClaims() {
+				snapshot, _ = other.newClaimSnapshot(maxClosedKeyBytes)
+			}
 		}
 	}
 	w.restoreClaims(snapshot, previousEpoch)

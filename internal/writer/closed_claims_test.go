@@ -44,16 +44,48 @@ func TestWriterInheritsNoClaimsAfterAnotherOpenOfItsName(t *testing.T) {
 	require.NoError(t, c.run(c.openWriter("zone", writer.Options{IsConditional: true, ExpectedEpoch: w.GetIdentity().Epoch}), "put k b").Err)
 }
 
+func buildSnapshot(claimCount int) *writer.ClaimSnapshot {
+	snapshot := &writer.ClaimSnapshot{}
+	for hash := range uint64(claimCount) {
+		snapshot.Owned = append(snapshot.Owned, writer.StoredClaim{KeyHash: hash, Generation: 1, ForeignGeneration: 2})
+	}
+	return snapshot
+}
+
+func TestExpiryChecksDisplaceNoClaimsOfAnyName(t *testing.T) {
+	for _, timer := range []writer.Timer{{IsEphemeral: true}, {TTL: time.Hour}} {
+		c, names := newScriptedCluster(t, writer.Config{}), []string{"zone", "presence"}
+		for nameIndex, name := range names {
+			w := c.openWriter(name, writer.Options{Lease: time.Hour, InheritedClaims: buildSnapshot(100)})
+			for index := range nameIndex * 5000 {
+				put := newTimedPut(timer)
+				put.Key = fmt.Sprint(strings.Repeat("k", 1000), index)
+				require.NoError(t, c.runOperation(w, put).Err)
+			}
+			require.NoError(t, c.run(w, "put "+name+" a").Err)
+			c.deleteAndPurge(name)
+			w.Close()
+		}
+		w := c.openWriter("presence", writer.Options{})
+		for index := range 100 {
+			require.NoError(t, c.run(w, fmt.Sprintf("put item%d a", index)).Err)
+		}
+		w.Close()
+		for _, name := range names {
+			requireOnly(t, c.run(c.openWriter(name, writer.Options{}), "put "+name+" b").Err, writer.ErrNotOwner)
+		}
+		keyCount, hashCount := c.countChecks(6 * time.Second)
+		require.Equal(t, 5000, keyCount+hashCount)
+		require.InDelta(t, (4<<20)/1020, keyCount, 10)
+	}
+}
+
 func TestClaimsOfClosedWritersAreBounded(t *testing.T) {
 	c := newScriptedCluster(t, writer.Config{})
-	// The claim on a key with a TTL holds the key, so each takes about 1 KiB of the 4 MiB.
-	for index, keyCount := range []int{2500, 2500, 5000} {
+	// Each claim takes 24 bytes of the 4 MiB.
+	for index, keyCount := range []int{90_000, 90_000, 180_000} {
 		name := fmt.Sprint("zone", index)
-		w := c.openWriter(name, writer.Options{})
-		for keyIndex := range keyCount {
-			key := fmt.Sprint(name, strings.Repeat("k", 1000), keyIndex)
-			require.NoError(t, c.runOperation(w, &writer.Operation{Kind: writer.KindPut, Key: key, Timer: writer.Timer{TTL: time.Hour}}).Err)
-		}
+		w := c.openWriter(name, writer.Options{InheritedClaims: buildSnapshot(keyCount)})
 		require.NoError(t, c.run(w, "put "+name+" a").Err)
 		c.deleteAndPurge(name)
 		w.Close()

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -123,7 +124,7 @@ func (w *Writer) stopCheck(key string) {
 // runChecks sends one step's checks. Each stays queued for a repetition, until an answer stops it.
 func (w *Writer) runChecks() {
 	d := w.dispatcher
-	if w.stopCause != nil {
+	if w.stopCause != nil || d.isClosed {
 		w.checks.timer = nil
 		return
 	}
@@ -184,7 +185,12 @@ func (w *Writer) sendChecks(placement *ring.Range, checks []*expiryCheck) {
 // finishCheck applies saved, a voter's record of the key of check with what remains of its TTL.
 // It reports true if that no longer shows how the writer's value ended.
 func (w *Writer) finishCheck(check *expiryCheck, saved record.Header) (isUndecided bool) {
-	outcome := w.evaluateCheck(w.findClaim(check.key), check.version, saved)
+	sentVersion := check.version
+	if saved.Deleted && saved.Owner.Name == "" && w.checks.finalGenerations[xxh3.HashString(check.key)] == nil {
+		// The writer's last record is no delete, so a delete of its generation precedes it. A restored check has no counter.
+		sentVersion.Counter = math.MaxUint64
+	}
+	outcome := w.evaluateCheck(w.findClaim(check.key), sentVersion, saved)
 	switch outcome {
 	case checkVoterBehind:
 	case checkPostponed:
