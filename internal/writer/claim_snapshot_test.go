@@ -122,3 +122,39 @@ func TestReleaseOfAnApplicationKeepsItsGeneration(t *testing.T) {
 	require.NoError(t, release.Err)
 	require.Equal(t, put.Version.Generation, release.Version.Generation)
 }
+
+func TestRememberedDeleteOfAToolEndsAClaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		write            string
+		generationOffset uint64
+		isWritable       bool
+	}{
+		"tool's delete": {"put k a", 1, true}, "delete after a tool's puts": {"put k a", 16, true},
+		"buyer's delete": {"put k a", record.DisplacementGap, false}, "delete after a release": {"release k a", 1, false},
+	} {
+		c, w := startWriter(t)
+		generation := c.run(w, test.write).Version.Generation
+		w.Close()
+		const floor = record.DisplacementGap + 6
+		*c.getRegister("k") = register{promise: floor, floor: floor}
+		c.rememberEnd("k", generation+test.generationOffset, false)
+		if err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err; test.isWritable {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorIs(t, err, writer.ErrNotOwner, name)
+		}
+	}
+}
+
+func TestKeyThatAToolDeletedAfterARecoveryIsWritable(t *testing.T) {
+	c, w := startWriter(t)
+	for _, operation := range []string{"put k a", "release unrelated a"} {
+		require.NoError(t, c.run(w, operation).Err)
+	}
+	c.publishRecovery()
+	w.Close()
+	*c.getRegister("k") = register{promise: 3, floor: 3}
+	c.rememberEnd("k", 2, false)
+	err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err
+	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
+}
