@@ -158,3 +158,18 @@ func TestKeyThatAToolDeletedAfterARecoveryIsWritable(t *testing.T) {
 	err := c.run(c.openWriter("zone", writer.Options{}), "put k b").Err
 	knownissue.Expect(t, "acquire it first", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestToolsDeleteEndsNoClaimOnALaterPutOfUnknownOutcome(t *testing.T) {
+	c, w := startWriter(t)
+	require.NoError(t, c.run(w, "put k a").Err)
+	w.Close()
+	*c.getRegister("k") = register{promise: 2, newest: record.Record{Key: "k", Header: record.Header{Version: record.Version{Generation: 2, Counter: 1}, Deleted: true}}}
+	w = c.openWriter("zone", writer.Options{})
+	c.loseNextReply(true, func() {
+		c.deleteAndPurge("k")
+		c.rememberEnd("k", 2, false)
+	})
+	require.ErrorContains(t, c.run(w, "put k b").Err, "write outcome unknown")
+	c.rememberEnd("k", 2, false)
+	requireOnly(t, c.run(w, "put k c").Err, writer.ErrNotOwner)
+}

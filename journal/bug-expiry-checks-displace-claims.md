@@ -1,0 +1,13 @@
+# Ephemeral keys displaced the claims of closed writers
+
+**Found by** the tester of discards and sold keys, a model, on real processes. It is a regression of [storing ephemeral claims](bug-clean-restart-misjudges-claims.md).
+
+**How it showed.** A writer closed with 46,000 ephemeral keys of 53 bytes. After a reopening, it or another name of its client created a sold key again, far below the documented 170,000 keys.
+
+**Cause.** The keys of expiry checks shared the 4 MiB of the claims. Keys with a TTL had always done so.
+
+**Fix.** Those keys have their own 4 MiB, and further checks are stored by hash. So a check never displaces a claim.
+
+**Cost.** Closed writers can take 11 MiB instead of 4. Only an upgraded node answers a check by hash.
+
+**Tests.** `TestExpiryChecksDisplaceNoClaimsOfAnyName`. `TestClaimsOfClosedWritersAreBounded` reached the limit with long keys, which was this bug, and now reaches it with claims.
