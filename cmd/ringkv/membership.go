@@ -151,6 +151,9 @@ func printRecovery(reply *wire.CommandReply, isApplied bool) bool {
 	for _, address := range reply.AbandonedAddresses {
 		fmt.Fprintf(stdout, "node %s %s: it can return only with an empty data directory\n", address, abandon)
 	}
+	for _, address := range reply.ReplacedDiskAddresses {
+		fmt.Fprintf(stdout, "the original data directory of %s %s: that node keeps its present one\n", address, abandon)
+	}
 	if reply.IsDone && reply.Message != "" {
 		fmt.Fprintln(stdout, reply.Message)
 	}

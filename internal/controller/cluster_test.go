@@ -109,6 +109,9 @@ func (n *testNode) ScanMetadata(prefix string, visit func(string, []byte) bool) 
 }
 
 func (n *testNode) Sync(done func()) {
+	if replica := n.controller.replica; replica != nil {
+		n.cluster.exclusionDiskIDs[replica.storage.header.Exclusion.Exclusion] = n.disk.id
+	}
 	mutationCount := n.syncedCount + len(n.unsynced)
 	n.process.RunBlocking(func() { n.flushMutations(mutationCount - n.syncedCount) }, done)
 }
@@ -268,11 +271,13 @@ type testCluster struct {
 	// rings holds every version that a node adopted.
 	rings  map[uint64]*ring.Ring
 	newest *ring.Ring
+	// exclusionDiskIDs maps every exclusion that a replica stored to the ID of its disk.
+	exclusionDiskIDs map[wire.Exclusion]uint64
 }
 
 func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
 	c := &testCluster{t: t, world: simnet.NewWorld(simnet.Config{Seed: seed}), rings: map[uint64]*ring.Ring{}}
-	c.operator = c.world.StartProcess("operator")
+	c.operator, c.exclusionDiskIDs = c.world.StartProcess("operator"), map[wire.Exclusion]uint64{}
 	for range nodeCount {
 		c.addNode().start()
 	}

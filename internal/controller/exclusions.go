@@ -105,7 +105,13 @@ func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
 // handleEnvelope takes the states in envelope. isFresh says that it was sent after this process started.
 func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	own, others := e.getOwn(), e.replica.peers.listOtherVoters()
+	sender := e.replica.witnesses.getPeer(envelope.From)
+	sender.offeredIDs = nil
 	for _, exclusion := range envelope.Exclusions {
+		if exclusion.Number == 0 {
+			sender.offeredIDs = append(sender.offeredIDs, exclusion.ExcludedID)
+			continue
+		}
 		if isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
 			e.recordAttestation(envelope.From)
 		}
@@ -131,7 +137,7 @@ func (e *exclusions) recordAttestation(partnerID uint64) {
 	}
 }
 
-// handleTimer polls the others while an exclusion is in force or proposed, since two followers otherwise exchange no envelopes.
+// handleTimer polls the others while an exclusion is in force, proposed, or offered by the leader, since two followers otherwise exchange no envelopes.
 func (e *exclusions) handleTimer() {
 	r := e.replica
 	if !r.isTicking {
@@ -139,7 +145,10 @@ func (e *exclusions) handleTimer() {
 	}
 	e.advance()
 	own := e.getOwn()
-	isProposing := func(id uint64) bool { return e.known[id].Number > own.Number && e.known[id].ExcludedID != 0 }
+	isProposing := func(id uint64) bool {
+		return e.known[id].Number > own.Number && e.known[id].ExcludedID != 0 ||
+			id == r.node.BasicStatus().Lead && len(r.witnesses.getPeer(id).offeredIDs) > 0
+	}
 	if own.ExcludedID != 0 || slices.ContainsFunc(r.peers.listOtherVoters(), isProposing) {
 		r.peers.requestWriteCounters()
 	}
@@ -162,7 +171,7 @@ func (e *exclusions) advance() {
 	hasGroupChanged := len(others) != len(agreedVoters) || slices.ContainsFunc(others, func(id uint64) bool { return !slices.Contains(agreedVoters, id) })
 	hasWithdrawn := func(id uint64) bool { return e.known[id].Number >= own.Number && !own.isKeptBy(e.known[id]) }
 	switch {
-	case hasGroupChanged, slices.ContainsFunc(own.listPartners(), hasWithdrawn):
+	case hasGroupChanged, slices.ContainsFunc(own.listPartners(), e.hasLeftGroup), slices.ContainsFunc(own.listPartners(), hasWithdrawn):
 		e.endExclusion(own.Number)
 	// An unverified replica may run on an outdated copy, while the process of the original keeps the exclusion.
 	case !own.IsWithdrawn && r.witnesses.isVerified && slices.ContainsFunc(own.listExcluded(), e.isHeard):
@@ -171,52 +180,93 @@ func (e *exclusions) advance() {
 	}
 }
 
+// hasLeftGroup reports whether the node's ring proves that an entry after the applied ones has removed the voter id.
+// Only an excluded replica may be left to send that entry.
+func (e *exclusions) hasLeftGroup(id uint64) bool {
+	applied, adopted := e.replica.state, e.replica.config.Host.GetRing()
+	node, nextVersion := applied.findReplica(id).Node, applied.Placement.Ring.Version+1
+	if adopted == nil || adopted.Version < nextVersion {
+		return false
+	}
+	// The leader may have computed the Controllers of nextVersion before it added id.
+	return adopted.FindNode(node) == nil || adopted.Version > nextVersion && !slices.Contains(adopted.Controllers, node)
+}
+
 func (e *exclusions) isHeard(id uint64) bool {
 	return e.replica.witnesses.isRecent(e.replica.witnesses.getPeer(id).accountedAt, e.replica.getElectionTimeout())
+}
+
+// buildOffer returns the exclusion, without a number, to which this replica would now agree, or the zero value.
+func (e *exclusions) buildOffer() (offer storedExclusion) {
+	r := e.replica
+	var heard, silent []uint64
+	for _, id := range slices.Sorted(slices.Values(r.peers.listOtherVoters())) {
+		if e.isHeard(id) {
+			heard = append(heard, id)
+		} else {
+			silent = append(silent, id)
+		}
+	}
+	// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
+	if len(heard) != len(silent) || len(heard) != 1 && len(heard) != 2 || e.getOwn().ExcludedID != 0 ||
+		!r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 {
+		return offer
+	}
+	offer.PartnerID, offer.ExcludedID = heard[0], silent[0]
+	if len(heard) == 2 {
+		offer.SecondPartnerID, offer.SecondExcludedID = heard[1], silent[1]
+	}
+	return offer
 }
 
 // startExclusionIfDue answers the withdrawal or the exclusion of one of others, or proposes one.
 func (e *exclusions) startExclusionIfDue(others []uint64) {
 	r, number := e.replica, e.getOwn().Number
-	var heard, silent []uint64
 	for _, id := range slices.Sorted(slices.Values(others)) {
-		switch other := e.known[id]; {
-		case other.Number > number && other.IsWithdrawn:
+		if other := e.known[id]; other.Number > number && other.IsWithdrawn {
 			e.endExclusion(other.Number)
 			return
-		case e.isHeard(id):
-			heard = append(heard, id)
-		default:
-			silent = append(silent, id)
 		}
 	}
-	// An exclusion vouches for the disk as it is, and a partner of an older format would never withdraw.
-	if len(heard) != len(silent) || len(others) != 2 && len(others) != 4 ||
-		!r.isVoter() || !r.witnesses.isVerified || r.state.FormatVersion < wire.FormatVersion4 {
+	next := e.buildOffer()
+	if next.ExcludedID == 0 {
 		return
 	}
-	next := storedExclusion{PartnerID: heard[0], Exclusion: wire.Exclusion{ExcludedID: silent[0]}}
-	if len(heard) == 2 {
-		next.SecondPartnerID, next.SecondExcludedID = heard[1], silent[1]
-	}
-	newest := e.known[slices.MaxFunc(heard, func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
+	newest := e.known[slices.MaxFunc(next.listPartners(), func(first, second uint64) int { return compareExclusions(e.known[first], e.known[second]) })]
 	switch {
 	case newest.Number > number && newest.ExcludedID == next.ExcludedID:
 		next.Number = newest.Number
-	case slices.ContainsFunc(silent, func(id uint64) bool { return !e.seemsDead(id) }):
-		return
-	default:
+	case e.shouldPropose(next):
 		next.Number = max(number, newest.Number) + 1
+	default:
+		return
 	}
+	r.config.Logger.Info("excluding absent controller replicas", "addresses", strings.Join(r.peers.listAddresses(next.listExcluded()), ","))
 	e.storeOwn(next)
 }
 
+// shouldPropose reports whether every partner has offered next, at a time when the replicas to exclude already seemed dead.
+// A proposal binds this replica even if no partner accepts it. A wrong result costs only availability.
+func (e *exclusions) shouldPropose(next storedExclusion) bool {
+	offeredAt := e.replica.config.Loop.Now()
+	for _, id := range next.listPartners() {
+		partner := e.replica.witnesses.getPeer(id)
+		if !slices.Equal(partner.offeredIDs, next.listExcluded()) {
+			return false
+		}
+		offeredAt = min(offeredAt, partner.accountedAt)
+	}
+	return !slices.ContainsFunc(next.listExcluded(), func(id uint64) bool { return !e.seemsDead(id, offeredAt) })
+}
+
 // seemsDead reports whether the override has skipped id, or else this replica leads, and id has refused its connections, lost its
-// ranges or been silent for twice Config.DemoteAfter. A wrong result costs only availability.
-func (e *exclusions) seemsDead(id uint64) bool {
+// ranges or been silent for twice Config.DemoteAfter. The silence counts until offeredAt.
+func (e *exclusions) seemsDead(id uint64, offeredAt time.Duration) bool {
 	r := e.replica
 	peer, timeout := r.witnesses.getPeer(id), r.getElectionTimeout()
-	silence := r.config.Loop.Now() - max(peer.accountedAt, e.followingAt)
+	// This updates gapAt after a pause of this process, which is no silence of id.
+	r.witnesses.checkUpToDate()
+	silence := offeredAt - max(peer.accountedAt, e.followingAt, r.witnesses.gapAt)
 	return peer.isSkipped ||
 		r.isTicking && (silence >= 2*r.config.DemoteAfter || silence >= timeout && (r.witnesses.isRecent(peer.refusedAt, timeout) || e.isDemoted(id)))
 }

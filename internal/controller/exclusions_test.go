@@ -38,17 +38,20 @@ func (n *testNode) startOnceWithOverride() {
 	n.isDiskTrusted = false
 }
 
-// hasLostPartners reports whether the replica of node keeps an exclusion, and no node has the replica of one of its partners any more.
+// hasLostPartners reports whether the replica of node keeps an exclusion that each partner accepted on a disk which no node has any more.
 func (c *testCluster) hasLostPartners(node *testNode) bool {
 	if node.controller.replica == nil {
 		return false
 	}
-	partners := node.controller.replica.storage.header.Exclusion.listPartners()
-	return len(partners) > 0 && !slices.ContainsFunc(c.nodes, func(other *testNode) bool { return slices.Contains(partners, other.controller.replicaID) })
+	own := getExclusions(node).getOwn()
+	return own.ExcludedID != 0 && !slices.ContainsFunc(own.listPartners(), func(id uint64) bool {
+		diskID, isAccepted := c.exclusionDiskIDs[wire.Exclusion{ReplicaID: id, Number: own.Number, ExcludedID: own.ExcludedID}]
+		return !isAccepted || slices.ContainsFunc(c.nodes, func(other *testNode) bool { return other.disk.id == diskID })
+	})
 }
 
-// waitUntilHealthyAfterDiskLoss runs recover only if status advises it and the partners of an exclusion
-// have lost their disks. The recovery must keep every range, node and writer.
+// waitUntilHealthyAfterDiskLoss runs recover only if status advises it and hasLostPartners holds.
+// Both the dry run and the recovery must keep every range, node and writer, and give up exactly one lost disk.
 func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 	c.t.Helper()
 	deadline := c.world.Now() + timeout
@@ -56,19 +59,47 @@ func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 		return reply.Cluster.IsHealthy ||
 			strings.Contains(fmt.Sprint(reply.Cluster.Problems), "if that is impossible, run ringkv recover") && slices.ContainsFunc(c.nodes, c.hasLostPartners)
 	})
-	if !status.Cluster.IsHealthy {
-		reply := c.recoverThrough(c.listNodes(c.hasLostPartners)[0])
+	if status.Cluster.IsHealthy {
+		return
+	}
+	waiting := c.listNodes(c.hasLostPartners)[0]
+	partner := waiting.controller.replica.state.findReplica(getExclusions(waiting).getOwn().PartnerID)
+	partnerAddress := c.newest.FindNode(partner.Node).Address
+	plan := c.repeatCommand(wire.Command{Action: wire.ActionRecover, IsDryRun: true}, deadline-c.world.Now(), func(reply wire.CommandReply) bool { return reply.IsDone })
+	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
+	for _, reply := range []wire.CommandReply{plan, c.recoverThrough(waiting)} {
+		require.Equal(c.t, waiting.address, reply.RestartAddress)
+		require.Equal(c.t, []string{partnerAddress}, reply.ReplacedDiskAddresses)
 		require.Empty(c.t, reply.Recovered)
 		require.Empty(c.t, reply.AbandonedAddresses)
 		require.False(c.t, reply.LosesWriters)
-		c.waitUntilHealthy(deadline - c.world.Now())
+	}
+	c.waitUntilHealthy(deadline - c.world.Now())
+}
+
+// runWithAndWithoutExclusions runs test on three nodes at format version 4, and at 3, which has no exclusions and so never allows recover.
+// A recovery skips epochs, so only the latter compares epochs strictly.
+func runWithAndWithoutExclusions(t *testing.T, test func(t *testing.T, c *testCluster, first, second, third *testNode)) {
+	for _, formatVersion := range []int{3, 4} {
+		t.Run(fmt.Sprint("format", formatVersion), func(t *testing.T) {
+			runSeeds(t, func(t *testing.T, seed uint64) {
+				c := newTestCluster(t, seed, 3)
+				if formatVersion == 3 {
+					c.nodes[seed%3].process.FormatVersion = wire.FormatVersion3
+				}
+				c.repeatUntilDone(c.newInitCommand())
+				c.waitUntilHealthy(time.Second)
+				c.world.RunFor(3 * time.Second)
+				require.EqualValues(t, formatVersion, c.getLeader().controller.replica.state.FormatVersion)
+				test(t, c, c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3])
+			})
+		})
 	}
 }
 
 // The other two replicas run behind a firewall that rejects the connections of the stale one.
 func TestRefusedConnectionDoesNotShowThatAReplicaHasStopped(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		c, stale, witness, rolledBack := startClusterOfThree(t, seed)
+	runWithAndWithoutExclusions(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
 		backup := rolledBack.disk.clone()
 		for _, other := range []*testNode{witness, rolledBack} {
 			c.world.Reject(stale.address, other.address)
@@ -586,4 +617,112 @@ func TestFourNodesRestartTogetherBesideARemovedNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The partner still hears the third replica, so it would never accept, and only it could end the proposal.
+func TestFailedLinkStartsNoExclusion(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, _, _, _ := startClusterOfThree(t, seed)
+		leader, followers := c.getLeader(), c.listFollowers()
+		c.world.Partition([]string{leader.address}, []string{followers[0].address})
+		require.False(t, c.world.RunUntil(15*time.Second, c.hasExclusion))
+	})
+}
+
+func TestExclusionEndsAfterItsPartnerHasLeft(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := startHealthyCluster(t, seed, 4)
+		c.world.RunFor(3 * time.Second)
+		proposer, followers := c.getLeader(), c.listFollowers()
+		partner, excluded := followers[0], followers[1]
+		c.world.Partition([]string{proposer.address}, listAddresses(c.nodes))
+		getExclusions(proposer).storeOwn(storedExclusion{
+			PartnerID: partner.controller.replicaID, Exclusion: wire.Exclusion{Number: 100, ExcludedID: excluded.controller.replicaID},
+		})
+		c.world.RunFor(time.Second)
+		proposer.process.ResetConnections("")
+		c.killNodes(proposer)
+		c.world.Heal()
+		c.runCommand(wire.Command{Action: wire.ActionLeave, Address: partner.address})
+		partnerID := partner.controller.identity.Node
+		require.True(t, c.world.RunUntil(30*time.Second, func() bool { return !slices.Contains(c.newest.Controllers, partnerID) }))
+		c.killNodes(partner)
+		proposer.start()
+		c.waitUntilHealthy(15 * time.Second)
+		require.False(t, c.hasExclusion())
+	})
+}
+
+func TestOnlyARingFromAfterTheAppliedGroupShowsThatAPartnerHasLeft(t *testing.T) {
+	_, _, node, partner := startClusterOfThree(t, 1)
+	applied := node.controller.replica.state.Placement.Ring
+	for _, test := range []struct {
+		version                          uint64
+		isMember, isController, expected bool
+	}{
+		{applied.Version - 1, false, false, false},
+		{applied.Version + 1, false, false, true},
+		{applied.Version + 1, true, false, false},
+		{applied.Version + 2, true, false, true},
+		{applied.Version + 2, true, true, false},
+	} {
+		adopted := *applied
+		adopted.Version, node.disk.ring = test.version, &adopted
+		if !test.isMember {
+			adopted.Nodes = nil
+		}
+		if !test.isController {
+			adopted.Controllers = nil
+		}
+		require.Equal(t, test.expected, getExclusions(node).hasLeftGroup(partner.controller.replicaID), "%+v", test)
+	}
+}
+
+// The leader finds the dead replica's envelopes in its queue before those of the live one.
+func TestResumedLeaderExcludesNoLiveReplica(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, _, _, _ := startClusterOfThree(t, seed)
+		leader, followers := c.getLeader(), c.listFollowers()
+		resumed, deadID := getExclusions(leader), followers[0].controller.replicaID
+		queued := &wire.RaftEnvelope{From: deadID, Exclusions: []wire.Exclusion{{ReplicaID: deadID, ExcludedID: followers[1].controller.replicaID}}}
+		leader.process.Pause()
+		c.killNodes(followers[0])
+		leader.process.Resume()
+		require.NoError(t, resumed.replica.peers.handleEnvelope(queued))
+		require.Zero(t, resumed.getOwn().ExcludedID)
+		c.openWriter("zone")
+	})
+}
+
+func TestOverrideTakesNoUnverifiedReplicaAsItsPartner(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, overridden, rolledBack, intact := startClusterOfThree(t, seed)
+		backup := rolledBack.disk.clone()
+		c.openWriter("zone")
+		c.world.RunFor(2 * time.Second)
+		// This entry makes the write counters of the first one durable.
+		epoch := c.openWriter("zone")
+		c.world.RunFor(2 * time.Second)
+		c.killNodes(c.nodes...)
+		overridden.startOnceWithOverride()
+		c.world.RunFor(3 * time.Second)
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		require.False(t, c.world.RunUntil(4*time.Second, c.hasExclusion))
+		require.Equal(t, 1, rolledBack.invalidationCount)
+		intact.start()
+		require.Greater(t, c.openWriter("zone"), epoch)
+	})
+}
+
+// The second follower's last offer is still recent when the first has been silent for an election timeout.
+func TestLeaderTakesNoPartnerThatFailedJustAfterTheThirdReplica(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, _, _, _ := startClusterOfThree(t, seed)
+		followers := c.listFollowers()
+		followers[0].process.Kill()
+		c.world.RunFor(600 * time.Millisecond)
+		c.killNodes(followers[1])
+		require.False(t, c.hasExclusion())
+	})
 }

@@ -58,6 +58,33 @@ func TestExcludedReplicaReturnsAfterASecondOneHasLostItsDisk(t *testing.T) {
 	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
 }
 
+// The restarted replica lacks a third witness, and the two that have kept running are no longer up to date.
+func TestExcludedReplicaOfFiveReturnsAfterAThirdHasDied(t *testing.T) {
+	c, excluded, majority := startClusterOfFive(t, 1)
+	c.killNodes(excluded...)
+	c.killNodes(majority[0])
+	excluded[0].start()
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	excluded[0].restartWithOverride()
+	c.openWriter("zone")
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}
+
+// The brief return ends the exclusion on which the stopped replica relies.
+func TestReplicaOfFiveRestartsAfterABriefReturnOfAnExcludedOne(t *testing.T) {
+	c, excluded, majority := startClusterOfFive(t, 1)
+	c.killNodes(excluded...)
+	c.killNodes(majority[0])
+	excluded[0].start()
+	c.world.RunFor(time.Second)
+	c.killNodes(excluded[0])
+	majority[0].start()
+	hasLeader := c.world.RunUntil(time.Minute, c.hasLeader)
+	majority[0].restartWithOverride()
+	c.openWriter("zone")
+	knownissue.Expect(t, "has no leader", func(t require.TestingT) { require.True(t, hasLeader, "the controller has no leader") })
+}
+
 func TestTwoReplicasOfThreeRestartTogetherBesideAnExcludedOne(t *testing.T) {
 	c, excluded, first, second := startClusterOfThree(t, 1)
 	c.killNodes(excluded)

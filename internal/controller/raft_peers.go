@@ -116,7 +116,11 @@ func (p *raftPeers) sendEnvelope(envelope *wire.RaftEnvelope) {
 		envelope.Sender, envelope.IsUpToDate = p.replica.controller.addresses.getOwnAddress(), p.replica.witnesses.checkUpToDate()
 		envelope.Token, envelope.EchoedToken = connection.token, p.receivedTokens[envelope.To]
 		envelope.LastTerm, envelope.LastIndex = p.replica.storage.getLastEntry()
-		if envelope.Exclusions = p.replica.witnesses.exclusions.listKnown(); len(envelope.Exclusions) > 0 && connection.GetFormatVersion() >= wire.FormatVersion4 {
+		envelope.Exclusions = p.replica.witnesses.exclusions.listKnown()
+		for _, id := range p.replica.witnesses.exclusions.buildOffer().listExcluded() {
+			envelope.Exclusions = append(envelope.Exclusions, wire.Exclusion{ReplicaID: envelope.From, ExcludedID: id})
+		}
+		if len(envelope.Exclusions) > 0 && connection.GetFormatVersion() >= wire.FormatVersion4 {
 			connection.Send(&wire.ExtendedRaftEnvelope{RaftEnvelope: *envelope})
 		} else {
 			connection.Send(envelope)

@@ -166,7 +166,7 @@ func logRecovery(config *Config, reply *wire.CommandReply) {
 		config.Logger.Warn("restarted a range without its quorum", "first_slot", recovered.FirstSlot, "last_slot", recovered.LastSlot,
 			"source", recovered.Source, "possible_loss", recovered.Loss)
 	}
-	for _, address := range reply.AbandonedAddresses {
+	for _, address := range slices.Concat(reply.AbandonedAddresses, reply.ReplacedDiskAddresses) {
 		config.Logger.Warn("abandoned a node's data directory", "address", address)
 	}
 }

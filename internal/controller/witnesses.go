@@ -58,6 +58,8 @@ type witnessState struct {
 	// accountedAt is the last time at which it sent its write counters. A refused connection does not
 	// account for it: the replica may run behind a firewall, or at another address.
 	accountedAt time.Duration
+	// offeredIDs has the replicas that it offered to exclude at accountedAt, sorted.
+	offeredIDs []uint64
 	// refusedAt is the last time at which a connection to its address was refused.
 	refusedAt time.Duration
 	// followedAt is the last time at which it answered this replica as its leader.

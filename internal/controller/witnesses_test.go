@@ -56,10 +56,7 @@ func TestThreeReplicasWaitForTheAbsentOneAfterATotalStop(t *testing.T) {
 
 func TestReplicaThatMissedCommitsDoesNotAttest(t *testing.T) {
 	for _, isPaused := range []bool{false, true} {
-		runSeeds(t, func(t *testing.T, seed uint64) {
-			c := startHealthyCluster(t, seed, 3)
-			c.world.RunFor(3 * time.Second)
-			stale, witness, rolledBack := c.nodes[seed%3], c.nodes[(seed+1)%3], c.nodes[(seed+2)%3]
+		runWithAndWithoutExclusions(t, func(t *testing.T, c *testCluster, stale, witness, rolledBack *testNode) {
 			c.world.Partition([]string{stale.address}, []string{witness.address, rolledBack.address})
 			if isPaused {
 				stale.process.Pause()

@@ -197,6 +197,8 @@ type CommandReply struct {
 	IsApplied          bool     `json:",omitempty"`
 	RestartAddress     string   `json:",omitempty"`
 	AbandonedAddresses []string `json:",omitempty"`
+	// ReplacedDiskAddresses lists the nodes that run on another disk than the ring's. The recovery abandons the ring's.
+	ReplacedDiskAddresses []string `json:",omitempty"`
 	// LosesWriters means that no controller replica is left, so the table of writer names and the adoptions start empty.
 	LosesWriters bool `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.

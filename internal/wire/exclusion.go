@@ -4,6 +4,7 @@ package wire
 type Exclusion struct {
 	ReplicaID uint64 `json:"ReplicaID"`
 	// Number never falls. Under one number, an exclusion is in force, then withdrawn, and then ended.
+	// Zero marks an offer, which is not durable: the envelope's sender would now agree to ignore ExcludedID.
 	Number uint64 `json:"Number"`
 	// ExcludedID is the replica that ReplicaID ignores, or zero once the exclusion has ended.
 	ExcludedID uint64 `json:"ExcludedID"`

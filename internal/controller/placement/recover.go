@@ -17,6 +17,8 @@ type Recovery struct {
 	Ranges             []wire.RecoveredRange `json:"Ranges"`
 	AbandonedAddresses []string              `json:"AbandonedAddresses,omitempty"`
 	LosesWriters       bool                  `json:"LosesWriters,omitempty"`
+	// ReplacedDiskAddresses is as in wire.CommandReply.
+	ReplacedDiskAddresses []string `json:"ReplacedDiskAddresses,omitempty"`
 }
 
 // HasUsedToken reports whether r is the result of the command with token.
@@ -31,7 +33,7 @@ func (r *Recovery) HasUsedToken(token wire.CommandToken) bool {
 func (r *Recovery) BuildReply() wire.CommandReply {
 	return wire.CommandReply{
 		IsDone: true, IsApplied: r.TokenVersion != 0, Recovered: r.Ranges, RestartAddress: r.RestartAddress, AbandonedAddresses: r.AbandonedAddresses,
-		LosesWriters: r.LosesWriters,
+		LosesWriters: r.LosesWriters, ReplacedDiskAddresses: r.ReplacedDiskAddresses,
 	}
 }
 
@@ -75,6 +77,7 @@ func DecideRestart(current *Placement, newest *ring.Ring, first ring.NodeID, obs
 	if failure != nil {
 		return nil, *failure
 	}
+	recovery.ReplacedDiskAddresses = d.listReplacedDisks(restarted.Ring)
 	if recovery.RestartAddress = d.Ring.FindNode(first).Address; command.IsDryRun {
 		return nil, recovery.BuildReply()
 	}
@@ -154,8 +157,19 @@ func (d *draft) recoverRanges(abandoned, runningNodes []ring.NodeID) (recovery R
 	d.replaceNodes(lostNodes)
 	if len(recovery.Ranges) > 0 {
 		d.Ring.Incarnation++
+		recovery.ReplacedDiskAddresses = d.listReplacedDisks(before)
 	}
 	return recovery, nil
+}
+
+// listReplacedDisks returns the addresses of the nodes that run without their disk of before. It cannot return to a new incarnation.
+func (d *draft) listReplacedDisks(before *ring.Ring) (addresses []string) {
+	for _, node := range before.Nodes {
+		if d.hasOtherDisk(&node) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
 }
 
 func (d *draft) mayBeRunning(id ring.NodeID) bool { return d.Members[id].MayBeRunning() }
