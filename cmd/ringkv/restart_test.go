@@ -40,6 +40,12 @@ func copyDirectory(t *testing.T, source string) string {
 // Neither the restored node nor the stale one knows of the last write, and together they are a majority.
 func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	t.Parallel()
+	t.Run("brief absence", func(t *testing.T) { runRestoreBesideStaleNode(t, false) })
+	t.Run("excluded replica", func(t *testing.T) { runRestoreBesideStaleNode(t, true) })
+}
+
+func runRestoreBesideStaleNode(t *testing.T, waitsForExclusion bool) {
+	t.Parallel()
 	c := startCluster(t, 3, "")
 	restored, witness, stale := c.nodes[0], c.nodes[1], c.nodes[2]
 	c.run("put", "--writer", "owner", "key", "old").requireSuccess()
@@ -49,7 +55,14 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 	restored.sendSignal(syscall.SIGCONT)
 
 	c.run("put", "--timeout", "1m", "--writer", "owner", "key", "new").requireSuccess()
+	exclusionLog := `msg="excluding absent controller replicas" addresses=` + stale.address
+	if waitsForExclusion {
+		restored.waitForLog(exclusionLog)
+		witness.waitForLog(exclusionLog)
+	}
 	c.stopNodes(restored, witness)
+	// On a slow machine, the write alone outlasts the delay of an exclusion. The log determines the only valid result.
+	isStaleExcluded := strings.Contains(witness.stderr.String(), exclusionLog)
 
 	restored.directory = outdatedCopy
 	c.startNodes(restored, stale)
@@ -59,13 +72,26 @@ func TestRestoredDirectoryFormsNoQuorumWithAStaleNode(t *testing.T) {
 
 	// The witness exposes the copy. It has restarted too, and the original directory may have a write that its own lacks.
 	c.startNode(witness)
+	expectedWait := "waits for " + restored.address + " to return .* restart " + witness.address + " once with --skip-disk-verification"
+	if isStaleExcluded {
+		expectedWait = witness.address + " has worked without " + stale.address + ", and waits for " + restored.address + " .* run ringkv recover"
+	}
 	waitUntil(t, "status names the wait of the witness", func() bool {
 		status := c.run("status")
 		status.waitForExit()
-		return regexp.MustCompile("waits for " + restored.address + " to return .* restart " + witness.address + " once with --skip-disk-verification").MatchString(status.stdout.String())
+		return regexp.MustCompile(expectedWait).MatchString(status.stdout.String())
 	})
 	read = c.run("get", "--timeout", "2s", "key")
 	require.Equal(t, exitFailure, read.waitForExit(), "get printed %q", read.stdout.String())
+
+	if isStaleExcluded {
+		plan := c.run("recover")
+		plan.requireFailure("requires --accept-data-loss")
+		require.Contains(t, plan.stdout.String(), "the original data directory of "+restored.address+" would be given up")
+		result := c.run("recover", "--accept-data-loss").requireSuccess()
+		require.Contains(t, result, "the original data directory of "+restored.address+" was given up")
+		require.NotRegexp(t, "(?m)^(slots|node) ", plan.stdout.String()+result)
+	}
 
 	// The stale node waits too, unless it pulled the copy before that was exposed.
 	c.stopNodes(witness, stale)

@@ -726,3 +726,11 @@ func TestLeaderTakesNoPartnerThatFailedJustAfterTheThirdReplica(t *testing.T) {
 		require.False(t, c.hasExclusion())
 	})
 }
+
+// It could not accept a proposal.
+func TestReplicaWithAnExclusionOffersNoOther(t *testing.T) {
+	c, dead, node, _ := startClusterOfThree(t, 1)
+	c.killNodes(dead)
+	require.NotZero(t, getExclusions(node).getOwn().ExcludedID)
+	require.Zero(t, getExclusions(node).buildOffer())
+}

@@ -72,9 +72,16 @@ func runReusedTerms(t *testing.T, hasExclusions bool) {
 		original.durableDisk = originalDisk
 		original.start()
 		require.True(t, c.world.RunUntil(time.Second, func() bool { return original.controller.replica != nil }))
-		replicaID := original.controller.replicaID
+		replicaID, lastIndex := original.controller.replicaID, original.controller.replica.storage.header.LastIndex
 		c.world.RunFor(20 * time.Second)
 		require.NoError(t, original.failure, "seed %d", seed)
+		// Its exclusion of stale may keep the original replica from following that leader at all.
+		if c.hasLostPartners(original) {
+			c.requireNoLeader()
+			require.Equal(t, lastIndex, original.controller.replica.storage.header.LastIndex, "seed %d", seed)
+			require.Equal(t, []string{other.address}, c.recoverThrough(original).ReplacedDiskAddresses)
+			c.openWriter("zone")
+		}
 		require.True(t, original.controller.replicaID != replicaID || stale.controller.replica == nil, "seed %d: replicas of both histories remain in one group", seed)
 		if !c.hasLeader() {
 			require.Contains(t, c.sendCommand(stale, statusCommand).Cluster.Problems, health.DescribeLostReplica(original.address))

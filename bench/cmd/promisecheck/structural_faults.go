@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -277,15 +278,18 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 		time.Sleep(4 * time.Second)
 		output, _ := exec.Command(f.binary, "status", "--cluster", strings.Join(f.getAddresses(), ",")).CombinedOutput()
 		f.history.addEvent("status: %s", output)
-		// Only recover replaces the withdrawal of a lost partner. Every check still applies afterwards.
+		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
+		// Only recover replaces the withdrawal of a lost partner. A replica of 5 has two, so its wait does not match.
 		if slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
 			return strings.Contains(line, " has worked without ") && strings.Contains(line, "waits for "+lost.address+" to confirm")
 		}) {
-			f.history.addEvent("recover without %s: %v", lost.address, f.runCommand(context.Background(), "recover", "--accept-data-loss"))
+			if err := f.recoverWithoutPartner(lost); err != nil {
+				f.history.addViolation("recovery", "", "%v", err)
+				break
+			}
 			deadline = time.Now().Add(convergenceTimeout)
 			continue
 		}
-		members := slices.DeleteFunc(f.getMembers(), func(node *process) bool { return !node.hasJoined })
 		// A controller of 5 replicas needs no override.
 		mayControllerWait := len(members) <= 3 && lost.isStopped.Load()
 		// A node that status names has joined, whatever hasJoined says.
@@ -306,6 +310,21 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 		deadline = time.Now().Add(convergenceTimeout)
 	}
 	return deadline
+}
+
+// recoverWithoutPartner runs a dry run and then recover. Each must restart the controller, give up the directory of lost, and do nothing else.
+func (f *injector) recoverWithoutPartner(lost *process) error {
+	for _, flag := range []string{"--accept-data-loss=false", "--accept-data-loss"} {
+		output, err := exec.Command(f.binary, "recover", flag, "--cluster", strings.Join(f.getAddresses(), ",")).Output()
+		f.history.addEvent("recover %s: %s", flag, output)
+		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+		// A dry run that lists a change exits with an error.
+		if err != nil && flag == "--accept-data-loss" || len(lines) != 2 || !strings.HasPrefix(lines[0], "controller: ") ||
+			!strings.Contains(lines[1], " "+lost.address+" ") || !strings.Contains(lines[1], " given up") {
+			return fmt.Errorf("recover %s must give up only the directory of %s, but printed %q (error: %v)", flag, lost.address, output, err)
+		}
+	}
+	return nil
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.

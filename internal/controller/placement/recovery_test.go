@@ -127,3 +127,9 @@ func TestRecoveryAbandonsTheDownVoterOfTwoOnlyForAnUnreadableKey(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryOfARangeListsReplacedDisks(t *testing.T) {
+	firstThree := []ring.NodeID{1, 2, 3}
+	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree}, map[ring.NodeID]wire.NodeReport{1: {}, 2: {DiskID: 999}, 4: {}})
+	require.Equal(t, []string{"2"}, next.LastRecovery.BuildReply().ReplacedDiskAddresses)
+}

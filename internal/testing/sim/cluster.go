@@ -62,6 +62,8 @@ type cluster struct {
 	// staleLookups holds the names that lead a process to another machine than their advertiser.
 	staleLookups map[lookup]*machine
 
+	exclusions exclusionRecord
+
 	// These let faults follow protocol events.
 	onRingChange func(previous, current *ring.Ring)
 	// ledger is nil in a run without commits.

@@ -124,7 +124,42 @@ func TestSixNodesWaitAfterAPowerLossWithOneDeadUntilTheOverride(t *testing.T) {
 
 // The restarted replica knows only the group from before the change, of which one member has since left normally.
 func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T) {
+	t.Run("before its exclusion", func(t *testing.T) { runMissedGroupChange(t, false) })
+	t.Run("after its exclusion", func(t *testing.T) { runMissedGroupChange(t, true) })
+}
+
+// recoverWithoutPartner follows the advice of status for an exclusion that partner accepted on a disk which is lost.
+func (s *scenario) recoverWithoutPartner(waiting, partner *machine) {
+	require.True(s.t, s.hasAgreed(waiting.address, partner.address))
+	var match []string
+	s.operator.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
+		if reply.Cluster != nil && !slices.ContainsFunc(reply.Cluster.Problems, witnessWaitPattern.MatchString) {
+			if index := slices.IndexFunc(reply.Cluster.Problems, partnerWaitPattern.MatchString); index >= 0 {
+				match = partnerWaitPattern.FindStringSubmatch(reply.Cluster.Problems[index])
+			}
+		}
+		return match != nil
+	})
+	s.requireThat("the advice to recover, and none to override", func() bool { return match != nil })
+	require.Equal(s.t, []string{waiting.address, partner.address}, match[1:])
+	for _, isDryRun := range []bool{true, false} {
+		var result *wire.CommandReply
+		s.operator.runCommand(wire.Command{Action: wire.ActionRecover, IsDryRun: isDryRun}, func(reply *wire.CommandReply) { result = reply })
+		s.requireThat("the reply of recover", func() bool { return result != nil })
+		require.Equal(s.t, []string{partner.address}, result.ReplacedDiskAddresses)
+		require.Empty(s.t, result.Recovered)
+		require.Empty(s.t, result.AbandonedAddresses)
+	}
+}
+
+func runMissedGroupChange(t *testing.T, hasExclusion bool) {
 	runDirected(t, 4, func(s *scenario) {
+		s.onMessage = func(_, _ string, message wire.Message) {
+			// No exclusion starts without offers.
+			if envelope, isEnvelope := message.(*wire.ExtendedRaftEnvelope); isEnvelope && !hasExclusion {
+				envelope.Exclusions = nil
+			}
+		}
 		created, _ := s.createKey()
 		s.requireThat("three controller replicas", func() bool { return len(s.ring.Controllers) == ring.ReplicaCount })
 		isReplica := func(m *machine) bool { return slices.Contains(s.ring.Controllers, s.getID(m)) }
@@ -139,17 +174,8 @@ func TestReplicaThatMissedAGroupChangeNeedsNoOverrideAfterADiskLoss(t *testing.T
 		s.startNode(successor)
 		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
 		s.startNode(stale)
-		// The successor may have agreed to exclude the stale replica, and only recover replaces its withdrawal.
-		var status *wire.ClusterStatus
-		s.advanceTime(4 * s.settings.node.Controller.DemoteAfter)
-		s.operator.repeatCommand(wire.Command{Action: wire.ActionStatus}, func(reply *wire.CommandReply) bool {
-			status = reply.Cluster
-			return status != nil
-		})
-		s.requireThat("a status", func() bool { return status != nil })
-		require.False(s.t, slices.ContainsFunc(status.Problems, witnessWaitPattern.MatchString), "%v", status.Problems)
-		if slices.ContainsFunc(status.Problems, partnerWaitPattern.MatchString) {
-			s.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) { require.Empty(s.t, reply.Recovered) })
+		if hasExclusion {
+			s.recoverWithoutPartner(replicas[2], successor)
 		}
 		s.requireFinalContent(created.Content)
 	})

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -17,8 +18,8 @@ var (
 	holderWaitPattern  = regexp.MustCompile(`^node (\S+) has restarted, and waits for (.*) to return any saved writes .* once with --skip-disk-verification`)
 )
 
-// partnerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the awaited partners.
-var partnerWaitPattern = regexp.MustCompile(`^node \S+ has worked without .*, and waits for (.*) to confirm that .* run ringkv recover`)
+// partnerWaitPattern matches the advice of a status to run recover for an exclusion, and captures the waiting node and the awaited partners.
+var partnerWaitPattern = regexp.MustCompile(`^node (\S+) has worked without .*, and waits for (.*) to confirm that .* run ringkv recover`)
 
 // largeControllerCount is the size of a controller that must restart by itself with one replica absent.
 const largeControllerCount = 5
@@ -63,7 +64,7 @@ func (f *injector) overrideWitnessWaits() {
 					} else if match := unreplacedPattern.FindStringSubmatch(problem); match != nil {
 						f.removeLastNodeOfRack(match[1])
 					} else if match := partnerWaitPattern.FindStringSubmatch(problem); match != nil {
-						f.recoverWithoutPartners(strings.Split(match[1], " or "))
+						f.recoverWithoutPartners(match[1], strings.Split(match[2], " or "))
 					}
 				}
 			}
@@ -82,26 +83,73 @@ func (f *injector) overrideWitnessWait(target *machine) {
 	}
 }
 
-// recoverWithoutPartners runs recover if the disks of all partners are absent. It leaves the wait in place if the dry run
-// would restart a range or give up another node, so the checks of every key still apply.
-func (f *injector) recoverWithoutPartners(partners []string) {
-	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
-	if slices.ContainsFunc(partners, hasDisk) {
+// exclusionRecord has what each node's controller replica has sent about its own exclusions.
+type exclusionRecord map[ring.NodeID]observedExclusion
+
+// observedExclusion is a node's newest exclusion, which it first sent at startedAt. Its last offer of one was at offeredAt.
+type observedExclusion struct {
+	number, excludedID   uint64
+	startedAt, offeredAt time.Duration
+}
+
+func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration) {
+	envelope, isEnvelope := message.(*wire.ExtendedRaftEnvelope)
+	if !isEnvelope {
 		return
 	}
-	// The command line refuses to give up a node that still answers it, so the operator stops that node first.
-	if broken := f.brokenMachine; broken != nil && broken.isRunning() && !f.isBrokenMachineReachable {
-		f.stopNode(broken, killProcess)
+	if *r == nil {
+		*r = exclusionRecord{}
+	}
+	observed := (*r)[envelope.Sender.Node]
+	for _, sent := range envelope.Exclusions {
+		switch {
+		case sent.ReplicaID != envelope.From || sent.ExcludedID == 0:
+		case sent.Number == 0:
+			observed.offeredAt = now
+		case sent.Number != observed.number || sent.ExcludedID != observed.excludedID:
+			observed.number, observed.excludedID, observed.startedAt = sent.Number, sent.ExcludedID, now
+		}
+	}
+	(*r)[envelope.Sender.Node] = observed
+}
+
+// hasAgreed reports whether the node at partnerAddress accepted the exclusion of the one at waitingAddress. It also counts
+// one whose offers ended just as the exclusion started, since the waiting node cannot rule out its acceptance.
+func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
+	waitingNode, partnerNode := c.ring.FindNodeByAddress(waitingAddress), c.ring.FindNodeByAddress(partnerAddress)
+	if waitingNode == nil || partnerNode == nil {
+		return false
+	}
+	waiting, partner := c.exclusions[waitingNode.ID], c.exclusions[partnerNode.ID]
+	return waiting.number != 0 && (partner.number == waiting.number && partner.excludedID == waiting.excludedID ||
+		(waiting.startedAt-partner.offeredAt).Abs() < c.settings.node.Controller.DemoteAfter/3)
+}
+
+// recoverWithoutPartners runs recover if all partners agreed to the exclusion, and their disks are absent. It leaves the wait in place
+// if the dry run would restart a range or give up another node, and fails the run if the recovery does, so the checks of every key still apply.
+func (f *injector) recoverWithoutPartners(waitingAddress string, partners []string) {
+	hasDisk := func(address string) bool { return !f.hasAbsentDisk(address) }
+	if slices.ContainsFunc(partners, func(address string) bool { return hasDisk(address) || !f.hasAgreed(waitingAddress, address) }) {
+		return
 	}
 	f.operator.sendRequest(f.operator.chooseReceiver(), &wire.Command{Action: wire.ActionRecover, IsDryRun: true}, func(message wire.Message) {
 		plan, isReply := message.(*wire.CommandReply)
-		if isReply && plan.RestartAddress != "" && len(plan.Recovered) == 0 && !slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
-			f.commandCount++
-			f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(*wire.CommandReply) {
-				f.commandCount--
-				f.repeatLostMaintenanceStop()
-			})
+		if !isReply || plan.RestartAddress == "" || len(plan.Recovered) > 0 || slices.ContainsFunc(plan.AbandonedAddresses, hasDisk) {
+			return
 		}
+		// The command line refuses to give up a node that still answers it, so the operator stops that node first.
+		if broken := f.brokenMachine; broken != nil && broken.isRunning() && slices.Contains(plan.AbandonedAddresses, broken.advertisedAddress) {
+			f.stopNode(broken, killProcess)
+		}
+		f.commandCount++
+		f.operator.runCommand(wire.Command{Action: wire.ActionRecover}, func(reply *wire.CommandReply) {
+			f.commandCount--
+			isUnplanned := func(address string) bool { return !slices.Contains(plan.AbandonedAddresses, address) }
+			if len(reply.Recovered) > 0 || reply.LosesWriters || slices.ContainsFunc(reply.AbandonedAddresses, isUnplanned) {
+				f.fail(fmt.Errorf("%w: recover without %v returned %+v, but its dry run %+v", ErrLiveness, partners, *reply, *plan))
+			}
+			f.repeatLostMaintenanceStop()
+		})
 	})
 }
 
