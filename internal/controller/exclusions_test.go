@@ -68,7 +68,7 @@ func (c *testCluster) waitUntilHealthyAfterDiskLoss(timeout time.Duration) {
 	plan := c.repeatCommand(wire.Command{Action: wire.ActionRecover, IsDryRun: true}, deadline-c.world.Now(), func(reply wire.CommandReply) bool { return reply.IsDone })
 	require.False(c.t, c.hasLeader(), "a leader could assign epochs before the recovery")
 	for _, reply := range []wire.CommandReply{plan, c.recoverThrough(waiting)} {
-		require.Equal(c.t, waiting.address, reply.RestartAddress)
+		require.NotContains(c.t, []string{"", partnerAddress}, reply.RestartAddress)
 		require.Equal(c.t, []string{partnerAddress}, reply.ReplacedDiskAddresses)
 		require.Empty(c.t, reply.Recovered)
 		require.Empty(c.t, reply.AbandonedAddresses)

@@ -26,7 +26,7 @@ func TestRandomRestores(t *testing.T) {
 					if lowerBound := highestEpoch; node.isRunning() && !node.process.IsPaused() {
 						c.startCommand(node, wire.Command{Action: wire.ActionOpenWriter, Name: "zone"}, func(reply wire.CommandReply) {
 							if reply.Status == wire.StatusOK && reply.Epoch != 0 {
-								require.Greater(t, reply.Epoch, lowerBound, "TRACE %q", trace)
+								require.Greater(t, reply.Epoch, lowerBound, "steps: %q", trace)
 								highestEpoch = max(highestEpoch, reply.Epoch)
 							}
 						})
