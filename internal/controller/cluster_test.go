@@ -276,8 +276,8 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T, seed uint64, nodeCount int) *testCluster {
-	c := &testCluster{t: t, world: simnet.NewWorld(simnet.Config{Seed: seed}), rings: map[uint64]*ring.Ring{}}
-	c.operator, c.exclusionDiskIDs = c.world.StartProcess("operator"), map[wire.Exclusion]uint64{}
+	c := &testCluster{t: t, world: simnet.NewWorld(simnet.Config{Seed: seed}), rings: map[uint64]*ring.Ring{}, exclusionDiskIDs: map[wire.Exclusion]uint64{}}
+	c.operator = c.world.StartProcess("operator")
 	for range nodeCount {
 		c.addNode().start()
 	}

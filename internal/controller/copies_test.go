@@ -21,7 +21,7 @@ func TestDirectoriesLeftBehindByAMoveFormNoSecondCluster(t *testing.T) {
 	}
 	for _, side := range [][]*testNode{c.nodes[len(originals):], originals} {
 		// Each side has its own history of rings, because observeRing fails the test if two clusters use one version.
-		history := &testCluster{t: t, world: c.world, rings: map[uint64]*ring.Ring{}}
+		history := &testCluster{t: t, world: c.world, rings: map[uint64]*ring.Ring{}, exclusionDiskIDs: map[wire.Exclusion]uint64{}}
 		for _, node := range side {
 			node.cluster, node.joinAddresses = history, listAddresses(side)
 			node.start()
