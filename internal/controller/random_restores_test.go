@@ -58,9 +58,10 @@ func TestRandomRestores(t *testing.T) {
 					if node.isRunning() {
 						node.crash()
 					}
-					if fault == "restart" {
+					switch fault {
+					case "restart":
 						node.start()
-					} else if fault == "override" {
+					case "override":
 						node.startOnceWithOverride()
 					}
 				case "block":
