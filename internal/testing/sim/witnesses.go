@@ -86,10 +86,10 @@ func (f *injector) overrideWitnessWait(target *machine) {
 // exclusionRecord has what each node's controller replica has sent about its own exclusions.
 type exclusionRecord map[ring.NodeID]observedExclusion
 
-// observedExclusion is a node's newest exclusion, which it first sent at startedAt. Its last offer of one was at offeredAt.
+// observedExclusion is a node's newest exclusion. Its last offer of one was at offeredAt.
 type observedExclusion struct {
-	number, excludedID   uint64
-	startedAt, offeredAt time.Duration
+	number, excludedID uint64
+	offeredAt          time.Duration
 }
 
 func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration) {
@@ -106,15 +106,15 @@ func (r *exclusionRecord) observeMessage(message wire.Message, now time.Duration
 		case sent.ReplicaID != envelope.From || sent.ExcludedID == 0:
 		case sent.Number == 0:
 			observed.offeredAt = now
-		case sent.Number != observed.number || sent.ExcludedID != observed.excludedID:
-			observed.number, observed.excludedID, observed.startedAt = sent.Number, sent.ExcludedID, now
+		default:
+			observed.number, observed.excludedID = sent.Number, sent.ExcludedID
 		}
 	}
 	(*r)[envelope.Sender.Node] = observed
 }
 
 // hasAgreed reports whether the node at partnerAddress accepted the exclusion of the one at waitingAddress. It also counts
-// one whose offers ended just as the exclusion started, since the waiting node cannot rule out its acceptance.
+// one whose offers lasted as long as the waiting node's, which end with its proposal: that node cannot rule out an acceptance.
 func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 	waitingNode, partnerNode := c.ring.FindNodeByAddress(waitingAddress), c.ring.FindNodeByAddress(partnerAddress)
 	if waitingNode == nil || partnerNode == nil {
@@ -122,7 +122,7 @@ func (c *cluster) hasAgreed(waitingAddress, partnerAddress string) bool {
 	}
 	waiting, partner := c.exclusions[waitingNode.ID], c.exclusions[partnerNode.ID]
 	return waiting.number != 0 && (partner.number == waiting.number && partner.excludedID == waiting.excludedID ||
-		(waiting.startedAt-partner.offeredAt).Abs() < c.settings.node.Controller.DemoteAfter/3)
+		partner.offeredAt > max(0, waiting.offeredAt-c.settings.node.Controller.DemoteAfter))
 }
 
 // recoverWithoutPartners runs recover if all partners agreed to the exclusion, and their disks are absent. It leaves the wait in place
