@@ -1,0 +1,89 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
+
+// spareDraft has one rack down, and a range with two steady voters. Its learner spare is outside Target, in the rack of voter.
+type spareDraft struct {
+	*draft
+	current *ring.Range
+	// third is the node of Target in the rack that is down.
+	voter, spare, third ring.NodeID
+}
+
+func newSpareDraft(t *testing.T) *spareDraft {
+	m, _ := newRackOutageModel(t, 6, 44)
+	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, MaxCopiesPerNode: testCopyLimit, Capacities: m.capacities}
+	for _, node := range m.current.Ring.Nodes {
+		inputs.Nodes[node.ID] = m.getNode(node.ID).Observation
+	}
+	d := &spareDraft{draft: newDraft(m.current, inputs)}
+	d.current = &d.Ring.Ranges[0]
+	d.voter, d.third = d.current.Voters[0], d.listAwaitedNodes(d.current, d.current.Voters)[0]
+	d.spare = removeID(m.listRackNodes(d.Ring.FindNode(d.voter).Rack), d.voter)[0]
+	d.current.Learners = []ring.NodeID{d.spare}
+	require.NotContains(t, d.current.Target, d.spare)
+	return d
+}
+
+func (d *spareDraft) startVoterMaintenance() {
+	member := d.Members[d.voter]
+	member.IsInMaintenance = true
+	d.Members[d.voter] = member
+}
+
+func (d *spareDraft) startThirdNode() {
+	member := d.Members[d.third]
+	member.IsDown = false
+	d.Members[d.third], d.inputs.Nodes[d.third] = member, Observation{IsReporting: true, IsSteady: true}
+	d.current.Learners = addID(d.current.Learners, d.third)
+}
+
+func TestNoVoterIsExchangedWhileTheThirdNodeCanGetACopy(t *testing.T) {
+	d := newSpareDraft(t)
+	d.startVoterMaintenance()
+	require.Equal(t, d.voter, d.findExchangedVoter(d.spare, d.current))
+	d.startThirdNode()
+	require.Zero(t, d.findExchangedVoter(d.spare, d.current))
+}
+
+func TestLearnerInTheRackOfAVoterIsDroppedOnlyIfItCannotJoin(t *testing.T) {
+	for name, test := range map[string]struct {
+		adjust func(*spareDraft)
+		isKept bool
+	}{
+		"steady voters":        {func(*spareDraft) {}, false},
+		"voter in maintenance": {(*spareDraft).startVoterMaintenance, true},
+		"voter in maintenance and third node running": {func(d *spareDraft) {
+			d.startVoterMaintenance()
+			d.startThirdNode()
+		}, false},
+		"target in two racks": {func(d *spareDraft) { d.Ring.FindNode(d.third).Rack = d.Ring.FindNode(d.voter).Rack }, true},
+		// The failure detector sets IsSuspected only without IsSteady. Placement does not depend on that.
+		"suspected voter": {func(d *spareDraft) {
+			observed := d.inputs.Nodes[d.voter]
+			observed.IsSuspected = true
+			d.inputs.Nodes[d.voter] = observed
+		}, true},
+		// A full voter counts as steady before it has caught up, which the removal still awaits.
+		"unfinished removal": {func(d *spareDraft) {
+			observed := d.inputs.Nodes[d.voter]
+			observed.Report.IsDiskFull, observed.Report.Ranges = true, nil
+			d.inputs.Nodes[d.voter], d.current.Previous = observed, d.current.Target
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newSpareDraft(t)
+			test.adjust(d)
+			d.advanceRange(d.current)
+			require.Zero(t, d.current.Joining)
+			require.Equal(t, test.isKept, slices.Contains(d.current.Learners, d.spare))
+		})
+	}
+}
