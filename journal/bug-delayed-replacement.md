@@ -16,8 +16,8 @@ The full node keeps its arc. Replaced, it would either keep its data and miss th
 
 My first timer restarted whenever the node had space. A real node's cleaner frees a little every second, so the timer now runs until the node votes.
 
-A node with a full index at first got no spare, because the choice of a spare checked only its disk. It now checks the index too, so both get one (`TestSparesVoteForNodeWhoseIndexStaysFull`).
-The copy leaves the spare less index space for new keys.
+A node with a full index gets no spare (`TestSparesVoteForNodeWhoseIndexStaysFull`, expected to fail). Giving it one was undone: the tester of placement, a model, showed that the copies took
+three healthy nodes from 70% to 93%, and that 60% of creates failed after 7.5% more keys. A spare would have to give up its copy when it fills.
 The grace period of 15 s after a mass failure is deliberate.
 
 **Cost.** One small Raft entry a second during an outage. The state and its entries have a new field, `Outages`.

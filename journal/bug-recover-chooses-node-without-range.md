@@ -6,12 +6,11 @@
 
 **Cause.** [An earlier fix](bug-recover-erases-data.md) let a node's whole store stand in for a range that it does not report. That exceeds a learner's bytes of one range.
 
-**Fix.** A target on its admitted disk counts as empty. Any other node without a report counts with the range's share of its store, and a damaged or outdated disk with three quarters of that.
+**Fix.** A target on its admitted disk is no candidate. The largest learner and the largest damaged or restored disk both become voters, and merge their copies by version.
 
-**Rejected.** Always preferring the learner: one that has just begun to copy would win against a disk with one bad block. Merging both copies: an old snapshot would revive deleted keys beside a complete learner.
+**Failed attempt.** I first chose one of them, by an estimate of the range's share of the disk, and favored the learner. The tester of disks, a model, broke that both ways:
+a learner that had been down won against a voter with one corrupt byte, and a snapshot won against a current learner after deletes. Size does not show which copy is later.
 
-**Limit.** The share is an estimate. A snapshot wins if the range has shrunk by over a quarter since, or if its other ranges are much larger. The dry run names the source.
+**Cost.** The older copy revives the keys whose tombstones the other has purged, as the command says. Choosing one copy could lose saved writes instead.
 
-**Cost.** None.
-
-**Tests.** `TestRecoveryChoosesTheBestCopies`, `TestRecoveryComparesALearnerWithTheRangesShareOfAnotherDisk`. Both of the tester's scripts keep every key on real processes.
+**Test.** `TestRecoveryChoosesTheBestCopies`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a leader on the new release wrote that warning.
 
-**Fix.** Without such a leader, the command names an older leader, and each node that answered it in an older format. The error of `status --wait` includes the warnings.
+**Fix.** Without such a leader, the command probes the leader, and names each node that answered in an older format. My first version named the leader unasked, which was wrong if an older node had forwarded its status. The error of `status --wait` includes the warnings.
 
 **Cost.** None.
 

@@ -90,7 +90,7 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover --accept-data-loss",
 		Short: "Restart the ranges that lost a quorum permanently",
-		Long: `Restart each range that lost a quorum from the best replica that is left. Saved
+		Long: `Restart each range that lost a quorum from the best copies that are left. Saved
 writes may be lost, and deleted keys may return. Use it only if the missing nodes
 cannot come back: it gives them up, and they can then return only with an empty
 directory. Without --accept-data-loss it lists what it would do, and changes nothing.`,

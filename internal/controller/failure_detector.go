@@ -142,7 +142,7 @@ func (d *failureDetector) observeNode(node *nodeRecord, skipsGrace bool) placeme
 		heartbeat.Report.Usage = node.session.usage
 		return placement.Observation{
 			IsReporting: true, IsSteady: d.isSteady(node), IsExpired: node.liveness.isExpired,
-			NeedsSpare:            heartbeat.Report.IsFull() && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
+			NeedsSpare:            heartbeat.Report.IsDiskFull && d.config.Loop.Now()-node.usableAt > d.config.ReplaceAfter,
 			IsIdentifiedByAddress: heartbeat.Node != node.id,
 			Address:               heartbeat.Address, Rack: heartbeat.Rack, Report: heartbeat.Report,
 		}

@@ -301,6 +301,7 @@ func TestUnreadableRetainedSegmentOnlyShortensTheRetainedLog(t *testing.T) {
 	h.disk.AddBadBlock(path, 0)
 	h.recoverStore()
 	require.Equal(t, lastEntry, h.store.history.GetTruncated())
+	h.checkScrubsWhileFilesAreReused()
 }
 
 // The unreadable segment may hold a damage operation, which invalidates the earlier entries, and leave no gap in their numbers.

@@ -161,6 +161,7 @@ func (r *recovery) loadRetainedLog() error {
 			// The checkpoint has the effect of these entries. A neighbor whose cursor precedes them resyncs.
 			r.store.config.Logger.Error("retained log segment is unreadable; truncating the retained log", "file", source.ID.GetName(), "error", err)
 			r.store.history.TruncateThrough(math.MaxUint64)
+			source.HasBadBlock = true
 		} else if err != nil {
 			return err
 		}

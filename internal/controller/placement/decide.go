@@ -30,7 +30,7 @@ type Observation struct {
 	// IsSilent means that the node is to be demoted, and IsExpired that it has been
 	// down for too long: silent, impaired or without its disk. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
-	// NeedsSpare means that its disk or index is full, and that it has not voted for as long as a node may be down.
+	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.
 	NeedsSpare bool
 	// IsIdentifiedByAddress means that its data directory has never been this member's.
 	IsIdentifiedByAddress bool

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -193,9 +192,10 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	}
 	loss := "the last writes, if only the lost voters had saved them"
 	if hasIntactSource = len(voters) > 0; !hasIntactSource {
-		var source ring.NodeID
-		source, loss = d.chooseIncompleteCopy(old, before, liveNodes)
-		voters = []ring.NodeID{source}
+		voters, loss = d.chooseIncompleteCopies(old, before), "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+	}
+	if len(voters) == 0 {
+		voters, loss = slices.Concat(d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target)), liveNodes)[:1:1], "every key: no live node holds the range"
 	}
 	current.Voters, current.Previous, current.Joining = voters, nil, 0
 	current.Learners = FilterIDs(current.Learners, func(id ring.NodeID) bool { return !current.HasVoter(id) })
@@ -209,44 +209,37 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	return recovered, hasIntactSource
 }
 
-// chooseIncompleteCopy returns the live node with the best copy of a range that has no intact voter, and what it may lack.
-func (d *draft) chooseIncompleteCopy(old *ring.Range, before *ring.Ring, liveNodes []ring.NodeID) (source ring.NodeID, loss string) {
-	getCopyBytes := func(id ring.NodeID) float64 { return d.estimateCopyBytes(id, old, before) }
-	candidates := d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target))
-	if len(candidates) == 0 {
-		return liveNodes[0], "every key: no live node holds the range"
+// chooseIncompleteCopies returns, for a range of before that has no intact voter, the largest learner and the largest
+// damaged or restored disk, if they have any data. No report shows which of the two has the later writes, so they must merge.
+func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) (sources []ring.NodeID) {
+	hasOtherDisk := func(id ring.NodeID) bool { return !before.IsAdmitted(id, d.getObservation(id).Report.DiskID) }
+	learners := FilterIDs(old.Learners, func(id ring.NodeID) bool { return !hasOtherDisk(id) })
+	for _, candidates := range [][]ring.NodeID{learners, FilterIDs(ListInvolvedNodes(old), hasOtherDisk)} {
+		source, sourceBytes := ring.NodeID(0), 0.0
+		for _, id := range d.listLiveNodes(candidates) {
+			if byteCount := d.estimateCopyBytes(id, old, before); byteCount > sourceBytes {
+				source, sourceBytes = id, byteCount
+			}
+		}
+		if source != 0 {
+			sources = addID(sources, source)
+		}
 	}
-	source = slices.MaxFunc(candidates, func(a, b ring.NodeID) int { return cmp.Compare(getCopyBytes(a), getCopyBytes(b)) })
-	if getCopyBytes(source) == 0 {
-		return source, "every key: no live node holds the range"
-	}
-	return source, "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+	return sources
 }
 
-// otherDiskWeight makes a learner win against a damaged or outdated disk of about its size, since the learner has the later writes.
-const otherDiskWeight = 0.75
-
-// estimateCopyBytes returns the size of node id's copy of old, which is a range of before.
+// estimateCopyBytes returns the size of node id's copy of old, which is a range of before that involves it.
 func (d *draft) estimateCopyBytes(id ring.NodeID, old *ring.Range, before *ring.Ring) float64 {
 	report := d.getObservation(id).Report
 	if exact, exists := FindRangeReport(&report, old.Epoch); exists {
 		return float64(exact.StoredBytes)
 	}
-	// A node with another disk or ring reports only its whole store. That has three ranges even if the ring has since removed it from some.
+	// A node with another disk or ring reports only its whole store.
 	slotCount := 0
 	for index := range before.Ranges {
 		if slices.Contains(ListInvolvedNodes(&before.Ranges[index]), id) {
 			slotCount += before.Ranges[index].CountSlots()
 		}
 	}
-	slotCount = max(slotCount, min(ring.ReplicaCount*old.CountSlots(), ring.SlotCount))
-	share := float64(report.StoredBytes) * float64(old.CountSlots()) / float64(slotCount)
-	switch {
-	case !before.IsAdmitted(id, report.DiskID):
-		return otherDiskWeight * share
-	case slices.Contains(slices.Concat(old.Voters, old.Previous, old.Learners), id):
-		return share
-	default:
-		return 0
-	}
+	return float64(report.StoredBytes) * float64(old.CountSlots()) / float64(slotCount)
 }

@@ -55,6 +55,14 @@ func TestRecoveryChoosesTheBestCopies(t *testing.T) {
 			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{3}},
 			map[ring.NodeID]wire.NodeReport{1: {StoredBytes: 27}, 2: {StoredBytes: 27}, 3: copyOf(9)}, []ring.NodeID{3},
 		},
+		"a learner merges with a smaller damaged disk": {
+			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{1, 3},
+		},
+		"a learner merges with a larger restored disk": {
+			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: copyOf(9)}, []ring.NodeID{1, 3},
+		},
 		"a learner that has yet to report the epoch": {
 			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{2, 3}},
 			map[ring.NodeID]wire.NodeReport{2: copyOf(1), 3: {StoredBytes: 9}}, []ring.NodeID{3},
@@ -65,35 +73,6 @@ func TestRecoveryChoosesTheBestCopies(t *testing.T) {
 			for _, recovered := range recoverOneRange(t, test.lost, test.reports).Ring.Ranges {
 				require.Equal(t, test.expected, recovered.Voters)
 			}
-		})
-	}
-}
-
-func TestRecoveryComparesALearnerWithTheRangesShareOfAnotherDisk(t *testing.T) {
-	const restored, learner, slotCount = 1, 2, ring.SlotCount / 8
-	for name, test := range map[string]struct {
-		heldRangeCount, restoredBytes, learnerBytes int64
-		expected                                    ring.NodeID
-	}{
-		"complete learner":                       {3, 300, 100, learner},
-		"complete learner after deletes":         {3, 300, 80, learner},
-		"incomplete learner":                     {3, 300, 60, restored},
-		"disk that has lost its other ranges":    {1, 300, 100, learner},
-		"disk that holds more than three ranges": {6, 600, 100, learner},
-	} {
-		t.Run(name, func(t *testing.T) {
-			before := &ring.Ring{Nodes: []ring.Node{{ID: restored, DiskID: 11}, {ID: learner, DiskID: 21}}}
-			for index := range test.heldRangeCount {
-				span := ring.Span{First: ring.Slot(index * slotCount), Last: ring.Slot((index+1)*slotCount - 1)}
-				before.Ranges = append(before.Ranges, ring.Range{Span: span, Epoch: 1, Voters: []ring.NodeID{restored}, Learners: []ring.NodeID{learner}})
-			}
-			d := newDraft(&Placement{Ring: before}, &Inputs{Nodes: map[ring.NodeID]Observation{
-				restored: {IsReporting: true, Report: wire.NodeReport{DiskID: 13, StoredBytes: test.restoredBytes}},
-				learner:  {IsReporting: true, Report: wire.NodeReport{DiskID: 21, Ranges: []wire.RangeReport{{Epoch: 1, StoredBytes: test.learnerBytes}}}},
-			}})
-			d.Ring.FindNode(restored).DiskID = 13
-			source, _ := d.chooseIncompleteCopy(&before.Ranges[0], before, []ring.NodeID{restored, learner})
-			require.Equal(t, test.expected, source)
 		})
 	}
 }

@@ -87,7 +87,7 @@ func (c *Client) listOlderNodes(status *wire.ClusterStatus) (addresses []string)
 		return nil
 	}
 	for _, member := range status.Nodes {
-		if version, isKnown := c.formatVersions.Load(member.Address); member.Address == status.Leader || isKnown && version.(uint8) < wire.FormatVersion {
+		if version, isKnown := c.formatVersions.Load(member.Address); isKnown && version.(uint8) < wire.FormatVersion {
 			addresses = append(addresses, member.Address)
 		}
 	}

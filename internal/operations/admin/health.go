@@ -125,7 +125,8 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	for index := range status.Nodes {
 		member := &status.Nodes[index]
 		nodesByAddress[member.Address] = member
-		if status.Leader == "" {
+		// A status lacks its format version if an older release wrote or forwarded it. The leader's reply shows which.
+		if status.Leader == "" || status.FormatVersion == 0 && member.Address == status.Leader {
 			addresses[member.ID] = member.Address
 		}
 	}

@@ -142,6 +142,9 @@ func TestStatusNamesALeaderOnAnOlderRelease(t *testing.T) {
 	status := &wire.ClusterStatus{Leader: "leader", FormatVersion: wire.FormatVersion3, Nodes: []wire.NodeStatus{{Address: "leader"}, {Address: "follower"}}}
 	require.Empty(t, client.listWarnings(status))
 	status.FormatVersion = 0
+	client.formatVersions.Store("leader", uint8(wire.FormatVersion))
+	require.Empty(t, client.listWarnings(status), "an older node has forwarded the status")
+	client.formatVersions.Store("leader", uint8(wire.FormatVersion3))
 	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on leader:")
 	status.Leader = ""
 	client.formatVersions.Store("leader", uint8(wire.FormatVersion))
