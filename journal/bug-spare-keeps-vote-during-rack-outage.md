@@ -18,3 +18,5 @@ If the removal stalls, it returns to A and B, and not to all three. A voter in m
 **Cost.** A second copy when the node returns. If A fails or fills before it and D have pulled each other, B and D vote until another rack has a copy, since the range has no quorum otherwise.
 
 **Tests.** `TestReturningNodeTakesItsVotesBackDuringRackOutage`, `TestLeaveAndMaintenanceFinishDuringRackOutage`, and those of `exchange_test.go`.
+
+**Cost of maintenance.** Its neighbor takes the node's whole share, as if it had stopped. The tester of placement, a model, saw that index go from 44% to 88%, and fill after 15% more keys.

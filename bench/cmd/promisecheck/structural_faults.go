@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -321,7 +322,7 @@ func (f *injector) recoverWithoutPartner(lost *process) error {
 		// A dry run that lists a change exits with an error.
 		if err != nil && flag == "--accept-data-loss" || len(lines) != 2 || !strings.HasPrefix(lines[0], "controller: ") ||
 			!strings.Contains(lines[1], " "+lost.address+" ") || !strings.Contains(lines[1], " given up") {
-			return fmt.Errorf("recover %s must give up only the directory of %s, but printed %q (error: %v)", flag, lost.address, output, err)
+			return errors.Join(fmt.Errorf("recover %s must give up only the directory of %s, but printed %q", flag, lost.address, output), err)
 		}
 	}
 	return nil
