@@ -9,7 +9,7 @@ And each name of an agent could cache as many keys as the limit allows for all.
 
 **Fix.** Beyond 1,024 checks, that of an evicted key keeps only the hash, the slot and the due time: 16 bytes in a sorted array. A node's index uses the same hash, so `ReadHashedKeys` returns the
 header, and the voter's memory of the expiry, without the key. Both kinds of check make the same decision, in `evaluateCheck`. A check gets its key back when the key returns to the cache.
-It keeps the key after a delete of unknown outcome, and if no connected voter has format version 4.
+It keeps the key after a delete of unknown outcome, and unless [all connected voters](bug-hashed-checks-lose-their-voter.md) have format version 4.
 
 The writers of an agent share one limit of cached keys. Those with more than an equal share evict.
 

@@ -30,9 +30,13 @@ func (w *Writer) compactCheck(key string) {
 	}
 }
 
-// canReadByHash reports whether a connected voter of slot has format version 4.
+// canReadByHash reports whether slot has a connected voter, and all those have format version 4.
+// Beside an older voter, the others may stop or be rolled back before a check is due.
 func (d *Dispatcher) canReadByHash(slot ring.Slot) bool {
-	return slices.ContainsFunc(d.session.GetRing().FindRange(slot).Voters, func(id ring.NodeID) bool { return d.session.GetFormatVersion(id) >= wire.FormatVersion4 })
+	voters := d.session.GetRing().FindRange(slot).Voters
+	return slices.ContainsFunc(voters, d.session.IsConnected) && !slices.ContainsFunc(voters, func(id ring.NodeID) bool {
+		return d.session.IsConnected(id) && d.session.GetFormatVersion(id) < wire.FormatVersion4
+	})
 }
 
 // expandCheck undoes compactCheck for a key that has just returned to the cache.

@@ -79,10 +79,12 @@ func (e *evictingWriter) putAfterSale() error {
 
 func TestChecksOfEvictedKeysKeepTheirKeysOnlyForOlderVoters(t *testing.T) {
 	const keyCount = 500
-	for formatVersion, expectedCount := range map[uint8]int{wire.FormatVersion4: 1, wire.FormatVersion3: keyCount} {
+	for olderVoterCount, expectedCount := range []int{1, keyCount, keyCount, keyCount} {
 		c := newScriptedCluster(t, writer.Config{})
-		for _, node := range c.nodes {
-			node.FormatVersion = formatVersion
+		for index, node := range c.nodes {
+			if node.FormatVersion = wire.FormatVersion4; index < olderVoterCount {
+				node.FormatVersion = wire.FormatVersion3
+			}
 		}
 		c.startClient("second", writer.Config{})
 		e := &evictingWriter{scriptedCluster: c}
