@@ -7,16 +7,11 @@ With no delay, `Acquire(Force())` of a 4 MB value that was put every 20 ms was i
 
 **Cause.** The forced phase 1 preempted the owner, whose next write ran phase 1 again before the acquirer's phase 2 arrived.
 
-**Fix.** A promise that is `DisplacementGap` above the newest record shows an unfinished forced acquisition. A voter then answers the owner's phase 1 with `StatusPreempted` for 500 ms.
-The delay applies once for each generation in which the owner has written. It doubles, up to 8 s, while forced phases follow each other, so the voter need not know the acquirer's latency.
-Paxos allows a voter to refuse any promise, so safety is unchanged. The delays are in memory only.
+**Failed attempt.** A promise that is `DisplacementGap` above the newest record shows an unfinished forced acquisition. Voters then refused the owner's phase 1 for 500 ms, and up to 8 s if that repeated.
+The command took 1.4 s, and the large acquisition at most 170 ms. But acquisitions that never finished delayed the owner too, so that [renewed keys expired](bug-owner-delay-expires-renewed-keys.md). That is worse, and the delay was removed.
 
-**Rejected on paper.** A wait in the owner's client: a cancelled call forgets it, and earlier clients would lack it.
-Forgetting a delay once it has ended: an owner whose calls time out within it would be delayed again and again.
+**Rejected on paper.** A wait in the owner's client: it postpones renewals as well, a cancelled call forgets it, and earlier clients would lack it.
 
-**Result.** The command takes 1.4 s, as against an idle owner, and the large acquisition at most 170 ms, in 3 runs each.
+**Still open.** An origin that ran both phases of a forced acquisition itself would need no round trip to the acquirer between them. That changes the protocol, and is untried.
 
-**Cost.** A forced acquisition that is abandoned between its phases delays the owner's next write of that key by 500 ms and one backoff. Repeated ones delay it by up to 8 s each.
-A node delays the owners of at most 32,768 keys at once; further keys wait for room.
-
-**Tests.** `TestForcedAcquisitionPrevailsOverABusyOwner`, `TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition`, and `owner_delay_test.go`.
+**Tests.** `TestForcedAcquisitionPrevailsOverABusyOwner`, which is expected to fail, and `TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition`.

@@ -82,7 +82,6 @@ type Voter struct {
 	spareProposals       []*proposal
 	reply                wire.WriteReply
 	recoveringKeys       map[string]bool
-	ownerDelays          ownerDelays
 	reservations         reservations
 	commits              commitState
 	expirer              expirer
@@ -132,7 +131,7 @@ func New(config Config) *Voter {
 	v := &Voter{
 		config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store,
 		recoveringKeys: map[string]bool{}, firstProposalID: 1, lastTick: config.Node.Loop.Now(),
-		ownerDelays: ownerDelays{byKeyHash: map[uint64]ownerDelay{}}, reservations: reservations{},
+		reservations: reservations{},
 	}
 	v.proposalTime.Window, v.stages.buffers.MaxBytes = config.RequestTimeout, maxIdleStageBytes
 	v.flushCallback, v.syncCallback = v.flushBatch, v.handleSync

@@ -17,7 +17,7 @@ func TestReservationEndsWithAnOwnerALaterRecordOrItsDuration(t *testing.T) {
 	}
 	require.Len(t, table, maxReservationCount)
 	owned, rewritten := unowned, unowned
-	owned.Saved.Owner, rewritten.Saved.Version.Generation = delayedOwner, 6
+	owned.Saved.Owner, rewritten.Saved.Version.Generation = record.Writer{Name: "owner", Epoch: 1}, 6
 	require.True(t, table.admitPrepare(plain, owned, 0))
 	require.True(t, table.admitPrepare(plain, rewritten, 0))
 	table.removeExpired(reservationDuration - 1)

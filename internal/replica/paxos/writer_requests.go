@@ -199,7 +199,7 @@ func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Pre
 			reply.Newest = held.Saved
 			return true
 		}
-		if now := v.loop.Now(); v.ownerDelays.delayOwner(request, held, now) || !v.reservations.admitPrepare(request, held, now) {
+		if !v.reservations.admitPrepare(request, held, v.loop.Now()) {
 			reply.Status = wire.StatusPreempted
 			connection.Send(reply)
 			return false

@@ -106,16 +106,24 @@ func (c contention) repeatCall(caller *client, template writer.Operation, keys [
 }
 
 func TestForcedAcquisitionPrevailsOverABusyOwner(t *testing.T) {
+	incompleteCount := 0
 	for _, roundTrip := range []time.Duration{80 * millisecond, 700 * millisecond} {
 		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
-			runContention(t, fmt.Sprintf("%d keys, round trip %v", len(keys), roundTrip), func(c contention) {
-				owner, acquirer := c.startWriter("owner"), c.startWriter("acquirer")
-				acquirer.process.Hardware.LinkDelay = newJitteredDelay(roundTrip)
-				c.repeatCall(owner, putTemplate, keys, 20*millisecond)
-				require.NoError(c.t, c.runCall(acquirer, forceTemplate, keys))
-			})
+			for seed := uint64(1); seed <= 5; seed++ {
+				runContentionSeed(t, seed, func(c contention) {
+					owner, acquirer := c.startWriter("owner"), c.startWriter("acquirer")
+					acquirer.process.Hardware.LinkDelay = newJitteredDelay(roundTrip)
+					c.repeatCall(owner, putTemplate, keys, 20*millisecond)
+					call := c.startCall(acquirer, forceTemplate, keys)
+					if !c.RunUntil(callTimeout, func() bool { return call.isDone }) {
+						incompleteCount++
+					}
+					require.NoError(t, call.err)
+				})
+			}
 		}
 	}
+	knownissue.Expect(t, "incomplete acquisitions", func(t require.TestingT) { require.Zero(t, incompleteCount, "incomplete acquisitions") })
 }
 
 func TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition(t *testing.T) {
@@ -127,6 +135,44 @@ func TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition(t *testing.T) {
 		*savedCount = 0
 		c.advanceTime(time.Second)
 		require.Positive(c.t, *savedCount)
+	})
+}
+
+// The owner writes its keys in sequence, so a delay of any key would postpone the renewal of the first.
+func TestUnfinishedForcedAcquisitionsLetNoRenewedKeyExpire(t *testing.T) {
+	const ttl = time.Second
+	keys := listGroupKeys(4)
+	for _, forcedKeys := range [][]string{keys[:1], keys[1:2], keys[1:], keys} {
+		runContention(t, fmt.Sprint(forcedKeys), func(c contention) {
+			owner, acquirer := c.startWriter("owner"), c.startWriter("acquirer")
+			for round := range 40 {
+				renewalTime := c.Now()
+				require.NoError(c.t, c.runCall(owner, writer.Operation{Timer: writer.Timer{TTL: ttl}}, keys[:1]))
+				for _, key := range keys[1:] {
+					require.NoError(c.t, c.runCall(owner, putTemplate, []string{key}))
+				}
+				if round%4 == 0 {
+					acquirer.writer.Cancel(c.startCall(acquirer, forceTemplate, forcedKeys).operation, session.ErrUnavailable)
+				}
+				c.advanceTime(200 * millisecond)
+				require.Less(c.t, c.Now()-renewalTime, ttl, "the interval between renewals")
+			}
+		})
+	}
+}
+
+func TestCrossedForcedAcquisitionsDoNotWaitForEachOther(t *testing.T) {
+	runContention(t, "2 keys", func(c contention) {
+		first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
+		for range 10 {
+			require.NoError(c.t, c.runCall(first, forceTemplate, keys[:1]))
+			require.NoError(c.t, c.runCall(second, forceTemplate, keys[1:]))
+			c.advanceTime(500 * millisecond)
+			firstCall, secondCall := c.startCall(first, forceTemplate, keys), c.startCall(second, forceTemplate, keys)
+			require.True(c.t, c.RunUntil(3*time.Second, func() bool { return firstCall.isDone && secondCall.isDone }), "an acquisition is incomplete")
+			require.NoError(c.t, firstCall.err)
+			require.NoError(c.t, secondCall.err)
+		}
 	})
 }
 
