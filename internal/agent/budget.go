@@ -41,6 +41,8 @@ type budget struct {
 	readAhead, pipelines pool
 	// writes has the incomplete writes of all writers, and keySets the keys of trackers and subscriptions.
 	writes, keySets pool
+	// loads has the wide reads that may wait for the cluster.
+	loads pool
 	// overLimitConnection is the connection, if any, whose command may exceed its pool. It keeps partial commands from deadlocking.
 	overLimitConnection atomic.Pointer[connection]
 }
@@ -60,12 +62,14 @@ func newBudget(view *ringkv.View, maxBytes int64) *budget {
 		current.budget, current.minBytes, current.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
 	}
 	b.replies.minBytes, b.replies.maxBytes = minReplyBytes, max(maxBytes/2, minReplyBytes)
-	b.commands.waiterLock, b.writes.waiterLock = make(chan struct{}, 1), make(chan struct{}, 1)
+	for _, ordered := range []*pool{&b.commands, &b.writes, &b.loads} {
+		ordered.waiterLock = make(chan struct{}, 1)
+	}
 	return b
 }
 
-func (b *budget) listPools() [6]*pool {
-	return [...]*pool{&b.replies, &b.commands, &b.readAhead, &b.pipelines, &b.writes, &b.keySets}
+func (b *budget) listPools() [7]*pool {
+	return [...]*pool{&b.replies, &b.commands, &b.readAhead, &b.pipelines, &b.writes, &b.keySets, &b.loads}
 }
 
 func (b *budget) getBufferBytes() (byteCount int64) {
@@ -212,6 +216,21 @@ func (c *connection) releaseCommand() {
 			budget.overLimitConnection.CompareAndSwap(c, nil)
 		}
 	}
+}
+
+// reserveLoad reserves byteCount until releaseLoad. A single load may exceed the pool, so the cache makes room first.
+func (c *connection) reserveLoad(byteCount int64) error {
+	loads := &c.server.budget.loads
+	tryReserve := func() bool { return loads.tryReserve(byteCount) || loads.usedBytes.CompareAndSwap(0, byteCount) }
+	if (len(loads.waiterLock) > 0 || !tryReserve()) && !c.waitForMemory(loads, byteCount, tryReserve) {
+		return fmt.Errorf("%w: the reads of other clients leave too little memory within --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
+	}
+	c.server.cache.evictEntries(c.server.cache.getTargetBytes())
+	return nil
+}
+
+func (c *connection) releaseLoad(byteCount int64) {
+	c.server.budget.loads.usedBytes.Add(-byteCount)
 }
 
 // waitForWriteMemory precedes a write, whose command has bounded the amount by which it can exceed the pool.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -138,33 +139,94 @@ func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	}
 }
 
-// expireReleasedPrefixes enforces releasedPrefixRetention.
+// expireReleasedPrefixes enforces releasedPrefixRetention. A read under a prefix adds no entry, so the keys that were read get one now.
+// Their watch does not wait for a node that could refuse it. So one call adds at most maxLoadKeys, and keeps the remaining prefixes.
 func (c *cache) expireReleasedPrefixes(now time.Time) {
-	for hasMore := true; hasMore; {
-		hasMore = c.expireBatch(now)
+	for keyLimit := maxLoadKeys; keyLimit > 0; {
+		expired := c.listExpiredPrefixes(now)
+		if len(expired) == 0 {
+			return
+		}
+		keys, scannedCount := c.listUsedKeys(expired, keyLimit)
+		// This fails if the keys do not fit in the view or its nodes.
+		if c.view.Watch(context.Background(), keys...) == nil {
+			c.addKeys(keys)
+			keyLimit -= len(keys)
+			expired = expired[:scannedCount]
+		}
+		c.expireBatch(expired)
+		c.evictEntries(c.getTargetBytes())
 	}
 }
 
-// expireBatch is a step of expireReleasedPrefixes, for which loads wait. It reports whether it found any prefix.
-func (c *cache) expireBatch(now time.Time) bool {
+// listExpiredPrefixes returns the oldest, and at most expiryBatchSize.
+func (c *cache) listExpiredPrefixes(now time.Time) (expired []releasedPrefix) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for next := c.released.Front(); len(expired) < min(c.released.Len()-maxIdlePrefixes, expiryBatchSize); next = next.Next() {
+		released := next.Value.(releasedPrefix)
+		if now.Sub(released.releasedAt) < releasedPrefixRetention {
+			break
+		}
+		expired = append(expired, released)
+	}
+	return expired
+}
+
+// listUsedKeys returns up to keyLimit existing keys that were read and that only expired covers, and the number of prefixes that have no more.
+func (c *cache) listUsedKeys(expired []releasedPrefix, keyLimit int) (keys []string, scannedCount int) {
+	for index, released := range expired {
+		if c.hasShorterPrefix(released.entry.name) {
+			continue
+		}
+		for item := range c.view.Scan(released.entry.name) {
+			if word, flag := c.findUsedFlag(item.Key); word.Load()&flag == 0 || c.hasKeyEntry(item.Key) {
+				continue
+			}
+			if keys = append(keys, strings.Clone(item.Key)); len(keys) == keyLimit {
+				return keys, index
+			}
+		}
+	}
+	return keys, len(expired)
+}
+
+func (c *cache) hasKeyEntry(key string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, hasEntry := c.keys[key]
+	return hasEntry
+}
+
+// hasShorterPrefix reports whether another entry covers every key under prefix.
+func (c *cache) hasShorterPrefix(prefix string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for length := range len(prefix) {
+		if c.prefixes[prefix[:length]] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// expireBatch unwatches those of expired that no connection has held since. Loads wait for it.
+func (c *cache) expireBatch(expired []releasedPrefix) {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
 	var prefixes []string
 	c.mutex.Lock()
-	for c.released.Len() > maxIdlePrefixes && len(prefixes) < expiryBatchSize {
-		oldest := c.released.Front().Value.(releasedPrefix)
-		if now.Sub(oldest.releasedAt) < releasedPrefixRetention {
-			break
+	for _, released := range expired {
+		if element := released.entry.releasedElement; element != nil && element.Value == released {
+			c.removePrefix(released.entry)
+			prefixes = append(prefixes, released.entry.name)
 		}
-		c.removePrefix(oldest.entry)
-		prefixes = append(prefixes, oldest.entry.name)
 	}
 	c.mutex.Unlock()
 	if len(prefixes) > 0 {
 		c.unwatchEntries(nil, prefixes)
 		c.batchCount.Add(1)
 	}
-	return len(prefixes) > 0
 }
 
 // dropExcessPrefix drops the largest held prefix if those and their keys in stagedBytes take the view past the limit, and returns it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/client"
@@ -21,6 +22,8 @@ const (
 	maxLoadKeys, loadingKeyBytes = 1 << 12, 600
 	// readKeyBytes approximates the memory that a read needs for each key until its reply, apart from the key's bytes and the view.
 	readKeyBytes = 280
+	// itemBytes is the same for a read that loads no key.
+	itemBytes = int(unsafe.Sizeof(ringkv.Item{}))
 )
 
 // readFormat describes the reply to a read.
@@ -88,17 +91,20 @@ func (c *connection) startRead(format readFormat) error {
 	return nil
 }
 
-// runWideRead runs by itself, so that its command's reservation can cover its keys until the reply.
+// runWideRead runs by itself, so that its reservation can cover its keys until the reply.
 func (c *connection) runWideRead(format readFormat) error {
 	c.finishPendingReplies()
-	for _, key := range c.keys {
-		if c.server.cache.isWatched(key) {
-			c.server.cache.markUsed(key)
-		}
-	}
-	if err := c.reserveWideRead(c.keys, readKeyBytes); err != nil {
+	byteCount, err := c.countLoadBytes(c.keys, readKeyBytes)
+	if err != nil {
 		return err
 	}
+	if isCached, err := c.outputCachedRead(format); isCached {
+		return err
+	}
+	if err := c.reserveLoad(byteCount); err != nil {
+		return err
+	}
+	defer c.releaseLoad(byteCount)
 	keys := cloneKeys(c.keys)
 	if err := c.loadKeys(keys); err != nil {
 		return err
@@ -106,30 +112,63 @@ func (c *connection) runWideRead(format readFormat) error {
 	return c.outputRead(keys, format)
 }
 
-// reserveWideRead adds bytesPerKey for each of keys to the command's reservation, and the memory of one load.
-// That may exceed its pool, up to the size of a reply, so the cache makes room first.
-func (c *connection) reserveWideRead(keys []string, bytesPerKey int) error {
-	byteCount := maxLoadKeys * loadingKeyBytes
+// outputCachedRead marks connection.keys as used, and answers their read if the view has all of them.
+// That needs only the memory of a reply, so it waits for no load.
+func (c *connection) outputCachedRead(format readFormat) (isCached bool, _ error) {
+	keys, cachedCount, byteCount := c.keys, 0, 0
 	for _, key := range keys {
-		byteCount += bytesPerKey + len(key)
+		if item, isWatched := c.server.cache.view.Get(key); isWatched {
+			c.server.cache.markUsed(key)
+			if cachedCount++; format.writeItem != nil {
+				byteCount += len(item.Value)
+			}
+		}
 	}
-	_, prefixBytes := c.server.changes.findLargestPrefix(nil)
-	if maxBytes := min(c.server.budget.replies.maxBytes, max(c.server.budget.maxBytes-prefixBytes, minReplyBytes)); int64(byteCount) > maxBytes {
-		return fmt.Errorf("%w: a read of %d keys needs %d bytes, and its share of --max-bytes is %d: read fewer keys at once", ringkv.ErrOverloaded, len(keys), byteCount, maxBytes)
+	if cachedCount < len(keys) {
+		return false, nil
 	}
-	if err := c.reserveCommand(int(c.commandBytes) + byteCount); err != nil {
-		return err
+	defer c.releaseReply()
+	// Only its values can make the read too large, which outputItems checks.
+	if err := c.reserveReply(min(int64(byteCount+len(keys)*itemBytes), c.getMaxReplyBytes())); err != nil {
+		return true, err
 	}
-	c.server.cache.evictEntries(c.server.cache.getTargetBytes())
-	return nil
+	if c.tracker != nil {
+		keys = cloneKeys(keys)
+		c.trackKeys(keys)
+	}
+	items, isCached := c.server.cache.appendCachedItems(nil, keys)
+	if !isCached {
+		return false, nil
+	}
+	c.outputInvalidations(keys...)
+	return true, c.outputItems(items, format)
 }
 
+// countLoadBytes returns bytesPerKey for each of keys plus the memory of one load, or an error if that exceeds the size of a reply.
+func (c *connection) countLoadBytes(keys []string, bytesPerKey int) (int64, error) {
+	byteCount := int64(maxLoadKeys * loadingKeyBytes)
+	for _, key := range keys {
+		byteCount += int64(bytesPerKey + len(key))
+	}
+	if maxBytes := c.getMaxReplyBytes(); byteCount > maxBytes {
+		return 0, fmt.Errorf("%w: a read of %d keys needs %d bytes, and its share of --max-bytes is %d: read fewer keys at once", ringkv.ErrOverloaded, len(keys), byteCount, maxBytes)
+	}
+	return byteCount, nil
+}
+
+// getMaxReplyBytes returns the largest byteCount that reserveReply admits.
+func (c *connection) getMaxReplyBytes() int64 {
+	_, prefixBytes := c.server.changes.findLargestPrefix(nil)
+	return min(c.server.budget.replies.maxBytes, max(c.server.budget.maxBytes-prefixBytes, minReplyBytes))
+}
+
+// loadKeys loads keys in parts, each of which has its own timeout. The first that fails is the last.
 func (c *connection) loadKeys(keys []string) error {
 	c.prepareToBlock()
-	ctx, cancel := c.newCallContext()
-	defer cancel()
 	for part := range slices.Chunk(keys, maxLoadKeys) {
-		if err := c.server.cache.loadKeys(ctx, part); err != nil {
+		ctx, cancel := c.newCallContext()
+		err := c.server.cache.loadKeys(ctx, part)
+		if cancel(); err != nil {
 			return err
 		}
 	}

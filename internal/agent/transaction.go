@@ -126,9 +126,14 @@ func (c *connection) runExec([][]byte) error {
 	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
 	if keys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads)); len(keys) > maxScratchItems {
-		if err := c.reserveWideRead(keys, readKeyBytes+snapshotKeyBytes); err != nil {
+		byteCount, err := c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes)
+		if err == nil {
+			err = c.reserveLoad(byteCount)
+		}
+		if err != nil {
 			return err
 		}
+		defer c.releaseLoad(byteCount)
 	}
 	defer c.releaseReply()
 	leading, commit, trailing, commitError := c.runTransaction(&finished)

@@ -107,20 +107,22 @@ func (c *connection) runWideDelete(batchSize int) error {
 }
 
 // waitForWrites cancels futures and returns false after Config.WriteTimeout, or when the connection ends.
-func (c *connection) waitForWrites(futures []*ringkv.Future) bool {
-	c.prepareToBlock()
-	ctx, cancel := c.newCallContext()
-	defer cancel()
-	pending := pendingReply{futures: futures}
-	for done := pending.getWaitChannel(); done != nil; done = pending.getWaitChannel() {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			pending.cancelWrites()
-			return false
+func (c *connection) waitForWrites(futures []*ringkv.Future) (isInTime bool) {
+	c.runBlockingCall(func() {
+		ctx, cancel := c.newCallContext()
+		defer cancel()
+		pending := pendingReply{futures: futures}
+		for done := pending.getWaitChannel(); done != nil; done = pending.getWaitChannel() {
+			select {
+			case <-done:
+			case <-ctx.Done():
+				pending.cancelWrites()
+				return
+			}
 		}
-	}
-	return true
+		isInTime = true
+	})
+	return isInTime
 }
 
 func countDeletedKeys(futures []*ringkv.Future) (deletedCount int64) {
