@@ -7,6 +7,7 @@
 **Cause.** Loads reserved from the pool for commands, which the arguments of any command over 128 KiB need too. In an outage they held it until their timeout.
 
 **Fix.** Loads have their own pool, which only a single load may exceed.
+With one timeout for that pool, 22 of 36 wide transactions got `OVERLOADED` in a healthy cluster. So a load now keeps waiting while earlier ones succeed.
 
 **Still open.** The arguments of waiting commands and open transactions can fill the pool for commands by themselves. A cached wide read in `MULTI` waits for loads.
 No fix was tried: the agent must store a command's arguments before it knows that all keys are cached.

@@ -6,6 +6,6 @@
 
 **Cause.** The wait for each batch sent no output.
 
-**Fix.** It runs in `runBlockingCall`. The same invalidation takes 0.06 s.
+**Fix.** It runs in `runBlockingCall`, as does the load of a wide read outside `MULTI`. The same invalidation takes 0.06 s.
 
 **Test.** `TestWideDeleteSendsInvalidationsWhileItWaits`.

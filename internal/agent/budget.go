@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,8 @@ type pool struct {
 	budget             *budget
 	minBytes, maxBytes int64
 	usedBytes          atomic.Int64
+	// successCount, which only loads has, counts the reservations whose load has succeeded.
+	successCount atomic.Int64
 	// waiterLock is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
 	waiterLock chan struct{}
 }
@@ -118,11 +121,18 @@ func (p *pool) tryReserve(byteCount int64) bool {
 }
 
 // waitForMemory evicts from the cache to free byteCount in target, until tryProceed succeeds.
-// It returns false after Config.WriteTimeout, or when the connection ends.
+// It returns false after a Config.WriteTimeout without a change of target.successCount, or when the connection ends.
 func (c *connection) waitForMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
 	c.prepareToBlock()
-	ctx, cancel := c.newCallContext()
+	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
+	successCount := target.successCount.Load()
+	go runPeriodically(ctx, c.server.config.WriteTimeout, func() {
+		previousCount := successCount
+		if successCount = target.successCount.Load(); successCount == previousCount {
+			cancel()
+		}
+	})
 	if target.waiterLock != nil {
 		select {
 		case target.waiterLock <- struct{}{}:

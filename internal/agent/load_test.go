@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,19 @@ func TestOnlyASingleLoadExceedsItsPool(t *testing.T) {
 	require.NoError(t, idle.reserveLoad(maxBytes/2))
 	require.NoError(t, idle.reserveLoad(maxBytes/2))
 	require.ErrorIs(t, idle.reserveLoad(1), ringkv.ErrOverloaded)
+}
+
+func TestLoadWaitsWhileEarlierOnesSucceed(t *testing.T) {
+	t.Parallel()
+	const timeout = 5 * time.Second
+	idle := newIdleConnection(t, timeout)
+	maxBytes := idle.server.budget.loads.maxBytes
+	require.NoError(t, idle.reserveLoad(maxBytes))
+	result := make(chan error, 1)
+	go func() { result <- idle.reserveLoad(1) }()
+	for deadline := time.Now().Add(timeout + time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		require.NoError(t, idle.loadKeys(slices.Repeat([]string{"key"}, maxScratchItems+1)))
+	}
+	idle.releaseLoad(maxBytes)
+	require.NoError(t, <-result)
 }

@@ -106,7 +106,7 @@ func (c *connection) runWideRead(format readFormat) error {
 	}
 	defer c.releaseLoad(byteCount)
 	keys := cloneKeys(c.keys)
-	if err := c.loadKeys(keys); err != nil {
+	if c.runBlockingCall(func() { err = c.loadKeys(keys) }); err != nil {
 		return err
 	}
 	return c.outputRead(keys, format)
@@ -164,13 +164,15 @@ func (c *connection) getMaxReplyBytes() int64 {
 
 // loadKeys loads keys in parts, each of which has its own timeout. The first that fails is the last.
 func (c *connection) loadKeys(keys []string) error {
-	c.prepareToBlock()
 	for part := range slices.Chunk(keys, maxLoadKeys) {
 		ctx, cancel := c.newCallContext()
 		err := c.server.cache.loadKeys(ctx, part)
 		if cancel(); err != nil {
 			return err
 		}
+	}
+	if len(keys) > maxScratchItems {
+		c.server.budget.loads.successCount.Add(1)
 	}
 	return nil
 }

@@ -241,6 +241,7 @@ func (c *connection) takeSnapshot(reads []request) snapshot {
 
 func (c *connection) loadItems(keys []string, ttls map[string]time.Duration) ([]ringkv.Item, error) {
 	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
+		c.prepareToBlock()
 		if err := c.loadKeys(keys); err != nil {
 			c.trackKeys(keys)
 			return nil, err

@@ -77,14 +77,23 @@ func connectTracker(t *testing.T, address string) *rawConnection {
 
 func TestWideDeleteSendsInvalidationsWhileItWaits(t *testing.T) {
 	t.Parallel()
+	testInvalidationDuringCommand(t, formatWideDelete("first", "last"))
+}
+
+func TestWideReadSendsInvalidationsWhileItLoads(t *testing.T) {
+	t.Parallel()
+	testInvalidationDuringCommand(t, formatWideCommand("EXISTS", "k", 5000))
+}
+
+func testInvalidationDuringCommand(t *testing.T, command string) {
 	cluster, address := startAgentWithLongTimeout(t)
 	connection, holder := connectTracker(t, address), connectRedis(t, redis.Options{Addr: address})
 	requireReply(t, holder, "OK", "RKV.WATCH", "tracked")
 	connection.send("GET tracked\r\n")
 	connection.requireLines("_")
 	stopNodes(t, cluster)
-	connection.send(formatWideDelete("first", "last"))
-	require.Eventually(t, func() bool { return getUsedBytes(t, holder) > 1<<20 }, testTimeout, pollInterval, "the first batch is submitted")
+	connection.send(command)
+	require.Eventually(t, func() bool { return getUsedBytes(t, holder) > 1<<20 }, testTimeout, pollInterval, "the command has started")
 	requireReply(t, holder, "OK", "RKV.UNWATCH", "tracked")
 	connection.requireInvalidation("tracked")
 	startNodes(t, cluster)
