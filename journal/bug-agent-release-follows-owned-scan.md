@@ -13,3 +13,7 @@
 **Cost.** Both answer `UNAVAILABLE` while an earlier half-closed pipeline runs for longer than `--write-timeout`.
 
 **Test.** `TestScanOfOwnedKeysFollowsTheWritesOfEarlierHangups`.
+
+**Open regression.** The agent tester, a model, found on real processes that a half-closed connection with only `GET`s, whose client reads slowly, causes that error too, in a healthy cluster. `544aa63` answers.
+`waitBeforeAcquiringScan` waits for the end of each such connection, because it does not know whether the unparsed input has a write. No fix was tried. Without the wait, a zone would again lose keys that it had listed.
+`TestHalfClosedReaderDoesNotFailScanOfOwnedKeys` is expected to fail.

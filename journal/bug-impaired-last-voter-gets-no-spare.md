@@ -1,4 +1,4 @@
-# An impaired last voter gets no spare
+# An impaired last voter gets no spare (partly open)
 
 **Found by** the racks tester, a model, on real processes. `544aa63` has it too.
 
@@ -14,3 +14,7 @@ The usual rules then choose a spare that reaches the voter, and remove the dead 
 **Cost.** If only its own rack reaches the voter, that rack has both votes during the second copy.
 
 **Tests.** `TestImpairedLastVoterGetsSpare`, `TestTwoImpairedVotersThatReachEachOtherGetNoSpare`, `TestLastVoterWithStalledDiskIsNoCopySource`.
+
+**Open.** The placement tester, a model, cut the last voter's link to the controller leader, while a rack was down. On real processes the range saved no write for the 25 to 30 s observed; in one run a spare joined.
+By reading, that voter is silent and not impaired, so `findRequiredCutVoter` and `hasCopySource` ignore it. No fix was tried.
+`TestLastVoterCutOffFromTheLeaderGetsSpare` is expected to fail: no spare votes within a simulated minute, whereas one does without the cut.

@@ -14,10 +14,13 @@ A restored check had no counter, so an earlier delete at a voter that was behind
 Before it refuses, a writer also asks the voters for a saved delete in the 16 generations after its claim, as far as those are below that of any following owner.
 Such a delete has ended the writer's value, and its tombstone would have allowed the put too.
 
-**Cost.** A second copy of the claims for those 12 s. A tool's delete ends the claim even if a tool then creates the key again and that value is sold and deleted.
+**Cost.** A second copy of the claims for those 12 s.
 
 **What remains.** In both open cases the nodes hold the same state as after a sale: a floor above the gap, or a delete that a buyer of a surviving release could have saved.
 Undoing the earlier fixes would let those sold keys return, whereas `Acquire` ends a refusal.
 
 **Tests.** `TestClosedWriterSeesTheExpiryOfItsEphemeralKey`, `TestChecksOfClosedWritersAreBounded` and `TestRememberedDeleteOfAToolEndsAClaim`.
 `TestEphemeralKeyIsWritableAfterItsAgentAndItsVoterRestarted` and `TestKeyThatAToolDeletedAfterARecoveryIsWritable` are expected to fail.
+
+**Open regression.** A tool's remembered delete ends the claim even if a tool then creates the key again, and that value is sold, deleted and purged. The restarted agent then creates the sold key, which it refuses if no voter remembers the tool's delete.
+Seen with scripted nodes. No fix was tried. `TestSoldKeyIsRefusedAfterAToolDeletedAndCreatedIt` is expected to fail.

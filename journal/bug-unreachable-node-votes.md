@@ -1,4 +1,4 @@
-# A node that accepted no connection became a voter, and the cluster was `healthy`
+# A node that accepted no connection became a voter, and the cluster was `healthy` (partly open)
 
 **Found by** the operator tester, a model, on real processes.
 
@@ -15,3 +15,6 @@ A node joins only after a successful probe. A member is a problem in `status` un
 With [the fix of slow joins](bug-join-backs-off-at-new-nodes.md), on 1,000 simulated slow machines and one seed, `init` takes 46 s instead of 39 s, and a join of 900 nodes 59 s instead of 44 s.
 
 **Tests.** `TestNodeJoinsOnlyOnceItsAddressAcceptsConnections`, `TestMemberThatAcceptsNoConnectionIsAProblemAndBlocksMaintenance`, `TestRestartedMemberIsNeverHealthyBeforeItAcceptsAConnection`.
+
+**Open.** A member that stops accepting connections keeps its votes, also past `--replace-after`, since demotion was not chosen. New clients then reach only two voters of its ranges, so one more failure leaves `export` without a quorum.
+`TestMemberThatAcceptsNoConnectionLosesItsVotes` is expected to fail.

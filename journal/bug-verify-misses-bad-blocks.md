@@ -1,4 +1,4 @@
-# `verify` said `identical` although a bad block kept the node from starting
+# `verify` said `identical` although a bad block kept the node from starting (partly open)
 
 **Found by** the operator tester, a model, on real processes with a disk that returns `EIO` for one sector until it is written.
 
@@ -13,7 +13,10 @@ since the checkpoint has the effect of its entries. A segment file whose read ha
 The new test also found that one bad block failed intact values that shared a read with it. They are now read singly after an error.
 
 **Cost.** A scrub also reads the retained footers and one more segment. A neighbor whose cursor precedes an unreadable segment resyncs.
-No scrub reads spare files or superseded values, so it finds a bad block there only once the log has taken that file.
 
 **Tests.** `TestStartAcceptsBadBlockAfterScrubFindsNothing` (200 of 600 seeds failed), `TestOneScrubRepairsUnreadableRootOfEitherCheckpoint`, `TestSegmentWithBadBlockIsReportedOnceAndNotReused`,
 `TestSegmentWithUnreadableValueIsNotReused`, `TestUnreadableRetainedSegmentOnlyShortensTheRetainedLog`, `TestUnreadableRetainedSegmentWithoutEntriesEndsRetention`.
+
+**Open.** No scrub reads spare files, or superseded values that a start does not replay, so it finds a bad block there only once the log has taken that file.
+A start reads all of the active segment, and fails if the node stops before a scrub has found the block or the log has overwritten it. Seen on a simulated disk. No fix was tried.
+`TestStartAcceptsReusedFileThatAScrubCalledIntact` is expected to fail.

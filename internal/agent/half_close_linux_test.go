@@ -10,6 +10,7 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -89,4 +90,27 @@ func TestClosedConnectionsKeepNoClientOutInAnOutage(t *testing.T) {
 	for _, connection := range waiting {
 		connection.requireLines("+OK")
 	}
+}
+
+func TestHalfClosedReaderDoesNotFailScanOfOwnedKeys(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: time.Second})
+	current, halfClosed := connectRaw(t, address), connectRaw(t, address)
+	runCommand := func(command string) string {
+		current.send(command + "\r\n")
+		line, err := current.reader.ReadString('\n')
+		require.NoError(t, err)
+		return line
+	}
+	// On a loaded machine, the set-up can exceed WriteTimeout.
+	for isCached := false; !isCached; {
+		isCached = runCommand("*3\r\n$3\r\nSET\r\n$3\r\nmap\r\n$32768\r\n"+strings.Repeat("x", 32768)) == "+OK\r\n" && runCommand("EXISTS map") == ":1\r\n"
+	}
+	// The 64 MiB of replies exceed the socket buffers.
+	halfClosed.send(strings.Repeat("GET map\r\n", 2048))
+	require.NoError(t, halfClosed.CloseWrite())
+	halfClosed.requireLines("$32768")
+	reply := runCommand("RKV.OWNED 0 MATCH player")
+	knownissue.Expect(t, "the commands of a closed connection still run", func(t require.TestingT) { require.Equal(t, "*2\r\n", reply) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -176,4 +177,13 @@ func TestNewLeaderProbesAddressesOnlyAfterItsAnnouncements(t *testing.T) {
 	}
 	require.False(t, leader.controller.getLeader().hasAnnouncedToAll)
 	c.world.RunFor(5 * time.Second)
+}
+
+func TestMemberThatAcceptsNoConnectionLosesItsVotes(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	node := c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
+	c.redirectDials(node, "unused:1")
+	c.world.RunFor(2 * testReplaceAfter)
+	require.Contains(t, c.getLeaderProblems(), "node "+node.address+" accepts no connection")
+	knownissue.Expect(t, "keeps its votes", func(t require.TestingT) { require.Zero(t, c.countVotingSlots(node), "the member keeps its votes") })
 }

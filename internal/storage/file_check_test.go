@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -321,4 +323,39 @@ func TestUnreadableRetainedSegmentWithoutEntriesEndsRetention(t *testing.T) {
 	h.killProcess(false, 0)
 	h.recoverStore()
 	require.Equal(t, h.store.GetHead().Entry, h.store.history.GetTruncated())
+}
+
+// startAfterReuseOfBadBlock adds a bad block to the first file whose name has prefix, scrubs, writes until
+// that file is the active log segment, and returns the error of a start after a crash.
+func startAfterReuseOfBadBlock(t *testing.T, prefix string) error {
+	h := startHarness(t, 1, Config{SegmentBytes: 16384, LogRetentionBytes: 40_000})
+	overwriteValue := func() {
+		h.putValue("key", 300)
+		h.waitUntilDurable()
+	}
+	for h.store.checkpoints.durable.FirstSegment <= segment.FirstLogID {
+		overwriteValue()
+	}
+	h.world.RunFor(time.Second)
+	names, err := h.disk.List("data")
+	require.NoError(t, err)
+	offset := h.config.SegmentBytes / 2
+	h.disk.AddBadBlock("data/"+names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })], offset)
+	require.Zero(t, h.runScrub())
+	isActiveSegmentReadable := func() bool {
+		return !isBadBlock(h.store.log.GetActive().File.ReadAt(make([]byte, h.disk.GetBlockBytes()), offset))
+	}
+	for writeCount := 0; isActiveSegmentReadable(); writeCount++ {
+		require.Less(t, writeCount, 5000, "the log does not reuse the file")
+		overwriteValue()
+	}
+	h.killProcess(false, 0)
+	return h.openStore()
+}
+
+func TestStartAcceptsReusedFileThatAScrubCalledIntact(t *testing.T) {
+	for _, prefix := range []string{"free-", "log-"} {
+		err := startAfterReuseOfBadBlock(t, prefix)
+		knownissue.Expect(t, syscall.EIO.Error(), func(t require.TestingT) { require.NoError(t, err, prefix) })
+	}
 }

@@ -173,3 +173,19 @@ func TestToolsDeleteEndsNoClaimOnALaterPutOfUnknownOutcome(t *testing.T) {
 	c.rememberEnd("k", 2, false)
 	requireOnly(t, c.run(w, "put k c").Err, writer.ErrNotOwner)
 }
+
+func TestSoldKeyIsRefusedAfterAToolDeletedAndCreatedIt(t *testing.T) {
+	putAfterSale := func(isDeleteRemembered bool) error {
+		return putAfterCleanRestart(t, writer.Timer{}, func(c *scriptedCluster) {
+			deleted := c.run(c.openWriter("zone", writer.Options{IsTool: true}), "delete k")
+			require.NoError(t, deleted.Err)
+			require.NoError(t, c.run(c.openWriter("zone", writer.Options{IsTool: true}), "put k c").Err)
+			if c.deleteAndPurge("k"); isDeleteRemembered {
+				c.rememberEnd("k", deleted.Version.Generation, false)
+			}
+		})
+	}
+	requireOnly(t, putAfterSale(false), writer.ErrNotOwner)
+	err := putAfterSale(true)
+	knownissue.Expect(t, "the put created the key", func(t require.TestingT) { require.Error(t, err, "the put created the key") })
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/history"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -113,4 +114,37 @@ func TestRestartedNodeVotesAgainOverASlowLink(t *testing.T) {
 			require.Len(t, current.Voters, ring.ReplicaCount)
 		}
 	})
+}
+
+// hasSpareAfterVoterCrash stops one rack, kills one of a range's two voters, and reports whether a spare votes within a minute.
+// If isCutFromLeader, the other voter loses its link to the controller leader at the time of the kill.
+func hasSpareAfterVoterCrash(t *testing.T, isCutFromLeader bool) (hasSpare bool) {
+	drawn := settings{world: simnet.Config{Seed: 1}, nodeCount: 9, rackCount: 3}
+	drawn.node.Controller.DemoteAfter, drawn.node.Storage.SegmentBytes = 3*time.Second, 1<<20
+	require.NoError(t, runScenario(drawn, Options{}, func(c *cluster) {
+		leader := (&scenario{cluster: c}).findLeader()
+		stoppedRack := c.listMachines(func(m *machine) bool { return m.rack != leader.rack })[0].rack
+		for _, m := range c.listMachines(func(m *machine) bool { return m.rack == stoppedRack }) {
+			c.stopNode(m, killProcess)
+		}
+		c.advanceTime(35 * time.Second)
+		degraded := c.ring.Ranges[slices.IndexFunc(c.ring.Ranges, func(current ring.Range) bool { return !current.HasVoter(c.findMember(leader).ID) })]
+		require.Len(t, degraded.Voters, ring.QuorumSize)
+		if isCutFromLeader {
+			c.Partition([]string{c.findMachineByID(degraded.Voters[0]).address}, []string{leader.address})
+		}
+		c.stopNode(c.findMachineByID(degraded.Voters[1]), killProcess)
+		hasSpare = c.RunUntil(time.Minute, func() bool {
+			return slices.ContainsFunc(c.ring.FindRange(degraded.First).Voters, func(id ring.NodeID) bool { return !degraded.HasVoter(id) })
+		})
+		require.True(t, leader.node.GetController().GetStats().IsLeader)
+	}).Err)
+	return hasSpare
+}
+
+func TestLastVoterCutOffFromTheLeaderGetsSpare(t *testing.T) {
+	t.Parallel()
+	require.True(t, hasSpareAfterVoterCrash(t, false))
+	hasSpare := hasSpareAfterVoterCrash(t, true)
+	knownissue.Expect(t, "no spare votes", func(t require.TestingT) { require.True(t, hasSpare, "no spare votes") })
 }
