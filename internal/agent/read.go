@@ -132,10 +132,7 @@ func (c *connection) outputCachedRead(format readFormat) (isCached bool, _ error
 	if err := c.reserveReply(min(int64(byteCount+len(keys)*itemBytes), c.getMaxReplyBytes())); err != nil {
 		return true, err
 	}
-	if c.tracker != nil {
-		keys = cloneKeys(keys)
-		c.trackKeys(keys)
-	}
+	c.trackKeys(keys)
 	items, isCached := c.server.cache.appendCachedItems(nil, keys)
 	if !isCached {
 		return false, nil
