@@ -161,6 +161,22 @@ func TestUnfinishedForcedAcquisitionsLetNoRenewedKeyExpire(t *testing.T) {
 	}
 }
 
+func TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner(t *testing.T) {
+	var isDone bool
+	runContentionSeed(t, 1, func(c contention) {
+		owner, acquirer, keys := c.startWriter("owner"), c.startWriter("acquirer"), listGroupKeys(1)
+		require.NoError(t, c.runCall(owner, putTemplate, keys))
+		owner.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+		call := c.startCall(owner, putTemplate, keys)
+		for endTime := c.Now() + callTimeout; !call.isDone && c.Now() < endTime; c.advanceTime(20 * millisecond) {
+			acquirer.writer.Cancel(c.startCall(acquirer, forceTemplate, keys).operation, session.ErrUnavailable)
+		}
+		require.NoError(t, call.err)
+		isDone = call.isDone
+	})
+	knownissue.Expect(t, "the put is incomplete", func(t require.TestingT) { require.True(t, isDone, "the put is incomplete") })
+}
+
 func TestCrossedForcedAcquisitionsDoNotWaitForEachOther(t *testing.T) {
 	runContention(t, "2 keys", func(c contention) {
 		first, second, keys := c.startWriter("first"), c.startWriter("second"), listGroupKeys(2)
