@@ -5,7 +5,7 @@
 | how it showed | cause | state |
 |---|---|---|
 | A sold key was created again after a start with `--take-over` | Only a conditional open restored the claims | Fixed |
-| `SET` got `NOTOWNER` for a key that `ringkv delete` had removed under the agent's name. `544aa63` accepts it | The claim outlives the tool's delete, and the sale of another key raised the slot's floor | [Partly fixed](bug-stored-claims-refuse-unsold-keys.md) |
+| `SET` got `NOTOWNER` for a key that `ringkv delete` had removed under the agent's name. `544aa63` accepts it | The claim outlives the tool's delete, and the sale of another key raised the slot's floor | [Open](bug-stored-claims-refuse-unsold-keys.md) |
 | A key was created again that `ringkv release` had released, and a buyer had acquired and deleted | The stored bound expected a forced acquisition | Fixed |
 | A sold ephemeral key was created again | Its claim was not stored | Fixed |
 

@@ -20,8 +20,8 @@ const (
 // A program keeps its state when it reopens a name, as a client of the agent does after each reconnect.
 type closedClaims struct {
 	// writers is ordered oldest first.
-	writers                           []*closedWriter
-	byteCount, keyBytes, checkerCount int
+	writers             []*closedWriter
+	byteCount, keyBytes int
 }
 
 type closedWriter struct {
@@ -29,8 +29,6 @@ type closedWriter struct {
 	epochRun            *epochRun
 	snapshot            *ClaimSnapshot
 	byteCount, keyBytes int
-	// checker is nil unless it is checking the expiries of snapshot.
-	checker *claimChecker
 }
 
 // takeSnapshot removes and returns the claims of identity, or returns nil.
@@ -39,23 +37,13 @@ func (c *closedClaims) takeSnapshot(identity record.Writer) *ClaimSnapshot {
 	if index < 0 {
 		return nil
 	}
-	c.finishChecker(c.writers[index])
 	return c.removeWriter(index).snapshot
 }
 
 func (c *closedClaims) removeWriter(index int) *closedWriter {
 	removed := c.writers[index]
-	c.stopChecker(removed)
 	c.writers, c.byteCount, c.keyBytes = slices.Delete(c.writers, index, index+1), c.byteCount-removed.byteCount, c.keyBytes-removed.keyBytes
 	return removed
-}
-
-// storeClaims replaces the snapshot of closed by the claims of source.
-func (c *closedClaims) storeClaims(closed *closedWriter, source *Writer) {
-	c.byteCount, c.keyBytes = c.byteCount-closed.byteCount, c.keyBytes-closed.keyBytes
-	closed.snapshot, closed.keyBytes = source.newClaimSnapshot(maxClosedKeyBytes - c.keyBytes)
-	closed.snapshot.Epoch, closed.byteCount = closed.identity.Epoch, source.computeClaimBytes()
-	c.byteCount, c.keyBytes = c.byteCount+closed.byteCount, c.keyBytes+closed.keyBytes
 }
 
 func (w *Writer) countClaims() int {
@@ -87,12 +75,12 @@ func (w *Writer) retainClaims() {
 	if !w.isOpened || w.hasSuccessor || w.dispatcher.isClosed || !w.hasInheritableClaims() {
 		return
 	}
-	c, closed := &w.dispatcher.closedClaims, &closedWriter{identity: w.identity, epochRun: w.epochRun}
-	c.writers = append(c.writers, closed)
-	for c.storeClaims(closed, w); c.byteCount > maxClosedClaimBytes; {
+	c, closed := &w.dispatcher.closedClaims, &closedWriter{identity: w.identity, epochRun: w.epochRun, byteCount: w.computeClaimBytes()}
+	closed.snapshot, closed.keyBytes = w.newClaimSnapshot(maxClosedKeyBytes - c.keyBytes)
+	c.writers, c.byteCount, c.keyBytes = append(c.writers, closed), c.byteCount+closed.byteCount, c.keyBytes+closed.keyBytes
+	for c.byteCount > maxClosedClaimBytes {
 		c.removeWriter(0)
 	}
-	c.startChecker(closed, w)
 }
 
 // findPredecessorEpoch returns the highest earlier epoch of the writer's epochRun whose claims no writer has inherited, or zero.

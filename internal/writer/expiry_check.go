@@ -124,7 +124,7 @@ func (w *Writer) stopCheck(key string) {
 // runChecks sends one step's checks. Each stays queued for a repetition, until an answer stops it.
 func (w *Writer) runChecks() {
 	d := w.dispatcher
-	if w.stopCause != nil || d.isClosed {
+	if w.stopCause != nil {
 		w.checks.timer = nil
 		return
 	}

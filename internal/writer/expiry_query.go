@@ -10,16 +10,13 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// maxToolGenerations is the number of generations after a claim in which a query looks for a tool's delete.
-const maxToolGenerations = 16
-
 // queryExpiries ends the claims on those of keys, which share placement, whose last record a voter remembers as expired, or as a saved delete.
 // It calls done, never before it returns, once all voters have answered or a single key is decided, or after FenceTimeout.
 func (w *Writer) queryExpiries(placement *ring.Range, keys []string, done func()) {
 	d := w.dispatcher
 	queried := make([]wire.KeyGeneration, 0, len(keys))
 	for index, key := range keys {
-		generations := slices.Concat(w.listFinalGenerations(key), w.listToolGenerations(key))
+		generations := w.listFinalGenerations(key)
 		if len(queried)+len(generations) > record.MaxCommitKeys {
 			// A voter answers no more in one request.
 			w.queryExpiries(placement, keys[:index], func() { w.queryExpiries(placement, keys[index:], done) })
@@ -77,25 +74,8 @@ func (w *Writer) listFinalGenerations(key string) []uint64 {
 	return []uint64{w.findClaim(key).generation}
 }
 
-// listToolGenerations returns later generations of the key name that no following owner can have had. A saved delete in one,
-// such as a tool's, has ended the writer's value. Only a key with an operation that has sent no record needs them.
-func (w *Writer) listToolGenerations(name string) (generations []uint64) {
-	key := w.keys[name]
-	if key == nil || key.queue == nil || key.queue.uncertainCount > 0 {
-		return nil
-	}
-	for generation := key.claim.generation + 1; generation < key.claim.foreignGeneration && len(generations) < maxToolGenerations; generation++ {
-		generations = append(generations, generation)
-	}
-	return generations
-}
-
-// applyDelete follows the proof that a generation has ended with a saved delete.
+// applyDelete follows the proof that a generation of the writer has ended with a saved delete.
 func (w *Writer) applyDelete(ended wire.KeyGeneration) {
-	if slices.Contains(w.listToolGenerations(ended.Key), ended.Generation) {
-		w.endClaim(ended.Key)
-		return
-	}
 	if !slices.Contains(w.listFinalGenerations(ended.Key), ended.Generation) {
 		return
 	}
