@@ -167,3 +167,22 @@ func TestWriterInheritsClaimsOnAnIncompleteCommit(t *testing.T) {
 		requireOnly(t, c.run(successor, "put "+key+" b").Err, writer.ErrNotOwner)
 	}
 }
+
+func TestClosedWritersShareOneLimitForTheKeysOfChecks(t *testing.T) {
+	c, names := newScriptedCluster(t, writer.Config{}), []string{"zone0", "zone1"}
+	for _, name := range names {
+		w := c.openWriter(name, writer.Options{})
+		for index := range 2500 {
+			put := newTimedPut(writer.Timer{TTL: time.Hour})
+			put.Key = fmt.Sprint(name, strings.Repeat("k", 995), index)
+			require.NoError(t, c.runOperation(w, put).Err)
+		}
+		w.Close()
+	}
+	for _, name := range names {
+		c.openWriter(name, writer.Options{})
+	}
+	keyCount, hashCount := c.countChecks(6 * time.Second)
+	require.Equal(t, 5000, keyCount+hashCount)
+	require.InDelta(t, (4<<20)/1020, keyCount, 10)
+}
