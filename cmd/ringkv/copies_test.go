@@ -1,12 +1,15 @@
 package main
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 // copyNodes returns stopped nodes on new addresses, each with a copy of the directory of one of originals.
@@ -151,4 +154,53 @@ func TestRenamedDirectoryStartsOnANewAddressWithoutAFlag(t *testing.T) {
 	c.startNodes(c.nodes...)
 	c.requireConvergence()
 	require.Equal(t, "value\n", c.run("get", "key").requireSuccess())
+}
+
+func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
+	t.Parallel()
+	c := createStoppedCluster(t)
+	moved, advice := copyNodes(t, c.nodes[0])[0], "--moved-from "+c.nodes[0].address
+	c.startNodes(moved, c.nodes[1])
+	c.nodes[1].waitForLog("node started")
+	requireWait(t, moved, c.nodes[0].address)
+
+	// Without the new address in --cluster, the commands cannot find the node.
+	require.Contains(t, strings.Join(c.getStatus().Problems, "\n"), "--moved-from")
+	c.run("recover").requireFailure("--moved-from")
+
+	c.addresses[0] = moved.address
+	require.Contains(t, c.getStatus().Problems[0], advice)
+	c.run("recover").requireFailure(advice)
+	c.run("recover", "--accept-data-loss").requireFailure(advice)
+
+	statusCode, _ := fetchURL(t, http.DefaultClient, "http://"+moved.httpAddress+"/health")
+	require.Equal(t, http.StatusOK, statusCode)
+	statusCode, body := fetchURL(t, http.DefaultClient, "http://"+moved.httpAddress+"/ready")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Contains(t, body, advice)
+
+	// The commands probe the address of every member, also one that --cluster omits.
+	c.stopNodes(moved)
+	moved.address, c.addresses = c.nodes[2].address, c.addresses[1:2]
+	c.startNode(moved)
+	requireWait(t, moved, c.nodes[0].address)
+	require.Contains(t, c.getStatus().Problems[0], advice)
+	c.run("recover", "--accept-data-loss").requireFailure(advice)
+}
+
+func TestNodesMoveTogetherWithoutAFlag(t *testing.T) {
+	t.Parallel()
+	const waitMessage = "--moved-from"
+	c := createStoppedCluster(t)
+	c.addresses = allocateAddresses(len(c.nodes))
+	for index, node := range c.nodes {
+		node.address = c.addresses[index]
+		c.startNode(node)
+		waitUntil(t, "the node waits or starts", func() bool {
+			return strings.Contains(node.stderr.String(), waitMessage) || strings.Contains(node.stderr.String(), "node started")
+		})
+	}
+	knownissue.Expect(t, "waits although all nodes run", func(t require.TestingT) {
+		require.NotContains(t, c.nodes[2].stderr.String(), waitMessage, "the last node waits although all nodes run")
+	})
 }

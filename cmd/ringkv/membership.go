@@ -116,7 +116,7 @@ directory. Without --accept-data-loss it lists what it would do, and changes not
 			case !hasEffect:
 				fmt.Fprintln(stdout, "no range needs recovery")
 			case !*isAccepted:
-				err = errors.New("nothing was changed: recovery requires --accept-data-loss")
+				err = errors.New("nothing was changed: recovery requires --accept-data-loss; if a missing node waits on a new address, restart it with --moved-from instead")
 			}
 			return err
 		})

@@ -187,3 +187,17 @@ func TestMemberThatAcceptsNoConnectionLosesItsVotes(t *testing.T) {
 	require.Contains(t, c.getLeaderProblems(), "node "+node.address+" accepts no connection")
 	knownissue.Expect(t, "keeps its votes", func(t require.TestingT) { require.Zero(t, c.countVotingSlots(node), "the member keeps its votes") })
 }
+
+func TestMaintenanceThatWaitsForAReachableVoterKeepsItsVotes(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	unreachable, target := c.listFollowers()[0], c.listFollowers()[1]
+	c.redirectDials(unreachable, "unused:1")
+	c.world.RunFor(15 * time.Second)
+	command := wire.Command{Action: wire.ActionStartMaintenance, Address: target.address}
+	c.sendCommand(c.getLeader(), command)
+	c.world.RunFor(5 * time.Second)
+	require.Contains(t, c.sendCommand(c.getLeader(), command).Message, "voters that accept connections")
+	knownissue.Expect(t, "has lost its votes", func(t require.TestingT) {
+		require.NotZero(t, c.countVotingSlots(target), "the node has lost its votes")
+	})
+}

@@ -20,6 +20,9 @@ const (
 	startLogInterval   = 10 * time.Second
 )
 
+// errAskingNodes is the cause of a wait until its first check has ended.
+var errAskingNodes = errors.New("it is asking the other nodes")
+
 // waitForUpgradedCluster returns once the data directory of store may be converted, which the release that wrote it
 // cannot undo: most members of its cluster run a compatible release, and none runs an incompatible one. The
 // members wait for each other, so it answers their probes meanwhile. journal/format-conversion.md has the reasons.
@@ -48,7 +51,7 @@ func (s *Server) waitBeforeStart(ctx context.Context, handler *waitHandler, logM
 	// The server's own loop is inside node.New.
 	loop := transport.NewLoop()
 	defer loop.Close()
-	handler.setCause(errors.New("it is asking the other nodes"))
+	handler.setCause(errAskingNodes)
 	network := transport.NewNetwork(loop, transport.Config{ServerTLS: s.config.Credentials.GetServerTLS(), MaxConnections: s.descriptors.acceptedCount})
 	if _, err := network.Listen(s.config.ListenAddress, s.config.Credentials.Authorize(handler, s.config.Logger)); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -52,7 +53,15 @@ func (s *Server) checkMove(ctx context.Context, storedRing *ring.Ring, diskID ui
 // waitForUnmovedMajority returns the newest ring that it has seen, once listAwaitedAddresses is empty for that. self is in storedRing.
 func (s *Server) waitForUnmovedMajority(ctx context.Context, client *admin.Client, storedRing *ring.Ring, self *ring.Node) (*ring.Ring, error) {
 	newest := storedRing
-	err := s.waitBeforeStart(ctx, &waitHandler{purpose: "start on a new address"}, "waiting to start on a new address", func() error {
+	handler := &waitHandler{purpose: admin.MoveWaitPurpose}
+	if s.config.HTTPAddress != "" {
+		probeServer, err := s.startProbeServer(handler)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = probeServer.Close() }() // If the port stays open, startHTTP fails.
+	}
+	err := s.waitBeforeStart(ctx, handler, "waiting to start on a new address", func() error {
 		var replies map[string]*wire.InspectReply
 		for surveyed := (*ring.Ring)(nil); surveyed != newest; newest = findNewestRing(surveyed, replies) {
 			surveyed = newest
@@ -71,6 +80,17 @@ func (s *Server) waitForUnmovedMajority(ctx context.Context, client *admin.Clien
 			self.Address, strings.Join(awaited, ", "))
 	})
 	return newest, err
+}
+
+// startProbeServer serves the HTTP port during the wait of handler: /health succeeds, and /ready fails with its refusal.
+func (s *Server) startProbeServer(handler *waitHandler) (*monitor.Server, error) {
+	handler.setCause(errAskingNodes)
+	return monitor.Start(monitor.Config{
+		Address: s.config.HTTPAddress, Credentials: s.config.Credentials, IsInsecure: s.config.IsInsecure,
+		Logger: s.config.Logger, MaxConnections: s.descriptors.httpCount,
+		CheckHealth: func(context.Context) error { return nil },
+		CheckReady:  func(context.Context) error { return handler.refusal.Load().ToError() },
+	})
 }
 
 // findNewestRing returns the ring with the highest version of current and those of its cluster in replies.

@@ -22,6 +22,9 @@ const (
 	maxNamedNodes                        = 10
 )
 
+// MoveWaitPurpose is in the refusals of a node that waits for the confirmation of its move.
+const MoveWaitPurpose = "start on a new address"
+
 // probe is the outcome of asking the node at address where it can vote.
 type probe struct {
 	address string
@@ -56,14 +59,23 @@ type probeAnswers struct {
 	refusals map[string]error
 	// otherDiskAddresses lists the nodes that run with a data directory that is no member's.
 	otherDiskAddresses []string
+	// moveWaits has the sorted refusals of the nodes that wait to start on a new address.
+	moveWaits []string
 }
 
 // probeNodes asks the nodes at addresses. It returns early if isSufficient, which may be nil, accepts the reports.
-func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool) probeAnswers {
+// extraAddresses count only for moveWaits.
+func (c *Client) probeNodes(ctx context.Context, clusterID uint64, addresses map[ring.NodeID]string, isSufficient func(health.Reports) bool, extraAddresses ...string) probeAnswers {
 	answers := probeAnswers{reports: health.Reports{}, refusals: map[string]error{}}
-	probes := c.startProbes(ctx, slices.Collect(maps.Values(addresses)))
+	memberAddresses := slices.Collect(maps.Values(addresses))
+	extraAddresses = slices.DeleteFunc(slices.Clone(extraAddresses), func(address string) bool { return slices.Contains(memberAddresses, address) })
+	probes := c.startProbes(ctx, slices.Concat(memberAddresses, extraAddresses))
 	for probe := range probes {
 		switch {
+		case probe.err != nil && strings.Contains(probe.err.Error(), MoveWaitPurpose):
+			answers.moveWaits = append(answers.moveWaits, probe.err.Error())
+			slices.Sort(answers.moveWaits)
+		case slices.Contains(extraAddresses, probe.address):
 		case isPermanent(probe.err):
 			answers.refusals[probe.address] = probe.err
 		case probe.err != nil:
@@ -139,7 +151,11 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 			}
 		}
 	}
-	answers := c.probeNodes(ctx, status.ClusterID, addresses, nil)
+	var extraAddresses []string
+	if status.Leader == "" || len(unproven) > 0 {
+		extraAddresses = c.addresses
+	}
+	answers := c.probeNodes(ctx, status.ClusterID, addresses, nil, extraAddresses...)
 	reports, refusals := answers.reports, answers.refusals
 	if status.Leader == "" {
 		for _, member := range nodesByAddress {
@@ -187,6 +203,7 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		problem := fmt.Sprintf("%d of %d ranges cannot save writes: %s", len(unproven), len(status.Ranges), adviseOnUnwritableRanges(unproven, silentVoters, lacksDirectory))
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
+	status.Problems = slices.Insert(status.Problems, 0, answers.moveWaits...)
 }
 
 // collectDiskWaits asks the running voters of unwritable why they do not vote. Nodes of earlier releases answer with an error.
@@ -277,5 +294,5 @@ func adviseOnUnwritableRanges(unwritable []*wire.RangeStatus, silentVoters []str
 	if silentVoters = slices.Compact(silentVoters); len(silentVoters) > maxNamedNodes {
 		silentVoters = append(silentVoters[:maxNamedNodes], fmt.Sprintf("and %d more", len(silentVoters)-maxNamedNodes))
 	}
-	return "start or reconnect " + strings.Join(silentVoters, ", ") + "; keep the other voters running"
+	return "start or reconnect " + strings.Join(silentVoters, ", ") + "; keep the other voters running; one that waits on a new address needs --moved-from"
 }

@@ -91,7 +91,10 @@ func (r *recovery) chooseReceiver(ctx context.Context) error {
 	for _, member := range status.Nodes {
 		members[member.ID] = member.Address
 	}
-	answers := r.client.probeNodes(ctx, status.ClusterID, members, nil)
+	answers := r.client.probeNodes(ctx, status.ClusterID, members, nil, r.client.addresses...)
+	if len(answers.moveWaits) > 0 {
+		return fmt.Errorf("recover %w: %s, or stop it to recover without it", ErrRefused, answers.moveWaits[0])
+	}
 	r.address, r.command.RunningNodes = address, nil
 	var others []string
 	for _, member := range status.Nodes {

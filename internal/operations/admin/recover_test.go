@@ -92,3 +92,11 @@ func TestInterruptedRecoverReportsWhatItsTokenDid(t *testing.T) {
 	require.Len(t, results, 1)
 	require.Equal(t, []string{"lost"}, results[0].AbandonedAddresses)
 }
+
+func TestProbeIgnoresTheReplyOfAnExtraAddress(t *testing.T) {
+	addresses, _ := startScriptedNodes(t, &scriptedNode{}, &scriptedNode{})
+	client := NewClient(addresses, nil)
+	defer client.Close()
+	answers := client.probeNodes(t.Context(), 1, nil, nil, addresses...)
+	require.Empty(t, answers.otherDiskAddresses)
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/history"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -70,4 +71,36 @@ func TestAbandonedNodeRefusesClientsUntilItExits(t *testing.T) {
 		s.requireThat("the exit of the abandoned node", func() bool { return !s.a.isRunning() })
 		require.IsType(s.t, &wire.Refusal{}, reply)
 	})
+}
+
+// A is a learner with every write, B returns on a snapshot from before the delete, and C is lost.
+func TestRecoveryBesideACompleteLearnerRevivesNoKey(t *testing.T) {
+	t.Parallel()
+	liveCopyCount := 0
+	require.NoError(t, runScenario(drawDirectedSettings(1, 5), Options{}, func(c *cluster) {
+		voters := c.listVoters(c.settings.keys[0])
+		s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: voters[0], b: voters[1], c: voters[2]}
+		_, next := s.createKey()
+		s.advanceTime(s.settings.node.Controller.DemoteAfter)
+		backup := snapshot{contents: s.b.disk.Clone()}
+		s.saveWrite(s.b, firstWriter, history.Delete, next)
+		s.awaitPurge(voters...)
+		runCommand := func(command wire.Command) (result *wire.CommandReply) {
+			s.operator.runCommand(command, func(reply *wire.CommandReply) { result = reply })
+			s.requireThat("the reply to "+string(command.Action), func() bool { return result != nil })
+			return result
+		}
+		runCommand(wire.Command{Action: wire.ActionStartMaintenance, Address: s.a.address})
+		require.Zero(t, s.countLiveCopies())
+		s.stopNode(s.c, losePower)
+		s.replaceDisk(s.b, backup.restoreContents())
+		s.startNode(s.b)
+		s.advanceTime(6 * s.settings.node.Controller.DemoteAfter)
+		require.NotEmpty(t, runCommand(wire.Command{Action: wire.ActionRecover}).Recovered)
+		s.startNode(s.c)
+		runCommand(wire.Command{Action: wire.ActionStopMaintenance, Address: s.a.address})
+		s.waitUntilHealthy()
+		liveCopyCount = s.countLiveCopies()
+	}).Err)
+	knownissue.Expect(t, "copies of the deleted key", func(t require.TestingT) { require.Zero(t, liveCopyCount, "copies of the deleted key") })
 }
