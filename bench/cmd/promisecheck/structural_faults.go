@@ -3,8 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -40,7 +38,7 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 		return true
 	}
 	if kind == "exchange" {
-		return !f.exchangeAddresses(ctx, random) || f.waitForRecovery(ctx, random, kind, nil)
+		return !f.exchangeAddresses(ctx, random) || f.waitForRecovery(ctx, random, nil)
 	}
 	nodes := f.lockNodes(random, 1, true)
 	if len(nodes) == 0 {
@@ -77,13 +75,14 @@ func (f *injector) injectStructuralFault(ctx context.Context, random *rand.Rand)
 	if kind != "wipe" && kind != "corrupt" && kind != "restore" {
 		node = nil
 	}
-	return f.waitForRecovery(ctx, random, kind, node)
+	return f.waitForRecovery(ctx, random, node)
 }
 
 // waitForRecovery waits for a healthy cluster. lost, unless nil, is the node whose data directory the fault has destroyed or rolled back.
-func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, kind string, lost *process) bool {
+// If ctx has ended, it waits only if lost is not nil, since waitForConvergence uses no override and repeats no full verify.
+func (f *injector) waitForRecovery(ctx context.Context, random *rand.Rand, lost *process) bool {
 	sleepUntilDone(ctx, getRandomDuration(random, 3*time.Second))
-	return (ctx.Err() == nil || kind == "corrupt") && f.waitUntilHealthy(lost)
+	return (ctx.Err() == nil || lost != nil) && f.waitUntilHealthy(lost)
 }
 
 // moveNode restarts node, which is locked, with its data directory at a new address.
@@ -284,8 +283,7 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 		if slices.ContainsFunc(strings.Split(string(output), "\n"), func(line string) bool {
 			return strings.Contains(line, " has worked without ") && strings.Contains(line, "waits for "+lost.address+" to confirm")
 		}) {
-			if err := f.recoverWithoutPartner(lost); err != nil {
-				f.history.addViolation("recovery", "", "%v", err)
+			if !f.recoverWithoutPartner(lost) {
 				break
 			}
 			deadline = time.Now().Add(convergenceTimeout)
@@ -314,18 +312,27 @@ func (f *injector) overrideWaits(lost *process) (deadline time.Time) {
 }
 
 // recoverWithoutPartner runs a dry run and then recover. Each must restart the controller, give up the directory of lost, and do nothing else.
-func (f *injector) recoverWithoutPartner(lost *process) error {
+// Otherwise it records a violation and returns false.
+func (f *injector) recoverWithoutPartner(lost *process) bool {
 	for _, flag := range []string{"--accept-data-loss=false", "--accept-data-loss"} {
 		output, err := exec.Command(f.binary, "recover", flag, "--cluster", strings.Join(f.getAddresses(), ",")).Output()
 		f.history.addEvent("recover %s: %s", flag, output)
 		lines := strings.Split(strings.TrimSpace(string(output)), "\n")
+		isExpected := len(lines) == 2 && strings.HasPrefix(lines[0], "controller: ") &&
+			strings.Contains(lines[1], " "+lost.address+" ") && strings.Contains(lines[1], " given up")
 		// A dry run that lists a change exits with an error.
-		if err != nil && flag == "--accept-data-loss" || len(lines) != 2 || !strings.HasPrefix(lines[0], "controller: ") ||
-			!strings.Contains(lines[1], " "+lost.address+" ") || !strings.Contains(lines[1], " given up") {
-			return errors.Join(fmt.Errorf("recover %s must give up only the directory of %s, but printed %q", flag, lost.address, output), err)
+		if isExpected && (err == nil || flag != "--accept-data-loss") {
+			continue
 		}
+		check := "recover-reply"
+		// On a slow machine the command can time out, or the wait that status reported can end before it.
+		if isExpected || err != nil && len(output) == 0 || string(output) == "no range needs recovery\n" {
+			check = "recovery"
+		}
+		f.history.addViolation(check, "", "recover %s must give up only the directory of %s, but printed %q with error %v", flag, lost.address, output, err)
+		return false
 	}
-	return nil
+	return true
 }
 
 // removeNode runs leave during faults, which may fail it. It must then succeed once they have healed.
