@@ -15,3 +15,5 @@ Closing 16 writers of 160,000 such keys at once took 1.1 to 1.8 s on a loaded ma
 Keeping every key for older nodes would exceed the 4 MiB, and was not tried. `TestInheritedCheckSeesAnExpiryAtOlderVoters` is expected to fail.
 
 **Tests.** `TestExpiryChecksDisplaceNoClaimsOfAnyName` and `TestClosedWritersShareOneLimitForTheKeysOfChecks`. `TestClaimsOfClosedWritersAreBounded` reached the limit with long keys, which was this bug, and now reaches it with claims.
+
+`TestCloseCopiesItsClaimsOverSeveralTurnsOfTheLoop` is the expected failure for the stall at a close.

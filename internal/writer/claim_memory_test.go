@@ -3,6 +3,7 @@ package writer_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,5 +23,18 @@ func TestClaimsDoNotGrowWithOwnedKeys(t *testing.T) {
 	initialCount, doubledCount := countClaims(2000), countClaims(4000)
 	knownissue.Expect(t, "claims of a writer that caches one key", func(t require.TestingT) {
 		require.Less(t, doubledCount, initialCount*3/2, "claims of a writer that caches one key")
+	})
+}
+
+func TestCloseCopiesItsClaimsOverSeveralTurnsOfTheLoop(t *testing.T) {
+	const keyCount = 20_000
+	e := openEvictingWriter(newScriptedCluster(t, writer.Config{}))
+	for index := range keyCount {
+		e.putExpiring(fmt.Sprint(index), time.Hour)
+	}
+	e.writer.Close()
+	isCopiedAtOnce := e.snapshot != nil && len(e.snapshot.Owned) == keyCount
+	knownissue.Expect(t, "Close copied every claim", func(t require.TestingT) {
+		require.False(t, isCopiedAtOnce, "Close copied every claim before the loop could renew a lease")
 	})
 }
