@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,8 @@ type Cluster struct {
 	addresses   []string
 	// servers has a nil element for a stopped node.
 	servers []*server.Server
+	// reservations has a UDP socket on each of addresses, which keeps other clusters from taking that of a stopped node.
+	reservations []net.PacketConn
 }
 
 // Start returns a healthy cluster that ends with the test.
@@ -122,18 +125,27 @@ func (c *Cluster) AddNode() (int, error) {
 	index := len(c.servers)
 	for attempt := 1; ; attempt++ {
 		address := "127.0.0.1:" + strconv.Itoa(firstPort+rand.IntN(portCount))
-		if slices.Contains(c.addresses, address) {
-			continue
-		}
-		started, err := c.startServer(index, address)
+		err := c.addNodeAt(address)
 		if err == nil {
-			c.addresses, c.servers = append(c.addresses, address), append(c.servers, started)
 			return index, nil
 		}
 		if !errors.Is(err, syscall.EADDRINUSE) || attempt >= maxPortAttempts {
 			return 0, err
 		}
 	}
+}
+
+func (c *Cluster) addNodeAt(address string) error {
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	started, err := c.startServer(len(c.servers), address)
+	if err != nil {
+		return errors.Join(err, reservation.Close())
+	}
+	c.addresses, c.servers, c.reservations = append(c.addresses, address), append(c.servers, started), append(c.reservations, reservation)
+	return nil
 }
 
 func (c *Cluster) startServer(index int, address string) (*server.Server, error) {
@@ -190,5 +202,9 @@ func (c *Cluster) Close() error {
 			errs = append(errs, c.StopNode(index))
 		}
 	}
+	for _, reservation := range c.reservations {
+		errs = append(errs, reservation.Close())
+	}
+	c.reservations = nil
 	return errors.Join(append(errs, os.RemoveAll(c.directory))...)
 }

@@ -1,6 +1,8 @@
 package ringkvtest_test
 
 import (
+	"net"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +38,11 @@ func TestClusterKeepsDataWhenNodesRestartAndJoin(t *testing.T) {
 func TestNewClusterRequiresThreeNodes(t *testing.T) {
 	_, err := ringkvtest.NewCluster(t.Context(), ringkvtest.Config{NodeCount: 2})
 	require.ErrorContains(t, err, "at least 3")
+}
+
+func TestStoppedNodeKeepsItsPortReserved(t *testing.T) {
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	require.NoError(t, cluster.StopNode(0))
+	_, err := net.ListenPacket("udp", cluster.GetAddresses()[0])
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -224,6 +225,12 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) (sour
 		if source != 0 {
 			sources = addID(sources, source)
 		}
+	}
+	// A full node could never finish the merge, and the range would stay unwritable.
+	if slices.ContainsFunc(sources, func(id ring.NodeID) bool { return d.getObservation(id).Report.IsFull() }) {
+		return []ring.NodeID{slices.MaxFunc(sources, func(a, b ring.NodeID) int {
+			return cmp.Compare(d.estimateCopyBytes(a, old, before), d.estimateCopyBytes(b, old, before))
+		})}
 	}
 	return sources
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -63,6 +64,14 @@ func TestRecoveryChoosesTheBestCopies(t *testing.T) {
 			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
 			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: copyOf(9)}, []ring.NodeID{1, 3},
 		},
+		"a full learner cannot merge": {
+			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, StoredBytes: 99}, 3: {IsDiskFull: true, Ranges: copyOf(9).Ranges}}, []ring.NodeID{1},
+		},
+		"a full damaged disk cannot merge": {
+			ring.Range{Voters: []ring.NodeID{1, 2}, Learners: []ring.NodeID{3}},
+			map[ring.NodeID]wire.NodeReport{1: {DiskID: otherDisk, IsIndexFull: true, StoredBytes: 1}, 3: copyOf(9)}, []ring.NodeID{3},
+		},
 		"a learner that has yet to report the epoch": {
 			ring.Range{Voters: []ring.NodeID{4, 5}, Learners: []ring.NodeID{2, 3}},
 			map[ring.NodeID]wire.NodeReport{2: copyOf(1), 3: {StoredBytes: 9}}, []ring.NodeID{3},
@@ -75,6 +84,16 @@ func TestRecoveryChoosesTheBestCopies(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecoveryKeepsADamagedDiskBesideALargerSnapshot(t *testing.T) {
+	const snapshot, damaged = 1, 2
+	firstThree := []ring.NodeID{1, 2, 3}
+	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree},
+		map[ring.NodeID]wire.NodeReport{snapshot: {DiskID: 1000, StoredBytes: 99}, damaged: {DiskID: 1000, StoredBytes: 9}})
+	knownissue.Expect(t, "the damaged disk is no source", func(t require.TestingT) {
+		require.Contains(t, next.Ring.Ranges[0].Voters, ring.NodeID(damaged), "the damaged disk is no source")
+	})
 }
 
 func TestRecoveryAbandonsOnlyTheSilentHolders(t *testing.T) {
