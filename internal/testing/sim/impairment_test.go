@@ -148,3 +148,35 @@ func TestLastVoterCutOffFromTheLeaderGetsSpare(t *testing.T) {
 	hasSpare := hasSpareAfterVoterCrash(t, true)
 	knownissue.Expect(t, "no spare votes", func(t require.TestingT) { require.True(t, hasSpare, "no spare votes") })
 }
+
+func TestTwoRestartedVotersResumeWithoutTheirLink(t *testing.T) {
+	t.Parallel()
+	countWaitingNodes := func(isLinkDown bool) (waitingCount int) {
+		require.NoError(t, runScenario(drawDirectedSettings(1, 3), Options{}, func(c *cluster) {
+			s := &scenario{cluster: c, t: t, key: c.settings.keys[0], a: c.machines[0], b: c.machines[1], c: c.machines[2]}
+			s.createKey()
+			s.advanceTime(s.settings.node.Controller.DemoteAfter)
+			s.stopNode(s.a, killProcess)
+			s.requireThat("the removal of a voter", func() bool { return len(c.listVoters(s.key)) == ring.QuorumSize })
+			s.advanceTime(2 * s.settings.node.Controller.DemoteAfter)
+			s.stopNode(s.b, killProcess)
+			s.stopNode(s.c, killProcess)
+			if isLinkDown {
+				s.Partition([]string{s.b.address}, []string{s.c.address})
+			}
+			for _, m := range s.machines {
+				s.startNode(m)
+			}
+			s.advanceTime(10 * s.settings.node.Controller.DemoteAfter)
+			for _, m := range s.machines {
+				waitingCount += min(1, len(m.node.GetReport().DiskWaits))
+			}
+			s.Heal()
+			s.waitUntilHealthy()
+		}).Err)
+		return waitingCount
+	}
+	require.Zero(t, countWaitingNodes(false))
+	waitingCount := countWaitingNodes(true)
+	knownissue.Expect(t, "voters wait for each other", func(t require.TestingT) { require.Zero(t, waitingCount, "voters wait for each other") })
+}
