@@ -34,3 +34,7 @@ Three of 5 [exclude the other two](bug-restart-beside-two-absent-replicas.md). A
 The process does not restart, so it keeps its trust. If the only node that saw its later writes is absent, it serves old values with the third voter.
 For both, that is the state after a pause or a broken link while one voter is dead. A new verification after each reconnection would therefore stop a range at any connection reset beside a dead node.
 The hypervisor's VM generation ID tells the two apart. I had no hypervisor on which to test that, and did not build it. `TestNodeRestoredWithItsMemoryServesNoOldValue` shows the bug.
+
+**Built and not kept.** Neighbors sent each other a lower bound for the other's monotonic clock, and a node that was over 2 s behind started again and verified its disk.
+With the clock of a paused process set back, wrong answers fell from 3 of 3 runs to 0 of 3. But the test above still failed, since a hypervisor may advance the restored clock.
+And every stop of a virtual machine for over 2 s became a restart, after which the node waits for any absent voter.

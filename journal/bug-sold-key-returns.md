@@ -71,4 +71,5 @@ Two attempts turned the first two errors into refusals. Each made its known-issu
 
 **Tests.** `TestKeyWhoseCreateTimedOutIsNotCreatedAgainAfterASale`, `TestReleasedKeyIsNotCreatedAgainAfterItsNextOwnersDelete`, `TestSoldKeyIsNotCreatedAgainAfterItExpiredUnderItsBuyer`,
 `TestRepeatedReleaseWithATTLDoesNotCreateADeletedKey`, `TestRestartedAgentDoesNotCreateASoldKey` and `TestSweepKeepsLostKeys`.
+`TestLostKeyIsRefusedAfterManyLaterOnes` and `TestExpiredKeyIsWritableAfterItsVoterRestarted` are expected to fail.
 The simulator's market now also sells released keys, and excuses neither a refusal nor a creation after a deadline.

@@ -97,7 +97,7 @@ func (r *runner) findFailure(ctx context.Context, bug mutation) (string, error) 
 
 // findFailingTest runs the directed tests with the overlay of the last build.
 func (r *runner) findFailingTest(ctx context.Context) (string, error) {
-	output, err := runCommand(ctx, "go", "test", "-overlay", r.getOverlayPath(), "-skip=^TestSeed", "./internal/testing/sim", "./internal/view", "./internal/controller", "./internal/replica")
+	output, err := runDirectedTests(ctx, "-overlay", r.getOverlayPath(), "-skip=^TestSeed")
 	match := regexp.MustCompile(`(?m)^--- FAIL: (\w+)`).FindStringSubmatch(output)
 	if match == nil {
 		if err != nil {
@@ -105,10 +105,15 @@ func (r *runner) findFailingTest(ctx context.Context) (string, error) {
 		}
 		return "", fmt.Errorf("%d seeds and the directed tests passed", r.seedCount)
 	}
-	if _, err := runCommand(ctx, "go", "test", "-run=^"+match[1]+"$", "./internal/testing/sim", "./internal/view", "./internal/controller", "./internal/replica"); err != nil {
+	if _, err := runDirectedTests(ctx, "-run=^"+match[1]+"$"); err != nil {
 		return "", fmt.Errorf("%s fails without the bug too: %w", match[1], err)
 	}
 	return match[1], nil
+}
+
+func runDirectedTests(ctx context.Context, flags ...string) (string, error) {
+	packages := []string{"./internal/testing/sim", "./internal/view", "./internal/writer", "./internal/controller/...", "./internal/replica/..."}
+	return runCommand(ctx, "go", slices.Concat([]string{"test"}, flags, packages)...)
 }
 
 func (r *runner) getOverlayPath() string { return filepath.Join(r.directory, "overlay.json") }
