@@ -57,6 +57,9 @@ type testNode struct {
 	indexLimitBytes, diskBytes int64
 	// isAccepting makes it report that it reaches the other voters of its ranges.
 	isAccepting bool
+	// fences is set only by tests. lacksFences means that the node has not pulled them yet.
+	fences      map[string]wire.WriterFence
+	lacksFences bool
 
 	process    *simnet.Process
 	controller *Controller
@@ -181,7 +184,14 @@ func (*testNode) FenceWriters([]record.Writer) {}
 
 func (*testNode) ForgetWriters(func(record.Writer) bool, func() []record.Writer) bool { return false }
 
-func (n *testNode) GetWriterFence(string) (uint64, time.Duration) { return 0, n.process.Now() }
+func (n *testNode) GetWriterFence(name string) (uint64, time.Duration) {
+	if n.lacksFences {
+		return 0, 0
+	}
+	return n.fences[name].Epoch, n.process.Now()
+}
+
+func (n *testNode) IsFenceAnnounced(name string) bool { return n.fences[name].IsAnnounced }
 
 func (*testNode) HasForgottenWriters() bool { return false }
 

@@ -65,6 +65,8 @@ type Host interface {
 	// GetWriterFence returns the lowest epoch of name that this node accepts, or zero if it has no entry. The node knows every fence
 	// that a quorum of every range had stored before the loop time completeAt.
 	GetWriterFence(name string) (epoch uint64, completeAt time.Duration)
+	// IsFenceAnnounced reports whether a writer may have sent this node the fence of name as its own epoch.
+	IsFenceAnnounced(name string) bool
 	// HasForgottenWriters reports whether this node may have dropped the fence of a name.
 	HasForgottenWriters() bool
 	// FindAdoptedRecords fences adoptions, and calls done with those that cover a record of this node. A later call ends an earlier one.

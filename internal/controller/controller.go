@@ -352,6 +352,11 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	}
 	if c.replica != nil {
 		reply.Wait = c.replica.witnesses.describeWait()
+		reply.LastTerm, reply.LastIndex = c.replica.storage.getLastEntry()
+	}
+	for _, name := range request.WriterNames {
+		epoch, _ := c.config.Host.GetWriterFence(name)
+		reply.Fences = append(reply.Fences, wire.WriterFence{Writer: record.Writer{Name: name, Epoch: epoch}, IsAnnounced: c.config.Host.IsFenceAnnounced(name)})
 	}
 	if request.NeedsRing {
 		reply.StoredBytes, reply.Ranges = report.StoredBytes, report.Ranges

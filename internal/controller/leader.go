@@ -32,6 +32,8 @@ type leader struct {
 	startedAt                    time.Duration
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
+	// isQueryingSuccessor is set during querySuccessor.
+	isQueryingSuccessor bool
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 

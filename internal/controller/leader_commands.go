@@ -20,7 +20,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	}
 	switch command.Action {
 	case wire.ActionOpenWriter, wire.ActionRetireWriter:
-		l.openWriter(command, done)
+		l.checkLostEpochs(command, l.openWriter, done)
 	case wire.ActionRenewLease:
 		done(l.leases.renewLease(storedWriter(command.Writer), command.Lease))
 	case wire.ActionCloseWriter:
@@ -28,7 +28,7 @@ func (l *leader) runCommand(command wire.Command, done replyFunc) {
 	case wire.ActionCheckFences:
 		done(l.checkFences(command.Writers))
 	case wire.ActionAdopt:
-		l.adoptWriter(command, done)
+		l.checkLostEpochs(command, l.adoptWriter, done)
 	case wire.ActionWatchWriters:
 		l.watches.watchWriters(command.Name, command.Cursor, func(reply wire.CommandReply) {
 			if command.NeedsAdoptions {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/record"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -44,8 +43,6 @@ func TestRecoveryKeepsAnOpenThatAFollowerApplied(t *testing.T) {
 // The leader confirms the open before the follower learns the commit index.
 func TestRecoveryKeepsAConfirmedOpenThatAFollowerOnlyLogged(t *testing.T) {
 	reply := openOutdatedEpochAfterRecovery(t, 0)
-	knownissue.Expect(t, "outdated ExpectedEpoch succeeded", func(t require.TestingT) {
-		require.False(t, reply.IsDone, "an open with an outdated ExpectedEpoch succeeded")
-		require.Equal(t, wire.StatusFenced, reply.Status)
-	})
+	require.False(t, reply.IsDone, "an open with an outdated ExpectedEpoch succeeded")
+	require.Equal(t, wire.StatusFenced, reply.Status)
 }

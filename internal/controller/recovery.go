@@ -35,7 +35,8 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 		addresses = append(addresses, c.ResolveAddress(node.ID))
 	}
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	c.inspectNodes(addresses, &wire.Inspect{RingVersion: current.Version, NeedsRing: true}, func(results []inspection) {
+	request := &wire.Inspect{RingVersion: current.Version, NeedsRing: true, WriterNames: listChangedNames(c.listUnappliedWriterEntries())}
+	c.inspectNodes(addresses, request, func(results []inspection) {
 		results = slices.DeleteFunc(results, func(result inspection) bool {
 			return result.err != nil || result.reply.ClusterID != 0 && result.reply.ClusterID != current.ClusterID
 		})
@@ -50,16 +51,27 @@ func (c *Controller) recoverGroup(command wire.Command, isDelegated bool, done r
 				newest = other
 			}
 		}
-		best := slices.MaxFunc(members, func(a, b inspection) int {
-			return cmp.Or(cmp.Compare(placement.GetGroup(a.reply.RingVersion), placement.GetGroup(b.reply.RingVersion)),
-				cmp.Compare(a.reply.AppliedIndex, b.reply.AppliedIndex), cmp.Compare(b.reply.Node, a.reply.Node))
-		})
-		if best.reply.Address != c.config.Address && !isDelegated {
-			c.delegateFormation(best.reply.Address, command, done)
+		if best := findNewestReplica(members); best.Address != c.config.Address && !isDelegated {
+			c.delegateFormation(best.Address, command, done)
 		} else {
 			done(c.restartGroup(command, newest, results))
 		}
 	})
+}
+
+// findNewestReplica orders the logs of the newest group as a Raft election does, so that the result has every committed entry
+// that one of members has. If a replica of an earlier release does not report its last entry, the applied indexes decide.
+func findNewestReplica(members []inspection) *wire.InspectReply {
+	hasEarlierRelease := slices.ContainsFunc(members, func(member inspection) bool { return member.reply.LastIndex < member.reply.AppliedIndex })
+	getRank := func(reply *wire.InspectReply) []uint64 {
+		if hasEarlierRelease {
+			return []uint64{placement.GetGroup(reply.RingVersion), reply.AppliedIndex}
+		}
+		return []uint64{placement.GetGroup(reply.RingVersion), reply.LastTerm, reply.LastIndex, reply.AppliedIndex}
+	}
+	return slices.MaxFunc(members, func(a, b inspection) int {
+		return cmp.Or(slices.Compare(getRank(a.reply), getRank(b.reply)), cmp.Compare(b.reply.Node, a.reply.Node))
+	}).reply
 }
 
 // hasNewGroup reports whether this node has restarted the Raft group, and adopted no ring of it yet.
@@ -89,6 +101,7 @@ func (c *Controller) restartGroup(command wire.Command, newest *ring.Ring, resul
 	if token := c.issueRestartToken(observations); command.Token != token {
 		return wire.CommandReply{Token: token, TokenLifetime: c.config.getRecoveryTokenLifetime()}
 	}
+	recovered = recoverWriters(recovered, c.listUnappliedWriterEntries(), results)
 	recovered.Placement, recovered.LastWriterEpoch = next, next.Ring.Version
 	if !hasState {
 		// The abandoned members never report, so the leader could not raise the format version.

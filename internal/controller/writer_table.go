@@ -38,6 +38,8 @@ type writerEntry struct {
 	WasOpen bool `json:"WasOpen,omitempty"`
 	// AreEndedStopped means that each ended epoch of the name has stopped by itself, or is fenced in every range. It needs format version 4.
 	AreEndedStopped bool `json:"Stopped,omitempty"`
+	// MayHaveSuccessor means that a lost Raft group may have given Epoch+1 to this name. The result of no Raft entry depends on it.
+	MayHaveSuccessor bool `json:"MayHaveSuccessor,omitempty"`
 }
 
 // isPersistent reports whether the epoch is an application's, and stays open until it is closed.
@@ -57,13 +59,16 @@ func (e writerEntry) isOpen() bool { return e.State == wire.WriterAlive && !e.Is
 func (e writerEntry) getFence() uint64 {
 	switch {
 	case e.State != wire.WriterAlive:
-		return max(e.Epoch+1, e.AdoptionFence)
+		return e.getEndFence()
 	case e.UnfencedEpoch != 0:
 		return e.Epoch
 	default:
 		return 0
 	}
 }
+
+// getEndFence returns the fence that the nodes get when the epoch ends.
+func (e writerEntry) getEndFence() uint64 { return max(e.Epoch+1, e.AdoptionFence) }
 
 // hasEnded reports whether the table proves that writer's epoch is over.
 func (s *state) hasEnded(writer storedWriter) bool {
@@ -130,9 +135,9 @@ func (s *state) applyConfirmedFence(fence storedWriter) {
 	s.Writers[fence.Name] = current
 }
 
-// applyLeaseRestoration enters a leased epoch that a recovery has lost, or corrects its lease.
+// applyLeaseRestoration enters an epoch that a recovery has lost, or corrects its lease.
 func (s *state) applyLeaseRestoration(lost *leaseRestoration) {
-	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds}
+	restored := writerEntry{Epoch: lost.Writer.Epoch, LeaseMilliseconds: lost.LeaseMilliseconds, MayHaveSuccessor: true}
 	if !s.hasEnded(lost.Writer) && s.reserveWriterEntry(lost.Writer.Name, restored) {
 		s.Writers[lost.Writer.Name] = restored
 	}

@@ -54,6 +54,8 @@ func (h host) GetWriterFence(name string) (uint64, time.Duration) {
 	return h.replica.GetWriterFence(name)
 }
 
+func (h host) IsFenceAnnounced(name string) bool { return h.replica.IsFenceAnnounced(name) }
+
 func (h host) HasForgottenWriters() bool { return h.replica.HasForgottenWriters() }
 
 func (h host) FindAdoptedRecords(adoptions record.Adoptions, done func(record.Adoptions)) {

@@ -167,12 +167,21 @@ type Inspect struct {
 	Conflict string `json:",omitempty"`
 	// IsForwarded means that another node has received this announcement of an earlier Raft group.
 	IsForwarded bool `json:",omitempty"`
+	// WriterNames asks for the receiver's fences of these names.
+	WriterNames []string `json:",omitempty"`
 	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
 	Padding string `json:",omitempty"`
 }
 
 // Transcode implements Message.
 func (m *Inspect) Transcode(c *Codec) { c.JSON(m) }
+
+// WriterFence is the lowest epoch of a name that a node accepts, or zero.
+type WriterFence struct {
+	record.Writer
+	// IsAnnounced means that a writer may have sent Epoch to the node as its own.
+	IsAnnounced bool `json:",omitempty"`
+}
 
 // InspectReply answers Inspect.
 type InspectReply struct {
@@ -185,7 +194,11 @@ type InspectReply struct {
 	ReplicaID, RingVersion uint64
 	// AppliedIndex is zero unless the sender runs a voting controller replica.
 	AppliedIndex uint64
-	Ring         *ring.Ring
+	// LastTerm and LastIndex identify the last entry of the sender's replica, voting or not. An earlier release sets neither, nor Fences.
+	LastTerm, LastIndex uint64 `json:",omitempty"`
+	// Fences has one element for each of Inspect.WriterNames.
+	Fences []WriterFence `json:",omitempty"`
+	Ring   *ring.Ring
 	// RemainingGrace is for how much longer the sender's side may be without a leader, and still prevail over a recovery by a minority.
 	RemainingGrace time.Duration `json:",omitempty"`
 	// FormatVersion is that of the connection. Only a sender of version 4 sets it, and the fields up to Ranges.

@@ -41,6 +41,9 @@ func (v *Voter) admitWriter(writer record.Writer) wire.Status {
 // HandleFence answers once the epoch of the request is durable.
 func (v *Voter) HandleFence(connection eventloop.Connection, request *wire.Fence) {
 	reply := &wire.FenceReply{RequestID: request.RequestID, Status: v.admitWriter(request.Writer)}
+	if reply.Status == wire.StatusOK {
+		v.recordAnnouncement(request.Writer)
+	}
 	v.store.Sync(func() { connection.Send(reply) })
 }
 

@@ -1,0 +1,167 @@
+package controller
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// A recovery restarts the Raft group from one replica. That may have logged a confirmed change of a writer
+// name without applying it, which recoverWriters repairs, or have missed it, which checkLostEpochs detects in the nodes' fences.
+
+// maxSurveyedNames keeps the fences in a wire.InspectReply under the size of a message.
+const maxSurveyedNames = 8192
+
+// listUnappliedWriterEntries returns the entries after the applied index of this node's replica, reduced to what decides the writer table.
+func (c *Controller) listUnappliedWriterEntries() (changes []entry) {
+	if c.replica == nil {
+		return nil
+	}
+	_, lastIndex := c.replica.storage.getLastEntry()
+	// It fails only if the log is empty, or starts with a snapshot that is not applied yet.
+	logged, _ := c.replica.storage.Entries(c.replica.appliedIndex+1, lastIndex+1, math.MaxUint64)
+	for _, stored := range logged {
+		var change entry
+		if stored.GetType() == raftpb.EntryNormal && json.Unmarshal(stored.GetData(), &change) == nil {
+			change.Placement, change.Positions, change.Outages, change.Capacities = nil, nil, nil, nil
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// listChangedNames returns up to maxSurveyedNames of the writer names in changes.
+func listChangedNames(changes []entry) (names []string) {
+	for index := range changes {
+		names = append(names, changes[index].listWriterNames()...)
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return names[:min(len(names), maxSurveyedNames)]
+}
+
+// recoverWriters returns applied after the entries of unapplied. Each was either confirmed, or has an unknown outcome. It omits them
+// if a fence in survey shows that the lost group went on differently with one of their names, whose running writer they could then fence.
+func recoverWriters(applied *state, unapplied []entry, survey []inspection) *state {
+	// isOpened has each fence that the log can have caused, and says whether that is the epoch of a writer.
+	recovered, isOpened := applied.clone(), map[record.Writer]bool{}
+	addFences := func(names []string) {
+		for _, name := range names {
+			current := recovered.Writers[name]
+			isOpened[record.Writer{Name: name, Epoch: current.Epoch + 1}] = false
+			isOpened[record.Writer{Name: name, Epoch: current.AdoptionFence}] = false
+			isOpened[record.Writer{Name: name, Epoch: current.Epoch}] = true
+		}
+	}
+	for index := range unapplied {
+		change := &unapplied[index]
+		addFences(change.listWriterNames())
+		_, _ = recovered.applyEntry(change) // Only a placement change can fail.
+		addFences(change.listWriterNames())
+	}
+	isConflicting := func(fence wire.WriterFence) bool {
+		hasWriter, isExpected := isOpened[fence.Writer]
+		return fence.Epoch > applied.LastWriterEpoch && (!isExpected || fence.IsAnnounced && !hasWriter)
+	}
+	if slices.ContainsFunc(survey, func(result inspection) bool { return slices.ContainsFunc(result.reply.Fences, isConflicting) }) {
+		recovered = applied.clone()
+	}
+	for name, current := range recovered.Writers {
+		if current.getEndFence() > applied.LastWriterEpoch {
+			current.MayHaveSuccessor = true
+			recovered.Writers[name] = current
+		}
+	}
+	return recovered
+}
+
+// dependsOnLastEpoch reports whether the result of an open or adoption would be wrong if its name had a later epoch than that of current.
+func dependsOnLastEpoch(command *wire.Command, current writerEntry) bool {
+	if command.Action == wire.ActionAdopt {
+		// The winner of a recorded adoption may repeat it, whatever followed.
+		return *command.ExpectedEpoch > current.Epoch || *command.ExpectedEpoch == current.Epoch && current.State != wire.WriterAdopted
+	}
+	// A tool's open records the epoch that may resume after it.
+	return command.ExpectedEpoch != nil || command.Guard != nil && command.Guard.IsTool
+}
+
+// checkLostEpochs passes command to run, unless the nodes' fences show that a recovery has lost a change of its name. It then refuses
+// a command that expects another epoch than the fence, and for any other first enters the fence as the name's epoch.
+// The refusal needs no commit, since a fence is never withdrawn.
+func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, replyFunc), done replyFunc) {
+	applied := l.replica.state
+	current, exists := applied.Writers[command.Name]
+	if !exists || current.IsRetired || !applied.isBeforeRecovery(current.Epoch) || !dependsOnLastEpoch(&command, current) {
+		run(command, done)
+		return
+	}
+	fence, _ := l.config.Host.GetWriterFence(command.Name)
+	finish := func(isOutdated bool) {
+		isRestorable := applied.FormatVersion >= wire.FormatVersion3
+		switch {
+		case isOutdated && command.ExpectedEpoch != nil && *command.ExpectedEpoch != fence:
+			reply := wire.NewFailure(wire.StatusFenced, "writer name %q was opened again or adopted before a recovery, and is at epoch %d", command.Name, fence)
+			reply.Epoch = fence
+			done(reply)
+		case isOutdated && isRestorable:
+			l.propose(entry{Restoration: &leaseRestoration{Writer: storedWriter{Name: command.Name, Epoch: fence}}}, func(reply wire.CommandReply) {
+				if reply.Status == wire.StatusOK {
+					run(command, done)
+				} else {
+					done(reply)
+				}
+			})
+		default:
+			run(command, done)
+		}
+	}
+	switch endFence := current.getEndFence(); {
+	case !l.checkNodeFences() || fence > endFence && !applied.isBeforeRecovery(fence):
+		// A fence of this group that the table lacks comes from a later leader.
+		done(wire.NewFailure(wire.StatusUnavailable, "the controller leader has yet to pull the writer epochs of its neighbors"))
+	case fence == endFence && current.MayHaveSuccessor:
+		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, finish, done)
+	default:
+		finish(fence > endFence)
+	}
+}
+
+// querySuccessor asks every running member whether a writer has announced the epoch of fence, which may also be only the end of
+// the epoch before. It passes the answer to finish, or a failure to fail. One query runs at a time.
+func (l *leader) querySuccessor(fence record.Writer, finish func(hasSuccessor bool), fail replyFunc) {
+	members := slices.DeleteFunc(slices.Clone(l.getRing().Nodes), func(node ring.Node) bool { return !l.getPlacement().Members[node.ID].MayBeRunning() })
+	waiting := wire.NewFailure(wire.StatusUnavailable, "waiting for every running node to tell whether writer name %q had epoch %d", fence.Name, fence.Epoch)
+	if l.isQueryingSuccessor || len(members) == 0 {
+		fail(waiting)
+		return
+	}
+	l.isQueryingSuccessor = true
+	c, window, request := l.replica.controller, newRequestWindow(l.config), &wire.Inspect{WriterNames: []string{fence.Name}}
+	remainingCount, hasFailed, hasSuccessor := len(members), false, false
+	for _, member := range members {
+		window.addRequest(func(finishRequest func()) {
+			callNode(c, member.Address, request, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
+				finishRequest()
+				if err != nil || reply.DiskID != member.DiskID {
+					hasFailed = true
+				} else if len(reply.Fences) == 0 || reply.Fences[0] == (wire.WriterFence{Writer: fence, IsAnnounced: true}) {
+					// A node of an earlier release cannot rule it out.
+					hasSuccessor = true
+				}
+				if remainingCount--; remainingCount > 0 || l.isStopped {
+					return
+				}
+				if l.isQueryingSuccessor = false; hasFailed && !hasSuccessor {
+					fail(waiting)
+				} else {
+					finish(hasSuccessor)
+				}
+			})
+		})
+	}
+}

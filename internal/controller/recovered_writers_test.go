@@ -1,0 +1,189 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func (n *testNode) setZoneFence(epoch uint64, isAnnounced bool) {
+	n.fences = map[string]wire.WriterFence{"zone": {Writer: record.Writer{Name: "zone", Epoch: epoch}, IsAnnounced: isAnnounced}}
+}
+
+func newConditionalOpen(epoch uint64) wire.Command {
+	return wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 1, ExpectedEpoch: &epoch, Guard: &wire.OpenGuard{SeenEpoch: epoch}}
+}
+
+// newZoneAdoption is for a cluster whose first open was that of the name "adopter".
+func newZoneAdoption(epoch uint64) wire.Command {
+	return wire.Command{Action: wire.ActionAdopt, Name: "zone", ExpectedEpoch: &epoch, Writer: record.Writer{Name: "adopter", Epoch: 1}}
+}
+
+// zoneEpoch is the epoch of the name "zone" after startClusterWithZone.
+const zoneEpoch = 2
+
+func startClusterWithZone(t *testing.T) *testCluster {
+	t.Helper()
+	c := startHealthyCluster(t, 1, 3)
+	c.world.RunFor(3 * time.Second)
+	c.openWriter("adopter")
+	require.EqualValues(t, zoneEpoch, c.openWriter("zone"))
+	c.world.RunFor(time.Second)
+	return c
+}
+
+func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
+	for name, command := range map[string]wire.Command{
+		"open":       {Action: wire.ActionOpenWriter, Name: "zone", OpenID: 1, Lease: time.Hour},
+		"adoption":   newZoneAdoption(zoneEpoch),
+		"retirement": {Action: wire.ActionRetireWriter, Name: "zone"},
+		"close":      {Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: zoneEpoch}, IsStopped: true},
+	} {
+		// Both followers have the same applied index, so only the end of the log tells them apart.
+		for followerIndex := range 2 {
+			t.Run(name, func(t *testing.T) {
+				c := startClusterWithZone(t)
+				leader, follower, stale := c.getLeader(), c.listFollowers()[followerIndex], c.listFollowers()[1-followerIndex]
+				stale.process.PowerOff()
+				require.True(t, c.sendCommand(leader, command).IsDone)
+				expected := leader.controller.replica.state.clone()
+				leader.process.PowerOff()
+				follower.process.PowerOff()
+				startNodes(follower, stale)
+				c.world.RunFor(8 * time.Second)
+				require.NotEqual(t, expected.listWriters(), follower.controller.replica.state.listWriters())
+
+				require.Equal(t, follower.address, c.recoverThrough(stale).RestartAddress)
+				recovered := c.getLeader().controller.replica.state
+				require.Equal(t, expected.listWriters(), recovered.listWriters())
+				require.Equal(t, expected.Adoptions, recovered.Adoptions)
+				require.Equal(t, expected.RecentOpens, recovered.RecentOpens)
+			})
+		}
+	}
+}
+
+// The isolated leader logs an adoption that never commits, while the majority opens the name again.
+func TestRecoveryOmitsALoggedAdoptionThatTheLostMajorityOverwrote(t *testing.T) {
+	for name, test := range map[string]struct {
+		fence                  uint64
+		isAnnounced, isOmitted bool
+	}{
+		"successor with the next epoch":       {zoneEpoch + 1, true, true},
+		"successor with the adoption's fence": {zoneEpoch + 2, true, true},
+		"later fence from a neighbor":         {zoneEpoch + 3, false, true},
+		"earlier fence":                       {zoneEpoch - 1, true, false},
+		"fence of the adopter's listing":      {zoneEpoch + 1, false, false},
+		"fence of the adoption":               {zoneEpoch + 2, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithZone(t)
+			survivor := c.getLeader()
+			for _, node := range c.listFollowers() {
+				node.process.PowerOff()
+			}
+			require.Equal(t, wire.StatusUnavailable, c.sendCommand(survivor, newZoneAdoption(zoneEpoch)).Status)
+			survivor.setZoneFence(test.fence, test.isAnnounced)
+			c.recoverThrough(survivor)
+			require.Equal(t, test.isOmitted, len(c.getLeader().controller.replica.state.Adoptions) == 0)
+		})
+	}
+}
+
+// recoverFromFollower replaces the disks of the other two nodes, and returns the leader of the recovered cluster.
+func (c *testCluster) recoverFromFollower() *testNode {
+	c.t.Helper()
+	c.world.RunFor(time.Second)
+	survivor, lost := c.listFollowers()[0], []*testNode{c.getLeader(), c.listFollowers()[1]}
+	for _, node := range lost {
+		node.process.PowerOff()
+		node.wipeDisk()
+	}
+	c.recoverThrough(survivor)
+	startNodes(lost...)
+	c.waitUntilHealthy(30 * time.Second)
+	return c.getLeader()
+}
+
+func TestFencesDecideTheEpochOfANameThatARecoveryMayHaveOutdated(t *testing.T) {
+	for name, test := range map[string]struct {
+		fence, acceptedEpoch, refusedEpoch uint64
+		isAnnounced, isNextEpochTaken      bool
+	}{
+		"unchanged":                     {fence: zoneEpoch, isAnnounced: true, acceptedEpoch: zoneEpoch, refusedEpoch: zoneEpoch + 1},
+		"closed":                        {fence: zoneEpoch + 1, acceptedEpoch: zoneEpoch, refusedEpoch: zoneEpoch + 1},
+		"closed on an earlier release":  {fence: zoneEpoch + 1, isAnnounced: true, isNextEpochTaken: true, acceptedEpoch: zoneEpoch, refusedEpoch: zoneEpoch + 1},
+		"successor with the next epoch": {fence: zoneEpoch + 1, isAnnounced: true, acceptedEpoch: zoneEpoch + 1, refusedEpoch: zoneEpoch},
+		"successor with a later epoch":  {fence: zoneEpoch + 2, acceptedEpoch: zoneEpoch + 2, refusedEpoch: zoneEpoch},
+	} {
+		for _, newCommand := range []func(uint64) wire.Command{newConditionalOpen, newZoneAdoption} {
+			t.Run(name, func(t *testing.T) {
+				c := startClusterWithZone(t)
+				if test.isNextEpochTaken {
+					c.openWriter("other")
+				}
+				leader := c.recoverFromFollower()
+				leader.setZoneFence(test.fence, false)
+				c.listFollowers()[0].setZoneFence(test.fence, test.isAnnounced)
+				require.Equal(t, wire.StatusFenced, c.sendCommand(leader, newCommand(test.refusedEpoch)).Status)
+				require.True(t, c.sendCommand(leader, newCommand(test.acceptedEpoch)).IsDone)
+				require.True(t, c.sendCommand(leader, newCommand(test.acceptedEpoch)).IsDone, "a repetition")
+			})
+		}
+	}
+}
+
+func TestToolDoesNotMakeAnOutdatedEpochResumable(t *testing.T) {
+	c := startClusterWithZone(t)
+	leader := c.recoverFromFollower()
+	leader.setZoneFence(zoneEpoch+5, true)
+	open := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 7, Guard: &wire.OpenGuard{IsTool: true}}
+	open.Guard.SeenEpoch = c.sendCommand(leader, open).Epoch
+	require.True(t, c.sendCommand(leader, open).IsDone)
+	require.Equal(t, wire.StatusFenced, c.sendCommand(leader, newConditionalOpen(zoneEpoch)).Status)
+}
+
+func TestLostOpenUndoesNoRecordedAdoptionOrRetirement(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.repeatUntilDone(newZoneAdoption(zoneEpoch))
+	c.recoverFromFollower().setZoneFence(zoneEpoch+5, true)
+	require.True(t, c.runCommand(newZoneAdoption(zoneEpoch)).IsDone)
+
+	c = startClusterWithZone(t)
+	c.repeatUntilDone(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"})
+	c.recoverFromFollower().setZoneFence(zoneEpoch+5, true)
+	require.Equal(t, wire.StatusFenced, c.runCommand(newConditionalOpen(zoneEpoch+5)).Status)
+}
+
+func TestRestoredLeaseDoesNotHideItsSuccessor(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.recoverFromFollower().setZoneFence(zoneEpoch+6, true)
+	c.repeatUntilDone(wire.Command{Action: wire.ActionRenewLease, Writer: record.Writer{Name: "zone", Epoch: zoneEpoch + 5}, Lease: time.Hour})
+	require.Equal(t, wire.StatusFenced, c.runCommand(newConditionalOpen(zoneEpoch+5)).Status)
+}
+
+func TestConditionalOpenAfterARecoveryWaitsForTheFences(t *testing.T) {
+	c := startClusterWithZone(t)
+	leader, open := c.recoverFromFollower(), newConditionalOpen(zoneEpoch)
+	leader.lacksFences, leader.controller.getLeader().hasAllFences = true, false
+	require.Equal(t, wire.StatusUnavailable, c.sendCommand(leader, open).Status, "before a barrier")
+	leader.lacksFences = false
+	leader.setZoneFence(c.newest.Version, true)
+	require.Equal(t, wire.StatusUnavailable, c.sendCommand(leader, open).Status, "with the fence of a later leader")
+	leader.setZoneFence(zoneEpoch+1, false)
+	c.listFollowers()[0].process.Kill()
+	require.Equal(t, wire.StatusUnavailable, c.sendCommand(leader, open).Status, "until the killed node counts as down")
+	c.repeatUntilDone(open)
+}
+
+func TestNewestReplicaIsChosenByAppliedIndexBesideAnEarlierRelease(t *testing.T) {
+	longest := &wire.InspectReply{AppliedIndex: 5, LastTerm: 1, LastIndex: 20}
+	latest := &wire.InspectReply{AppliedIndex: 5, LastTerm: 2, LastIndex: 7}
+	earlierRelease := &wire.InspectReply{AppliedIndex: 6}
+	require.Same(t, latest, findNewestReplica([]inspection{{reply: longest}, {reply: latest}, {reply: &wire.InspectReply{}}}))
+	require.Same(t, earlierRelease, findNewestReplica([]inspection{{reply: longest}, {reply: latest}, {reply: earlierRelease}}))
+}
