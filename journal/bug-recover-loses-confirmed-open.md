@@ -1,43 +1,43 @@
-# `recover` loses a confirmed writer open
+# `recover` lost a confirmed writer open
 
-**Open.** It breaks the promises of `IfEpoch` and `Adopt`. `544aa63` has it too.
+It broke the promises of `IfEpoch` and `Adopt`. `544aa63` has it too.
 
 **Found by** the tester of exclusion offers, a model, on real processes.
 
 **How it showed.** One of three controller replicas is dead. A name closes at epoch 2 and opens at epoch 3, and the leader and its follower crash at once.
-Both followers start with intact disks, and `recover` gives up the leader. It restarts no range, and its reply names no loss of opens.
-`writer list` then shows epoch 2, while epoch 3 saves writes. `IfEpoch(2)` succeeds and fences that writer. So does `Adopt` of epoch 2, which yields 0 of 20 keys without an error.
+Both followers start with intact disks, and `recover` gives up the leader. `writer list` then showed epoch 2, while epoch 3 saved writes.
+`IfEpoch(2)` succeeded and fenced that writer. So did `Adopt` of epoch 2, which yielded 0 of 20 keys without an error.
+That took a slow follower, and showed in 2 of 4 runs. A recovery from the dead replica alone, which never received the open, showed it without any timing.
 
-It showed in 2 of 4 runs with the follower's disk submissions delayed by 20 ms, in none without that delay, and in 0 of 7 with 1 s before the crash.
+**Cause.** `restartGroup` kept only the applied state, and the leader confirms an entry before any follower knows that it is committed.
+The new leader then trusted every entry of that table, although the nodes' fences showed later epochs.
 
-**Cause.** `restartGroup` clones the applied state, and discards the rest of the log. The leader confirms an entry before any follower knows that it is committed.
-In the test the open has index 32. The follower's log ends at 32, and its commit index and applied index are 31.
+## Fix
 
-`saveReady` does not sync a commit index, which widens the window. A sync there is no fix: the test's follower keeps all of its writes.
-From the code, adoptions and closes can be lost in the same way.
+**Logged changes.** `findNewestReplica` chooses by the last entry, as a Raft election does. `recoverWriters` applies the opens, adoptions, retirements and closes after the applied index.
+Each was confirmed or has an unknown outcome. Placement changes are left out, since the restart takes the newest ring that a node has adopted.
 
-## Design of a fix
+A lost majority may have overwritten those entries, and they could then fence the writer that it opened instead. So the survey collects the nodes' fences of their names.
+If the entries cannot have caused one of these, all of them are left out.
 
-Not built, and not attempted: it changes the protocol, and there was no time to test that.
+**Missed changes.** Before a conditional open, a tool's open or an adoption of a name that has not been opened since the recovery, `checkLostEpochs` compares the table with the fence at the leader's node.
+A fence past the end of the table's epoch is taken as the name's epoch. An outdated epoch is refused, and the lost writer can reopen with its own.
 
-**Invariant.** The restarted group has every committed change of the writer table that a surveyed replica has in its log.
+A close of epoch E and a successor with E+1 leave the same fence. Epochs come from one counter, so that concerns only the names that were opened last, and restored leases.
+For those the leader asks every running node whether a writer has announced E+1 to it, which a node now stores with the fence.
+The leader makes these decisions before it proposes an entry, so replicas of earlier releases keep the same table.
 
-1. The reply to `Inspect` gains the term and index of the replica's last entry. Within the newest group, `recoverGroup` chooses by those, as a Raft election does, and not by `AppliedIndex`.
-   In the case above both followers can have the same applied index. If a replica does not report the fields, keep the present order.
-2. `restartGroup` applies the entries after the applied index to its clone, in order. It includes `FormatVersion`, on which the results of opens depend.
-   It omits placement changes, since `DecideRestart` starts from the newest ring that a node has adopted.
-3. Only the new group sends the fences of those entries. A dry run and a request for a token must fence nobody.
+## Rejected on paper
 
-An entry in that tail may be uncommitted. Its caller then has an unknown outcome, and a failed open may already fence its predecessor.
+- Refusing the fence E+1 always: after most recoveries, a stopped zone would need `--take-over`.
+- Never giving a name consecutive epochs: replicas of an earlier release would compute other epochs.
 
-**To check first,** with the fault in the simulator:
+## Cost and limits
 
-- A tail from an old term, which a lost majority has overwritten. It can have an open or adoption whose repetition was refused, and its epoch may have gone to another writer.
-- A client that repeats an open from the tail must get the same epoch.
-- Leases in the tail, a restored directory with the longest log, and mixed releases.
+- A node may write a fence twice for one open. The commands above wait for the first barrier of a new leader's node, and a query waits until a dead node counts as down.
+- A fence that an earlier release stored counts as announced. If the name that was opened last has been stopped since before the upgrade, it needs `--take-over` once after a recovery.
+  So does a name whose open and close were both missed, as in [a recovery without a replica](bug-recover-fences-stopped-zone.md).
+- A retirement, adoption or close that no remaining replica received is lost, since a fence does not record it. The adopted epoch cannot be adopted or reopened again. A closed name is listed as open.
+- A missed open is undetectable while no running node has heard of its writer.
 
-**What would remain.** If every replica that logged the open is given up, the survivor's table is outdated in the same way.
-The nodes' fences are then the only record, and `isUnchanged` compares `NodeFence` with the expected epoch only for a name that the table lacks.
-A fence alone [cannot distinguish](bug-recover-fences-stopped-zone.md) a close from a successor with the next epoch.
-
-**Tests.** `TestRecoveryKeepsAConfirmedOpenThatAFollowerOnlyLogged` is the expected failure. `TestRecoveryKeepsAnOpenThatAFollowerApplied` is its control, with 1 s before the crash.
+**Tests.** `TestRecoveryKeepsAConfirmedOpenThatAFollowerOnlyLogged`, and `recovered_writers_test.go` in `internal/controller` and in the simulator.

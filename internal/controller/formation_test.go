@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -89,4 +90,16 @@ func TestNewInitIsRefusedWhileEveryVolumeIsUnmounted(t *testing.T) {
 	unmountVolumes(c.nodes)
 	reply := c.runSecondInit(c.nodes)
 	knownissue.Expect(t, "formed a second cluster", func(t require.TestingT) { require.False(t, reply.IsDone, "init formed a second cluster") })
+}
+
+// With two of five replicas dead, only the first envelope of a connection is not a wire.ExtendedRaftEnvelope.
+func TestInitIsRefusedBesideAReplicaThatSendsOnlyRaftEnvelopes(t *testing.T) {
+	c := startHealthyCluster(t, 1, 7)
+	founders := append(c.listNodes(func(node *testNode) bool { return node.controller.replica == nil }), c.listFollowers()[0])
+	c.killNodes(founders[2], c.listFollowers()[1])
+	c.world.HoldMessages(func(from, to string, message wire.Message) bool {
+		return !message.Kind().IsRaft() && slices.Contains(listAddresses(founders), to) && !slices.Contains(append(listAddresses(founders), "operator"), from)
+	})
+	unmountVolumes(founders)
+	require.Contains(t, c.runSecondInit(founders).Message, "expects it in cluster 7")
 }

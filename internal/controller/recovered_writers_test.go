@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -54,6 +55,7 @@ func TestRecoveryKeepsEveryWriterCommandThatAFollowerOnlyLogged(t *testing.T) {
 				leader.process.PowerOff()
 				follower.process.PowerOff()
 				startNodes(follower, stale)
+				follower.setZoneFence(expected.Writers["zone"].Epoch, true)
 				c.world.RunFor(8 * time.Second)
 				require.NotEqual(t, expected.listWriters(), follower.controller.replica.state.listWriters())
 
@@ -186,4 +188,28 @@ func TestNewestReplicaIsChosenByAppliedIndexBesideAnEarlierRelease(t *testing.T)
 	earlierRelease := &wire.InspectReply{AppliedIndex: 6}
 	require.Same(t, latest, findNewestReplica([]inspection{{reply: longest}, {reply: latest}, {reply: &wire.InspectReply{}}}))
 	require.Same(t, earlierRelease, findNewestReplica([]inspection{{reply: longest}, {reply: latest}, {reply: earlierRelease}}))
+}
+
+func TestSuccessorQueryNeedsOneCompleteAnswerFromEachMember(t *testing.T) {
+	c := startClusterWithZone(t)
+	leader, open := c.recoverFromFollower(), newConditionalOpen(zoneEpoch)
+	leader.setZoneFence(zoneEpoch+1, false)
+	c.redirectDials(c.listFollowers()[0], c.listFollowers()[1].address)
+	require.Equal(t, wire.StatusUnavailable, c.sendCommand(leader, open).Status, "another node answers")
+	c.world.ResolveAddress = nil
+
+	member := c.listFollowers()[0]
+	earlierRelease := c.world.StartProcess("earlier:1")
+	responder := &testNode{cluster: c, controller: member.controller}
+	responder.router.AddRouteForAll(func(connection eventloop.Connection, _ wire.Message) {
+		connection.Send(&wire.InspectReply{DiskID: member.disk.id})
+	}, new(wire.Inspect), new(wire.RaftEnvelope), new(wire.ExtendedRaftEnvelope), new(wire.Locate))
+	earlierRelease.Listen(responder)
+	c.redirectDials(member, "earlier:1")
+	var statuses []wire.Status
+	for range 2 {
+		leader.controller.getLeader().runCommand(open, func(reply wire.CommandReply) { statuses = append(statuses, reply.Status) })
+	}
+	c.world.RunFor(time.Second)
+	require.Equal(t, []wire.Status{wire.StatusUnavailable, wire.StatusFenced}, statuses, "a concurrent query, and an answer without fences")
 }

@@ -16,7 +16,7 @@ func (s *scenario) recoverWithoutRaftEntries(change func()) {
 	s.advanceTime(s.settings.node.Controller.DemoteAfter)
 	survivor := s.listMachines(func(m *machine) bool { return m != s.findLeader() })[0]
 	s.HoldMessages(func(_, to string, message wire.Message) bool {
-		return to == survivor.address && (message.Kind() == new(wire.RaftEnvelope).Kind() || message.Kind() == new(wire.ExtendedRaftEnvelope).Kind())
+		return to == survivor.address && message.Kind().IsRaft()
 	})
 	change()
 	for _, m := range s.machines {
