@@ -211,8 +211,16 @@ func TestCrashedZoneStaysLapsedAfterAToolAndAFailedOpen(t *testing.T) {
 		requireLapse(tool.GetIdentity().Epoch)
 
 		cancel := other.openWriter("zone", writer.Options{Lease: lastingTTL}, func() {})
+		// The client also sends fences as probes, whose replies may precede the open's epoch.
+		isFenceOfOpen, observeSend := map[uint64]bool{}, s.OnSend
+		s.OnSend = func(from, to string, message wire.Message) {
+			observeSend(from, to, message)
+			if fence, isFence := message.(*wire.Fence); isFence && fence.Writer.Epoch > tool.GetIdentity().Epoch {
+				isFenceOfOpen[fence.RequestID] = true
+			}
+		}
 		s.HoldMessages(func(_, to string, message wire.Message) bool {
-			if _, isFenceReply := message.(*wire.FenceReply); isFenceReply && to == other.address {
+			if reply, isFenceReply := message.(*wire.FenceReply); isFenceReply && to == other.address && isFenceOfOpen[reply.RequestID] {
 				other.process.Defer(func() { cancel(session.ErrUnavailable) })
 				return true
 			}
