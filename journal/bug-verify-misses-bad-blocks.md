@@ -1,4 +1,4 @@
-# `verify` said `identical` although a bad block kept the node from starting (partly open)
+# `verify` said `identical` although a bad block kept the node from starting
 
 **Found by** the operator tester, a model, on real processes with a disk that returns `EIO` for one sector until it is written.
 
@@ -17,6 +17,4 @@ The new test also found that one bad block failed intact values that shared a re
 **Tests.** `TestStartAcceptsBadBlockAfterScrubFindsNothing` (200 of 600 seeds failed), `TestOneScrubRepairsUnreadableRootOfEitherCheckpoint`, `TestSegmentWithBadBlockIsReportedOnceAndNotReused`,
 `TestSegmentWithUnreadableValueIsNotReused`, `TestUnreadableRetainedSegmentOnlyShortensTheRetainedLog`, `TestUnreadableRetainedSegmentWithoutEntriesEndsRetention`.
 
-**Open.** No scrub reads spare files, or superseded values that a start does not replay, so it finds a bad block there only once the log has taken that file.
-A start reads all of the active segment, and fails if the node stops before a scrub has found the block or the log has overwritten it. Seen on a simulated disk. No fix was tried.
-`TestStartAcceptsReusedFileThatAScrubCalledIntact` is expected to fail.
+Bad blocks in spare files and superseded values have [their own entry](bug-reused-file-has-bad-block.md).

@@ -34,12 +34,14 @@ func (s *Store) checkFiles(getDelay func(byteCount int64) time.Duration, done fu
 		store: s, scanner: wal.FrameScanner{Directory: s.directory}, getDelay: getDelay, done: done,
 		firstCheckpointID: s.checkpoints.durable.FileID, lastSegment: s.log.GetActive().ID, lastSequence: s.log.GetDurableSequence(),
 	}
-	s.checkLinks(s.segments.GetSegments(), func() {
-		c.runRead(0, s.directory.RepairFormat, func(err error) {
-			if err != nil {
-				c.reportDamage(datadir.FormatName, err)
-			}
-			c.checkRootsAreReadable(0)
+	s.space.ExpireReadChecks(func() {
+		s.checkLinks(s.segments.GetSegments(), func() {
+			c.runRead(0, s.directory.RepairFormat, func(err error) {
+				if err != nil {
+					c.reportDamage(datadir.FormatName, err)
+				}
+				c.checkRootsAreReadable(0)
+			})
 		})
 	})
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/storage/datadir"
 	"github.com/helmsgate/ringkv/internal/storage/index"
 	"github.com/helmsgate/ringkv/internal/storage/segment"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/vfs"
 )
 
@@ -325,37 +324,106 @@ func TestUnreadableRetainedSegmentWithoutEntriesEndsRetention(t *testing.T) {
 	require.Equal(t, h.store.GetHead().Entry, h.store.history.GetTruncated())
 }
 
-// startAfterReuseOfBadBlock adds a bad block to the first file whose name has prefix, scrubs, writes until
-// that file is the active log segment, and returns the error of a start after a crash.
-func startAfterReuseOfBadBlock(t *testing.T, prefix string) error {
-	h := startHarness(t, 1, Config{SegmentBytes: 16384, LogRetentionBytes: 40_000})
-	overwriteValue := func() {
-		h.putValue("key", 300)
-		h.waitUntilDurable()
-	}
+const reusedSegmentBytes = 16384
+
+func (h *harness) overwriteKeyDurably() {
+	h.putValue("key", 300)
+	h.waitUntilDurable()
+}
+
+func (h *harness) getFileID(name string) vfs.FileID {
+	id, err := h.disk.GetFileID("data/" + name)
+	require.NoError(h.t, err)
+	return id
+}
+
+// startWithUnscrubbedBadBlock adds a bad block to the first file whose name has prefix, and returns that file after a scrub has found nothing.
+func startWithUnscrubbedBadBlock(t *testing.T, prefix string, offset int64) (*harness, vfs.FileID) {
+	h := startHarness(t, 1, Config{SegmentBytes: reusedSegmentBytes, LogRetentionBytes: 40_000})
 	for h.store.checkpoints.durable.FirstSegment <= segment.FirstLogID {
-		overwriteValue()
+		h.overwriteKeyDurably()
 	}
 	h.world.RunFor(time.Second)
 	names, err := h.disk.List("data")
 	require.NoError(t, err)
-	offset := h.config.SegmentBytes / 2
-	h.disk.AddBadBlock("data/"+names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })], offset)
+	name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) })]
+	h.disk.AddBadBlock("data/"+name, offset)
 	require.Zero(t, h.runScrub())
-	isActiveSegmentReadable := func() bool {
-		return !isBadBlock(h.store.log.GetActive().File.ReadAt(make([]byte, h.disk.GetBlockBytes()), offset))
-	}
-	for writeCount := 0; isActiveSegmentReadable(); writeCount++ {
-		require.Less(t, writeCount, 5000, "the log does not reuse the file")
-		overwriteValue()
-	}
-	h.killProcess(false, 0)
-	return h.openStore()
+	return h, h.getFileID(name)
 }
 
 func TestStartAcceptsReusedFileThatAScrubCalledIntact(t *testing.T) {
-	for _, prefix := range []string{"free-", "log-"} {
-		err := startAfterReuseOfBadBlock(t, prefix)
-		knownissue.Expect(t, syscall.EIO.Error(), func(t require.TestingT) { require.NoError(t, err, prefix) })
+	for prefix, offsets := range map[string][]int64{"free-": {0, reusedSegmentBytes / 2, reusedSegmentBytes - 1}, "log-": {reusedSegmentBytes / 2}} {
+		for _, offset := range offsets {
+			for _, restartsFirst := range []bool{false, true} {
+				t.Run(fmt.Sprint(prefix, offset, restartsFirst), func(t *testing.T) {
+					h, fileID := startWithUnscrubbedBadBlock(t, prefix, offset)
+					if restartsFirst {
+						h.killProcess(false, 0)
+						h.recoverStore()
+					}
+					for writeCount := 0; h.getFileID(h.store.log.GetActive().ID.GetName()) != fileID; writeCount++ {
+						require.Less(t, writeCount, 5000, "the log does not reuse the file")
+						// Keys that stay live make the log take every spare file.
+						h.putValue(fmt.Sprint("key/", writeCount), 300)
+						h.waitUntilDurable()
+					}
+					h.killProcess(false, 0)
+					h.recoverStore()
+				})
+			}
+		}
 	}
+}
+
+// addBadBlockToSpareFiles makes the last block of each free-N file unreadable.
+func (h *harness) addBadBlockToSpareFiles() {
+	names, err := h.disk.List("data")
+	require.NoError(h.t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "free-") {
+			h.disk.AddBadBlock("data/"+name, h.config.SegmentBytes-1)
+		}
+	}
+}
+
+func TestStartAcceptsSpareFileThatCloseGaveToTheLog(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: 3 << 20})
+	h.world.RunFor(time.Second)
+	h.addBadBlockToSpareFiles()
+	require.Zero(t, h.runScrub())
+	for h.store.log.GetActive().File != nil {
+		h.putValue("key", 100_000)
+	}
+	require.NoError(t, h.store.Close())
+	h.killProcess(false, 0)
+	require.NoError(t, h.openStore())
+}
+
+func TestExpiryOfReadChecksWaitsForTheAssignmentInProgress(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: reusedSegmentBytes})
+	h.world.RunFor(time.Second)
+	h.store.log.RotateIfReady()
+	h.store.space.StartNextStep()
+	next, isDone := h.store.segments.FindSegment(h.store.log.GetActive().ID+segment.IDStep), false
+	require.Nil(t, next.File)
+	h.store.space.ExpireReadChecks(func() {
+		require.NotNil(t, next.File)
+		isDone = true
+	})
+	h.waitUntil(func() bool { return isDone })
+}
+
+func TestLogReadsEachReusedFileOnceAfterAScrub(t *testing.T) {
+	h := startHarness(t, 1, Config{SegmentBytes: reusedSegmentBytes, LogRetentionBytes: 40_000})
+	countReadBytes := func() int64 {
+		before := h.store.GetStats()
+		for h.store.GetStats().RecycledSegmentCount < before.RecycledSegmentCount+100 {
+			h.overwriteKeyDurably()
+		}
+		return h.store.GetStats().ReadBytes - before.ReadBytes
+	}
+	require.Zero(t, countReadBytes())
+	require.Zero(t, h.runScrub())
+	require.LessOrEqual(t, countReadBytes(), h.store.GetStats().DiskBytes)
 }

@@ -66,6 +66,7 @@ type Space struct {
 	recycledCount   int64
 	pacer           prewritePacer
 	zeros           []byte
+	checks          readChecks
 
 	// allocatingCount is the number of files that refillPool is allocating.
 	allocatingCount int
@@ -78,6 +79,7 @@ type Space struct {
 // OpenSpace opens the segment files of the directory, which it adds to table in name order, and the spare files.
 func OpenSpace(executor *datadir.Executor, table *Table, reservation Reservation) (*Space, error) {
 	s := &Space{executor: executor, table: table, reservation: reservation, lastAssignTime: executor.Loop.Now()}
+	s.checks.checkedFiles = map[*datadir.File]bool{}
 	for _, name := range executor.Directory.GetInitialNames() {
 		if err := s.openExistingFile(name); err != nil {
 			return nil, err
@@ -323,7 +325,17 @@ func (s *Space) trimPool() {
 func (s *Space) assignFile(request fileRequest, taken *poolFile) {
 	directory, name, isSyncStarted := s.executor.Directory, request.target.ID.GetName(), false
 	s.isBusy, s.lastAssignTime = true, s.executor.Loop.Now()
+	needsCheck := request.target.ID.IsLog() && !s.checks.checkedFiles[taken.file]
+	s.checks.isAssigning = true
+	if needsCheck {
+		s.checks.checkedFiles[taken.file] = true
+	}
 	s.executor.RunWork(func() error {
+		if needsCheck {
+			if err := s.overwriteUnreadableBlocks(taken); err != nil {
+				return err
+			}
+		}
 		if taken.file.GetName() != name {
 			// A file with unsynced zeros would keep its descriptor.
 			if taken.writtenBytes > 0 && taken.writtenBytes < s.table.segmentBytes {
@@ -340,7 +352,9 @@ func (s *Space) assignFile(request fileRequest, taken *poolFile) {
 		isSyncStarted = !vfs.IsOutOfDescriptors(err)
 		return err
 	}, func(err error) {
+		s.endAssignmentAttempt()
 		if vfs.IsNoSpace(err) && !isSyncStarted {
+			delete(s.checks.checkedFiles, taken.file)
 			s.HandleNoSpace(err)
 			s.executor.RunAfter(s.executor.RetryDelay, func() { s.assignFile(request, taken) })
 			return
@@ -373,6 +387,9 @@ func (s *Space) AttachFileNow(target *Segment) error {
 	// If an interrupted assignment already gave a file this name, that file holds no frame yet.
 	if len(s.pool) > 0 {
 		taken := s.takeFromPool(true)
+		if err := s.overwriteUnreadableBlocks(taken); err != nil {
+			return err
+		}
 		if err := taken.file.RenameDurably(name); err != nil {
 			return err
 		}
@@ -387,6 +404,7 @@ func (s *Space) AttachFileNow(target *Segment) error {
 	if err := opened.AllocateDurably(s.table.segmentBytes); err != nil && !vfs.IsNoSpace(err) {
 		return err
 	}
+	s.checks.checkedFiles[opened] = true
 	s.attachFile(target, opened, s.table.segmentBytes)
 	return directory.Sync()
 }
@@ -404,6 +422,7 @@ func (s *Space) allocateFile(release func()) {
 		return nil
 	}, func(isSuccess bool) {
 		if isSuccess {
+			s.checks.checkedFiles[created.file] = true
 			s.addToPool(created)
 		}
 	}, release)
@@ -412,6 +431,7 @@ func (s *Space) allocateFile(release func()) {
 func (s *Space) removeDiscardedFile() {
 	removed := s.discarded[0]
 	s.discarded = s.discarded[1:]
+	delete(s.checks.checkedFiles, removed.file)
 	s.RunStep("remove "+removed.file.GetName(), func() error {
 		if err := removed.file.Remove(); !errors.Is(err, fs.ErrNotExist) {
 			return err
