@@ -6,14 +6,12 @@
 
 **Cause.** The agent orders writes by their keys, which `RKV.OWNED` and `RKV.ADOPT` do not name.
 
-**Fix.** Under `--writer`, both first wait for the connections that have hung up.
+**Fix.** Under `--writer`, both first wait for the writes of the connections that have hung up.
 
 **Rejected.** Refusing the closed connections' writes under the prefix: a scan of all keys would drop the writes of unrelated half-closed clients.
 
-**Cost.** Both answer `UNAVAILABLE` while an earlier half-closed pipeline runs for longer than `--write-timeout`.
+**Cost.** Both answer `UNAVAILABLE` while an earlier half-closed pipeline writes for longer than `--write-timeout`.
 
 **Test.** `TestScanOfOwnedKeysFollowsTheWritesOfEarlierHangups`.
 
-**Open regression.** The agent tester, a model, found on real processes that a half-closed connection with only `GET`s, whose client reads slowly, causes that error too, in a healthy cluster. `544aa63` answers.
-`waitBeforeAcquiringScan` waits for the end of each such connection, because it does not know whether the unparsed input has a write. No fix was tried. Without the wait, a zone would again lose keys that it had listed.
-`TestHalfClosedReaderDoesNotFailScanOfOwnedKeys` is expected to fail.
+**Regression.** The wait also covered [connections that only read](bug-half-closed-reader-blocks-owned-scan.md).

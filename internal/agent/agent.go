@@ -95,6 +95,7 @@ type server struct {
 	budget      *budget
 	changes     *changeFeed
 	cursors     cursorTable
+	ownedScans  scanLimiter
 	// overflowed wakes runMaintenance when a change has taken the view past the limit.
 	overflowed chan struct{}
 	// refusedRecords gives it the sizes, by key, of unpublished records that did not fit.
@@ -111,7 +112,9 @@ type server struct {
 	connections connlimit.Limiter
 	// connectionCancels has the context.CancelFunc of each connection, by its ID.
 	connectionCancels sync.Map
-	denials           security.DenialLog
+	// writeScanners has the *writeScanner of each connection under --writer, by its ID.
+	writeScanners sync.Map
+	denials       security.DenialLog
 }
 
 // Run serves until ctx ends, and then flushes the writers. It returns an error if the
@@ -126,6 +129,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("write timeout %v and byte limit %d must be positive", config.WriteTimeout, config.MaxBytes)
 	}
 	s := &server{config: config, startedAt: time.Now(), overflowed: make(chan struct{}, 1), refusedRecords: make(chan map[string]int64, 1)}
+	s.ownedScans.slots = make(chan struct{}, maxOwnedScans)
 	if s.passwordHash, err = loadPasswordHash(config.PasswordFile); err != nil {
 		return err
 	}

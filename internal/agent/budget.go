@@ -120,19 +120,25 @@ func (p *pool) tryReserve(byteCount int64) bool {
 	return hasCapacity
 }
 
+// newProgressContext returns a context that ends after a period of timeout without a change of counter.
+func newProgressContext(parent context.Context, counter *atomic.Int64, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	count := counter.Load()
+	go runPeriodically(ctx, timeout, func() {
+		previousCount := count
+		if count = counter.Load(); count == previousCount {
+			cancel()
+		}
+	})
+	return ctx, cancel
+}
+
 // waitForMemory evicts from the cache to free byteCount in target, until tryProceed succeeds.
 // It returns false after a Config.WriteTimeout without a change of target.successCount, or when the connection ends.
 func (c *connection) waitForMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
 	c.prepareToBlock()
-	ctx, cancel := context.WithCancel(c.ctx)
+	ctx, cancel := newProgressContext(c.ctx, &target.successCount, c.server.config.WriteTimeout)
 	defer cancel()
-	successCount := target.successCount.Load()
-	go runPeriodically(ctx, c.server.config.WriteTimeout, func() {
-		previousCount := successCount
-		if successCount = target.successCount.Load(); successCount == previousCount {
-			cancel()
-		}
-	})
 	if target.waiterLock != nil {
 		select {
 		case target.waiterLock <- struct{}{}:

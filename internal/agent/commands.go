@@ -47,6 +47,8 @@ const (
 	flagTTL
 	// flagScan marks a command that may read any key.
 	flagScan
+	// flagOwnership marks a command that changes the owner of a key. Every other write has flagAsync.
+	flagOwnership
 )
 
 // commands is set by init, because EXEC refers to it.
@@ -81,13 +83,13 @@ func listCommands() map[string]*command {
 		"SETEX":        {3, 3, 1, flagAsync, newSetExpiryCommand("EX")},
 		"PSETEX":       {3, 3, 1, flagAsync, newSetExpiryCommand("PX")},
 		"RKV.SETASYNC": {2, unlimited, 1, flagAsync, (*connection).runSetAsync},
-		"RKV.ACQUIRE":  {1, 2, 1, 0, (*connection).runAcquire},
+		"RKV.ACQUIRE":  {1, 2, 1, flagOwnership, (*connection).runAcquire},
 		"MSET":         {2, unlimited, 0, flagAsync, (*connection).runSetMany},
-		"RKV.MACQUIRE": {1, unlimited, unlimited, 0, (*connection).runAcquireGroup},
-		"RKV.RELEASE":  {1, 4, 1, 0, (*connection).runRelease},
+		"RKV.MACQUIRE": {1, unlimited, unlimited, flagOwnership, (*connection).runAcquireGroup},
+		"RKV.RELEASE":  {1, 4, 1, flagOwnership, (*connection).runRelease},
 		"RKV.WRITER":   {0, 0, 0, 0, (*connection).runWriter},
 		"RKV.WRITERS":  {1, 4, 0, flagBarrier, (*connection).runWriters},
-		"RKV.ADOPT":    {2, 3, 0, flagBarrier, (*connection).runAdopt},
+		"RKV.ADOPT":    {2, 3, 0, flagBarrier | flagOwnership, (*connection).runAdopt},
 		"RKV.OPEN":     {1, 5, 0, flagBarrier, (*connection).runOpen},
 		"RKV.FLUSH":    {0, 0, 0, flagBarrier, (*connection).runFlush},
 

@@ -34,6 +34,8 @@ type connection struct {
 	rawSocket    *observedSocket
 	input        *input
 	directWriter *directWriter
+	// writeScanner gets no input without --writer.
+	writeScanner writeScanner
 	// drainTimer is nil until a send finds that the client has closed the connection, and then ends it.
 	drainTimer *time.Timer
 	// hasNewInput is set from a read until the next write has collected the hang-ups that preceded it.
@@ -113,6 +115,11 @@ func (s *server) serveConnection(serverContext context.Context, socket net.Conn,
 	c.output.writeLargeValue = c.sendLargeValue
 	c.directWriter = newDirectWriter(secured)
 	c.input = newInput(secured, &s.budget.readAhead, s.config.WriteTimeout, func() { s.writeOrder.collectHangups(id) })
+	if s.writeOrder.hasSharedWriter {
+		c.writeScanner.socket, c.input.socket = secured, &c.writeScanner
+		s.writeScanners.Store(id, &c.writeScanner)
+		defer s.writeScanners.Delete(id)
+	}
 	if s.passwordHash == nil {
 		c.markAuthenticated()
 	}
@@ -187,6 +194,7 @@ func (c *connection) executeRequests() {
 			c.executeRequest(next)
 			c.resetKeys()
 		}
+		c.writeScanner.executedCount.Add(1)
 		if c.releaseCommand(); c.commandBytes == 0 {
 			c.waitForEarlierHangups()
 		}
@@ -212,7 +220,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 			c.input.readAhead()
 			c.waitForProgress(c.input.ready)
 		default:
-			return c.socket.Read(buffer)
+			return c.input.socket.Read(buffer)
 		}
 	}
 	return 0, c.ctx.Err()

@@ -101,18 +101,40 @@ func (c *connection) waitForEarlierHangups() {
 	}
 }
 
-// findEarlierHangup returns the channel that is closed at the end of a connection whose writes rank below rank, or nil.
-func (o *writeOrder) findEarlierHangup(rank writeRank) (done <-chan struct{}) {
-	o.runLocked(func() {
-		if len(o.draining) > 0 && rank.isAfter(o.draining[0].rank) {
-			done = o.draining[0].progress.done
+// findEarlierWrite returns a draining connection below rank that has an incomplete write or may yet submit one, or nil.
+// In the first case, writeDone is the channel of that write.
+func (s *server) findEarlierWrite(rank writeRank) (earlier *drainProgress, writeDone <-chan struct{}) {
+	order := &s.writeOrder
+	order.runLocked(func() {
+		var submitted map[int64]*drainProgress
+		for _, draining := range order.draining {
+			if !rank.isAfter(draining.rank) {
+				break
+			}
+			scanner, isServed := s.writeScanners.Load(draining.id)
+			if !isServed || !scanner.(*writeScanner).hasSubmittedAllWrites() {
+				earlier = draining.progress
+				return
+			}
+			setEntry(&submitted, draining.id, draining.progress)
+		}
+		if submitted == nil {
+			return
+		}
+		for _, writes := range order.pending.writes {
+			for _, write := range writes {
+				if progress := submitted[write.stamp.connectionID]; progress != nil && !isClosed(write.future.Done()) {
+					earlier, writeDone = progress, write.future.Done()
+					return
+				}
+			}
 		}
 	})
-	return done
+	return earlier, writeDone
 }
 
-// waitBeforeAcquiringScan orders a command that acquires keys which it does not name: it waits for the connections that have hung up
-// by now. Without --writer those have other writers, which own none of the keys or are fenced.
+// waitBeforeAcquiringScan orders a command that acquires keys which it does not name: it waits for the writes of the connections
+// that have hung up by now. Without --writer those have other writers, which own none of the keys or are fenced.
 func (c *connection) waitBeforeAcquiringScan() (err error) {
 	order := &c.server.writeOrder
 	if !order.hasSharedWriter {
@@ -124,9 +146,17 @@ func (c *connection) waitBeforeAcquiringScan() (err error) {
 	ctx, cancel := c.newCallContext()
 	defer cancel()
 	c.runBlockingCall(func() {
-		for done := order.findEarlierHangup(rank); done != nil; done = order.findEarlierHangup(rank) {
-			if !waitForChannels(ctx, []<-chan struct{}{done}) {
-				err = fmt.Errorf("%w: the commands of a closed connection still run after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
+		for earlier, writeDone := c.server.findEarlierWrite(rank); earlier != nil; earlier, writeDone = c.server.findEarlierWrite(rank) {
+			var nextPoll <-chan time.Time
+			if writeDone == nil {
+				nextPoll = time.After(maxPollInterval)
+			}
+			select {
+			case <-nextPoll:
+			case <-writeDone:
+			case <-earlier.done:
+			case <-ctx.Done():
+				err = fmt.Errorf("%w: the writes of a closed connection still run after %v", ringkv.ErrUnavailable, c.server.config.WriteTimeout)
 				return
 			}
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -92,10 +91,12 @@ func TestClosedConnectionsKeepNoClientOutInAnOutage(t *testing.T) {
 	}
 }
 
-func TestHalfClosedReaderDoesNotFailScanOfOwnedKeys(t *testing.T) {
-	t.Parallel()
+// scanBesideHalfClosedReader returns the first line of an RKV.OWNED that follows the half-close of a connection whose client reads no value.
+// That connection sends a write, readCount GETs of 32 KiB, and then lastCommands.
+func scanBesideHalfClosedReader(t *testing.T, writeTimeout time.Duration, readCount int, lastCommands string) string {
+	t.Helper()
 	cluster := ringkvtest.Start(t, ringkvtest.Config{NodeCount: 3})
-	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: time.Second})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: writeTimeout})
 	current, halfClosed := connectRaw(t, address), connectRaw(t, address)
 	runCommand := func(command string) string {
 		current.send(command + "\r\n")
@@ -107,10 +108,38 @@ func TestHalfClosedReaderDoesNotFailScanOfOwnedKeys(t *testing.T) {
 	for isCached := false; !isCached; {
 		isCached = runCommand("*3\r\n$3\r\nSET\r\n$3\r\nmap\r\n$32768\r\n"+strings.Repeat("x", 32768)) == "+OK\r\n" && runCommand("EXISTS map") == ":1\r\n"
 	}
-	// The 64 MiB of replies exceed the socket buffers.
-	halfClosed.send(strings.Repeat("GET map\r\n", 2048))
+	// The replies exceed the socket buffers.
+	halfClosed.send("RKV.SETASYNC other 1\r\n" + strings.Repeat("GET map\r\n", readCount) + lastCommands)
 	require.NoError(t, halfClosed.CloseWrite())
-	halfClosed.requireLines("$32768")
-	reply := runCommand("RKV.OWNED 0 MATCH player")
-	knownissue.Expect(t, "the commands of a closed connection still run", func(t require.TestingT) { require.Equal(t, "*2\r\n", reply) })
+	halfClosed.requireLines("+OK", "$32768")
+	return runCommand("RKV.OWNED 0 MATCH player")
+}
+
+func TestHalfClosedReaderDoesNotFailScanOfOwnedKeys(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "*2\r\n", scanBesideHalfClosedReader(t, testTimeout/2, 2048, ""))
+}
+
+func TestScanOfOwnedKeysWaitsForAWriteBehindUnreadReplies(t *testing.T) {
+	t.Parallel()
+	require.Contains(t, scanBesideHalfClosedReader(t, time.Second, 1024, "RKV.RELEASE map\r\n"), "the writes of a closed connection still run")
+}
+
+func TestScanOfOwnedKeysWaitsForAnIncompleteWriteOfAHalfClosedReader(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	address := startAgent(t, agent.Config{Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: testTimeout}, WriterName: "zone", WriteTimeout: time.Second})
+	current, halfClosed := connectRaw(t, address), connectRaw(t, address)
+	stopNodes(t, cluster)
+	// The 16 MB of replies exceed the socket buffers.
+	halfClosed.send("RKV.SETASYNC player 1\r\n" + strings.Repeat("*2\r\n$4\r\nECHO\r\n$16000\r\n"+strings.Repeat("x", 16_000)+"\r\n", 1000))
+	require.NoError(t, halfClosed.CloseWrite())
+	// The half-close reaches the agent after that input.
+	for line := ""; !strings.Contains(line, "the writes of a closed connection still run"); {
+		current.send("RKV.OWNED 0\r\n")
+		var err error
+		line, err = current.reader.ReadString('\n')
+		require.NoError(t, err)
+	}
+	startNodes(t, cluster)
 }

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/helmsgate/ringkv"
@@ -27,6 +28,8 @@ const (
 	maxCursors = 64
 	// cursorBufferDivisor gives the pages of all cursors together an eighth of Config.MaxBytes.
 	cursorBufferDivisor = 8 * maxCursors
+	// maxOwnedScans is the number of slots in server.ownedScans.
+	maxOwnedScans = 4
 )
 
 var errInvalidCursor = errors.New("invalid cursor: it was used, has expired, or belongs to another MATCH pattern, writer or credential")
@@ -115,6 +118,31 @@ func (t *cursorTable) closeAll() {
 	}
 }
 
+// scanLimiter bounds the concurrent RKV.OWNED commands of the shared writer. They divide one event loop, so many at once would all time out.
+type scanLimiter struct {
+	slots chan struct{}
+	// releaseCount counts the commands that have left a slot.
+	releaseCount atomic.Int64
+}
+
+// acquireSlot returns false when ctx ends, or after a stallTimeout in which no slot was released. The caller
+// then runs without one, since the commands in the slots may wait for a range that it does not need.
+func (l *scanLimiter) acquireSlot(ctx context.Context, stallTimeout time.Duration) bool {
+	ctx, cancel := newProgressContext(ctx, &l.releaseCount, stallTimeout)
+	defer cancel()
+	select {
+	case l.slots <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (l *scanLimiter) releaseSlot() {
+	l.releaseCount.Add(1)
+	<-l.slots
+}
+
 // scanOptions holds the arguments of SCAN cursor [MATCH pattern] [COUNT count] [TYPE type].
 type scanOptions struct {
 	cursorID uint64
@@ -183,6 +211,13 @@ func (c *connection) scanKeys(arguments [][]byte, writer *ringkv.Writer) error {
 		scan = c.server.newCursor(source, c.identity)
 	} else if scan, err = c.server.cursors.takeCursor(options.cursorID, source); err != nil {
 		return err
+	}
+	// The cursor has left the table, which could drop it during this wait.
+	if limiter := &c.server.ownedScans; writer != nil && writer == c.server.writer {
+		var hasSlot bool
+		if c.runBlockingCall(func() { hasSlot = limiter.acquireSlot(c.ctx, c.server.config.WriteTimeout/2) }); hasSlot {
+			defer limiter.releaseSlot()
+		}
 	}
 	ctx, cancel := c.newCallContext()
 	defer cancel()

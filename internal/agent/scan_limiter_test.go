@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+func TestScanWaitsForASlotUnlessAllAreStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stallTimeout, scanCount = 2500 * time.Millisecond, 10
+		limiter, startTime := scanLimiter{slots: make(chan struct{}, 1)}, time.Now()
+		for range scanCount {
+			go func() {
+				if limiter.acquireSlot(t.Context(), stallTimeout) {
+					time.Sleep(time.Second)
+					limiter.releaseSlot()
+				}
+			}()
+		}
+		synctest.Wait()
+		require.True(t, limiter.acquireSlot(t.Context(), stallTimeout))
+		require.False(t, limiter.acquireSlot(t.Context(), stallTimeout))
+		require.Equal(t, scanCount*time.Second+stallTimeout, time.Since(startTime))
+	})
+}
+
+func TestOnlyScansOfTheSharedWriterTakeASlot(t *testing.T) {
+	t.Parallel()
+	idle, shared := newIdleConnection(t, time.Minute), &ringkv.Writer{}
+	limiter := &idle.server.ownedScans
+	limiter.slots = make(chan struct{}, 1)
+	countSlots := func(writer *ringkv.Writer) int64 {
+		id := idle.server.cursors.putCursor(&cursor{source: scanSource{writer: writer}, cancel: func() {}, stop: func() {}, err: io.EOF}, 0)
+		require.ErrorIs(t, idle.scanKeys([][]byte{fmt.Append(nil, id)}, writer), io.EOF)
+		return limiter.releaseCount.Swap(0)
+	}
+	require.Zero(t, countSlots(nil))
+	require.Zero(t, countSlots(shared))
+	idle.server.writer = shared
+	require.EqualValues(t, 1, countSlots(shared))
+}
