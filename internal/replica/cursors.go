@@ -30,3 +30,6 @@ func (r *Replica) ListVotedSpans() (spans []ring.Span) {
 	}
 	return spans
 }
+
+// ListStalledPulls is [antientropy.Engine.ListStalledPulls].
+func (r *Replica) ListStalledPulls() []wire.PulledLog { return r.engine.ListStalledPulls() }

@@ -86,6 +86,29 @@ func TestSoleVoterDeletesOnlyAKeyThatNoLearnerHolds(t *testing.T) {
 	require.Len(t, c.listSaved(3), 2001)
 }
 
+func TestFullLearnerRepairsOrConfirmsAnUnreadableKey(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved("shared/", 1, value, 1, 2, 3)
+	c.fillWithOwnData()
+	c.demoteThirdVoter()
+	c.cutPower(4)
+	c.appendSaved("sole/", 1, value, 1, 2)
+	c.appendSaved("intact/", 2000, testValue, 1, 2)
+	c.cutPower(2)
+	c.startNode(1, c.cutPower(1))
+	c.corruptValues(1, value)
+	sole := c.nodes[1].replica
+	sole.ConfirmDisk()
+	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{3, 4}})
+	c.startNode(4, vfs.NewMemory())
+	c.waitUntil("the sole voter lists a key", func() bool { return len(sole.ListUnreadableKeys()) > 0 })
+	require.True(t, c.nodes[3].store.IsDiskFull())
+	require.Equal(t, []string{"sole/0"}, sole.DeleteUnreadableKeys([]string{"shared/0", "sole/0"}))
+	c.waitUntilCaughtUp(4)
+	require.Contains(t, c.listSaved(4), "shared/0")
+	require.Empty(t, sole.ListUnreadableKeys())
+}
+
 // Node 3 was removed from the range before node 2 died.
 func TestLastLiveVoterOfTwoListsItsUnreadableKey(t *testing.T) {
 	c, value := startCluster(t, Config{}), []byte("a value to corrupt")

@@ -1,6 +1,10 @@
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+)
 
 // Space tells a neighbor which changes of clients the sender refuses. It is sent when it changes, from format version 3.
 type Space struct {
@@ -13,7 +17,7 @@ type Space struct {
 func (m *Space) Transcode(c *Codec) { c.Flags(&m.IsDiskFull, &m.IsIndexFull, &m.IsDiskLow) }
 
 // NodeUsage precedes the first Heartbeat of each round of status requests, from format version 3. From version 4,
-// it also precedes one whenever the index has changed much.
+// it also precedes one whenever the index has changed much, or PulledLogs has changed.
 type NodeUsage struct {
 	// The node refuses new keys while IndexBytes exceeds IndexLimitBytes.
 	IndexBytes      int64 `json:"index_bytes"`
@@ -28,7 +32,24 @@ type NodeUsage struct {
 	CredentialExpiry time.Time `json:"credential_expiry,omitzero"`
 	// LeaderProbeError, unless empty, is why this controller replica cannot connect to the leader's advertised address.
 	LeaderProbeError string `json:"leader_probe_error,omitempty"`
+	// PulledLogs covers the ranges that the node holds, and has not pulled recently. It needs format version 4.
+	PulledLogs []PulledLog `json:"pulled_logs,omitempty"`
 }
+
+// PulledLog says that a node has received every change to the slots from First to Last, up to Entry
+// in the log that Node had under DiskID. Its JSON is also part of the disk format.
+type PulledLog struct {
+	First  ring.Slot   `json:"First"`
+	Last   ring.Slot   `json:"Last"`
+	Node   ring.NodeID `json:"Node"`
+	DiskID uint64      `json:"DiskID"`
+	Entry  uint64      `json:"Entry"`
+	// HasGaps means that the node may have lost some of them since: by damage, or as a learner in an unfinished comparison.
+	HasGaps bool `json:"HasGaps,omitempty"`
+}
+
+// GetSpan returns the slots from First to Last.
+func (p PulledLog) GetSpan() ring.Span { return ring.Span{First: p.First, Last: p.Last} }
 
 // Transcode implements Message.
 func (m *NodeUsage) Transcode(c *Codec) { c.JSON(m) }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -187,13 +186,15 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	incoming, _ := old.FindSwap()
 	var voters []ring.NodeID
 	for _, id := range slices.Concat(removeID(old.Voters, incoming), old.Previous, old.Voters) {
-		if d.mayBeRunning(id) && before.IsAdmitted(id, d.Ring.FindNode(id).DiskID) && len(voters) < ring.QuorumSize {
+		if d.mayBeRunning(id) && before.IsAdmitted(id, d.Ring.FindNode(id).DiskID) && !d.isRolledBack(id, old, before) && len(voters) < ring.QuorumSize {
 			voters = addID(voters, id)
 		}
 	}
 	loss := "the last writes, if only the lost voters had saved them"
 	if hasIntactSource = len(voters) > 0; !hasIntactSource {
 		voters, loss = d.chooseIncompleteCopies(old, before), "every write that this incomplete or outdated copy lacks; deleted keys may reappear"
+	} else if !slices.ContainsFunc(voters, func(id ring.NodeID) bool { return !d.isDiskUnverified(id, old) }) {
+		loss += "; this data directory is unverified, so if it was restored from a copy, also every write and delete since that copy"
 	}
 	if len(voters) == 0 {
 		voters, loss = slices.Concat(d.listLiveNodes(slices.Concat(old.Learners, old.Voters, old.Previous, old.Target)), liveNodes)[:1:1], "every key: no live node holds the range"
@@ -208,31 +209,6 @@ func (d *draft) restartRange(current, old *ring.Range, before *ring.Ring, liveNo
 	}
 	d.renewEpoch(current)
 	return recovered, hasIntactSource
-}
-
-// chooseIncompleteCopies returns, for a range of before that has no intact voter, the largest learner and the largest
-// damaged or restored disk, if they have any data. No report shows which of the two has the later writes, so they must merge.
-func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) (sources []ring.NodeID) {
-	hasOtherDisk := func(id ring.NodeID) bool { return !before.IsAdmitted(id, d.getObservation(id).Report.DiskID) }
-	learners := FilterIDs(old.Learners, func(id ring.NodeID) bool { return !hasOtherDisk(id) })
-	for _, candidates := range [][]ring.NodeID{learners, FilterIDs(ListInvolvedNodes(old), hasOtherDisk)} {
-		source, sourceBytes := ring.NodeID(0), 0.0
-		for _, id := range d.listLiveNodes(candidates) {
-			if byteCount := d.estimateCopyBytes(id, old, before); byteCount > sourceBytes {
-				source, sourceBytes = id, byteCount
-			}
-		}
-		if source != 0 {
-			sources = addID(sources, source)
-		}
-	}
-	// A full node could never finish the merge, and the range would stay unwritable.
-	if slices.ContainsFunc(sources, func(id ring.NodeID) bool { return d.getObservation(id).Report.IsFull() }) {
-		return []ring.NodeID{slices.MaxFunc(sources, func(a, b ring.NodeID) int {
-			return cmp.Compare(d.estimateCopyBytes(a, old, before), d.estimateCopyBytes(b, old, before))
-		})}
-	}
-	return sources
 }
 
 // estimateCopyBytes returns the size of node id's copy of old, which is a range of before that involves it.

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -91,9 +90,7 @@ func TestRecoveryKeepsADamagedDiskBesideALargerSnapshot(t *testing.T) {
 	firstThree := []ring.NodeID{1, 2, 3}
 	next := recoverOneRange(t, ring.Range{Voters: firstThree, Target: firstThree},
 		map[ring.NodeID]wire.NodeReport{snapshot: {DiskID: 1000, StoredBytes: 99}, damaged: {DiskID: 1000, StoredBytes: 9}})
-	knownissue.Expect(t, "the damaged disk is no source", func(t require.TestingT) {
-		require.Contains(t, next.Ring.Ranges[0].Voters, ring.NodeID(damaged), "the damaged disk is no source")
-	})
+	require.Contains(t, next.Ring.Ranges[0].Voters, ring.NodeID(damaged), "the damaged disk is no source")
 }
 
 func TestRecoveryAbandonsOnlyTheSilentHolders(t *testing.T) {

@@ -90,6 +90,8 @@ type Engine struct {
 	// savedProgress is the encoding last stored by SaveProgress.
 	savedProgress           []byte
 	nextPull, nextSlowCheck time.Duration
+	// pulledLogs has at most one element for each slot and node. See pulled_logs.go.
+	pulledLogs []wire.PulledLog
 
 	// listedKeys and listedStates are the memory of the last PullReply.
 	listedKeys   map[string]bool
@@ -107,6 +109,7 @@ type Engine struct {
 // rangeState is the state of anti-entropy for one range epoch.
 type rangeState struct {
 	*role.Range
+	createdAt time.Duration
 	// streams has one element for each other voter or, on a learner, for its source.
 	// The incoming voter of a swap also has one for the outgoing voter, as has any other voter until EndRestoration, or after StartRelay.
 	streams []*stream
@@ -125,7 +128,7 @@ type rangeState struct {
 	// scans serves the neighbors' transfers.
 	scans  map[ring.NodeID]*sourceScan
 	growth logGrowth
-	// unreadable has, for each key with a value that a sole voter could not read, the learners that asked for it.
+	// unreadable has, for each key with a value that a sole voter could not read, the learners that lack it.
 	unreadable map[string][]ring.NodeID
 
 	purge          purgeLimit
@@ -150,6 +153,9 @@ func New(config Config) *Engine {
 	e := &Engine{config: config, node: config.Node, loop: config.Node.Loop, store: config.Node.Store, listedKeys: map[string]bool{}}
 	e.repairs.versions = map[string]record.Version{}
 	e.pacer = pacer{loop: e.loop, onReady: e.advanceTransfers, rate: initialRate, typicalCost: pacedChunkBytes}
+	if e.store.IsDamaged() {
+		e.recordDamage()
+	}
 	return e
 }
 
@@ -213,6 +219,7 @@ func (e *Engine) HandleRanges() {
 	stored, previous := progress{}, e.ranges
 	if !e.hasRing {
 		stored = e.loadProgress()
+		e.pulledLogs = stored.PulledLogs
 	} else if e.incarnation == e.node.Ring.Incarnation {
 		stored = describeProgress(previous, nil)
 	}
@@ -228,6 +235,7 @@ func (e *Engine) HandleRanges() {
 		}
 	}
 	e.hasRing, e.incarnation = true, e.node.Ring.Incarnation
+	e.pulledLogs = trimPulledLogs(e.pulledLogs, e.node.Ring, e.node.ID)
 	role.UpdateStates(&e.ranges, e.node.Ranges, func(current *role.Range) *rangeState { return e.createRange(current, stored, previous) })
 	for _, state := range e.ranges {
 		// A removal ends within its epoch.
@@ -259,6 +267,7 @@ func (e *Engine) rememberUnsentKey(key string) {
 
 func (e *Engine) createRange(current *role.Range, stored progress, previousRanges []*rangeState) *rangeState {
 	state := &rangeState{Range: current, pullPages: map[ring.NodeID]pullPage{}, scans: map[ring.NodeID]*sourceScan{}, unreadable: map[string][]ring.NodeID{}}
+	state.createdAt = e.loop.Now()
 	state.nextComparison = e.loop.Now() + eventloop.DrawDuration(e.loop, e.config.ComparisonInterval/2, e.config.ComparisonInterval)
 	if !current.IsVoter && !current.IsOutgoing && len(current.Voters) > 0 {
 		state.streams = []*stream{e.createStream(state, e.chooseSource(current.Range, previousRanges), record.Position{})}

@@ -8,6 +8,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const progressMetadataName = "replica/progress"
@@ -17,6 +18,8 @@ const progressMetadataName = "replica/progress"
 type progress struct {
 	Cursors   []spanCursor  `json:"Cursors"`
 	Witnesses []nodeWitness `json:"Witnesses"`
+	// PulledLogs is erased by an earlier release, which would not keep it true.
+	PulledLogs []wire.PulledLog `json:"PulledLogs,omitempty"`
 }
 
 // storedPosition is the stored form of a record.Position.
@@ -128,15 +131,22 @@ func (e *Engine) SaveProgress() {
 			}
 		}
 	}
-	encoded, err := json.Marshal(describeProgress(voterRanges, e.node.Peers.List()))
+	e.updatePulledLogs()
+	current := describeProgress(voterRanges, e.node.Peers.List())
+	current.PulledLogs = e.pulledLogs
+	e.storeProgress(current)
+	for _, update := range updates {
+		e.store.Sync(update)
+	}
+}
+
+func (e *Engine) storeProgress(current progress) {
+	encoded, err := json.Marshal(current)
 	if err != nil {
 		panic(fmt.Sprintf("encode metadata %q: %v", progressMetadataName, err))
 	}
 	if !bytes.Equal(encoded, e.savedProgress) {
 		e.savedProgress = encoded
 		e.store.PutMetadata(progressMetadataName, encoded)
-	}
-	for _, update := range updates {
-		e.store.Sync(update)
 	}
 }

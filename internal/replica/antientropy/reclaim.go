@@ -96,6 +96,7 @@ func (e *Engine) reclaimKey(state *rangeState, source *wire.KeyState) {
 		e.mergeState(state, source)
 	case !isSuperseded:
 	case mayDrop && (isDeleted || e.store.IsDiskFull() && source.Saved.ValueLength < held.Saved.ValueLength):
+		e.prepareDrop(state)
 		e.store.Drop(source.Key)
 		e.stats.DroppedKeys++
 	case isDeleted:

@@ -67,6 +67,9 @@ func (e *Engine) canServe(state *rangeState, link *peer.Link, request wire.PeerR
 	if request.GetPeerRequest().IsRestoring && (state.Trust != role.TrustNone || (state.IsVoter || state.IsOutgoing) && e.hasPositionsOf(link, request)) {
 		return true
 	}
+	if state.canServeRepair(request) {
+		return true
+	}
 	return state.IsEpochDurable && (state.CanVote() || state.IsOutgoing && state.Trust == role.TrustFull)
 }
 

@@ -7,14 +7,16 @@ import (
 	"strings"
 
 	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// The sole voter of a range has no neighbor to repair a value from, and no learner can catch up without that value.
-// So the range stays without a quorum until an operator accepts the loss of the key.
+// The sole voter of a range can repair a value only from a learner, and no learner can catch up without that value.
+// If none has it, the range stays without a quorum until an operator accepts the loss of the key.
 
 const maxUnreadableKeys = 1024
 
@@ -48,7 +50,32 @@ func (state *rangeState) recordReads(learner ring.NodeID, records []record.Recor
 	}
 }
 
-// isUnreadable reports whether every running learner has asked in vain for a value of key. One that has not may hold an intact copy.
+// repairFromLearners fetches the corrupt values of keys from each learner, and notes which lack them too. A full learner never asks for a value.
+func (e *Engine) repairFromLearners(state *rangeState, keys []wire.HeldKey) {
+	for _, id := range state.Learners {
+		if learner := e.node.Peers.Find(id); learner != nil && learner.IsReachable() {
+			peer.SendRequest(learner, state.Epoch, &wire.Fetch{Keys: keys}, func(reply *wire.FetchReply) {
+				e.handleRepairReply(reply)
+				for _, source := range reply.States {
+					if _, isCorrupt := e.repairs.versions[source.Key]; !isCorrupt {
+						delete(state.unreadable, source.Key)
+					} else if learners, isKnown := state.unreadable[source.Key]; isKnown && !slices.Contains(learners, id) {
+						state.unreadable[strings.Clone(source.Key)] = append(learners, id)
+					}
+				}
+			})
+		}
+	}
+}
+
+// canServeRepair reports whether this node is a learner, and request can only come from repairFromLearners, which merges nothing.
+// An outgoing voter becomes a learner within its epoch, so a restoring fetch, or that of a swap, may still arrive.
+func (state *rangeState) canServeRepair(request wire.PeerRequestMessage) bool {
+	fetch, isFetch := request.(*wire.Fetch)
+	return isFetch && !fetch.IsRestoring && !state.IsVoter && !state.IsOutgoing && len(state.Voters) < ring.ReplicaCount
+}
+
+// isUnreadable reports whether every running learner is known to lack a value of key. Any other may hold an intact copy.
 func (e *Engine) isUnreadable(state *rangeState, key string) bool {
 	learners := state.unreadable[key]
 	return len(learners) > 0 && state.isLastReachableVoter() && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
 	"github.com/helmsgate/ringkv/internal/testing/history"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -102,5 +101,5 @@ func TestRecoveryBesideACompleteLearnerRevivesNoKey(t *testing.T) {
 		s.waitUntilHealthy()
 		liveCopyCount = s.countLiveCopies()
 	}).Err)
-	knownissue.Expect(t, "copies of the deleted key", func(t require.TestingT) { require.Zero(t, liveCopyCount, "copies of the deleted key") })
+	require.Zero(t, liveCopyCount, "copies of the deleted key")
 }

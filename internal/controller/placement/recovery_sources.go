@@ -1,0 +1,129 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// survivingCopy is what a reporting node has of a range without a quorum.
+type survivingCopy struct {
+	node      ring.NodeID
+	byteCount float64
+	// heldEntries is a version vector: for each node, the entry of its log up to which the copy has received every change.
+	heldEntries map[ring.NodeID]uint64
+	// logsWithGaps lists the nodes of whose changes the copy may since have lost some.
+	logsWithGaps []ring.NodeID
+}
+
+// describeCopy returns node id's copy of old, which is a range of before that involves it.
+func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring) survivingCopy {
+	report := d.getObservation(id).Report
+	described := survivingCopy{node: id, byteCount: d.estimateCopyBytes(id, old, before), heldEntries: map[ring.NodeID]uint64{}}
+	entries, slotCounts := map[ring.NodeID][]uint64{}, map[ring.NodeID]int{}
+	for _, pulled := range report.Usage.PulledLogs {
+		if old.Overlaps(pulled.GetSpan()) && before.IsAdmitted(pulled.Node, pulled.DiskID) {
+			if pulled.HasGaps {
+				described.logsWithGaps = addID(described.logsWithGaps, pulled.Node)
+			}
+			entries[pulled.Node] = append(entries[pulled.Node], pulled.Entry)
+			if slotCounts[pulled.Node] += old.CountSharedSlots(pulled.GetSpan()); slotCounts[pulled.Node] == old.CountSlots() {
+				described.heldEntries[pulled.Node] = slices.Min(entries[pulled.Node])
+			}
+		}
+	}
+	// An earlier release answers a survey without its position.
+	if report.Position.LogEpoch != 0 {
+		described.heldEntries[id] = report.Position.Entry
+	}
+	return described
+}
+
+// exists also holds for a copy whose keys were all deleted.
+func (c survivingCopy) exists() bool { return c.byteCount > 0 || len(c.heldEntries) > 1 }
+
+// isAheadOf reports whether c has received more than other of a log that both have followed, except those of ignored.
+func (c survivingCopy) isAheadOf(other survivingCopy, ignored ...ring.NodeID) bool {
+	for id, entry := range other.heldEntries {
+		if c.heldEntries[id] > entry && !slices.Contains(ignored, id) {
+			return true
+		}
+	}
+	return false
+}
+
+// precedes reports whether the log of c lacks entries that other has received from it, or other has followed a third node's log further.
+// That each is ahead in its own log shows nothing.
+func (c survivingCopy) precedes(other survivingCopy) bool {
+	return other.isAheadOf(c, other.node) && !c.isAheadOf(other, c.node)
+}
+
+// isContainedIn reports whether other has every change in the log of c. A merge could then only revive deleted keys.
+func (c survivingCopy) isContainedIn(other survivingCopy) bool {
+	_, hasEnd := c.heldEntries[c.node]
+	_, hasCursor := other.heldEntries[c.node]
+	return hasEnd && hasCursor && !slices.Contains(other.logsWithGaps, c.node) && !c.isAheadOf(other)
+}
+
+// isDiskUnverified reports whether node id has restarted, and has yet to fetch what its disk may lack.
+func (d *draft) isDiskUnverified(id ring.NodeID, old *ring.Range) bool {
+	report := d.getObservation(id).Report
+	_, hasEpoch := FindRangeReport(&report, old.Epoch)
+	return slices.ContainsFunc(report.DiskWaits, func(wait wire.DiskWait) bool { return wait.Epoch == old.Epoch || !hasEpoch })
+}
+
+// isRolledBack reports whether another node has received entries that the log of the voter id lacks. A node with a new disk ID
+// is no witness, so the voter may not know. Only an unverified voter is checked: the log of any other may have grown since its report.
+func (d *draft) isRolledBack(id ring.NodeID, old *ring.Range, before *ring.Ring) bool {
+	end, hasEnd := d.describeCopy(id, old, before).heldEntries[id]
+	return hasEnd && d.isDiskUnverified(id, old) && slices.ContainsFunc(ListInvolvedNodes(old), func(other ring.NodeID) bool {
+		return d.describeCopy(other, old, before).heldEntries[id] > end
+	})
+}
+
+// chooseIncompleteCopies returns the one or two sources of a range of before that has no intact voter, or none if no node has data.
+// It prefers later copies, and then larger ones. The second is one that the first does not contain, and only one is a learner.
+func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []ring.NodeID {
+	hasSameDisk := func(id ring.NodeID) bool { return before.IsAdmitted(id, d.getObservation(id).Report.DiskID) }
+	isLearner := func(id ring.NodeID) bool { return hasSameDisk(id) && slices.Contains(old.Learners, id) }
+	var copies []survivingCopy
+	for _, id := range d.listLiveNodes(slices.Compact(slices.Sorted(slices.Values(ListInvolvedNodes(old))))) {
+		if candidate := d.describeCopy(id, old, before); candidate.exists() && (!hasSameDisk(id) || slices.Contains(ListHolders(old), id)) {
+			copies = append(copies, candidate)
+		}
+	}
+	if len(copies) == 0 {
+		return nil
+	}
+	first := findBestCopy(copies)
+	copies = slices.DeleteFunc(copies, func(other survivingCopy) bool {
+		return other.node == first.node || other.isContainedIn(first) || isLearner(first.node) && isLearner(other.node)
+	})
+	if len(copies) == 0 {
+		return []ring.NodeID{first.node}
+	}
+	second := findBestCopy(copies)
+	if !d.getObservation(first.node).Report.IsFull() && !d.getObservation(second.node).Report.IsFull() {
+		return addID([]ring.NodeID{first.node}, second.node)
+	}
+	// A full node could never finish the merge. The later copy prevails, unless its gaps may be most of the range.
+	if len(first.logsWithGaps) > 0 && 2*first.byteCount < second.byteCount {
+		return []ring.NodeID{second.node}
+	}
+	return []ring.NodeID{first.node}
+}
+
+// findBestCopy returns the largest of those copies that precede no other.
+func findBestCopy(copies []survivingCopy) survivingCopy {
+	getRank := func(candidate survivingCopy) int {
+		if slices.ContainsFunc(copies, candidate.precedes) {
+			return 0
+		}
+		return 1
+	}
+	return slices.MaxFunc(copies, func(a, b survivingCopy) int {
+		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.byteCount, b.byteCount))
+	})
+}

@@ -1,0 +1,134 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// testCopy describes a node's report for recoverOneRange.
+type testCopy struct {
+	// entries has the entry held of the logs of nodes 1 to 3, or zero. That of the node itself is the end of its log.
+	entries                                    [3]uint64
+	byteCount                                  int64
+	hasOtherDisk, hasGaps, isFull, isRestarted bool
+	changeLog                                  func(*wire.PulledLog)
+}
+
+func recoverFromCopies(t *testing.T, learners []ring.NodeID, first, second testCopy) *Placement {
+	reports := map[ring.NodeID]wire.NodeReport{}
+	for id, source := range map[ring.NodeID]testCopy{1: first, 2: second} {
+		report := wire.NodeReport{StoredBytes: source.byteCount, IsDiskFull: source.isFull}
+		if source.hasOtherDisk {
+			report.DiskID = 1000
+		}
+		if source.isRestarted {
+			report.DiskWaits = []wire.DiskWait{{Epoch: 1}}
+		}
+		for index, entry := range source.entries {
+			if node := ring.NodeID(index + 1); entry != 0 && node == id {
+				report.Position = record.Position{LogEpoch: 1, Entry: entry}
+			} else if entry != 0 {
+				pulled := wire.PulledLog{Last: ring.SlotCount - 1, Node: node, DiskID: 10*uint64(node) + 1, Entry: entry, HasGaps: source.hasGaps}
+				if source.changeLog != nil {
+					source.changeLog(&pulled)
+				}
+				report.Usage.PulledLogs = append(report.Usage.PulledLogs, pulled)
+			}
+		}
+		reports[id] = report
+	}
+	lost := ring.Range{Voters: []ring.NodeID{1, 2, 3}, Learners: learners, Target: []ring.NodeID{1, 2, 3}}
+	for _, id := range learners {
+		lost.Voters = removeID(lost.Voters, id)
+	}
+	return recoverOneRange(t, lost, reports)
+}
+
+var (
+	earlierEntries, laterEntries = [3]uint64{10, 9, 9}, [3]uint64{50, 50, 50}
+	largeSnapshot                = testCopy{entries: earlierEntries, byteCount: 99, hasOtherDisk: true}
+	laterDamagedDisk             = testCopy{entries: laterEntries, byteCount: 60, hasOtherDisk: true, hasGaps: true}
+)
+
+func TestRecoveryComparesCopiesByTheirPulledLogs(t *testing.T) {
+	first, second, both := []ring.NodeID{1}, []ring.NodeID{2}, []ring.NodeID{1, 2}
+	for name, test := range map[string]struct {
+		learners      []ring.NodeID
+		first, second testCopy
+		expected      []ring.NodeID
+	}{
+		"a learner contains a snapshot":     {second, largeSnapshot, testCopy{entries: laterEntries, byteCount: 9}, second},
+		"a learner has deleted every key":   {second, largeSnapshot, testCopy{entries: laterEntries}, second},
+		"a snapshot contains another":       {nil, largeSnapshot, testCopy{entries: laterEntries, hasOtherDisk: true}, second},
+		"a learner has gaps":                {second, largeSnapshot, testCopy{entries: laterEntries, hasGaps: true}, both},
+		"a learner lacks the last entry":    {second, largeSnapshot, testCopy{entries: [3]uint64{9, 50, 50}}, both},
+		"a learner never followed that log": {second, largeSnapshot, testCopy{entries: [3]uint64{0, 50, 50}}, both},
+		"a rolled-back disk has followed a third log further": {
+			second, testCopy{entries: [3]uint64{10, 9, 70}, byteCount: 1, hasOtherDisk: true}, testCopy{entries: laterEntries, byteCount: 9}, both,
+		},
+		"a snapshot reports no position": {second, testCopy{byteCount: 1, hasOtherDisk: true}, testCopy{entries: laterEntries, byteCount: 9}, both},
+		"the cursors are those of earlier disks": {
+			second, largeSnapshot, testCopy{entries: laterEntries, byteCount: 9, changeLog: func(pulled *wire.PulledLog) { pulled.DiskID += 2 }}, both,
+		},
+		"the cursors cover part of the range": {
+			second, largeSnapshot, testCopy{entries: laterEntries, byteCount: 9, changeLog: func(pulled *wire.PulledLog) { pulled.Last-- }}, both,
+		},
+		"the later of two learners": {both, testCopy{entries: earlierEntries, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 50}}, second},
+		"two learners that are ahead only in their own logs": {
+			both, testCopy{entries: [3]uint64{10, 9, 0}, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 0}, byteCount: 9}, first,
+		},
+		"a damaged disk is later than a full learner":  {first, testCopy{entries: earlierEntries, byteCount: 99, isFull: true}, laterDamagedDisk, second},
+		"a damaged disk has under half of a full copy": {first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, laterDamagedDisk, first},
+		"a snapshot has under half of an earlier full copy": {
+			first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, testCopy{entries: [3]uint64{9, 50, 50}, hasOtherDisk: true}, second,
+		},
+		"a damaged disk exposes a restored voter": {nil, testCopy{entries: earlierEntries, isRestarted: true}, laterDamagedDisk, both},
+		"a restarted voter has every entry":       {nil, testCopy{entries: laterEntries, isRestarted: true}, laterDamagedDisk, first},
+		"a restarted voter reports no position":   {nil, testCopy{isRestarted: true}, laterDamagedDisk, first},
+		"the report of a verified voter is older": {nil, testCopy{entries: earlierEntries}, laterDamagedDisk, first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, recoverFromCopies(t, test.learners, test.first, test.second).Ring.Ranges[0].Voters)
+		})
+	}
+}
+
+func TestRecoveryNamesTheLossOfAnUnverifiedVoter(t *testing.T) {
+	getLoss := func(first, second testCopy) string {
+		return recoverFromCopies(t, nil, first, second).LastRecovery.Ranges[0].Loss
+	}
+	restarted, empty := testCopy{entries: earlierEntries, isRestarted: true}, testCopy{hasOtherDisk: true}
+	require.Contains(t, getLoss(restarted, laterDamagedDisk), "every write that this incomplete or outdated copy lacks")
+	require.Contains(t, getLoss(restarted, empty), "if it was restored from a copy")
+	require.Equal(t, "the last writes, if only the lost voters had saved them", getLoss(testCopy{entries: earlierEntries}, empty))
+}
+
+func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
+	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
+	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {
+		require.NotContains(t, sources, ring.NodeID(1), "the snapshot's deleted keys are merged")
+	})
+}
+
+func TestCopyEstimateIsTheRangesShareOfTheStore(t *testing.T) {
+	const quarter = ring.SlotCount / 4
+	holder, other := []ring.NodeID{1}, []ring.NodeID{2}
+	before := &ring.Ring{Ranges: []ring.Range{
+		{Span: ring.Span{Last: quarter - 1}, Epoch: 1, Voters: holder, Target: holder},
+		{Span: ring.Span{First: quarter, Last: 3*quarter - 1}, Epoch: 2, Voters: other, Learners: holder},
+		{Span: ring.Span{First: 3 * quarter, Last: ring.SlotCount - 1}, Epoch: 3, Voters: other},
+	}}
+	estimateBytes := func(index int, ranges ...wire.RangeReport) float64 {
+		d := &draft{inputs: &Inputs{Nodes: map[ring.NodeID]Observation{1: {Report: wire.NodeReport{StoredBytes: 900, Ranges: ranges}}}}}
+		return d.estimateCopyBytes(1, &before.Ranges[index], before)
+	}
+	require.EqualValues(t, 300, estimateBytes(0))
+	require.EqualValues(t, 600, estimateBytes(1, wire.RangeReport{Epoch: 1, StoredBytes: 7}))
+	require.EqualValues(t, 7, estimateBytes(0, wire.RangeReport{Epoch: 1, StoredBytes: 7}))
+}

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/record"
+	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+// describeLogEnds returns what a node reports that has all of the logs of ids.
+func (c *testCluster) describeLogEnds(hasGaps bool, ids ...ring.NodeID) (ends []wire.PulledLog) {
+	for _, id := range ids {
+		ends = append(ends, wire.PulledLog{Last: allSlots.Last, Node: id, DiskID: getDiskID(id), Entry: c.nodes[id].store.GetHead().Entry, HasGaps: hasGaps})
+	}
+	return ends
+}
+
+func (c *testCluster) waitForStalledPulls(id ring.NodeID) []wire.PulledLog {
+	c.world.RunFor(2 * time.Second)
+	return c.nodes[id].replica.ListStalledPulls()
+}
+
+func TestLearnerKeepsItsPulledLogsForAsLongAsItsData(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.demoteThirdVoter()
+	c.put(1, "key", testValue)
+	require.Empty(t, c.waitForStalledPulls(3))
+	expected := c.describeLogEnds(false, 1, 2)
+	c.cutPower(1)
+	c.cutPower(2)
+	require.ElementsMatch(t, expected, c.waitForStalledPulls(3))
+	c.startNode(3, c.cutPower(3))
+	require.ElementsMatch(t, expected, c.waitForStalledPulls(3))
+	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{3}})
+	require.Equal(t, expected[:1], c.waitForStalledPulls(3))
+	c.changeRange(ring.Range{Epoch: 4, Voters: []ring.NodeID{1, 2, 4}})
+	require.Empty(t, c.waitForStalledPulls(3))
+}
+
+func TestDamageMarksGapsInPulledLogs(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved("key/", 1, value, 1, 2, 3)
+	c.appendSaved("later/", 1, testValue, 1, 2, 3)
+	expected := c.describeLogEnds(true, 1, 2)
+	c.cutPower(1)
+	c.cutPower(2)
+	disk := c.cutPower(3)
+	c.corruptValues(3, value)
+	c.startNode(3, disk)
+	require.True(t, c.nodes[3].store.IsDamaged())
+	require.ElementsMatch(t, expected, c.waitForStalledPulls(3))
+}
+
+func TestUnfinishedComparisonMarksGapsInPulledLogs(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		c := startCluster(t, Config{})
+		learner := c.nodes[3]
+		if isFull {
+			generations := c.fillWithOwnData()
+			c.demoteThirdVoter()
+			c.rewriteKeys("key/", generations[:1], []byte("small"))
+		} else {
+			c.demoteThirdVoter()
+			c.waitUntilCaughtUp(3)
+			learner.store.AppendSaved(c.buildWrite("extra", 1, 1, testValue).Record)
+			c.nodes[1].store.AppendSaved(record.Record{Key: "missing", Header: c.getSaved(3, "extra"), Value: testValue})
+			c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1}, Learners: []ring.NodeID{3}})
+		}
+		c.waitUntil("the learner drops a key", func() bool { return learner.replica.GetStats().DroppedKeys > 0 })
+		c.cutPower(1)
+		c.cutPower(2)
+		stalled := c.waitForStalledPulls(3)
+		require.NotEmpty(t, stalled)
+		for _, pulled := range stalled {
+			require.True(t, pulled.HasGaps, "isFull %v", isFull)
+		}
+	}
+}
