@@ -12,6 +12,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/storage"
 	"github.com/helmsgate/ringkv/internal/vfs"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // appendSaved stores count keys with prefix and value directly in the nodes with ids.
@@ -107,6 +108,36 @@ func TestFullLearnerRepairsOrConfirmsAnUnreadableKey(t *testing.T) {
 	c.waitUntilCaughtUp(4)
 	require.Contains(t, c.listSaved(4), "shared/0")
 	require.Empty(t, sole.ListUnreadableKeys())
+}
+
+func TestMergingVoterDeletesOnlyAnUnchangedKeyThatNoNodeCanRead(t *testing.T) {
+	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+	c.appendSaved("shared/", 1, value, 1, 2, 3)
+	c.demoteThirdVoter()
+	c.nodes[3].replica.ConfirmDisk()
+	c.waitUntilCaughtUp(3, 4)
+	c.world.Partition([]string{getAddress(3)}, []string{getAddress(1), getAddress(2)})
+	c.appendSaved("learned/", 1, value, 1, 2)
+	disk := c.cutPower(4)
+	c.appendSaved("sole/", 2, value, 1, 2)
+	c.appendSaved("intact/", 2000, testValue, 1, 2)
+	c.startNode(1, c.cutPower(1))
+	damaged := c.nodes[1].replica
+	damaged.ConfirmDisk()
+	c.waitUntilCaughtUp(1)
+	c.cutPower(2)
+	c.corruptValues(1, value)
+	merging := []ring.NodeID{1, 3}
+	c.changeRange(ring.Range{Epoch: 3, Voters: merging, Previous: merging, Learners: []ring.NodeID{4}})
+	c.world.Heal()
+	c.world.RunFor(5 * time.Second)
+	c.startNode(4, disk)
+	c.world.RunFor(10 * time.Second)
+	require.Equal(t, []string{"sole/0", "sole/1"}, damaged.ListUnreadableKeys())
+	require.Equal(t, wire.StatusOK, c.write(1, "sole/1", 1, 2, testValue))
+	require.Equal(t, []string{"sole/0"}, damaged.DeleteUnreadableKeys([]string{"learned/0", "shared/0", "sole/0", "sole/1"}))
+	c.waitUntilCaughtUp(1, 3)
+	require.Len(t, c.listSaved(3), 2003)
 }
 
 // Node 3 was removed from the range before node 2 died.

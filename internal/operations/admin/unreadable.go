@@ -17,7 +17,7 @@ const (
 )
 
 // DeleteUnreadableKeys deletes the keys whose only replica cannot read them, and passes each to onKey. Copies come
-// upon such keys one after another, so it goes on until no range has a sole voter, or none turns up for a while.
+// upon such keys one after another, so it goes on until no range has a sole voter or a merge, or none turns up for a while.
 // A dry run only lists those known now.
 func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey func(key string)) error {
 	maxVoterCount := 1
@@ -55,14 +55,14 @@ func (c *Client) DeleteUnreadableKeys(ctx context.Context, isDryRun bool, onKey 
 	return nil //nolint:nilerr // The end of ctx only ends the wait for further keys.
 }
 
-// listVoters returns the addresses of the running voters of the ranges that have at most maxVoterCount voters.
+// listVoters returns the addresses of the running voters of the ranges that have at most maxVoterCount voters, or merge two copies.
 func (c *Client) listVoters(ctx context.Context, maxVoterCount int) (addresses []string) {
 	current, _ := c.GetRing(ctx)
 	if current == nil {
 		return nil
 	}
 	for _, listed := range current.Ranges {
-		if len(listed.Voters) > maxVoterCount {
+		if len(listed.Voters) > maxVoterCount && len(listed.Previous) != ring.QuorumSize {
 			continue
 		}
 		for _, id := range listed.Voters {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -30,4 +31,28 @@ func TestRequestOutsideRangeIsDetected(t *testing.T) {
 		require.True(t, isWithinSpan(request, ring.Span{First: slot, Last: slot + 1}), "%T", request)
 		require.False(t, isWithinSpan(request, ring.Span{First: slot + 1, Last: slot + 2}), "%T", request)
 	}
+}
+
+func TestPulledLogsAreSplitAtRangesAndEndWithTheirDisk(t *testing.T) {
+	holders := []ring.NodeID{1, 2}
+	current := &ring.Ring{Nodes: []ring.Node{{ID: 1, DiskID: 11}, {ID: 2, DiskID: 21}}, Ranges: []ring.Range{
+		{Span: ring.Span{Last: 9}, Voters: holders}, {Span: ring.Span{First: 10, Last: ring.SlotCount - 1}, Target: holders},
+	}}
+	require.Equal(t, []wire.PulledLog{{First: 5, Last: 9, Node: 2, DiskID: 21}, {First: 10, Last: 15, Node: 2, DiskID: 21}},
+		trimPulledLogs([]wire.PulledLog{{First: 5, Last: 15, Node: 2, DiskID: 21}, {Last: 4, Node: 2, DiskID: 23}}, current, 1))
+}
+
+func TestLearnerServesOnlyTheFetchOfARepair(t *testing.T) {
+	canServe := func(state role.Range, voterCount int, request wire.PeerRequestMessage) bool {
+		state.Range = &ring.Range{Voters: make([]ring.NodeID, voterCount)}
+		return (&rangeState{Range: &state}).canServeRepair(request)
+	}
+	restoring := &wire.Fetch{}
+	restoring.IsRestoring = true
+	require.True(t, canServe(role.Range{}, 2, &wire.Fetch{}))
+	require.False(t, canServe(role.Range{}, 3, &wire.Fetch{}))
+	require.False(t, canServe(role.Range{}, 2, restoring))
+	require.False(t, canServe(role.Range{}, 2, &wire.Pull{}))
+	require.False(t, canServe(role.Range{IsVoter: true}, 2, &wire.Fetch{}))
+	require.False(t, canServe(role.Range{IsOutgoing: true}, 2, &wire.Fetch{}))
 }

@@ -68,9 +68,11 @@ func (e *Engine) repairValues() {
 		valueBytes += int(max(held.Saved.ValueLength, held.GetNewest().ValueLength))
 	}
 	for _, state := range e.ranges {
-		if keys := requested[state]; len(keys) > 0 && state.isLastReachableVoter() {
+		keys := requested[state]
+		if len(keys) > 0 && (state.isLastReachableVoter() || state.isMerging()) {
 			e.repairFromLearners(state, keys)
-		} else if len(keys) > 0 && len(state.streams) > 0 {
+		}
+		if len(keys) > 0 && len(state.streams) > 0 {
 			if s := state.streams[e.loop.Random().IntN(len(state.streams))]; s.peer.IsReachable() {
 				sendRequest(s, &wire.Fetch{Keys: keys}, e.handleRepairReply)
 			}

@@ -217,7 +217,7 @@ func (e *Engine) answerFetch(requester ring.NodeID, served *rangeState, fetch *w
 				*destination = records[index].Value
 			}
 		}
-		if served.isLastReachableVoter() || len(served.unreadable) > 0 {
+		if served.isLastReachableVoter() || served.isMerging() || len(served.unreadable) > 0 {
 			served.recordReads(requester, records, errs)
 		}
 		done(replyBytes)

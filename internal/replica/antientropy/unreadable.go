@@ -32,6 +32,17 @@ func (state *rangeState) isLastReachableVoter() bool {
 		state.CanVote() && len(state.Voters) == ring.QuorumSize && !state.IsChanging() && !state.OtherVoters[0].IsReachable()
 }
 
+// isMerging reports whether this node and one other are all that is left of the range, and have yet to pull each other.
+func (state *rangeState) isMerging() bool {
+	return state.IsVoter && len(state.Voters) == ring.QuorumSize && len(state.Previous) == ring.QuorumSize
+}
+
+// isMergeBlockedBy reports whether the other voter has asked in vain for key. The two may save writes, so key must not have changed since.
+func (e *Engine) isMergeBlockedBy(state *rangeState, key string) bool {
+	held, _ := e.store.Get(key)
+	return state.isMerging() && slices.Contains(state.unreadable[key], state.OtherVoters[0].ID) && e.repairs.versions[key] == held.GetNewest().Version
+}
+
 // recordReads notes which of records, whose values learner lacks, could not be read. errs is that of [storage.Store.BorrowValues].
 func (state *rangeState) recordReads(learner ring.NodeID, records []record.Record, errs []error) {
 	failedKeys := map[string]bool{}
@@ -78,7 +89,7 @@ func (state *rangeState) canServeRepair(request wire.PeerRequestMessage) bool {
 // isUnreadable reports whether every running learner is known to lack a value of key. Any other may hold an intact copy.
 func (e *Engine) isUnreadable(state *rangeState, key string) bool {
 	learners := state.unreadable[key]
-	return len(learners) > 0 && state.isLastReachableVoter() && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
+	return len(learners) > 0 && (state.isLastReachableVoter() || e.isMergeBlockedBy(state, key)) && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
 		return e.node.Ring.FindNode(id).State.IsRunning() && !slices.Contains(learners, id)
 	})
 }
@@ -93,13 +104,13 @@ func (e *Engine) ListUnreadableKeys() (keys []string) {
 	return keys[:min(len(keys), maxUnreadableKeys)]
 }
 
-// DeleteUnreadableKeys saves a tombstone for each of keys that is still unreadable in a range with a sole voter, and returns those.
+// DeleteUnreadableKeys saves a tombstone for each of keys that is still unreadable in a range with a sole voter or a merge, and returns those.
 func (e *Engine) DeleteUnreadableKeys(keys []string) (deleted []string) {
 	for _, key := range keys {
 		slot := ring.HashKey(key)
 		state := role.FindSlot(e.ranges, slot)
 		held, exists := e.store.Get(key)
-		if state == nil || !exists || !state.hasSoleVoter() || !e.isUnreadable(state, key) {
+		if state == nil || !exists || !state.hasSoleVoter() && !state.isMerging() || !e.isUnreadable(state, key) {
 			continue
 		}
 		newest := held.GetNewest()
