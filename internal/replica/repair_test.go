@@ -131,6 +131,8 @@ func TestMergingVoterDeletesOnlyAnUnchangedKeyThatNoNodeCanRead(t *testing.T) {
 	c.changeRange(ring.Range{Epoch: 3, Voters: merging, Previous: merging, Learners: []ring.NodeID{4}})
 	c.world.Heal()
 	c.world.RunFor(5 * time.Second)
+	require.Equal(t, []string{"learned/0", "sole/0", "sole/1"}, damaged.ListUnreadableKeys())
+	c.world.Partition([]string{getAddress(3)}, []string{getAddress(4)})
 	c.startNode(4, disk)
 	c.world.RunFor(10 * time.Second)
 	require.Equal(t, []string{"sole/0", "sole/1"}, damaged.ListUnreadableKeys())

@@ -90,6 +90,9 @@ func (state *rangeState) canServeRepair(request wire.PeerRequestMessage) bool {
 func (e *Engine) isUnreadable(state *rangeState, key string) bool {
 	learners := state.unreadable[key]
 	return len(learners) > 0 && (state.isLastReachableVoter() || e.isMergeBlockedBy(state, key)) && !slices.ContainsFunc(state.Learners, func(id ring.NodeID) bool {
+		if learner := e.node.Peers.Find(id); state.isMerging() && (learner == nil || !learner.IsReachable()) {
+			return false // It copies the other voter, which lacks the value.
+		}
 		return e.node.Ring.FindNode(id).State.IsRunning() && !slices.Contains(learners, id)
 	})
 }
