@@ -15,7 +15,6 @@ a learner that had been down won against a voter with one corrupt byte, and a sn
 
 **A full node** could never finish the merge, as the tester of recoveries, a model, showed. The larger copy is then the only source.
 
-**Open.** That tester also showed that size still decides between a snapshot and a current damaged disk, which lost 303 writes (`TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`).
-Merging those two is untried. With 3 nodes, a snapshot that no witness has exposed counts as an intact voter, as in `544aa63`.
+**Later,** [cursors replaced sizes](bug-recover-revives-keys-beside-learner.md) as the first criterion.
 
 **Test.** `TestRecoveryChoosesTheBestCopies`.

@@ -1,12 +1,33 @@
-# `recover` revives deleted keys beside a complete learner (open)
+# `recover` could not tell which copy was later
 
-**Found by** the tester of disks, a model, on real processes.
+**Found by** the testers of disks and of recoveries, both models, on real processes.
 
-**How it shows.** Of a range's nodes, one is in maintenance and has every write, one returns on an old snapshot, and one is lost. After `recover`, 41 deleted keys exist again. `544aa63` revived none.
-An outdated learner beside a current, damaged disk revives 100. The command warns that deleted keys may return.
+| of a range's nodes, one is lost, and the others are | after `recover` |
+|---|---|
+| A learner with every write, and an old snapshot | 41 deleted keys existed again, and 95 of 500 commits were partial. `544aa63` revived none |
+| A current disk with one corrupt byte, and a larger snapshot | 303 writes were lost |
+| The same in a cluster of 3 | All 1,500 writes since the snapshot were lost, and the command named only "the last writes" |
 
-**Cause.** `recover` merges both copies by version, and the current one has purged its tombstones.
+**Cause.** Reports had only sizes. A merge by version revives the keys whose tombstones the later copy has purged.
+With 3 nodes no witness exposed the snapshot: the controller had no leader, and a damaged disk gives up its ranges and neighbors.
 
-**Failed attempt.** [Choosing one copy by its size](bug-recover-chooses-node-without-range.md) lost saved writes, which is worse. A fix needs each copy to store and report when it was last complete.
+**Fix.** A node keeps its last cursor in each other holder's log, with that holder's disk ID, for as long as it keeps the range. A learner also keeps its source's cursors.
+With the end of its own log, that is a version vector, which the node reports once its pulls stall.
 
-**Test.** `TestRecoveryBesideACompleteLearnerRevivesNoKey` is expected to fail.
+- The first source is a copy that no other is later than. A second one merges with it, unless the first contains it.
+- A copy contains another only if its cursor has reached the end of that one's log, it is behind in no log, and it has lost nothing since. So omitting the other loses no write.
+  Damage, and a learner's drop of a key in an unfinished comparison, are stored as gaps before they take effect.
+- A restarted voter whose log ends before another node's cursor is not intact. If no cursor shows that, the command says what a restored copy would lose.
+
+**Failed attempts.** [Choosing by size, and always merging](bug-recover-chooses-node-without-range.md). Marking gaps at the start of every comparison was replaced, since each new epoch starts one.
+The controller's stored positions show that a snapshot is old, but not that a learner is later.
+
+**Cost.** `replica/progress` has a second entry for each cursor. `NodeUsage` and `InspectReply` have new fields. Copies of an earlier release have no cursors, and merge.
+
+**Open.**
+
+- A later, damaged disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
+- Of two learners, or of two copies of which one is full, only the later is a source. Beside a full node, a later copy with gaps yields to one of over twice its size. What only the other has is lost.
+
+**Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
+`TestRecoveryBesideALaterDamagedDiskRevivesNoKey` and `TestRecoveryKeepsWhatOnlyAFullNodeHas` are expected to fail.

@@ -129,6 +129,10 @@ func TestMergingVoterDeletesOnlyAnUnchangedKeyThatNoNodeCanRead(t *testing.T) {
 	c.corruptValues(1, value)
 	merging := []ring.NodeID{1, 3}
 	c.changeRange(ring.Range{Epoch: 3, Voters: merging, Previous: merging, Learners: []ring.NodeID{4}})
+	c.startNode(4, vfs.NewMemory())
+	c.world.RunFor(5 * time.Second)
+	require.Empty(t, damaged.ListUnreadableKeys(), "voter 3 has not asked yet")
+	c.cutPower(4)
 	c.world.Heal()
 	c.world.RunFor(5 * time.Second)
 	require.Equal(t, []string{"learned/0", "sole/0", "sole/1"}, damaged.ListUnreadableKeys())

@@ -109,6 +109,25 @@ func TestRecoveryNamesTheLossOfAnUnverifiedVoter(t *testing.T) {
 	require.Equal(t, "the last writes, if only the lost voters had saved them", getLoss(testCopy{entries: earlierEntries}, empty))
 }
 
+func TestCopiesThatAreEachAheadHaveNoOrder(t *testing.T) {
+	first := survivingCopy{node: 1, heldEntries: map[ring.NodeID]uint64{3: 1, 4: 2}}
+	require.False(t, first.precedes(survivingCopy{node: 2, heldEntries: map[ring.NodeID]uint64{3: 2, 4: 1}}))
+}
+
+func TestDiskWaitOfAnotherEpochCountsOnlyUnderAnOutdatedRing(t *testing.T) {
+	report := wire.NodeReport{Ranges: []wire.RangeReport{{Epoch: 1}, {Epoch: 2}}, DiskWaits: []wire.DiskWait{{Epoch: 1}}}
+	d := &draft{inputs: &Inputs{Nodes: map[ring.NodeID]Observation{1: {Report: report}}}}
+	for epoch, expected := range map[uint64]bool{1: true, 2: false, 3: true} {
+		require.Equal(t, expected, d.isDiskUnverified(1, &ring.Range{Epoch: epoch}), "epoch %d", epoch)
+	}
+}
+
+func TestRecoveryKeepsWhatOnlyAFullNodeHas(t *testing.T) {
+	full := testCopy{entries: earlierEntries, byteCount: 99, isFull: true}
+	sources := recoverFromCopies(t, []ring.NodeID{1}, full, laterDamagedDisk).Ring.Ranges[0].Voters
+	knownissue.Expect(t, "one copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "one copy is no source") })
+}
+
 func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
 	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {
