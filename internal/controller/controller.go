@@ -335,6 +335,10 @@ func (c *Controller) sendRedirect(connection eventloop.Connection) {
 }
 
 func (c *Controller) handleInspect(connection eventloop.Connection, request *wire.Inspect) {
+	if request.ProbedNode != 0 && c.config.Host.GetRing() != nil {
+		c.handleProbeRequest(connection, request.ProbedNode)
+		return
+	}
 	report := c.getReport()
 	reply := &wire.InspectReply{
 		Address: c.config.Address, Rack: c.config.Rack, ClusterID: c.getClusterID(), DiskID: report.DiskID, Node: c.identity.Node,

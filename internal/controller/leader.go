@@ -30,6 +30,7 @@ type leader struct {
 	watches                      *writerWatches
 	fences                       *fenceTracker
 	startedAt                    time.Duration
+	requiredNodeProbedAt         time.Duration
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
 	// isQueryingSuccessor is set during querySuccessor.
@@ -213,6 +214,7 @@ func (l *leader) handleTick() {
 		}
 	}
 	l.probeFormerNodes()
+	l.probeRequiredNode()
 	l.savePositions()
 	l.saveOutages()
 	l.saveCapacities()
@@ -309,6 +311,9 @@ func (l *leader) collectInputs() *placement.Inputs {
 	}
 	for key, record := range l.nodes {
 		if observed := l.detector.observeNode(record, isRecovering); key.id != 0 {
+			if observed.IsReporting {
+				observed.IsUnreachable, observed.IsReachabilityExpired = l.observeReachability(record)
+			}
 			inputs.Nodes[key.id] = observed
 		} else if observed.IsReporting && record.session.isReachable {
 			inputs.Joining = append(inputs.Joining, observed)
@@ -378,7 +383,7 @@ func (l *leader) observeReplicas() (replicas []placement.ReplicaObservation) {
 func (l *leader) listSpares() (spares []placement.Replica) {
 	for _, node := range l.getRing().Nodes {
 		record := l.getRecord(node.ID)
-		if node.State != ring.NodeUp || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
+		if node.State != ring.NodeUp || l.getPlacement().Members[node.ID].IsReplaced || !l.isIntact(record) || record.session.heartbeat.Report.IsFull() ||
 			record.session.connection.GetFormatVersion() < l.replica.state.FormatVersion {
 			continue
 		}

@@ -52,6 +52,8 @@ type nodeRecord struct {
 	position           diskPosition
 	nextAnnouncementAt time.Duration
 	isAnnouncing       bool
+	// hasMissedAnnouncement means that the last one got no reply.
+	hasMissedAnnouncement bool
 }
 
 // session is one connection from a node.
@@ -80,6 +82,8 @@ type session struct {
 	// The node has durably stored the pending fences up to storedFenceSequence.
 	sentFenceSequence, storedFenceSequence uint64
 	reachability
+	// unreachableSince is the first of the consecutive decisions at which others could not connect to the node, or zero.
+	unreachableSince time.Duration
 }
 
 func compareSessions(a, b *session) int { return cmp.Compare(a.number, b.number) }
@@ -138,7 +142,7 @@ func (l *leader) announceTo(node *nodeRecord) {
 			if err == nil || node.liveness.isExpired {
 				delay = l.config.DemoteAfter
 			}
-			node.isAnnouncing, node.nextAnnouncementAt = false, l.config.Loop.Now()+delay
+			node.isAnnouncing, node.hasMissedAnnouncement, node.nextAnnouncementAt = false, err != nil, l.config.Loop.Now()+delay
 			finish()
 		})
 	})

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +12,7 @@ import (
 // A node dials its leader and its neighbors, so it can report and vote although clients cannot connect to it.
 // The leader therefore dials the advertised address of each session, and the other replicas that of the leader. A failure demotes
 // no member, because the cause may be the prober's own resolver or descriptors, and the member's votes still save writes.
+// After Config.ReplaceAfter they go to other nodes in a planned move.
 
 // maxAddressProbeRate is the number of repeated probes, of all members together, in a heartbeat interval.
 const maxAddressProbeRate = 16
@@ -96,6 +98,17 @@ func (l *leader) findUnreachableProblem(node *nodeRecord) string {
 		}
 	}
 	return ""
+}
+
+// observeReachability reports whether others cannot connect to node, which is reporting, and whether that has lasted for Config.ReplaceAfter.
+func (l *leader) observeReachability(node *nodeRecord) (isUnreachable, isExpired bool) {
+	open, now := node.session, l.config.Loop.Now()
+	if l.findUnreachableProblem(node) == "" {
+		open.unreachableSince = 0
+		return false, false
+	}
+	open.unreachableSince = cmp.Or(open.unreachableSince, now)
+	return true, now-open.unreachableSince > l.config.ReplaceAfter
 }
 
 // getProbeDelay returns the time until the next turn of open. The turns of the sessions are spread over one period.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -185,7 +185,79 @@ func TestMemberThatAcceptsNoConnectionLosesItsVotes(t *testing.T) {
 	c.redirectDials(node, "unused:1")
 	c.world.RunFor(2 * testReplaceAfter)
 	require.Contains(t, c.getLeaderProblems(), "node "+node.address+" accepts no connection")
-	knownissue.Expect(t, "keeps its votes", func(t require.TestingT) { require.Zero(t, c.countVotingSlots(node), "the member keeps its votes") })
+	require.Zero(t, c.countVotingSlots(node), "the member keeps its votes")
+
+	leader := c.getLeader()
+	leader.process.Pause()
+	c.world.After(3*time.Second, leader.process.Resume)
+	require.False(t, c.world.RunUntil(testReplaceAfter/2, func() bool { return c.countVotingSlots(node) > 0 }), "a new leader returned the votes")
+	require.NotSame(t, leader, c.getLeader())
+	c.world.ResolveAddress = nil
+	c.world.RunFor(5 * time.Second)
+	c.waitUntilHealthy(10 * time.Second)
+	require.NotZero(t, c.countVotingSlots(node))
+}
+
+func TestLeaderThatAcceptsNoConnectionLosesAllItsRoles(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	node := c.getLeader()
+	c.redirectDials(node, "unused:1")
+	c.world.RunFor(2 * testReplaceAfter)
+	require.Zero(t, c.countVotingSlots(node))
+	require.False(t, node.controller.GetStats().IsReplica)
+	require.Empty(t, c.getLeader().controller.getLeader().listSpares())
+	for _, adopted := range c.rings {
+		for _, current := range adopted.Ranges {
+			require.Len(t, current.Voters, ring.ReplicaCount)
+		}
+	}
+}
+
+func TestUnreachableMemberKeepsItsArc(t *testing.T) {
+	for name, addCondition := range map[string]func(c *testCluster, node *testNode){
+		"if the leader reaches nobody": func(c *testCluster, _ *testNode) {
+			c.world.ResolveAddress = func(string, string) string { return "unused:1" }
+		},
+		"in maintenance": func(c *testCluster, node *testNode) {
+			c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStartMaintenance, Address: node.address})
+		},
+		"after two shorter periods": func(c *testCluster, node *testNode) {
+			c.world.After(testReplaceAfter/2, func() { c.world.ResolveAddress = nil })
+			c.world.After(testReplaceAfter*3/4, func() { c.redirectDials(node, "unused:1") })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startHealthyCluster(t, 1, 4)
+			node := c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
+			c.redirectDials(node, "unused:1")
+			addCondition(c, node)
+			require.False(t, c.world.RunUntil(testReplaceAfter*3/2, func() bool { return len(c.newest.GetTargetArcs()) < 4 }))
+		})
+	}
+}
+
+func TestUnreachableMembersKeepTheArcsOfTheThirdRackOrThoseThatFitNowhere(t *testing.T) {
+	for unreachableCount, diskBytes := range map[int]int64{1: ring.SlotCount, 2: ampleBytes} {
+		c := startClusterOfThreeRacks(t, 1, ampleBytes, diskBytes)
+		unreachable := listAddresses(c.listRackNodes("c")[:unreachableCount])
+		c.world.ResolveAddress = func(_, address string) string {
+			if slices.Contains(unreachable, address) {
+				return "unused:1"
+			}
+			return address
+		}
+		require.False(t, c.world.RunUntil(2*testReplaceAfter, func() bool { return len(c.newest.GetTargetArcs()) < len(c.nodes) }))
+	}
+}
+
+func TestMaintenanceBesideAnUnreachableMemberEndsWithItsReplacement(t *testing.T) {
+	c := startHealthyCluster(t, 1, 4)
+	c.redirectDials(c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0], "unused:1")
+	c.world.RunFor(15 * time.Second)
+	command := wire.Command{Action: wire.ActionStartMaintenance, Address: c.listFollowers()[0].address}
+	c.sendCommand(c.getLeader(), command)
+	c.world.RunFor(2 * testReplaceAfter)
+	require.Empty(t, c.sendCommand(c.getLeader(), command).Message)
 }
 
 func TestMaintenanceThatWaitsForAReachableVoterKeepsItsVotes(t *testing.T) {
@@ -197,7 +269,7 @@ func TestMaintenanceThatWaitsForAReachableVoterKeepsItsVotes(t *testing.T) {
 	c.sendCommand(c.getLeader(), command)
 	c.world.RunFor(5 * time.Second)
 	require.Contains(t, c.sendCommand(c.getLeader(), command).Message, "voters that accept connections")
-	knownissue.Expect(t, "has lost its votes", func(t require.TestingT) {
-		require.NotZero(t, c.countVotingSlots(target), "the node has lost its votes")
-	})
+	require.NotZero(t, c.countVotingSlots(target), "the node has lost its votes")
+	c.killNodes(target)
+	require.Zero(t, c.countVotingSlots(target))
 }

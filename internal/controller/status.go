@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -206,8 +207,8 @@ func (l *leader) findNodeProblem(node *wire.NodeStatus, isNeeded, isKeptForRack 
 	case record.isSeparated && (isNeeded || node.State == ring.NodeDown):
 		return "has followed a ringkv recover on the other side of a partition, and cannot return with its data directory: " +
 			"keep that, and start the node with an empty one, or run ringkv leave " + node.Address
-	case node.State == ring.NodeReplaced && l.detector.isReporting(record):
-		return "is taking back its arc"
+	case l.getPlacement().Members[node.ID].IsReplaced && node.State != ring.NodeLeaving && l.detector.isReporting(record):
+		return cmp.Or(l.findUnreachableProblem(record), "is taking back its arc")
 	case node.State == ring.NodeReplaced:
 		return ""
 	case node.State == ring.NodeLeaving:

@@ -167,6 +167,8 @@ type Inspect struct {
 	Conflict string `json:",omitempty"`
 	// IsForwarded means that another node has received this announcement of an earlier Raft group.
 	IsForwarded bool `json:",omitempty"`
+	// ProbedNode, unless zero, asks the receiver to connect to that member, and to set only ProbedDiskID in its reply.
+	ProbedNode ring.NodeID `json:",omitempty"`
 	// WriterNames asks for the receiver's fences of these names.
 	WriterNames []string `json:",omitempty"`
 	// Padding makes a probe large. A receiver of format version 4 returns it, and an older one ignores it.
@@ -196,6 +198,8 @@ type InspectReply struct {
 	AppliedIndex uint64
 	// LastTerm and LastIndex identify the last entry of the sender's replica, voting or not. An earlier release sets neither, nor Fences.
 	LastTerm, LastIndex uint64 `json:",omitempty"`
+	// ProbedDiskID is that of the node that answered for Inspect.ProbedNode, or zero. An earlier release does not set it.
+	ProbedDiskID uint64 `json:",omitempty"`
 	// Fences has one element for each of Inspect.WriterNames.
 	Fences []WriterFence `json:",omitempty"`
 	Ring   *ring.Ring

@@ -30,6 +30,8 @@ type Observation struct {
 	// IsSilent means that the node is to be demoted, and IsExpired that it has been
 	// down for too long: silent, impaired or without its disk. A node that is neither reporting nor silent keeps its roles.
 	IsSilent, IsExpired bool
+	// IsUnreachable means that it is not known to accept connections, and IsReachabilityExpired that this has lasted as long as a node may be down.
+	IsUnreachable, IsReachabilityExpired bool
 	// NeedsSpare means that its disk is full, and that it has not voted for as long as a node may be down.
 	NeedsSpare bool
 	// IsIdentifiedByAddress means that its data directory has never been this member's.
@@ -100,6 +102,7 @@ func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 	}
 	d.updateTargets()
 	d.replaceExpiredNodes()
+	d.replaceUnreachableNodes()
 	for index := range d.Ring.Ranges {
 		d.decideRange(&d.Ring.Ranges[index], d.advanceRange)
 	}
@@ -214,7 +217,7 @@ func (d *draft) updateNode(node *ring.Node) {
 	}
 	d.updateMember(node.ID, func(flags *Member) {
 		isImpaired := d.impaired[node.ID]
-		flags.IsDown, flags.IsImpaired, flags.IsReplaced = isImpaired, isImpaired, isImpaired && flags.IsReplaced
+		flags.IsDown, flags.IsImpaired, flags.IsReplaced = isImpaired, isImpaired, (isImpaired || observed.IsUnreachable) && flags.IsReplaced
 	})
 	if node.Address != observed.Address {
 		d.moveNode(node, observed.Address)
@@ -316,6 +319,25 @@ func (d *draft) replaceExpiredNodes() {
 		return
 	}
 	d.planIfCapacityAllows(func() { d.replaceNodes(expired) })
+}
+
+// replaceUnreachableNodes gives away the arcs of running nodes that accept no connections, under the conditions
+// of replaceExpiredNodes. They vote until their successors do. If many are unreachable, the likelier cause is the leader.
+func (d *draft) replaceUnreachableNodes() {
+	var expired []ring.NodeID
+	unreachableCount := 0
+	for _, node := range d.Ring.Nodes {
+		observed := d.getObservation(node.ID)
+		if !d.Members[node.ID].isPlanned() || observed.IsReporting && !observed.IsUnreachable {
+			continue
+		}
+		if unreachableCount++; observed.IsReachabilityExpired && !d.Members[node.ID].IsInMaintenance {
+			expired = append(expired, node.ID)
+		}
+	}
+	if len(expired) > 0 && !ExceedsSilentLimit(unreachableCount, d.CountPlannedNodes()) && !d.awaitsSizes() {
+		d.planIfCapacityAllows(func() { d.replaceNodes(d.ListReplaceableNodes(expired, nil)) })
+	}
 }
 
 // ExceedsSilentLimit reports whether silentCount is over MaxSilentPercent of nodeCount.

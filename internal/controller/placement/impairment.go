@@ -21,9 +21,9 @@ func (d *draft) findImpairedNodes() (impaired map[ring.NodeID]bool, cutNodes map
 	}
 	cutNodes = d.listCutLinks(impaired)
 	// Each node in turn is kept unless it is cut from one that was kept, so no node is demoted needlessly. Nodes
-	// with few cuts go first. Among equals, one that is impaired already goes last, which keeps the choice stable.
+	// with few cuts go first. Among equals, one that is impaired or replaced already goes last, which keeps the choice stable.
 	getRank := func(id ring.NodeID) int {
-		if d.Members[id].IsImpaired {
+		if d.Members[id].IsImpaired || d.Members[id].IsReplaced {
 			return 2*len(cutNodes[id]) + 1
 		}
 		return 2 * len(cutNodes[id])

@@ -113,14 +113,21 @@ func (g *groupView) improvesRackSpread(id ring.NodeID) bool {
 	return slices.ContainsFunc(g.stayingNodes, func(other ring.NodeID) bool { return g.countInRack(other) > g.countInRack(id)+1 })
 }
 
-// findNextLeader returns a successor if the leader's node is about to stop.
+// isUnfitToLead reports whether the node is about to stop, or was replaced because it accepts no connections.
+func (m Member) isUnfitToLead() bool {
+	return m.IsLeaving || m.IsInMaintenance || m.IsReplaced && !m.IsDown
+}
+
+// CanLead reports whether the leadership may be transferred to replica.
+func (p *Placement) CanLead(replica ReplicaObservation) bool {
+	return !replica.IsLearner && replica.IsLive && replica.IsCaughtUp && !p.Members[replica.Node].isUnfitToLead()
+}
+
+// findNextLeader returns a successor if the leader's node is unfit to lead.
 func (g *groupView) findNextLeader() uint64 {
-	isStopping := func(voter ReplicaObservation) bool {
-		return g.Members[voter.Node].IsLeaving || g.Members[voter.Node].IsInMaintenance
-	}
-	if slices.ContainsFunc(g.voters, func(voter ReplicaObservation) bool { return voter.IsLeader && isStopping(voter) }) {
+	if slices.ContainsFunc(g.voters, func(voter ReplicaObservation) bool { return voter.IsLeader && g.Members[voter.Node].isUnfitToLead() }) {
 		for _, voter := range g.voters {
-			if voter.IsLive && voter.IsCaughtUp && !isStopping(voter) {
+			if g.CanLead(voter) {
 				return voter.ID
 			}
 		}

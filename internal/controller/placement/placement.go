@@ -131,7 +131,7 @@ func (m Member) getNodeState() ring.NodeState {
 	switch {
 	case m.IsLeaving:
 		return ring.NodeLeaving
-	case m.IsReplaced:
+	case m.IsReplaced && m.IsDown:
 		return ring.NodeReplaced
 	case m.IsInMaintenance:
 		return ring.NodeMaintenance

@@ -87,9 +87,19 @@ func (d *draft) findFailedVoter(voters []ring.NodeID) ring.NodeID {
 }
 
 func (d *draft) startRemoval(current *ring.Range) {
-	if removed := d.findFailedVoter(current.Voters); removed != 0 {
+	if removed := d.findFailedVoter(current.Voters); removed != 0 && !d.awaitsReachableVoter(removed, current) {
 		d.removeVoter(current, removed)
 	}
+}
+
+// awaitsReachableVoter reports whether the voter id is in maintenance, and new clients would reach no quorum of current without it.
+// A learner that can take its vote at once ends that wait.
+func (d *draft) awaitsReachableVoter(id ring.NodeID, current *ring.Range) bool {
+	isUnreachable := func(other ring.NodeID) bool { return other != id && d.getObservation(other).IsUnreachable }
+	isSuccessor := func(learner ring.NodeID) bool {
+		return d.canSucceed(learner, current) && d.isCaughtUp(learner, current)
+	}
+	return d.getHealth(id) == healthMaintenance && slices.ContainsFunc(current.Voters, isUnreachable) && !slices.ContainsFunc(current.Learners, isSuccessor)
 }
 
 func (d *draft) removeVoter(current *ring.Range, id ring.NodeID) {

@@ -69,6 +69,29 @@ func TestVoterWhoseLargePacketsAreLostIsReplaced(t *testing.T) {
 	})
 }
 
+// The successors cannot connect to the member either, which must demote none of them.
+func TestVoterThatAcceptsNoConnectionIsReplaced(t *testing.T) {
+	runDirected(t, 7, func(s *scenario) {
+		owner := s.startWriter("owner")
+		resolveAddress := s.ResolveAddress
+		s.ResolveAddress = func(_, address string) string {
+			if address == s.a.address {
+				return "unused:1"
+			}
+			return address
+		}
+		require.False(s.t, s.RunUntil(4*s.settings.node.Controller.ReplaceAfter, func() bool {
+			return slices.ContainsFunc(s.ring.Nodes, func(member ring.Node) bool { return member.Address != s.a.address && member.State != ring.NodeUp })
+		}), "another node counts as down")
+		for _, current := range s.ring.Ranges {
+			require.Equal(s.t, current.Target, current.Voters)
+			require.False(s.t, current.HasVoter(s.getID(s.a)))
+		}
+		s.saveThroughClient(owner, history.Put, s.key)
+		s.ResolveAddress = resolveAddress
+	})
+}
+
 // Probes pass, and no connection gets as far as the reply to a pull.
 func TestVoterWhoseConnectionsStallLateIsReplaced(t *testing.T) {
 	t.Parallel()
@@ -134,10 +157,15 @@ func hasSpareAfterVoterCrash(t *testing.T, isCutFromLeader bool) (hasSpare bool)
 			c.Partition([]string{c.findMachineByID(degraded.Voters[0]).address}, []string{leader.address})
 		}
 		c.stopNode(c.findMachineByID(degraded.Voters[1]), killProcess)
-		hasSpare = c.RunUntil(time.Minute, func() bool {
+		deadline := c.Now() + time.Minute
+		if isCutFromLeader {
+			c.waitUntil("the silence of the last voter", func() bool { return c.ring.FindNode(degraded.Voters[0]).State == ring.NodeDown })
+		}
+		require.True(t, leader.node.GetController().GetStats().IsLeader)
+		hasSpare = c.RunUntil(deadline-c.Now(), func() bool {
 			return slices.ContainsFunc(c.ring.FindRange(degraded.First).Voters, func(id ring.NodeID) bool { return !degraded.HasVoter(id) })
 		})
-		require.True(t, leader.node.GetController().GetStats().IsLeader)
+		require.Equal(t, !isCutFromLeader, leader.node.GetController().GetStats().IsLeader)
 	}).Err)
 	return hasSpare
 }
@@ -145,8 +173,7 @@ func hasSpareAfterVoterCrash(t *testing.T, isCutFromLeader bool) (hasSpare bool)
 func TestLastVoterCutOffFromTheLeaderGetsSpare(t *testing.T) {
 	t.Parallel()
 	require.True(t, hasSpareAfterVoterCrash(t, false))
-	hasSpare := hasSpareAfterVoterCrash(t, true)
-	knownissue.Expect(t, "no spare votes", func(t require.TestingT) { require.True(t, hasSpare, "no spare votes") })
+	require.True(t, hasSpareAfterVoterCrash(t, true), "no spare votes")
 }
 
 func TestTwoRestartedVotersResumeWithoutTheirLink(t *testing.T) {
