@@ -1,4 +1,4 @@
-# A `maintenance start` that waits for reachable voters has already removed the votes (open)
+# A `maintenance start` that waits for reachable voters has already removed the votes
 
 **Found by** the tester of disks, a model, on real processes. `544aa63` removes them too.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Only `findStopBlocker` checks [reachability](bug-unreachable-node-votes.md). The placement, which demotes the node, does not.
 
-**Not attempted.** A fix makes reachability an input of the placement. A new leader counts every member as unreachable until its first probe, so that rule needs a design and simulator runs.
+**Fix.** Reachability is an input of the placement. A running node in maintenance keeps its vote while another voter of the range is unreachable (`awaitsReachableVoter`).
+A caught-up learner of the target ends that wait, since the swap that replaces the unreachable voter would otherwise wait for the maintenance.
 
-**Test.** `TestMaintenanceThatWaitsForAReachableVoterKeepsItsVotes` is expected to fail.
+**Cost.** Under a new leader, the removal waits for the first probes of the other voters.
+
+**Tests.** `TestMaintenanceThatWaitsForAReachableVoterKeepsItsVotes`, `TestMaintenanceBesideAnUnreachableMemberEndsWithItsReplacement`, `TestMaintenanceOfTheUnreachableMemberDoesNotWait`.

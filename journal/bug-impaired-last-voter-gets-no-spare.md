@@ -1,4 +1,4 @@
-# An impaired last voter gets no spare (partly open)
+# An impaired last voter gets no spare
 
 **Found by** the racks tester, a model, on real processes. `544aa63` has it too.
 
@@ -15,6 +15,20 @@ The usual rules then choose a spare that reaches the voter, and remove the dead 
 
 **Tests.** `TestImpairedLastVoterGetsSpare`, `TestTwoImpairedVotersThatReachEachOtherGetNoSpare`, `TestLastVoterWithStalledDiskIsNoCopySource`.
 
-**Open.** The placement tester, a model, cut the last voter's link to the controller leader, while a rack was down. On real processes the range saved no write for the 25 to 30 s observed; in one run a spare joined.
-By reading, that voter is silent and not impaired, so `findRequiredCutVoter` and `hasCopySource` ignore it. No fix was tried.
-`TestLastVoterCutOffFromTheLeaderGetsSpare` is expected to fail: no spare votes within a simulated minute, whereas one does without the cut.
+## A last voter that is cut off from the leader
+
+**Found by** the placement tester, a model, on real processes. While a rack was down, one voter died and the other lost its link to the controller leader. The range saved no write for the 25 to 30 s observed.
+
+**Cause.** That voter is silent and not impaired, so the leader sees two dead voters.
+
+**Fix.** Once a second, the leader asks the other replicas to probe one voter of a range without a quorum that it cannot connect to. It transfers the leadership to the first that reaches it, and the rules above apply.
+With 80 simulator seeds, a spare voted within 11 s.
+
+**Failed attempt.** A random choice of the voter, every 3 s, often probed the dead one. One real run in 23 still failed after 30 s, and one seed took 29 s. The voters now take turns.
+
+**Rejected on paper.** A spare for every range with two silent voters would start copies for dead ranges, and could never remove the dead voter.
+
+**Cost and limits.** One election, and four requests a second while a range has no quorum. A leader keeps its role for its first 15 s.
+A voter that no replica reaches still counts as dead, and a replica of an earlier release runs no probe.
+
+**Tests.** `TestLastVoterCutOffFromTheLeaderGetsSpare`, and `leader_transfer_test.go`.

@@ -1,4 +1,4 @@
-# A node that accepted no connection became a voter, and the cluster was `healthy` (partly open)
+# A node that accepted no connection became a voter, and the cluster was `healthy`
 
 **Found by** the operator tester, a model, on real processes.
 
@@ -16,5 +16,14 @@ With [the fix of slow joins](bug-join-backs-off-at-new-nodes.md), on 1,000 simul
 
 **Tests.** `TestNodeJoinsOnlyOnceItsAddressAcceptsConnections`, `TestMemberThatAcceptsNoConnectionIsAProblemAndBlocksMaintenance`, `TestRestartedMemberIsNeverHealthyBeforeItAcceptsAConnection`.
 
-**Open.** A member that stops accepting connections keeps its votes, also past `--replace-after`, since demotion was not chosen. New clients then reach only two voters of its ranges, so one more failure leaves `export` without a quorum.
-`TestMemberThatAcceptsNoConnectionLosesItsVotes` is expected to fail.
+## A member kept its votes for good
+
+New clients reached only two voters of its ranges, so one more failure left `export` without a quorum.
+
+**Fix.** After `--replace-after` its arc goes to its neighbors, under the limits for a dead node: three nodes and racks remain, the data fits, and at most 40% of the nodes are silent or unreachable.
+It is not demoted. A planned move takes its votes, so no range has fewer than three voters, and a leader with a broken resolver costs only copies. Its controller replica and leadership move too.
+It stays `up`, `status` names it, and it takes back its arc after a successful probe. A learner that cannot connect to it reports a cut link, of which the replaced node is the end that counts as down.
+
+**Cost.** Every replaced node now returns only after a probe. A new leader or session restarts the timer.
+
+**Tests.** `TestMemberThatAcceptsNoConnectionLosesItsVotes` and those after it in `reachability_test.go`; `TestVoterThatAcceptsNoConnectionIsReplaced`.

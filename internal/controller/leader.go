@@ -31,6 +31,7 @@ type leader struct {
 	fences                       *fenceTracker
 	startedAt                    time.Duration
 	requiredNodeProbedAt         time.Duration
+	requiredNodeProbeCount       int
 	// hasAllFences means that this node's table of writers has every confirmed fence.
 	hasAllFences bool
 	// isQueryingSuccessor is set during querySuccessor.

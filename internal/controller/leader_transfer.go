@@ -12,7 +12,7 @@ import (
 // A voter that is cut off from the leader looks dead. If a range cannot be repaired
 // without it, the leader passes its role to a replica that reaches that voter.
 
-// listRequiredSilentNodes returns the nodes that this leader cannot connect to, and of which each would let a range regain its quorum.
+// listRequiredSilentNodes returns the voters of ranges without a quorum that this leader cannot connect to.
 func (l *leader) listRequiredSilentNodes() (required []ring.NodeID) {
 	mayBeRunning := func(id ring.NodeID) bool { return l.getPlacement().Members[id].MayBeRunning() }
 	for index := range l.getRing().Ranges {
@@ -21,19 +21,19 @@ func (l *leader) listRequiredSilentNodes() (required []ring.NodeID) {
 			continue
 		}
 		for _, id := range slices.Concat(current.Voters, current.Previous) {
-			if l.getRecord(id).hasMissedAnnouncement && !placement.HasLostQuorum(current, func(other ring.NodeID) bool { return other == id || mayBeRunning(other) }) {
+			if l.getRecord(id).hasMissedAnnouncement {
 				required = append(required, id)
 			}
 		}
 	}
-	return required
+	return slices.Compact(slices.Sorted(slices.Values(required)))
 }
 
-// probeRequiredNode asks the other replicas to probe one of listRequiredSilentNodes, and transfers the leadership to the first that reaches it.
+// probeRequiredNode asks the other replicas to probe the next of listRequiredSilentNodes, and transfers the leadership to the first that reaches it.
 // A new leader first has a grace period for its repairs, since two replicas may each be cut off from another voter.
 func (l *leader) probeRequiredNode() {
 	now := l.config.Loop.Now()
-	if now < max(l.startedAt+graceMultiple*l.config.DemoteAfter, l.requiredNodeProbedAt+l.config.DemoteAfter) {
+	if now < max(l.startedAt+graceMultiple*l.config.DemoteAfter, l.requiredNodeProbedAt+l.config.getHeartbeatInterval()) {
 		return
 	}
 	required := l.listRequiredSilentNodes()
@@ -41,25 +41,21 @@ func (l *leader) probeRequiredNode() {
 		return
 	}
 	l.requiredNodeProbedAt = now
-	probed, isTransferring := *l.getRing().FindNode(required[l.config.Loop.Random().IntN(len(required))]), false
+	l.requiredNodeProbeCount++
+	probed, isTransferring := *l.getRing().FindNode(required[l.requiredNodeProbeCount%len(required)]), false
 	for _, replica := range l.observeReplicas() {
 		node := l.getRing().FindNode(replica.Node)
 		if replica.IsLeader || !l.getPlacement().CanLead(replica) {
 			continue
 		}
 		callNode(l.replica.controller, node.Address, &wire.Inspect{ProbedNode: probed.ID}, l.config.DemoteAfter, func(reply *wire.InspectReply, err error) {
-			if err == nil && reply.ProbedDiskID == probed.DiskID && !isTransferring && !l.isStopped && !l.isReportingNode(probed.ID) {
+			if err == nil && reply.ProbedDiskID == probed.DiskID && !isTransferring && !l.isStopped {
 				isTransferring = true
 				l.config.Logger.Warn("transferring the leadership to a replica that reaches a required voter", "replica", node.Address, "voter", probed.Address)
 				l.replica.transferLeadership(replica.ID)
 			}
 		})
 	}
-}
-
-func (l *leader) isReportingNode(id ring.NodeID) bool {
-	node := l.getRecord(id)
-	return node != nil && l.detector.isReporting(node)
 }
 
 // handleProbeRequest answers a wire.Inspect whose ProbedNode is id.

@@ -11,12 +11,16 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
+func (c *testCluster) listVotersOfARangeWithoutTheLeader() []*testNode {
+	leaderID := c.getLeader().controller.identity.Node
+	current := c.newest.Ranges[slices.IndexFunc(c.newest.Ranges, func(current ring.Range) bool { return !current.HasVoter(leaderID) })]
+	return c.listNodes(func(node *testNode) bool { return current.HasVoter(node.controller.identity.Node) })
+}
+
 // startClusterWithTwoVoters returns the two voters of a range, which do not lead. No copy ever ends.
 func startClusterWithTwoVoters(t *testing.T) (c *testCluster, last, other *testNode) {
 	c = startHealthyCluster(t, 1, 12)
-	leaderID := c.getLeader().controller.identity.Node
-	current := c.newest.Ranges[slices.IndexFunc(c.newest.Ranges, func(current ring.Range) bool { return !current.HasVoter(leaderID) })]
-	voters := c.listNodes(func(node *testNode) bool { return current.HasVoter(node.controller.identity.Node) })
+	voters := c.listVotersOfARangeWithoutTheLeader()
 	voters[0].process.Kill()
 	c.world.RunFor(35 * time.Second)
 	for _, node := range c.nodes {
@@ -50,14 +54,26 @@ func TestLeadershipStaysIfNoReplicaReachesTheRequiredVoter(t *testing.T) {
 	c, last, other := startClusterWithTwoVoters(t)
 	last.process.Kill()
 	other.process.Kill()
-	requestCount := 0
+	c.world.RunFor(10 * time.Second)
+	requestCounts := map[ring.NodeID]int{}
 	c.world.OnSend = func(_, _ string, message wire.Message) {
 		if request, isInspect := message.(*wire.Inspect); isInspect && request.ProbedNode != 0 {
-			requestCount++
+			requestCounts[request.ProbedNode]++
 		}
 	}
 	require.False(t, c.losesLeadershipAfterCut(last, 30*time.Second))
-	require.InDelta(t, 25, requestCount, 15)
+	requestCount, followerCount := requestCounts[last.controller.identity.Node], len(c.listFollowers())
+	require.InDelta(t, 10*followerCount, requestCount, 5*float64(followerCount))
+	require.InDelta(t, requestCount, requestCounts[other.controller.identity.Node], float64(followerCount))
+}
+
+func TestLeadershipMovesToNoNodeInMaintenanceForARequiredVoter(t *testing.T) {
+	c, last, other := startClusterWithTwoVoters(t)
+	for _, node := range c.listFollowers() {
+		c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStartMaintenance, Address: node.address})
+	}
+	other.process.Kill()
+	require.False(t, c.losesLeadershipAfterCut(last, 20*time.Second))
 }
 
 func TestLeadershipStaysWhileTheOtherVoterCanBeCopied(t *testing.T) {

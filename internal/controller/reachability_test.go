@@ -23,6 +23,15 @@ func (c *testCluster) redirectDials(node *testNode, target string) {
 	}
 }
 
+func (c *testCluster) blockDials(nodes []*testNode) {
+	c.world.ResolveAddress = func(_, address string) string {
+		if slices.Contains(listAddresses(nodes), address) {
+			return "unused:1"
+		}
+		return address
+	}
+}
+
 func (c *testCluster) getLeaderProblems() string {
 	return strings.Join(c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStatus}).Cluster.Problems, "\n")
 }
@@ -186,6 +195,7 @@ func TestMemberThatAcceptsNoConnectionLosesItsVotes(t *testing.T) {
 	c.world.RunFor(2 * testReplaceAfter)
 	require.Contains(t, c.getLeaderProblems(), "node "+node.address+" accepts no connection")
 	require.Zero(t, c.countVotingSlots(node), "the member keeps its votes")
+	require.Equal(t, ring.NodeUp, c.getState(node))
 
 	leader := c.getLeader()
 	leader.process.Pause()
@@ -215,9 +225,7 @@ func TestLeaderThatAcceptsNoConnectionLosesAllItsRoles(t *testing.T) {
 
 func TestUnreachableMemberKeepsItsArc(t *testing.T) {
 	for name, addCondition := range map[string]func(c *testCluster, node *testNode){
-		"if the leader reaches nobody": func(c *testCluster, _ *testNode) {
-			c.world.ResolveAddress = func(string, string) string { return "unused:1" }
-		},
+		"beside two others of seven": func(c *testCluster, node *testNode) { c.blockDials(append(c.listFollowers()[:2], node)) },
 		"in maintenance": func(c *testCluster, node *testNode) {
 			c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStartMaintenance, Address: node.address})
 		},
@@ -227,11 +235,11 @@ func TestUnreachableMemberKeepsItsArc(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startHealthyCluster(t, 1, 4)
+			c := startHealthyCluster(t, 1, 7)
 			node := c.listNodes(func(node *testNode) bool { return !node.controller.GetStats().IsReplica })[0]
 			c.redirectDials(node, "unused:1")
 			addCondition(c, node)
-			require.False(t, c.world.RunUntil(testReplaceAfter*3/2, func() bool { return len(c.newest.GetTargetArcs()) < 4 }))
+			require.False(t, c.world.RunUntil(testReplaceAfter*3/2, func() bool { return len(c.newest.GetTargetArcs()) < len(c.nodes) }))
 		})
 	}
 }
@@ -239,15 +247,19 @@ func TestUnreachableMemberKeepsItsArc(t *testing.T) {
 func TestUnreachableMembersKeepTheArcsOfTheThirdRackOrThoseThatFitNowhere(t *testing.T) {
 	for unreachableCount, diskBytes := range map[int]int64{1: ring.SlotCount, 2: ampleBytes} {
 		c := startClusterOfThreeRacks(t, 1, ampleBytes, diskBytes)
-		unreachable := listAddresses(c.listRackNodes("c")[:unreachableCount])
-		c.world.ResolveAddress = func(_, address string) string {
-			if slices.Contains(unreachable, address) {
-				return "unused:1"
-			}
-			return address
-		}
+		c.blockDials(c.listRackNodes("c")[:unreachableCount])
 		require.False(t, c.world.RunUntil(2*testReplaceAfter, func() bool { return len(c.newest.GetTargetArcs()) < len(c.nodes) }))
 	}
+}
+
+func TestMaintenanceOfTheUnreachableMemberDoesNotWait(t *testing.T) {
+	c := startHealthyCluster(t, 1, 3)
+	node := c.listFollowers()[0]
+	c.redirectDials(node, "unused:1")
+	c.world.RunFor(15 * time.Second)
+	c.sendCommand(c.getLeader(), wire.Command{Action: wire.ActionStartMaintenance, Address: node.address})
+	c.world.RunFor(5 * time.Second)
+	require.Zero(t, c.countVotingSlots(node))
 }
 
 func TestMaintenanceBesideAnUnreachableMemberEndsWithItsReplacement(t *testing.T) {
