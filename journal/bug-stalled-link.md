@@ -10,10 +10,21 @@ Dropping a connection's packets after its first 4,000 bytes did the same.
 **Fix.** A probe and its reply are padded to 9,000 bytes. A message from the neighbor offsets only as much silence as it lasts, and a link that counts as cut needs an answered probe.
 In both runs the voter was then demoted after 5 s and replaced. The later kill failed no write, and lag stayed at 51 ms or less.
 
-**Open.** A connection that stalls later than a probe is long still passes. With stalls after 100,000 bytes the voter kept up in bursts and stayed. After the kill, 3 writes timed out in 15 s, and lag reached 2.3 s.
-Counting the neighbor's timeouts would also demote overloaded nodes. It would not last either: a replaced node has no such connection, so it would take back its arc at once.
-`TestVoterWhoseConnectionsStallLateIsReplaced` is the expected failure.
-
 **Cost.** 18 KB for each probe of a silent neighbor, at most twice a second.
 
 **Test.** `TestVoterWhoseLargePacketsAreLostIsReplaced`.
+
+## Connections that stall later (partly open)
+
+With stalls after 100,000 bytes the voter passed every probe, kept up in bursts and stayed. After the kill, 3 writes timed out in 15 s, and lag reached 2.3 s.
+
+**Fix.** A neighbor that is silent and yet answers its probe, three times in a minute, gets a long probe: 128 padded round trips on one connection, each with its own timeout.
+Two consecutive ones that fail after their first reply make the link count as cut. They are repeated until one passes, so a replaced node stays out.
+On eight real processes the voter was demoted within 15 s and replaced, and it returned once the fault had ended.
+
+**Cost.** 2.3 MB for such a neighbor, at most once a minute while the probe passes.
+
+**Tests.** `stall_probes_test.go`.
+
+**Open.** A connection that stalls after over 1.1 MB, or only at messages that no probe has, still passes. `TestVoterWhoseConnectionsStallLateIsReplaced` is the expected failure.
+Counting the neighbor's timeouts or lag would also demote overloaded nodes. It would not last either: a replaced node has no such connection, so it would take back its arc at once.

@@ -56,7 +56,8 @@ type testNode struct {
 	// indexLimitBytes and diskBytes are not reported if zero. Each slot takes one byte of both.
 	indexLimitBytes, diskBytes int64
 	// isAccepting makes it report that it reaches the other voters of its ranges.
-	isAccepting bool
+	isAccepting     bool
+	silentNeighbors []ring.NodeID
 	// fences is set only by tests. lacksFences means that the node has not pulled them yet.
 	fences      map[string]wire.WriterFence
 	lacksFences bool
@@ -178,7 +179,9 @@ func (n *testNode) GetReport() Report {
 
 func (*testNode) GetDiskStallTime() time.Duration { return 0 }
 
-func (*testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) { return nil, nil }
+func (n *testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) {
+	return nil, n.silentNeighbors
+}
 
 func (*testNode) FenceWriters([]record.Writer) {}
 

@@ -19,6 +19,7 @@ type impairmentDetector struct {
 	// silentNodes holds the nodes that were silent as neighbors, until they answer. A node that has
 	// lost its ranges therefore still knows that it could not take them back.
 	silentNodes map[ring.NodeID]*silentNode
+	links       map[ring.NodeID]*linkHistory
 }
 
 type silentNode struct {
@@ -31,7 +32,7 @@ type silentNode struct {
 }
 
 func newImpairmentDetector(controller *Controller) impairmentDetector {
-	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}}
+	return impairmentDetector{controller: controller, config: &controller.config, silentNodes: map[ring.NodeID]*silentNode{}, links: map[ring.NodeID]*linkHistory{}}
 }
 
 // checkNeighbors runs twice in each heartbeat interval.
@@ -40,6 +41,7 @@ func (d *impairmentDetector) checkNeighbors() {
 	if current == nil {
 		return
 	}
+	d.checkLinks(current)
 	answering, silent := d.config.Host.ListNeighbors(d.config.getHeartbeatInterval() / 2)
 	for _, id := range silent {
 		if d.silentNodes[id] == nil {
@@ -78,6 +80,7 @@ func (d *impairmentDetector) probeNode(current *ring.Ring, id ring.NodeID) {
 		switch {
 		case d.silentNodes[id] != node:
 		case err == nil && reply.ClusterID == current.ClusterID && reply.Node == id:
+			d.recordAnsweredProbe(id)
 			d.forgetNode(id)
 		case d.config.Loop.Now()-node.since >= d.config.DemoteAfter-d.config.getHeartbeatInterval():
 			node.isUnreachable = true
@@ -94,9 +97,16 @@ func (d *impairmentDetector) addFindings(report *Report) {
 		d.stalledUntil = now + d.config.DemoteAfter
 	}
 	report.IsDiskStalled = now < d.stalledUntil
-	for _, id := range slices.Sorted(maps.Keys(d.silentNodes)) {
-		if d.silentNodes[id].isUnreachable {
+	for id, node := range d.silentNodes {
+		if node.isUnreachable {
 			report.UnreachableNodes = append(report.UnreachableNodes, id)
 		}
 	}
+	for id, link := range d.links {
+		if link.stallCount >= minStallCount {
+			report.UnreachableNodes = append(report.UnreachableNodes, id)
+		}
+	}
+	slices.Sort(report.UnreachableNodes)
+	report.UnreachableNodes = slices.Compact(report.UnreachableNodes)
 }

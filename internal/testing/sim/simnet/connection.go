@@ -270,6 +270,9 @@ func (e *endpoint) canDeliver(message wire.Message) bool {
 	if e.peer.isClosed || receiver.isCrashed {
 		return true
 	}
+	if world.ShouldStall != nil && world.ShouldStall(e.localAddress, e.remoteAddress, e.peer.progress.ReceivedBytes) {
+		return false
+	}
 	return !receiver.isPaused && (message == nil || world.shouldHold == nil || !world.shouldHold(e.localAddress, e.remoteAddress, message))
 }
 

@@ -74,6 +74,8 @@ type World struct {
 	Config Config
 	// ResolveAddress, if set, returns the address of the process that a dial of address reaches from the process at from.
 	ResolveAddress func(from, address string) string
+	// ShouldStall, if set, stalls one direction of a connection that has delivered byteCount bytes.
+	ShouldStall func(from, to string, byteCount uint64) bool
 	// OnSend, if set, observes each message as it is sent. It must not retain message.
 	OnSend func(from, to string, message wire.Message)
 	// OnDeliver, if set, observes each message just before its handler does.
