@@ -21,6 +21,6 @@ A learner also runs that pass before its first transfer, unless its index and it
 
 **Cost.** A pass makes the source list every key that differs, so passes take at most a fifth of the time. A learner that was full for a second resyncs.
 
-**Left.** A full voter cannot drop keys, so deletes free its disk but not its index until it is removed, which needs two other voters with space. `TestVoterFreesItsFullIndexAfterDeletes` is the expected failure.
+**Left.** A full voter cannot drop keys. [Its purges](bug-full-voter-never-purges.md) free its index.
 
 **Tests.** `TestFullLearnerFreesTheSpaceOfDeletedAndShrunkValues`, `TestFullLearnerLeavesASilentSource`, `TestFullVoterAppliesTheDeletesThatItMissed`, `TestReturningLearnerDropsBeforeItCopies`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -100,24 +101,119 @@ func TestReturningLearnerDropsBeforeItCopies(t *testing.T) {
 	require.Equal(t, c.listSaved(1), c.listSaved(3))
 }
 
-func TestVoterFreesItsFullIndexAfterDeletes(t *testing.T) {
-	c := startCluster(t, Config{})
+var longPrefix = fmt.Sprintf("%0500d/", 0)
+
+// startWithFullIndex returns a cluster in which node 3 has missed keys under longPrefix, and the generations of all keys.
+func startWithFullIndex(t *testing.T) (c *testCluster, generations []uint64) {
+	c = startCluster(t, Config{})
 	c.memoryBytes = 4 << 20
 	c.startNode(3, c.cutPower(3))
 	c.nodes[3].replica.ConfirmDisk()
 	c.waitUntilCaughtUp(3)
-	prefix, full := fmt.Sprintf("%0500d/", 0), c.nodes[3].store
-	var generations []uint64
 	for missedCount := 0; missedCount < 2000; {
-		generations = append(generations, c.put(1, fmt.Sprint(prefix, len(generations)), testValue))
-		if full.IsIndexFull() {
+		generations = append(generations, c.put(1, fmt.Sprint(longPrefix, len(generations)), testValue))
+		if c.nodes[3].store.IsIndexFull() {
 			missedCount++
 		}
 	}
-	c.rewriteKeys(prefix, generations[:len(generations)-100], nil)
+	c.memoryBytes = 0
+	return c, generations
+}
+
+func TestVoterFreesItsFullIndexAfterDeletes(t *testing.T) {
+	c, generations := startWithFullIndex(t)
+	c.rewriteKeys(longPrefix, generations[:len(generations)-100], nil)
 	c.world.RunFor(2 * time.Minute)
-	isFullAsVoter := full.IsIndexFull()
-	c.demoteThirdVoter()
-	c.waitUntil("the learner frees its index", func() bool { return !full.IsIndexFull() })
-	knownissue.Expect(t, "stays full", func(t require.TestingT) { require.False(t, isFullAsVoter, "the index stays full") })
+	require.False(t, c.nodes[3].store.IsIndexFull(), "the index stays full")
+	require.Equal(t, c.listSaved(1), c.listSaved(3))
+	for id := ring.NodeID(1); id <= 3; id++ {
+		require.Equal(t, 100, c.nodes[id].store.GetKeyCount())
+	}
+}
+
+// deleteFirstKey returns a function that reports whether node 3 still holds the tombstone.
+func (c *testCluster) deleteFirstKey(generations []uint64) (holdsTombstone func() bool) {
+	c.rewriteKeys(longPrefix, generations[:1], nil)
+	holdsTombstone = func() bool { return c.getSaved(3, longPrefix+"0").Deleted }
+	c.waitUntil("the tombstone", holdsTombstone)
+	return holdsTombstone
+}
+
+func TestFullVoterKeepsATombstoneUntilItsPurgeIsSafe(t *testing.T) {
+	changeMessagesOfNode2 := func(change func(wire.Message)) func(*testCluster) {
+		return func(c *testCluster) {
+			c.world.OnSend = func(from, to string, message wire.Message) {
+				if from == getAddress(2) && to == getAddress(3) {
+					change(message)
+				}
+			}
+		}
+	}
+	for name, interfere := range map[string]func(*testCluster){
+		"a voter does not hold it": changeMessagesOfNode2(func(message wire.Message) {
+			if pull, isPull := message.(*wire.Pull); isPull {
+				pull.Held = record.Position{}
+			}
+		}),
+		"a voter refuses the probe": changeMessagesOfNode2(func(message wire.Message) {
+			if reply, isReply := message.(*wire.PullReply); isReply {
+				reply.IsRefused = true
+			}
+		}),
+		"a voter is down": func(c *testCluster) { c.cutPower(2) },
+		"a learner is joining": func(c *testCluster) {
+			c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 2, 3}, Learners: []ring.NodeID{4}, Joining: 4})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, generations := startWithFullIndex(t)
+			interfere(c)
+			c.world.RunFor(time.Second)
+			holdsTombstone := c.deleteFirstKey(generations)
+			c.world.RunFor(4 * c.nodes[3].replica.config.PurgeDelay)
+			require.True(t, holdsTombstone())
+		})
+	}
+}
+
+func TestFullVoterWitnessesEachTombstoneThatItPurges(t *testing.T) {
+	c, generations := startWithFullIndex(t)
+	beforeDelete := c.nodes[2].store.GetDurable()
+	// Only the probe has no cursor, and so only its reply renews the witness.
+	isProbe := map[uint64]bool{}
+	c.world.OnSend = func(from, to string, message wire.Message) {
+		switch m := message.(type) {
+		case *wire.Pull:
+			if from == getAddress(3) && to == getAddress(2) {
+				isProbe[m.RequestID] = m.After == record.Position{}
+			}
+		case *wire.PullReply:
+			m.IsRefused = m.IsRefused || from == getAddress(2) && to == getAddress(3) && !isProbe[m.RequestID]
+		case *wire.Exchange:
+			if from == getAddress(2) && to == getAddress(3) {
+				m.Durable = beforeDelete
+			}
+		}
+	}
+	holdsTombstone := c.deleteFirstKey(generations)
+	c.waitUntil("the purge", func() bool { return !holdsTombstone() })
+	require.Greater(t, c.nodes[3].replica.node.Peers.Find(2).Witness.Position.Entry, beforeDelete.Entry)
+}
+
+func TestVoterFreesItsFullIndexBesideADeadVoter(t *testing.T) {
+	c, generations := startWithFullIndex(t)
+	full := c.nodes[3].store
+	c.cutPower(2)
+	c.changeRange(ring.Range{Epoch: 2, Voters: []ring.NodeID{1, 3}, Previous: []ring.NodeID{1, 2, 3}})
+	c.waitUntilCaughtUp(1)
+	c.rewriteKeys(longPrefix, generations[:len(generations)/2], nil)
+	c.world.RunFor(2 * time.Minute)
+	isFullBesideDeadVoter := full.IsIndexFull()
+	c.startNode(2, c.nodes[2].disk)
+	c.nodes[2].replica.ConfirmDisk()
+	c.changeRange(ring.Range{Epoch: 3, Voters: []ring.NodeID{1, 2, 3}})
+	c.world.RunFor(2 * time.Minute)
+	require.False(t, full.IsIndexFull())
+	require.Len(t, c.listSaved(3), len(generations)-len(generations)/2)
+	knownissue.Expect(t, "stays full", func(t require.TestingT) { require.False(t, isFullBesideDeadVoter, "the index stays full") })
 }

@@ -56,7 +56,7 @@ type MemoryUse struct {
 }
 
 func (s *Store) getUncountedGapBytes() int64 {
-	return min(s.config.MemoryBytes/gapMemoryDivisor, maxGapBytes)
+	return min(max(s.config.MemoryBytes/gapMemoryDivisor, index.MinCompactedGapBytes), maxGapBytes)
 }
 
 func (s *Store) getIndexBytes() (countedBytes, gapBytes int64) {

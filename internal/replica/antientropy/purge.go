@@ -7,6 +7,7 @@ import (
 	"github.com/helmsgate/ringkv/internal/replica/barrier"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // An unowned tombstone or an abandoned promise is purged when all of these hold. The slot's floor then refuses a delayed write.
@@ -16,6 +17,9 @@ import (
 //   - Every other voter durably holds the log up to the end of that barrier, and has been fully pulled since. So no older
 //     record of the key is stored or in flight.
 //   - No voter change is under way, because its learner must see every tombstone before it may merge.
+//
+// A full voter that lacks a key completes neither a pull nor a barrier, and needs purges to get the space for that key.
+// For it, probeOtherVoters takes the place of the second and third conditions.
 
 // purgeLimit finds the log entry up to which one range may purge.
 type purgeLimit struct {
@@ -24,6 +28,8 @@ type purgeLimit struct {
 	// nextEntry was the head at start. barrierEntry, unless zero, was the head once a later barrier had completed.
 	nextEntry, barrierEntry uint64
 	start                   barrier.Timestamp
+	// probedEntry is the result of probeOtherVoters. It becomes maxProbedEntry, a second limit, at the next sweep.
+	probedEntry, maxProbedEntry uint64
 }
 
 // purgeSweep is a pass over the store's candidates, which starts once in each PurgeDelay.
@@ -37,9 +43,13 @@ type purgeSweep struct {
 // keep up with any rate of deletes. It examines maxPurgeStepFactor times BatchKeyCount at most.
 const purgeStepDivisor, maxPurgeStepFactor = 8, 4
 
+func (state *rangeState) isPurgeSuspended() bool {
+	return !state.CanVote() || state.IsChanging() || len(state.streams) == 0
+}
+
 // getConfirmedEntry returns the last entry that every other voter holds, and since which it was fully pulled. It is zero while purges are suspended.
 func (state *rangeState) getConfirmedEntry() uint64 {
-	if !state.CanVote() || state.IsChanging() || len(state.streams) == 0 || slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.isComplete() }) {
+	if state.isPurgeSuspended() || slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.isComplete() }) {
 		return 0
 	}
 	confirmedEntry := ^uint64(0)
@@ -57,6 +67,36 @@ func (e *Engine) advancePurgeLimit(state *rangeState, isSweepDue bool) {
 	if isSweepDue && (limit.nextEntry == 0 || limit.barrierEntry != 0 && state.getConfirmedEntry() >= limit.barrierEntry) {
 		*limit = purgeLimit{maxEntry: limit.nextEntry, nextEntry: head, start: e.node.Clock.TakeTimestamp()}
 	}
+	if isSweepDue {
+		if limit.maxProbedEntry = limit.probedEntry; state.IsFull() && !state.isPurgeSuspended() {
+			e.probeOtherVoters(state)
+		}
+	}
+}
+
+// probeOtherVoters sets probedEntry to the last entry that every other voter holds, once each has answered a probe.
+//
+// From wire version 3 on, a voter reports an entry as held only after a later barrier of its own. So it has saved all members of
+// a tombstone's commit, and it needs the same report from this node before it purges any of them.
+// The probe does what else the full pull would do: it renews the witness, and ends the work that may have read an older record.
+func (e *Engine) probeOtherVoters(state *rangeState) {
+	heldEntry, awaitedCount := ^uint64(0), len(state.streams)
+	for _, s := range state.streams {
+		if !s.peer.IsUsable() || s.peer.Link.GetFormatVersion() < wire.FormatVersion3 {
+			return
+		}
+		heldEntry = min(heldEntry, s.peerHeldEntry)
+		sendRequest(s, &wire.Pull{}, func(reply *wire.PullReply) {
+			if reply.IsRefused || s.transfer != nil && s.transfer.busyCount > 0 {
+				return
+			}
+			s.peer.Witness = wire.Witness{DiskID: s.peer.Link.Hello.DiskID, Position: reply.Cursor}
+			s.abandonBatch()
+			if awaitedCount--; awaitedCount == 0 {
+				state.purge.probedEntry = heldEntry
+			}
+		})
+	}
 }
 
 // purgeTombstones takes one step of the sweep.
@@ -73,7 +113,7 @@ func (e *Engine) purgeTombstones(now time.Duration) {
 	count := min(1+e.config.BatchKeyCount/purgeStepDivisor+newCount, maxPurgeStepFactor*e.config.BatchKeyCount, sweep.remainingCount)
 	keys := e.store.TakePurgeable(count, func(slot ring.Slot) uint64 {
 		if state := role.FindSlot(e.ranges, slot); state != nil {
-			return min(state.purge.maxEntry, state.getConfirmedEntry())
+			return max(min(state.purge.maxEntry, state.getConfirmedEntry()), state.purge.maxProbedEntry)
 		}
 		return 0
 	})

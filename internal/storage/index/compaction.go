@@ -6,10 +6,13 @@ package index
 // compactionShareDivisor bounds the cost: with gaps of 1/compactionShareDivisor of the arena, a moved byte frees a third of a byte.
 const compactionShareDivisor = 4
 
+// MinCompactedGapBytes is the size of the gaps up to which no cell is moved, since that might release no chunk.
+const MinCompactedGapBytes = 3 * chunkBytes
+
 // FindCellToMove returns the next cell for MoveCell, or zero if the gaps are within maxGapBytes or not worth closing. No cell may be hidden.
 func (x *Index) FindCellToMove(maxGapBytes int64) CellID {
 	a := &x.cells
-	if gapBytes := a.totalBytes - a.usedBytes; a.evacuatedChunk == 0 && gapBytes > max(maxGapBytes, a.totalBytes/compactionShareDivisor, 3*chunkBytes) {
+	if gapBytes := a.totalBytes - a.usedBytes; a.evacuatedChunk == 0 && gapBytes > max(maxGapBytes, a.totalBytes/compactionShareDivisor, MinCompactedGapBytes) {
 		// The first chunk and the tail are never released.
 		for number := 1; number < len(a.chunks); number++ {
 			if a.chunks[number] != nil && number != a.tail && (a.evacuatedChunk == 0 || a.usage[number].usedBytes < a.usage[a.evacuatedChunk].usedBytes) {
