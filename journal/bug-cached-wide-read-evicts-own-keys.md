@@ -6,8 +6,10 @@
 
 **Cause.** Every read of over 4,096 keys reserved the memory of a load, and evicted to make room for it.
 
-**Fix.** A read whose keys are all cached reserves only its items and values, as a reply. The limit on its width is unchanged.
+**Fix.** A read whose keys are all cached reserves only its items and values, as a reply. It takes the items before it reserves the values, so that eviction cannot fail it.
 
-**Still open.** A read in `MULTI` reserves 680 bytes for each key of its snapshot, and evicts if that does not fit. No fix was tried: it needs a smaller snapshot.
+**Failed attempt.** The first fix left out `MULTI`, which reserved 680 bytes a key and evicted about 24,000 of those keys. A snapshot now points into its items and its commands, and counts 256 bytes a key unless the transaction writes or loads.
 
-**Tests.** `TestCachedWideReadEvictsNoKey` and `TestCachedWideReadIsTracked`. `TestCachedWideTransactionEvictsNoKey` is expected to fail.
+**Cost.** A reply that exceeds the free memory still evicts, as does a wide read that loads a key.
+
+**Tests.** `TestCachedWideReadEvictsNoKey`, `TestCachedWideTransactionEvictsNoKey`, `TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys` and `TestCachedWideReadIsTracked`.

@@ -9,7 +9,11 @@
 **Fix.** Loads have their own pool, which only a single load may exceed.
 With one timeout for that pool, 22 of 36 wide transactions got `OVERLOADED` in a healthy cluster. So a load now keeps waiting while earlier ones succeed.
 
-**Still open.** The arguments of waiting commands and open transactions can fill the pool for commands by themselves. A cached wide read in `MULTI` waits for loads.
-No fix was tried: the agent must store a command's arguments before it knows that all keys are cached.
+That was not enough: open transactions and the arguments of waiting commands filled the pool for commands by themselves.
+A command or transaction that finds that pool full, and has so far read only cached keys, now uses another, of 1/32 of the limit plus one command.
+If it then turns out to need the cluster, it must return to the pool for commands before it runs. So an outage does not fill the new pool.
+That pool counts toward the limit for commands. Without that, 12 clients with reads of 215,000 keys took an agent of 128 MiB to 181 MiB instead of 155.
 
-**Tests.** `TestCachedWideReadOvertakesBlockedLoads` and `TestOnlyASingleLoadExceedsItsPool`. `TestCachedWideReadOvertakesLargeCommands` is expected to fail.
+**Cost.** A command that waits to return gets `OVERLOADED` as soon as a cached read needs its memory. Clients that stall in the middle of wide cached reads can still fill both pools.
+
+**Tests.** `TestCachedWideReadOvertakesBlockedLoads`, `TestOnlyASingleLoadExceedsItsPool`, `TestCachedWideReadOvertakesLargeCommands`, `TestOnlyCachedReadsUseTheirPool` and `TestUncachedReadLeavesThePoolOfCachedReads`.

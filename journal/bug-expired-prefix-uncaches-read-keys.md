@@ -9,8 +9,10 @@
 **Fix.** Before a prefix expires, each of its existing keys that is marked as used gets an entry. Keeping the prefix instead would let closed connections fill a node's limit of prefixes again.
 Such a watch completes before a node can refuse it, so at most 4,096 keys are added each second.
 
-**Cost.** Prefixes with more such keys expire later.
+**Failed attempt.** The first fix missed absent keys, and those that were deleted after their read, since the view cannot list them. Each prefix now records them.
+Past 1,024 of them, or 1/32 of `--max-bytes` for all prefixes, the prefix stays until it is evicted.
+It also missed a key that was first read between the listing and the expiry, which a script showed on real processes. Such a read now records its keys, and the agent loads them again.
 
-**Still open.** An absent key has no record in the view, so the expiry cannot find it. No fix was tried: each read would have to record its key.
+**Cost.** Prefixes with many read keys expire later. While any prefix is watched, a read of an absent key takes a shared lock.
 
-**Tests.** `TestExpiredPrefixKeepsTheKeysThatWereRead`. `TestExpiredPrefixKeepsAnAbsentKeyThatWasRead` is expected to fail.
+**Tests.** `TestExpiredPrefixKeepsTheKeysThatWereRead`, `TestExpiredPrefixKeepsAnAbsentKeyThatWasRead`, `TestExpiredPrefixKeepsAKeyThatWasReadAndThenDeleted`, `TestKeyThatIsReadDuringAnExpiryIsLoadedAgain`, `TestPrefixWithTooManyAbsentKeysIsEvictedButDoesNotExpire` and `TestPrefixesDoNotExpireInAnOutage`.

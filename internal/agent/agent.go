@@ -199,7 +199,10 @@ func (s *server) openViewAndWriter(ctx context.Context, credentials *security.Cr
 }
 
 // handleChange is the view's OnChange.
-func (s *server) handleChange(ringkv.Item) {
+func (s *server) handleChange(item ringkv.Item) {
+	if !item.Found && s.cache.isUsed(item.Key) {
+		s.cache.recordAbsentKey(item.Key)
+	}
 	if s.changes.handleChange(); s.cache.view.GetBytes() > s.config.MaxBytes {
 		select {
 		case s.overflowed <- struct{}{}:

@@ -44,8 +44,8 @@ type budget struct {
 	writes, keySets pool
 	// loads has the wide reads that may wait for the cluster.
 	loads pool
-	// overLimitConnection is the connection, if any, whose command may exceed its pool. It keeps partial commands from deadlocking.
-	overLimitConnection atomic.Pointer[connection]
+	// cachedReads has the reads of cached keys that commands has no capacity for. None of them waits for the cluster.
+	cachedReads pool
 }
 
 // pool may always hold minBytes, and up to maxBytes while the budget has capacity.
@@ -57,6 +57,10 @@ type pool struct {
 	successCount atomic.Int64
 	// waiterLock is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
 	waiterLock chan struct{}
+	// overLimitConnection is the connection, if any, whose command may exceed the pool. It keeps partial commands from deadlocking.
+	overLimitConnection atomic.Pointer[connection]
+	// overflowPool, unless nil, counts toward the limits of this pool.
+	overflowPool *pool
 }
 
 func newBudget(view *ringkv.View, maxBytes int64) *budget {
@@ -65,14 +69,15 @@ func newBudget(view *ringkv.View, maxBytes int64) *budget {
 		current.budget, current.minBytes, current.maxBytes = b, minPoolBytes, max(maxBytes/4, minPoolBytes)
 	}
 	b.replies.minBytes, b.replies.maxBytes = minReplyBytes, max(maxBytes/2, minReplyBytes)
-	for _, ordered := range []*pool{&b.commands, &b.writes, &b.loads} {
+	b.cachedReads.maxBytes, b.commands.overflowPool = max(maxBytes/32, minPoolBytes), &b.cachedReads
+	for _, ordered := range []*pool{&b.commands, &b.writes, &b.loads, &b.cachedReads} {
 		ordered.waiterLock = make(chan struct{}, 1)
 	}
 	return b
 }
 
-func (b *budget) listPools() [7]*pool {
-	return [...]*pool{&b.replies, &b.commands, &b.readAhead, &b.pipelines, &b.writes, &b.keySets, &b.loads}
+func (b *budget) listPools() [8]*pool {
+	return [...]*pool{&b.replies, &b.commands, &b.readAhead, &b.pipelines, &b.writes, &b.keySets, &b.loads, &b.cachedReads}
 }
 
 func (b *budget) getBufferBytes() (byteCount int64) {
@@ -107,6 +112,9 @@ func (b *budget) limitWriter(options *client.WriterOptions) {
 
 func (p *pool) hasCapacity(byteCount int64) bool {
 	total := p.usedBytes.Load() + byteCount
+	if p.overflowPool != nil {
+		total += p.overflowPool.usedBytes.Load()
+	}
 	return total <= p.minBytes || total <= p.maxBytes && byteCount <= p.budget.getFreeBytes()
 }
 
@@ -194,29 +202,50 @@ func (c *connection) releaseReply() {
 }
 
 // reserveCommand makes the connection's reservation cover its transaction and byteCount more, until releaseCommand.
-func (c *connection) reserveCommand(byteCount int) error {
-	budget := c.server.budget
-	growth := c.countCommandBytes(byteCount) - c.commandBytes
-	if growth <= 0 {
+// arguments are those of the current command so far.
+func (c *connection) reserveCommand(byteCount int, arguments [][]byte) error {
+	budget, totalBytes := c.server.budget, c.countCommandBytes(byteCount)
+	if totalBytes <= c.commandBytes {
 		return nil
 	}
-	tryReserve := func() bool {
-		if budget.commands.tryReserve(growth) {
-			return true
-		}
-		if budget.overLimitConnection.CompareAndSwap(nil, c); budget.overLimitConnection.Load() != c {
+	tryInOrder := func(target *pool) bool {
+		return (len(target.waiterLock) == 0 || target.overLimitConnection.Load() == c) && c.tryReserveCommand(target, totalBytes)
+	}
+	if tryInOrder(&budget.commands) {
+		return nil
+	}
+	target := &budget.commands
+	if c.finishPendingReplies(); c.commandPool == &budget.cachedReads || c.hasOnlyCachedReads(arguments) {
+		target = &budget.cachedReads
+	}
+	tryReserve := func() bool { return c.tryReserveCommand(target, totalBytes) || tryInOrder(&budget.commands) }
+	if !tryInOrder(target) && !c.waitForMemory(target, totalBytes-c.commandBytes, tryReserve) {
+		return newCommandMemoryError(byteCount)
+	}
+	return nil
+}
+
+func newCommandMemoryError(byteCount int) error {
+	return fmt.Errorf("%w: the commands and open transactions of other clients leave too little memory within --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
+}
+
+// tryReserveCommand replaces the connection's reservation by totalBytes of target.
+func (c *connection) tryReserveCommand(target *pool, totalBytes int64) bool {
+	growth := totalBytes
+	if target == c.commandPool {
+		growth -= c.commandBytes
+	}
+	if !target.tryReserve(growth) {
+		if target.overLimitConnection.CompareAndSwap(nil, c); target.overLimitConnection.Load() != c {
 			return false
 		}
-		budget.commands.usedBytes.Add(growth)
-		return true
+		target.usedBytes.Add(growth)
 	}
-	if isQueued := len(budget.commands.waiterLock) > 0 && budget.overLimitConnection.Load() != c; isQueued || !tryReserve() {
-		if c.finishPendingReplies(); !c.waitForMemory(&budget.commands, growth, tryReserve) {
-			return fmt.Errorf("%w: the commands and open transactions of other clients leave too little memory within --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
-		}
+	if target != c.commandPool {
+		c.shrinkCommand(0)
 	}
-	c.commandBytes += growth
-	return nil
+	c.commandPool, c.commandBytes = target, totalBytes
+	return true
 }
 
 func (c *connection) countCommandBytes(byteCount int) int64 {
@@ -224,12 +253,14 @@ func (c *connection) countCommandBytes(byteCount int) int64 {
 }
 
 // releaseCommand keeps the reservation of an open transaction.
-func (c *connection) releaseCommand() {
-	budget := c.server.budget
-	if keptBytes := c.countCommandBytes(0); keptBytes < c.commandBytes {
-		budget.commands.usedBytes.Add(keptBytes - c.commandBytes)
+func (c *connection) releaseCommand() { c.shrinkCommand(c.countCommandBytes(0)) }
+
+func (c *connection) shrinkCommand(keptBytes int64) {
+	if keptBytes < c.commandBytes {
+		c.commandPool.usedBytes.Add(keptBytes - c.commandBytes)
 		if c.commandBytes = keptBytes; keptBytes == 0 {
-			budget.overLimitConnection.CompareAndSwap(c, nil)
+			c.commandPool.overLimitConnection.CompareAndSwap(c, nil)
+			c.commandPool = nil
 		}
 	}
 }

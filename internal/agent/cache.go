@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/prefixes"
 	"github.com/helmsgate/ringkv/internal/view"
 )
 
@@ -39,6 +40,7 @@ type cache struct {
 	keyBytes atomic.Int64
 	// batchCount counts the evictions that have removed an entry from the view.
 	batchCount atomic.Int64
+	phase      atomic.Pointer[expiryPhase]
 
 	// evictionMutex keeps concurrent evictions from each freeing the same excess.
 	evictionMutex sync.Mutex
@@ -47,15 +49,21 @@ type cache struct {
 	// pass of the clock. Keys that share a flag only make the choice of a victim less exact.
 	usedFlags []atomic.Uint32
 
-	mutex    sync.Mutex
-	keys     map[string]struct{}
-	prefixes map[string]*cacheEntry
+	mutex         sync.RWMutex
+	keys          map[string]struct{}
+	prefixes      map[string]*cacheEntry
+	prefixLengths prefixes.Lengths
 	// clock holds the entries that may be evicted, next candidate first.
 	clock list.List
-	// released has the prefixes of clock, in the order of their release.
+	// released has the prefixes of clock that can expire, in the order of their release.
 	released list.List
 	// heldBytes is the part of budget.prefixBytes that cannot be evicted.
 	heldBytes int64
+	// absentBytes is the memory of the absentKeys of all prefixes.
+	absentBytes int64
+	// lateKeys has the keys that were read while their prefix expired, and lateBytes is their memory.
+	lateKeys  map[string]bool
+	lateBytes int64
 }
 
 // cacheEntry owns one reference of the view to a key or a prefix.
@@ -68,6 +76,10 @@ type cacheEntry struct {
 	element, releasedElement *list.Element
 	// isDropped is set when a held prefix is removed. The entry then owns no reference.
 	isDropped atomic.Bool
+	// absentKeys has the keys under a prefix that were read and that the view cannot list.
+	absentKeys map[string]struct{}
+	// hasUnrecordedKeys is set once they exceed their limit. The prefix can then be evicted, but does not expire.
+	hasUnrecordedKeys bool
 }
 
 // countBytes returns the memory of e that the view does not count. A key has a copy here, and one in the requests of a source change.
@@ -79,10 +91,12 @@ func (e *cacheEntry) countBytes() int64 {
 }
 
 func newCache(budget *budget, feed *changeFeed) *cache {
-	return &cache{
+	created := &cache{
 		view: budget.view, feed: feed, budget: budget, keys: map[string]struct{}{}, prefixes: map[string]*cacheEntry{},
 		usedFlags: make([]atomic.Uint32, min(max(budget.maxBytes/bytesPerUsedFlag, minUsedFlags), maxUsedFlags)/32),
 	}
+	created.phase.Store(&expiryPhase{})
+	return created
 }
 
 // findUsedFlag returns the word of usedFlags that has the flag of key, and that flag's bit.
@@ -100,15 +114,34 @@ func (c *cache) getTargetBytes() int64 {
 // appendCachedItems appends the item of each key to items, marks the keys as used, and
 // reports whether all are watched.
 func (c *cache) appendCachedItems(items []ringkv.Item, keys []string) (_ []ringkv.Item, isComplete bool) {
+	defer c.recordLateKeys(c.phase.Load(), keys)
 	items, isComplete = c.view.AppendItems(items, keys...), true
 	for index, key := range keys {
-		if items[len(items)-len(keys)+index].Lag == ringkv.UnwatchedLag {
+		if item := &items[len(items)-len(keys)+index]; item.Lag == ringkv.UnwatchedLag {
 			isComplete = false
-		} else {
-			c.markUsed(key)
+		} else if c.markUsed(key); !item.Found {
+			c.recordAbsentKey(key)
 		}
 	}
 	return items, isComplete
+}
+
+// markCachedKeys marks the watched ones of keys as used, and reports whether all are watched.
+func (c *cache) markCachedKeys(keys []string) (isComplete bool) {
+	isComplete = true
+	for _, key := range keys {
+		if c.isWatched(key) {
+			c.markUsed(key)
+		} else {
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+func (c *cache) isUsed(key string) bool {
+	word, flag := c.findUsedFlag(key)
+	return word.Load()&flag != 0
 }
 
 func (c *cache) markUsed(key string) {
@@ -214,7 +247,7 @@ func (c *cache) removeBatch(batchSize int) (keys, prefixes []string) {
 			continue
 		}
 		if entry.isPrefix {
-			c.removePrefix(entry)
+			c.deletePrefix(entry)
 			prefixes = append(prefixes, entry.name)
 		} else {
 			c.clock.Remove(entry.element)

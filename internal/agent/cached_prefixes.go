@@ -33,22 +33,38 @@ type releasedPrefix struct {
 // insertPrefix adds entry, whose holderCount must not change until removePrefix. The caller holds the mutex.
 func (c *cache) insertPrefix(entry *cacheEntry) {
 	c.prefixes[entry.name] = entry
+	c.prefixLengths.Add(entry.name)
 	if c.budget.prefixBytes.Add(entry.countBytes()); entry.holderCount > 0 {
 		c.heldBytes += entry.countBytes()
-	} else {
-		entry.element, entry.releasedElement = c.clock.PushBack(entry), c.released.PushBack(releasedPrefix{entry, time.Now()})
+	} else if entry.element = c.clock.PushBack(entry); !entry.hasUnrecordedKeys {
+		entry.releasedElement = c.released.PushBack(releasedPrefix{entry, time.Now()})
 	}
 }
 
 // removePrefix undoes insertPrefix.
 func (c *cache) removePrefix(entry *cacheEntry) {
 	delete(c.prefixes, entry.name)
+	c.prefixLengths.Remove(entry.name)
 	if c.budget.prefixBytes.Add(-entry.countBytes()); entry.holderCount > 0 {
 		c.heldBytes -= entry.countBytes()
 	} else {
 		c.clock.Remove(entry.element)
+		entry.element = nil
+		c.cancelExpiry(entry)
+	}
+}
+
+// deletePrefix is removePrefix for an entry that is not inserted again.
+func (c *cache) deletePrefix(entry *cacheEntry) {
+	c.removePrefix(entry)
+	c.clearAbsentKeys(entry)
+}
+
+// cancelExpiry removes entry from released, if it is there.
+func (c *cache) cancelExpiry(entry *cacheEntry) {
+	if entry.releasedElement != nil {
 		c.released.Remove(entry.releasedElement)
-		entry.element, entry.releasedElement = nil, nil
+		entry.releasedElement = nil
 	}
 }
 
@@ -132,6 +148,8 @@ func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	isKept := entry.holderCount > 0 || keepsWatching
 	if isKept {
 		c.insertPrefix(entry)
+	} else {
+		c.clearAbsentKeys(entry)
 	}
 	c.mutex.Unlock()
 	if !isKept {
@@ -142,11 +160,14 @@ func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 // expireReleasedPrefixes enforces releasedPrefixRetention. A read under a prefix adds no entry, so the keys that were read get one now.
 // Their watch does not wait for a node that could refuse it. So one call adds at most maxLoadKeys, and keeps the remaining prefixes.
 func (c *cache) expireReleasedPrefixes(now time.Time) {
+	defer c.loadLateKeys()
+	defer c.startPhase(nil)
 	for keyLimit := maxLoadKeys; keyLimit > 0; {
 		expired := c.listExpiredPrefixes(now)
 		if len(expired) == 0 {
 			return
 		}
+		c.startPhase(expired)
 		keys, scannedCount := c.listUsedKeys(expired, keyLimit)
 		// This fails if the keys do not fit in the view or its nodes.
 		if c.view.Watch(context.Background(), keys...) == nil {
@@ -173,14 +194,18 @@ func (c *cache) listExpiredPrefixes(now time.Time) (expired []releasedPrefix) {
 	return expired
 }
 
-// listUsedKeys returns up to keyLimit existing keys that were read and that only expired covers, and the number of prefixes that have no more.
+// listUsedKeys returns up to keyLimit keys that were read and that only expired covers, and the number of prefixes that have no more.
 func (c *cache) listUsedKeys(expired []releasedPrefix, keyLimit int) (keys []string, scannedCount int) {
 	for index, released := range expired {
+		// A shorter prefix may have been added after these reads.
+		if keys = append(keys, c.listAbsentKeys(released.entry)...); len(keys) >= keyLimit {
+			return keys[:keyLimit], index
+		}
 		if c.hasShorterPrefix(released.entry.name) {
 			continue
 		}
 		for item := range c.view.Scan(released.entry.name) {
-			if word, flag := c.findUsedFlag(item.Key); word.Load()&flag == 0 || c.hasKeyEntry(item.Key) {
+			if !c.isUsed(item.Key) || c.hasKeyEntry(item.Key) {
 				continue
 			}
 			if keys = append(keys, strings.Clone(item.Key)); len(keys) == keyLimit {
@@ -218,7 +243,7 @@ func (c *cache) expireBatch(expired []releasedPrefix) {
 	c.mutex.Lock()
 	for _, released := range expired {
 		if element := released.entry.releasedElement; element != nil && element.Value == released {
-			c.removePrefix(released.entry)
+			c.deletePrefix(released.entry)
 			prefixes = append(prefixes, released.entry.name)
 		}
 	}
@@ -243,7 +268,7 @@ func (c *cache) dropExcessPrefix(stagedBytes map[string]int64) (prefix string, i
 	entry := c.prefixes[prefix]
 	if isDropped = totalBytes > limit && entry != nil && entry.holderCount > 0; isDropped {
 		entry.isDropped.Store(true)
-		c.removePrefix(entry)
+		c.deletePrefix(entry)
 	}
 	c.mutex.Unlock()
 	if isDropped {

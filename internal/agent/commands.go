@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unsafe"
 
 	"github.com/helmsgate/ringkv"
 )
@@ -129,12 +129,13 @@ func (c *connection) dispatchCommand(next request) error {
 		return c.queueRequest(next, found.flags)
 	}
 	c.resetKeys()
+	c.keys = slices.Grow(c.keys, min(found.keyCount, len(arguments)))
 	for _, key := range arguments[:min(found.keyCount, len(arguments))] {
 		if len(key) > ringkv.MaxKeyBytes {
 			return fmt.Errorf("%w: key of %d bytes exceeds the limit of %d", ringkv.ErrTooLarge, len(key), ringkv.MaxKeyBytes)
 		}
 		if found.flags&flagRead != 0 {
-			c.keys = append(c.keys, unsafe.String(unsafe.SliceData(key), len(key)))
+			c.keys = append(c.keys, borrowKey(key))
 		} else {
 			c.keys = append(c.keys, string(key))
 		}

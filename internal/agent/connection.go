@@ -83,8 +83,9 @@ type connection struct {
 	// reply holds the reply to the current command, and output the unsent replies.
 	reply, output replyBuffer
 	pipeline      pipeline
-	// replyBytes and commandBytes are the connection's reservations in those pools.
+	// replyBytes and commandBytes are the connection's reservations in budget.replies and commandPool, which is nil without one.
 	replyBytes, commandBytes int64
+	commandPool              *pool
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
 	// keys and items are scratch space for the current command. The keys of a read point into its request.
@@ -190,7 +191,7 @@ func (c *connection) executeRequests() {
 		if mayBeReceipt {
 			c.settleReports(next)
 		}
-		if len(next.arguments) > 0 || next.err != nil {
+		if next.err = c.leaveCachedReadsPool(next); len(next.arguments) > 0 || next.err != nil {
 			c.executeRequest(next)
 			c.resetKeys()
 		}

@@ -2,13 +2,17 @@ package agent
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/client"
+	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
 // releasePrefixes holds and releases prefixes, of which the first expiredCount expire at the returned time.
@@ -64,9 +68,131 @@ func TestExpiredPrefixKeepsAnAbsentKeyThatWasRead(t *testing.T) {
 	_, isCached := started.appendCachedItems(nil, []string{key})
 	require.True(t, isCached)
 	started.expireReleasedPrefixes(expiryTime)
-	knownissue.Expect(t, "the key left the cache", func(t require.TestingT) {
-		require.True(t, started.isWatched(key), "the key left the cache")
+	require.True(t, started.isWatched(key))
+	require.False(t, started.isWatched(formatPrefix(0)))
+	require.Zero(t, started.absentBytes)
+}
+
+func TestExpiredPrefixKeepsAKeyThatWasReadAndThenDeleted(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	agent := &server{cache: started, changes: started.feed}
+	expiryTime, readKey, unreadKey := releasePrefixes(t, started, 1), formatPrefix(0)+"read", formatPrefix(0)+"unread"
+	started.markUsed(readKey)
+	agent.handleChange(ringkv.Item{Key: readKey, Found: true})
+	require.Zero(t, started.absentBytes)
+	agent.handleChange(ringkv.Item{Key: readKey})
+	agent.handleChange(ringkv.Item{Key: unreadKey})
+	started.expireReleasedPrefixes(expiryTime)
+	require.True(t, started.isWatched(readKey))
+	require.False(t, started.isWatched(unreadKey))
+}
+
+func TestKeyThatIsReadDuringAnExpiryIsLoadedAgain(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	expiryTime, lateKey, slowKey := releasePrefixes(t, started, 2), formatPrefix(1)+"late", formatPrefix(1)+"slow"
+	client.GetTarget(started.view).SetOnUnwatch(func(name string, _ bool) {
+		if name == formatPrefix(0) {
+			started.appendCachedItems(nil, []string{lateKey, "under no expired prefix"})
+		}
 	})
+	firstPhase := started.phase.Load()
+	started.expireReleasedPrefixes(expiryTime)
+	require.Equal(t, map[string]struct{}{lateKey: {}}, started.keys)
+
+	// One read has lasted for the whole expiry, and another has started after it.
+	started.recordLateKeys(firstPhase, []string{slowKey})
+	readAbsentKeys(started, 1, 1)
+	started.expireReleasedPrefixes(expiryTime)
+	require.Equal(t, map[string]struct{}{lateKey: {}, slowKey: {}}, started.keys)
+
+	started.budget.maxBytes = int64(2 * (absentKeyBytes + len(lateKey)) * absentBytesDivisor)
+	started.recordLateKeys(firstPhase, []string{lateKey, lateKey, slowKey, formatPrefix(1)})
+	require.Equal(t, map[string]bool{lateKey: true, slowKey: true}, started.lateKeys)
+}
+
+func readAbsentKeys(target *cache, prefixIndex, keyCount int) (keys []string) {
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint(formatPrefix(prefixIndex), index))
+	}
+	target.appendCachedItems(nil, slices.Concat(keys, keys))
+	return keys
+}
+
+func TestExpiryAddsALimitedNumberOfAbsentKeys(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	expiryTime := releasePrefixes(t, started, 5)
+	var keys []string
+	for index := range 5 {
+		keys = append(keys, readAbsentKeys(started, index, 1000)...)
+	}
+	for _, expectedCount := range []int{maxLoadKeys, len(keys)} {
+		started.expireReleasedPrefixes(expiryTime)
+		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
+		require.Equal(t, expectedCount, len(started.keys))
+	}
+}
+
+func TestPrefixWithTooManyAbsentKeysIsEvictedButDoesNotExpire(t *testing.T) {
+	t.Parallel()
+	for maxBytes, keyCount := range map[int64]int{64 << 20: maxAbsentKeys + 10, 1 << 20: 300} {
+		started, _ := startCache(t)
+		started.budget.maxBytes = maxBytes
+		held := holdPrefixes(t, started, 0, 1)[0]
+		keys := readAbsentKeys(started, 0, keyCount)
+		started.releasePrefix(held, true)
+		expiryTime := releasePrefixes(t, started, 2)
+		keys = append(keys, readAbsentKeys(started, 1, keyCount)...)
+		started.expireReleasedPrefixes(expiryTime)
+		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
+		require.Empty(t, started.keys)
+		require.Zero(t, started.absentBytes)
+		started.evictEntries(0)
+		require.False(t, slices.ContainsFunc(keys, started.isWatched))
+	}
+}
+
+func TestAbsentKeysLeaveWithTheirPrefix(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	require.NoError(t, started.loadKeys(t.Context(), readAbsentKeys(started, 0, 1)))
+	entries := holdPrefixes(t, started, 0, 2)
+	readAbsentKeys(started, 0, 1)
+	require.Zero(t, started.absentBytes, "the key has its own entry")
+	for index, entry := range entries {
+		readAbsentKeys(started, index, 10)
+		started.releasePrefix(entry, index == 0)
+	}
+	started.evictEntries(0)
+	require.Zero(t, started.absentBytes)
+}
+
+func TestPrefixesDoNotExpireInAnOutage(t *testing.T) {
+	t.Parallel()
+	const timeout, interval = time.Minute, 5 * time.Millisecond
+	started, _ := startCache(t)
+	releasePrefixes(t, started, 1)
+	oldest := started.released.Front()
+	oldest.Value = releasedPrefix{oldest.Value.(releasedPrefix).entry, time.Now().Add(-releasedPrefixRetention)}
+	probed := ringkvtest.Start(t, ringkvtest.Config{})
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: probed.GetAddresses()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	for index := range probed.GetAddresses() {
+		require.NoError(t, probed.StopNode(index))
+	}
+	agent := &server{config: Config{Logger: slog.New(slog.DiscardHandler)}, client: client, cache: started}
+	var probes sync.WaitGroup
+	probes.Go(func() { agent.runProbes(t.Context()) })
+	t.Cleanup(probes.Wait)
+	require.Eventually(t, func() bool { return agent.checkReady() != nil }, timeout, interval)
+	require.True(t, started.isWatched(formatPrefix(0)), "the prefix expired during the outage")
+	for index := range probed.GetAddresses() {
+		require.NoError(t, probed.StartNode(index))
+	}
+	require.Eventually(t, func() bool { return !started.isWatched(formatPrefix(0)) }, timeout, interval)
 }
 
 func TestPrefixThatIsHeldDuringItsExpiryStays(t *testing.T) {

@@ -26,9 +26,9 @@ func TestDeleteThatContradictsItsReadIsAnError(t *testing.T) {
 	var writes stagedWrites
 	require.NoError(t, writes.stageDelete([][]byte{[]byte("mailbox")}))
 	// A zero future has found no key.
-	read := snapshot{items: map[string]ringkv.Item{"mailbox": {}}}
+	read := snapshot{items: map[string]*ringkv.Item{"mailbox": {}}}
 	require.NoError(t, read.checkDeletedKeys(&writes, &ringkv.Future{}))
-	read.items["mailbox"] = ringkv.Item{Found: true}
+	read.items["mailbox"] = &ringkv.Item{Found: true}
 	require.ErrorIs(t, read.checkDeletedKeys(&writes, &ringkv.Future{}), ringkv.ErrOutcomeUnknown)
 }
 

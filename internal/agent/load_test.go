@@ -18,7 +18,7 @@ func newIdleConnection(t *testing.T, timeout time.Duration) *connection {
 	started, _ := startCache(t)
 	socket, peer := net.Pipe()
 	idle := &connection{
-		ctx: t.Context(), server: &server{config: Config{WriteTimeout: timeout}, cache: started, budget: started.budget},
+		ctx: t.Context(), server: &server{config: Config{WriteTimeout: timeout}, cache: started, changes: started.feed, budget: started.budget},
 		input: newInput(socket, &started.budget.readAhead, timeout, func() {}),
 	}
 	t.Cleanup(func() {

@@ -94,11 +94,11 @@ func (c *connection) startRead(format readFormat) error {
 // runWideRead runs by itself, so that its reservation can cover its keys until the reply.
 func (c *connection) runWideRead(format readFormat) error {
 	c.finishPendingReplies()
-	byteCount, err := c.countLoadBytes(c.keys, readKeyBytes)
-	if err != nil {
+	if isAnswered, err := c.outputCachedRead(format); isAnswered || err != nil {
 		return err
 	}
-	if isCached, err := c.outputCachedRead(format); isCached {
+	byteCount, err := c.countLoadBytes(c.keys, readKeyBytes)
+	if err != nil {
 		return err
 	}
 	if err := c.reserveLoad(byteCount); err != nil {
@@ -113,25 +113,13 @@ func (c *connection) runWideRead(format readFormat) error {
 }
 
 // outputCachedRead marks connection.keys as used, and answers their read if the view has all of them.
-// That needs only the memory of a reply, so it waits for no load.
+// It takes the items before it reserves their values, which can evict them.
 func (c *connection) outputCachedRead(format readFormat) (isCached bool, _ error) {
-	keys, cachedCount, byteCount := c.keys, 0, 0
-	for _, key := range keys {
-		if item, isWatched := c.server.cache.view.Get(key); isWatched {
-			c.server.cache.markUsed(key)
-			if cachedCount++; format.writeItem != nil {
-				byteCount += len(item.Value)
-			}
-		}
-	}
-	if cachedCount < len(keys) {
-		return false, nil
+	keys := c.keys
+	if isCached, err := c.reserveCachedRead(keys, itemBytes); !isCached {
+		return false, err
 	}
 	defer c.releaseReply()
-	// Only its values can make the read too large, which outputItems checks.
-	if err := c.reserveReply(min(int64(byteCount+len(keys)*itemBytes), c.getMaxReplyBytes())); err != nil {
-		return true, err
-	}
 	c.trackKeys(keys)
 	items, isCached := c.server.cache.appendCachedItems(nil, keys)
 	if !isCached {
@@ -299,16 +287,21 @@ func (c *connection) outputItems(items []ringkv.Item, format readFormat) error {
 
 // writeItems calls proceed after each item, and stops if that returns false.
 func writeItems(reply *replyBuffer, items []ringkv.Item, format readFormat, proceed func() bool) {
+	writeIndexedItems(reply, len(items), func(index int) *ringkv.Item { return &items[index] }, format, proceed)
+}
+
+// writeIndexedItems is writeItems for items that are in no slice.
+func writeIndexedItems(reply *replyBuffer, itemCount int, getItem func(index int) *ringkv.Item, format readFormat, proceed func() bool) {
 	if format.isArray {
-		reply.writeArray(len(items))
+		reply.writeArray(itemCount)
 	}
 	var foundCount int64
-	for index := range items {
+	for index := range itemCount {
 		if format.writeItem != nil {
-			if format.writeItem(reply, &items[index]); !proceed() {
+			if format.writeItem(reply, getItem(index)); !proceed() {
 				return
 			}
-		} else if items[index].Found {
+		} else if getItem(index).Found {
 			foundCount++
 		}
 	}

@@ -52,11 +52,11 @@ type requestReader struct {
 	arguments [][]byte
 	// arena holds the small arguments of a command that was not buffered whole.
 	arena []byte
-	// reserve precedes the allocation of each argument of such a command, and gets the command's size with it.
-	reserve func(byteCount int) error
+	// reserve precedes the allocation of each argument of such a command, and gets the command's size with it, and the earlier arguments.
+	reserve func(byteCount int, arguments [][]byte) error
 }
 
-func newRequestReader(source io.Reader, reserve func(byteCount int) error) *requestReader {
+func newRequestReader(source io.Reader, reserve func(byteCount int, arguments [][]byte) error) *requestReader {
 	return &requestReader{Reader: bufio.NewReaderSize(source, readBufferBytes), reserve: reserve}
 }
 
@@ -196,7 +196,7 @@ func (r *request) admitArgument(reader *requestReader, length int, limits reques
 	case r.byteCount+length > limits.maxCommandBytes:
 		r.err = fmt.Errorf("%w: command exceeds the limit of %d bytes", ringkv.ErrTooLarge, limits.maxCommandBytes)
 	default:
-		r.err = reader.reserve(r.byteCount + length + len(r.arguments)*argumentReserveBytes)
+		r.err = reader.reserve(r.byteCount+length+len(r.arguments)*argumentReserveBytes, r.arguments)
 	}
 	return r.err == nil
 }

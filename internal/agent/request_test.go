@@ -15,7 +15,7 @@ import (
 
 var testLimits = requestLimits{maxArgumentCount: 4, maxArgumentBytes: 8, maxDiscardedBytes: 16, maxCommandBytes: 64}
 
-func reserveNothing(int) error { return nil }
+func reserveNothing(int, [][]byte) error { return nil }
 
 func TestReadRequest(t *testing.T) {
 	for input, expected := range map[string]struct {

@@ -25,10 +25,13 @@ type transaction struct {
 // snapshotKeyBytes approximates the memory of each key that a transaction reads, in its snapshot and its lock.
 const snapshotKeyBytes = 400
 
+// cachedSnapshotKeyBytes is all the memory of such a key if the transaction neither writes nor loads.
+const cachedSnapshotKeyBytes = 256
+
 // snapshot is the outcome of one read of the view, for a run of reads. err answers each TTL, and each read of a key that items lacks.
 type snapshot struct {
 	keys  []string
-	items map[string]ringkv.Item
+	items map[string]*ringkv.Item
 	// ttls has the remaining TTL of each key of a TTL or PTTL.
 	ttls      map[string]time.Duration
 	byteCount int64
@@ -69,7 +72,7 @@ func (c *connection) queueRequest(next request, flags commandFlags) error {
 	for index := 0; index < len(next.arguments) && open.state != transactionAborted; index++ {
 		open.byteCount += len(next.arguments[index]) + argumentOverheadBytes
 	}
-	if err := c.reserveCommand(0); err != nil {
+	if err := c.reserveCommand(0, next.arguments); err != nil {
 		return err
 	}
 	switch limit := c.server.budget.getRequestLimits().maxCommandBytes; {
@@ -126,10 +129,7 @@ func (c *connection) runExec([][]byte) error {
 	// No invalidation fits inside the reply, so all that it shows is decided before it starts.
 	c.finishPendingReplies()
 	if keys, _ := listReadKeys(slices.Concat(finished.leadingReads, finished.trailingReads)); len(keys) > maxScratchItems {
-		byteCount, err := c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes)
-		if err == nil {
-			err = c.reserveLoad(byteCount)
-		}
+		byteCount, err := c.reserveWideTransaction(keys, writeCount > 0)
 		if err != nil {
 			return err
 		}
@@ -158,6 +158,19 @@ func (c *connection) runExec([][]byte) error {
 	c.executeReads(finished.trailingReads, trailing)
 	c.transaction = transaction{}
 	return nil
+}
+
+// reserveWideTransaction reserves the memory for reading keys, until releaseReply and a releaseLoad of loadBytes.
+func (c *connection) reserveWideTransaction(keys []string, hasWrites bool) (loadBytes int64, err error) {
+	if !hasWrites {
+		if isCached, err := c.reserveCachedRead(keys, cachedSnapshotKeyBytes); isCached || err != nil {
+			return 0, err
+		}
+	}
+	if loadBytes, err = c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes); err == nil {
+		err = c.reserveLoad(loadBytes)
+	}
+	return loadBytes, err
 }
 
 // runTransaction runs the three parts of finished, and outputs nothing. It commits only after the leading reads have succeeded.
@@ -211,8 +224,9 @@ func listReadKeys(reads []request) (keys []string, ttls map[string]time.Duration
 	ttls = map[string]time.Duration{}
 	for _, read := range reads {
 		arguments := read.arguments[1:]
+		keys = slices.Grow(keys, len(arguments))
 		for _, key := range arguments[:min(commands[string(read.arguments[0])].keyCount, len(arguments))] {
-			keys = append(keys, string(key))
+			keys = append(keys, borrowKey(key))
 			if commands[string(read.arguments[0])].flags&flagTTL != 0 {
 				ttls[string(key)] = 0
 			}
@@ -232,35 +246,33 @@ func (c *connection) takeSnapshot(reads []request) snapshot {
 	if err := c.reserveReply(countReplyBytes(items, formatValues)); err != nil {
 		return snapshot{err: err}
 	}
-	taken := snapshot{keys: keys, ttls: ttls, items: map[string]ringkv.Item{}, byteCount: countReplyBytes(items, formatValues), err: err}
-	for _, item := range items {
-		taken.items[item.Key] = item
+	taken := snapshot{keys: keys, ttls: ttls, items: make(map[string]*ringkv.Item, len(items)), byteCount: countReplyBytes(items, formatValues), err: err}
+	for index := range items {
+		taken.items[items[index].Key] = &items[index]
 	}
 	return taken
 }
 
 func (c *connection) loadItems(keys []string, ttls map[string]time.Duration) ([]ringkv.Item, error) {
-	if _, isComplete := c.server.cache.appendCachedItems(nil, keys); !isComplete {
+	items, isComplete := c.server.cache.appendCachedItems(nil, keys)
+	if !isComplete {
 		c.prepareToBlock()
 		if err := c.loadKeys(keys); err != nil {
 			c.trackKeys(keys)
 			return nil, err
 		}
 	}
-	return c.readItems(nil, keys, formatValues, ttls)
+	return c.readItems(items[:0], keys, formatValues, ttls)
 }
 
 // outputFromSnapshot answers a read of connection.keys in a transaction.
 func (c *connection) outputFromSnapshot(format readFormat) error {
-	source, items := &c.transaction.snapshot, make([]ringkv.Item, len(c.keys))
-	for index, key := range c.keys {
-		var isRead bool
-		if items[index], isRead = source.items[key]; !isRead && source.err != nil {
-			return source.err
-		}
+	source := &c.transaction.snapshot
+	if slices.ContainsFunc(c.keys, func(key string) bool { return source.items[key] == nil }) {
+		return source.err
 	}
 	c.finishPendingReplies()
-	writeItems(&c.output, items, format, c.flushFullOutput)
+	writeIndexedItems(&c.output, len(c.keys), func(index int) *ringkv.Item { return source.items[c.keys[index]] }, format, c.flushFullOutput)
 	return nil
 }
 
@@ -269,7 +281,7 @@ func (c *connection) outputTTLFromSnapshot(unit time.Duration) error {
 	source := &c.transaction.snapshot
 	if source.err == nil {
 		c.finishPendingReplies()
-		c.output.writeInteger(convertTTL(source.items[c.keys[0]], source.ttls[c.keys[0]], unit))
+		c.output.writeInteger(convertTTL(*source.items[c.keys[0]], source.ttls[c.keys[0]], unit))
 	}
 	return source.err
 }

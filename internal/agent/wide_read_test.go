@@ -14,7 +14,6 @@ import (
 
 	"github.com/helmsgate/ringkv"
 	"github.com/helmsgate/ringkv/internal/agent"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/ringkvtest"
 )
 
@@ -50,6 +49,8 @@ func TestCachedWideReadOvertakesBlockedLoads(t *testing.T) {
 		connection.send(formatWideCommand("EXISTS", "watched/", keyCount))
 		connection.requireLines(":0\r")
 	}
+	connection.send("MULTI\r\n" + formatWideCommand("EXISTS", "watched/", 5000) + "EXEC\r\n")
+	connection.requireLines("+OK", "+QUEUED", "*1", ":0\r")
 }
 
 func TestCachedWideReadIsTracked(t *testing.T) {
@@ -136,9 +137,7 @@ func TestCachedWideReadEvictsNoKey(t *testing.T) {
 func TestCachedWideTransactionEvictsNoKey(t *testing.T) {
 	t.Parallel()
 	info := readCachedKeysInOutage(t, "MULTI\r\n"+formatWideCommand("EXISTS", "k", 20_000)+"EXEC\r\n")
-	knownissue.Expect(t, "keys were evicted", func(t require.TestingT) {
-		require.Contains(t, info, "evicted_keys:0\r", "keys were evicted")
-	})
+	require.Contains(t, info, "evicted_keys:0\r")
 }
 
 func TestCachedWideReadOvertakesLargeCommands(t *testing.T) {
@@ -149,6 +148,16 @@ func TestCachedWideReadOvertakesLargeCommands(t *testing.T) {
 	require.Eventually(t, func() bool { return client.Do(t.Context(), "RKV.WATCH", "k").Err() == nil }, testTimeout, pollInterval)
 	requireReply(t, holder, "OK", "MULTI")
 	requireReply(t, holder, "QUEUED", "ECHO", strings.Repeat("x", ringkv.MaxValueBytes))
-	err := client.Exists(t.Context(), slices.Repeat([]string{"key"}, 3000)...).Err()
-	knownissue.Expect(t, "OVERLOADED", func(t require.TestingT) { require.NoError(t, err) })
+	for _, keyCount := range []int{3000, 40_000} {
+		require.NoError(t, client.Exists(t.Context(), slices.Repeat([]string{"key"}, keyCount)...).Err())
+	}
+	transaction := client.TxPipeline()
+	for range 5000 {
+		transaction.Exists(t.Context(), "key")
+	}
+	_, err := transaction.Exec(t.Context())
+	require.NoError(t, err)
+	require.Regexp(t, "^OVERLOADED ", client.Exists(t.Context(), append(slices.Repeat([]string{"key"}, 3000), "uncached")...).Err())
+	requireReply(t, holder, "OK", "DISCARD")
+	require.Eventually(t, func() bool { return getUsedBytes(t, client) < 10_000 }, testTimeout, pollInterval, "every reservation is released")
 }

@@ -1,0 +1,68 @@
+package agent
+
+import "strings"
+
+const (
+	// absentKeyBytes approximates the memory of an element of cacheEntry.absentKeys beyond its bytes.
+	absentKeyBytes = 128
+	// One prefix records at most maxAbsentKeys, and all together 1/32 of the limit.
+	maxAbsentKeys, absentBytesDivisor = 1024, 32
+)
+
+// recordAbsentKey adds key, which was read, to the absentKeys of each prefix that covers it.
+func (c *cache) recordAbsentKey(key string) {
+	if c.budget.prefixBytes.Load() == 0 {
+		return
+	}
+	c.mutex.RLock()
+	entry := c.findPrefixWithoutKey(key)
+	if c.mutex.RUnlock(); entry == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for entry = c.findPrefixWithoutKey(key); entry != nil; entry = c.findPrefixWithoutKey(key) {
+		setEntry(&entry.absentKeys, strings.Clone(key), struct{}{})
+		c.absentBytes += int64(absentKeyBytes + len(key))
+		if len(entry.absentKeys) > maxAbsentKeys || c.absentBytes > c.budget.maxBytes/absentBytesDivisor {
+			c.clearAbsentKeys(entry)
+			entry.hasUnrecordedKeys = true
+			c.cancelExpiry(entry)
+		}
+	}
+}
+
+// findPrefixWithoutKey returns a prefix that must still record key, or nil. The caller holds the mutex.
+func (c *cache) findPrefixWithoutKey(key string) *cacheEntry {
+	if _, hasEntry := c.keys[key]; hasEntry {
+		return nil
+	}
+	for prefix := range c.prefixLengths.GetList().ListCandidates(key) {
+		if entry := c.prefixes[prefix]; entry != nil && !entry.hasUnrecordedKeys {
+			if _, isRecorded := entry.absentKeys[key]; !isRecorded {
+				return entry
+			}
+		}
+	}
+	return nil
+}
+
+// clearAbsentKeys needs the mutex.
+func (c *cache) clearAbsentKeys(entry *cacheEntry) {
+	for key := range entry.absentKeys {
+		c.absentBytes -= int64(absentKeyBytes + len(key))
+	}
+	entry.absentKeys = nil
+}
+
+// listAbsentKeys returns those of entry that have no entry of their own.
+func (c *cache) listAbsentKeys(entry *cacheEntry) (keys []string) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for key := range entry.absentKeys {
+		if _, hasEntry := c.keys[key]; !hasEntry {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

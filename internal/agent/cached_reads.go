@@ -1,0 +1,68 @@
+package agent
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+)
+
+// borrowKey returns argument without a copy.
+func borrowKey(argument []byte) string {
+	return unsafe.String(unsafe.SliceData(argument), len(argument))
+}
+
+// isCachedRead reports whether arguments, which may be the start of a command, read keys without a wait for the cluster, or end a transaction.
+func (c *connection) isCachedRead(arguments [][]byte) bool {
+	if len(arguments) == 0 {
+		return true
+	}
+	found, keys := commands[string(convertToUpper(arguments[0]))], arguments[1:]
+	switch {
+	case found == nil:
+		return false
+	case found.flags&(flagRead|flagTTL) != flagRead || found.keyCount == 0:
+		return found.flags&flagImmediate != 0
+	case len(c.async.listWritesReadBy(found, keys)) > 0:
+		return false
+	}
+	return !slices.ContainsFunc(keys[:min(found.keyCount, len(keys))], func(key []byte) bool { return !c.server.cache.isWatched(borrowKey(key)) })
+}
+
+// hasOnlyCachedReads is isCachedRead for arguments and for each command of the open transaction.
+func (c *connection) hasOnlyCachedReads(arguments [][]byte) bool {
+	return len(c.transaction.writes.replies) == 0 && c.isCachedRead(arguments) &&
+		!slices.ContainsFunc(c.transaction.leadingReads, func(read request) bool { return !c.isCachedRead(read.arguments) })
+}
+
+// leaveCachedReadsPool precedes next. Unless that is a cached read, it moves the connection's reservation from budget.cachedReads
+// to budget.commands. It fails as soon as another read waits for the former.
+func (c *connection) leaveCachedReadsPool(next request) error {
+	budget := c.server.budget
+	if c.commandPool != &budget.cachedReads || next.err != nil || c.isCachedRead(next.arguments) {
+		return next.err
+	}
+	ctx, cancel := c.newCallContext()
+	defer cancel()
+	for c.prepareToBlock(); !c.tryReserveCommand(&budget.commands, c.commandBytes); time.Sleep(maxPollInterval) {
+		if len(budget.cachedReads.waiterLock) > 0 || ctx.Err() != nil {
+			return newCommandMemoryError(int(c.commandBytes))
+		}
+	}
+	return nil
+}
+
+// reserveCachedRead marks keys as used. If the view has all of them, it reserves bytesPerKey
+// for each as a reply, and so waits for no load. The caller must then call releaseReply.
+func (c *connection) reserveCachedRead(keys []string, bytesPerKey int) (isCached bool, _ error) {
+	if !c.server.cache.markCachedKeys(keys) {
+		return false, nil
+	}
+	if err := c.reserveReply(int64(len(keys) * bytesPerKey)); err != nil {
+		return false, err
+	}
+	// That may have evicted some.
+	if isCached = c.server.cache.markCachedKeys(keys); !isCached {
+		c.releaseReply()
+	}
+	return isCached, nil
+}

@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv"
+)
+
+func parseRequest(command string) request { return request{arguments: bytes.Fields([]byte(command))} }
+
+// fillCommandPool returns two connections of an agent that has cached the key "cached", and a third that holds all memory for commands.
+func fillCommandPool(t *testing.T, timeout time.Duration) (first, second, holder *connection) {
+	t.Helper()
+	holder = newIdleConnection(t, timeout)
+	require.NoError(t, holder.server.cache.loadKeys(t.Context(), []string{"cached"}))
+	require.NoError(t, holder.reserveCommand(20<<20, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	t.Cleanup(cancel)
+	return &connection{ctx: t.Context(), server: holder.server, input: holder.input}, &connection{ctx: ctx, server: holder.server, input: holder.input}, holder
+}
+
+func TestOnlyCachedReadsUseTheirPool(t *testing.T) {
+	t.Parallel()
+	reader, _, _ := fillCommandPool(t, time.Millisecond)
+	isAdmitted := func(command string) bool {
+		defer reader.releaseCommand()
+		return reader.reserveCommand(commandBlockBytes, parseRequest(command).arguments) == nil
+	}
+	for command, expected := range map[string]bool{
+		"": true, "mget cached": true, "RKV.GET cached WITHOWNER": true, "EXEC": true,
+		"MGET cached other": false, "DEL cached": false, "TTL cached": false, "ECHO cached": false, "UNKNOWN": false,
+	} {
+		require.Equal(t, expected, isAdmitted(command), command)
+		reader.transaction.leadingReads = []request{parseRequest(command)}
+		require.Equal(t, expected, isAdmitted("GET cached"), "after %s", command)
+		reader.transaction = transaction{}
+	}
+	require.NoError(t, reader.transaction.writes.stageDelete(nil))
+	require.False(t, isAdmitted("GET cached"), "after a write in the transaction")
+	reader.transaction, reader.async.incomplete = transaction{}, map[string]*ringkv.Future{"cached": {}}
+	require.False(t, isAdmitted("GET cached"), "after an incomplete RKV.SETASYNC")
+}
+
+func TestUncachedReadLeavesThePoolOfCachedReads(t *testing.T) {
+	t.Parallel()
+	const byteCount = 4 << 20
+	first, second, holder := fillCommandPool(t, time.Hour)
+	budget, start, complete := holder.server.budget, parseRequest("MGET cached"), parseRequest("MGET cached other")
+	require.NoError(t, first.reserveCommand(byteCount/2, start.arguments))
+	require.NoError(t, first.reserveCommand(byteCount, complete.arguments))
+	result := make(chan error, 1)
+	go func() {
+		err := first.leaveCachedReadsPool(complete)
+		first.releaseCommand()
+		result <- err
+	}()
+	require.NoError(t, second.reserveCommand(byteCount, start.arguments))
+	require.ErrorIs(t, <-result, ringkv.ErrOverloaded)
+
+	// A waiting read takes the memory of either pool.
+	go func() { result <- first.reserveCommand(byteCount, start.arguments) }()
+	require.Eventually(t, func() bool { return len(budget.cachedReads.waiterLock) > 0 }, time.Minute, time.Millisecond)
+	holder.releaseCommand()
+	require.NoError(t, <-result)
+	require.NoError(t, second.leaveCachedReadsPool(complete))
+	require.EqualValues(t, 2*byteCount, budget.commands.usedBytes.Load())
+	require.Zero(t, budget.cachedReads.usedBytes.Load())
+	require.Nil(t, budget.cachedReads.overLimitConnection.Load())
+}
+
+func TestCachedReadsCountTowardTheLimitOfCommands(t *testing.T) {
+	t.Parallel()
+	budget := newIdleConnection(t, time.Minute).server.budget
+	require.True(t, budget.commands.hasCapacity(budget.commands.maxBytes))
+	require.True(t, budget.cachedReads.tryReserve(1))
+	require.False(t, budget.commands.hasCapacity(budget.commands.maxBytes))
+}
+
+func TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys(t *testing.T) {
+	t.Parallel()
+	idle, keys := newIdleConnection(t, time.Minute), slices.Repeat([]string{"cached"}, 5000)
+	require.NoError(t, idle.loadKeys(keys))
+	for _, hasWrites := range []bool{true, false} {
+		loadBytes, err := idle.reserveWideTransaction(keys, hasWrites)
+		require.NoError(t, err)
+		require.Equal(t, hasWrites, loadBytes > 0)
+		require.Equal(t, hasWrites, idle.replyBytes == 0)
+	}
+}
+
+func TestReadIsNotCachedAfterItsReservationHasEvicted(t *testing.T) {
+	t.Parallel()
+	const byteCount = 2 * minReplyBytes
+	idle, keys := newIdleConnection(t, time.Minute), []string{"cached"}
+	require.NoError(t, idle.loadKeys(keys))
+	idle.server.budget.writes.usedBytes.Store(idle.server.budget.maxBytes - byteCount)
+	isCached, err := idle.reserveCachedRead(keys, byteCount)
+	require.NoError(t, err)
+	require.False(t, isCached)
+	require.Zero(t, idle.replyBytes)
+}
