@@ -364,6 +364,8 @@ func (c *Controller) handleInspect(connection eventloop.Connection, request *wir
 	}
 	if request.NeedsRing {
 		reply.StoredBytes, reply.Ranges = report.StoredBytes, report.Ranges
+		reply.Position, reply.IsDiskFull, reply.IsIndexFull = report.Position, report.IsDiskFull, report.IsIndexFull
+		reply.DiskWaits, reply.PulledLogs = report.DiskWaits, report.Usage.PulledLogs
 		if c.getRingVersion() > request.RingVersion {
 			reply.Ring = c.config.Host.GetRing()
 		}

@@ -147,7 +147,10 @@ func observeSurvey(current *ring.Ring, results []inspection) map[ring.NodeID]pla
 		if member != nil && reply.DiskID != 0 {
 			observations[member.ID] = placement.Observation{
 				IsReporting: true, Address: reply.Address, Rack: reply.Rack,
-				Report: Report{DiskID: reply.DiskID, StoredBytes: reply.StoredBytes, Ranges: reply.Ranges},
+				Report: Report{
+					DiskID: reply.DiskID, StoredBytes: reply.StoredBytes, Ranges: reply.Ranges, Position: reply.Position,
+					IsDiskFull: reply.IsDiskFull, IsIndexFull: reply.IsIndexFull, DiskWaits: reply.DiskWaits, Usage: wire.NodeUsage{PulledLogs: reply.PulledLogs},
+				},
 			}
 		}
 	}

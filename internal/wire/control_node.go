@@ -215,6 +215,11 @@ type InspectReply struct {
 	// StoredBytes and Ranges are those of a NodeReport.
 	StoredBytes int64         `json:",omitempty"`
 	Ranges      []RangeReport `json:",omitempty"`
+	// So are these, up to PulledLogs, which a recovery needs to choose its sources.
+	Position                record.Position `json:",omitzero"`
+	IsDiskFull, IsIndexFull bool            `json:",omitempty"`
+	DiskWaits               []DiskWait      `json:",omitempty"`
+	PulledLogs              []PulledLog     `json:",omitempty"`
 	// Wait says for which witnesses the sender's controller replica waits, and is otherwise empty.
 	Wait    string
 	Padding string `json:",omitempty"`
