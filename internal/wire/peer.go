@@ -84,6 +84,13 @@ type Proposal struct {
 	StageID uint64
 }
 
+// SetPriority marks a phase 1 proposal whose Proposer has reserved the key. The mark is a value
+// of one byte, which an earlier build ignores, whereas it would refuse another field.
+func (p *Proposal) SetPriority() { p.Record.Value = []byte{1} }
+
+// HasPriority reports whether a phase 1 proposal has the mark of SetPriority.
+func (p *Proposal) HasPriority() bool { return len(p.Record.Value) > 0 }
+
 // ProposalRun is every record from FirstID to LastID that one process of an origin proposed in one range epoch.
 type ProposalRun struct {
 	// LogEpoch identifies the origin's process.

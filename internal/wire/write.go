@@ -21,6 +21,8 @@ type Prepare struct {
 	IsReadOnly bool
 	// HasPriority says that other writers have preempted this one repeatedly. An earlier build ignores it.
 	HasPriority bool
+	// EndsPriority only ends the writer's reservation of the key. It needs IsReadOnly, since an earlier build ignores it.
+	EndsPriority bool
 }
 
 // Transcode implements Message.
@@ -30,7 +32,7 @@ func (m *Prepare) Transcode(c *Codec) {
 	c.Key(&m.Key)
 	c.Writer(&m.Writer)
 	Integer(c, &m.Mode)
-	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap, &m.IsReadOnly, &m.HasPriority)
+	c.Flags(&m.NeedsValue, &m.NeedsSaved, &m.HasBacklog, &m.NeedsGap, &m.IsReadOnly, &m.HasPriority, &m.EndsPriority)
 }
 
 // PrepareReply answers Prepare. With StatusOK, Generation belongs to this

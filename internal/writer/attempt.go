@@ -142,7 +142,7 @@ func (q *keyQueue) sendAttempt(target choice, now time.Duration) {
 		prepare := q.newPrepare(sent.id, incarnation)
 		prepare.HasBacklog = hasBacklog
 		if d.session.Send(id, prepare); prepare.HasPriority {
-			q.announcePriority(id, incarnation)
+			q.announcePriority(id)
 		}
 		return
 	}

@@ -54,13 +54,32 @@ func (q *keyQueue) observePromise(promise uint64) {
 	}
 }
 
-// announcePriority reserves the key at the voters other than originID, which a rival may prefer. An earlier version would grant a promise instead.
-func (q *keyQueue) announcePriority(originID ring.NodeID, incarnation uint64) {
+func (c *contention) hasPriority() bool { return c.maxDelay > 0 }
+
+// announcePriority follows a Prepare with priority to originID. It reserves the key at the other voters too, which a rival may prefer.
+func (q *keyQueue) announcePriority(originID ring.NodeID) {
+	q.hasReservation = true
+	q.sendReservation(originID)
+}
+
+// endReservation lets rivals run phase 1 again, once the operations that had priority have left the queue.
+func (q *keyQueue) endReservation() {
+	if q.hasReservation && (q.head == nil || !q.getContention().hasPriority()) {
+		q.hasReservation = false
+		q.sendReservation(0)
+	}
+}
+
+// sendReservation sends hasReservation to the voters other than skippedID. An earlier version would grant a promise instead.
+func (q *keyQueue) sendReservation(skippedID ring.NodeID) {
 	d := q.writer.dispatcher
 	for _, id := range d.session.GetRing().FindRange(q.key.slot).Voters {
-		if id != originID && d.session.GetFormatVersion(id) >= wire.FormatVersion4 {
+		if id != skippedID && d.session.GetFormatVersion(id) >= wire.FormatVersion4 {
 			d.sendRequest(id, func(requestID uint64) wire.Message {
-				return &wire.Prepare{RequestID: requestID, Incarnation: incarnation, Key: q.key.name, Writer: q.writer.identity, IsReadOnly: true, HasPriority: true}
+				return &wire.Prepare{
+					RequestID: requestID, Incarnation: d.session.GetRing().Incarnation, Key: q.key.name, Writer: q.writer.identity,
+					IsReadOnly: true, HasPriority: q.hasReservation, EndsPriority: !q.hasReservation,
+				}
 			}, func(wire.Message) {})
 		}
 	}

@@ -23,7 +23,7 @@ func (q *keyQueue) newPrepare(requestID, incarnation uint64) *wire.Prepare {
 		NeedsSaved:  q.head.commit != nil || q.isConfirmingRefusal,
 		NeedsGap:    q.isToolRelease(),
 		IsReadOnly:  q.key.isRefused,
-		HasPriority: q.getContention().maxDelay > 0,
+		HasPriority: q.getContention().hasPriority(),
 	}
 	if (q.head.Kind == KindRelease || q.head.Kind == KindDisown) && q.uncertainCount > 0 {
 		// The newest record may be this release, which an implicit acquisition cannot take.

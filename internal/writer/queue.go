@@ -62,6 +62,8 @@ type keyQueue struct {
 	// failureCount and hedgeCount set the next backoff and hedge delay.
 	failureCount, hedgeCount int
 	contention               contention
+	// hasReservation is set from a Prepare with priority until endReservation.
+	hasReservation bool
 	// basePromise is the first promise that a reply has reported, or the last that was another proposer's.
 	// prepareCount is the number of Prepares that can have raised it since.
 	basePromise, prepareCount uint64
@@ -180,6 +182,7 @@ func (q *keyQueue) startNextBatch(keepsGeneration bool) {
 	q.clearBatch()
 	q.failureCount, q.fullNode, q.refusers = 0, 0, [len(q.refusers)]ring.NodeID{}
 	q.contention = contention{}
+	q.endReservation()
 	q.startRound()
 }
 

@@ -112,6 +112,9 @@ func (v *Voter) proposePromise(state *rangeState, key string, proposer record.Wr
 	p := v.newProposal()
 	p.Proposal = wire.Proposal{Proposer: proposer, Promise: generation, Record: record.Record{Key: key, Header: held.GetNewest()}}
 	p.slot, p.appended.handle = ring.HashKey(key), handle
+	if reserved, isCurrent := v.reservations.findReservation(key, held); isCurrent && reserved.holder == proposer && v.loop.Now() < reserved.until {
+		p.SetPriority()
+	}
 	p.onEnd = func(status wire.Status) {
 		_, held := v.store.FindAt(handle, key)
 		result := prepareResult{generation: generation, newest: record.Record{Key: key, Header: held.GetNewest()}}

@@ -8,35 +8,77 @@ import (
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
-// A writer that keeps deleting or releasing a key runs phase 1 each time, and would preempt every
-// phase 2 of a slower one. See journal/bug-repeated-deletes-starve-slower-writer.md.
+// A writer that keeps running phase 1 would preempt every phase 2 of a slower one, whichever of the two owns the key.
+// A reservation only refuses promises, which is always safe. See journal/bug-busy-owner-starves-forced-acquisition.md.
 const (
 	reservationDuration = time.Second
+	// remainingTTLDivisor limits a reservation to a part of the key's remaining TTL, which leaves the owner time for a renewal.
+	remainingTTLDivisor = 3
 	maxReservationCount = 4096
 )
 
-// reservation keeps an origin from preempting a Prepare with priority, which it has received while it held previousPromise.
+// reservation keeps an origin from preempting the phase 1 with priority of holder.
 type reservation struct {
+	holder record.Writer
+	// previousPromise and previousOwner describe the key at the start of the reservation.
 	previousPromise uint64
+	previousOwner   string
 	until           time.Duration
 }
 
-// reservations is indexed by key.
+// reservations is indexed by key. An entry outlasts its reservation by reservationDuration, and prevents
+// the next one meanwhile unless the key has a later record. So no series of requests keeps a key reserved.
 type reservations map[string]reservation
+
+// findReservation returns the entry of key, and reports whether it exists and precedes no record of held.
+func (r reservations) findReservation(key string, held record.State) (reservation, bool) {
+	reserved, exists := r[key]
+	newest := held.GetNewest()
+	hasNewOwner := newest.Owner.Name != "" && newest.Owner.Name != reserved.previousOwner
+	return reserved, exists && !hasNewOwner && newest.Version.Generation <= reserved.previousPromise
+}
+
+// reserveKey follows a phase 1 with priority of holder. held.Saved has what remains of its TTL.
+func (r reservations) reserveKey(key string, holder record.Writer, held record.State, now time.Duration) {
+	reserved, isCurrent := r.findReservation(key, held)
+	if !isCurrent {
+		reserved = reservation{previousPromise: held.Promise, previousOwner: held.GetNewest().Owner.Name, until: now + reservationDuration}
+		if held.Saved.Owner.Name != holder.Name && held.Saved.Expiry.TTL > 0 {
+			reserved.until = min(reserved.until, now+held.Saved.Expiry.TTL/remainingTTLDivisor)
+		}
+	}
+	if reserved.holder = holder; len(r) < maxReservationCount {
+		r[key] = reserved
+	}
+}
 
 // admitPrepare reports whether phase 1 may start for a key of which this origin holds held, and reserves the key if request has priority.
 func (r reservations) admitPrepare(request *wire.Prepare, held record.State, now time.Duration) bool {
 	if request.HasPriority {
-		if len(r) < maxReservationCount {
-			r[request.Key] = reservation{held.Promise, now + reservationDuration}
-		}
+		r.reserveKey(request.Key, request.Writer, held, now)
 		return true
 	}
-	reserved, isReserved := r[request.Key]
-	newest := held.GetNewest()
-	return !isReserved || newest.Owner.Name != "" || newest.Version.Generation > reserved.previousPromise
+	reserved, isCurrent := r.findReservation(request.Key, held)
+	return !isCurrent || now >= reserved.until
+}
+
+// endReservation ends the reservation of key, if holder has it.
+func (r reservations) endReservation(key string, holder record.Writer, now time.Duration) {
+	if reserved := r[key]; reserved.holder == holder && now < reserved.until {
+		reserved.until = now
+		r[key] = reserved
+	}
 }
 
 func (r reservations) removeExpired(now time.Duration) {
-	maps.DeleteFunc(r, func(_ string, reserved reservation) bool { return now >= reserved.until })
+	maps.DeleteFunc(r, func(_ string, reserved reservation) bool { return now >= reserved.until+reservationDuration })
+}
+
+// getStateWithRemainingTTL returns the state of key, whose saved record has what remains of its TTL.
+func (v *Voter) getStateWithRemainingTTL(key string) record.State {
+	held, _ := v.store.Get(key)
+	if held.Saved.Expiry.TTL > 0 {
+		held.Saved.Expiry.TTL = v.store.GetRemainingTTL(key, held.Saved.Expiry)
+	}
+	return held
 }

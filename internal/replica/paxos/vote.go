@@ -1,6 +1,8 @@
 package paxos
 
 import (
+	"strings"
+
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/role"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -130,6 +132,9 @@ func (v *Voter) voteOnPromise(vote unsyncedVote, state *rangeState, received *wi
 		// The third voter grants this recovery if it has accepted the record.
 		v.queueVote(vote)
 		return
+	}
+	if received.HasPriority() {
+		v.reservations.reserveKey(strings.Clone(key), received.Proposer, v.getStateWithRemainingTTL(key), v.loop.Now())
 	}
 	if v.store.AppendPromiseAt(handle, key, received.Promise); received.PreviousID != 0 {
 		v.findOrCreateInbox(state, vote.channel.peer.ID, originLogEpoch).extendRun(received.PreviousID, received.ID, v.lastTick)

@@ -166,9 +166,7 @@ func (v *Voter) HandleReadHeaders(connection eventloop.Connection, request *wire
 			reply.Headers = nil
 			return
 		}
-		held, _ := v.store.Get(key)
-		held.Saved.Expiry.TTL = v.store.GetRemainingTTL(key, held.Saved.Expiry)
-		reply.Headers = append(reply.Headers, held.Saved)
+		reply.Headers = append(reply.Headers, v.getStateWithRemainingTTL(key).Saved)
 	}
 }
 
@@ -176,13 +174,19 @@ func (v *Voter) HandleReadHeaders(connection eventloop.Connection, request *wire
 func (v *Voter) HandlePrepare(connection eventloop.Connection, request *wire.Prepare) {
 	slot := ring.HashKey(request.Key)
 	reply := &wire.PrepareReply{RequestID: request.RequestID}
+	if request.EndsPriority {
+		v.reservations.endReservation(request.Key, request.Writer, v.loop.Now())
+		reply.Status = wire.StatusPreempted
+		connection.Send(reply)
+		return
+	}
 	// prepare runs phase 1, or reports that it would disturb another owner.
 	prepare := func(isAfterBarrier bool) (isRefused bool) {
 		state := v.findWriterRange(slot, request.Incarnation)
 		if reply.Status = v.admitWriter(request.Writer); reply.Status == wire.StatusOK {
 			reply.Status = v.checkChange(state, request.Key, 0)
 		}
-		held, _ := v.store.Get(request.Key)
+		held := v.getStateWithRemainingTTL(request.Key)
 		if reply.Status == wire.StatusOK && held.Saved.Version.Generation < held.Promise && v.isRecovering(state, request.Key) {
 			// The writer needs longer for both phases than the recovery does to finish, so each would preempt the other.
 			reply.Status = wire.StatusPreempted

@@ -10,7 +10,6 @@ import (
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/session"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/testing/sim/simnet"
 	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
@@ -123,7 +122,7 @@ func TestForcedAcquisitionPrevailsOverABusyOwner(t *testing.T) {
 			}
 		}
 	}
-	knownissue.Expect(t, "incomplete acquisitions", func(t require.TestingT) { require.Zero(t, incompleteCount, "incomplete acquisitions") })
+	require.Zero(t, incompleteCount, "incomplete acquisitions")
 }
 
 func TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition(t *testing.T) {
@@ -174,7 +173,7 @@ func TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner(t *testing.T) {
 		require.NoError(t, call.err)
 		isDone = call.isDone
 	})
-	knownissue.Expect(t, "the put is incomplete", func(t require.TestingT) { require.True(t, isDone, "the put is incomplete") })
+	require.True(t, isDone, "the put is incomplete")
 }
 
 func TestCrossedForcedAcquisitionsDoNotWaitForEachOther(t *testing.T) {
@@ -241,9 +240,7 @@ func TestRepeatedDeletesDoNotStarveAWriterThatCannotReachTheirOrigin(t *testing.
 		call := c.startCall(slower, acquireTemplate, keys)
 		isAcquired = c.RunUntil(callTimeout, func() bool { return call.isDone })
 	})
-	knownissue.Expect(t, "the acquisition is incomplete", func(t require.TestingT) {
-		require.True(t, isAcquired, "the acquisition is incomplete")
-	})
+	require.True(t, isAcquired, "the acquisition is incomplete")
 }
 
 func TestAbandonedReservationExpires(t *testing.T) {

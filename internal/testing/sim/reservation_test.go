@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
+	"github.com/helmsgate/ringkv/internal/wire"
+	"github.com/helmsgate/ringkv/internal/writer"
+)
+
+// busyOwner repeats a call 20 ms after the previous one, until one fails with err.
+type busyOwner struct {
+	lastSaveTime, longestInterval time.Duration
+	err                           error
+}
+
+func (c contention) startBusyOwner(template writer.Operation, keys []string, roundTrip time.Duration) *busyOwner {
+	caller := c.startWriter("owner")
+	require.NoError(c.t, c.runCall(caller, template, keys))
+	caller.process.Hardware.LinkDelay = newJitteredDelay(roundTrip)
+	owner, call := &busyOwner{lastSaveTime: c.Now()}, c.startCall(caller, template, keys)
+	var pollCall func()
+	pollCall = func() {
+		if owner.err = call.err; call.isDone && call.err == nil {
+			owner.lastSaveTime, owner.longestInterval = c.Now(), max(owner.longestInterval, c.Now()-owner.lastSaveTime)
+			call = c.startCall(caller, template, keys)
+		}
+		caller.process.After(20*millisecond, pollCall)
+	}
+	pollCall()
+	c.advanceTime(100 * millisecond)
+	return owner
+}
+
+// startReservingAcquisition returns a forced acquisition whose Prepare with priority has arrived, and has no reply yet.
+func (c contention) startReservingAcquisition(acquirer *client, keys []string) *contendedCall {
+	acquirer.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+	hasPriority := false
+	c.OnSend = func(from, _ string, message wire.Message) {
+		prepare, isPrepare := message.(*wire.Prepare)
+		hasPriority = hasPriority || isPrepare && prepare.HasPriority && from == acquirer.address
+	}
+	call := c.startCall(acquirer, forceTemplate, keys)
+	require.True(c.t, c.RunUntil(callTimeout, func() bool { return hasPriority }))
+	c.advanceTime(60 * millisecond)
+	return call
+}
+
+func TestCancelledAcquisitionEndsItsReservation(t *testing.T) {
+	for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+		runContention(t, fmt.Sprint(len(keys), " keys"), func(c contention) {
+			acquirer := c.startWriter("acquirer")
+			owner := c.startBusyOwner(putTemplate, keys, 0)
+			for range 5 {
+				acquirer.writer.Cancel(c.startReservingAcquisition(acquirer, keys).operation, session.ErrUnavailable)
+				c.advanceTime(300 * millisecond)
+			}
+			c.advanceTime(2 * time.Second)
+			require.NoError(c.t, owner.err)
+			require.Less(c.t, max(owner.longestInterval, c.Now()-owner.lastSaveTime), 400*millisecond)
+		})
+	}
+}
+
+func TestReservationOfAnUnreachableAcquirerLetsNoRenewedKeyExpire(t *testing.T) {
+	for _, ttl := range []time.Duration{500 * millisecond, time.Second, time.Hour} {
+		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(3)} {
+			runContention(t, fmt.Sprint(len(keys), " keys, TTL ", ttl), func(c contention) {
+				acquirer := c.startWriter("acquirer")
+				owner := c.startBusyOwner(writer.Operation{Timer: writer.Timer{TTL: ttl}}, keys, 0)
+				c.startReservingAcquisition(acquirer, keys)
+				for _, m := range c.machines {
+					c.Partition([]string{acquirer.address}, []string{m.address})
+				}
+				c.advanceTime(3 * time.Second)
+				require.NoError(c.t, owner.err)
+				require.Less(c.t, max(owner.longestInterval, c.Now()-owner.lastSaveTime), min(ttl, 1500*millisecond))
+			})
+		}
+	}
+}
+
+func TestForcedAcquisitionPrevailsOverADistantBusyOwner(t *testing.T) {
+	for _, roundTrip := range []time.Duration{20 * millisecond, 80 * millisecond, 200 * millisecond} {
+		for _, keys := range [][]string{listGroupKeys(1), listGroupKeys(10)} {
+			runContention(t, fmt.Sprint(len(keys), " keys, round trip ", roundTrip), func(c contention) {
+				acquirer := c.startWriter("acquirer")
+				acquirer.process.Hardware.LinkDelay = newJitteredDelay(80 * millisecond)
+				owner := c.startBusyOwner(putTemplate, keys, roundTrip)
+				require.NoError(c.t, c.runCall(acquirer, forceTemplate, keys))
+				require.True(c.t, c.RunUntil(callTimeout, func() bool { return owner.err != nil }))
+			})
+		}
+	}
+}
+
+func TestForcedAcquisitionThatOutlastsItsReservationPrevails(t *testing.T) {
+	var isDone bool
+	runContentionSeed(t, 1, func(c contention) {
+		acquirer, keys := c.startWriter("acquirer"), listGroupKeys(1)
+		acquirer.process.Hardware.LinkDelay = newJitteredDelay(700 * millisecond)
+		c.startBusyOwner(writer.Operation{Timer: writer.Timer{TTL: time.Second}}, keys, 0)
+		call := c.startCall(acquirer, forceTemplate, keys)
+		isDone = c.RunUntil(callTimeout, func() bool { return call.isDone })
+		require.NoError(t, call.err)
+	})
+	knownissue.Expect(t, "the acquisition is incomplete", func(t require.TestingT) { require.True(t, isDone, "the acquisition is incomplete") })
+}
