@@ -42,6 +42,10 @@ func TestSnapshotOfFullTablesFitsInOneMetadataValue(t *testing.T) {
 			added := record.Adoption{Name: drawName(record.MaxWriterNameBytes), Owner: drawName(record.MaxWriterNameBytes), LastEpoch: random.Uint64()}
 			full.Adoptions, byteCount = append(full.Adoptions, added), byteCount+len(encodeJSON(added))
 		}
+		for range maxRecentOpens {
+			drawn, _ := quick.Value(reflect.TypeFor[writerOpen](), random)
+			full.addRecentOpen(drawn.Interface().(writerOpen))
+		}
 		snapshot := buildSnapshot(full, 1, 1)
 		require.LessOrEqual(t, len(encodeProto(snapshot)), storage.MaxMetadataBytes, "names of %d bytes", nameBytes)
 		restored := &raftReplica{}

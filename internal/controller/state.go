@@ -127,6 +127,7 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	s.applyOutages(change.Outages)
 	s.applyCapacities(change.Capacities)
 	for _, writer := range change.EndedWriters {
+		s.applyPredecessorEnd(writer)
 		if s.FormatVersion >= wire.FormatVersion3 {
 			s.applyEpochEnd(writer, change.EndCause)
 		} else {

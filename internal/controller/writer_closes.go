@@ -2,6 +2,7 @@ package controller
 
 import (
 	"math"
+	"slices"
 
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -14,7 +15,7 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 	ended := []storedWriter{storedWriter(command.Writer)}
 	switch {
 	case command.IsUnused && command.OpenID != 0 && l.replica.state.FormatVersion >= wire.FormatVersion4:
-		l.propose(entry{Writer: &writerChange{Name: command.Writer.Name, OpenID: command.OpenID, IsWithdrawal: true}}, done)
+		l.proposeEnd(command.Writer.Name, entry{Writer: &writerChange{Name: command.Writer.Name, OpenID: command.OpenID, IsWithdrawal: true}}, done)
 	case command.IsUnused:
 		l.propose(entry{EndedWriters: ended, EndCause: endByFailedOpen}, done)
 	default:
@@ -24,7 +25,7 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 		} else if command.IsStopped {
 			cause = endByStop
 		}
-		l.propose(entry{EndedWriters: ended, EndCause: cause}, func(reply wire.CommandReply) {
+		l.proposeEnd(command.Writer.Name, entry{EndedWriters: ended, EndCause: cause}, func(reply wire.CommandReply) {
 			if command.IsStopped && command.Lease == 0 {
 				done(reply)
 			} else {
@@ -34,12 +35,70 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 	}
 }
 
+// proposeEnd proposes a close or a withdrawal, and then ends a withdrawn epoch of name that stayed open only for that predecessor.
+// The end is an entry of its own, which a replica of an earlier build applies too. A client repeats its command until both are applied.
+func (l *leader) proposeEnd(name string, change entry, done replyFunc) {
+	l.propose(change, func(reply wire.CommandReply) {
+		current := l.replica.state.Writers[name]
+		if merged := l.replica.state.mergeUnusedOpens(current.Epoch); reply.Status == wire.StatusOK && current.isOpen() && merged.IsWithdrawn && !merged.WasOpen {
+			l.propose(entry{EndedWriters: []storedWriter{{Name: name, Epoch: current.Epoch}}, EndCause: endByFailedOpen}, done)
+		} else {
+			done(reply)
+		}
+	})
+}
+
+// mergeUnusedOpens returns the open of epoch as if the withdrawn opens and those of tools directly before it were part of it.
+// It returns the zero writerOpen unless that of epoch is such an open too.
+func (s *state) mergeUnusedOpens(epoch uint64) (merged writerOpen) {
+	for _, open := range slices.Backward(s.RecentOpens) {
+		if open.Epoch != epoch {
+			continue
+		}
+		if !open.IsWithdrawn && !open.IsTool {
+			break
+		}
+		if merged.Epoch == 0 {
+			merged = open
+		}
+		epoch, merged.WasAbandoned, merged.WasOpen = open.PreviousEpoch, open.WasAbandoned, merged.WasOpen && open.WasOpen
+	}
+	return merged
+}
+
 // applyWithdrawal returns a name to its state before the open of change, or keeps that open from being applied.
+// Opens that overlap may be withdrawn in any order.
 func (s *state) applyWithdrawal(change *writerChange) {
-	switch epoch, current := s.findRecentOpen(change.OpenID), s.Writers[change.Name]; {
-	case epoch == 0:
-		s.addRecentOpen(change.OpenID, withdrawnEpoch)
-	case !current.WasOpen:
-		s.applyEpochEnd(storedWriter{Name: change.Name, Epoch: epoch}, endByFailedOpen)
+	index := slices.IndexFunc(s.RecentOpens, func(open writerOpen) bool { return open.OpenID == change.OpenID })
+	if index < 0 {
+		s.addRecentOpen(writerOpen{OpenID: change.OpenID, Epoch: withdrawnEpoch})
+		return
+	}
+	s.RecentOpens = slices.Clone(s.RecentOpens)
+	s.RecentOpens[index].IsWithdrawn = true
+	current := s.Writers[change.Name]
+	if merged := s.mergeUnusedOpens(current.Epoch); merged.Epoch != 0 {
+		if current.State == wire.WriterAlive {
+			current.WasAbandoned = merged.WasAbandoned
+		} else if current.State == wire.WriterClosed && merged.WasAbandoned {
+			current.State = wire.WriterLeaseLapsed
+		}
+		s.Writers[change.Name] = current
+	}
+	if !current.WasOpen {
+		s.applyEpochEnd(storedWriter{Name: change.Name, Epoch: s.RecentOpens[index].Epoch}, endByFailedOpen)
+	}
+}
+
+// applyPredecessorEnd records that the open after that of ended, if there is one, has no running predecessor.
+func (s *state) applyPredecessorEnd(ended storedWriter) {
+	epoch := s.Writers[ended.Name].Epoch
+	for index := len(s.RecentOpens) - 1; index >= 0 && epoch > ended.Epoch; index-- {
+		if open := s.RecentOpens[index]; open.Epoch == epoch {
+			if epoch = open.PreviousEpoch; epoch == ended.Epoch {
+				s.RecentOpens = slices.Clone(s.RecentOpens)
+				s.RecentOpens[index].WasOpen = false
+			}
+		}
 	}
 }

@@ -29,6 +29,14 @@ type writerChange struct {
 type writerOpen struct {
 	OpenID uint64 `json:"OpenID"`
 	Epoch  uint64 `json:"Epoch"`
+	// PreviousEpoch is the name's epoch before the open, or zero if that was adopted.
+	PreviousEpoch uint64 `json:"Previous,omitempty"`
+	// These are those of the epoch's writerEntry. The close of PreviousEpoch clears WasOpen.
+	IsTool       bool `json:"Tool,omitempty"`
+	WasAbandoned bool `json:"Abandoned,omitempty"`
+	WasOpen      bool `json:"WasOpen,omitempty"`
+	// IsWithdrawn means that the open returned no writer.
+	IsWithdrawn bool `json:"Withdrawn,omitempty"`
 }
 
 func roundUpToMilliseconds(lease time.Duration) int64 {
@@ -74,8 +82,8 @@ func (s *state) findRecentOpen(openID uint64) uint64 {
 	return 0
 }
 
-func (s *state) addRecentOpen(openID, epoch uint64) {
-	s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], writerOpen{OpenID: openID, Epoch: epoch})
+func (s *state) addRecentOpen(open writerOpen) {
+	s.RecentOpens = append(s.RecentOpens[max(0, len(s.RecentOpens)+1-maxRecentOpens):], open)
 }
 
 // findResumableEpoch returns the epoch after which nobody but a tool has opened or adopted the name of change, or zero.
@@ -172,7 +180,11 @@ func (s *state) applyWriterOpen(change *writerChange) wire.CommandReply {
 	}
 	s.LastWriterEpoch, s.Writers[change.Name] = next.Epoch, next
 	if change.OpenID != 0 {
-		s.addRecentOpen(change.OpenID, next.Epoch)
+		open := writerOpen{OpenID: change.OpenID, Epoch: next.Epoch}
+		if s.FormatVersion >= wire.FormatVersion4 && current.State != wire.WriterAdopted {
+			open.PreviousEpoch, open.IsTool, open.WasAbandoned, open.WasOpen = current.Epoch, next.IsTool, next.WasAbandoned, next.WasOpen
+		}
+		s.addRecentOpen(open)
 	}
 	return wire.CommandReply{IsDone: true, Epoch: next.Epoch, Adoptions: s.listAdoptions(change.Name)}
 }

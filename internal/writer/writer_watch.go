@@ -43,6 +43,8 @@ func (w *WriterWatch) Poll(done func([]wire.WriterEvent, error)) (cancel func(ca
 
 // mergeEvents returns the latest state that two events of one name prove. received may be the older one.
 func mergeEvents(last, received wire.WriterEvent) wire.WriterEvent {
+	// The withdrawal of an earlier open turns the close of an unused epoch into a lapse.
+	isLateLapse := last.State == wire.WriterClosed && received.State == wire.WriterLeaseLapsed
 	if !received.IsAlive && received.State == wire.WriterAlive {
 		// A node of format version 2 gives no reason, and its rescuers adopt every writer that has ended.
 		received.State = wire.WriterLeaseLapsed
@@ -51,7 +53,7 @@ func mergeEvents(last, received wire.WriterEvent) wire.WriterEvent {
 	case received.Epoch > last.Epoch:
 		return received
 	case received.Epoch == last.Epoch:
-		if last.State == wire.WriterAlive || received.State == wire.WriterAdopted {
+		if last.State == wire.WriterAlive || received.State == wire.WriterAdopted || isLateLapse {
 			last.State = received.State
 		}
 		last.IsAlive = last.IsAlive && received.IsAlive
