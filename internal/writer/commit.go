@@ -44,13 +44,16 @@ type commit struct {
 	isChecking  bool
 	firstMember *Operation
 	contention  contention
+	// expiryQueryCount counts the rounds of queryReplacedValues.
+	expiryQueryCount int
 }
 
 // commitProposal is the members of a commit under one set of versions.
 type commitProposal struct {
-	records   []record.Record
-	results   []Result
-	startTime time.Duration
+	records     []record.Record
+	results     []Result
+	startTime   time.Duration
+	incarnation uint64
 	// replacedExpiryIDs holds the Expiry.ID that each member ends, or zero.
 	replacedExpiryIDs []uint64
 }
@@ -183,12 +186,15 @@ func (c *commit) propose(w *Writer) {
 	case isAcquisition:
 		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
 		c.proposals = c.proposals[:1]
+	case !c.isUnapplied && c.queryReplacedValues(w):
+		return
 	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
 		c.fail(w, errOutcomeHidden)
 		return
 	}
 	count := len(c.members)
 	next := commitProposal{records: make([]record.Record, count), results: make([]Result, count), replacedExpiryIDs: make([]uint64, count), startTime: w.dispatcher.loop.Now()}
+	next.incarnation = w.dispatcher.session.GetRing().Incarnation
 	for index := range c.members {
 		queue := c.getQueue(w, index)
 		invariant.Check(queue.head == &c.members[index] && !queue.key.version.IsZero(), "member %q is proposed out of turn, or without a generation", queue.key.name)
