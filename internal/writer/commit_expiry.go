@@ -21,7 +21,7 @@ func (c *commit) queryReplacedValues(w *Writer) bool {
 	c.expiryQueryCount++
 	for _, id := range d.listHistorySources(d.session.GetRing().FindRange(queue.key.slot)) {
 		d.sendRequest(id, func(requestID uint64) wire.Message {
-			// A later incarnation may have granted the generations again, and does not answer.
+			// A later incarnation may have granted the generations to another writer.
 			return &wire.ReadExpiries{RequestID: requestID, Incarnation: proposed.incarnation, Keys: keys}
 		}, func(message wire.Message) {
 			reply, isReply := message.(*wire.ReadExpiriesReply)

@@ -58,7 +58,11 @@ func TestLostCommitIsNotRepeatedWithoutProof(t *testing.T) {
 				return isQuery && query.Incarnation == c.ring.Incarnation && answerQuery(node, connection, message)
 			}
 			c.ring.Version, c.ring.Incarnation = 2, 2
-			c.nodes[0].clients[0].Send(&wire.RingUpdate{Version: c.ring.Version, Ring: c.ring})
+			for _, node := range c.nodes {
+				for _, client := range node.clients {
+					client.Send(&wire.RingUpdate{Version: c.ring.Version, Ring: c.ring})
+				}
+			}
 		}},
 		"sale after the repetition": {0, func(c *scriptedCluster) {
 			rememberMemberExpiry(c)

@@ -166,3 +166,29 @@ func TestWritersShareOneLimitOfCachedKeys(t *testing.T) {
 	require.Zero(t, countPrepares(first, maxKeyCount/2)+countPrepares(separate, maxKeyCount))
 	require.Equal(t, maxKeyCount/4, countPrepares(second, maxKeyCount/4))
 }
+
+// An expanded check has no counter, so it takes an earlier value of its generation for the last one, and stops.
+func TestExpandedCheckKeepsItsClaimAtALaggingVoter(t *testing.T) {
+	for _, isExpired := range []bool{true, false} {
+		e := openEvictingWriter(newScriptedCluster(t, writer.Config{}))
+		require.NoError(t, e.run(e.writer, "put k a").Err)
+		earlierHeader, isAnswered := e.getRegister("k").newest.Header, false
+		e.putAndEvict(time.Second)
+		e.writer.Cancel(&e.submit(e.writer, "put k c").operation, session.ErrUnavailable)
+		e.intercept = func(_ *scriptedNode, connection eventloop.Connection, message wire.Message) bool {
+			read, isRead := message.(*wire.ReadHeaders)
+			if isRead {
+				isAnswered = true
+				connection.Send(&wire.ReadHeadersReply{RequestID: read.RequestID, Headers: []record.Header{earlierHeader}})
+			}
+			return isRead
+		}
+		e.runUntil(func() bool { return isAnswered })
+		if isExpired {
+			e.rememberEnd("k", 1, true)
+			require.NoError(t, e.putAfterSale())
+		} else {
+			require.ErrorIs(t, e.putAfterSale(), writer.ErrNotOwner)
+		}
+	}
+}
