@@ -127,7 +127,9 @@ func (s *state) applyEntry(change *entry) (wire.CommandReply, error) {
 	s.applyOutages(change.Outages)
 	s.applyCapacities(change.Capacities)
 	for _, writer := range change.EndedWriters {
-		s.applyPredecessorEnd(writer)
+		if s.applyPredecessorEnd(writer); change.EndCause == endByFailedOpen {
+			s.markWithdrawn(writer)
+		}
 		if s.FormatVersion >= wire.FormatVersion3 {
 			s.applyEpochEnd(writer, change.EndCause)
 		} else {

@@ -17,7 +17,7 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 	case command.IsUnused && command.OpenID != 0 && l.replica.state.FormatVersion >= wire.FormatVersion4:
 		l.proposeEnd(command.Writer.Name, entry{Writer: &writerChange{Name: command.Writer.Name, OpenID: command.OpenID, IsWithdrawal: true}}, done)
 	case command.IsUnused:
-		l.propose(entry{EndedWriters: ended, EndCause: endByFailedOpen}, done)
+		l.proposeEnd(command.Writer.Name, entry{EndedWriters: ended, EndCause: endByFailedOpen}, done)
 	default:
 		cause := endByClose
 		if command.IsLapse {
@@ -40,7 +40,8 @@ func (l *leader) closeWriter(command wire.Command, done replyFunc) {
 func (l *leader) proposeEnd(name string, change entry, done replyFunc) {
 	l.propose(change, func(reply wire.CommandReply) {
 		current := l.replica.state.Writers[name]
-		if merged := l.replica.state.mergeUnusedOpens(current.Epoch); reply.Status == wire.StatusOK && current.isOpen() && merged.IsWithdrawn && !merged.WasOpen {
+		merged := l.replica.state.mergeUnusedOpens(current.Epoch)
+		if reply.Status == wire.StatusOK && current.isOpen() && merged.PreviousEpoch != 0 && merged.IsWithdrawn && !merged.WasOpen {
 			l.propose(entry{EndedWriters: []storedWriter{{Name: name, Epoch: current.Epoch}}, EndCause: endByFailedOpen}, done)
 		} else {
 			done(reply)
@@ -67,26 +68,34 @@ func (s *state) mergeUnusedOpens(epoch uint64) (merged writerOpen) {
 }
 
 // applyWithdrawal returns a name to its state before the open of change, or keeps that open from being applied.
-// Opens that overlap may be withdrawn in any order.
 func (s *state) applyWithdrawal(change *writerChange) {
-	index := slices.IndexFunc(s.RecentOpens, func(open writerOpen) bool { return open.OpenID == change.OpenID })
-	if index < 0 {
+	withdrawn := storedWriter{Name: change.Name, Epoch: s.findRecentOpen(change.OpenID)}
+	if withdrawn.Epoch == 0 {
 		s.addRecentOpen(writerOpen{OpenID: change.OpenID, Epoch: withdrawnEpoch})
+		return
+	}
+	if s.markWithdrawn(withdrawn); !s.Writers[change.Name].WasOpen {
+		s.applyEpochEnd(withdrawn, endByFailedOpen)
+	}
+}
+
+// markWithdrawn passes the state before a failed open on to the unused epochs after it. Opens that overlap may fail in any order.
+func (s *state) markWithdrawn(withdrawn storedWriter) {
+	index := slices.IndexFunc(s.RecentOpens, func(open writerOpen) bool { return open.Epoch == withdrawn.Epoch })
+	if index < 0 || s.FormatVersion < wire.FormatVersion4 {
 		return
 	}
 	s.RecentOpens = slices.Clone(s.RecentOpens)
 	s.RecentOpens[index].IsWithdrawn = true
-	current := s.Writers[change.Name]
-	if merged := s.mergeUnusedOpens(current.Epoch); merged.Epoch != 0 {
+	current := s.Writers[withdrawn.Name]
+	// An open that an earlier build has stored has no PreviousEpoch, and none of the flags.
+	if merged := s.mergeUnusedOpens(current.Epoch); merged.PreviousEpoch != 0 {
 		if current.State == wire.WriterAlive {
 			current.WasAbandoned = merged.WasAbandoned
 		} else if current.State == wire.WriterClosed && merged.WasAbandoned {
 			current.State = wire.WriterLeaseLapsed
 		}
-		s.Writers[change.Name] = current
-	}
-	if !current.WasOpen {
-		s.applyEpochEnd(storedWriter{Name: change.Name, Epoch: s.RecentOpens[index].Epoch}, endByFailedOpen)
+		s.Writers[withdrawn.Name] = current
 	}
 }
 

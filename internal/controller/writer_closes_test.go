@@ -37,6 +37,12 @@ func TestOverlappingFailedOpensLeaveTheStateOfTheLastWriter(t *testing.T) {
 		{"open:z open:a open:b withdraw:a withdraw:b", wire.WriterAlive},
 		{"open:z open:a withdraw:a close:z", wire.WriterClosed},
 		{"open:z open:a open:b close:z withdraw:b withdraw:a", wire.WriterClosed},
+		{lapse + "open:a open:b fail:a withdraw:b", wire.WriterLeaseLapsed},
+		{lapse + "open:a open:b withdraw:b fail:a", wire.WriterLeaseLapsed},
+		{lapse + "open:a open:b fail:b fail:a", wire.WriterLeaseLapsed},
+		{"open:a open:b fail:b fail:a", wire.WriterClosed},
+		{lapse + "open:a upgrade:a withdraw:a", wire.WriterLeaseLapsed},
+		{"open:z open:a upgrade:a withdraw:a", wire.WriterAlive},
 		{"open:z open:a close:z", wire.WriterAlive},
 		{"open:z open:a open:b withdraw:b close:z", wire.WriterAlive},
 	} {
@@ -60,6 +66,11 @@ func TestOverlappingFailedOpensLeaveTheStateOfTheLastWriter(t *testing.T) {
 					}
 					lastEpoch = runCommand(command).Epoch
 					epochs[label] = lastEpoch
+				case "upgrade":
+					// The snapshot of an earlier build has only these fields.
+					c.getLeader().controller.replica.state.RecentOpens = []writerOpen{{OpenID: openID, Epoch: identity.Epoch}}
+				case "fail":
+					runCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: identity, IsUnused: true})
 				case "adopt":
 					adopter := record.Writer{Name: "adopter", Epoch: runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "adopter"}).Epoch}
 					runCommand(wire.Command{Action: wire.ActionAdopt, Writer: adopter, Name: "zone", ExpectedEpoch: &identity.Epoch})

@@ -46,7 +46,7 @@ func (c contention) startReservingAcquisition(acquirer *client, keys []string) *
 		hasPriority = hasPriority || isPrepare && prepare.HasPriority && from == acquirer.address
 	}
 	call := c.startCall(acquirer, forceTemplate, keys)
-	require.True(c.t, c.RunUntil(callTimeout, func() bool { return hasPriority }))
+	require.True(c.t, c.RunUntil(callTimeout, func() bool { return hasPriority }), "the call is %+v", *call)
 	c.advanceTime(60 * millisecond)
 	return call
 }
