@@ -11,7 +11,24 @@ With no delay, `Acquire(Force())` of a 4 MB value that was put every 20 ms was i
 The command took 1.4 s, and the large acquisition at most 170 ms. But acquisitions that never finished delayed the owner too, so that [renewed keys expired](bug-owner-delay-expires-renewed-keys.md). That is worse, and the delay was removed.
 
 **Rejected on paper.** A wait in the owner's client: it postpones renewals as well, a cancelled call forgets it, and earlier clients would lack it.
+An origin that runs both phases itself: a cancelled call would take the key, and a group would need a second implementation of commits.
 
-**Still open.** An origin that ran both phases of a forced acquisition itself would need no round trip to the acquirer between them. That changes the protocol, and is untried.
+**Fix.** The [reservation](bug-repeated-deletes-starve-slower-writer.md) of a writer that rivals have preempted twice now covers an owned key too, for the owner and an acquirer alike.
+It only refuses promises, so safety is untouched. It differs from the failed delay in four ways:
 
-**Tests.** `TestForcedAcquisitionPrevailsOverABusyOwner`, which is expected to fail, and `TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition`.
+| rule | what it prevents |
+|---|---|
+| A call earns it by two preemptions | A refused or quickly cancelled call delays nobody, and an owner that is not busy is never delayed |
+| The client ends it when the call ends in any way (`EndsPriority`) | The owner waits for about one round trip of the acquirer |
+| It lasts at most 1 s, and against the owner a third of the key's remaining TTL | A crashed acquirer lets the key expire |
+| The next one needs a later record, or a pause of 1 s | Repeated requests keep the key reserved |
+
+**Result.** On real processes the command took 1.6 s, and the large acquisition at most 340 ms. The three cases that undid the delay pass.
+
+**Cost.** If an acquirer crashes or is cut off while it has a reservation, one write of the owner waits for up to 1 s and a retry delay. Other keys that the owner renews only after that write wait too.
+Both the client and the nodes must be upgraded.
+
+**Still open.** An acquirer whose round trip, with the transfer of the value, outlasts the reservation. A longer one would delay the owner as the failed attempt did.
+
+**Tests.** `TestForcedAcquisitionPrevailsOverABusyOwner`, `TestOwnerWritesAgainAfterAnAbandonedForcedAcquisition`, and `reservation_test.go` of the simulator and of `paxos`.
+`TestForcedAcquisitionThatOutlastsItsReservationPrevails` is expected to fail.

@@ -8,6 +8,8 @@ After the expiry, puts got `ErrNotOwner`. At `544aa63` they succeeded again, wit
 
 **Cause.** Each forced promise preempts the owner's two phases. The refusal probably follows from the generations that those promises skip, which look like a sale.
 
-**Still open.** No fix was tried. A wait before a writer's next forced phase 1 of a key, after one that it abandoned, may help.
+**Fix.** After two preemptions the owner [reserves its key](bug-busy-owner-starves-forced-acquisition.md). A call that is cancelled early never earns the priority that passes a reservation.
 
-**Test.** `TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner`, which is expected to fail.
+**Result.** With pauses of 20 and 40 ms, no put took over 670 ms, and the key did not expire.
+
+**Test.** `TestFrequentCancelledForcedAcquisitionsDoNotStarveTheOwner`.

@@ -15,6 +15,6 @@ A reservation at the origin alone failed if the rival used another one, so the w
 
 **Cost.** A writer that stops after such a phase 1 delays others by 1 s. An origin reserves at most 4,096 keys.
 
-**Open.** A writer that cannot reach the rival's origin still starves (`TestRepeatedDeletesDoNotStarveAWriterThatCannotReachTheirOrigin`). Not tried: the promise could carry the priority between voters.
+**Later fix.** A writer that could not reach the rival's origin still starved. The promise now carries the priority to the other voters (`TestRepeatedDeletesDoNotStarveAWriterThatCannotReachTheirOrigin`).
 
 **Tests.** `TestRepeatedDeletesDoNotStarveASlowerWriter`, `TestAbandonedReservationExpires` and `TestReservationEndsWithAnOwnerALaterRecordOrItsDuration`.

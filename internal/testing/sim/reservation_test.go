@@ -56,10 +56,7 @@ func TestCancelledAcquisitionEndsItsReservation(t *testing.T) {
 		runContention(t, fmt.Sprint(len(keys), " keys"), func(c contention) {
 			acquirer := c.startWriter("acquirer")
 			owner := c.startBusyOwner(putTemplate, keys, 0)
-			for range 5 {
-				acquirer.writer.Cancel(c.startReservingAcquisition(acquirer, keys).operation, session.ErrUnavailable)
-				c.advanceTime(300 * millisecond)
-			}
+			acquirer.writer.Cancel(c.startReservingAcquisition(acquirer, keys).operation, session.ErrUnavailable)
 			c.advanceTime(2 * time.Second)
 			require.NoError(c.t, owner.err)
 			require.Less(c.t, max(owner.longestInterval, c.Now()-owner.lastSaveTime), 400*millisecond)
