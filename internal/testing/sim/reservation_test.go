@@ -108,3 +108,15 @@ func TestForcedAcquisitionThatOutlastsItsReservationPrevails(t *testing.T) {
 	})
 	knownissue.Expect(t, "the acquisition is incomplete", func(t require.TestingT) { require.True(t, isDone, "the acquisition is incomplete") })
 }
+
+func TestPreemptedCommitKeepsItsReservations(t *testing.T) {
+	runContention(t, "3 keys", func(c contention) {
+		acquirer, keys := c.startWriter("acquirer"), listGroupKeys(3)
+		owner := c.startBusyOwner(putTemplate, keys, 0)
+		call, reservedAt := c.startReservingAcquisition(acquirer, keys), c.Now()
+		request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: acquirer.writer.GetIdentity(), Mode: forceTemplate.Mode, HasPriority: true}
+		c.operator.sendRequest(c.machines[0].address, request, func(wire.Message) {})
+		c.RunUntil(900*millisecond, func() bool { return call.isDone })
+		require.Less(c.t, owner.lastSaveTime, reservedAt+50*millisecond)
+	})
+}
