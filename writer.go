@@ -147,6 +147,7 @@ func (w *Writer) Close() error {
 		if w.core.HasLease() {
 			w.confirmClose()
 		}
+		w.core.WaitForOnClose(w.client.loop.Done())
 		w.client.mutex.Lock()
 		delete(w.client.writers, w)
 		w.client.mutex.Unlock()

@@ -8,12 +8,9 @@
 
 **Fix.** Those keys have their own 4 MiB, and further checks are stored by hash. So a check never displaces a claim.
 
-**Cost.** Closed writers can take 11 MiB instead of 4. A close now also copies the claims of many keys with a TTL, on the client's loop, where it used to drop them.
-Closing 16 writers of 160,000 such keys at once took 1.1 to 1.8 s on a loaded machine, instead of 0.09 s. Another writer's lease of 2 s held in 3 of 3 rounds, but a shorter one may lapse.
+**Cost.** Closed writers can take 11 MiB instead of 4. A close now also copies the claims of many keys with a TTL, which [stalled the client](bug-close-stalls-client.md).
 
 **Open regression,** found by the tester of claims, a model, on real processes. Only an upgraded node answers a check by hash, so beside older nodes the successor misses the expiry, and refuses the key after a sale in its slot.
 Keeping every key for older nodes would exceed the 4 MiB, and was not tried. `TestInheritedCheckSeesAnExpiryAtOlderVoters` is expected to fail.
 
 **Tests.** `TestExpiryChecksDisplaceNoClaimsOfAnyName` and `TestClosedWritersShareOneLimitForTheKeysOfChecks`. `TestClaimsOfClosedWritersAreBounded` reached the limit with long keys, which was this bug, and now reaches it with claims.
-
-`TestCloseCopiesItsClaimsOverSeveralTurnsOfTheLoop` is the expected failure for the stall at a close.

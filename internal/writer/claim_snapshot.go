@@ -3,7 +3,7 @@ package writer
 import (
 	"cmp"
 	"maps"
-	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -65,18 +65,13 @@ func newClaimSet(stored []StoredClaim) claimSet {
 	return set
 }
 
-func (w *Writer) snapshotClaims() *ClaimSnapshot {
-	snapshot, _ := w.newClaimSnapshot(math.MaxInt)
-	return snapshot
-}
-
 // newClaimSnapshot stores the checks whose keys do not fit in maxKeyBytes by hash. keyBytes omits the keys
 // with finalGenerations, which are always stored, since the proof that a delete was saved needs the key.
-func (w *Writer) newClaimSnapshot(maxKeyBytes int) (snapshot *ClaimSnapshot, keyBytes int) {
+func (w *Writer) newClaimSnapshot(incarnation uint64, maxKeyBytes int) (snapshot *ClaimSnapshot, keyBytes int) {
 	e := w.evictedKeys
 	snapshot = &ClaimSnapshot{
 		Epoch: w.identity.Epoch, FinalGenerations: maps.Clone(w.checks.finalGenerations),
-		Incarnation: w.dispatcher.session.GetRing().Incarnation, HasTransferredKey: e.hasTransferredKey,
+		Incarnation: incarnation, HasTransferredKey: e.hasTransferredKey,
 		Owned: listStoredClaims(e.owned, e.unlisted), Lost: listStoredClaims(e.lost), OlderLost: listStoredClaims(e.olderLost),
 	}
 	addCheck := func(key string) {
@@ -113,16 +108,37 @@ func (w *Writer) restoreClaims(snapshot *ClaimSnapshot, previousEpoch uint64) {
 	if snapshot == nil || previousEpoch > snapshot.Epoch && !snapshot.PrecedesFailedOpen {
 		return
 	}
-	w.evictedKeys = &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}
-	w.evictedKeys.hasTransferredKey = snapshot.HasTransferredKey
-	maps.Copy(w.checks.finalGenerations, snapshot.FinalGenerations)
+	w.installClaims(newRestoredClaims(snapshot, w.dispatcher.computeCheckTime(0)))
+}
+
+// restoredClaims is a ClaimSnapshot in the structures of a Writer.
+type restoredClaims struct {
+	evictedKeys *evictedKeys
+	checks      expiryChecks
+	incarnation uint64
+}
+
+// newRestoredClaims makes the checks of snapshot due at dueAt. It may be called from any goroutine.
+func newRestoredClaims(snapshot *ClaimSnapshot, dueAt time.Duration) *restoredClaims {
+	e := &evictedKeys{owned: newClaimSet(snapshot.Owned), lost: newClaimSet(snapshot.Lost), olderLost: newClaimSet(snapshot.OlderLost)}
+	e.hasTransferredKey = snapshot.HasTransferredKey
+	checks := newExpiryChecks()
+	maps.Copy(checks.finalGenerations, snapshot.FinalGenerations)
 	for _, key := range snapshot.ExpiringKeys {
-		w.startCheck(key, record.Version{Generation: w.findClaim(key).generation}, 0)
+		checks.scheduleCheck(key, record.Version{Generation: e.findClaim(key).generation}, dueAt)
 	}
 	for _, check := range snapshot.HashedChecks {
-		w.startHashedCheck(check.KeyHash, check.Slot, 0)
+		checks.hashed.addCheck(newHashedCheck(check.KeyHash, check.Slot, dueAt))
 	}
-	if cmp.Or(snapshot.Incarnation, 1) != w.dispatcher.session.GetRing().Incarnation {
+	return &restoredClaims{e, checks, cmp.Or(snapshot.Incarnation, 1)}
+}
+
+func (w *Writer) installClaims(restored *restoredClaims) {
+	restored.checks.timer = w.checks.timer
+	if w.evictedKeys, w.checks = restored.evictedKeys, restored.checks; w.checks.queue.Len()+w.checks.hashed.count > 0 {
+		w.startCheckTimer()
+	}
+	if restored.incarnation != w.dispatcher.session.GetRing().Incarnation {
 		w.forgetGenerations()
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxClosedClaimBytes bounds the claims of closedClaims, and so the time that one snapshot takes on the loop.
+	// maxClosedClaimBytes bounds the claims of closedClaims.
 	maxClosedClaimBytes = 4 << 20
 	// maxClosedKeyBytes bounds their ClaimSnapshot.ExpiringKeys apart, so that a check never displaces a claim.
 	// Each further check is a StoredCheck of 16 bytes, of which a claim has at most one.
@@ -22,22 +22,18 @@ type closedClaims struct {
 	// writers is ordered oldest first.
 	writers             []*closedWriter
 	byteCount, keyBytes int
+	// isCopying is set while copyClosedClaims builds a snapshot.
+	isCopying bool
 }
 
 type closedWriter struct {
-	identity            record.Writer
-	epochRun            *epochRun
+	identity record.Writer
+	epochRun *epochRun
+	// frozen is set until snapshot is.
+	frozen              *frozenClaims
 	snapshot            *ClaimSnapshot
+	claimCount          int
 	byteCount, keyBytes int
-}
-
-// takeSnapshot removes and returns the claims of identity, or returns nil.
-func (c *closedClaims) takeSnapshot(identity record.Writer) *ClaimSnapshot {
-	index := slices.IndexFunc(c.writers, func(closed *closedWriter) bool { return closed.identity == identity })
-	if index < 0 {
-		return nil
-	}
-	return c.removeWriter(index).snapshot
 }
 
 func (c *closedClaims) removeWriter(index int) *closedWriter {
@@ -71,16 +67,35 @@ func (w *Writer) hasInheritableClaims() bool {
 }
 
 // retainClaims adds the claims of a closing writer to closedClaims, and drops the oldest that no longer fit.
-func (w *Writer) retainClaims() {
-	if !w.isOpened || w.hasSuccessor || w.dispatcher.isClosed || !w.hasInheritableClaims() {
+func (w *Writer) retainClaims(frozen *frozenClaims) {
+	if w.hasSuccessor || w.dispatcher.isClosed || !frozen.hasInheritableClaims() {
 		return
 	}
-	c, closed := &w.dispatcher.closedClaims, &closedWriter{identity: w.identity, epochRun: w.epochRun, byteCount: w.computeClaimBytes()}
-	closed.snapshot, closed.keyBytes = w.newClaimSnapshot(maxClosedKeyBytes - c.keyBytes)
-	c.writers, c.byteCount, c.keyBytes = append(c.writers, closed), c.byteCount+closed.byteCount, c.keyBytes+closed.keyBytes
+	c := &w.dispatcher.closedClaims
+	closed := &closedWriter{identity: w.identity, epochRun: w.epochRun, frozen: frozen, claimCount: frozen.countClaims(), byteCount: frozen.computeClaimBytes()}
+	c.writers, c.byteCount = append(c.writers, closed), c.byteCount+closed.byteCount
 	for c.byteCount > maxClosedClaimBytes {
 		c.removeWriter(0)
 	}
+	w.dispatcher.copyClosedClaims()
+}
+
+// copyClosedClaims builds the missing snapshots in sequence, since each may use what the others leave of maxClosedKeyBytes.
+func (d *Dispatcher) copyClosedClaims() {
+	c := &d.closedClaims
+	index := slices.IndexFunc(c.writers, func(closed *closedWriter) bool { return closed.snapshot == nil })
+	if index < 0 || c.isCopying {
+		return
+	}
+	c.isCopying = true
+	var snapshot *ClaimSnapshot
+	closed, keyBytes := c.writers[index], maxClosedKeyBytes-c.keyBytes
+	d.runClaimCopy(closed.claimCount, func() { snapshot, keyBytes = closed.frozen.newClaimSnapshot(closed.frozen.incarnation, keyBytes) }, func() {
+		if c.isCopying = false; slices.Contains(c.writers, closed) {
+			closed.frozen, closed.snapshot, closed.keyBytes, c.keyBytes = nil, snapshot, keyBytes, c.keyBytes+keyBytes
+		}
+		d.copyClosedClaims()
+	})
 }
 
 // findPredecessorEpoch returns the highest earlier epoch of the writer's epochRun whose claims no writer has inherited, or zero.
@@ -111,22 +126,63 @@ func (w *Writer) claimIncompleteWrites() {
 	}
 }
 
-// inheritClaims restores the claims of the name's previous writer, if that was one of this client.
-// It follows the fence, after which that writer saves no further record.
-func (w *Writer) inheritClaims() {
-	previousEpoch := w.findPredecessorEpoch()
-	d, predecessor := w.dispatcher, record.Writer{Name: w.identity.Name, Epoch: previousEpoch}
+// inheritance is the copy of the claims of the writer with previousEpoch.
+type inheritance struct {
+	previousEpoch uint64
+	claims        *restoredClaims
+	isCopied      bool
+}
+
+// inheritClaims restores the claims of the name's previous writer, if that was one of this client. It follows the fence, after which that writer
+// saves no further record. It must be repeated until it reports true. The predecessor keeps the claims until then, since the open may yet fail.
+func (w *Writer) inheritClaims() bool {
 	if w.options.IsTool {
-		return
+		return true
 	}
-	snapshot := d.closedClaims.takeSnapshot(predecessor)
+	d, predecessor := w.dispatcher, record.Writer{Name: w.identity.Name, Epoch: w.findPredecessorEpoch()}
+	if index := slices.IndexFunc(d.closedClaims.writers, func(closed *closedWriter) bool { return closed.identity == predecessor }); index >= 0 {
+		closed := d.closedClaims.writers[index]
+		if closed.snapshot == nil || !w.copyClaims(predecessor.Epoch, closed.claimCount, func() *ClaimSnapshot { return closed.snapshot }) {
+			return false
+		}
+		d.closedClaims.removeWriter(index)
+		return true
+	}
 	for _, other := range d.writers {
 		if other.identity == predecessor {
-			other.hasSuccessor = true
-			if other.claimIncompleteWrites(); other.hasInheritableClaims() {
-				snapshot, _ = other.newClaimSnapshot(maxClosedKeyBytes)
-			}
+			other.hasSuccessor = w.copyOpenClaims(other)
+			return other.hasSuccessor
 		}
 	}
-	w.restoreClaims(snapshot, previousEpoch)
+	// Later closes may have displaced the predecessor during the copy.
+	return w.inheritance == nil || w.copyClaims(w.inheritance.previousEpoch, 0, nil)
+}
+
+// copyOpenClaims is copyClaims for a predecessor that has not closed.
+func (w *Writer) copyOpenClaims(predecessor *Writer) bool {
+	predecessor.claimIncompleteWrites()
+	source := &frozenClaims{predecessor, w.dispatcher.session.GetRing().Incarnation}
+	if predecessor.frozen != nil || predecessor.countClaims() > maxClaimsOnLoop {
+		predecessor.markFenced()
+		source = predecessor.freezeClaims()
+	}
+	return !source.hasInheritableClaims() || w.copyClaims(predecessor.identity.Epoch, source.countClaims(), func() *ClaimSnapshot {
+		snapshot, _ := source.newClaimSnapshot(source.incarnation, maxClosedKeyBytes)
+		return snapshot
+	})
+}
+
+// copyClaims starts to copy the claimCount claims of previousEpoch, unless it has. It reports whether it has installed them.
+func (w *Writer) copyClaims(previousEpoch uint64, claimCount int, getSnapshot func() *ClaimSnapshot) bool {
+	if w.inheritance == nil || w.inheritance.previousEpoch != previousEpoch {
+		started, dueAt := &inheritance{previousEpoch: previousEpoch}, w.dispatcher.computeCheckTime(0)
+		w.inheritance = started
+		w.dispatcher.runClaimCopy(claimCount, func() { started.claims = newRestoredClaims(getSnapshot(), dueAt) }, func() { started.isCopied = true })
+	}
+	if !w.inheritance.isCopied {
+		return false
+	}
+	w.installClaims(w.inheritance.claims)
+	w.inheritance = nil
+	return true
 }

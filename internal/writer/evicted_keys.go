@@ -93,7 +93,10 @@ func (w *Writer) sweepIfDue() {
 	if e.isSweeping = true; e.unlisted == nil {
 		e.unlisted, e.owned = e.owned, claimSet{}
 	}
-	w.startListing(keySelection{owners: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, e.confirmKeys, func(err error) {
+	// The callbacks do not use e, which freezeClaims may have passed to another goroutine.
+	confirmKeys := func(keys []string) { w.evictedKeys.confirmKeys(keys) }
+	w.startListing(keySelection{owners: []record.Writer{{}}, spans: allSlots}, w.dispatcher.config.RequestTimeout, confirmKeys, func(err error) {
+		e := w.evictedKeys
 		if e.isSweeping, e.listedCount = false, len(e.owned); err == nil {
 			maps.Copy(e.lost, e.unlisted)
 			e.unlisted = nil

@@ -97,15 +97,19 @@ func (d *Dispatcher) computeCheckTime(ttl time.Duration) time.Duration {
 }
 
 func (w *Writer) scheduleCheck(key string, version record.Version, dueAt time.Duration) {
-	check := w.checks.find(key)
+	w.checks.scheduleCheck(key, version, dueAt)
+	w.startCheckTimer()
+}
+
+func (c *expiryChecks) scheduleCheck(key string, version record.Version, dueAt time.Duration) {
+	check := c.find(key)
 	if check == nil {
 		check = &expiryCheck{key: key}
-		w.checks.byHash[xxh3.HashString(key)] = check
+		c.byHash[xxh3.HashString(key)] = check
 	}
 	if check.version, check.dueAt = version, dueAt; check.queuedAt == 0 || check.dueAt < check.queuedAt {
-		w.checks.requeue(check)
+		c.requeue(check)
 	}
-	w.startCheckTimer()
 }
 
 func (w *Writer) startCheckTimer() {

@@ -290,8 +290,10 @@ func (o *opening) checkFences() {
 		o.writer.Close()
 		o.finish(nil, MarkUnknown(cause))
 	} else if o.arePredecessorsStopped || (o.dispatcher.loop.Now() >= o.fenceDeadline || !o.awaitsReachableNode()) && o.findUnfencedRange() == nil {
+		if !o.writer.inheritClaims() {
+			return
+		}
 		o.writer.isOpened = true
-		o.writer.inheritClaims()
 		o.finish(o.writer, nil)
 	}
 }

@@ -28,7 +28,8 @@ type Options struct {
 	SharesCachedKeys bool
 	// CancelsAsyncWrites says that the caller cancels any operation without IsNeverCancelled, which so supersedes none.
 	CancelsAsyncWrites bool
-	// OnClose, if set, is called on the loop when an opened writer closes. Its argument can be the InheritedClaims of the name's next open.
+	// OnClose, if set, is called on the loop when an opened writer closes, or later if it has many claims.
+	// Its argument can be the InheritedClaims of the name's next open.
 	OnClose         func(*ClaimSnapshot)
 	InheritedClaims *ClaimSnapshot
 	// Epoch, if set, is one that the controller has issued, and OpenWriter asks for none.
@@ -94,6 +95,12 @@ type Writer struct {
 	isOpened bool
 	// hasSuccessor is set once a later writer has inherited the claims.
 	hasSuccessor bool
+	// frozen is set by freezeClaims, until the close.
+	frozen *frozenClaims
+	// onCloseDone is nil unless the close calls Options.OnClose, and is closed after that call.
+	onCloseDone chan struct{}
+	// inheritance is the progress of inheritClaims.
+	inheritance *inheritance
 	// epochRun contains the writer's epoch. It is nil for a tool.
 	epochRun *epochRun
 	// stopCause fails all operations once the writer is fenced or closed.
@@ -241,11 +248,7 @@ func (w *Writer) Close() {
 	for w.activeQueues.length > 0 {
 		w.activeQueues.getFirst().advance()
 	}
-	if w.isOpened && w.options.OnClose != nil {
-		w.options.OnClose(w.snapshotClaims())
-	}
-	w.retainClaims()
-	w.keys, w.idleKeys, w.evictedKeys = map[string]*keyState{}, list[keyState]{}, newEvictedKeys()
+	w.storeClaims()
 	for _, node := range d.session.GetRing().Nodes {
 		if d.session.IsConnected(node.ID) {
 			d.session.Send(node.ID, &wire.CloseWriter{Writer: w.identity})
