@@ -186,7 +186,7 @@ func (c *commit) propose(w *Writer) {
 	case isAcquisition:
 		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
 		c.proposals = c.proposals[:1]
-	case !c.isUnapplied && c.queryReplacedValues(w):
+	case c.queryReplacedValues(w):
 		return
 	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
 		c.fail(w, errOutcomeHidden)

@@ -6,7 +6,7 @@ import "github.com/helmsgate/ringkv/internal/wire"
 const maxExpiryQueryCount = 10
 
 // queryReplacedValues asks the voters whether a value that the only uncertain proposal replaces has expired as the last record of the member's
-// generation. That proves the commit unapplied. It reports false if no answer is to be expected, and otherwise has propose called again.
+// generation. That proves the commit unapplied. It reports false if no answer is needed or expected, and otherwise has propose called again.
 func (c *commit) queryReplacedValues(w *Writer) bool {
 	d, proposed, queue := w.dispatcher, c.proposals[0], c.getQueue(w, 0)
 	var keys []wire.KeyGeneration
@@ -15,7 +15,7 @@ func (c *commit) queryReplacedValues(w *Writer) bool {
 			keys = append(keys, wire.KeyGeneration{Key: sent.Key, Generation: sent.Version.Generation})
 		}
 	}
-	if len(keys) == 0 || len(c.proposals) > 1 || c.expiryQueryCount == maxExpiryQueryCount {
+	if c.isUnapplied || len(keys) == 0 || len(c.proposals) > 1 || c.expiryQueryCount == maxExpiryQueryCount {
 		return false
 	}
 	c.expiryQueryCount++
