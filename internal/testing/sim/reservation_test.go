@@ -44,6 +44,11 @@ func (c contention) startReservingAcquisition(acquirer *client, keys []string) *
 	c.OnSend = func(from, _ string, message wire.Message) {
 		prepare, isPrepare := message.(*wire.Prepare)
 		hasPriority = hasPriority || isPrepare && prepare.HasPriority && from == acquirer.address
+		if write, isWrite := message.(*wire.Write); isWrite && from == acquirer.address && !hasPriority {
+			// The owner of a group may yield for long enough that the acquisition needs no priority.
+			request := &wire.Prepare{RequestID: 1, Incarnation: c.ring.Incarnation, Key: keys[0], Writer: write.Writer, Mode: forceTemplate.Mode}
+			c.operator.sendRequest(c.machines[0].address, request, func(wire.Message) {})
+		}
 	}
 	call := c.startCall(acquirer, forceTemplate, keys)
 	require.True(c.t, c.RunUntil(callTimeout, func() bool { return hasPriority }), "the call is %+v", *call)
