@@ -19,7 +19,10 @@ With the end of its own log, that is a version vector, which the node reports on
   Damage, and a learner's drop of a key in an unfinished comparison, are stored as gaps before they take effect.
 - A restarted voter whose log ends before another node's cursor is not intact. If no cursor shows that, the command says what a restored copy would lose.
 
+The survey of a recovery without a leader carries all of that, and whether a node is full. It had merged a full learner, which left the range unwritable.
+
 **Failed attempts.** [Choosing by size, and always merging](bug-recover-chooses-node-without-range.md). Marking gaps at the start of every comparison was replaced, since each new epoch starts one.
+Letting a later, damaged copy yield to a full one of twice its size lost 303 writes after large deletes, in a script of the tester of the operator's tools, a model. A node now measures what the damage took.
 The controller's stored positions show that a snapshot is old, but not that a learner is later.
 
 **Cost.** `replica/progress` has a second entry for each cursor. `NodeUsage` and `InspectReply` have new fields. Copies of an earlier release have no cursors, and merge.
@@ -27,7 +30,7 @@ The controller's stored positions show that a snapshot is old, but not that a le
 **Open.**
 
 - A later, damaged disk still merges with an older copy, which revives deleted keys. A key that it lacks may be deleted or lost, and its slot's floor is the same if another key was purged.
-- Of two learners, or of two copies of which one is full, only the later is a source. Beside a full node, a later copy with gaps yields to one of over twice its size. What only the other has is lost.
+- Of two learners, or of two copies of which one is full, only the later is a source. Beside a full node, one that damage has cost over half of its bytes yields to a larger one. What only the other has is lost.
 
 **Tests.** `TestRecoveryBesideACompleteLearnerRevivesNoKey`, `TestRecoveryKeepsADamagedDiskBesideALargerSnapshot`, `recovery_sources_test.go` and `pulled_logs_test.go`.
 `TestRecoveryBesideALaterDamagedDiskRevivesNoKey` and `TestRecoveryKeepsWhatOnlyAFullNodeHas` are expected to fail.

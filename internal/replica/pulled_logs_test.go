@@ -42,17 +42,24 @@ func TestLearnerKeepsItsPulledLogsForAsLongAsItsData(t *testing.T) {
 }
 
 func TestDamageMarksGapsInPulledLogs(t *testing.T) {
-	c, value := startCluster(t, Config{}), []byte("a value to corrupt")
-	c.appendSaved("key/", 1, value, 1, 2, 3)
-	c.appendSaved("later/", 1, testValue, 1, 2, 3)
-	expected := c.describeLogEnds(true, 1, 2)
-	c.cutPower(1)
-	c.cutPower(2)
-	disk := c.cutPower(3)
-	c.corruptValues(3, value)
-	c.startNode(3, disk)
-	require.True(t, c.nodes[3].store.IsDamaged())
-	require.ElementsMatch(t, expected, c.waitForStalledPulls(3))
+	for _, isMostlyLost := range []bool{false, true} {
+		c, value := startCluster(t, Config{}), []byte("a value to corrupt")
+		corruptCount, intactCount := 1, 100
+		if isMostlyLost {
+			corruptCount, intactCount = intactCount, corruptCount
+		}
+		c.appendSaved("key/", corruptCount, value, 1, 2, 3)
+		c.appendSaved("later/", intactCount, []byte("intact"), 1, 2, 3)
+		expected := c.describeLogEnds(true, 1, 2)
+		expected[0].IsMostlyLost, expected[1].IsMostlyLost = isMostlyLost, isMostlyLost
+		c.cutPower(1)
+		c.cutPower(2)
+		disk := c.cutPower(3)
+		c.corruptValues(3, value)
+		c.startNode(3, disk)
+		require.True(t, c.nodes[3].store.IsDamaged())
+		require.ElementsMatch(t, expected, c.waitForStalledPulls(3))
+	}
 }
 
 func TestUnfinishedComparisonMarksGapsInPulledLogs(t *testing.T) {

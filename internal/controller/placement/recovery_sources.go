@@ -16,6 +16,7 @@ type survivingCopy struct {
 	heldEntries map[ring.NodeID]uint64
 	// logsWithGaps lists the nodes of whose changes the copy may since have lost some.
 	logsWithGaps []ring.NodeID
+	isMostlyLost bool
 }
 
 // describeCopy returns node id's copy of old, which is a range of before that involves it.
@@ -25,6 +26,7 @@ func (d *draft) describeCopy(id ring.NodeID, old *ring.Range, before *ring.Ring)
 	entries, slotCounts := map[ring.NodeID][]uint64{}, map[ring.NodeID]int{}
 	for _, pulled := range report.Usage.PulledLogs {
 		if old.Overlaps(pulled.GetSpan()) && before.IsAdmitted(pulled.Node, pulled.DiskID) {
+			described.isMostlyLost = described.isMostlyLost || pulled.IsMostlyLost
 			if pulled.HasGaps {
 				described.logsWithGaps = addID(described.logsWithGaps, pulled.Node)
 			}
@@ -108,8 +110,8 @@ func (d *draft) chooseIncompleteCopies(old *ring.Range, before *ring.Ring) []rin
 	if !d.getObservation(first.node).Report.IsFull() && !d.getObservation(second.node).Report.IsFull() {
 		return addID([]ring.NodeID{first.node}, second.node)
 	}
-	// A full node could never finish the merge. The later copy prevails, unless its gaps may be most of the range.
-	if len(first.logsWithGaps) > 0 && 2*first.byteCount < second.byteCount {
+	// A full node could never finish the merge. The later copy prevails, unless damage has made it the smaller one. Deletes do not count.
+	if first.isMostlyLost && first.byteCount < second.byteCount {
 		return []ring.NodeID{second.node}
 	}
 	return []ring.NodeID{first.node}

@@ -54,6 +54,7 @@ var (
 	earlierEntries, laterEntries = [3]uint64{10, 9, 9}, [3]uint64{50, 50, 50}
 	largeSnapshot                = testCopy{entries: earlierEntries, byteCount: 99, hasOtherDisk: true}
 	laterDamagedDisk             = testCopy{entries: laterEntries, byteCount: 60, hasOtherDisk: true, hasGaps: true}
+	mostlyLostDisk               = testCopy{entries: laterEntries, byteCount: 60, hasOtherDisk: true, hasGaps: true, changeLog: func(pulled *wire.PulledLog) { pulled.IsMostlyLost = true }}
 )
 
 func TestRecoveryComparesCopiesByTheirPulledLogs(t *testing.T) {
@@ -83,8 +84,10 @@ func TestRecoveryComparesCopiesByTheirPulledLogs(t *testing.T) {
 		"two learners that are ahead only in their own logs": {
 			both, testCopy{entries: [3]uint64{10, 9, 0}, byteCount: 99}, testCopy{entries: [3]uint64{0, 50, 0}, byteCount: 9}, first,
 		},
-		"a damaged disk is later than a full learner":  {first, testCopy{entries: earlierEntries, byteCount: 99, isFull: true}, laterDamagedDisk, second},
-		"a damaged disk has under half of a full copy": {first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, laterDamagedDisk, first},
+		"a damaged disk is later than a full learner": {first, testCopy{entries: earlierEntries, byteCount: 99, isFull: true}, laterDamagedDisk, second},
+		"deletes have shrunk a damaged disk":          {first, testCopy{entries: earlierEntries, byteCount: 9999, isFull: true}, laterDamagedDisk, second},
+		"damage has left less than a full copy":       {first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, mostlyLostDisk, first},
+		"damage has left more than a full copy":       {first, testCopy{entries: earlierEntries, byteCount: 59, isFull: true}, mostlyLostDisk, second},
 		"a snapshot has under half of an earlier full copy": {
 			first, testCopy{entries: earlierEntries, byteCount: 121, isFull: true}, testCopy{entries: [3]uint64{9, 50, 50}, hasOtherDisk: true}, second,
 		},

@@ -87,7 +87,11 @@ func (e *Engine) prepareDrop(state *rangeState) {
 
 // recordDamage stores that any change may be missing. It must precede [storage.Store.ClearDamage].
 func (e *Engine) recordDamage() {
-	if stored := e.loadProgress(); markGaps(stored.PulledLogs, ring.Span{Last: ring.SlotCount - 1}) {
-		e.storeProgress(stored)
+	stored := e.loadProgress()
+	isMostlyLost := 2*e.store.GetStats().LiveBytes < stored.LiveBytes
+	for index := range stored.PulledLogs {
+		pulled := &stored.PulledLogs[index]
+		pulled.HasGaps, pulled.IsMostlyLost = true, pulled.IsMostlyLost || isMostlyLost
 	}
+	e.storeProgress(stored)
 }
