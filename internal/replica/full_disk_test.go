@@ -18,7 +18,13 @@ func (c *testCluster) fillDisk(id, origin ring.NodeID) {
 	c.world.RunFor(time.Second)
 	full.disk.SetCapacity(full.disk.GetUsedBytes())
 	for number := 0; !full.store.IsDiskFull(); number++ {
-		c.put(origin, fmt.Sprint("fill/", id, "/", number), make([]byte, 1000))
+		key := fmt.Sprint("fill/", id, "/", number)
+		reply := c.prepare(origin, key, testWriter, record.AcquireImplicit)
+		require.Equal(c.t, wire.StatusOK, reply.Status)
+		// The promise may fill the origin's disk, which then refuses the value.
+		if status := c.write(origin, key, reply.Generation, 1, make([]byte, 1000)); status != wire.StatusNoSpace || id != origin || !full.store.IsDiskFull() {
+			require.Equal(c.t, wire.StatusOK, status)
+		}
 	}
 }
 

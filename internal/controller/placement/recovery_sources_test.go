@@ -131,6 +131,18 @@ func TestRecoveryKeepsWhatOnlyAFullNodeHas(t *testing.T) {
 	knownissue.Expect(t, "one copy is no source", func(t require.TestingT) { require.Len(t, sources, 2, "one copy is no source") })
 }
 
+func TestMergeEndsAlthoughOneVoterFills(t *testing.T) {
+	merging := []ring.NodeID{1, 2}
+	next := recoverOneRange(t, ring.Range{Voters: merging, Previous: merging, Learners: []ring.NodeID{3}, Target: []ring.NodeID{1, 2, 3}},
+		map[ring.NodeID]wire.NodeReport{
+			1: {IsDiskFull: true, Ranges: []wire.RangeReport{{Epoch: 1}}, DiskWaits: []wire.DiskWait{{Epoch: 1, NeedsSpace: true}}},
+			2: {Ranges: []wire.RangeReport{{Epoch: 1}}}, 3: {Ranges: []wire.RangeReport{{Epoch: 1, IsCaughtUp: true}}},
+		})
+	knownissue.Expect(t, "the full node stays a voter", func(t require.TestingT) {
+		require.NotContains(t, next.Ring.Ranges[0].Voters, ring.NodeID(1), "the full node stays a voter")
+	})
+}
+
 func TestRecoveryBesideALaterDamagedDiskRevivesNoKey(t *testing.T) {
 	sources := recoverFromCopies(t, nil, largeSnapshot, laterDamagedDisk).Ring.Ranges[0].Voters
 	knownissue.Expect(t, "the snapshot's deleted keys are merged", func(t require.TestingT) {
