@@ -66,6 +66,8 @@ type View struct {
 	tombstones    []tombstone
 	expired       expiredTombstones
 	lastRequestID uint64
+	// unansweredKeys may also have keys that were answered since its last addition.
+	unansweredKeys []unansweredKey
 	// tickTime and tickInterval are those of the last SetTick.
 	tickTime, tickInterval time.Duration
 	expansion              expansionLimit

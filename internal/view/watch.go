@@ -43,28 +43,36 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 		return func(error) {}
 	}
 	addedCount, loadedCount := 0, 0
+	// Unless it is zero, the sources of keys must answer the subscriptions up to awaitedID.
+	var awaitedID uint64
 	waiting := &waiter{done: done}
 	waiting.settle = func(hasFailed bool) { v.settleKeys(waiting, keys[:addedCount], hasFailed) }
-	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingKeys(keys[loadedCount:addedCount], refusing) }
+	waiting.checkLimit = func(refusing *source) error {
+		return v.checkLoadingKeys(keys[loadedCount:addedCount], awaitedID, refusing)
+	}
 	addKeys := func() {
 		for end := min(addedCount+v.reader.config.StepKeys, len(keys)); addedCount < end; addedCount++ {
 			found := v.table.lookUp(keys[addedCount])
 			if waiting.err = v.checkKeyLimit(&found); waiting.err != nil {
 				return
 			}
+			isEarly := v.mayPrecedeSubscription(&found, keys[addedCount])
 			waiting.canOverflow = v.watchKey(&found, keys[addedCount]) || waiting.canOverflow
+			if isEarly && (awaitedID != 0 || !v.addUnansweredKey(found.tag)) {
+				awaitedID = v.lastRequestID
+			}
 		}
 	}
 	waiting.isReady = func() bool {
 		for ; loadedCount < addedCount; loadedCount++ {
-			if found := v.table.lookUp(keys[loadedCount]).entry; found != nil && !found.isVisible() {
+			if found := v.table.lookUp(keys[loadedCount]); v.isLoading(&found, awaitedID) {
 				break
 			}
 		}
 		if addedCount < len(keys) {
 			addKeys()
 			v.sendTask.Yield()
-		} else if loadedCount < len(keys) {
+		} else if loadedCount < len(keys) && !v.table.lookUp(keys[loadedCount]).entry.isVisible() {
 			waiting.blocker = &watchTarget{name: keys[loadedCount]}
 		}
 		return loadedCount == len(keys)

@@ -12,6 +12,16 @@ import (
 // ErrWatchLimit comes with ErrFull if the limit is a node's, which all of its clients share.
 var ErrWatchLimit = errors.New("watch prefixes instead of keys, or raise --memory-bytes")
 
+// maxUnansweredKeys limits the keys under a prefix whose watches complete before their sources can refuse them, as in an outage.
+// A view takes a node past its limit by at most that many.
+const maxUnansweredKeys = 64
+
+// unansweredKey is such a key. It was watched by the time of requestID.
+type unansweredKey struct {
+	tag       tag
+	requestID uint64
+}
+
 func (s *source) newLimitError() error {
 	return fmt.Errorf("%w: node %d has its limit of %d watched keys: %w", ErrFull, s.id, s.watchLimit.MaxKeys, ErrWatchLimit)
 }
@@ -24,11 +34,41 @@ func (v *View) checkKeyLimit(found *lookup) error {
 	return nil
 }
 
+// mayPrecedeSubscription reports whether a prefix can make key readable before its source has accepted a subscription to it.
+func (v *View) mayPrecedeSubscription(found *lookup, key string) bool {
+	if found.entry != nil && found.getState().referenceCount > found.getState().pendingCount {
+		return false
+	}
+	return found.entry.isVisible() || v.findCoveringWatch(key) != nil
+}
+
+// addUnansweredKey follows the subscription to a key, and reports false if the view has maxUnansweredKeys.
+func (v *View) addUnansweredKey(keyTag tag) bool {
+	v.unansweredKeys = slices.DeleteFunc(v.unansweredKeys, func(key unansweredKey) bool {
+		return v.findPartition(key.tag).hasAnsweredSubscriptions(key.requestID)
+	})
+	if len(v.unansweredKeys) == maxUnansweredKeys {
+		return false
+	}
+	v.unansweredKeys = append(v.unansweredKeys, unansweredKey{keyTag, v.lastRequestID})
+	return true
+}
+
+// hasAnsweredSubscriptions reports whether any wire.WatchLimit has arrived for the keys that were watched by the time of requestID.
+func (p *partition) hasAnsweredSubscriptions(requestID uint64) bool {
+	return p.startedRequest != 0 && (len(p.requests) == 0 || p.requests[0].RequestID > requestID)
+}
+
+// isLoading reports whether a watch waits for the key of found: until it is readable, and unless awaitedID is zero, subscribed.
+func (v *View) isLoading(found *lookup, awaitedID uint64) bool {
+	return found.entry != nil && (!found.entry.isVisible() || awaitedID != 0 && !v.findPartition(found.tag).hasAnsweredSubscriptions(awaitedID))
+}
+
 // checkLoadingKeys returns an error if one of keys has yet to be loaded from a source that refuses keys.
-func (v *View) checkLoadingKeys(keys []string, refusing *source) error {
+func (v *View) checkLoadingKeys(keys []string, awaitedID uint64, refusing *source) error {
 	if refusing.watchLimit.RefusesKeys && slices.ContainsFunc(keys, func(key string) bool {
 		found := v.table.lookUp(key)
-		return found.entry != nil && !found.entry.isVisible() && v.findPartition(found.tag).source == refusing
+		return v.isLoading(&found, awaitedID) && v.findPartition(found.tag).source == refusing
 	}) {
 		return refusing.newLimitError()
 	}
