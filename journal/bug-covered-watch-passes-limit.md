@@ -10,6 +10,8 @@ So did 18 of 90 agents, which make such watches when a released prefix expires. 
 **Fix.** Such a watch waits until the source has answered its subscriptions, on the same stream or a later one. `WatchLimit` precedes that answer, and fails the watch like any other. So does a second watch of the same keys.
 In the same run, 127 watches are refused and no view has the old value.
 
+**First attempt.** The refusal of 400,000 keys took 27 to 35 s: each notice of a source that the view had left examined all of them. Those are now skipped: `TestLimitOfAFormerSourceExaminesNoWatch`.
+
 **Rejected on paper.** Subscribing to a key only when its prefix is unwatched: `UnwatchPrefix` cannot fail, so the limit would be passed then.
 
 **Cost.** The watch takes a round trip, follows earlier loads, and fails in an outage. The keys stay readable meanwhile.

@@ -94,6 +94,10 @@ func (r *Reader) handleWatchLimit(id ring.NodeID, limit *wire.WatchLimit) {
 		return
 	}
 	for _, v := range r.views {
+		// A former source sends a notice for each request of a closed stream, and a check visits every key of a watch.
+		if !slices.ContainsFunc(sender.partitions, func(p *partition) bool { return p.view == v }) {
+			continue
+		}
 		hasFailed := false
 		for element := v.waiters.all.Front(); element != nil; {
 			waiting := element.Value.(*waiter)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 // startCoveringView returns a view of "clock" and the prefix "k/", whose nodes take 3,000 watched keys.
@@ -95,4 +96,16 @@ func TestFewKeysUnderALoadedPrefixAreWatchedInAnOutage(t *testing.T) {
 		c.World.Heal()
 		c.waitUntil("the watch completes", func() bool { return isDone })
 	}
+}
+
+func TestLimitOfAFormerSourceExaminesNoWatch(t *testing.T) {
+	c, v := startCoveringView(t)
+	former := v.partitions[0].source
+	v.Watch(listAbsentKeys(1000), func(error) {})
+	c.reader.leaveSource(former)
+	v.waiters.all.Front().Value.(*waiter).checkLimit = func(*source) error {
+		t.Error("the notice examined the keys of a watch")
+		return nil
+	}
+	c.reader.handleWatchLimit(former.id, &wire.WatchLimit{RefusesKeys: true})
 }
