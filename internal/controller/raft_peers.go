@@ -175,6 +175,10 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	if isVoteRequest(message) && !p.replica.witnesses.allowsCandidate(message.GetLogTerm(), message.GetIndex()) {
 		return nil
 	}
+	// A campaign may have begun before witnesses.requireLongestLog.
+	if isVoteResponse(message) && !p.replica.witnesses.allowsCandidate(p.replica.storage.getLastEntry()) {
+		return nil
+	}
 	if lastIndex := p.replica.storage.header.LastIndex; message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > lastIndex {
 		return fmt.Errorf("controller leader at %s knows that this node stored Raft entry %d, but its log ends at %d",
 			envelope.Sender.Address, message.GetCommit(), lastIndex)
@@ -193,6 +197,10 @@ func (p *raftPeers) handleEnvelope(envelope *wire.RaftEnvelope) error {
 	}
 	p.replica.stepMessage(message)
 	return nil
+}
+
+func isVoteResponse(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
 }
 
 // checkEchoedToken reports whether envelope was sent after its sender heard from this process. It closes

@@ -45,6 +45,8 @@ type witnesses struct {
 	// isUpToDate was computed at checkedAt. It was last false, for lack of recent messages, at gapAt.
 	isUpToDate       bool
 	checkedAt, gapAt time.Duration
+	// unaccountedAt is the last check at which the messages of any voter were not recent.
+	unaccountedAt time.Duration
 	// upToDateLeaderAt is the time of the last message from a leader that was up to date, or zero.
 	upToDateLeaderAt time.Duration
 }
@@ -64,6 +66,8 @@ type witnessState struct {
 	refusedAt time.Duration
 	// followedAt is the last time at which it answered this replica as its leader.
 	followedAt time.Duration
+	// lastTerm and lastIndex end its log at accountedAt.
+	lastTerm, lastIndex uint64
 }
 
 func startWitnesses(replica *raftReplica) *witnesses {
@@ -120,6 +124,7 @@ func (w *witnesses) recordAttestation(envelope *wire.RaftEnvelope) {
 func (w *witnesses) recordWriteCounters(envelope *wire.RaftEnvelope, isFromLeader, isFromFollower bool) {
 	peer, now := w.getPeer(envelope.From), w.replica.config.Loop.Now()
 	peer.accountedAt, peer.isSkipped = now, false
+	peer.lastTerm, peer.lastIndex = envelope.LastTerm, envelope.LastIndex
 	if !w.isVerified && w.allowsLog(envelope.LastTerm, envelope.LastIndex) {
 		w.lastTerm, w.lastIndex = envelope.LastTerm, envelope.LastIndex
 	}
@@ -145,14 +150,32 @@ func (w *witnesses) checkUpToDate() bool {
 		}
 	}
 	hasLeader, wasPaused := w.isRecent(w.upToDateLeaderAt, timeout), now-w.checkedAt >= timeout
+	if wasPaused || unaccountedCount > 0 {
+		w.unaccountedAt = now
+	}
 	switch w.checkedAt = now; {
 	case wasPaused, !hasLeader && (unaccountedCount >= majority || !w.replica.isVoter()):
 		w.isUpToDate, w.gapAt = false, now
 	// Messages that arrive right after a gap may be as old as the gap.
 	case now-w.gapAt > timeout+timeout/ticksPerElectionTimeout && (hasLeader || w.replica.isTicking && followerCount+1 >= majority):
 		w.isUpToDate = true
+	// This replica has the write counters of both others, which may not reach each other, and then get no leader without its attestation.
+	case !w.isUpToDate && w.isVerified && len(others) == 2 && now-max(w.gapAt, w.unaccountedAt) > 2*timeout:
+		w.isUpToDate = true
+		w.requireLongestLog(others)
 	}
 	return w.isUpToDate
+}
+
+// requireLongestLog starts the rule of allowsCandidate again, for the logs of others. One of those that has not seen the
+// other's log needs the vote of that one or of this replica. In a group of 5 it would need neither.
+func (w *witnesses) requireLongestLog(others []uint64) {
+	w.lastTerm, w.lastIndex, w.verifiedAt = 0, 0, w.replica.config.Loop.Now()
+	for _, id := range others {
+		if peer := w.getPeer(id); w.allowsLog(peer.lastTerm, peer.lastIndex) {
+			w.lastTerm, w.lastIndex = peer.lastTerm, peer.lastIndex
+		}
+	}
 }
 
 // checkForLostDisk calls onLost for a voter whose node runs without that replica, on an empty or older disk. It has

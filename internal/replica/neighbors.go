@@ -56,6 +56,8 @@ func (h peerHandler) HandlePeerMessage(neighbor *peer.Peer, message wire.Message
 		h.handleRelayRequest(neighbor, m)
 	case *wire.RelayReply:
 		h.handleRelayReply(neighbor, m)
+	case *wire.TunnelFrame:
+		h.handleTunnelFrame(neighbor, m)
 	case *wire.RingUpdate:
 		h.handleRingUpdate(neighbor, m)
 	}

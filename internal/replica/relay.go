@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/replica/peer"
 	"github.com/helmsgate/ringkv/internal/replica/role"
+	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -17,6 +19,9 @@ import (
 //  3. A fully pulls C, at a time when C's durable cursor in B's log has reached that end.
 //
 // A repeats its request until it trusts its disk, so any message may be lost.
+//
+// A range with two voters has no such C, and a learner's keys may be outdated. A learner therefore forwards steps 1 and 2, which show that it
+// reaches both, and then the link itself, as a tunnel. A checks and pulls B on that as on any link, and then closes it.
 
 func canRelay(neighbor *peer.Peer) bool {
 	return neighbor != nil && neighbor.IsUsable() && neighbor.Link.GetFormatVersion() >= wire.FormatVersion4
@@ -29,17 +34,46 @@ func (r *Replica) requestRelays(now time.Duration) {
 	}
 	r.verification.nextRelay = now + r.config.IdlePullInterval - r.config.TickInterval/2
 	r.logDiskWait()
+	for _, neighbor := range r.node.Peers.List() {
+		if neighbor.HasDialedTunnel() && !r.needsTunnel(neighbor) {
+			r.node.Peers.Disconnect(neighbor)
+		}
+	}
 	for _, state := range r.node.Ranges {
 		if state.Trust == role.TrustFull || !state.IsVoter && (!state.IsOutgoing || state.Trust != role.TrustNone) {
 			continue
 		}
 		for _, holder := range r.listAwaitedHolders(state) {
-			for _, id := range state.Voters {
+			for _, id := range listRelays(state) {
 				if relay := r.node.Peers.Find(id); isAbsent(holder) && relay != holder && canRelay(relay) {
 					r.sendRelayRequest(relay, holder)
 				}
 			}
 		}
+	}
+}
+
+func listRelays(state *role.Range) []ring.NodeID {
+	if len(state.Voters) < ring.ReplicaCount {
+		return slices.Concat(state.Voters, state.Learners)
+	}
+	return state.Voters
+}
+
+// needsTunnel reports whether this node has yet to pull holder in a range that has no other voter.
+func (r *Replica) needsTunnel(holder *peer.Peer) bool {
+	return slices.ContainsFunc(r.node.Ranges, func(state *role.Range) bool {
+		return state.Trust != role.TrustFull && slices.Equal(state.OtherVoters, []*peer.Peer{holder}) && !slices.Contains(state.PulledHolders, holder.ID)
+	})
+}
+
+func (r *Replica) handleTunnelFrame(sender *peer.Peer, frame *wire.TunnelFrame) {
+	switch receiver := r.node.Peers.Find(frame.To); {
+	case !canRelay(sender):
+	case frame.To == r.node.ID:
+		r.node.Peers.HandleTunnelFrame(sender, frame)
+	case frame.From == sender.ID && canRelay(receiver):
+		receiver.Link.SendBulk(frame)
 	}
 }
 
@@ -117,6 +151,9 @@ func (r *Replica) acceptRelayReply(relay *peer.Peer, reply *wire.RelayReply) {
 	} else if reply.End.LogEpoch != holder.RelayedEnd.LogEpoch {
 		// The relay's cursor trails the holder's log, and might never reach its newest end.
 		holder.RelayedEnd = reply.End
+	}
+	if reply.End != (record.Position{}) && isAbsent(holder) && r.needsTunnel(holder) {
+		r.node.Peers.DialTunnel(holder, relay)
 	}
 	r.checkVerification()
 }

@@ -124,6 +124,7 @@ func (*InspectHealth) Kind() Kind          { return 118 }
 func (*InspectHealthReply) Kind() Kind     { return 119 }
 func (*RelayRequest) Kind() Kind           { return 130 }
 func (*RelayReply) Kind() Kind             { return 131 }
+func (*TunnelFrame) Kind() Kind            { return 132 }
 func (*ExtendedRaftEnvelope) Kind() Kind   { return 148 }
 func (*DiskWaits) Kind() Kind              { return 149 }
 
@@ -225,6 +226,7 @@ var constructors = [256]func() Message{
 	119: newMessage[InspectHealthReply],
 	130: newMessage[RelayRequest],
 	131: newMessage[RelayReply],
+	132: newMessage[TunnelFrame],
 	148: newMessage[ExtendedRaftEnvelope],
 	149: newMessage[DiskWaits],
 }

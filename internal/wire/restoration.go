@@ -45,6 +45,27 @@ func (m *RelayReply) Transcode(c *Codec) {
 	c.Position(&m.End)
 }
 
+// TunnelFrame carries one message of the link between From and To, through a neighbor of both. It needs format version 4.
+type TunnelFrame struct {
+	From, To ring.NodeID
+	// TunnelID is random. Sequence counts the earlier frames of that tunnel in this direction.
+	TunnelID, Sequence uint64
+	// IsFromDialer tells a dial from the late answer to one that was given up.
+	IsFromDialer bool
+	// Payload is the encoded message. An empty one closes the tunnel.
+	Payload []byte
+}
+
+// Transcode implements Message.
+func (m *TunnelFrame) Transcode(c *Codec) {
+	Integer(c, &m.From)
+	Integer(c, &m.To)
+	Integer(c, &m.TunnelID)
+	Integer(c, &m.Sequence)
+	c.Flags(&m.IsFromDialer)
+	c.Bytes(&m.Payload)
+}
+
 // DiskWaits precedes each Heartbeat of a node that does not trust its disk in every range, from format version 4.
 type DiskWaits struct {
 	Ranges []DiskWait `json:"ranges"`
