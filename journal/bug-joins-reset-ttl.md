@@ -18,7 +18,7 @@ a learner has its source's deadlines before it is `Joining`, and the two voters 
 | A voter or learner that lags within one epoch, and then pulls or saves the record | New: the passes repeat once a lag of over 1 s has ended. A running pass ends first, so stalls cannot starve it |
 | An acquisition, a release, a recovery's rewrite, or the repair of a value | Nothing is needed: the record keeps its expiry ID, and so its deadline |
 
-An epoch with `Joining` or `Previous` waits for no pass, so the removal of a failed voter is as fast as before. Nor does a full voter, which cannot store a deadline.
+An epoch with `Joining` or `Previous` waits for no pass, so the removal of a failed voter is as fast as before. Nor does a full voter.
 A reply that was in flight when a resync began could also make the new pass skip its first pages. Each pass now has its own state.
 
 **Not built.** The remaining TTL in each copied record. It does nothing for a source of `544aa63`, or for the keys that a restarted node already holds, so the wait would still be needed.
@@ -26,7 +26,7 @@ The wait needs no new message, and works with a controller of `544aa63`. A *lear
 
 **Cost.** A handoff, and a healthy status after any new epoch, wait for a pass: 1,024 of the source's timers in each round trip, and under client writes in each tick of 5 ms.
 A range with one voter left waits as long for its second. Nodes without timers wait for nothing.
-Until its pass has ended, a restarted voter reports TTLs that are too long by its downtime, to `GetTTL` and to an export.
+Until its pass has ended, a restarted voter [gives no TTL](bug-restarted-voter-serves-long-ttl.md).
 
 **Tests.** `TestDeadlinesSurviveJoinsThatReplaceEveryVoter`, and one for each rule in `internal/replica/deadlines_test.go`.
 On real processes, 0 of 2,100 sampled keys were late after six joins, also to three nodes of `544aa63`, and after three joins and three leaves.

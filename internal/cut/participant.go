@@ -42,7 +42,7 @@ type Host interface {
 	GetRing() *ring.Ring
 	// GetID returns the node's ID in that ring, or zero.
 	GetID() ring.NodeID
-	// IsVoting reports whether the node's records of slot count toward a quorum.
+	// IsVoting reports whether the node's records of slot, with their remaining TTLs, count toward a quorum.
 	IsVoting(slot ring.Slot) bool
 	// SetCommitsPaused makes the commits that writers send to the node wait, or lets them go on.
 	SetCommitsPaused(isPaused bool)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"time"
 
@@ -98,6 +99,12 @@ func (f *Feed) serveRead(connection eventloop.Connection, request *wire.Read, ar
 				break
 			}
 		}
+	}
+	if request.NeedsTTL && slices.ContainsFunc(reply.Records, func(saved record.Record) bool {
+		return saved.Expiry.TTL > 0 && !f.replica.HasCurrentDeadlines(ring.HashKey(saved.Key))
+	}) {
+		refuseRead(connection, request, wire.StatusUnavailable)
+		return
 	}
 	f.sendWithValues(connection, reply)
 }

@@ -11,7 +11,7 @@ type cutHost struct{ *Node }
 
 func (h cutHost) IsVoting(slot ring.Slot) bool {
 	_, isServing := h.replica.GetBarrierStart(slot)
-	return isServing
+	return isServing && h.replica.HasCurrentDeadlines(slot)
 }
 
 func (h cutHost) SetCommitsPaused(isPaused bool) { h.replica.SetCommitsPaused(isPaused) }

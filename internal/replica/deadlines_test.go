@@ -9,7 +9,6 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
-	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
 
@@ -90,7 +89,102 @@ func TestRestartedVoterServesNoTTLThatIncludesItsDowntime(t *testing.T) {
 	c := startDeadlineCluster(t)
 	c.restartTwoVotersAfterAMinute()
 	c.waitUntil("the voter serves reads", func() bool { return c.nodes[1].replica.GetRangeStatuses()[0].IsServing })
-	knownissue.Expect(t, "late deadlines", func(t require.TestingT) { require.Zero(t, c.countLateDeadlines(1), "late deadlines") })
+	require.Zero(t, c.countLateDeadlines(1), "late deadlines")
+}
+
+// waitForCurrentDeadlines requires that node id claims current deadlines only once it has them.
+func (c *deadlineCluster) waitForCurrentDeadlines(id ring.NodeID) {
+	c.waitUntil("current deadlines", func() bool { return c.nodes[id].replica.HasCurrentDeadlines(0) })
+	require.Zero(c.t, c.countLateDeadlines(id))
+}
+
+func (c *deadlineCluster) requireCurrentDeadlinesFor(id ring.NodeID, duration time.Duration) {
+	end := c.world.Now() + duration
+	c.waitUntil("the end of the interval", func() bool {
+		require.True(c.t, c.nodes[id].replica.HasCurrentDeadlines(0))
+		return c.world.Now() >= end
+	})
+}
+
+func (c *deadlineCluster) renewEpoch() {
+	c.changeRange(ring.Range{Epoch: c.ring.Ranges[0].Epoch + 1, Voters: []ring.NodeID{1, 2, 3}})
+}
+
+func TestNewEpochKeepsTheStatusOfDeadlines(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.restartTwoVotersAfterAMinute()
+	c.waitForPages(1, expiringKeyCount/2)
+	c.renewEpoch()
+	c.waitForCurrentDeadlines(1)
+	c.renewEpoch()
+	c.putExpiring("in-the-new-epoch")
+	c.requireCurrentDeadlinesFor(1, 3*time.Second)
+}
+
+func TestDeadlinesOfAnotherRestartedVoterAreNotEnough(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.restartTwoVotersAfterAMinute()
+	c.waitForPages(1, expiringKeyCount/2)
+	c.nodes[3].process.Pause()
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].process.Resume()
+	c.waitForCurrentDeadlines(1)
+}
+
+func TestVoterServesNoTTLThatBeganDuringItsLag(t *testing.T) {
+	for _, hasNewEpoch := range []bool{false, true} {
+		c := startDeadlineCluster(t)
+		c.nodes[3].process.Pause()
+		c.putExpiring("missed")
+		c.world.RunFor(5 * time.Second)
+		// One source is enough.
+		c.cutPower(2)
+		c.nodes[3].process.Resume()
+		c.waitUntil("the missed key", func() bool { return c.nodes[3].store.GetTimerCount() > expiringKeyCount })
+		if hasNewEpoch {
+			c.waitForPages(3, 1)
+			c.renewEpoch()
+		}
+		c.waitForCurrentDeadlines(3)
+	}
+}
+
+func TestPausedVoterServesNoTTLThatBeganBeforeItsNextTick(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.nodes[3].process.Pause()
+	c.putExpiring("missed")
+	c.world.RunFor(5 * time.Second)
+	c.nodes[3].store.AppendSaved(record.Record{Key: "missed", Header: c.getSaved(1, "missed"), Value: testValue})
+	require.False(t, c.nodes[3].replica.HasCurrentDeadlines(0))
+}
+
+func TestIsolatedVoterKeepsServingItsTTLs(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.cutPower(1)
+	c.cutPower(2)
+	c.requireCurrentDeadlinesFor(3, 5*time.Second)
+}
+
+func TestFirstTTLAfterARestartNeedsNoAbsentVoter(t *testing.T) {
+	c := &deadlineCluster{testCluster: startCluster(t, Config{IsDiskTrusted: true}), deadlines: map[string]time.Duration{}}
+	c.cutPower(3)
+	c.startNode(1, c.cutPower(1))
+	c.nodes[1].replica.ConfirmDisk()
+	c.world.RunFor(5 * time.Second)
+	c.putExpiring("first")
+	c.requireCurrentDeadlinesFor(1, time.Second)
+}
+
+func TestFullVoterAdoptsDeadlinesAfterARestart(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.nodes[1].disk.SetCapacity(1)
+	for !c.nodes[1].store.IsDiskFull() {
+		c.appendSaved(fmt.Sprint("fill/", c.world.Now()), 1, make([]byte, 1000), 1, 2, 3)
+		c.world.RunFor(time.Second)
+	}
+	c.restartTwoVotersAfterAMinute()
+	c.waitForCurrentDeadlines(1)
+	require.True(t, c.nodes[1].replica.node.Ranges[0].IsFull())
 }
 
 func TestRestartedVotersCatchUpOnlyWithTheDeadlinesOfTheThird(t *testing.T) {

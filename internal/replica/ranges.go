@@ -16,7 +16,7 @@ type RangeStatus struct {
 	Range      *ring.Range
 	IsVoter    bool
 	IsCaughtUp bool
-	// IsServing says that a voter has completed a barrier.
+	// IsServing says that a voter has completed a barrier, and adopted its neighbors' deadlines.
 	IsServing bool
 	// Lag is the time since the start of the last barrier, or of a learner's last full pull.
 	Lag         time.Duration
@@ -36,11 +36,17 @@ func (r *Replica) GetRangeStatuses() []RangeStatus {
 		}
 		statuses = append(statuses, RangeStatus{
 			Range: state.Range, IsVoter: state.IsVoter, IsCaughtUp: progress.IsCaughtUp,
-			IsServing: state.IsVoter && start != 0, CopiedBytes: progress.CopiedBytes,
+			IsServing: state.IsVoter && start != 0 && state.HasAdoptedDeadlines(), CopiedBytes: progress.CopiedBytes,
 			Lag: r.node.Loop.Now() - max(start, r.startTime),
 		})
 	}
 	return statuses
+}
+
+// HasCurrentDeadlines reports whether the remaining TTLs of slot exclude the time for which this node was down or behind.
+func (r *Replica) HasCurrentDeadlines(slot ring.Slot) bool {
+	state := role.FindSlot(r.node.Ranges, slot)
+	return state != nil && state.HasCurrentDeadlines()
 }
 
 // SetRing adopts current, which the caller has just put in the store, or a new diskID.
@@ -67,6 +73,7 @@ func (r *Replica) SetRing(current *ring.Ring, self ring.NodeID, diskID uint64) {
 		state := role.FindEpoch(previousRanges, descriptor.Epoch)
 		if state == nil || state.IsVoter != isVoter || state.IsOutgoing != isOutgoing {
 			state = node.NewRange(descriptor)
+			state.InheritDeadlineStatus(previousRanges)
 			if isVoter || state.IsOutgoing {
 				r.inheritTrust(state, previousRanges)
 			}

@@ -128,15 +128,19 @@ func (s *Store) ListTimers(span ring.Span, end, maxCount int) (timers []Timer, n
 	return timers, nextEnd
 }
 
-// ShortenTimer lowers the deadline of a key to that of another replica, if both hold the same Expiry.
-func (s *Store) ShortenTimer(other Timer) {
+// ShortenTimer lowers the deadline of a key to that of another replica, if both hold the same Expiry. It fails as [Store.CheckSpace] does.
+func (s *Store) ShortenTimer(other Timer) error {
 	var lookup index.Lookup
 	s.index.FindKey(other.Key, &lookup)
 	held, deadline := lookup.State.Saved.Expiry, s.getUptime()+min(max(1, other.Remaining), record.MaxTTL)
 	if held.ID == other.ExpiryID && held.TTL > 0 && deadline <= lookup.State.Deadline-min(minDeadlineGain, held.TTL/16) {
+		if err := s.CheckSpace(other.Key, 0); err != nil {
+			return err
+		}
 		change := wal.Operation{Kind: wal.OperationState, State: lookup.State}
 		change.State.Deadline = deadline
 		s.SaveUptime()
 		s.changeKey(&lookup, &change, appendedValue{})
 	}
+	return nil
 }

@@ -33,6 +33,8 @@ type Read struct {
 	Keys    []string
 	// IsAtomic asks for no part of a commit among Keys, in which the tagged keys of a slot are adjacent.
 	IsAtomic bool
+	// NeedsTTL asks for StatusUnavailable in place of a remaining TTL that may be too long. Earlier versions ignore it.
+	NeedsTTL bool
 
 	IsScan           bool
 	Prefix, StartKey string
@@ -47,7 +49,7 @@ func (m *Read) Transcode(c *Codec) {
 	c.Span(&m.Span)
 	Integer(c, &m.Barrier)
 	List(c, &m.Keys, (*Codec).Key)
-	c.Flags(&m.IsScan, &m.IsAtomic)
+	c.Flags(&m.IsScan, &m.IsAtomic, &m.NeedsTTL)
 	c.Key(&m.Prefix)
 	c.Key(&m.StartKey)
 	Integer(c, &m.MaxBytes)

@@ -59,6 +59,20 @@ func (e *Engine) syncTimers(state *rangeState, now time.Duration) {
 			e.requestTimers(s)
 		}
 	}
+	e.updateDeadlineStatus(state, now)
+}
+
+func (e *Engine) updateDeadlineStatus(state *rangeState, now time.Duration) {
+	status := &state.Deadlines
+	if lastFullPull := state.getLastFullPull(); lastFullPull != 0 {
+		status.LagStart = lastFullPull + maxDeadlineLag + e.config.IdlePullInterval
+		status.IsAdopted = state.HasAdoptedDeadlines() || !slices.ContainsFunc(state.streams, func(s *stream) bool { return !s.timers.isDone })
+	}
+	status.HasLagged = now > status.LagStart ||
+		status.HasLagged && !slices.ContainsFunc(state.streams, func(s *stream) bool { return s.timers == timerSync{isDone: true} })
+	if !status.HasLagged {
+		status.StartedTimerCount = e.store.GetStartedTimerCount()
+	}
 }
 
 // requestTimers requests the next page of the pass of s, unless that pass is waiting.
@@ -70,12 +84,14 @@ func (e *Engine) requestTimers(s *stream) {
 	pass.isWaiting = true
 	e.node.MarkActive()
 	sendRequest(s, &wire.ListTimers{End: pass.end}, func(reply *wire.ListTimersReply) {
-		if pass.isWaiting = false; s.timers.pass != pass || reply.IsRefused || s.state.IsFull() {
+		if pass.isWaiting = false; s.timers.pass != pass || reply.IsRefused {
 			return
 		}
 		e.store.PrefetchKeys(len(reply.Timers), func(index int) string { return reply.Timers[index].Key })
 		for _, timer := range reply.Timers {
-			e.store.ShortenTimer(storage.Timer(timer))
+			if e.store.ShortenTimer(storage.Timer(timer)) != nil {
+				return
+			}
 		}
 		if pass.end = reply.End; pass.end == 0 {
 			e.endTimerPass(s)

@@ -70,6 +70,7 @@ type Range struct {
 	// OtherVoters is empty on a learner.
 	OtherVoters []*peer.Peer
 	Barriers    *barrier.Tracker
+	Deadlines   DeadlineStatus
 }
 
 // NewRange returns the node's part in descriptor. It does not add it to Ranges.

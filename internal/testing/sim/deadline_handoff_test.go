@@ -7,6 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/cut"
+	"github.com/helmsgate/ringkv/internal/view"
+	"github.com/helmsgate/ringkv/internal/wire"
 	"github.com/helmsgate/ringkv/internal/writer"
 )
 
@@ -37,5 +40,62 @@ func TestDeadlinesSurviveJoinsThatReplaceEveryVoter(t *testing.T) {
 			}
 		}
 		writeKeys(writer.KindDelete, writer.Timer{})
+	})
+}
+
+// Two voters restart, and have yet to get the deadlines of the third.
+func TestNoReadOrCutHasATTLThatIncludesDowntime(t *testing.T) {
+	runDirected(t, 3, func(s *scenario) {
+		owner := s.startClient()
+		s.requireThat("the ring", owner.isActive)
+		owner.openWriter("a", writer.Options{}, func() {})
+		s.requireThat("the writer", func() bool { return owner.writer != nil })
+		deadline := s.putExpiring(owner, time.Minute)
+		s.advanceTime(time.Second)
+		s.stopNode(s.a, killProcess)
+		s.stopNode(s.b, killProcess)
+		s.advanceTime(10 * time.Second)
+		process := s.StartProcess("exporter")
+		s.Partition([]string{s.c.address}, []string{owner.address, "exporter"})
+		onSend := s.OnSend
+		s.OnSend = func(from, to string, message wire.Message) {
+			if reply, isReply := message.(*wire.ListTimersReply); isReply && from == s.c.address {
+				reply.IsRefused = true
+			}
+			onSend(from, to, message)
+		}
+		s.startNode(s.a)
+		s.startNode(s.b)
+		s.advanceTime(5 * time.Second)
+
+		await := func(start func(done func(error))) (result error) {
+			isDone := false
+			start(func(err error) { result, isDone = err, true })
+			s.waitUntil("the result", func() bool { return isDone })
+			return result
+		}
+		readKey := func(key string, ttls []time.Duration) error {
+			return await(func(done func(error)) {
+				owner.reader.GetWithTTL([]string{key}, ttls, func(_ []view.Item, err error) { done(err) })
+			})
+		}
+		takeCut := func() error {
+			coordinator := cut.NewCoordinator(cut.Config{Loop: process, Network: process, Ring: s.ring, RequestTimeout: 100 * millisecond})
+			defer coordinator.Close()
+			return await(coordinator.TakeCut)
+		}
+		ttls := make([]time.Duration, 1)
+		require.NoError(s.t, readKey(s.key, nil))
+		require.NoError(s.t, readKey("absent", ttls))
+		require.ErrorContains(s.t, readKey(s.key, ttls), "copying deadlines")
+		require.ErrorIs(s.t, takeCut(), cut.ErrNoQuorum)
+
+		s.OnSend = onSend
+		require.NoError(s.t, readKey(s.key, ttls))
+		require.InDelta(s.t, (deadline - s.Now()).Seconds(), ttls[0].Seconds(), 1)
+		s.advanceTime(time.Second)
+		require.NoError(s.t, takeCut())
+		s.Heal()
+		s.requireExpiry(deadline, 2*time.Second)
 	})
 }
