@@ -198,12 +198,12 @@ func TestTwoRestartedVotersResumeWithoutTheirLink(t *testing.T) {
 			for _, m := range s.machines {
 				waitingCount += min(1, len(m.node.GetReport().DiskWaits))
 			}
+			s.saveWrite(s.a, firstWriter, history.Put, s.acquireVersion(s.a, firstWriter))
 			s.Heal()
 			s.waitUntilHealthy()
 		}).Err)
 		return waitingCount
 	}
 	require.Zero(t, countWaitingNodes(false))
-	waitingCount := countWaitingNodes(true)
-	knownissue.Expect(t, "voters wait for each other", func(t require.TestingT) { require.Zero(t, waitingCount, "voters wait for each other") })
+	require.Zero(t, countWaitingNodes(true), "voters wait for each other")
 }
