@@ -24,8 +24,8 @@ A reply that was in flight when a resync began could also make the new pass skip
 **Not built.** The remaining TTL in each copied record. It does nothing for a source of `544aa63`, or for the keys that a restarted node already holds, so the wait would still be needed.
 The wait needs no new message, and works with a controller of `544aa63`. A *learner* of that release still does not wait.
 
-**Cost.** A handoff, and a healthy status after any new epoch, wait for a pass: 1,024 of the source's timers in each round trip, and under client writes in each tick of 5 ms.
-A range with one voter left waits as long for its second. Nodes without timers wait for nothing.
+**Cost.** A handoff, and a healthy status after any new epoch, wait for a pass: 8,192 of the source's timers in each round trip, and under client writes 1,024 in each tick of 5 ms.
+A range without a quorum [does not wait](bug-timer-pass-prolongs-outage.md). Nodes without timers wait for nothing.
 Until its pass has ended, a restarted voter [gives no TTL](bug-restarted-voter-serves-long-ttl.md).
 
 **Tests.** `TestDeadlinesSurviveJoinsThatReplaceEveryVoter`, and one for each rule in `internal/replica/deadlines_test.go`.

@@ -240,7 +240,7 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat,
 			}
 			keys, lastTag = append(keys, items[index].Key), tag
 		}
-		fetched, fetchedTTLs, err := c.fetchItems(keys, heldBytes+int64(min(len(keys), keyLimit)*c.pipeline.expectedValueBytes))
+		fetched, fetchedTTLs, err := c.fetchItems(keys, len(ttls) > 0, heldBytes+int64(min(len(keys), keyLimit)*c.pipeline.expectedValueBytes))
 		if err != nil {
 			return err
 		}
@@ -265,13 +265,18 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat,
 	return nil
 }
 
-func (c *connection) fetchItems(keys []string, reservedBytes int64) ([]ringkv.Item, []time.Duration, error) {
+func (c *connection) fetchItems(keys []string, needsTTL bool, reservedBytes int64) ([]ringkv.Item, []time.Duration, error) {
 	if err := c.reserveReply(reservedBytes); err != nil {
 		return nil, nil, err
 	}
 	c.prepareToBlock()
 	ctx, cancel := c.newCallContext()
 	defer cancel()
+	if !needsTTL {
+		// A read of TTLs may have to wait for a replica with current deadlines.
+		items, err := c.server.client.GetMany(ctx, keys...)
+		return items, nil, err
+	}
 	return client.GetTarget(c.server.client).GetManyWithTTL(ctx, keys)
 }
 

@@ -237,6 +237,50 @@ func TestLearnerWaitsForDeadlinesDuringARemoval(t *testing.T) {
 	require.Zero(t, c.countLateDeadlines(4))
 }
 
+func TestLearnerOfARangeWithoutAQuorumWaitsForNoDeadlines(t *testing.T) {
+	c := startDeadlineCluster(t)
+	c.demoteThirdVoter()
+	c.cutPower(2)
+	c.waitUntilCaughtUp(4)
+	require.Positive(t, c.countLateDeadlines(4))
+	c.waitForCurrentDeadlines(4)
+}
+
+func TestTimerPassSendsSeveralRequestsInOneRoundTrip(t *testing.T) {
+	c := startDeadlineCluster(t)
+	outstandingCount, highestCount := 0, 0
+	c.world.OnSend = func(from, to string, message wire.Message) {
+		if _, isRequest := message.(*wire.ListTimers); isRequest && from == getAddress(4) {
+			outstandingCount++
+		} else if _, isReply := message.(*wire.ListTimersReply); isReply && to == getAddress(4) {
+			outstandingCount--
+		}
+		highestCount = max(highestCount, outstandingCount)
+	}
+	c.addLearner()
+	c.waitUntilCaughtUp(4)
+	require.Equal(t, 8, highestCount)
+}
+
+func TestTimerPassSkipsNoPageThatIsShortOrRefused(t *testing.T) {
+	for _, batchKeyCount := range []int{1, 3} {
+		c := startDeadlineCluster(t)
+		c.config.BatchKeyCount = batchKeyCount
+		c.startNode(4, c.cutPower(4))
+		replyCount := 0
+		c.world.OnSend = func(_, _ string, message wire.Message) {
+			if reply, isReply := message.(*wire.ListTimersReply); isReply {
+				if replyCount++; replyCount%50 == 0 {
+					reply.IsRefused = true
+				}
+			}
+		}
+		c.addLearner()
+		c.waitUntilCaughtUp(4)
+		require.Zero(t, c.countLateDeadlines(4))
+	}
+}
+
 func TestFullVoterCatchesUpWithoutDeadlines(t *testing.T) {
 	c := startDeadlineCluster(t)
 	c.fillDisk(1, 1)

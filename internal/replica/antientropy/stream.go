@@ -132,9 +132,7 @@ func (s *stream) resetConnectionState() {
 	if s.transfer != nil {
 		s.transfer = s.transfer.resetConnectionState()
 	}
-	if s.timers.pass != nil {
-		s.timers.pass.isWaiting = false
-	}
+	s.timers.rewindPass()
 	s.abandonedBatch, s.isPullDue = nil, true
 }
 

@@ -91,9 +91,9 @@ func TestNoReadOrCutHasATTLThatIncludesDowntime(t *testing.T) {
 		require.ErrorIs(s.t, takeCut(), cut.ErrNoQuorum)
 
 		s.OnSend = onSend
+		s.advanceTime(time.Second)
 		require.NoError(s.t, readKey(s.key, ttls))
 		require.InDelta(s.t, (deadline - s.Now()).Seconds(), ttls[0].Seconds(), 1)
-		s.advanceTime(time.Second)
 		require.NoError(s.t, takeCut())
 		s.Heal()
 		s.requireExpiry(deadline, 2*time.Second)
