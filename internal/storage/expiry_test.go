@@ -60,9 +60,9 @@ func TestDeadlineSurvivesARewriteAndARestart(t *testing.T) {
 func TestTimerIsShortenedOnlyForTheSameExpiry(t *testing.T) {
 	h, expiry := startHarness(t, 1, Config{}), record.Expiry{ID: 7, TTL: time.Minute}
 	h.saveExpiring("key", 1, expiry)
-	h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 6, Remaining: time.Second})
-	h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 7, Remaining: 10 * time.Second})
-	h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 7, Remaining: 30 * time.Second})
+	require.NoError(t, h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 6, Remaining: time.Second}))
+	require.NoError(t, h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 7, Remaining: 10 * time.Second}))
+	require.NoError(t, h.store.ShortenTimer(Timer{Key: "key", ExpiryID: 7, Remaining: 30 * time.Second}))
 	timers, _ := h.store.ListTimers(ring.Span{Last: ring.SlotCount - 1}, h.store.GetTimerCount(), 10)
 	require.Equal(t, []Timer{{Key: "key", ExpiryID: 7, Remaining: 10 * time.Second}}, timers)
 }
