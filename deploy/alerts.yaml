@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "Ranges cannot save writes, or a node cannot reach their voters."
           description: "Run ringkv status, which names the nodes to start. Stop no node meanwhile."
+      - alert: RingkvNoNodeReady
+        expr: absent(ringkv_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is ready, so none reports the unavailable ranges."
+          description: "Run ringkv status, and start the stopped nodes. /ready of a running node names what it waits for."
       - alert: RingkvRangeDegraded
         expr: max(ringkv_cluster_degraded_ranges) > 0
         for: 15m

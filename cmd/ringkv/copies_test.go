@@ -178,6 +178,9 @@ func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
 	statusCode, body := fetchURL(t, http.DefaultClient, "http://"+moved.httpAddress+"/ready")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	require.Contains(t, body, advice)
+	statusCode, body = fetchURL(t, http.DefaultClient, "http://"+moved.httpAddress+"/metrics")
+	require.Equal(t, http.StatusInternalServerError, statusCode, "a failed scrape fires RingkvNodeDown")
+	require.Contains(t, body, advice)
 
 	// The commands probe the address of every member, also one that --cluster omits.
 	c.stopNodes(moved)

@@ -149,7 +149,7 @@ func (n *testNode) AdoptRing(next *ring.Ring) {
 }
 
 func (n *testNode) GetReport() Report {
-	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull, IsIndexFull: n.isIndexFull}
+	report := Report{DiskID: n.disk.id, Position: n.durableDisk.position, IsDiskFull: n.isDiskFull, IsIndexFull: n.isIndexFull, FreeBytes: n.diskBytes}
 	if n.disk.ring == nil || !n.isConfirmed {
 		return report
 	}

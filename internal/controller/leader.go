@@ -45,6 +45,8 @@ type leader struct {
 	// A decision is scheduled, then computed off the loop, then proposed. One runs at a time.
 	needsDecision, isDeciding bool
 	decidedAt                 time.Duration
+	// nodesWithoutRoom is the result of the last placement.Decide.
+	nodesWithoutRoom []ring.NodeID
 	// commands wait for the next decision.
 	commands []queuedCommand
 	// recoveryTokenTimes has the time at which each valid token of a recover command was issued.
@@ -258,13 +260,15 @@ func (l *leader) startDecision() {
 	l.commands = nil
 	var change *placement.Change
 	var replies []wire.CommandReply
+	var nodesWithoutRoom []ring.NodeID
 	var err error
 	// A plan for 1,000 nodes takes tens of milliseconds, and this loop also serves data.
 	l.config.Loop.RunBlocking(func() {
-		if change, replies = placement.Decide(current, inputs); change != nil {
+		if change, replies, nodesWithoutRoom = placement.Decide(current, inputs); change != nil {
 			err = current.CheckChange(change)
 		}
 	}, func() {
+		l.nodesWithoutRoom = nodesWithoutRoom
 		switch {
 		case l.isStopped:
 		case err != nil:

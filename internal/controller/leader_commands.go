@@ -74,16 +74,30 @@ func (l *leader) addProgress(command *wire.Command, reply *wire.CommandReply) {
 	reply.IsDone = reply.Message == ""
 }
 
-// describeLeaveBlocker returns a clause that names a stopped node which a range of the leaving voter id waits for, or "".
+// describeLeaveBlocker returns a clause that names a node which a range of the leaving voter id waits for, or "".
 func (l *leader) describeLeaveBlocker(id ring.NodeID) string {
 	for _, current := range l.getRing().Ranges {
 		for _, other := range current.Target {
-			if current.HasVoter(id) && l.getPlacement().Members[other].IsDown {
-				return fmt.Sprintf("; slots %d-%d wait for node %s, which is down: see ringkv status", current.First, current.Last, l.getRing().FindNode(other).Address)
+			if cause := l.describeBlockedTarget(other); current.HasVoter(id) && cause != "" {
+				return fmt.Sprintf("; slots %d-%d wait for node %s, which %s: see ringkv status", current.First, current.Last, l.getRing().FindNode(other).Address, cause)
 			}
 		}
 	}
 	return ""
+}
+
+// describeBlockedTarget returns why the node id cannot become a voter of a range, or "".
+func (l *leader) describeBlockedTarget(id ring.NodeID) string {
+	switch member, node := l.getPlacement().Members[id], l.getRecord(id); {
+	case member.IsDown:
+		return "is down"
+	case member.IsInMaintenance:
+		return "is in maintenance"
+	case l.detector.observeNode(node, false).Report.IsFull() || slices.Contains(l.nodesWithoutRoom, id):
+		return "is full"
+	default:
+		return ""
+	}
 }
 
 // findInitBlocker returns what a new cluster still lacks, or "".

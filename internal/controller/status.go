@@ -323,6 +323,11 @@ func (l *leader) describeRanges(cluster *wire.ClusterStatus) (problems []string)
 	addProblem(degradedCount, fmt.Sprintf("have fewer than %d voters", ring.ReplicaCount))
 	addProblem(rackQuorumCount, "have two voters in one rack, whose loss would lose saved writes, until a node of another rack can vote")
 	addProblem(movingCount, "are being moved")
+	for _, node := range cluster.Nodes {
+		if slices.Contains(l.nodesWithoutRoom, node.ID) && degradedCount+movingCount > 0 {
+			problems = append(problems, "node "+node.Address+" lacks the disk space or index memory to copy its share: enlarge it, add nodes, or let it leave")
+		}
+	}
 	addProblem(laggingCount, "have a voter that did not answer or has not caught up")
 	return problems
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/helmsgate/ringkv/internal/monitor"
 	"github.com/helmsgate/ringkv/internal/operations/admin"
 	"github.com/helmsgate/ringkv/internal/ring"
@@ -82,15 +84,24 @@ func (s *Server) waitForUnmovedMajority(ctx context.Context, client *admin.Clien
 	return newest, err
 }
 
-// startProbeServer serves the HTTP port during the wait of handler: /health succeeds, and /ready fails with its refusal.
+// startProbeServer serves the HTTP port during the wait of handler: /health succeeds, and /ready and /metrics fail with its refusal.
 func (s *Server) startProbeServer(handler *waitHandler) (*monitor.Server, error) {
 	handler.setCause(errAskingNodes)
-	return monitor.Start(monitor.Config{
+	server, err := monitor.Start(monitor.Config{
 		Address: s.config.HTTPAddress, Credentials: s.config.Credentials, IsInsecure: s.config.IsInsecure,
 		Logger: s.config.Logger, MaxConnections: s.descriptors.httpCount,
 		CheckHealth: func(context.Context) error { return nil },
 		CheckReady:  func(context.Context) error { return handler.refusal.Load().ToError() },
 	})
+	if err != nil {
+		return nil, err
+	}
+	// A scrape that succeeded without the node's metrics would fire no alert.
+	description := prometheus.NewDesc("ringkv_ready", "Whether /ready succeeds.", nil, nil)
+	server.Registry.MustRegister(prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		metrics <- prometheus.NewInvalidMetric(description, handler.refusal.Load().ToError())
+	}))
+	return server, nil
 }
 
 // findNewestRing returns the ring with the highest version of current and those of its cluster in replies.

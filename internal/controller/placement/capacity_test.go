@@ -76,7 +76,7 @@ func TestNoReplacementBeforeTheSizesAreReported(t *testing.T) {
 			}
 			inputs.Nodes[id] = observed
 		}
-		if change, _ := Decide(m.current, inputs); change != nil {
+		if change, _, _ := Decide(m.current, inputs); change != nil {
 			require.False(t, change.Members[1].IsReplaced, name)
 		}
 	}
@@ -88,7 +88,7 @@ func TestLeaveWaitsUntilTheSizesAreReported(t *testing.T) {
 	inputs := &Inputs{Nodes: map[ring.NodeID]Observation{}, Commands: []wire.Command{
 		{Action: wire.ActionLeave, Address: m.getNode(1).Address, Token: wire.CommandToken{RingVersion: m.current.Ring.Version}},
 	}}
-	change, replies := Decide(m.current, inputs)
+	change, replies, _ := Decide(m.current, inputs)
 	require.Equal(t, wire.StatusUnavailable, replies[0].Status)
 	require.Nil(t, change, "the token must stay valid for the next attempt")
 }

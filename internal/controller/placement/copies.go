@@ -57,8 +57,11 @@ func (d *draft) startRangeCopies(current *ring.Range, budget *copyBudget) {
 	isBusySource := func(id ring.NodeID) bool { return budget.sending[id] >= 2*d.inputs.MaxCopiesPerNode }
 	for _, id := range current.Target {
 		if isKnown && !slices.Contains(ListHolders(current), id) && d.getHealth(id) == healthGood &&
-			budget.receiving[id] < d.inputs.MaxCopiesPerNode && !slices.ContainsFunc(current.Voters, isBusySource) &&
-			d.canReceive(id, current, size, budget) {
+			budget.receiving[id] < d.inputs.MaxCopiesPerNode && !slices.ContainsFunc(current.Voters, isBusySource) {
+			if !d.canReceive(id, current, size, budget) {
+				d.nodesWithoutRoom = addID(d.nodesWithoutRoom, id)
+				continue
+			}
 			current.Learners = addID(current.Learners, id)
 			budget.addCopy(id, current)
 			budget.held[id] = budget.held[id].add(size)

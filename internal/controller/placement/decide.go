@@ -82,11 +82,13 @@ type draft struct {
 	cutNodes map[ring.NodeID][]ring.NodeID
 	// hasIssuedToken forces a new ring version, so that a later token is higher.
 	hasIssuedToken bool
+	// nodesWithoutRoom has the targets that canReceive refused.
+	nodesWithoutRoom []ring.NodeID
 }
 
 // Decide returns the next step from current, or nil if there is none, and
-// the reply to each of inputs.Commands. It is a pure function.
-func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
+// the reply to each of inputs.Commands. nodesWithoutRoom cannot copy a range that is planned for them. It is a pure function.
+func Decide(current *Placement, inputs *Inputs) (change *Change, replies []wire.CommandReply, nodesWithoutRoom []ring.NodeID) {
 	ownInputs := *inputs
 	ownInputs.Nodes = maps.Clone(inputs.Nodes)
 	d := newDraft(current, &ownInputs)
@@ -96,7 +98,7 @@ func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 	}
 	d.admitDisks(false)
 	d.cancelDeferredLeaves()
-	replies := make([]wire.CommandReply, len(inputs.Commands))
+	replies = make([]wire.CommandReply, len(inputs.Commands))
 	for index := range inputs.Commands {
 		replies[index] = d.applyCommand(&inputs.Commands[index])
 	}
@@ -109,7 +111,7 @@ func Decide(current *Placement, inputs *Inputs) (*Change, []wire.CommandReply) {
 	d.startCopies()
 	d.mergeRanges()
 	d.removeLeftNodes()
-	return d.computeChange(), replies
+	return d.computeChange(), replies, d.nodesWithoutRoom
 }
 
 func newDraft(current *Placement, inputs *Inputs) *draft {

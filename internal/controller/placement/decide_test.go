@@ -180,7 +180,7 @@ func (m *placementModel) runStep(progressProbability float64, commands ...wire.C
 		}
 	}
 	before := encodeJSON(m.current)
-	change, replies := Decide(m.current, inputs)
+	change, replies, _ := Decide(m.current, inputs)
 	if change != nil {
 		next, err := m.current.ApplyChange(change)
 		require.NoError(m.t, err)

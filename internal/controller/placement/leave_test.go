@@ -14,8 +14,8 @@ func TestLeavingNodeStaysWhileReplicaChangeIsInFlight(t *testing.T) {
 	current.Ring.Nodes = append(current.Ring.Nodes, leaving)
 	current.Members = map[ring.NodeID]Member{leaving.ID: {IsLeaving: true}}
 
-	change, _ := Decide(current, &Inputs{IsChangingMembership: true})
+	change, _, _ := Decide(current, &Inputs{IsChangingMembership: true})
 	require.Nil(t, change)
-	change, _ = Decide(current, &Inputs{})
+	change, _, _ = Decide(current, &Inputs{})
 	require.Equal(t, []ring.NodeID{leaving.ID}, change.Delta.RemovedNodes)
 }

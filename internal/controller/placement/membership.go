@@ -136,13 +136,14 @@ func (g *groupView) findNextLeader() uint64 {
 }
 
 // chooseRemoval removes the least useful voter of a group that is too large, or a
-// leaving one that has no successor, provided that a live majority remains.
+// leaving one that has no successor, provided that a live majority remains outside maintenance.
 func (g *groupView) chooseRemoval(expectedSize int, hasLearner bool) MembershipStep {
+	isAvailable := func(voter ReplicaObservation) bool { return voter.IsLive && !g.Members[voter.Node].IsInMaintenance }
 	var worst ReplicaObservation
 	worstRank, liveCount := 0, 0
 	for _, voter := range g.voters {
 		rank := g.countInRack(voter.Node) + 1
-		if voter.IsLive {
+		if isAvailable(voter) {
 			liveCount++
 		} else {
 			rank += 10
@@ -155,7 +156,7 @@ func (g *groupView) chooseRemoval(expectedSize int, hasLearner bool) MembershipS
 			worst, worstRank = voter, rank
 		}
 	}
-	if worst.IsLive {
+	if isAvailable(worst) {
 		liveCount--
 	}
 	if worstRank == 0 || liveCount <= (len(g.voters)-1)/2 {

@@ -50,6 +50,12 @@ func TestDecideMembership(t *testing.T) {
 		"a leaving replica needs no successor": {
 			members: map[ring.NodeID]Member{4: {IsLeaving: true}}, expected: removal(4),
 		},
+		"no removal makes a replica in maintenance necessary": {
+			members: map[ring.NodeID]Member{2: {IsInMaintenance: true}, 3: {IsInMaintenance: true}, 4: {IsLeaving: true}},
+		},
+		"a leaving replica in maintenance goes beside another in maintenance": {
+			members: map[ring.NodeID]Member{2: {IsInMaintenance: true}, 4: {IsInMaintenance: true, IsLeaving: true}}, expected: removal(4),
+		},
 		"no removal costs the majority": {
 			members: map[ring.NodeID]Member{4: {IsLeaving: true}},
 			change: func(group []ReplicaObservation) []ReplicaObservation {

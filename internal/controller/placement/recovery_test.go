@@ -21,7 +21,7 @@ func recoverOneRange(t *testing.T, lost ring.Range, reports map[ring.NodeID]wire
 		report.DiskID += node.DiskID
 		inputs.Nodes[id] = Observation{IsReporting: isReporting, IsSilent: !isReporting, Address: node.Address, Report: report}
 	}
-	change, _ := Decide(current, inputs)
+	change, _, _ := Decide(current, inputs)
 	next, err := current.ApplyChange(change)
 	require.NoError(t, err)
 	return next

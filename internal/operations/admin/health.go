@@ -137,8 +137,8 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 	for index := range status.Nodes {
 		member := &status.Nodes[index]
 		nodesByAddress[member.Address] = member
-		// A status lacks its format version if an older release wrote or forwarded it. The leader's reply shows which.
-		if status.Leader == "" || status.FormatVersion == 0 && member.Address == status.Leader {
+		// A status lacks its format version if an older release wrote or forwarded it. The members' replies show their releases.
+		if status.Leader == "" || status.FormatVersion == 0 && (member.HasAnswered || member.Address == status.Leader) {
 			addresses[member.ID] = member.Address
 		}
 	}

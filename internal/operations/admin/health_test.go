@@ -151,3 +151,21 @@ func TestStatusNamesALeaderOnAnOlderRelease(t *testing.T) {
 	client.formatVersions.Store("follower", uint8(wire.FormatVersion3))
 	require.Contains(t, strings.Join(client.listWarnings(status), ""), "an older release runs on follower:")
 }
+
+// An older leader does not report the releases of the members, so only their own connections show them.
+func TestStatusProbesEveryRunningMemberUnderAnOlderLeader(t *testing.T) {
+	addresses, _ := startScriptedNodes(t, &scriptedNode{}, &scriptedNode{}, &scriptedNode{})
+	for formatVersion, expected := range map[uint8][]bool{0: {true, true, false}, wire.FormatVersion3: {false, false, false}} {
+		client := NewClient(addresses, nil)
+		status := &wire.ClusterStatus{Leader: addresses[0], FormatVersion: formatVersion}
+		for index, address := range addresses {
+			status.Nodes = append(status.Nodes, wire.NodeStatus{ID: ring.NodeID(index + 1), Address: address, HasAnswered: index == 1})
+		}
+		client.completeStatus(t.Context(), status)
+		for index, address := range addresses {
+			_, isKnown := client.formatVersions.Load(address)
+			require.Equal(t, expected[index], isKnown, "format version %d, node %d", formatVersion, index)
+		}
+		client.Close()
+	}
+}

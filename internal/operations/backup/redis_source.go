@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -14,7 +16,10 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-const replicaPollInterval = 20 * time.Millisecond
+const (
+	replicaPollInterval = 20 * time.Millisecond
+	redisDialTimeout    = 5 * time.Second
+)
 
 // redisSource is a server, or the primaries of a cluster. A scan of its shards has every key only if each shard stays
 // one process, since a cursor depends on its hash seed, and keeps its slots and its primary.
@@ -73,6 +78,11 @@ func newPinnedClient(options redis.Options) *redis.Client {
 		firstRunID string
 	)
 	options.ContextTimeoutEnabled = true
+	if config := options.TLSConfig; config != nil {
+		options.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+			return dialRedisTLS(ctx, network, address, config)
+		}
+	}
 	options.OnConnect = func(ctx context.Context, connection *redis.Conn) error {
 		info, err := readInfo(ctx, connection, "server")
 		mutex.Lock()
@@ -90,6 +100,18 @@ func newPinnedClient(options redis.Options) *redis.Client {
 		return nil
 	}
 	return redis.NewClient(&options)
+}
+
+// dialRedisTLS accepts a certificate for config.ServerName, which is the host of the source's URL, or for the host of address.
+// The servers of a source may share one certificate, or each have their own.
+func dialRedisTLS(ctx context.Context, network, address string, config *tls.Config) (net.Conn, error) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: redisDialTimeout}, Config: config.Clone()}
+	connection, err := dialer.DialContext(ctx, network, address)
+	if _, hasOtherName := errors.AsType[x509.HostnameError](err); !hasOtherName {
+		return connection, err
+	}
+	dialer.Config.ServerName = "" // The dialer then verifies the host of address.
+	return dialer.DialContext(ctx, network, address)
 }
 
 func readInfo(ctx context.Context, server redis.Cmdable, section string) (map[string]string, error) {
