@@ -33,6 +33,8 @@ type client struct {
 	credit, largeCredit credit
 	// loadShareBytes is what loads may send although changes fill the credit. It grows by half of the credit that returns.
 	loadShareBytes int
+	// changeShareBytes is what plain changes may send ahead of groups. It starts at the size of an update of groups that has exhausted the credit.
+	changeShareBytes int
 	// requestedBytes is the part of credit that the client has been asked to return.
 	requestedBytes uint64
 
@@ -118,10 +120,12 @@ func (f *Feed) handlePull(sender *client, pull *wire.FeedPull) {
 	f.resumeStreams(sender)
 }
 
-// resumeStreams schedules the work of c that may have waited for credit.
+// resumeStreams schedules the work of c that may have waited for credit. Groups go first, since changes would take all of it.
 func (f *Feed) resumeStreams(c *client) {
 	for _, s := range c.streams {
 		f.scheduleGroups(s)
+	}
+	for _, s := range c.streams {
 		if len(s.changes) > 0 {
 			f.scheduleDelivery(s)
 		}

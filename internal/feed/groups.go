@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/helmsgate/ringkv/internal/eventloop"
+	"github.com/helmsgate/ringkv/internal/invariant"
 	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/ring"
 	"github.com/helmsgate/ringkv/internal/wire"
@@ -41,6 +42,12 @@ type groupQueue struct {
 	isScheduled, isAwaitingBarrier bool
 	// isDue says that the waiting groups need not wait for the stream's tick: it has come, or a load needs them.
 	isDue bool
+	// overtakingBytes is how much more the groups of loads have sent out of turn than the oldest groups have since.
+	overtakingBytes int
+	// turnBytes is the client's sentBytes after the last update of groups, plus its size.
+	// If that update hasExhaustedCredit, the streams with a lower one go first.
+	turnBytes          uint64
+	hasExhaustedCredit bool
 }
 
 // isGrouped reports whether saved goes with the group of its slot. A purge erases the flag, so
@@ -106,6 +113,21 @@ func (f *Feed) selectGrouped(selected *selection, saved *record.Record) {
 	}
 }
 
+// loadQueuedKeys lets the waiting groups of s serve the keys that its started load has yet to send, which adds no bytes to them.
+func (f *Feed) loadQueuedKeys(s *stream) {
+	if len(s.loads) == 0 || s.loads[0].RequestID != s.startedRequest || s.loads[0].Operation.HasPrefixes() {
+		return
+	}
+	current := s.loads[0]
+	current.Keys = slices.DeleteFunc(current.Keys, func(held wire.KeyVersion) bool {
+		isQueued := s.groups.queuedKeys[held.Key]
+		if isQueued {
+			f.queueGrouped(s, held.Key, purpose{load: current})
+		}
+		return isQueued
+	})
+}
+
 func (q *groupQueue) addToSummary(added *group) {
 	if added.hasChange && (!q.hasChange || added.barrierStart < q.barrierStart) {
 		q.hasChange, q.barrierStart = true, added.barrierStart
@@ -129,16 +151,36 @@ func (f *Feed) scheduleGroups(s *stream) {
 func (f *Feed) sendGroups() {
 	for range f.groupStreams.Len() {
 		s := f.groupStreams.PopFront()
-		if s.groups.isScheduled = false; f.refreshBarrier(s) {
+		// This must not schedule s again, since it may be reading at that turn.
+		f.loadQueuedKeys(s)
+		if s.groups.isScheduled = false; f.yieldCredit(s) {
+			f.scheduleGroups(s)
+		} else if f.refreshBarrier(s) {
 			f.readGroups(s)
 		}
 	}
 }
 
+// yieldCredit reports whether the client's plain changes or its other streams' groups have taken this turn of s.
+// A group is sent whole, so a large one would otherwise take all credit that returns.
+func (f *Feed) yieldCredit(s *stream) bool {
+	q, c := &s.groups, s.client
+	if c.changeShareBytes > 0 && slices.ContainsFunc(c.streams, func(other *stream) bool { return len(other.changes) > 0 }) {
+		creditBytes := c.credit.getRemaining(f.config.CreditBytes)
+		f.startRound()
+		f.flushClient(c, f.loop.Now())
+		c.changeShareBytes -= creditBytes - c.credit.getRemaining(f.config.CreditBytes)
+		return true
+	}
+	return q.hasExhaustedCredit && slices.ContainsFunc(c.streams, func(other *stream) bool { return other.groups.isScheduled && other.groups.turnBytes < q.turnBytes })
+}
+
 // takeGroups moves groups of consistent slots to reading, for up to half of the credit, and returns their records.
+// A load waits for each of its pages, so its groups overtake the others, for about half of the bytes.
 func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, hasMore bool) {
 	q, creditBytes := &s.groups, s.client.credit.getRemaining(f.config.CreditBytes)
-	q.waiting = slices.DeleteFunc(q.waiting, func(next *group) bool {
+	invariant.Check(q.reading == nil, "stream %d takes groups while it reads %d", s.id, len(q.reading))
+	takeGroup := func(next *group) bool {
 		if 2*totalBytes >= creditBytes || len(records) >= f.config.SliceKeys {
 			hasMore = true
 			return false
@@ -155,7 +197,13 @@ func (f *Feed) takeGroups(s *stream) (records []record.Record, totalBytes int, h
 		}
 		q.reading = append(q.reading, next)
 		return true
-	})
+	}
+	if q.overtakingBytes == 0 {
+		q.waiting = slices.DeleteFunc(q.waiting, func(next *group) bool { return len(next.loads) > 0 && takeGroup(next) })
+	}
+	loadBytes := totalBytes
+	q.waiting = slices.DeleteFunc(q.waiting, takeGroup)
+	q.overtakingBytes = max(q.overtakingBytes+loadBytes-(totalBytes-loadBytes), 0)
 	q.isDue = len(q.waiting) > 0
 	return records, totalBytes, hasMore
 }
@@ -249,6 +297,10 @@ func (f *Feed) finishGroups(s *stream, records []record.Record) {
 		f.addRecord(&selected, &records[index], wire.ValueIncluded)
 	}
 	f.sendSelection(&selected)
+	s.groups.turnBytes = s.client.credit.sentBytes + uint64(selected.creditBytes)
+	if s.groups.hasExhaustedCredit = s.client.credit.getRemaining(f.config.CreditBytes) <= 0; s.groups.hasExhaustedCredit {
+		s.client.changeShareBytes = selected.creditBytes
+	}
 	f.scheduleLoad(s)
 }
 
