@@ -145,6 +145,16 @@ func newProgressContext(parent context.Context, counter *atomic.Int64, timeout t
 // It returns false after a Config.WriteTimeout without a change of target.successCount, or when the connection ends.
 func (c *connection) waitForMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
 	c.prepareToBlock()
+	return c.pollMemory(target, byteCount, tryProceed)
+}
+
+// waitForMemoryBeforeRead is waitForMemory, and sends invalidations meanwhile. No read may be between trackKeys and its reply.
+func (c *connection) waitForMemoryBeforeRead(target *pool, byteCount int64, tryProceed func() bool) (hasProceeded bool) {
+	c.runBlockingCall(func() { hasProceeded = c.pollMemory(target, byteCount, tryProceed) })
+	return hasProceeded
+}
+
+func (c *connection) pollMemory(target *pool, byteCount int64, tryProceed func() bool) bool {
 	ctx, cancel := newProgressContext(c.ctx, &target.successCount, c.server.config.WriteTimeout)
 	defer cancel()
 	if target.waiterLock != nil {
@@ -219,7 +229,7 @@ func (c *connection) reserveCommand(byteCount int, arguments [][]byte) error {
 		target = &budget.cachedReads
 	}
 	tryReserve := func() bool { return c.tryReserveCommand(target, totalBytes) || tryInOrder(&budget.commands) }
-	if !tryInOrder(target) && !c.waitForMemory(target, totalBytes-c.commandBytes, tryReserve) {
+	if !tryInOrder(target) && !c.waitForMemoryBeforeRead(target, totalBytes-c.commandBytes, tryReserve) {
 		return newCommandMemoryError(byteCount)
 	}
 	return nil
@@ -269,7 +279,7 @@ func (c *connection) shrinkCommand(keptBytes int64) {
 func (c *connection) reserveLoad(byteCount int64) error {
 	loads := &c.server.budget.loads
 	tryReserve := func() bool { return loads.tryReserve(byteCount) || loads.usedBytes.CompareAndSwap(0, byteCount) }
-	if (len(loads.waiterLock) > 0 || !tryReserve()) && !c.waitForMemory(loads, byteCount, tryReserve) {
+	if (len(loads.waiterLock) > 0 || !tryReserve()) && !c.waitForMemoryBeforeRead(loads, byteCount, tryReserve) {
 		return fmt.Errorf("%w: the reads of other clients leave too little memory within --max-bytes for one of %d bytes", ringkv.ErrOverloaded, byteCount)
 	}
 	c.server.cache.evictEntries(c.server.cache.getTargetBytes())

@@ -26,7 +26,8 @@ const (
 
 // releasedPrefix is an element of cache.released.
 type releasedPrefix struct {
-	entry      *cacheEntry
+	entry *cacheEntry
+	// releasedAt is zero after RKV.UNWATCH. Such a prefix is at the front, and has no retention.
 	releasedAt time.Time
 }
 
@@ -135,58 +136,60 @@ func (c *cache) watchPrefix(ctx context.Context, prefix string) error {
 	}
 }
 
-// releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted or expires
-// if keepsWatching is set, so that a client that reconnects finds it loaded.
+// releasePrefix ends one hold. After the last, the prefix stays watched until it is evicted or expires. If keepsWatching
+// is set, that leaves time for a client to reconnect. Otherwise the prefix is the next to be evicted, and to expire.
 func (c *cache) releasePrefix(entry *cacheEntry, keepsWatching bool) {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if entry.isDropped.Load() {
-		c.mutex.Unlock()
 		return
 	}
 	c.removePrefix(entry)
 	entry.holderCount--
-	isKept := entry.holderCount > 0 || keepsWatching
-	if isKept {
-		c.insertPrefix(entry)
-	} else {
-		c.clearAbsentKeys(entry)
+	if c.insertPrefix(entry); entry.holderCount > 0 || keepsWatching {
+		return
 	}
-	c.mutex.Unlock()
-	if !isKept {
-		c.unwatchEntries(nil, []string{entry.name})
+	if c.clock.MoveToFront(entry.element); entry.releasedElement != nil {
+		entry.releasedElement.Value = releasedPrefix{entry: entry}
+		c.released.MoveToFront(entry.releasedElement)
 	}
 }
 
 // expireReleasedPrefixes enforces releasedPrefixRetention. A read under a prefix adds no entry, so the keys that were read get one now.
-// Their watch does not wait for a node that could refuse it. So one call adds at most maxLoadKeys, and keeps the remaining prefixes.
-func (c *cache) expireReleasedPrefixes(now time.Time) {
+// One call adds at most maxLoadKeys, and reports whether it has reached that limit.
+func (c *cache) expireReleasedPrefixes(now time.Time) (hasMore bool) {
 	defer c.loadLateKeys()
 	defer c.startPhase(nil)
 	for keyLimit := maxLoadKeys; keyLimit > 0; {
 		expired := c.listExpiredPrefixes(now)
 		if len(expired) == 0 {
-			return
+			return false
 		}
 		c.startPhase(expired)
 		keys, scannedCount := c.listUsedKeys(expired, keyLimit)
-		// This fails if the keys do not fit in the view or its nodes.
-		if c.view.Watch(context.Background(), keys...) == nil {
+		ctx, cancel := context.WithTimeout(context.Background(), DefaultWriteTimeout)
+		err := c.view.Watch(ctx, keys...)
+		if cancel(); err == nil {
 			c.addKeys(keys)
 			keyLimit -= len(keys)
 			expired = expired[:scannedCount]
+		} else if !errors.Is(err, ringkv.ErrViewFull) {
+			return false
 		}
 		c.expireBatch(expired)
 		c.evictEntries(c.getTargetBytes())
 	}
+	return true
 }
 
 // listExpiredPrefixes returns the oldest, and at most expiryBatchSize.
 func (c *cache) listExpiredPrefixes(now time.Time) (expired []releasedPrefix) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for next := c.released.Front(); len(expired) < min(c.released.Len()-maxIdlePrefixes, expiryBatchSize); next = next.Next() {
+	for next := c.released.Front(); next != nil && len(expired) < expiryBatchSize; next = next.Next() {
 		released := next.Value.(releasedPrefix)
-		if now.Sub(released.releasedAt) < releasedPrefixRetention {
+		isRetained := c.released.Len()-len(expired) <= maxIdlePrefixes || now.Sub(released.releasedAt) < releasedPrefixRetention
+		if isRetained && !released.releasedAt.IsZero() {
 			break
 		}
 		expired = append(expired, released)

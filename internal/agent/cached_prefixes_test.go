@@ -88,6 +88,7 @@ func TestGrownPrefixIsDroppedBesideManyOthers(t *testing.T) {
 	for _, entry := range others {
 		started.releasePrefix(entry, false)
 	}
+	started.expireReleasedPrefixes(time.Now())
 	require.Zero(t, started.budget.prefixBytes.Load())
 }
 

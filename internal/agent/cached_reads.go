@@ -43,10 +43,13 @@ func (c *connection) leaveCachedReadsPool(next request) error {
 	}
 	ctx, cancel := c.newCallContext()
 	defer cancel()
-	for c.prepareToBlock(); !c.tryReserveCommand(&budget.commands, c.commandBytes); time.Sleep(maxPollInterval) {
-		if len(budget.cachedReads.waiterLock) > 0 || ctx.Err() != nil {
-			return newCommandMemoryError(int(c.commandBytes))
+	c.runBlockingCall(func() {
+		for !c.tryReserveCommand(&budget.commands, c.commandBytes) && len(budget.cachedReads.waiterLock) == 0 && ctx.Err() == nil {
+			time.Sleep(maxPollInterval)
 		}
+	})
+	if c.commandPool != &budget.commands {
+		return newCommandMemoryError(int(c.commandBytes))
 	}
 	return nil
 }

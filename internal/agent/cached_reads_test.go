@@ -105,3 +105,12 @@ func TestReadIsNotCachedAfterItsReservationHasEvicted(t *testing.T) {
 	require.False(t, isCached)
 	require.Zero(t, idle.replyBytes)
 }
+
+func TestFetchedItemIsInvalidatedUnlessTheViewHasItsVersion(t *testing.T) {
+	t.Parallel()
+	idle := newIdleConnection(t, time.Minute)
+	require.NoError(t, idle.loadKeys([]string{"same", "different"}))
+	idle.tracker = idle.server.changes.addTracker("same", "different", "unwatched")
+	idle.invalidateFetchedItems([]ringkv.Item{{Key: "same"}, {Key: "different", Version: ringkv.Version{Generation: 1}}, {Key: "unwatched"}})
+	require.Equal(t, []string{"different", "unwatched"}, idle.tracker.invalidatedKeys)
+}

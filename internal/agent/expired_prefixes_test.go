@@ -38,7 +38,7 @@ func TestExpiredPrefixKeepsTheKeysThatWereRead(t *testing.T) {
 	expiryTime := releasePrefixes(t, started, 2)
 	started.appendCachedItems(nil, keys)
 	for _, expectedCount := range []int{maxLoadKeys, len(keys)} {
-		started.expireReleasedPrefixes(expiryTime)
+		require.Equal(t, expectedCount < len(keys), started.expireReleasedPrefixes(expiryTime))
 		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
 		require.Equal(t, expectedCount, len(started.keys))
 	}
@@ -129,7 +129,7 @@ func TestExpiryAddsALimitedNumberOfAbsentKeys(t *testing.T) {
 		keys = append(keys, readAbsentKeys(started, index, 1000)...)
 	}
 	for _, expectedCount := range []int{maxLoadKeys, len(keys)} {
-		started.expireReleasedPrefixes(expiryTime)
+		require.Equal(t, expectedCount < len(keys), started.expireReleasedPrefixes(expiryTime))
 		require.Zero(t, len(slices.DeleteFunc(slices.Clone(keys), started.isWatched)), "uncached keys")
 		require.Equal(t, expectedCount, len(started.keys))
 	}
@@ -204,4 +204,54 @@ func TestPrefixThatIsHeldDuringItsExpiryStays(t *testing.T) {
 	for index := range 3 {
 		require.Equal(t, index < 2, started.isWatched(formatPrefix(index)), "prefix %d", index)
 	}
+}
+
+func TestUnwatchedPrefixKeepsItsReadKeysAndHasNoRetention(t *testing.T) {
+	t.Parallel()
+	started, _ := startCache(t)
+	entries := holdPrefixes(t, started, 0, 4)
+	keys := append(readAbsentKeys(started, 1, maxAbsentKeys+1), readAbsentKeys(started, 2, 1)...)
+	for index, entry := range entries {
+		started.releasePrefix(entry, index == 0)
+	}
+	started.evictBatch(1)
+	require.False(t, started.isWatched(formatPrefix(3)))
+	require.True(t, started.markCachedKeys(keys))
+	require.False(t, started.expireReleasedPrefixes(time.Now()))
+	require.True(t, started.markCachedKeys(keys))
+	require.True(t, started.isWatched(formatPrefix(0)))
+	require.False(t, started.isWatched(formatPrefix(2)))
+}
+
+// A comparison of each key with each prefix would exceed the timeout of the test binary.
+func TestManyUnwatchedPrefixesInvalidateOnlyTheirKeys(t *testing.T) {
+	t.Parallel()
+	const count = 600_000
+	feed := &changeFeed{unwatchedPrefixes: []string{"key/0599999"}}
+	reader := feed.addTracker()
+	for index := range count {
+		reader.addKey(fmt.Sprintf("key/%07d", index))
+		feed.unwatchedPrefixes = append(feed.unwatchedPrefixes, fmt.Sprintf("key/%07d", count+index))
+	}
+	feed.invalidateUnwatched()
+	require.Equal(t, []string{"key/0599999"}, reader.invalidatedKeys)
+}
+
+func TestPrefixStaysIfAnOutageFailsTheWatchOfItsKeys(t *testing.T) {
+	t.Parallel()
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	client, err := ringkv.Connect(t.Context(), ringkv.Config{Addresses: cluster.GetAddresses()})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, client.Close()) })
+	view, err := client.NewView(ringkv.ViewConfig{})
+	require.NoError(t, err)
+	limits := newBudget(view, 64<<20)
+	started := newCache(limits, newChangeFeed(view, &limits.keySets))
+	started.releasePrefix(holdPrefixes(t, started, 0, 1)[0], false)
+	keys := readAbsentKeys(started, 0, maxAbsentKeys)
+	for index := range cluster.GetAddresses() {
+		require.NoError(t, cluster.StopNode(index))
+	}
+	require.False(t, started.expireReleasedPrefixes(time.Now()))
+	require.True(t, started.markCachedKeys(keys))
 }

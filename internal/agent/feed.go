@@ -40,7 +40,7 @@ type subscribedPrefix struct {
 func newChangeFeed(view *ringkv.View, keyPool *pool) *changeFeed {
 	f := &changeFeed{
 		view: view, keySets: keySetTable{pool: keyPool, sets: map[keySet]struct{}{}},
-		prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{}, trackers: trackerIndex{},
+		prefixes: map[string]*subscribedPrefix{}, prefixCounts: map[int]int{},
 	}
 	client.GetTarget(view).SetOnUnwatch(f.recordUnwatch)
 	return f

@@ -118,7 +118,7 @@ func TestChangesDoNotBlockManyTrackers(t *testing.T) {
 	}
 	trackers[0].discardKeys()
 	feed.trackers.invalidateKey("shared")
-	require.Empty(t, feed.trackers)
+	require.Zero(t, feed.trackers.Len())
 	for index := 1; index < len(trackers); index++ {
 		require.Equal(t, []string{strconv.Itoa(index), "shared"}, trackers[index].invalidatedKeys)
 	}

@@ -257,8 +257,7 @@ func (c *connection) fetchUnwatchedItems(items []ringkv.Item, format readFormat,
 			}
 		}
 		indexes = indexes[len(keys):]
-		// No change of these keys may be announced, so the client must not cache them.
-		c.invalidateKeys(keys)
+		c.invalidateFetchedItems(fetched)
 	}
 	// The reply may show a commit whose other keys the view has yet to change.
 	c.invalidateTags(fetchedTags)

@@ -43,10 +43,12 @@ func (s *server) runProbes(ctx context.Context) {
 		err := s.probeCluster(ctx)
 		if err == nil {
 			failureCount = 0
-			// During an outage, a client that reconnects could not load them again.
-			s.cache.expireReleasedPrefixes(time.Now())
 			if s.cutOffCause.Swap(nil) != nil {
 				s.config.Logger.Info("the agent reaches the cluster again")
+			}
+			// During an outage, a client that reconnects could not load them again.
+			for now, hasMore := time.Now(), true; hasMore && time.Since(now) < probeInterval; {
+				hasMore = s.cache.expireReleasedPrefixes(now)
 			}
 		} else if failureCount++; failureCount >= maxFailedProbes && ctx.Err() == nil {
 			cause := fmt.Errorf("the agent is cut off from the cluster: %w", err)

@@ -89,9 +89,11 @@ func testTracking(t *testing.T, config agent.Config) {
 	// A key that leaves the view, or never enters it, must not stay in the client's cache.
 	connection.send("GET tracked/absent\r\n")
 	connection.requireLines("_")
+	requireReply(t, other, "OK", "RKV.WATCH", "tracked/a")
 	connection.send("RKV.UNWATCH tracked/a\r\n")
-	requireInvalidation("tracked/absent")
 	connection.requireLines("+OK")
+	requireReply(t, other, "OK", "RKV.UNWATCH", "tracked/a")
+	requireInvalidation("tracked/absent")
 	requireReply(t, other, "OK", "SET", "tracked/large", strings.Repeat("x", 200_000))
 	connection.send("GET tracked/large\r\n")
 	requireInvalidation("tracked/large")

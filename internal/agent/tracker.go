@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 	"strings"
+
+	"github.com/tidwall/btree"
 )
 
 // maxTrackedKeys bounds the keys of one tracker. At the limit its client drops its whole cache.
@@ -11,7 +13,7 @@ const maxTrackedKeys = 1 << 18
 // tracker implements Redis's client-side caching for one connection: a key that it has read is
 // invalidated once, at its next change or when it leaves the view. The feed's mutex guards it.
 type tracker struct {
-	index trackerIndex
+	index *trackerIndex
 	// keys has the position of the tracker in the index's list for each.
 	keys map[string]int
 	// invalidatedKeys and isFlushDue are the messages that have not been output.
@@ -20,16 +22,33 @@ type tracker struct {
 	wake            func()
 }
 
-// trackerIndex has the trackers of each key, so that a change costs nothing for the others.
-type trackerIndex map[string][]*tracker
+// trackerIndex has the trackers of each key, so that a change or an unwatched prefix costs nothing for the others.
+type trackerIndex struct {
+	btree.Map[string, []*tracker]
+}
 
-func (x trackerIndex) newTracker(wake func()) *tracker {
+func (x *trackerIndex) newTracker(wake func()) *tracker {
 	return &tracker{index: x, keys: map[string]int{}, wake: wake}
 }
 
-func (x trackerIndex) invalidateKey(key string) {
-	for _, target := range slices.Backward(x[key]) {
+func (x *trackerIndex) invalidateKey(key string) {
+	trackers, _ := x.Get(key)
+	for _, target := range slices.Backward(trackers) {
 		target.invalidateKey(key)
+	}
+}
+
+func (x *trackerIndex) invalidatePrefix(prefix string) {
+	var keys []string
+	x.Ascend(prefix, func(key string, _ []*tracker) bool {
+		isCovered := strings.HasPrefix(key, prefix)
+		if isCovered {
+			keys = append(keys, key)
+		}
+		return isCovered
+	})
+	for _, key := range keys {
+		x.invalidateKey(key)
 	}
 }
 
@@ -39,19 +58,21 @@ func (t *tracker) countKeys() int { return 2*len(t.keys) + len(t.invalidatedKeys
 func (t *tracker) addKey(key string) {
 	if _, isTracked := t.keys[key]; !isTracked {
 		key = strings.Clone(key)
-		t.keys[key], t.index[key] = len(t.index[key]), append(t.index[key], t)
+		trackers, _ := t.index.Get(key)
+		t.keys[key] = len(trackers)
+		t.index.Set(key, append(trackers, t))
 	}
 }
 
 func (t *tracker) removeKey(key string) {
-	trackers, position := t.index[key], t.keys[key]
-	last := len(trackers) - 1
+	trackers, _ := t.index.Get(key)
+	position, last := t.keys[key], len(trackers)-1
 	trackers[last].keys[key], trackers[position] = position, trackers[last]
 	delete(t.keys, key)
 	if trackers[last] = nil; last == 0 {
-		delete(t.index, key)
+		t.index.Delete(key)
 	} else {
-		t.index[key] = trackers[:last]
+		t.index.Set(key, trackers[:last])
 	}
 }
 
@@ -94,12 +115,7 @@ func (f *changeFeed) invalidateUnwatched() {
 	for _, key := range keys {
 		f.trackers.invalidateKey(key)
 	}
-	if len(prefixes) == 0 {
-		return
-	}
-	for key := range f.trackers {
-		if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-			f.trackers.invalidateKey(key)
-		}
+	for _, prefix := range prefixes {
+		f.trackers.invalidatePrefix(prefix)
 	}
 }

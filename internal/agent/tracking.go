@@ -82,6 +82,15 @@ func (c *connection) trackClusterRead(key string, version ringkv.Version) {
 	c.outputInvalidations(key)
 }
 
+// invalidateFetchedItems invalidates those of items that the view lacks, since it may announce no change of them.
+func (c *connection) invalidateFetchedItems(items []ringkv.Item) {
+	for _, item := range items {
+		if cached, isWatched := c.server.cache.view.Get(item.Key); !isWatched || cached.Version != item.Version {
+			c.invalidateKeys([]string{item.Key})
+		}
+	}
+}
+
 func (c *connection) invalidateKeys(keys []string) {
 	if c.tracker != nil {
 		c.server.changes.mutex.Lock()

@@ -86,18 +86,55 @@ func TestWideReadSendsInvalidationsWhileItLoads(t *testing.T) {
 	testInvalidationDuringCommand(t, formatWideCommand("EXISTS", "k", 5000))
 }
 
-func testInvalidationDuringCommand(t *testing.T, command string) {
-	cluster, address := startAgentWithLongTimeout(t)
-	connection, holder := connectTracker(t, address), connectRedis(t, redis.Options{Addr: address})
-	requireReply(t, holder, "OK", "RKV.WATCH", "tracked")
+func TestWideReadSendsInvalidationsWhileItWaitsForOtherLoads(t *testing.T) {
+	t.Parallel()
+	testInvalidationDuringCommand(t, "EXISTS"+strings.Repeat(" k", 5000)+"\r\n", formatWideCommand("EXISTS", "k", 30_000))
+}
+
+func TestLargeCommandSendsInvalidationsWhileItWaitsForMemory(t *testing.T) {
+	t.Parallel()
+	// The agent reserves each argument once its header has arrived.
+	const header = "*2\r\n$4\r\nECHO\r\n$4194304\r\n"
+	testInvalidationDuringCommand(t, header, header, header, header)
+}
+
+// testInvalidationDuringCommand sends command in an outage, after otherCommands on other connections, each of which reserves at least 4 MiB.
+func testInvalidationDuringCommand(t *testing.T, command string, otherCommands ...string) {
+	var view *ringkv.View
+	cluster := ringkvtest.Start(t, ringkvtest.Config{})
+	address := startAgent(t, agent.Config{
+		Client: ringkv.Config{Addresses: cluster.GetAddresses(), Timeout: 4 * testTimeout}, WriterName: "agent", MaxBytes: 32 << 20, WriteTimeout: 4 * testTimeout,
+		OnConnect: func(_ *ringkv.Client, opened *ringkv.View) { view = opened },
+	})
+	connection, observer := connectTracker(t, address), connectRedis(t, redis.Options{Addr: address})
+	require.NoError(t, view.WatchPrefix(t.Context(), "tracked"))
 	connection.send("GET tracked\r\n")
 	connection.requireLines("_")
 	stopNodes(t, cluster)
-	connection.send(command)
-	require.Eventually(t, func() bool { return getUsedBytes(t, holder) > 1<<20 }, testTimeout, pollInterval, "the command has started")
-	requireReply(t, holder, "OK", "RKV.UNWATCH", "tracked")
+	for index, other := range otherCommands {
+		connectRaw(t, address).send(other)
+		require.Eventually(t, func() bool { return getUsedBytes(t, observer) >= (index+1)*4<<20 }, testTimeout, pollInterval)
+	}
+	usedBytes := getUsedBytes(t, observer)
+	connection.send("PING\r\n" + command)
+	connection.requireLines("+PONG")
+	// A command that fits in the read buffer has started before that reply.
+	require.Eventually(t, func() bool { return len(command) < 16<<10 || getUsedBytes(t, observer) > usedBytes+1<<20 }, testTimeout, pollInterval, "the command has started")
+	view.UnwatchPrefix("tracked")
 	connection.requireInvalidation("tracked")
 	startNodes(t, cluster)
+}
+
+func TestTransactionWithTTLInvalidatesOnlyAChangedKey(t *testing.T) {
+	t.Parallel()
+	_, address := startAgentWithLongTimeout(t)
+	connection := connectTracker(t, address)
+	connection.send("SET price 1\r\nGET price\r\n")
+	connection.requireLines("+OK", "$1", "1")
+	connection.send("MULTI\r\nPTTL price\r\nGET price\r\nEXEC\r\nPING\r\n")
+	connection.requireLines("+OK", "+QUEUED", "+QUEUED", "*2", ":-1", "$1", "1", "+PONG")
+	requireReply(t, connectRedis(t, redis.Options{Addr: address}), "OK", "SET", "price", 2)
+	connection.requireInvalidation("price")
 }
 
 // readCachedKeysInOutage caches 35,000 keys under the prefix k, stops the nodes, and sends commands.
