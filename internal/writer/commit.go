@@ -44,8 +44,9 @@ type commit struct {
 	isChecking  bool
 	firstMember *Operation
 	contention  contention
-	// expiryQueryCount counts the rounds of queryReplacedValues.
+	// expiryQueryCount counts the rounds of queryEndedGenerations, of which the next may start at nextQueryTime.
 	expiryQueryCount int
+	nextQueryTime    time.Duration
 }
 
 // commitProposal is the members of a commit under one set of versions.
@@ -186,7 +187,7 @@ func (c *commit) propose(w *Writer) {
 	case isAcquisition:
 		// Repeating an acquisition changes no value. Its first proposal dates the writer's ownership.
 		c.proposals = c.proposals[:1]
-	case c.queryReplacedValues(w):
+	case c.queryEndedGenerations(c.getQueue(w, 0)):
 		return
 	case !c.isUnapplied || len(c.proposals) == maxUncertainProposals:
 		c.fail(w, errOutcomeHidden)

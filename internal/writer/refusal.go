@@ -68,6 +68,10 @@ func (q *keyQueue) refuseBatch(reply *wire.PrepareReply, ownerName string) prepa
 		q.failBatch(errAbsentAfterTTL)
 		return outcomeAdvance
 	}
+	if c := q.head.commit; c.mayBePurged() && c.queryEndedGenerations(q) {
+		q.startRound()
+		return outcomeWait
+	}
 	// The other members of a commit have run phase 1, unless checkOwners has prevented that.
 	q.key.isRefused = !q.isRefusedByNode(reply) || q.head.commit != nil && q.head.Kind != KindAcquire
 	q.failBatch(&NotOwnerError{Owner: ownerName, IsLive: newest.IsLive()})
