@@ -5,7 +5,7 @@ import "math"
 // maxClaimsOnLoop is the number of claims that the loop copies itself, in a few milliseconds. A longer copy would delay the renewals of leases.
 const maxClaimsOnLoop = 4096
 
-// runClaimCopy calls work, which copies claimCount claims, and then done. It calls both before it returns if the claims are few.
+// runClaimCopy calls work, which copies claimCount claims or listed keys, and then done. It calls both before it returns if they are few.
 func (d *Dispatcher) runClaimCopy(claimCount int, work, done func()) {
 	if claimCount > maxClaimsOnLoop {
 		d.loop.RunBlocking(work, done)

@@ -101,8 +101,10 @@ func (w *Writer) ListMissingKeys(missing *MissingRangesError, timeout, voterTime
 }
 
 func (w *Writer) listSelection(selection keySelection, timeout time.Duration, done func([]string, error)) (cancel func(cause error)) {
-	var keys []string
-	return w.startListing(selection, timeout, func(page []string) { keys = append(keys, page...) }, func(err error) {
+	var pages [][]string
+	keyCount := 0
+	addPage := func(page []string) { pages, keyCount = append(pages, slices.Clone(page)), keyCount+len(page) }
+	return w.startListing(selection, timeout, addPage, func(err error) {
 		var missingSpans []ring.Span
 		if missing, isMissing := errors.AsType[*MissingRangesError](err); isMissing {
 			missingSpans = missing.Spans
@@ -110,9 +112,13 @@ func (w *Writer) listSelection(selection keySelection, timeout time.Duration, do
 			done(nil, err)
 			return
 		}
-		slices.Sort(keys)
-		// A range that has merged since may reach beyond the selection.
-		done(slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !ContainsKey(selection.spans, key) || ContainsKey(missingSpans, key) }), err)
+		var keys []string
+		w.dispatcher.runClaimCopy(keyCount, func() {
+			keys, pages = slices.Concat(pages...), nil
+			slices.Sort(keys)
+			// A range that has merged since may reach beyond the selection.
+			keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool { return !ContainsKey(selection.spans, key) || ContainsKey(missingSpans, key) })
+		}, func() { done(keys, err) })
 	})
 }
 
