@@ -98,3 +98,5 @@ func (r decodingRemover[T]) HandleEntry(key string) {
 }
 
 func (decodingRemover[T]) HandleWatermark() {}
+
+func (r decodingRemover[T]) HandleViewClose() { r.typed.decodings.Clear() }

@@ -67,3 +67,17 @@ func TestTypedViewDecodesOnceForEachChange(t *testing.T) {
 	require.False(t, ok)
 	require.Equal(t, ringkv.UnwatchedLag, item.Lag)
 }
+
+func TestViewCloseFreesDecodedValues(t *testing.T) {
+	f := startViewFixture(t, ringkv.ViewConfig{})
+	scores := ringkv.NewTypedView(f.view, func([]byte) (*score, error) { return &score{}, nil })
+	defer scores.Close()
+	_, err := f.writer.Put(t.Context(), "score", []byte("1"))
+	require.NoError(t, err)
+	require.NoError(t, f.view.Watch(t.Context(), "score"))
+	item, _ := scores.Get("score")
+	require.NotNil(t, item.Decoded)
+	decoded := weak.Make(item.Decoded)
+	f.view.Close()
+	require.Eventually(t, func() bool { runtime.GC(); return decoded.Value() == nil }, 10*time.Second, time.Millisecond)
+}

@@ -70,6 +70,9 @@ func (m *mirror) HandleEntry(key string) {
 // HandleWatermark implements view.Observer.
 func (m *mirror) HandleWatermark() { m.publishTask.Defer() }
 
+// HandleViewClose implements view.Observer. The table is closed before the view.
+func (*mirror) HandleViewClose() {}
+
 // publishChanges keeps each watermark of the table true for its keys at every step.
 func (m *mirror) publishChanges() {
 	m.mutex.Lock()

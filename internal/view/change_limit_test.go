@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv/internal/feed"
+	"github.com/helmsgate/ringkv/internal/record"
 )
 
 func TestUncollectedChangesStayWithinMaxBytes(t *testing.T) {
@@ -45,7 +47,7 @@ func TestUnwatchedKeysLeaveTheChangeSet(t *testing.T) {
 		require.NoError(t, c.watchKeys(v, keys...))
 		v.Unwatch(keys)
 	}
-	require.Less(t, max(len(v.changes.keys), len(v.changes.isListed), len(v.changes.unreportedKeys)), 100)
+	require.Less(t, max(len(v.changes.keys), len(v.changes.positions), len(v.changes.unreportedKeys)), 100)
 }
 
 func TestChangesYieldsACreatedAndDeletedKeyWithinTheLimit(t *testing.T) {
@@ -109,4 +111,38 @@ func TestTableShrinksAfterRemovals(t *testing.T) {
 	v.Unwatch(keys)
 	require.NoError(t, c.watchKeys(v, keys[0]))
 	require.Len(t, v.table.getShard(computeTag(keys[0])).cells, minCellCount)
+}
+
+func TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce(t *testing.T) {
+	c := startDefaultClient(t, feed.Config{})
+	keys := c.putKeys("{tag}/", 200, nil)
+	v := c.startView(keys...)
+	require.Len(t, formatItems(v.Changes()), len(keys))
+	var isDone atomic.Bool
+	go func() {
+		defer isDone.Store(true)
+		for round := range 50_000 {
+			v.groupLock.runPublication(func() {
+				for _, key := range []string{keys[round%100], keys[round%100+100]} {
+					found := v.table.lookUp(key)
+					v.replaceEntry(&found, newEntry(key, record.Version{Generation: uint64(round + 1000)}, "", []byte(fmt.Sprint(round)), entryFound))
+					v.announceChange(v.findPartition(found.tag), found.entry)
+				}
+			})
+		}
+	}()
+	values := map[string]string{}
+	for isLast := false; !isLast; {
+		isLast = isDone.Load()
+		isYielded := map[string]bool{}
+		for item := range v.Changes() {
+			require.False(t, isYielded[item.Key])
+			isYielded[item.Key], values[item.Key] = true, string(item.Value)
+		}
+		for index := range 100 {
+			require.Equal(t, values[keys[index]], values[keys[index+100]])
+		}
+	}
+	require.Equal(t, readValue(v, keys[99]), values[keys[99]])
+	require.Empty(t, v.changes.keysByPass)
 }

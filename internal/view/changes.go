@@ -2,7 +2,6 @@ package view
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -21,7 +20,7 @@ func (v *View) Changes() iter.Seq[Item] {
 			v.changes.add(v.listKeys(func(current *entry) bool { return !current.version.IsZero() })...)
 		}
 		pass := v.startChangePass()
-		defer v.changes.finishPass(pass.id)
+		defer v.changes.finishPass(pass.ids)
 		for index, key := range pass.keys {
 			if item, ok := v.readChange(&pass, key); ok && !yield(item) {
 				v.changes.add(pass.keys[index+1:]...)
@@ -31,20 +30,22 @@ func (v *View) Changes() iter.Seq[Item] {
 	}
 }
 
-// changeSet holds each changed key once, in the order of their first changes.
+// changeSet holds each changed key once, in the order of their first changes unless one was dropped.
 type changeSet struct {
 	// isEnabled is set by the first call to Changes. A view that never calls it keeps nothing.
 	isEnabled atomic.Bool
 	mutex     sync.Mutex
 	keys      []string
-	isListed  map[string]bool
-	// keysByPass holds isListed as each running pass took it.
-	keysByPass map[uint64]map[string]bool
+	// positions maps each of keys to its index plus one.
+	positions map[string]int
+	// keysByPass holds positions as each running pass took it.
+	keysByPass map[uint64]map[string]int
 	lastPassID uint64
 	// unreportedKeys holds the keys that have entered the view since the last takeAll, and that no pass can yield before the next.
 	// The value is true for those that have left it again, which take removedBytes.
 	unreportedKeys map[string]bool
 	removedBytes   int64
+	lastRemovedKey string
 }
 
 const (
@@ -65,11 +66,11 @@ func (s *changeSet) recordInsertion(key string) {
 	defer s.mutex.Unlock()
 	if s.unreportedKeys[key] {
 		s.removedBytes -= computeChangeBytes(key)
-	} else if s.isListed[key] {
+	} else if s.positions[key] != 0 {
 		return
 	}
-	for _, isTaken := range s.keysByPass {
-		if isTaken[key] {
+	for _, taken := range s.keysByPass {
+		if taken[key] != 0 {
 			return
 		}
 	}
@@ -80,7 +81,7 @@ func (s *changeSet) recordInsertion(key string) {
 }
 
 // recordRemoval follows the removal of the entry of key. Past maxBytes, unless that is zero, it first drops
-// and returns the earlier keys that have entered and left the view between two passes.
+// and returns the previous key that has entered and left the view between two passes.
 func (s *changeSet) recordRemoval(key string, maxBytes int64) (droppedKeys []string) {
 	if !s.isEnabled.Load() {
 		return nil
@@ -90,53 +91,70 @@ func (s *changeSet) recordRemoval(key string, maxBytes int64) (droppedKeys []str
 	if _, isUnreported := s.unreportedKeys[key]; !isUnreported {
 		return nil
 	}
-	if maxBytes > 0 && s.removedBytes+computeChangeBytes(key) > maxBytes {
-		s.keys = slices.DeleteFunc(s.keys, func(listed string) bool {
-			if s.unreportedKeys[listed] {
-				delete(s.isListed, listed)
-				droppedKeys = append(droppedKeys, listed)
-			}
-			return s.unreportedKeys[listed]
-		})
-		maps.DeleteFunc(s.unreportedKeys, func(_ string, isRemoved bool) bool { return isRemoved })
-		s.removedBytes = 0
+	if maxBytes > 0 && s.removedBytes+computeChangeBytes(key) > maxBytes && s.unreportedKeys[s.lastRemovedKey] {
+		droppedKeys = s.dropKey(s.lastRemovedKey)
 	}
-	s.unreportedKeys[strings.Clone(key)] = true
+	s.lastRemovedKey = strings.Clone(key)
+	s.unreportedKeys[s.lastRemovedKey] = true
 	s.removedBytes += computeChangeBytes(key)
 	return droppedKeys
 }
 
+// dropKey forgets a removed one of unreportedKeys, and returns it if it had a change.
+func (s *changeSet) dropKey(key string) []string {
+	delete(s.unreportedKeys, key)
+	s.removedBytes -= computeChangeBytes(key)
+	position := s.positions[key]
+	if position == 0 {
+		return nil
+	}
+	last := len(s.keys) - 1
+	s.keys[position-1], s.positions[s.keys[last]] = s.keys[last], position
+	s.keys = s.keys[:last]
+	delete(s.positions, key)
+	return []string{key}
+}
+
+// add releases the mutex between steps, since the loop needs it for each change.
 func (s *changeSet) add(keys ...string) {
+	for step := range slices.Chunk(keys, DefaultStepKeys) {
+		s.addStep(step)
+	}
+}
+
+func (s *changeSet) addStep(keys []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isListed == nil {
-		s.isListed = map[string]bool{}
+	if s.positions == nil {
+		s.positions = map[string]int{}
 	}
 	for _, key := range keys {
-		if !s.isListed[key] {
-			s.isListed[key] = true
+		if s.positions[key] == 0 {
 			s.keys = append(s.keys, key)
+			s.positions[key] = len(s.keys)
 		}
 	}
 }
 
 // takeAll starts a pass, which finishPass must end.
-func (s *changeSet) takeAll() (keys []string, passID uint64) {
+func (s *changeSet) takeAll() (keys []string, positions map[string]int, passID uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.keysByPass == nil {
-		s.keysByPass = map[uint64]map[string]bool{}
+		s.keysByPass = map[uint64]map[string]int{}
 	}
 	s.lastPassID++
-	keys, s.keysByPass[s.lastPassID] = s.keys, s.isListed
-	s.keys, s.isListed, s.unreportedKeys, s.removedBytes = nil, nil, nil, 0
-	return keys, s.lastPassID
+	keys, s.keysByPass[s.lastPassID] = s.keys, s.positions
+	s.keys, s.positions, s.unreportedKeys, s.removedBytes = nil, nil, nil, 0
+	return keys, s.keysByPass[s.lastPassID], s.lastPassID
 }
 
-func (s *changeSet) finishPass(passID uint64) {
+func (s *changeSet) finishPass(passIDs []uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.keysByPass, passID)
+	for _, passID := range passIDs {
+		delete(s.keysByPass, passID)
+	}
 }
 
 // announceChange reports that changed has become readable.

@@ -272,7 +272,8 @@ func (v *View) awaitCommit(records []record.Record, done func()) {
 
 // changePass is the keys of one pass over Changes.
 type changePass struct {
-	id   uint64
+	// ids has the result of each takeAll.
+	ids  []uint64
 	keys []string
 	// taggedItems holds the state that the tagged ones had at startTime, at sequence of the groupLock.
 	taggedItems map[string]Item
@@ -280,13 +281,19 @@ type changePass struct {
 	sequence    uint64
 }
 
+// startChangePass reads, in a second attempt, only the keys that have changed since the first, because the loop waits for it.
 func (v *View) startChangePass() (pass changePass) {
+	pass.startTime = v.loop.Now()
+	var firstPositions map[string]int
+	var laterKeys []string
 	pass.sequence = v.groupLock.runRead(func() {
-		v.changes.add(pass.keys...)
-		v.changes.finishPass(pass.id)
-		keys, id := v.changes.takeAll()
-		pass = changePass{id: id, keys: keys, startTime: v.loop.Now()}
-		for _, key := range pass.keys {
+		keys, positions, id := v.changes.takeAll()
+		if pass.ids = append(pass.ids, id); len(pass.ids) == 1 {
+			pass.keys, firstPositions = keys, positions
+		} else {
+			laterKeys = keys
+		}
+		for _, key := range keys {
 			if !ring.HasTag(key) {
 				continue
 			}
@@ -298,6 +305,7 @@ func (v *View) startChangePass() (pass changePass) {
 			pass.taggedItems[key] = item
 		}
 	})
+	pass.keys = append(pass.keys, slices.DeleteFunc(laterKeys, func(key string) bool { return firstPositions[key] != 0 })...)
 	return pass
 }
 

@@ -16,6 +16,8 @@ type Observer interface {
 	HandleEntry(key string)
 	// HandleWatermark reports that a watermark or the partitioning has changed.
 	HandleWatermark()
+	// HandleViewClose reports that Close has removed every entry and watermark.
+	HandleViewClose()
 }
 
 // AddObserver makes observer see all later changes.

@@ -57,6 +57,8 @@ type stream struct {
 type request struct {
 	wire.StreamRequest
 	isVerification bool
+	// mayHaveUnwatchedKeys marks a request that was unsent when a node refused a watch.
+	mayHaveUnwatchedKeys bool
 	// maxWatermark is the stream's watermark from before the verification became necessary.
 	// It is zero if the key has been in doubt since an earlier stream.
 	maxWatermark time.Duration
@@ -216,6 +218,9 @@ func (p *partition) advanceStream(remainingKeys *int) {
 	reader := p.view.reader
 	for limit := min(len(p.requests), wire.MaxOpenStreamRequests); p.sentCount < limit; p.sentCount++ {
 		next := p.requests[p.sentCount]
+		if next.mayHaveUnwatchedKeys && !p.view.removeUnwatchedKeys(next) {
+			return
+		}
 		next.StreamID, next.sentClock = p.streamID, reader.advanceClock()
 		if !next.Operation.IsRemoval() {
 			next.Barrier = p.route.selectBarrier(p.source.id, p.barrierClock, next.ownWriteClock)

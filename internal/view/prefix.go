@@ -3,7 +3,6 @@ package view
 import (
 	"iter"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,6 +26,8 @@ type prefixWatch struct {
 	// members holds the tags of entries under the prefix. An entry that no Watch names is a member of one prefix.
 	// An entry with a value, under a loaded prefix, is a member of that prefix or of a shorter one.
 	members []tag
+	// hasSuccessor marks a closing watch whose subscription a later watch of the same prefix has taken over.
+	hasSuccessor bool
 }
 
 // prefixSet holds the watched prefixes of a view.
@@ -146,9 +147,8 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	}
 	watch := v.prefixes.watchesByPrefix[prefix]
 	if watch == nil {
-		if slices.ContainsFunc(v.prefixes.closing, func(other *prefixWatch) bool { return other.prefix == prefix }) {
-			// Its subscription must end before the new one begins.
-			v.releaseMembers(math.MaxInt)
+		for _, other := range v.prefixes.closing {
+			other.hasSuccessor = other.hasSuccessor || other.prefix == prefix
 		}
 		watch = v.prefixes.add(prefix)
 		for _, p := range v.listPartitions(watch.span) {
@@ -160,15 +160,17 @@ func (v *View) WatchPrefix(prefix string, done func(error)) (cancel func(cause e
 	watch.addPending()
 	waiting := &waiter{canOverflow: watch.listingCount > 0, done: done}
 	waiting.checkLimit = func(refusing *source) error { return v.checkLoadingPrefix(watch, refusing) }
-	waiting.settle = func(hasFailed bool) {
+	waiting.settle = func(hasFailed bool) bool {
 		if v.waiters.takeRevocation(watchTarget{name: prefix, isPrefix: true}, waiting, hasFailed) {
-			return
+			return true
 		}
-		if watch.pendingCount--; hasFailed {
-			// The next watch must not fail for the memory of this one.
-			v.releasePrefix(watch)
-			v.releaseMembers(math.MaxInt)
+		if watch.pendingCount--; !hasFailed {
+			return true
 		}
+		v.releasePrefix(watch)
+		// The further steps wait for ContinueUnwatching.
+		waiting.settle = func(bool) bool { return watch.referenceCount > 0 || len(watch.members) == 0 }
+		return waiting.settle(hasFailed)
 	}
 	waiting.isReady = func() bool {
 		waiting.blocker = &watchTarget{name: prefix, isPrefix: true}
@@ -232,8 +234,9 @@ func (v *View) releaseMembers(limit int) {
 			}
 		}
 		for _, p := range v.listPartitions(watch.span) {
-			p.prefixCount--
-			p.queueUnwatch(wire.UnwatchPrefixes, watch.prefix)
+			if p.prefixCount--; !watch.hasSuccessor {
+				p.queueUnwatch(wire.UnwatchPrefixes, watch.prefix)
+			}
 		}
 		set.watchesByID[watch.id], set.freeIDs = nil, append(set.freeIDs, watch.id)
 	}

@@ -120,15 +120,10 @@ func (v *View) SetTick(tickTime, interval time.Duration) {
 // Close unwatches everything, and fails the watches in progress.
 func (v *View) Close() {
 	v.stop()
-	var removed []string
-	if len(v.observers) > 0 {
-		removed = v.listKeys(func(*entry) bool { return true })
-	}
 	v.reset()
-	for _, key := range removed {
-		v.reportEntry(key)
+	for _, observer := range v.observers {
+		observer.HandleViewClose()
 	}
-	v.reportWatermarks()
 }
 
 // stop ends the view's streams and waiters, and keeps its contents.
@@ -141,7 +136,10 @@ func (v *View) stop() {
 	for v.waiters.all.Len() > 0 {
 		v.completeWaiter(v.waiters.all.Front().Value.(*waiter), errViewClosed)
 	}
-	v.waiters.polled = nil
+	for _, ended := range v.waiters.settling {
+		v.loop.Defer(func() { ended.done(errViewClosed) })
+	}
+	v.waiters.polled, v.waiters.settling = nil, nil
 }
 
 // Get returns the state of key, and reports whether key is watched and loaded. It

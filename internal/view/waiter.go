@@ -15,11 +15,11 @@ type waiter struct {
 	element *list.Element
 	// id grows with each waiter.
 	id uint64
-	// settle, which only a watch has, keeps its references or releases them.
-	settle func(hasFailed bool)
+	// settle, which only a watch has, keeps its references or releases them. Each call takes one step.
+	settle func(hasFailed bool) (isDone bool)
 	// checkLimit, which only a watch has, returns an error if the watch needs a subscription that the source refuses.
 	checkLimit func(*source) error
-	// err fails the waiter at its next check.
+	// err fails the waiter at its next check. For a complete waiter it is the result.
 	err error
 	// canOverflow marks a watch that adds to the view.
 	canOverflow bool
@@ -42,6 +42,10 @@ type waiterSet struct {
 	lastID  uint64
 	// revocations are oldest first.
 	revocations map[watchTarget][]revocation
+	// settling holds the complete watches whose callbacks wait for further steps of settle.
+	settling []*waiter
+	// releaseStartBytes is the size that the view had when isReleasing last became true.
+	releaseStartBytes int64
 }
 
 // unblockWaiters follows each change of target.
@@ -73,10 +77,46 @@ func (v *View) completeWaiter(completed *waiter, err error) {
 			delete(blocked, target)
 		}
 	}
-	v.loop.Defer(func() { completed.done(err) })
-	if completed.settle != nil && !v.isClosed {
-		completed.settle(err != nil)
+	isSettling := false
+	v.loop.Defer(func() {
+		if !isSettling {
+			completed.done(err)
+		}
+	})
+	v.recordReleaseStart()
+	if isSettling = completed.settle != nil && !v.isClosed && !completed.settle(err != nil); isSettling {
+		completed.err, v.waiters.settling = err, append(v.waiters.settling, completed)
+		v.sendTask.Yield()
 	}
+}
+
+// continueSettling takes one step for each settling watch.
+func (v *View) continueSettling() {
+	v.waiters.settling = slices.DeleteFunc(v.waiters.settling, func(ended *waiter) bool {
+		if !ended.settle(ended.err != nil) {
+			v.sendTask.Yield()
+			return false
+		}
+		v.loop.Defer(func() { ended.done(ended.err) })
+		return true
+	})
+}
+
+// isReleasing reports whether keys of a failed watch or of an unwatched prefix have yet to leave.
+func (v *View) isReleasing() bool {
+	return len(v.prefixes.closing) > 0 || slices.ContainsFunc(v.waiters.settling, func(ended *waiter) bool { return ended.err != nil })
+}
+
+// recordReleaseStart precedes each change that can make isReleasing true.
+func (v *View) recordReleaseStart() {
+	if !v.isReleasing() {
+		v.waiters.releaseStartBytes = v.GetBytes()
+	}
+}
+
+// staysOverLimit is isOverLimit without the memory that a release in progress may free.
+func (v *View) staysOverLimit() bool {
+	return v.isOverLimit() && (!v.isReleasing() || v.getProjectedBytes()-v.waiters.releaseStartBytes > v.options.MaxBytes)
 }
 
 // getProjectedBytes returns the size that the view reaches once its streams have published what they have sent.
@@ -104,9 +144,9 @@ func (v *View) discardStagedRecords() {
 }
 
 // checkWaiters completes the waiters that are ready, and fails the newest watches
-// while the view is too large.
+// while the view is too large. They wait instead for a release that may make room.
 func (v *View) checkWaiters() {
-	for element := v.waiters.all.Back(); element != nil && v.isOverLimit(); {
+	for element := v.waiters.all.Back(); element != nil && v.staysOverLimit(); {
 		waiting := element.Value.(*waiter)
 		if element = element.Prev(); waiting.canOverflow {
 			v.completeWaiter(waiting, fmt.Errorf("%w: %d bytes exceed MaxBytes of %d", ErrFull, v.getProjectedBytes(), v.options.MaxBytes))
@@ -114,11 +154,13 @@ func (v *View) checkWaiters() {
 		}
 	}
 	v.refusedBytes = 0
-	polled := v.waiters.polled
+	polled, awaitsRelease := v.waiters.polled, v.isReleasing() && v.isOverLimit()
 	v.waiters.polled = nil
 	for _, waiting := range polled {
 		switch waiting.blocker = nil; {
 		case waiting.element == nil:
+		case waiting.canOverflow && awaitsRelease:
+			v.waiters.polled = append(v.waiters.polled, waiting)
 		case waiting.err != nil || waiting.isReady():
 			v.completeWaiter(waiting, waiting.err)
 		case waiting.blocker != nil:

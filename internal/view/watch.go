@@ -42,11 +42,16 @@ func (v *View) Watch(keys []string, done func(error)) (cancel func(cause error))
 	if v.rejectWatch(keys, done) {
 		return func(error) {}
 	}
-	addedCount, loadedCount := 0, 0
+	addedCount, loadedCount, settledCount := 0, 0, 0
 	// Unless it is zero, the sources of keys must answer the subscriptions up to awaitedID.
 	var awaitedID uint64
 	waiting := &waiter{done: done}
-	waiting.settle = func(hasFailed bool) { v.settleKeys(waiting, keys[:addedCount], hasFailed) }
+	waiting.settle = func(hasFailed bool) bool {
+		end := min(settledCount+v.reader.config.StepKeys, addedCount)
+		v.settleKeys(waiting, keys[settledCount:end], hasFailed)
+		settledCount = end
+		return settledCount == addedCount
+	}
 	waiting.checkLimit = func(refusing *source) error {
 		return v.checkLoadingKeys(keys[loadedCount:addedCount], awaitedID, refusing)
 	}
@@ -144,6 +149,7 @@ func (v *View) sendRequests() {
 		return
 	}
 	v.ContinueUnwatching()
+	v.continueSettling()
 	remainingKeys := v.reader.config.StepKeys
 	for _, p := range v.partitions {
 		p.advanceStream(&remainingKeys)

@@ -119,12 +119,19 @@ func (r *Reader) handleWatchLimit(id ring.NodeID, limit *wire.WatchLimit) {
 func (v *View) withdrawUnsentWatches() {
 	for _, p := range v.partitions {
 		for _, unsent := range p.requests[p.sentCount:] {
-			if unsent.Operation == wire.WatchKeys {
-				unsent.Keys = slices.DeleteFunc(unsent.Keys, func(held wire.KeyVersion) bool {
-					found := v.table.lookUp(held.Key)
-					return found.entry == nil || found.getState().referenceCount == 0
-				})
-			}
+			unsent.mayHaveUnwatchedKeys = unsent.Operation == wire.WatchKeys
 		}
 	}
+}
+
+// removeUnwatchedKeys applies withdrawUnsentWatches to a request that is due. It reports false if that must wait for a release.
+func (v *View) removeUnwatchedKeys(unsent *request) bool {
+	if v.isReleasing() {
+		return false
+	}
+	unsent.Keys = slices.DeleteFunc(unsent.Keys, func(held wire.KeyVersion) bool {
+		found := v.table.lookUp(held.Key)
+		return found.entry == nil || found.getState().referenceCount == 0
+	})
+	return true
 }

@@ -141,6 +141,9 @@ func (t *teller) HandleEntry(string) {
 // HandleWatermark implements view.Observer.
 func (*teller) HandleWatermark() {}
 
+// HandleViewClose implements view.Observer.
+func (*teller) HandleViewClose() {}
+
 func (t *teller) checkView() {
 	l, items := t.ledger, make([]view.Item, len(t.ledger.keys))
 	t.isCheckScheduled = false
