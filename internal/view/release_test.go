@@ -9,6 +9,7 @@ import (
 
 	"github.com/helmsgate/ringkv/internal/feed"
 	"github.com/helmsgate/ringkv/internal/session"
+	"github.com/helmsgate/ringkv/internal/wire"
 )
 
 const (
@@ -153,4 +154,17 @@ func TestRemovalDropsAtMostOneChange(t *testing.T) {
 	require.Greater(t, len(droppedKeys), 700)
 	require.Subset(t, changes.keys, keys[900:])
 	require.ElementsMatch(t, keys, append(droppedKeys, changes.keys...))
+}
+
+func TestRefusedWatchSendsNoKeyDuringItsRelease(t *testing.T) {
+	c, v := startCoveringView(t)
+	c.reader.config.StepKeys = releaseStepKeys
+	v.Watch(listAbsentKeys(30_000), func(error) {})
+	c.waitUntil("the release starts", v.isReleasing)
+	// The source completes the sent requests before the next step.
+	p := v.partitions[0]
+	p.requests, p.sentCount = p.requests[p.sentCount:], 0
+	require.Equal(t, wire.WatchKeys, p.requests[0].Operation)
+	v.sendRequests()
+	require.Zero(t, p.sentCount)
 }
