@@ -62,6 +62,10 @@ type testNode struct {
 	fences      map[string]wire.WriterFence
 	lacksFences bool
 
+	// stalledSyncs has the callbacks of the syncs that wait while isDiskStalled.
+	stalledSyncs  []func()
+	isDiskStalled bool
+
 	process    *simnet.Process
 	controller *Controller
 	router     eventloop.Router
@@ -113,6 +117,10 @@ func (n *testNode) ScanMetadata(prefix string, visit func(string, []byte) bool) 
 }
 
 func (n *testNode) Sync(done func()) {
+	if n.isDiskStalled {
+		n.stalledSyncs = append(n.stalledSyncs, done)
+		return
+	}
 	if replica := n.controller.replica; replica != nil {
 		n.cluster.exclusionDiskIDs[replica.storage.header.Exclusion.Exclusion] = n.disk.id
 	}
@@ -177,7 +185,12 @@ func (n *testNode) GetReport() Report {
 	return report
 }
 
-func (*testNode) GetDiskStallTime() time.Duration { return 0 }
+func (n *testNode) GetDiskStallTime() time.Duration {
+	if n.isDiskStalled {
+		return time.Minute
+	}
+	return 0
+}
 
 func (n *testNode) ListNeighbors(time.Duration) (answering, silent []ring.NodeID) {
 	return nil, n.silentNeighbors
@@ -235,6 +248,7 @@ func (n *testNode) isRunning() bool { return n.process != nil && !n.process.IsCr
 func (n *testNode) start() {
 	n.process = n.cluster.world.StartProcess(n.address)
 	n.process.Hardware = n.cluster.hardware
+	n.isDiskStalled, n.stalledSyncs = false, nil
 	n.disk, n.unsynced, n.isConfirmed, n.failure = n.durableDisk.clone(), nil, false, nil
 	n.epochSeenAt, n.clientRefusal = map[uint64]time.Duration{}, ""
 	n.appendEntries(n.process.Random().Uint64(), 0)

@@ -21,6 +21,10 @@ import (
 // So while every partner keeps the exclusion that A finds on its own disk, no later state of A has worked with an excluded replica.
 // Neither Config.IsDiskTrusted nor an empty node at a partner's address ends it, since the partner may run behind a partition.
 //
+// A partner whose disk is stalled cannot withdraw. So in a group of 3, A also ends its exclusion once the partner has echoed A's durable withdrawal.
+// Every later envelope of that process carries the echo, and so attests to nothing. A later process publishes its exclusion
+// only after a Raft message of A, which carries the withdrawal too. In a group of 5, that message could come from the second partner.
+//
 // An excluded replica then returns only with the help of two others. journal/bug-running-partner-hides-rollback.md has the proofs.
 type exclusions struct {
 	replica *raftReplica
@@ -67,6 +71,10 @@ func newExclusions(replica *raftReplica) *exclusions {
 	}
 	if own := e.getOwn(); own.ExcludedID != 0 && !own.IsWithdrawn {
 		e.unconfirmed = own
+		// The earlier exclusions have ended, although a former partner may still have one on its disk.
+		if own.Number > 1 {
+			e.known[replica.id] = wire.Exclusion{ReplicaID: replica.id, Number: own.Number - 1}
+		}
 	} else if own.Number != 0 {
 		e.known[replica.id] = own.Exclusion
 	}
@@ -102,22 +110,34 @@ func (s storedExclusion) isKeptBy(partner wire.Exclusion) bool {
 	return slices.Contains(s.listPartners(), partner.ReplicaID) && partner.Number == s.Number && partner.ExcludedID == s.ExcludedID && !partner.IsWithdrawn
 }
 
+// isWithdrawnIn reports whether envelope carries the withdrawal of s, or a later state of its replica.
+func (s storedExclusion) isWithdrawnIn(envelope *wire.RaftEnvelope) bool {
+	inForce := wire.Exclusion{Number: s.Number, ExcludedID: s.ExcludedID}
+	return slices.ContainsFunc(envelope.Exclusions, func(known wire.Exclusion) bool {
+		return known.ReplicaID == s.ReplicaID && compareExclusions(known, inForce) > 0
+	})
+}
+
 // handleEnvelope takes the states in envelope. isFresh says that it was sent after this process started.
 func (e *exclusions) handleEnvelope(envelope *wire.RaftEnvelope, isFresh bool) {
 	own, others := e.getOwn(), e.replica.peers.listOtherVoters()
 	sender := e.replica.witnesses.getPeer(envelope.From)
 	sender.offeredIDs = nil
+	hasEcho := own.isWithdrawnIn(envelope)
 	for _, exclusion := range envelope.Exclusions {
 		if exclusion.Number == 0 {
 			sender.offeredIDs = append(sender.offeredIDs, exclusion.ExcludedID)
 			continue
 		}
-		if isFresh && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
+		if isFresh && !hasEcho && exclusion.ReplicaID == envelope.From && own.isKeptBy(exclusion) {
 			e.recordAttestation(envelope.From)
 		}
 		if slices.Contains(others, exclusion.ReplicaID) && compareExclusions(exclusion, e.known[exclusion.ReplicaID]) > 0 {
 			e.known[exclusion.ReplicaID] = exclusion
 		}
+	}
+	if isFresh && hasEcho && own.IsWithdrawn && slices.Equal(own.listPartners(), []uint64{envelope.From}) {
+		e.endExclusion(own.Number)
 	}
 	e.advance()
 	// Only a verified replica sends Raft messages, so the partner's write counters in envelope are not rolled back.

@@ -98,7 +98,8 @@ func (w *witnesses) handleTimer() {
 	w.timer = r.config.Loop.After(timeout/ticksPerElectionTimeout, w.handleTimer)
 	w.checkUpToDate()
 	w.exclusions.handleTimer()
-	if !r.isTicking && !w.isRecent(w.upToDateLeaderAt, timeout/2) {
+	// A replica that waits for its disk sends no Raft message, and would otherwise be excluded as silent.
+	if r.isPersisting || !r.isTicking && !w.isRecent(w.upToDateLeaderAt, timeout/2) {
 		r.peers.requestWriteCounters()
 	}
 	if w.verifyOwnState() {

@@ -1,0 +1,137 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/helmsgate/ringkv/internal/wire"
+)
+
+func (n *testNode) resumeDisk() {
+	callbacks := n.stalledSyncs
+	n.isDiskStalled, n.stalledSyncs = false, nil
+	n.Sync(func() {
+		for _, done := range callbacks {
+			done()
+		}
+	})
+}
+
+func TestReplicaWithAStalledDiskIsNotExcluded(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, stalled, running, failed := startClusterOfThree(t, seed)
+		stalled.isDiskStalled = true
+		c.startCommand(running, wire.Command{Action: wire.ActionOpenWriter, Name: "other"}, func(wire.CommandReply) {})
+		require.False(t, c.world.RunUntil(20*time.Second, c.hasExclusion))
+		c.killNodes(failed)
+		stalled.resumeDisk()
+		require.Positive(t, c.tryOpenWriter(running))
+	})
+}
+
+func TestExcludedReplicaReturnsWhileThePartnersDiskIsStalled(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, running, partner := startClusterOfThree(t, seed)
+		c.killNodes(excluded)
+		require.True(t, c.hasExclusion())
+		partner.isDiskStalled = true
+		c.tryOpenWriter(running)
+		excluded.start()
+		require.Positive(t, c.tryOpenWriter(running))
+		partner.resumeDisk()
+		c.waitUntilHealthy(time.Minute)
+		require.False(t, c.hasExclusion())
+	})
+}
+
+// The exclusion stays in force on the partner's disk, while the other two work together.
+func TestPartnerWithAStalledDiskHidesNoRollback(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c, excluded, rolledBack, partner := startClusterOfThree(t, seed)
+		c.killNodes(excluded)
+		backup := rolledBack.disk.clone()
+		partner.isDiskStalled = true
+		c.tryOpenWriter(rolledBack)
+		excluded.start()
+		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return getExclusions(rolledBack).getOwn().IsWithdrawn }))
+		if seed%2 == 0 {
+			backup = rolledBack.disk.clone()
+		}
+		require.True(t, c.world.RunUntil(10*time.Second, func() bool { return getExclusions(rolledBack).getOwn().ExcludedID == 0 }))
+		for _, other := range []*testNode{excluded, rolledBack} {
+			c.world.Reject(partner.address, other.address)
+			c.world.Reject(other.address, partner.address)
+		}
+		require.Positive(t, c.tryOpenWriter(rolledBack))
+		excluded.process.PowerOff()
+		rolledBack.process.PowerOff()
+		c.world.RunFor(time.Minute)
+		if seed/2%2 == 0 {
+			partner.process.PowerOff()
+			partner.start()
+			c.world.RunFor(time.Second)
+		}
+		// The write counters expose some of these rollbacks too.
+		partner.controller.replica.storage.header.WriteCounters = nil
+		c.world.RunFor(time.Second)
+		c.world.Heal()
+		rolledBack.durableDisk = backup
+		rolledBack.start()
+		c.world.RunFor(time.Minute)
+		witnesses := rolledBack.controller.replica.witnesses
+		require.True(t, witnesses.getPeer(partner.controller.replica.id).hasAttested)
+		require.False(t, witnesses.isVerified)
+	})
+}
+
+func TestOnlyAFreshEchoOfTheOnlyPartnerEndsAnExclusion(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount                                              int
+		isStale, isFromExcluded, isEarlier, isInForce, isEnded bool
+	}{
+		"fresh echo":                  {nodeCount: 3, isEnded: true},
+		"echo to an earlier process":  {nodeCount: 3, isStale: true},
+		"echo of the excluded":        {nodeCount: 3, isFromExcluded: true},
+		"earlier withdrawal":          {nodeCount: 3, isEarlier: true},
+		"withdrawal of a copied disk": {nodeCount: 3, isInForce: true},
+		"one of two partners":         {nodeCount: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startHealthyCluster(t, 1, test.nodeCount)
+			c.world.RunFor(3 * time.Second)
+			c.killNodes(c.nodes[test.nodeCount/2+1:]...)
+			e := getExclusions(c.nodes[0])
+			own := &e.replica.storage.header.Exclusion
+			require.NotZero(t, own.ExcludedID)
+			own.Number, own.IsWithdrawn = own.Number+1, !test.isInForce
+			envelope := &wire.RaftEnvelope{From: own.PartnerID, Exclusions: []wire.Exclusion{own.Exclusion}}
+			envelope.Exclusions[0].IsWithdrawn = true
+			if test.isFromExcluded {
+				envelope.From = own.ExcludedID
+			}
+			if test.isEarlier {
+				envelope.Exclusions[0].Number--
+			}
+			e.handleEnvelope(envelope, !test.isStale)
+			require.Equal(t, test.isEnded, own.ExcludedID == 0)
+		})
+	}
+}
+
+// A partner that has lost its withdrawal must not take this replica's Raft messages as a confirmation of the earlier exclusion.
+func TestRestartedReplicaPublishesTheEndOfItsEarlierExclusions(t *testing.T) {
+	c, first, restarted, second := startClusterOfThree(t, 1)
+	c.killNodes(first)
+	earlier := getExclusions(restarted).getOwn()
+	second.isDiskStalled = true
+	first.start()
+	c.world.RunFor(10 * time.Second)
+	c.killNodes(second)
+	require.True(t, c.world.RunUntil(time.Minute, func() bool { return getExclusions(restarted).known[earlier.ReplicaID].ExcludedID == earlier.PartnerID }))
+	require.True(t, slices.ContainsFunc(c.restartInIsolation(restarted).listKnown(), func(known wire.Exclusion) bool {
+		return known.ReplicaID == earlier.ReplicaID && known.Number >= earlier.Number && known.ExcludedID == 0
+	}))
+}
