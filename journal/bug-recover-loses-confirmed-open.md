@@ -27,6 +27,8 @@ A close of epoch E and a successor with E+1 leave the same fence. Epochs come fr
 For those the leader asks every running node whether a writer has announced E+1 to it, which a node now stores with the fence.
 The leader makes these decisions before it proposes an entry, so replicas of earlier releases keep the same table.
 
+**Missed closes.** A name whose close was lost stayed open, so watches reported it as alive. Each leader's `restoreLostCloses` now closes the recovered epochs without a lease that its node has fenced, and that have no successor.
+
 ## Rejected on paper
 
 - Refusing the fence E+1 always: after most recoveries, a stopped zone would need `--take-over`.
@@ -37,7 +39,25 @@ The leader makes these decisions before it proposes an entry, so replicas of ear
 - A node may write a fence twice for one open. The commands above wait for the first barrier of a new leader's node, and a query waits until a dead node counts as down.
 - A fence that an earlier release stored counts as announced. If the name that was opened last has been stopped since before the upgrade, it needs `--take-over` once after a recovery.
   So does a name whose open and close were both missed, as in [a recovery without a replica](bug-recover-fences-stopped-zone.md).
-- A retirement, adoption or close that no remaining replica received is lost, since a fence does not record it. The adopted epoch cannot be adopted or reopened again. A closed name is listed as open.
-- A missed open is undetectable while no running node has heard of its writer.
 
 **Tests.** `TestRecoveryKeepsAConfirmedOpenThatAFollowerOnlyLogged`, and `recovered_writers_test.go` in `internal/controller` and in the simulator.
+
+## Open: a command that no survivor received
+
+A command is confirmed by two of three replicas, and a fence by two of three voters. Let C be off, and let A and B then be lost, with the clients:
+
+1. No command runs while C is off. After `recover`, the name must be at its epoch, and reopen with it.
+2. A and B confirm a retirement, adoption, close or open of the name. After `recover`, that should hold.
+
+C has the same disk and receives the same messages in both, so it cannot be right in both. To differ, every command would have to wait for every node, and one dead node would stop them all.
+A saved write has the same limit, which is why `recover` needs `--accept-data-loss`. The retirement showed on real processes.
+
+If a survivor has the fence but not the entry, the ended epoch cannot be adopted or reopened again. Three results are still lost, since a fence is only an epoch:
+
+- A retirement looks like an open, so the name can be opened again.
+- An adoption lacks its adopter, who loses the keys that it has not acquired yet.
+- The close of a leased writer looks like a lapse, and is reported as one.
+
+No fix of these three was tried. It needs the cause and the adopter in each stored and replicated fence. Treating every such fence as a retirement would refuse a running zone permanently.
+
+The expected failures are the four tests whose names end in `ThatNoSurvivorReceivedOutlastsARecovery`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/helmsgate/ringkv/internal/record"
 	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 	"github.com/helmsgate/ringkv/internal/wire"
 )
@@ -159,4 +160,45 @@ func TestPartnerThatARecoveryGaveUpHidesNoRollback(t *testing.T) {
 	knownissue.Expect(t, "follows epoch", func(t require.TestingT) {
 		require.True(t, nextEpoch == 0 || nextEpoch > epoch, "epoch %d follows epoch %d", nextEpoch, epoch)
 	})
+}
+
+// recoverWithoutCommand confirms command while one node is off, and then recovers from that node alone.
+func (c *testCluster) recoverWithoutCommand(command wire.Command) {
+	c.t.Helper()
+	survivor := c.listFollowers()[0]
+	survivor.process.PowerOff()
+	c.repeatUntilDone(command)
+	c.killNodes(c.listNodes((*testNode).isRunning)...)
+	survivor.start()
+	c.recoverThrough(survivor)
+}
+
+func TestRetirementThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.recoverWithoutCommand(wire.Command{Action: wire.ActionRetireWriter, Name: "zone"})
+	reply := c.runCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
+	knownissue.Expect(t, "was opened", func(t require.TestingT) { require.False(t, reply.IsDone, "the retired name was opened") })
+}
+
+func TestAdoptionThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.recoverWithoutCommand(newZoneAdoption(zoneEpoch))
+	reply := c.runCommand(newConditionalOpen(zoneEpoch))
+	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the adopted epoch was resumed") })
+}
+
+func TestOpenThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.recoverWithoutCommand(wire.Command{Action: wire.ActionOpenWriter, Name: "zone"})
+	reply := c.runCommand(newConditionalOpen(zoneEpoch))
+	knownissue.Expect(t, "was resumed", func(t require.TestingT) { require.False(t, reply.IsDone, "the outdated epoch was resumed") })
+}
+
+func TestCloseThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
+	c := startClusterWithZone(t)
+	c.recoverWithoutCommand(wire.Command{Action: wire.ActionCloseWriter, Writer: record.Writer{Name: "zone", Epoch: zoneEpoch}, IsStopped: true})
+	c.world.RunFor(10 * time.Second)
+	listed := c.repeatUntilDone(wire.Command{Action: wire.ActionListWriters}).Writers[1]
+	require.Equal(t, "zone", listed.Name)
+	knownissue.Expect(t, "listed as open", func(t require.TestingT) { require.False(t, listed.NeedsClose, "the closed name is listed as open") })
 }

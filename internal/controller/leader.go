@@ -36,6 +36,8 @@ type leader struct {
 	hasAllFences bool
 	// isQueryingSuccessor is set during querySuccessor.
 	isQueryingSuccessor bool
+	// uncheckedWriters has the epochs from before a recovery that restoreLostCloses has yet to compare with their fences.
+	uncheckedWriters []storedWriter
 	// hasAnnouncedToAll means that the first announcement to each node has started.
 	hasAnnouncedToAll bool
 
@@ -92,6 +94,7 @@ func newLeader(replica *raftReplica) *leader {
 	l.addressProbes = newRequestWindow(l.config)
 	l.detector = newFailureDetector(l.config, replica.isAfterFullRestart())
 	l.leases, l.watches, l.fences = newLeaseTable(l), newWriterWatches(l), newFenceTracker(l)
+	l.uncheckedWriters = l.replica.state.listRecoveredWriters()
 	for _, node := range l.getRing().Nodes {
 		record := l.ensureRecord(nodeKey{id: node.ID})
 		record.position = replica.state.Positions[node.ID]
@@ -223,6 +226,7 @@ func (l *leader) handleTick() {
 	l.saveCapacities()
 	l.fences.scheduleStep()
 	l.fences.forgetEndedNames()
+	l.restoreLostCloses()
 	// The periodic decision covers what no event announces, such as freed disk space.
 	if hasChanged || now-l.decidedAt >= l.config.DemoteAfter {
 		l.scheduleDecision()

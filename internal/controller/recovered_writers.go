@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"slices"
@@ -128,6 +129,47 @@ func (l *leader) checkLostEpochs(command wire.Command, run func(wire.Command, re
 		l.querySuccessor(record.Writer{Name: command.Name, Epoch: fence}, finish, done)
 	default:
 		finish(fence > endFence)
+	}
+}
+
+// listRecoveredWriters returns the open epochs from before a recovery, sorted by name.
+func (s *state) listRecoveredWriters() (writers []storedWriter) {
+	for name, current := range s.Writers {
+		if current.isOpen() && s.isBeforeRecovery(current.Epoch) {
+			writers = append(writers, storedWriter{Name: name, Epoch: current.Epoch})
+		}
+	}
+	slices.SortFunc(writers, func(first, second storedWriter) int { return cmp.Compare(first.Name, second.Name) })
+	return writers
+}
+
+// restoreLostCloses closes those of uncheckedWriters that the nodes have fenced although they have no successor.
+// It leaves an epoch with a lease to lapse, since a lost lapse has the same fence.
+func (l *leader) restoreLostCloses() {
+	var closed []storedWriter
+	for count := min(len(l.uncheckedWriters), maxWritersPerEntry); count > 0 && l.checkNodeFences(); count-- {
+		writer := l.uncheckedWriters[0]
+		l.uncheckedWriters = l.uncheckedWriters[1:]
+		current := l.replica.state.Writers[writer.Name]
+		switch fence, _ := l.config.Host.GetWriterFence(writer.Name); {
+		case fence != writer.Epoch+1 || current.LeaseMilliseconds > 0:
+		case current.MayHaveSuccessor:
+			l.querySuccessor(record.Writer{Name: writer.Name, Epoch: fence}, func(hasSuccessor bool) {
+				if !hasSuccessor {
+					l.proposeLostCloses(writer)
+				}
+			}, func(wire.CommandReply) { l.uncheckedWriters = append(l.uncheckedWriters, writer) })
+		default:
+			closed = append(closed, writer)
+		}
+	}
+	l.proposeLostCloses(closed...)
+}
+
+// proposeLostCloses leaves writers to the next leader if its entry fails.
+func (l *leader) proposeLostCloses(writers ...storedWriter) {
+	if len(writers) > 0 {
+		l.propose(entry{EndedWriters: writers, EndCause: endByClose}, func(wire.CommandReply) {})
 	}
 }
 

@@ -213,3 +213,44 @@ func TestSuccessorQueryNeedsOneCompleteAnswerFromEachMember(t *testing.T) {
 	c.world.RunFor(time.Second)
 	require.Equal(t, []wire.Status{wire.StatusUnavailable, wire.StatusFenced}, statuses, "a concurrent query, and an answer without fences")
 }
+
+func TestLeaderRestoresACloseThatARecoveryLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		fence                                             uint64
+		hasLease, isAnnounced, isNextEpochTaken, isClosed bool
+	}{
+		"running":                       {fence: zoneEpoch},
+		"closed":                        {fence: zoneEpoch + 1, isClosed: true},
+		"closed on an earlier release":  {fence: zoneEpoch + 1, isAnnounced: true, isNextEpochTaken: true, isClosed: true},
+		"closed or lapsed":              {fence: zoneEpoch + 1, hasLease: true},
+		"successor with the next epoch": {fence: zoneEpoch + 1, isAnnounced: true},
+		"successor with a later epoch":  {fence: zoneEpoch + 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startHealthyCluster(t, 1, 3)
+			c.world.RunFor(3 * time.Second)
+			c.openWriter("adopter")
+			open := wire.Command{Action: wire.ActionOpenWriter, Name: "zone", OpenID: 9}
+			if test.hasLease {
+				open.Lease = time.Hour
+			}
+			require.EqualValues(t, zoneEpoch, c.repeatUntilDone(open).Epoch)
+			if test.isNextEpochTaken {
+				c.openWriter("other")
+			}
+			for _, node := range c.nodes {
+				node.lacksFences = true
+			}
+			leader := c.recoverFromFollower()
+			leader.setZoneFence(test.fence, false)
+			c.listFollowers()[0].setZoneFence(test.fence, test.isAnnounced)
+			// The first queries fail, until this node counts as down.
+			c.listFollowers()[1].process.Kill()
+			for _, node := range c.nodes {
+				node.lacksFences = false
+			}
+			c.world.RunFor(10 * time.Second)
+			require.Equal(t, test.isClosed, leader.controller.replica.state.Writers["zone"].State == wire.WriterClosed)
+		})
+	}
+}
