@@ -156,6 +156,22 @@ func TestRenamedDirectoryStartsOnANewAddressWithoutAFlag(t *testing.T) {
 	require.Equal(t, "value\n", c.run("get", "key").requireSuccess())
 }
 
+func TestStatusAdvisesNoLossForNodesThatWaitOnNewAddresses(t *testing.T) {
+	t.Parallel()
+	c := createStoppedCluster(t)
+	for index, moved := range copyNodes(t, c.nodes[:2]...) {
+		c.startNodes(moved)
+		requireWait(t, moved, c.nodes[index].address)
+		c.addresses[index] = moved.address
+	}
+	c.startNodes(c.nodes[2])
+	c.nodes[2].waitForLog("waiting for witnesses")
+	problems := strings.Join(c.getStatus().Problems, "\n")
+	require.Contains(t, problems, "has restarted, and waits for")
+	require.NotContains(t, problems, "--skip-disk-verification")
+	require.NotContains(t, problems, "--accept-data-loss")
+}
+
 func TestCommandsAndProbesNameANodeThatWaitsOnANewAddress(t *testing.T) {
 	t.Parallel()
 	c := createStoppedCluster(t)

@@ -47,7 +47,10 @@ func (c *Controller) runCommand(command wire.Command, done replyFunc) {
 	case command.Action == wire.ActionFindAdoptedRecords:
 		c.findAdoptedRecords(command, done)
 	case command.Action == wire.ActionDescribeDiskWait:
-		done(wire.CommandReply{IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits)})
+		done(wire.CommandReply{
+			IsDone: true, Message: describeDiskWaits(c.config.Host.GetRing(), c.config.Address, c.getReport().DiskWaits),
+			ReconnectionWait: c.reconnections.getRemainingWait(c.config.Loop.Now()),
+		})
 	case command.Action == wire.ActionInit:
 		c.runInit(command, false, done)
 	case command.Action == wire.ActionRecover && c.client.getLeaderAddress() == "":

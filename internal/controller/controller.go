@@ -33,13 +33,14 @@ type Controller struct {
 	diskID, invalidDiskID uint64
 	// replicaID is the Raft ID of replica or, if that is nil, the one it would get.
 	// An ID is never used again without its state, so an empty replica cannot vote.
-	replicaID    uint64
-	replica      *raftReplica
-	client       leaderClient
-	commands     commandQueue
-	fenceQueries fenceQueries
-	addresses    addressBook
-	impairments  impairmentDetector
+	replicaID     uint64
+	replica       *raftReplica
+	client        leaderClient
+	commands      commandQueue
+	fenceQueries  fenceQueries
+	addresses     addressBook
+	impairments   impairmentDetector
+	reconnections reconnections
 	// initSurvey is the last one that is incomplete, or nil.
 	initSurvey *initSurvey
 	// hasWaitedForInit means that a survey has lacked answers. surveyedToken is then the result of the last complete one.
@@ -68,6 +69,7 @@ func New(config Config) *Controller {
 	c.commands = commandQueue{controller: c, pending: map[uint64]*pendingCommand{}}
 	c.fenceQueries = fenceQueries{fencedEpochs: map[string]uint64{}, queued: map[record.Writer]struct{}{}}
 	c.addresses, c.impairments = newAddressBook(c), newImpairmentDetector(c)
+	c.reconnections = newReconnections(config.Host.GetRing(), c.startedAt)
 	if data := config.Store.GetMetadata(identityName); data != nil {
 		c.identityError = json.Unmarshal(data, &c.identity)
 	}
@@ -252,6 +254,7 @@ func (c *Controller) HandleClose(connection eventloop.Connection) {
 
 // HandleRing must be called after each adoption of a ring.
 func (c *Controller) HandleRing(current *ring.Ring) {
+	c.reconnections.handleRing(current, c.config.Loop.Now())
 	if c.isStarted && !c.isClosed {
 		c.followRing(current)
 		c.ReportNow()

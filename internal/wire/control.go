@@ -201,6 +201,8 @@ type CommandReply struct {
 	ReplacedDiskAddresses []string `json:",omitempty"`
 	// LosesWriters means that no controller replica is left, so the table of writer names and the adoptions start empty.
 	LosesWriters bool `json:",omitempty"`
+	// ReconnectionWait is, for ActionDescribeDiskWait, for how much longer the receiver's InspectWritersReply may lack a running writer.
+	ReconnectionWait time.Duration `json:",omitempty"`
 	// RemainingSlots counts the slots that a leaving node still has a role in.
 	RemainingSlots int              `json:",omitempty"`
 	Epoch          uint64           `json:",omitempty"`

@@ -186,10 +186,17 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		}
 		return current.IsWritable
 	})
-	removeNeedlessAdvice(status, silentNodes)
+	formerAddresses, absentNodes := listFormerAddresses(answers.moveWaits), maps.Clone(silentNodes)
+	for _, address := range formerAddresses {
+		delete(absentNodes, address)
+	}
+	replaceOverridesForMoves(status.Problems, formerAddresses)
+	removeNeedlessAdvice(status, absentNodes)
 	// A leader before format version 4 reports no format version, and knows of no disk waits.
 	if status.Leader != "" && status.FormatVersion == 0 {
-		status.Problems = append(c.collectDiskWaits(ctx, unproven, silentNodes), status.Problems...)
+		waits := c.collectDiskWaits(ctx, unproven, silentNodes)
+		replaceOverridesForMoves(waits, formerAddresses)
+		status.Problems = append(waits, status.Problems...)
 	}
 	if status.Leader == "" && len(answers.otherDiskAddresses) > 0 {
 		addOtherDiskProblems(status, answers.otherDiskAddresses, len(reports)+len(refusals))
@@ -204,6 +211,29 @@ func (c *Client) completeStatus(ctx context.Context, status *wire.ClusterStatus)
 		status.IsHealthy, status.Problems = false, slices.Insert(status.Problems, 0, problem)
 	}
 	status.Problems = slices.Insert(status.Problems, 0, answers.moveWaits...)
+}
+
+// listFormerAddresses returns the addresses that the ring records for the nodes of moveWaits.
+func listFormerAddresses(moveWaits []string) (addresses []string) {
+	for _, wait := range moveWaits {
+		if _, address, hasAddress := strings.Cut(wait, " with --moved-from "); hasAddress {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// replaceOverridesForMoves replaces the advice of each of problems that waits for one of formerAddresses, whose data directory is not lost.
+func replaceOverridesForMoves(problems, formerAddresses []string) {
+	for index, problem := range problems {
+		finding, advice, _ := strings.Cut(problem, ": ")
+		_, awaited, _ := strings.Cut(finding, " waits for ")
+		for word := range strings.FieldsSeq(strings.ReplaceAll(awaited, ",", "")) {
+			if slices.Contains(formerAddresses, word) && strings.Contains(advice, " once with --") {
+				problems[index] = finding + ": " + word + " waits on a new address, so follow its line first"
+			}
+		}
+	}
 }
 
 // collectDiskWaits asks the running voters of unwritable why they do not vote. Nodes of earlier releases answer with an error.

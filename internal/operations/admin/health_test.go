@@ -169,3 +169,19 @@ func TestStatusProbesEveryRunningMemberUnderAnOlderLeader(t *testing.T) {
 		client.Close()
 	}
 }
+
+func TestOverrideIsReplacedOnlyIfAnAwaitedNodeHasMoved(t *testing.T) {
+	const override = ": start them; restart a:1 once with --skip-disk-verification"
+	formerAddresses := listFormerAddresses([]string{"it is still asking", "restart this node with --moved-from b:1"})
+	for problem, isReplaced := range map[string]bool{
+		"node a:1 has restarted, and waits for 2 of b:1, c:1, d:1 to confirm" + override:  true,
+		"node a:1 has restarted, and waits for b:1 to return any saved writes" + override: true,
+		"node a:1 has restarted, and waits for b:10 to confirm" + override:                false,
+		"node b:1 has restarted, and waits for c:1 to confirm" + override:                 false,
+		"the upgrade waits for b:1 to restart: upgrade it":                                false,
+	} {
+		problems := []string{problem}
+		replaceOverridesForMoves(problems, formerAddresses)
+		require.Equal(t, isReplaced, problems[0] != problem, problem)
+	}
+}

@@ -17,8 +17,9 @@ import (
 
 const (
 	// inspectWritersTimeout is short because the answer is advisory, and a writer uses many nodes.
-	inspectWritersTimeout = time.Second
-	maxConcurrentCloses   = 64
+	inspectWritersTimeout    = time.Second
+	reconnectionPollInterval = 250 * time.Millisecond
+	maxConcurrentCloses      = 64
 )
 
 // WriterState is one row of the list of writers.
@@ -85,28 +86,56 @@ func (c *Client) IsWriterConnected(ctx context.Context, name string) (bool, erro
 	return connected[name], err
 }
 
-// findConnectedWriters asks every node that is not known to be down. It fails only if none answers.
+// findConnectedWriters asks every node that is not known to be down, and again after the time that running writers need to reconnect.
 func (c *Client) findConnectedWriters(ctx context.Context, onlyName string) (map[string]bool, error) {
 	currentRing, err := c.GetRing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	addresses := listRunningAddresses(currentRing)
+	addresses, connected := listRunningAddresses(currentRing), map[string]bool{}
+	wait, err := c.collectConnectedWriters(ctx, addresses, onlyName, connected)
+	for deadline := time.Now().Add(wait); err == nil && wait > 0 && !connected[onlyName]; {
+		if err = sleep(ctx, min(wait, reconnectionPollInterval)); err != nil {
+			return connected, fmt.Errorf("wait for running writers to reconnect: %w", err)
+		}
+		wait = time.Until(deadline)
+		_, err = c.collectConnectedWriters(ctx, addresses, onlyName, connected)
+	}
+	return connected, err
+}
+
+// collectConnectedWriters adds the names that the nodes at addresses list to connected, and returns
+// their longest wire.CommandReply.ReconnectionWait. It fails only if none answers.
+func (c *Client) collectConnectedWriters(ctx context.Context, addresses []string, onlyName string, connected map[string]bool) (wait time.Duration, err error) {
+	type answer struct {
+		names []string
+		wait  time.Duration
+	}
 	ctx, cancel := context.WithTimeout(ctx, inspectWritersTimeout)
 	defer cancel()
-	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*wire.InspectWritersReply, error) {
-		return callNode[*wire.InspectWritersReply](ctx, c, address, &wire.InspectWriters{Name: onlyName})
+	replies, err := callEach(ctx, addresses, func(ctx context.Context, address string) (*answer, error) {
+		listed, err := callNode[*wire.InspectWritersReply](ctx, c, address, &wire.InspectWriters{Name: onlyName})
+		if err != nil {
+			return nil, err
+		}
+		result := &answer{names: listed.Names}
+		if version, _ := c.formatVersions.Load(address); version.(uint8) >= wire.FormatVersion4 {
+			// The names count even if this call fails.
+			if reply, err := callNode[*wire.CommandReply](ctx, c, address, &wire.Command{Action: wire.ActionDescribeDiskWait}); err == nil {
+				result.wait = reply.ReconnectionWait
+			}
+		}
+		return result, nil
 	})
-	connected := map[string]bool{}
 	for _, reply := range replies {
 		if reply != nil {
-			err = nil
-			for _, name := range reply.Names {
+			err, wait = nil, max(wait, reply.wait)
+			for _, name := range reply.names {
 				connected[name] = true
 			}
 		}
 	}
-	return connected, err
+	return wait, err
 }
 
 // ToolLease lets a tool take an ephemeral key, which only a writer with a lease may. It is long because
