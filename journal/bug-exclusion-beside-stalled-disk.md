@@ -27,4 +27,4 @@ Making no offer from a stalled disk: the disk can stall after the agreement.
 
 **Limit.** In a group of 5 an echo is not enough, since two restarted partners can confirm each other. One of the two must store its withdrawal, so two stalled disks act like [two more failed replicas](bug-proposal-without-a-partner.md).
 
-**Tests.** `stalled_disks_test.go` in `internal/controller`.
+**Tests.** `stalled_disks_test.go` in `internal/controller`. `TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks` is the expected failure.

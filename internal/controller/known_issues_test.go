@@ -202,3 +202,14 @@ func TestCloseThatNoSurvivorReceivedOutlastsARecovery(t *testing.T) {
 	require.Equal(t, "zone", listed.Name)
 	knownissue.Expect(t, "listed as open", func(t require.TestingT) { require.False(t, listed.NeedsClose, "the closed name is listed as open") })
 }
+
+func TestExcludedReplicasOfFiveReturnBesideTwoStalledDisks(t *testing.T) {
+	c, excluded, majority := startClusterOfFive(t, 1)
+	c.killNodes(excluded...)
+	majority[0].isDiskStalled, majority[1].isDiskStalled = true, true
+	startNodes(excluded...)
+	epoch := c.tryOpenWriter(majority[2])
+	majority[0].resumeDisk()
+	require.Positive(t, c.tryOpenWriter(majority[2]))
+	knownissue.Expect(t, "commits nothing", func(t require.TestingT) { require.Positive(t, epoch, "the controller commits nothing") })
+}
