@@ -14,14 +14,16 @@
 | A refusal by a node filtered every unsent request | Each is filtered when it is due |
 | `Scan` and `Adopt` sorted their listing | A worker sorts more than 4,096 keys |
 | `Changes` added all keys under a lock, and again if a commit overlapped it | It adds them in steps, and a second attempt reads only the later changes |
-| Past their limit, all uncollected changes of removed keys were dropped together | Each removal drops at most one |
+| Past their limit, all uncollected changes of removed keys were dropped together | Each removal drops at most one. In C it examines 32 |
+| The C library rehashed all uncollected removals as they grew | It keeps them in a tree |
 
 No watch may fail for memory that is being released, or succeed in a view past `MaxBytes`. So it waits for the release, unless the view has grown by `MaxBytes` since that began.
 
-**Result.** With 3 million keys on a loaded machine, seven such operations stalled the client for 2.2 to 6.3 s before, and for 1 to 390 ms now.
+**Result.** With 3 million keys on a loaded machine, seven such operations stalled the client for 2.2 to 6.3 s before, and for 1 to 390 ms now. `ringkv_unwatch_prefix` went from 3.1 s to 0.2 s.
 
 **Cost.** During a release, other watches that are loading can take a view to about twice `MaxBytes`.
 
 **Left on the loop.** One cheap pass over a view's keys after a `recover`, over a range's keys when a listing ends in an overflow, and over the keys of a `Watch` whose first key loads last.
+With 3 million keys, loading a C view and its first `ringkv_take_changes` still stall the client for up to 0.5 s.
 
 **Tests.** `internal/view/release_test.go`, `TestPassThatOverlapsACommitYieldsEachOfItsKeysOnce`, `TestViewCloseFreesDecodedValues` and `TestLargeListingIsSortedOutsideTheLoop`.

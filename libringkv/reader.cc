@@ -211,6 +211,7 @@ void collect_changes(ringkv_reader &reader, int64_t now, GroupCheck &check) {
         std::swap(taken, table.batch);
         table.batch_number++;
     }
+    taken.finish_drop();
     std::vector<ringkv_bytes> keys;
     keys.reserve(taken.key_lengths.size());
     const char *next = taken.key_bytes.data();

@@ -184,21 +184,29 @@ void bridge_table::track_change(std::string_view key, const Record *previous, Re
     }
     batch.removed_keys.emplace(key, is_unreported);
     if (is_unreported) batch.unreported_bytes += compute_removed_bytes(key);
-    if (batch.unreported_bytes > max_unreported_bytes) batch.drop_unreported_keys();
+    if (batch.unreported_bytes > max_unreported_bytes || batch.examined_count > 0) batch.drop_unreported_keys();
 }
 
 void ChangeBatch::drop_unreported_keys() {
-    ChangeBatch kept;
-    const char *next = key_bytes.data();
-    for (uint16_t length : key_lengths) {
-        const std::string key(std::exchange(next, next + length), length);
-        auto removed = removed_keys.extract(key);
-        if (removed && removed.mapped()) continue;
-        kept.removed_keys.insert(std::move(removed));
-        kept.key_bytes.insert(kept.key_bytes.end(), key.begin(), key.end());
-        kept.key_lengths.push_back(length);
+    constexpr size_t kStepKeys = 32;
+    for (const size_t end = std::min(examined_count + kStepKeys, key_lengths.size()); examined_count < end;) {
+        const std::string_view key(key_bytes.data() + examined_bytes, key_lengths[examined_count++]);
+        examined_bytes += key.size();
+        if (const auto removed = removed_keys.find(key); removed != removed_keys.end() && removed->second) {
+            unreported_bytes -= compute_removed_bytes(key);
+            removed_keys.erase(removed);
+            continue;
+        }
+        for (char byte : key) key_bytes[kept_bytes++] = byte;
+        key_lengths[kept_count++] = key.size();
     }
-    *this = std::move(kept);
+    if (examined_count == key_lengths.size()) finish_drop();
+}
+
+void ChangeBatch::finish_drop() {
+    key_bytes.erase(key_bytes.begin() + kept_bytes, key_bytes.begin() + examined_bytes);
+    key_lengths.erase(key_lengths.begin() + kept_count, key_lengths.begin() + examined_count);
+    examined_count = examined_bytes = kept_count = kept_bytes = 0;
 }
 
 bridge_table *bridge_create_table(int64_t max_bytes) {

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <cstring>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "reclaimer.hh"
@@ -46,11 +46,17 @@ struct ChangeBatch {
     std::vector<char> key_bytes;
     std::vector<uint16_t> key_lengths;
     // Those of the keys that have no record to hold the batch's number, each with its Record::is_unreported.
-    std::unordered_map<std::string, bool> removed_keys;
+    // A hash table would block the client's loop whenever it grows.
+    std::map<std::string, bool, std::less<>> removed_keys;
     // The memory of the unreported ones.
     size_t unreported_bytes = 0;
+    // A drop in progress has examined the first examined_count keys, and moved those that remain to the first kept_count.
+    size_t examined_count = 0, examined_bytes = 0, kept_count = 0, kept_bytes = 0;
 
+    // Takes one step of a pass that drops the unreported ones of removed_keys.
     void drop_unreported_keys();
+    // Ends that pass, if there is one. It must precede any read of key_bytes or key_lengths.
+    void finish_drop();
 };
 
 struct Cell {

@@ -331,6 +331,39 @@ void test_removed_keys_are_bounded() {
     bridge_close_table(table);
 }
 
+void test_removed_keys_are_dropped_in_steps() {
+    constexpr size_t key_count = 20'000;
+    // The first take interrupts a drop, and the second follows several.
+    for (size_t removed_count : {1'000, 10'000}) {
+        bridge_table *table = bridge_create_table(500'000);
+        ringkv_view view{0, table->self};
+        ringkv_reader *reader;
+        const ringkv_item *changes;
+        size_t count;
+        bridge_set_prefix(table, "k", 1, 1);
+        publish_watermarks(table);
+        CHECK(ringkv_open_reader(&view, &reader) == RINGKV_OK && ringkv_take_changes(reader, &changes, &count) == RINGKV_OK);
+        for (size_t index = 0; index < key_count; index++) set_item(table, "k" + std::to_string(index), index + 1, 1);
+        for (size_t index = 0; index < removed_count; index++) {
+            const std::string key = "k" + std::to_string(2 * index);
+            const size_t previous_count = table->batch.removed_keys.size();
+            bridge_remove_key(table, key.data(), key.size());
+            CHECK(table->batch.removed_keys.size() + 100 > previous_count);
+        }
+        CHECK(ringkv_take_changes(reader, &changes, &count) == RINGKV_OK && count < key_count);
+        size_t found_count = 0, last_counter = 0;
+        for (const ringkv_item *item = changes; item < changes + count; item++) {
+            if (!item->is_found) continue;
+            CHECK(item->counter > last_counter);
+            last_counter = item->counter;
+            found_count++;
+        }
+        CHECK(found_count == key_count - removed_count);
+        ringkv_close_reader(reader);
+        bridge_close_table(table);
+    }
+}
+
 }  // namespace
 
 int main(int argument_count, char **) {
@@ -345,4 +378,5 @@ int main(int argument_count, char **) {
     test_fork_in_group();
     test_memory_limit();
     test_removed_keys_are_bounded();
+    test_removed_keys_are_dropped_in_steps();
 }
