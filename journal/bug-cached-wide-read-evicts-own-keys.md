@@ -9,7 +9,9 @@
 **Fix.** A read whose keys are all cached reserves only its items and values, as a reply. It takes the items before it reserves the values, so that eviction cannot fail it.
 
 **Failed attempt.** The first fix left out `MULTI`, which reserved 680 bytes a key and evicted about 24,000 of those keys. A snapshot now points into its items and its commands, and counts 256 bytes a key unless the transaction writes or loads.
+The periodic eviction then still removed 10,204 keys when it ran during such a read. It now leaves out that reservation, which has fitted in the free memory.
+Twelve concurrent reads of most of a full cache still evict, and running them one at a time did not help.
 
-**Cost.** A reply that exceeds the free memory still evicts, as does a wide read that loads a key.
+**Cost.** A reply that exceeds the free memory still evicts, as does a wide read that loads a key. The limit on the width of a transaction stays: without it, a full agent of 128 MiB reached 195 MiB.
 
 **Tests.** `TestCachedWideReadEvictsNoKey`, `TestCachedWideTransactionEvictsNoKey`, `TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys` and `TestCachedWideReadIsTracked`.

@@ -14,6 +14,6 @@ A command or transaction that finds that pool full, and has so far read only cac
 If it then turns out to need the cluster, it must return to the pool for commands before it runs. So an outage does not fill the new pool.
 That pool counts toward the limit for commands. Without that, 12 clients with reads of 215,000 keys took an agent of 128 MiB to 181 MiB instead of 155.
 
-**Cost.** A command that waits to return gets `OVERLOADED` as soon as a cached read needs its memory. Clients that stall in the middle of wide cached reads can still fill both pools.
+**Cost.** After a failed probe, a command that waits to return gets `OVERLOADED` as soon as a cached read needs its memory. In a healthy cluster that rule refused 12 to 21 of 36 wide reads, so there the cached read waits. Clients that stall in the middle of wide cached reads can still fill both pools.
 
 **Tests.** `TestCachedWideReadOvertakesBlockedLoads`, `TestOnlyASingleLoadExceedsItsPool`, `TestCachedWideReadOvertakesLargeCommands`, `TestOnlyCachedReadsUseTheirPool` and `TestUncachedReadLeavesThePoolOfCachedReads`.

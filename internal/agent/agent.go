@@ -105,6 +105,8 @@ type server struct {
 	passwordHash []byte
 
 	isFenced atomic.Bool
+	// hasFailedProbe is set from a failed probe until one succeeds.
+	hasFailedProbe atomic.Bool
 	// cutOffCause is nil while the probes reach the cluster.
 	cutOffCause atomic.Pointer[error]
 

@@ -46,6 +46,8 @@ type budget struct {
 	loads pool
 	// cachedReads has the reads of cached keys that commands has no capacity for. None of them waits for the cluster.
 	cachedReads pool
+	// cachedItemBytes is the part of replies that reserveCachedRead has reserved.
+	cachedItemBytes atomic.Int64
 }
 
 // pool may always hold minBytes, and up to maxBytes while the budget has capacity.
@@ -53,7 +55,7 @@ type pool struct {
 	budget             *budget
 	minBytes, maxBytes int64
 	usedBytes          atomic.Int64
-	// successCount, which only loads has, counts the reservations whose load has succeeded.
+	// successCount counts the reservations of loads whose load has succeeded, and those of cachedReads that have moved to commands.
 	successCount atomic.Int64
 	// waiterLock is held by the first waiter, and so orders the others. It is nil for replies, where a small one may overtake.
 	waiterLock chan struct{}
@@ -208,6 +210,10 @@ func (c *connection) releaseReply() {
 	if c.replyBytes > 0 {
 		c.server.budget.replies.usedBytes.Add(-c.replyBytes)
 		c.replyBytes = 0
+	}
+	if c.cachedItemBytes > 0 {
+		c.server.budget.cachedItemBytes.Add(-c.cachedItemBytes)
+		c.cachedItemBytes = 0
 	}
 }
 

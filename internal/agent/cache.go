@@ -106,9 +106,9 @@ func (c *cache) findUsedFlag(key string) (*atomic.Uint32, uint32) {
 }
 
 // getTargetBytes returns the size to evict to. It leaves 1/8 of the limit for loads, growth and
-// buffers, and more if the buffers need it.
+// buffers, and more if the buffers need it. It makes no room for the items of cached reads, which would evict their own keys.
 func (c *cache) getTargetBytes() int64 {
-	return c.budget.maxBytes - max(c.budget.maxBytes/8, c.budget.getBufferBytes())
+	return c.budget.maxBytes - max(c.budget.maxBytes/8, c.budget.getBufferBytes()-c.budget.cachedItemBytes.Load())
 }
 
 // appendCachedItems appends the item of each key to items, marks the keys as used, and

@@ -35,22 +35,23 @@ func (c *connection) hasOnlyCachedReads(arguments [][]byte) bool {
 }
 
 // leaveCachedReadsPool precedes next. Unless that is a cached read, it moves the connection's reservation from budget.cachedReads
-// to budget.commands. It fails as soon as another read waits for the former.
+// to budget.commands. In an outage, it fails as soon as another read waits for the former.
 func (c *connection) leaveCachedReadsPool(next request) error {
 	budget := c.server.budget
 	if c.commandPool != &budget.cachedReads || next.err != nil || c.isCachedRead(next.arguments) {
 		return next.err
 	}
-	ctx, cancel := c.newCallContext()
+	ctx, cancel := newProgressContext(c.ctx, &budget.loads.successCount, c.server.config.WriteTimeout)
 	defer cancel()
 	c.runBlockingCall(func() {
-		for !c.tryReserveCommand(&budget.commands, c.commandBytes) && len(budget.cachedReads.waiterLock) == 0 && ctx.Err() == nil {
+		for !c.tryReserveCommand(&budget.commands, c.commandBytes) && (len(budget.cachedReads.waiterLock) == 0 || !c.server.hasFailedProbe.Load()) && ctx.Err() == nil {
 			time.Sleep(maxPollInterval)
 		}
 	})
 	if c.commandPool != &budget.commands {
 		return newCommandMemoryError(int(c.commandBytes))
 	}
+	budget.cachedReads.successCount.Add(1)
 	return nil
 }
 
@@ -63,7 +64,9 @@ func (c *connection) reserveCachedRead(keys []string, bytesPerKey int) (isCached
 	if err := c.reserveReply(int64(len(keys) * bytesPerKey)); err != nil {
 		return false, err
 	}
-	// That may have evicted some.
+	c.cachedItemBytes = c.replyBytes
+	c.server.budget.cachedItemBytes.Add(c.cachedItemBytes)
+	// The reservation may have evicted some.
 	if isCached = c.server.cache.markCachedKeys(keys); !isCached {
 		c.releaseReply()
 	}

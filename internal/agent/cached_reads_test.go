@@ -54,6 +54,7 @@ func TestUncachedReadLeavesThePoolOfCachedReads(t *testing.T) {
 	budget, start, complete := holder.server.budget, parseRequest("MGET cached"), parseRequest("MGET cached other")
 	require.NoError(t, first.reserveCommand(byteCount/2, start.arguments))
 	require.NoError(t, first.reserveCommand(byteCount, complete.arguments))
+	holder.server.hasFailedProbe.Store(true)
 	result := make(chan error, 1)
 	go func() {
 		err := first.leaveCachedReadsPool(complete)
@@ -92,6 +93,8 @@ func TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys(t *testing.T) {
 		require.Equal(t, hasWrites, loadBytes > 0)
 		require.Equal(t, hasWrites, idle.replyBytes == 0)
 	}
+	_, err := idle.reserveWideTransaction(slices.Repeat(keys, 10), false)
+	require.ErrorIs(t, err, ringkv.ErrOverloaded)
 }
 
 func TestReadIsNotCachedAfterItsReservationHasEvicted(t *testing.T) {
@@ -113,4 +116,29 @@ func TestFetchedItemIsInvalidatedUnlessTheViewHasItsVersion(t *testing.T) {
 	idle.tracker = idle.server.changes.addTracker("same", "different", "unwatched")
 	idle.invalidateFetchedItems([]ringkv.Item{{Key: "same"}, {Key: "different", Version: ringkv.Version{Generation: 1}}, {Key: "unwatched"}})
 	require.Equal(t, []string{"different", "unwatched"}, idle.tracker.invalidatedKeys)
+}
+
+func TestCachedReadDoesNotLowerTheEvictionTarget(t *testing.T) {
+	t.Parallel()
+	idle, keys := newIdleConnection(t, time.Minute), []string{"cached"}
+	require.NoError(t, idle.loadKeys(keys))
+	targetBytes := idle.server.cache.getTargetBytes()
+	isCached, err := idle.reserveCachedRead(keys, 2*minReplyBytes)
+	require.NoError(t, err)
+	require.True(t, isCached)
+	require.Equal(t, targetBytes, idle.server.cache.getTargetBytes())
+	idle.releaseReply()
+	require.NoError(t, idle.reserveReply(2*minReplyBytes))
+	require.Less(t, idle.server.cache.getTargetBytes(), targetBytes)
+}
+
+func TestUncachedReadIsNotRefusedForACachedOneInAHealthyCluster(t *testing.T) {
+	t.Parallel()
+	reader, _, holder := fillCommandPool(t, time.Hour)
+	cachedReads := &holder.server.budget.cachedReads
+	require.NoError(t, reader.reserveCommand(commandBlockBytes, nil))
+	cachedReads.waiterLock <- struct{}{}
+	time.AfterFunc(200*time.Millisecond, holder.releaseCommand)
+	require.NoError(t, reader.leaveCachedReadsPool(parseRequest("GET other")))
+	require.EqualValues(t, 1, cachedReads.successCount.Load(), "the waiter's timeout starts again")
 }

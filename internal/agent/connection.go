@@ -86,6 +86,8 @@ type connection struct {
 	// replyBytes and commandBytes are the connection's reservations in budget.replies and commandPool, which is nil without one.
 	replyBytes, commandBytes int64
 	commandPool              *pool
+	// cachedItemBytes is its part of budget.cachedItemBytes.
+	cachedItemBytes int64
 	// calls has the goroutines of pending replies.
 	calls sync.WaitGroup
 	// keys and items are scratch space for the current command. The keys of a read point into its request.

@@ -189,6 +189,7 @@ func TestPrefixesDoNotExpireInAnOutage(t *testing.T) {
 	t.Cleanup(probes.Wait)
 	require.Eventually(t, func() bool { return agent.checkReady() != nil }, timeout, interval)
 	require.True(t, started.isWatched(formatPrefix(0)), "the prefix expired during the outage")
+	require.True(t, agent.hasFailedProbe.Load())
 	for index := range probed.GetAddresses() {
 		require.NoError(t, probed.StartNode(index))
 	}

@@ -41,7 +41,7 @@ func (s *server) runProbes(ctx context.Context) {
 	failureCount := 0
 	runPeriodically(ctx, probeInterval, func() {
 		err := s.probeCluster(ctx)
-		if err == nil {
+		if s.hasFailedProbe.Store(err != nil); err == nil {
 			failureCount = 0
 			if s.cutOffCause.Swap(nil) != nil {
 				s.config.Logger.Info("the agent reaches the cluster again")

@@ -162,15 +162,15 @@ func (c *connection) runExec([][]byte) error {
 
 // reserveWideTransaction reserves the memory for reading keys, until releaseReply and a releaseLoad of loadBytes.
 func (c *connection) reserveWideTransaction(keys []string, hasWrites bool) (loadBytes int64, err error) {
+	if loadBytes, err = c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes); err != nil {
+		return 0, err
+	}
 	if !hasWrites {
 		if isCached, err := c.reserveCachedRead(keys, cachedSnapshotKeyBytes); isCached || err != nil {
 			return 0, err
 		}
 	}
-	if loadBytes, err = c.countLoadBytes(keys, readKeyBytes+snapshotKeyBytes); err == nil {
-		err = c.reserveLoad(loadBytes)
-	}
-	return loadBytes, err
+	return loadBytes, c.reserveLoad(loadBytes)
 }
 
 // runTransaction runs the three parts of finished, and outputs nothing. It commits only after the leading reads have succeeded.
