@@ -15,3 +15,6 @@ Twelve concurrent reads of most of a full cache still evict, and running them on
 **Cost.** A reply that exceeds the free memory still evicts, as does a wide read that loads a key. The limit on the width of a transaction stays: without it, a full agent of 128 MiB reached 195 MiB.
 
 **Tests.** `TestCachedWideReadEvictsNoKey`, `TestCachedWideTransactionEvictsNoKey`, `TestWideTransactionReservesALoadUnlessItOnlyReadsCachedKeys` and `TestCachedWideReadIsTracked`.
+
+**Open.** The free memory that admits such a read leaves out the cache's entries. Twelve clients that read most of a full agent of 128 MiB took it to between 156 and 183 MiB, against 162 in one run before. Counting the entries would evict the keys of the read.
+`TestCachedWideReadOfAFullCacheStaysWithinTheLimit` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/helmsgate/ringkv"
+	"github.com/helmsgate/ringkv/internal/testing/knownissue"
 )
 
 func parseRequest(command string) request { return request{arguments: bytes.Fields([]byte(command))} }
@@ -141,4 +142,18 @@ func TestUncachedReadIsNotRefusedForACachedOneInAHealthyCluster(t *testing.T) {
 	time.AfterFunc(200*time.Millisecond, holder.releaseCommand)
 	require.NoError(t, reader.leaveCachedReadsPool(parseRequest("GET other")))
 	require.EqualValues(t, 1, cachedReads.successCount.Load(), "the waiter's timeout starts again")
+}
+
+func TestCachedWideReadOfAFullCacheStaysWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	idle, keys := newIdleConnection(t, time.Minute), []string{"cached"}
+	budget, cache := idle.server.budget, idle.server.cache
+	require.NoError(t, idle.loadKeys(keys))
+	budget.maxBytes = cache.view.GetBytes() + 2*minReplyBytes
+	_, err := idle.reserveCachedRead(keys, 2*minReplyBytes)
+	require.NoError(t, err)
+	cache.evictEntries(cache.getTargetBytes())
+	knownissue.Expect(t, "the entries exceed the limit", func(t require.TestingT) {
+		require.LessOrEqual(t, cache.keyBytes.Load(), budget.getFreeBytes(), "the entries exceed the limit")
+	})
 }
